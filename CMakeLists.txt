@@ -1,0 +1,51 @@
+cmake_minimum_required(VERSION 3.25)
+project(zanmere VERSION 0.1.0 LANGUAGES CXX)
+
+set(SANITIZE "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+set(CMAKE_CXX_COMPILER_LAUNCHER ccache)
+
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -g1)
+add_link_options(-fuse-ld=mold -Wl,--as-needed)
+if(SANITIZE)
+  # GCC 12 reports false uninitialized values in instrumented standard library code.
+  add_compile_options(-O1 -fsanitize=${SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer
+                      -D_GLIBCXX_ASSERTIONS $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+  add_link_options(-fsanitize=${SANITIZE})
+else()
+  add_compile_options(-O2 -fstack-protector-strong -D_FORTIFY_SOURCE=2)
+  add_link_options(-Wl,-z,relro,-z,now)
+endif()
+
+find_package(Boost 1.81 REQUIRED)
+find_package(fmt REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
+find_package(spdlog REQUIRED)
+
+# Defines the library zanmere_NAME from the current directory's sources, except main.cpp.
+# The remaining arguments are its dependencies.
+function(add_module name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  if(NOT sources)
+    add_library(zanmere_${name} INTERFACE)
+    target_link_libraries(zanmere_${name} INTERFACE ${ARGN})
+    return()
+  endif()
+  add_library(zanmere_${name} STATIC ${sources})
+  target_include_directories(zanmere_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(zanmere_${name} PUBLIC ${ARGN})
+endfunction()
+
+# A module depends only on modules that precede it.
+set(MODULES net tag alliance forward io registry router lab cli)
+foreach(module ${MODULES})
+  add_subdirectory(src/${module})
+endforeach()
+
+enable_testing()
+add_subdirectory(tests)

@@ -1,0 +1,31 @@
+# Entry points. CMake describes the build itself.
+PYTHON := /usr/bin/python3
+CORE_COUNT := $(shell nproc)
+LIBRAFT := build/libraft/usr/include/raft.h
+
+.PHONY: build build-sanitized setup setup-test lint test clean
+.NOTPARALLEL:
+
+build: setup
+	@test -f build/build.ninja || cmake -S . -B build -G Ninja
+	cmake --build build
+
+build-sanitized: setup
+	@test -f build/asan/build.ninja || cmake -S . -B build/asan -G Ninja -DSANITIZE=address,undefined
+	cmake --build build/asan --target all unit_tests
+
+setup:
+	@scripts/install-packages.sh scripts/packages.txt
+	@test -f $(LIBRAFT) || scripts/unpack-libraft.sh build/libraft
+
+setup-test:
+	@scripts/install-packages.sh scripts/packages-test.txt
+
+lint: build setup-test
+	scripts/lint.sh
+
+test: lint build-sanitized
+	ctest --test-dir build/asan --output-on-failure -j $(CORE_COUNT)
+
+clean:
+	rm -rf build

@@ -1,0 +1,1 @@
+add_module(alliance zanmere_tag zstd)

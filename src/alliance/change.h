@@ -1,0 +1,111 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "alliance/state.h"
+
+// The changes that clients request. Append new fields and alternatives only (see codec.h).
+
+namespace zanmere {
+
+/// Adds a member or, if `replica_keys` is not empty, a child alliance with its borders.
+struct AddParticipant {
+  std::string name;
+  std::vector<Prefix> prefixes;
+  std::vector<RouterDescriptor> routers;
+  std::vector<PublicKey> replica_keys;
+};
+
+struct RemoveParticipant {
+  std::string name;
+};
+
+enum class PrefixAction : std::uint8_t {
+  kAdd,      ///< Registers prefixes. One that the participant already has is skipped.
+  kRemove,   ///< Withdraws registered prefixes.
+  kExclude,  ///< Leaves more-specific prefixes to non-members, throughout the federation.
+  kInclude,  ///< Ends exclusions.
+};
+
+struct UpdatePrefixes {
+  std::string participant;
+  PrefixAction action = PrefixAction::kAdd;
+  std::vector<Prefix> prefixes;
+};
+
+/// Returns withdrawn addresses to their covering prefix or, at the root, stops protecting them.
+struct ReleasePrefix {
+  Prefix prefix;
+};
+
+struct RotateSeed {
+  /// Absent for every participant, including the edge.
+  std::optional<std::string> participant;
+};
+
+struct AddRouter {
+  /// `kEdgeName` for one of the alliance's own borders.
+  std::string participant;
+  RouterDescriptor router;
+};
+
+struct RevokeRouter {
+  std::string name;
+};
+
+/// Sets the fields that are present.
+struct UpdateRouter {
+  std::string name;
+  std::optional<PublicKey> exchange_key;
+  std::optional<Endpoint> outside;
+  std::optional<Endpoint> control;
+  std::optional<bool> is_drained;
+};
+
+/// Declares that a witness is not running, so that confirmation does not wait for it, or undoes it.
+struct DeclareWitness {
+  std::string name;
+  bool is_switched_off = true;
+};
+
+struct AddAdministrator {
+  Administrator administrator;
+};
+
+struct RevokeAdministrator {
+  std::string name;
+};
+
+struct ReplaceReplica {
+  /// Below `kReplicaCount`.
+  std::uint32_t slot = 0;
+  ServerAddress address;
+};
+
+/// Makes the registry watch `parent`, which must list this alliance as a participant.
+struct AttachParent {
+  AllianceDescriptor parent;
+};
+
+/// Makes the alliance a root again, after its parent has removed it.
+struct DetachParent {};
+
+using Change =
+    std::variant<AddParticipant, RemoveParticipant, UpdatePrefixes, ReleasePrefix, RotateSeed,
+                 AddRouter, RevokeRouter, UpdateRouter, DeclareWitness, AddAdministrator,
+                 RevokeAdministrator, ReplaceReplica, AttachParent, DetachParent>;
+
+/// Changes that are saved together in one revision, or refused together.
+struct ChangeRequest {
+  /// A valid name (see `validate_name`). A repeated request reports the first one's outcome.
+  std::string idempotency_key;
+  std::vector<Change> changes;
+};
+
+/// Returns one line of bounded length for the audit log, such as "member remove as64500".
+[[nodiscard]] std::string describe_changes(const std::vector<Change>& changes);
+
+}  // namespace zanmere

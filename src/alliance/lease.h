@@ -1,0 +1,40 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+
+#include "net/time.h"
+#include "tag/constants.h"
+
+namespace zanmere {
+
+/// How long a router may forward after it sent a lease request that succeeded.
+constexpr std::chrono::seconds kLeaseDuration{15};
+constexpr std::chrono::seconds kLeaseRenewalInterval{3};
+
+/// A router's position in an alliance. A member router has an alliance on its upper side only.
+/// A border is the edge of the alliance on its lower side.
+enum class Side : std::uint8_t { kLower, kUpper };
+
+/// The conditions under which workers may use the installed states. They check them per batch.
+struct Authorization {
+  /// The earliest lease deadline among the router's alliances.
+  BootTime lease_deadline = BootTime::min();
+  /// The `Instant::get_wall_offset` on which most replicas and witnesses agree, once known.
+  std::optional<Duration> reference_wall_offset;
+  /// The registry on the upper side has said that this router is no longer registered.
+  bool is_removed = false;
+
+  bool operator==(const Authorization&) const = default;
+
+  [[nodiscard]] bool has_lease(Instant now) const noexcept { return now.boot < lease_deadline; }
+
+  /// Becomes false at the moment at which the local wall clock steps out of tolerance.
+  [[nodiscard]] bool is_clock_valid(Instant now) const noexcept {
+    return reference_wall_offset &&
+           std::chrono::abs(now.get_wall_offset() - *reference_wall_offset) <= kTimestampTolerance;
+  }
+};
+
+}  // namespace zanmere

@@ -1,0 +1,214 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "net/address.h"
+#include "net/range_set.h"
+#include "tag/keys.h"
+
+// The state that an alliance's registry publishes to its routers. These structures are encoded by
+// field position (see codec.h): append new fields, and never reorder or remove one.
+
+namespace zanmere {
+
+/// The restart gate is safe for exactly this many replicas.
+constexpr std::size_t kReplicaCount = 3;
+/// Name of the edge participant. It is not a valid user-supplied name.
+constexpr std::string_view kEdgeName = "@edge";
+
+using AllianceId = std::array<std::uint8_t, 16>;
+using Salt = std::array<std::uint8_t, 16>;
+using Revision = std::uint64_t;
+
+/// Identifiers are positive, local to one alliance and never reused in it.
+enum class RouterId : std::uint32_t {};
+enum class ParticipantId : std::uint32_t {};
+
+/// Orders the states of one alliance. `incarnation` increases when an operator recovers the group.
+struct Version {
+  std::uint32_t incarnation = 0;
+  Revision revision = 0;
+
+  auto operator<=>(const Version&) const = default;
+};
+
+/// Where a control server listens, and the signing key with which it must authenticate.
+struct ServerAddress {
+  PublicKey key{};
+  Endpoint endpoint;
+
+  bool operator==(const ServerAddress&) const = default;
+};
+
+using ReplicaSet = std::array<ServerAddress, kReplicaCount>;
+
+/// The public facts needed to reach and trust a registry, as of `version`. A node uses the replicas
+/// of its descriptor or of its state, whichever is newer.
+struct AllianceDescriptor {
+  AllianceId id{};
+  std::string name;
+  Version version;
+  ReplicaSet replicas;
+
+  bool operator==(const AllianceDescriptor&) const = default;
+};
+
+/// The public facts that a router's operator hands to an alliance.
+struct RouterDescriptor {
+  /// Unique among the routers of an alliance.
+  std::string name;
+  PublicKey signing_key{};
+  /// The newest exchange key. Tags use the keys in `Router::seeds`.
+  PublicKey exchange_key{};
+  /// UDP endpoint for tagged datagrams.
+  Endpoint outside;
+  /// TCP endpoint of the witness service. Required for a border, absent for a member router.
+  std::optional<Endpoint> control;
+
+  bool operator==(const RouterDescriptor&) const = default;
+};
+
+/// Receivers accept a seed in every phase; the phase tells senders which one to use.
+enum class SeedPhase : std::uint8_t {
+  kPending,   ///< Some router with a lease may not have it yet.
+  kActive,    ///< Settled. A router has at most one active seed.
+  kRetiring,  ///< Superseded. Datagrams that use it may still be in flight.
+};
+
+/// One router's half of a pair seed. A pair seed combines any seed of each of the two routers.
+struct Seed {
+  /// Below 16, and distinct among the seeds of one router. Values are reused over time.
+  std::uint8_t selector = 0;
+  PublicKey exchange_key{};
+  Salt salt{};
+  SeedPhase phase = SeedPhase::kPending;
+  /// The revision at which the seed entered `phase`.
+  Revision revision = 0;
+
+  bool operator==(const Seed&) const = default;
+};
+
+struct Router {
+  RouterId id{};
+  RouterDescriptor descriptor;
+  /// Senders avoid the router while its participant has another live one.
+  bool is_drained = false;
+  /// An administrator has declared that the router is not running, so it is no witness.
+  bool is_switched_off = false;
+  /// Oldest first. Usually 1, during a seed change 2, and at most 8.
+  std::vector<Seed> seeds;
+
+  bool operator==(const Router&) const = default;
+
+  /// Returns the seed for datagrams from and to this router: the active one, else the oldest.
+  [[nodiscard]] const Seed& get_sending_seed() const noexcept;
+  /// Returns whether every peer with a lease knows the sending seed.
+  [[nodiscard]] bool is_settled() const noexcept;
+};
+
+enum class ParticipantKind : std::uint8_t { kMember, kAlliance, kEdge };
+
+struct Participant {
+  ParticipantId id{};
+  std::string name;
+  ParticipantKind kind = ParticipantKind::kMember;
+  std::uint64_t seed_generation = 1;
+  std::vector<Router> routers;
+  /// Registered prefixes, sorted.
+  std::vector<Prefix> prefixes;
+  /// Parts of `prefixes` that non-members use, sorted.
+  std::vector<Prefix> exclusions;
+  /// The source addresses that the participant may use. Disjoint between participants. Empty for
+  /// the edge, which owns `protected_ranges - delegation->ranges`.
+  RangeSet owned;
+  /// Addresses that it will own when their quarantine ends.
+  RangeSet pending;
+
+  /// `kAlliance` only: the signing keys of the child registry's replicas.
+  std::vector<PublicKey> replica_keys;
+  /// `kAlliance` only: the exclusions that the child registry has reported.
+  RangeSet reported_exclusions;
+  /// `kAlliance` only: the last revision that changed what the child derives from this state.
+  Revision grant_revision = 0;
+
+  bool operator==(const Participant&) const = default;
+};
+
+struct Administrator {
+  std::string name;
+  PublicKey key{};
+  /// If set, the key may change only this participant's seed, router keys and endpoints.
+  std::optional<std::string> participant;
+
+  bool operator==(const Administrator&) const = default;
+};
+
+/// The address space that the parent has granted to this alliance.
+struct Delegation {
+  /// The parent's incarnation and the `grant_revision` that this alliance has applied.
+  Version version;
+  /// Addresses that this alliance's participants may own.
+  RangeSet ranges;
+  /// Addresses that a new prefix may cover: `ranges` and the holes that nested prefixes of other
+  /// alliances and exclusions leave in them.
+  RangeSet assignable;
+
+  bool operator==(const Delegation&) const = default;
+};
+
+/// Addresses that get no owner until `revision` is settled here and below `previous_owner`.
+struct Quarantine {
+  Revision revision = 0;
+  /// Absent for newly protected addresses, which must be settled below every participant.
+  std::optional<ParticipantId> previous_owner;
+  RangeSet ranges;
+
+  bool operator==(const Quarantine&) const = default;
+};
+
+/// A router and its participant. Both point into one `AllianceState`.
+struct RouterLocation {
+  const Participant* participant;
+  const Router* router;
+};
+
+struct AllianceState {
+  AllianceId id{};
+  std::string name;
+  Version version;
+  ReplicaSet replicas;
+  std::vector<Administrator> administrators;
+  std::uint32_t last_identifier = 0;
+  /// Sorted by identifier. The first is the edge, which has no routers at the root.
+  std::vector<Participant> participants;
+  /// The federation's address space.
+  RangeSet protected_ranges;
+  std::optional<AllianceDescriptor> parent;
+  /// Absent at the root, where the edge owns nothing.
+  std::optional<Delegation> delegation;
+  /// Withdrawn addresses, which stay protected and do not fall back to a covering prefix.
+  RangeSet orphaned;
+  std::vector<Quarantine> quarantines;
+
+  bool operator==(const AllianceState&) const = default;
+
+  [[nodiscard]] AllianceDescriptor get_descriptor() const;
+  [[nodiscard]] const Participant* find_participant(std::string_view participant_name) const;
+  /// Returns the child alliance that has a replica with `replica_key`, or null.
+  [[nodiscard]] const Participant* find_child(const PublicKey& replica_key) const;
+  [[nodiscard]] const Administrator* find_administrator(const PublicKey& key) const;
+  [[nodiscard]] std::optional<RouterLocation> find_router(const PublicKey& signing_key) const;
+  /// Returns the edge's routers or, if it has none, those of the child alliances, without any
+  /// that is switched off.
+  [[nodiscard]] std::vector<const Router*> list_witnesses() const;
+};
+
+/// Throws `InputError` unless `name` matches `[A-Za-z0-9][A-Za-z0-9._-]*` and has at most 64 bytes.
+void validate_name(std::string_view name);
+
+}  // namespace zanmere

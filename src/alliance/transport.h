@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "alliance/state.h"
+#include "net/time.h"
+
+namespace zanmere {
+
+/// Limits on one encoded message, before and after `Transport::admit`.
+constexpr std::size_t kMaxUnadmittedMessageSize = std::size_t{4} << 10;
+constexpr std::size_t kMaxMessageSize = std::size_t{64} << 20;
+
+/// Positive, and never reused by one transport.
+enum class ConnectionId : std::uint64_t {};
+
+/// Ordered, mutually authenticated message connections: TLS in a process, queues in a simulation.
+/// No method blocks, throws or calls back into the `ControlNode`, and each ignores a connection
+/// that is already closed.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  /// Starts an admitted connection. It fails unless the server authenticates with `server.key`.
+  virtual ConnectionId connect(const ServerAddress& server) = 0;
+  /// Queues one message, also while connecting. A connection whose queue overflows fails.
+  virtual void send(ConnectionId connection, Bytes message) = 0;
+  /// Lifts the limits on count, lifetime and message size that apply to unknown clients.
+  virtual void admit(ConnectionId connection) = 0;
+  /// Closes after a bounded attempt to send what is queued. No further event follows.
+  virtual void close(ConnectionId connection) = 0;
+};
+
+/// Protocol logic that a transport drives from one thread. It performs no I/O of its own.
+class ControlNode {
+ public:
+  virtual ~ControlNode() = default;
+
+  /// A client has proved that it holds `key`. Any key can do that; the node authorizes it.
+  virtual void handle_accept(ConnectionId connection, const PublicKey& key, Instant now) = 0;
+  virtual void handle_message(ConnectionId connection, ByteView message, Instant now) = 0;
+  /// The connection could not be established, has failed or was closed by the peer.
+  virtual void handle_close(ConnectionId connection, Instant now) = 0;
+
+  /// Does the work that is due and returns the time of the next. The driver calls it at the start,
+  /// at the returned time, and once after each batch of events, which lets the node batch writes.
+  virtual BootTime poll(Instant now) = 0;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,1 @@
+add_module(forward zanmere_alliance)

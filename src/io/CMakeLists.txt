@@ -1,0 +1,1 @@
+add_module(io zanmere_forward OpenSSL::SSL spdlog::spdlog)

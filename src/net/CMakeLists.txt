@@ -1,0 +1,1 @@
+add_module(net Boost::headers fmt::fmt)

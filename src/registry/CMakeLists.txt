@@ -1,0 +1,1 @@
+add_module(registry zanmere_io)

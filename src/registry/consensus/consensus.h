@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "net/bytes.h"
+#include "net/time.h"
+
+namespace zanmere {
+
+class LogStore;
+
+/// The replicated state machine and the network, as consensus sees them. No method may call back
+/// into `Consensus`.
+class ConsensusHost {
+ public:
+  virtual ~ConsensusHost() = default;
+
+  /// The message may be lost, delayed, duplicated or reordered.
+  virtual void send_to_replica(std::size_t slot, Bytes message) = 0;
+  /// Applies a committed command. Commands arrive once each, in log order.
+  virtual void apply_command(ByteView command) = 0;
+  virtual Bytes save_snapshot() = 0;
+  /// Replaces the state machine. It is called before the first command, because a group starts
+  /// from a snapshot; with a snapshot on disk, during the first `poll`, inside the restart gate.
+  virtual void restore_snapshot(ByteView snapshot) = 0;
+  /// Every command that was committed before any read up to `read_id` was requested is applied.
+  virtual void complete_reads(std::uint64_t read_id) = 0;
+};
+
+struct ConsensusStatus {
+  /// True once this replica leads and has applied every entry of earlier terms.
+  bool is_leader = false;
+  /// True while the restart gate keeps the replica from voting.
+  bool is_gated = true;
+  std::optional<std::size_t> leader_slot;
+  std::uint64_t term = 0;
+  std::uint64_t commit_index = 0;
+  /// Why the log cannot be written, such as a full disk; empty while it can.
+  std::string storage_error;
+};
+
+/// One replica of a Raft group of three, behind the restart gate. It is deterministic, and its only
+/// I/O is through `LogStore` and `ConsensusHost`.
+class Consensus {
+ public:
+  /// Does not call `host`. `random_seed` must differ between starts of a process.
+  Consensus(std::size_t slot, LogStore& store, ConsensusHost& host, std::uint64_t random_seed);
+  ~Consensus();
+
+  /// Throws `InputError` if `message` is malformed.
+  void handle_message(std::size_t sender_slot, ByteView message, BootTime now);
+  /// Discards what the restart gate has learnt from `slot`, whose replica has been replaced.
+  void forget_replica(std::size_t slot);
+
+  /// Queues a command for the next `poll`. It may be lost if the replica stops leading.
+  void propose_command(Bytes command);
+  /// Queues a linearizable read for the next `poll` and returns its identifier, which increases.
+  /// The caller abandons it when `term` changes or `is_leader` becomes false.
+  std::uint64_t request_read();
+
+  /// Writes the queued commands as one batch, starts the queued reads as one round, handles
+  /// timeouts, and returns the time of the next timeout.
+  BootTime poll(BootTime now);
+
+  [[nodiscard]] ConsensusStatus get_status() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,1 @@
+add_module(router zanmere_registry)

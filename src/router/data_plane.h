@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "alliance/lease.h"
+#include "alliance/signed_state.h"
+
+namespace zanmere {
+
+/// The UDP endpoints of a member router's lower side.
+struct MemberEndpoints {
+  Endpoint inside;
+  Endpoint deliver;
+  Endpoint upstream;
+
+  bool operator==(const MemberEndpoints&) const = default;
+};
+
+/// Settings that are fixed for the life of the process.
+struct DataPlaneConfig {
+  PublicKey signing_key{};
+  Endpoint outside;
+  /// Absent on a border.
+  std::optional<MemberEndpoints> member;
+  std::size_t worker_count = 1;
+  /// Limit on the outer IP packet that padding and bundling may produce.
+  std::size_t path_mtu = 1500;
+  bool use_offload = true;
+
+  bool operator==(const DataPlaneConfig&) const = default;
+};
+
+/// Settings that a reload can change.
+struct DataPlaneOptions {
+  std::vector<Prefix> customer_prefixes;
+  /// Keeps delivering bare traffic by the last known protected set while there is no lease.
+  bool deliver_bare_without_lease = false;
+};
+
+struct PeerStatus {
+  Side side = Side::kUpper;
+  std::string name;
+  std::string participant;
+  Endpoint endpoint;
+  /// Absent while no traffic has required a probe.
+  std::optional<bool> is_live;
+  std::optional<Duration> clock_offset;
+};
+
+struct DataPlaneStatus {
+  /// Why the router is not ready; empty if it is.
+  std::string unready_reason;
+  std::uint64_t forwarded_count = 0;
+  /// By metric label, with an entry for every reason.
+  std::map<std::string, std::uint64_t> drop_counts;
+  /// Datagrams that the kernel dropped from full receive queues.
+  std::uint64_t socket_drop_count = 0;
+  std::uint64_t failover_count = 0;
+  std::vector<PeerStatus> peers;
+};
+
+/// The sockets, workers and prober of one router. It rotates keys by itself. The methods are for
+/// the control thread only.
+class DataPlane {
+ public:
+  /// Binds the sockets and starts the threads, or throws `std::system_error`.
+  DataPlane(const DataPlaneConfig& config, const DataPlaneOptions& options);
+  ~DataPlane();
+
+  /// Returns once no worker uses an older state. Own seeds without a key in `keys` are unusable.
+  void install_state(Side side, const SignedStatePointer& state,
+                     const std::vector<ExchangeKey>& keys);
+  void set_authorization(const Authorization& authorization);
+  void set_options(const DataPlaneOptions& options);
+
+  /// Tells peers to move their flows away, and keeps forwarding.
+  void start_drain();
+  /// Returns whether stopping now loses no packet that a sibling could carry. Bounded in time.
+  [[nodiscard]] bool is_drained() const;
+
+  [[nodiscard]] DataPlaneStatus get_status() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,1 @@
+add_module(tag zanmere_net OpenSSL::Crypto)
