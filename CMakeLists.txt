@@ -10,16 +10,21 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 set(CMAKE_CXX_COMPILER_LAUNCHER ccache)
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -g1)
+# GCC 12 raises these falsely in std::optional and std::string. Clang does not know them.
+add_compile_options(-Wno-maybe-uninitialized -Wno-restrict -Wno-unknown-warning-option)
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
 if(SANITIZE)
-  # GCC 12 reports false uninitialized values in instrumented standard library code.
   add_compile_options(-O1 -fsanitize=${SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer
-                      -D_GLIBCXX_ASSERTIONS $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+                      -D_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${SANITIZE})
 else()
   add_compile_options(-O2 -fstack-protector-strong -D_FORTIFY_SOURCE=2)
   add_link_options(-Wl,-z,relro,-z,now)
 endif()
+
+# Written by scripts/unpack-libraries.sh.
+set(UNPACKED_PREFIX ${PROJECT_SOURCE_DIR}/build/libraries/usr)
+include_directories(SYSTEM ${UNPACKED_PREFIX}/include)
 
 find_package(Boost 1.81 REQUIRED)
 find_package(fmt REQUIRED)

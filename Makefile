@@ -1,7 +1,7 @@
 # Entry points. CMake describes the build itself.
 PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
-LIBRAFT := build/libraft/usr/include/raft.h
+LIBRAFT := build/libraries/usr/include/raft.h
 
 .PHONY: build build-sanitized setup setup-test lint test clean
 .NOTPARALLEL:
@@ -16,7 +16,7 @@ build-sanitized: setup
 
 setup:
 	@scripts/install-packages.sh scripts/packages.txt
-	@test -f $(LIBRAFT) || scripts/unpack-libraft.sh build/libraft
+	@test -f $(LIBRAFT) || scripts/unpack-libraries.sh build/libraries
 
 setup-test:
 	@scripts/install-packages.sh scripts/packages-test.txt

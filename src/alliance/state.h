@@ -18,6 +18,8 @@ namespace zanmere {
 
 /// The restart gate is safe for exactly this many replicas.
 constexpr std::size_t kReplicaCount = 3;
+constexpr std::size_t kMaxSeedCount = 8;
+constexpr std::uint8_t kSeedSelectorCount = 16;
 /// Name of the edge participant. It is not a valid user-supplied name.
 constexpr std::string_view kEdgeName = "@edge";
 
@@ -82,7 +84,7 @@ enum class SeedPhase : std::uint8_t {
 
 /// One router's half of a pair seed. A pair seed combines any seed of each of the two routers.
 struct Seed {
-  /// Below 16, and distinct among the seeds of one router. Values are reused over time.
+  /// Below `kSeedSelectorCount`, and distinct among the seeds of one router. Values are reused.
   std::uint8_t selector = 0;
   PublicKey exchange_key{};
   Salt salt{};
@@ -100,7 +102,7 @@ struct Router {
   bool is_drained = false;
   /// An administrator has declared that the router is not running, so it is no witness.
   bool is_switched_off = false;
-  /// Oldest first. Usually 1, during a seed change 2, and at most 8.
+  /// Oldest first. Usually 1, during a seed change 2, and at most `kMaxSeedCount`.
   std::vector<Seed> seeds;
 
   bool operator==(const Router&) const = default;
@@ -210,5 +212,8 @@ struct AllianceState {
 
 /// Throws `InputError` unless `name` matches `[A-Za-z0-9][A-Za-z0-9._-]*` and has at most 64 bytes.
 void validate_name(std::string_view name);
+
+/// Throws `InputError` if a decoded state lacks the edge, or a router its seeds or endpoints.
+void validate_structure(const AllianceState& state);
 
 }  // namespace zanmere

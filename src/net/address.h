@@ -43,6 +43,10 @@ struct Endpoint {
   auto operator<=>(const Endpoint&) const = default;
 };
 
+/// Convert from and to the 4 or 16 bytes of an address in network byte order.
+[[nodiscard]] Address load_address(Family family, const std::uint8_t* bytes) noexcept;
+void store_address(const Address& address, std::uint8_t* bytes) noexcept;
+
 /// Throws `InputError` if `length` exceeds the family's bit count or `address` has host bits set.
 [[nodiscard]] Prefix make_prefix(const Address& address, unsigned length);
 

@@ -1,0 +1,121 @@
+#include "alliance/codec.h"
+
+#include <boost/endian/conversion.hpp>
+#include <cstring>
+#include <msgpack/unpack.hpp>
+
+namespace zanmere::codec {
+namespace {
+
+constexpr std::size_t kMaxDepth = 16;
+constexpr std::size_t kMaxArraySize = std::size_t{4} << 20;
+
+template <typename Value>
+void swap_byte_order(std::vector<Range<Value>>& ranges) {
+  for (auto& range : ranges) {
+    boost::endian::native_to_big_inplace(range.first);
+    boost::endian::native_to_big_inplace(range.last);
+  }
+}
+
+template <typename Value>
+void pack_ranges(Packer& packer, std::vector<Range<Value>> ranges) {
+  swap_byte_order(ranges);
+  pack_binary(packer, {reinterpret_cast<const std::uint8_t*>(ranges.data()),
+                       ranges.size() * sizeof(Range<Value>)});
+}
+
+template <typename Value>
+std::vector<Range<Value>> unpack_ranges(const Object& object) {
+  const ByteView bytes = get_binary(object);
+  if (bytes.size() % sizeof(Range<Value>) != 0) throw msgpack::type_error();
+  std::vector<Range<Value>> ranges(bytes.size() / sizeof(Range<Value>));
+  std::copy(bytes.begin(), bytes.end(), reinterpret_cast<std::uint8_t*>(ranges.data()));
+  swap_byte_order(ranges);
+  for (const auto& range : ranges) {
+    if (range.first > range.last) throw InputError("an encoded range ends before it starts");
+  }
+  return ranges;
+}
+
+Address unpack_address(ByteView bytes) {
+  if (bytes.size() != 4 && bytes.size() != 16) throw msgpack::type_error();
+  return load_address(bytes.size() == 4 ? Family::kIpv4 : Family::kIpv6, bytes.data());
+}
+
+}  // namespace
+
+void Output::write(const char* data, std::size_t size) {
+  const ByteView view = as_bytes({data, size});
+  bytes.insert(bytes.end(), view.begin(), view.end());
+}
+
+void pack_binary(Packer& packer, ByteView bytes) {
+  packer.pack_bin(bytes.size()).pack_bin_body(as_text(bytes).data(), bytes.size());
+}
+
+void pack_value(Packer& packer, const Address& address) {
+  std::array<std::uint8_t, 16> bytes{};
+  store_address(address, bytes.data());
+  pack_binary(packer, {bytes.data(), get_bit_count(address.family) / 8});
+}
+
+void pack_value(Packer& packer, const Prefix& prefix) {
+  std::array<std::uint8_t, 17> bytes{prefix.length};
+  store_address(prefix.address, &bytes[1]);
+  pack_binary(packer, {bytes.data(), 1 + get_bit_count(prefix.address.family) / 8});
+}
+
+void pack_value(Packer& packer, const RangeSet& set) {
+  pack_ranges(packer.pack_array(2), set.get_ipv4_ranges());
+  pack_ranges(packer, set.get_ipv6_ranges());
+}
+
+msgpack::object_handle parse_document(std::uint8_t format_version, ByteView bytes) {
+  if (bytes.empty()) throw InputError("the encoded value is empty");
+  if (bytes[0] != format_version) {
+    throw InputError("format version {} is not the supported version {}", bytes[0], format_version);
+  }
+  const std::size_t size = bytes.size();
+  // The parser allocates by declared size, so the limits are what bounds its memory.
+  const msgpack::unpack_limit limit(std::min(size, kMaxArraySize), 0, size, size, 0, kMaxDepth);
+  const auto reference_input = [](msgpack::type::object_type, std::size_t, void*) { return true; };
+  try {
+    std::size_t offset = 1;
+    auto document =
+        msgpack::unpack(as_text(bytes).data(), size, offset, reference_input, nullptr, limit);
+    if (offset != size) throw InputError("{} bytes follow the encoded value", size - offset);
+    return document;
+  } catch (const msgpack::unpack_error& error) {
+    throw InputError("malformed MessagePack: {}", error.what());
+  }
+}
+
+ByteView get_binary(const Object& object) {
+  if (object.type != msgpack::type::BIN) throw msgpack::type_error();
+  return as_bytes({object.via.bin.ptr, object.via.bin.size});
+}
+
+std::span<const Object> get_array(const Object& object, std::size_t min_size) {
+  if (object.type != msgpack::type::ARRAY || object.via.array.size < min_size) {
+    throw msgpack::type_error();
+  }
+  return {object.via.array.ptr, object.via.array.size};
+}
+
+void unpack_value(const Object& object, Address& address) {
+  address = unpack_address(get_binary(object));
+}
+
+void unpack_value(const Object& object, Prefix& prefix) {
+  const ByteView bytes = get_binary(object);
+  if (bytes.empty()) throw msgpack::type_error();
+  prefix = make_prefix(unpack_address(bytes.subspan(1)), bytes[0]);
+}
+
+void unpack_value(const Object& object, RangeSet& set) {
+  const auto fields = get_array(object, 2);
+  set = RangeSet(unpack_ranges<std::uint32_t>(fields[0]), unpack_ranges<Uint128>(fields[1]));
+}
+
+}  // namespace zanmere::codec

@@ -1,0 +1,151 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <boost/mp11/algorithm.hpp>
+#include <boost/pfr/core.hpp>
+#include <map>
+#include <msgpack/adaptor/bool.hpp>
+#include <msgpack/adaptor/int.hpp>
+#include <msgpack/adaptor/string.hpp>
+#include <msgpack/object.hpp>
+#include <msgpack/pack.hpp>
+#include <optional>
+#include <type_traits>
+#include <variant>
+
+#include "net/bytes.h"
+#include "net/error.h"
+#include "net/range_set.h"
+#include "net/time.h"
+
+// Maps plain structures to MessagePack. A structure is an array of its fields, and a variant is an
+// array of its index and value. A decoder ignores surplus trailing fields and leaves missing ones
+// at their defaults, so appending a field needs no new format version.
+
+namespace zanmere {
+namespace codec {
+
+struct Output {
+  Bytes bytes;
+  void write(const char* data, std::size_t size);
+};
+using Packer = msgpack::packer<Output>;
+using Object = msgpack::object;
+
+void pack_binary(Packer& packer, ByteView bytes);
+void pack_value(Packer& packer, const Address& address);
+void pack_value(Packer& packer, const Prefix& prefix);
+void pack_value(Packer& packer, const RangeSet& set);
+
+/// These functions throw `InputError` or `msgpack::type_error`.
+[[nodiscard]] msgpack::object_handle parse_document(std::uint8_t format_version, ByteView bytes);
+[[nodiscard]] ByteView get_binary(const Object& object);
+[[nodiscard]] std::span<const Object> get_array(const Object& object, std::size_t min_size = 0);
+void unpack_value(const Object& object, Address& address);
+void unpack_value(const Object& object, Prefix& prefix);
+void unpack_value(const Object& object, RangeSet& set);
+
+template <typename Value, template <typename...> typename Template>
+constexpr bool kIsInstance = false;
+template <template <typename...> typename Template, typename... Arguments>
+constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
+
+template <typename Value>
+void pack_value(Packer& packer, const Value& value) {
+  if constexpr (std::is_integral_v<Value> || std::is_same_v<Value, std::string>) {
+    packer.pack(value);
+  } else if constexpr (std::is_enum_v<Value>) {
+    packer.pack(static_cast<std::underlying_type_t<Value>>(value));
+  } else if constexpr (std::is_same_v<Value, WallTime>) {
+    packer.pack(value.time_since_epoch().count());
+  } else if constexpr (std::is_convertible_v<Value, ByteView>) {
+    pack_binary(packer, value);
+  } else if constexpr (kIsInstance<Value, std::optional>) {
+    value ? pack_value(packer, *value) : static_cast<void>(packer.pack_nil());
+  } else if constexpr (kIsInstance<Value, std::variant>) {
+    packer.pack_array(2).pack(value.index());
+    std::visit([&](const auto& alternative) { pack_value(packer, alternative); }, value);
+  } else if constexpr (kIsInstance<Value, std::pair>) {
+    pack_value(packer.pack_array(2), value.first);
+    pack_value(packer, value.second);
+  } else if constexpr (requires { value.begin(); }) {
+    packer.pack_array(value.size());
+    for (const auto& element : value) pack_value(packer, element);
+  } else {
+    packer.pack_array(boost::pfr::tuple_size_v<Value>);
+    boost::pfr::for_each_field(value, [&](const auto& field) { pack_value(packer, field); });
+  }
+}
+
+template <typename Value>
+void unpack_value(const Object& object, Value& value) {
+  if constexpr (std::is_integral_v<Value> || std::is_same_v<Value, std::string>) {
+    object.convert(value);
+  } else if constexpr (std::is_enum_v<Value>) {
+    value = static_cast<Value>(object.as<std::underlying_type_t<Value>>());
+  } else if constexpr (std::is_same_v<Value, WallTime>) {
+    // The clamp keeps arithmetic on a peer's time from overflowing.
+    value =
+        WallTime(Duration(std::clamp<std::int64_t>(object.as<std::int64_t>(), 0, INT64_MAX / 2)));
+  } else if constexpr (std::is_same_v<Value, Bytes>) {
+    const ByteView bytes = get_binary(object);
+    value.assign(bytes.begin(), bytes.end());
+  } else if constexpr (std::is_convertible_v<Value, ByteView>) {
+    const ByteView bytes = get_binary(object);
+    if (bytes.size() != value.size()) throw msgpack::type_error();
+    std::copy(bytes.begin(), bytes.end(), value.begin());
+  } else if constexpr (kIsInstance<Value, std::optional>) {
+    if (!object.is_nil()) unpack_value(object, value.emplace());
+  } else if constexpr (kIsInstance<Value, std::variant>) {
+    const auto fields = get_array(object, 2);
+    const auto index = fields[0].as<std::size_t>();
+    if (index >= std::variant_size_v<Value>) throw InputError("unknown alternative {}", index);
+    boost::mp11::mp_with_index<std::variant_size_v<Value>>(index, [&](auto alternative) {
+      unpack_value(fields[1], value.template emplace<alternative>());
+    });
+  } else if constexpr (kIsInstance<Value, std::map>) {
+    for (const Object& entry : get_array(object)) {
+      const auto fields = get_array(entry, 2);
+      typename Value::key_type key{};
+      unpack_value(fields[0], key);
+      unpack_value(fields[1], value[key]);
+    }
+  } else if constexpr (requires { value.emplace_back(); }) {
+    for (const Object& element : get_array(object)) unpack_value(element, value.emplace_back());
+    value.shrink_to_fit();
+  } else if constexpr (requires { value.begin(); }) {
+    auto element = get_array(object, value.size()).begin();
+    for (auto& target : value) unpack_value(*element++, target);
+  } else {
+    const auto fields = get_array(object);
+    boost::pfr::for_each_field(value, [&](auto& field, std::size_t index) {
+      if (index < fields.size()) unpack_value(fields[index], field);
+    });
+  }
+}
+
+}  // namespace codec
+
+/// Returns the byte `format_version` followed by `value`. Equal values give equal bytes.
+template <typename Value>
+[[nodiscard]] Bytes encode_value(std::uint8_t format_version, const Value& value) {
+  codec::Output output{{format_version}};
+  codec::Packer packer(output);
+  codec::pack_value(packer, value);
+  return std::move(output.bytes);
+}
+
+/// The inverse of `encode_value`. Throws `InputError` for another version or malformed bytes.
+template <typename Value>
+[[nodiscard]] Value decode_value(std::uint8_t format_version, ByteView bytes) {
+  try {
+    Value value{};
+    codec::unpack_value(codec::parse_document(format_version, bytes).get(), value);
+    return value;
+  } catch (const msgpack::type_error&) {
+    throw InputError("an encoded field has the wrong type or size");
+  }
+}
+
+}  // namespace zanmere

@@ -1,0 +1,89 @@
+#include "alliance/state.h"
+
+#include <algorithm>
+#include <cctype>
+
+#include "net/error.h"
+#include "net/search.h"
+
+namespace zanmere {
+
+const Seed& Router::get_sending_seed() const noexcept {
+  const Seed* active_seed = find_by(seeds, &Seed::phase, SeedPhase::kActive);
+  return active_seed != nullptr ? *active_seed : seeds.front();
+}
+
+bool Router::is_settled() const noexcept { return get_sending_seed().phase == SeedPhase::kActive; }
+
+AllianceDescriptor AllianceState::get_descriptor() const { return {id, name, version, replicas}; }
+
+const Participant* AllianceState::find_participant(std::string_view participant_name) const {
+  return find_by(participants, &Participant::name, participant_name);
+}
+
+const Participant* AllianceState::find_child(const PublicKey& replica_key) const {
+  for (const Participant& participant : participants) {
+    if (std::ranges::count(participant.replica_keys, replica_key) > 0) return &participant;
+  }
+  return nullptr;
+}
+
+const Administrator* AllianceState::find_administrator(const PublicKey& key) const {
+  return find_by(administrators, &Administrator::key, key);
+}
+
+std::optional<RouterLocation> AllianceState::find_router(const PublicKey& signing_key) const {
+  for (const Participant& participant : participants) {
+    for (const Router& router : participant.routers) {
+      if (router.descriptor.signing_key == signing_key)
+        return RouterLocation{&participant, &router};
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<const Router*> AllianceState::list_witnesses() const {
+  const bool has_borders = !participants.empty() && !participants.front().routers.empty();
+  const auto kind = has_borders ? ParticipantKind::kEdge : ParticipantKind::kAlliance;
+  std::vector<const Router*> witnesses;
+  for (const Participant& participant : participants) {
+    if (participant.kind != kind) continue;
+    for (const Router& router : participant.routers) {
+      if (!router.is_switched_off) witnesses.push_back(&router);
+    }
+  }
+  return witnesses;
+}
+
+void validate_name(std::string_view name) {
+  constexpr std::size_t kMaxLength = 64;
+  const auto is_alphanumeric = [](unsigned char character) { return std::isalnum(character) != 0; };
+  const auto is_allowed = [&](char character) {
+    return is_alphanumeric(character) || character == '.' || character == '_' || character == '-';
+  };
+  if (name.empty() || name.size() > kMaxLength || !is_alphanumeric(name.front()) ||
+      !std::ranges::all_of(name, is_allowed)) {
+    throw InputError("name {} must match [A-Za-z0-9][A-Za-z0-9._-]* and have at most {} characters",
+                     quote_text(name), kMaxLength);
+  }
+}
+
+void validate_structure(const AllianceState& state) {
+  if (state.participants.empty() || state.participants.front().kind != ParticipantKind::kEdge) {
+    throw InputError("the state's first participant is not the edge");
+  }
+  for (const Participant& participant : state.participants) {
+    for (const Router& router : participant.routers) {
+      const bool has_valid_seeds =
+          !router.seeds.empty() && router.seeds.size() <= kMaxSeedCount &&
+          std::ranges::max(router.seeds, {}, &Seed::selector).selector < kSeedSelectorCount;
+      const bool is_border = participant.kind != ParticipantKind::kMember;
+      if (!has_valid_seeds || is_border != router.descriptor.control.has_value()) {
+        throw InputError("router {} has invalid seeds or endpoints",
+                         quote_text(router.descriptor.name));
+      }
+    }
+  }
+}
+
+}  // namespace zanmere
