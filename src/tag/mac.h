@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+
+#include "net/bytes.h"
+
+namespace zanmere {
+
+constexpr std::size_t kMacKeySize = 16;
+constexpr std::size_t kMacNonceSize = 12;
+/// A tag is the first 96 bits of the GMAC value.
+constexpr std::size_t kMacTagSize = 12;
+constexpr std::size_t kMaxMacHeaderSize = 32;
+
+using MacTag = std::array<std::uint8_t, kMacTagSize>;
+
+/// A prepared AES-128-GMAC key. It owns no heap memory, and threads may share it.
+struct MacKey {
+  std::array<std::uint8_t, kMacKeySize> secret{};
+};
+
+[[nodiscard]] MacKey prepare_mac_key(std::span<const std::uint8_t, kMacKeySize> secret) noexcept;
+
+/// One tag to compute. The authenticated data is `header` followed by `payload`, without padding.
+struct MacJob {
+  const MacKey* key = nullptr;
+  /// `kMacNonceSize` bytes. A sender must never repeat a nonce under one key.
+  const std::uint8_t* nonce = nullptr;
+  /// At most `kMaxMacHeaderSize` bytes.
+  ByteView header;
+  ByteView payload;
+  /// Receives `kMacTagSize` bytes. Must not overlap the input of any job of the same call.
+  std::uint8_t* tag = nullptr;
+};
+
+/// Computes the AES-128-GMAC tag (NIST SP 800-38D) of each job. Thread-safe.
+void compute_tags(std::span<const MacJob> jobs) noexcept;
+
+/// Compares two tags of `kMacTagSize` bytes in constant time.
+[[nodiscard]] inline bool are_tags_equal(const std::uint8_t* left,
+                                         const std::uint8_t* right) noexcept {
+  std::array<std::uint64_t, 2> left_words{};
+  std::array<std::uint64_t, 2> right_words{};
+  std::memcpy(left_words.data(), left, kMacTagSize);
+  std::memcpy(right_words.data(), right, kMacTagSize);
+  return ((left_words[0] ^ right_words[0]) | (left_words[1] ^ right_words[1])) == 0;
+}
+
+}  // namespace zanmere
