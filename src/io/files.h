@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace zanmere {
+
+using Path = std::filesystem::path;
+
+constexpr std::uintmax_t kMaxFileSize = std::uintmax_t{1} << 30;
+
+enum class Durability : std::uint8_t {
+  kDurable,   ///< The file survives a power loss once the call returns.
+  kBuffered,  ///< No fsync: for caches, and for many files that one `sync_file_system` follows.
+};
+
+enum class FileAccess : std::uint8_t {
+  kPublic,   ///< Mode 0644.
+  kPrivate,  ///< Mode 0600, from the moment of creation.
+};
+
+/// Returns the contents of a file or pipe. Throws `InputError`, naming `path`, if it cannot be read
+/// or has more than `max_size` bytes.
+[[nodiscard]] std::string read_file(const Path& path, std::uintmax_t max_size = kMaxFileSize);
+
+/// Creates or replaces `path` atomically: a reader sees the old or the new contents. The directory
+/// must exist. Throws `std::system_error`, naming `path`.
+void write_file(const Path& path, std::string_view contents,
+                Durability durability = Durability::kDurable,
+                FileAccess access = FileAccess::kPublic);
+
+/// Creates `path` with mode 0700, and its missing parents, unless it exists.
+/// Throws `std::system_error`.
+void create_private_directory(const Path& path, Durability durability = Durability::kDurable);
+
+/// Makes every earlier write to the file system of `path` durable. Throws `std::system_error`.
+void sync_file_system(const Path& path);
+
+}  // namespace zanmere

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <stdexcept>
+#include <string>
+
+#include "alliance/messages.h"
+
+namespace zanmere {
+
+enum class ChangeOutcome : std::uint8_t {
+  kComplete,  ///< Saved and, where required, confirmed. Exit status 0.
+  kRefused,   ///< Nothing changed. Exit status 1.
+  kSaved,     ///< Saved, but not complete yet. Exit status 3.
+  kUnknown,   ///< No leader answered in time; the change may be saved. Exit status 3.
+};
+
+struct ChangeResult {
+  ChangeOutcome outcome = ChangeOutcome::kUnknown;
+  /// The revision that holds the change, if it is saved.
+  Revision revision = 0;
+  /// The cause of a refusal, what completion waits for, or what each replica last answered.
+  std::string detail;
+};
+
+/// No leader answered a read in time. The message has what each replica last answered.
+class RegistryUnavailableError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// A blocking administration client. It finds the leader, and retries through elections and dead,
+/// paused or replaced replicas until the timeout. One thread at a time may use an object.
+class RegistryClient {
+ public:
+  /// Called with each new `kSaved` result. Returns whether to keep waiting for completion.
+  using ProgressHandler = std::function<bool(const ChangeResult&)>;
+
+  RegistryClient(AllianceDescriptor alliance, const SigningKey& key);
+
+  /// Every retry carries `request.idempotency_key`, so the change is applied at most once.
+  /// A key that the leader does not know gives `kRefused`.
+  [[nodiscard]] ChangeResult submit_change(const ChangeRequest& request, Duration timeout,
+                                           const ProgressHandler& report_progress = {}) const;
+
+  /// Reads linearizably. Throws `InputError` if the leader does not know the key, and
+  /// `RegistryUnavailableError` after `timeout`.
+  [[nodiscard]] LedgerReply read_ledger(const LedgerRequest& request, Duration timeout) const;
+
+ private:
+  AllianceDescriptor alliance_;
+  SigningKey key_;
+};
+
+/// Returns a random value for `ChangeRequest::idempotency_key`.
+[[nodiscard]] std::string generate_idempotency_key();
+
+}  // namespace zanmere

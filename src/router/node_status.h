@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "alliance/state.h"
+#include "io/files.h"
+#include "net/time.h"
+
+namespace zanmere {
+
+struct NodeQuery {
+  Endpoint metrics;
+  /// Set for a member router on this host, to get `NodeStatus::prefixes` from its Unix socket.
+  std::optional<Path> member_data_directory;
+};
+
+/// A summary of a running router or replica. Fields of the other kind keep their defaults.
+struct NodeStatus {
+  bool is_ready = false;
+  bool is_leader = false;
+  std::uint64_t peer_count = 0;
+  std::uint64_t forwarded_count = 0;
+  std::map<std::string, std::uint64_t> drop_counts;
+  /// The member's registered prefixes in the state that its router enforces, if it has one.
+  std::optional<std::vector<Prefix>> prefixes;
+};
+
+/// Queries all nodes concurrently and returns within `timeout`, with one element per query, which
+/// is absent if the node did not answer.
+[[nodiscard]] std::vector<std::optional<NodeStatus>> fetch_node_statuses(
+    const std::vector<NodeQuery>& queries, Duration timeout);
+
+}  // namespace zanmere

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "io/node_config.h"
+#include "router/data_plane.h"
+
+namespace zanmere {
+
+struct BorderConfig {
+  /// The public file of the alliance on the border's upper side.
+  Path parent_alliance_file;
+  /// TCP endpoint on which the witness service listens.
+  Endpoint control;
+
+  bool operator==(const BorderConfig&) const = default;
+};
+
+/// The file that `zanmere router run` reads. Paths are absolute here, and relative in the file.
+/// Exactly one of `border` and `data_plane.member` is present.
+struct RouterConfig {
+  NodeConfig node;
+  std::optional<BorderConfig> border;
+  /// `signing_key` is not in the file: the process takes it from the identity directory.
+  DataPlaneConfig data_plane;
+  DataPlaneOptions options;
+};
+
+/// Throws `InputError` with file, line and cause. Opens none of the files that it refers to.
+[[nodiscard]] RouterConfig read_router_config(const Path& path);
+void write_router_config(const Path& path, const RouterConfig& config,
+                         Durability durability = Durability::kDurable);
+
+}  // namespace zanmere
