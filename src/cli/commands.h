@@ -1,0 +1,27 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <memory>
+#include <string>
+#include <utility>
+
+namespace zanmere {
+
+/// Adds a command that only holds other commands, such as `member`.
+inline CLI::App& add_group(CLI::App& parent, const std::string& name,
+                           const std::string& description) {
+  return *parent.add_subcommand(name, description)->require_subcommand(1);
+}
+
+/// Adds a command that calls `run(options)`. Returns the command and the options, to which the
+/// caller binds its arguments. `run` reports failure by throwing (see `CommandError`).
+template <typename Options, typename Function>
+std::pair<CLI::App&, Options&> add_command(CLI::App& parent, const std::string& name,
+                                           const std::string& description, Function run) {
+  const auto options = std::make_shared<Options>();
+  return {*parent.add_subcommand(name, description)->callback([=] { run(*options); }), *options};
+}
+
+// Each command file defines one registration function, declared here.
+
+}  // namespace zanmere

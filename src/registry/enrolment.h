@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "alliance/ledger.h"
+
+// The offline steps that bring an alliance into being, for operators and the lab alike.
+
+namespace zanmere {
+
+/// Returns the descriptor of a new alliance, with a random identifier.
+[[nodiscard]] AllianceDescriptor create_descriptor(const std::string& name,
+                                                   const ReplicaSet& replicas);
+
+/// Returns the change that adds the alliance `child` to its parent as the participant `name`.
+[[nodiscard]] AddParticipant make_child_admission(const std::string& name,
+                                                  const AllianceDescriptor& child,
+                                                  std::vector<RouterDescriptor> borders,
+                                                  std::vector<Prefix> prefixes);
+
+/// Calls `create_ledger` with fresh entropy and the current time. See `Genesis`.
+[[nodiscard]] Ledger create_first_ledger(const AllianceDescriptor& descriptor,
+                                         std::vector<Change> changes,
+                                         const AllianceState* parent = nullptr);
+
+/// Writes `ledger` as the first snapshot of the replica that will use `data_directory`, which is
+/// created if necessary. Throws `InputError` if the directory already holds a registry's data.
+void seed_replica(const std::filesystem::path& data_directory, const Ledger& ledger);
+
+}  // namespace zanmere
