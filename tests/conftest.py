@@ -1,0 +1,46 @@
+"""Fixtures of all process-level tests."""
+
+import contextlib
+import itertools
+import os
+from pathlib import Path
+
+import pytest
+
+from support.lab import Lab
+from support.namespaces import enter_private_namespaces
+
+
+@pytest.fixture(scope="session", autouse=True)
+def is_isolated():
+    """Moves each test process into namespaces of its own, where that is permitted."""
+    return enter_private_namespaces()
+
+
+@pytest.fixture
+def require_namespaces(is_isolated):
+    """Skips a test that changes firewall rules, devices or mounts unless they are private."""
+    if not is_isolated:
+        pytest.skip("creating network and mount namespaces needs root")
+
+
+@pytest.fixture(scope="session")
+def routing_data_directory():
+    """The directory of public routing tables that ZANMERE_DATA names. Skips if it is absent."""
+    directory = os.environ.get("ZANMERE_DATA", "")
+    if not os.path.isdir(directory):
+        pytest.skip(f"ZANMERE_DATA={directory!r} is not a directory")
+    return Path(directory).resolve()
+
+
+@pytest.fixture
+def create_lab(tmp_path):
+    """A factory of labs that are not up yet. Each is stopped and checked after the test."""
+    indices = itertools.count()
+    with contextlib.ExitStack() as stack:
+        yield lambda: stack.enter_context(Lab(tmp_path / f"lab{next(indices)}"))
+
+
+@pytest.fixture
+def lab(create_lab):
+    return create_lab()

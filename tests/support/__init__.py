@@ -1,0 +1,1 @@
+"""Tools for tests that treat the program as a black box."""

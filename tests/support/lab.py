@@ -1,0 +1,154 @@
+"""Drives a lab through the command line and signals. A `node` argument is a `Node` or its name."""
+
+import contextlib
+import json
+import os
+import re
+import signal
+from pathlib import Path
+
+from support.node import Node, is_process_running
+from support.program import run_zanmere
+from support.waiting import DEFAULT_TIMEOUT_S, wait_until
+
+SANITIZER_REPORT = re.compile(r"(ERROR|WARNING): \w+Sanitizer|: runtime error: ")
+LOG_EXCERPT_SIZE = 6000
+
+
+class Lab:
+    """On exit from its context, stops every process and fails if a node crashed.
+
+    End nodes with `kill` or `down`: any other exit counts as a crash.
+    """
+
+    def __init__(self, directory):
+        self.directory = Path(directory)
+        self._is_up = False
+        self._killed_names = set()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        try:
+            self._assert_no_crash()
+        finally:
+            try:
+                self.run("down", expected_status=None)
+            finally:
+                leaked_pids = self._kill_remaining_processes()
+                self.assert_no_sanitizer_report()
+        assert not leaked_pids, f"lab down left pids={leaked_pids} running"
+
+    def run(self, command, *arguments, **options):
+        """Runs `zanmere lab COMMAND DIRECTORY ARGUMENTS`, with the options of `run_zanmere`."""
+        return run_zanmere("lab", command, self.directory, *arguments, **options)
+
+    def up(self, *arguments, **options):
+        result = self.run("up", *arguments, **options)
+        if result.returncode == 0:
+            self._is_up = True
+            self._killed_names.clear()
+        return result
+
+    def down(self):
+        self._assert_no_crash()
+        self._is_up = False
+        self.run("down")
+
+    def admin(self, alliance, *arguments, **options):
+        return self.run("admin", alliance, *arguments, **options)
+
+    def join(self, name, alliance, *prefixes):
+        """Returns the new member, which may not be ready yet."""
+        self.run("join", name, "--alliance", alliance, *(f"--prefix={item}" for item in prefixes))
+        return self.get_node(name)
+
+    def read_registry(self, alliance, *arguments):
+        """Returns the parsed output of `member list --json`."""
+        return json.loads(self.admin(alliance, "member", "list", "--json", *arguments).stdout)
+
+    def list_nodes(self, kind=None, alliance=None):
+        nodes = map(Node, json.loads(self.run("status", "--json").stdout)["nodes"])
+        return [node for node in nodes
+                if kind in (None, node.kind) and alliance in (None, node.alliance)]
+
+    def get_node(self, node):
+        """Returns a new snapshot of `node`."""
+        return {current.name: current for current in self.list_nodes()}[str(node)]
+
+    def get_config_path(self, node):
+        return self.directory / "nodes" / str(node) / "config.toml"
+
+    def wait_for_leader(self, alliance):
+        def find_leader():
+            leaders = [node for node in self.list_nodes("replica", alliance) if node.leader]
+            return leaders[0] if len(leaders) == 1 else None
+
+        return wait_until(find_leader, f"{alliance} has one leader")
+
+    def wait_until_ready(self, *nodes, timeout_s=DEFAULT_TIMEOUT_S):
+        """Waits for `nodes` or, by default, for every node that was not killed."""
+        for node in self._refresh_nodes(nodes) if nodes else self._list_started_nodes():
+            wait_until(node.is_ready, f"{node} is ready", timeout_s)
+
+    def send_signal(self, signal_number, *nodes):
+        """Returns the process identifiers of `nodes`."""
+        pids = [node.pid for node in self._refresh_nodes(nodes)]
+        for pid in pids:
+            os.kill(pid, signal_number)
+        return pids
+
+    def pause(self, *nodes):
+        self.send_signal(signal.SIGSTOP, *nodes)
+
+    def resume(self, *nodes):
+        self.send_signal(signal.SIGCONT, *nodes)
+
+    def kill(self, *nodes, signal_number=signal.SIGKILL):
+        """Signals all of `nodes`, then waits until they have exited."""
+        self._killed_names.update(map(str, nodes))
+        pids = self.send_signal(signal_number, *nodes)
+        wait_until(lambda: not any(map(is_process_running, pids)), f"{nodes} have exited")
+
+    def start(self, *nodes, **options):
+        """Starts dead nodes without waiting for readiness."""
+        for node in nodes:
+            self.run("start", node, **options)
+            self._killed_names.discard(str(node))
+
+    def set_clock_offset(self, node, offset_ms):
+        """Steps the wall clock of a running node."""
+        path = self.get_config_path(node)
+        other_lines = re.sub(r"(?m)^clock_offset_ms\b.*\n", "", path.read_text())
+        path.write_text(f"clock_offset_ms = {offset_ms}\n{other_lines}")
+        self.send_signal(signal.SIGHUP, node)
+
+    def assert_no_sanitizer_report(self):
+        for path in self.directory.rglob("*.log"):
+            text = path.read_text(errors="replace")
+            if report := SANITIZER_REPORT.search(text):
+                raise AssertionError(f"{path}:\n{text[report.start():][:LOG_EXCERPT_SIZE]}")
+
+    def _refresh_nodes(self, nodes):
+        nodes_by_name = {node.name: node for node in self.list_nodes()}
+        return [nodes_by_name[str(node)] for node in nodes]
+
+    def _list_started_nodes(self):
+        return [node for node in self.list_nodes() if node.name not in self._killed_names]
+
+    def _assert_no_crash(self):
+        if self._is_up:
+            dead = [node for node in self._list_started_nodes() if not is_process_running(node.pid)]
+            assert not dead, f"nodes={dead} exited unexpectedly; logs are in {self.directory}"
+
+    def _kill_remaining_processes(self):
+        """Kills the processes that run a configuration of this lab, and returns their pids."""
+        argument_prefix = os.fsencode(f"\0run\0{self.directory.resolve()}/nodes/")
+        pids = []
+        for entry in filter(str.isdigit, os.listdir("/proc")):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if argument_prefix in Path("/proc", entry, "cmdline").read_bytes():
+                    os.kill(int(entry), signal.SIGKILL)
+                    pids.append(int(entry))
+        return pids

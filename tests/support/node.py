@@ -1,0 +1,63 @@
+"""One process of a lab, as `lab status` describes it."""
+
+import http.client
+import ipaddress
+from pathlib import Path
+
+ENDPOINT_FIELDS = ("metrics", "outside", "inside", "deliver", "upstream")
+HTTP_TIMEOUT_S = 10
+
+
+def parse_endpoint(text):
+    """Converts "address:port" to the tuple that the socket module takes."""
+    host, _, port = text.rpartition(":")
+    return host.strip("[]"), int(port)
+
+
+def is_process_running(pid):
+    """Returns whether any thread of process `pid` is alive, and so may still hold its sockets."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return not ("State:\tZ" in status and "Threads:\t1\n" in status)
+
+
+class Node:
+    """A snapshot with one attribute per status field. Endpoints are (host, port) tuples."""
+
+    def __init__(self, fields):
+        for key, value in fields.items():
+            setattr(self, key, parse_endpoint(value) if key in ENDPOINT_FIELDS and value else value)
+        self.data_directory = Path(self.data_directory)
+
+    def __repr__(self):
+        return self.name
+
+    def get_address(self, version=4):
+        """Returns the second address of the member's first prefix of that IP version."""
+        networks = map(ipaddress.ip_network, self.prefixes)
+        return next(network[1] for network in networks if network.version == version)
+
+    def fetch_page(self, path):
+        """Returns the status and the body of an HTTP GET on the metrics endpoint."""
+        connection = http.client.HTTPConnection(*self.metrics, timeout=HTTP_TIMEOUT_S)
+        try:
+            connection.request("GET", path)
+            response = connection.getresponse()
+            return response.status, response.read().decode()
+        finally:
+            connection.close()
+
+    def is_ready(self):
+        """Queries /readyz now, whereas `ready` dates from the snapshot."""
+        try:
+            return self.fetch_page("/readyz")[0] == http.HTTPStatus.OK
+        except (OSError, http.client.HTTPException):
+            return False
+
+    def fetch_metrics(self):
+        """Returns the current samples, keyed by name and labels as the node prints them."""
+        lines = self.fetch_page("/metrics")[1].splitlines()
+        samples = (line.rsplit(" ", 1) for line in lines if line and not line.startswith("#"))
+        return {series: float(value) for series, value in samples}

@@ -1,0 +1,28 @@
+"""Sends and receives single datagrams. `support.traffic` does the same for continuous load."""
+
+import contextlib
+import socket
+
+from support.waiting import DEFAULT_TIMEOUT_S
+
+MAX_DATAGRAM_SIZE = 65535
+RECEIVE_BUFFER_SIZE = 32 << 20
+SO_RCVBUFFORCE = 33
+
+
+def bind_receiver(endpoint):
+    """Returns a UDP socket, with a large buffer, whose `recv` raises after the default timeout."""
+    receiver = socket.socket(type=socket.SOCK_DGRAM)
+    receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_SIZE)
+    with contextlib.suppress(PermissionError):
+        receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, RECEIVE_BUFFER_SIZE)
+    receiver.settimeout(DEFAULT_TIMEOUT_S)
+    receiver.bind(endpoint)
+    return receiver
+
+
+def send_datagrams(endpoint, *datagrams):
+    """Sends `datagrams` in order, from one new source port."""
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for datagram in datagrams:
+            sender.sendto(datagram, endpoint)

@@ -1,0 +1,169 @@
+"""An open-loop sender and a recorder of deliveries, each on a thread while its context is open."""
+
+import contextlib
+import itertools
+import selectors
+import socket
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from support.flows import TRAILER, create_mesh_flows, create_spoofed_flows, parse_packet
+from support.report import Delivery, Report, SendLog
+from support.sockets import MAX_DATAGRAM_SIZE, bind_receiver
+from support.waiting import wait_until
+
+UDP_SEGMENT = 103
+UDP_GRO = 104
+# 40 packets of 1,500 bytes fit in one segmented send.
+MAX_SEGMENT_COUNT = 40
+DEFAULT_PACKET_RATE = 1000
+MIN_ROUND_INTERVAL_S = 0.001
+MAX_DELIVERY_DURATION_S = 0.1
+# Longer than a tag lives, so a packet that has not arrived by then is lost.
+DRAIN_TIMEOUT_S = 3
+
+
+class BackgroundTask:
+    """Runs `_run` until `_stop_event` is set. `stop` raises what `_run` raised."""
+
+    def __enter__(self):
+        self._stop_event = threading.Event()
+        executor = ThreadPoolExecutor(1)
+        self._future = executor.submit(self._run)
+        executor.shutdown(wait=False)
+        return self
+
+    def __exit__(self, *_):
+        self.stop()
+
+    def stop(self):
+        self._stop_event.set()
+        self._future.result()
+
+
+class Sender(BackgroundTask):
+    """Sends `packet_rate` packets per second, spread evenly over `flows`."""
+
+    def __init__(self, flows, packet_rate=DEFAULT_PACKET_RATE):
+        self.log = SendLog(flows)
+        self._rate_per_flow = packet_rate / len(flows)
+
+    def _run(self):
+        start_time = time.monotonic()
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            while not self._stop_event.is_set():
+                first = self.log.sequence_count
+                due_count = int((time.monotonic() - start_time) * self._rate_per_flow) + 1
+                if sequences := range(first, min(due_count, first + MAX_SEGMENT_COUNT)):
+                    self.log.record_round(time.time(), len(sequences))
+                    for flow in self.log.flows:
+                        self._send_packets(sender, flow, sequences)
+                self._stop_event.wait(max(MIN_ROUND_INTERVAL_S, 0.5 / self._rate_per_flow))
+
+    def _send_packets(self, sender, flow, sequences):
+        segment_size = (len(flow.template) + TRAILER.size).to_bytes(2, sys.byteorder)
+        sender.sendmsg(map(flow.build_packet, sequences),
+                       [(socket.SOL_UDP, UDP_SEGMENT, segment_size)], 0, flow.target)
+
+
+class Recorder(BackgroundTask):
+    """Records what arrives at the `deliver` and `upstream` endpoints of members.
+
+    `deliveries` maps each template to its `Delivery` list. The receiver of an `upstream` endpoint
+    is named "MEMBER.upstream".
+    """
+
+    def __init__(self, members=()):
+        self.deliveries = {}
+        self._selector = selectors.EpollSelector()
+        for member in members:
+            self.add_member(member)
+
+    def add_member(self, member):
+        endpoints = {member.name: member.deliver, f"{member}.upstream": member.upstream}
+        for name, endpoint in endpoints.items():
+            receiver = bind_receiver(endpoint)
+            receiver.setblocking(False)
+            receiver.setsockopt(socket.SOL_UDP, UDP_GRO, 1)
+            self._selector.register(receiver, selectors.EVENT_READ, name)
+
+    def has_delivered(self, flow, min_sequence=0):
+        deliveries = reversed(self.deliveries.get(flow.template, []))
+        return any(delivery.end_sequence > min_sequence for delivery in deliveries)
+
+    def _run(self):
+        try:
+            while not self._stop_event.is_set():
+                for key, _ in self._selector.select(timeout=0.05):
+                    self._receive_packets(key.fileobj, key.data)
+        finally:
+            for key in self._selector.get_map().values():
+                key.fileobj.close()
+            self._selector.close()
+
+    def _receive_packets(self, receiver, name):
+        data, ancillary, _, _ = receiver.recvmsg(MAX_DATAGRAM_SIZE, socket.CMSG_SPACE(4))
+        now = time.time()
+        size = int.from_bytes(ancillary[0][2], sys.byteorder) if ancillary else len(data)
+        for offset in range(0, len(data), size):
+            template, sequence = parse_packet(data[offset:offset + size])
+            deliveries = self.deliveries.setdefault(template, [])
+            last = deliveries[-1] if deliveries else None
+            if (last and last.end_sequence == sequence and last.receiver == name
+                    and now - last.start_time < MAX_DELIVERY_DURATION_S):
+                last.end_sequence, last.end_time = sequence + 1, now
+            else:
+                deliveries.append(Delivery(name, sequence, sequence + 1, now, now))
+
+
+class Traffic(contextlib.ExitStack):
+    """Records at `members` while senders run. `report` is set when the context exits.
+
+    The default `flows` are a full mesh and spoofed packets for every member. Entering the context
+    waits until each genuine one has been delivered.
+    """
+
+    def __init__(self, members, flows=None, packet_rate=DEFAULT_PACKET_RATE):
+        super().__init__()
+        if flows is None:
+            flows = create_mesh_flows(members)
+            for victim, receiver in itertools.pairwise([*members, members[0]]):
+                flows += create_spoofed_flows(victim, receiver)
+        self.recorder = Recorder(members)
+        self.report = None
+        self._main_sender = Sender(flows, packet_rate)
+        self._senders = []
+
+    def __enter__(self):
+        self.enter_context(self.recorder)
+        self.callback(self._drain_packets)
+        try:
+            self.wait_for_delivery(self.start_sender(self._main_sender))
+        except BaseException:
+            self.close()
+            raise
+        return self
+
+    def __exit__(self, *exception):
+        super().__exit__(*exception)
+        self.report = Report([sender.log for sender in self._senders], self.recorder.deliveries)
+
+    def start_sender(self, sender):
+        self._senders.append(sender)
+        return self.enter_context(sender)
+
+    def wait_for_delivery(self, sender=None):
+        """Waits until each genuine flow of `sender` delivers a packet sent after this call."""
+        log = (sender or self._main_sender).log
+        sequence = log.sequence_count
+        for flow in log.list_genuine_flows():
+            wait_until(lambda: self.recorder.has_delivered(flow, sequence), f"{flow} is delivered")
+
+    def _drain_packets(self):
+        deadline = time.monotonic() + DRAIN_TIMEOUT_S
+        while time.monotonic() < deadline and not all(
+                self.recorder.has_delivered(flow, sender.log.sequence_count - 1)
+                for sender in self._senders for flow in sender.log.list_genuine_flows()):
+            time.sleep(0.05)
