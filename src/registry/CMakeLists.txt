@@ -1,1 +1,3 @@
-add_module(registry zanmere_io)
+find_package(SQLite3 3.37 REQUIRED)
+add_module(registry zanmere_io SQLite::SQLite3
+           ${UNPACKED_PREFIX}/lib/${CMAKE_LIBRARY_ARCHITECTURE}/libraft.a)

@@ -47,6 +47,7 @@ struct ConsensusStatus {
 class Consensus {
  public:
   /// Does not call `host`. `random_seed` must differ between starts of a process.
+  /// Throws `StorageError` if `store` cannot be read.
   Consensus(std::size_t slot, LogStore& store, ConsensusHost& host, std::uint64_t random_seed);
   ~Consensus();
 
@@ -60,6 +61,9 @@ class Consensus {
   /// Queues a linearizable read for the next `poll` and returns its identifier, which increases.
   /// The caller abandons it when `term` changes or `is_leader` becomes false.
   std::uint64_t request_read();
+  /// Makes the next `poll` store a snapshot. Inside the restart gate only the snapshot is applied,
+  /// so it must include any command that changes which replicas the gate has to ask.
+  void request_snapshot();
 
   /// Writes the queued commands as one batch, starts the queued reads as one round, handles
   /// timeouts, and returns the time of the next timeout.

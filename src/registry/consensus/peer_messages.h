@@ -1,0 +1,72 @@
+#pragma once
+
+#include <variant>
+
+#include "registry/consensus/log_store.h"
+
+// The protocol between replicas. Append new fields and alternatives only (see alliance/codec.h).
+
+namespace zanmere::consensus {
+
+struct VoteRequest {
+  bool is_pre_vote = false;
+  LogPosition last_position;
+};
+
+struct VoteReply {
+  bool is_pre_vote = false;
+  bool is_granted = false;
+};
+
+struct AppendRequest {
+  /// The entry that precedes `entries`.
+  LogPosition previous_position;
+  std::uint64_t commit_index = 0;
+  std::vector<LogEntry> entries;
+};
+
+struct SnapshotRequest {
+  LogPosition position;
+  Bytes snapshot;
+};
+
+/// Answers `AppendRequest` and `SnapshotRequest`.
+struct AppendReply {
+  /// The request's previous index if the log lacks that entry, and otherwise zero.
+  std::uint64_t rejected_index = 0;
+  /// The last index that matches the leader's log or, in a rejection, that may match it.
+  std::uint64_t last_index = 0;
+};
+
+/// Asks whether the sender's term is still current.
+struct ReadRequest {
+  std::uint64_t read_id = 0;
+};
+
+struct ReadReply {
+  std::uint64_t read_id = 0;
+};
+
+/// Asks for the receiver's durable term and log position.
+struct GateRequest {
+  std::uint64_t nonce = 0;
+};
+
+struct GateReply {
+  std::uint64_t nonce = 0;
+  LogPosition last_position;
+};
+
+struct PeerMessage {
+  /// The sender's term. In a pre-vote it is the term of the proposed election.
+  std::uint64_t term = 0;
+  std::variant<VoteRequest, VoteReply, AppendRequest, SnapshotRequest, AppendReply, ReadRequest,
+               ReadReply, GateRequest, GateReply>
+      body;
+};
+
+[[nodiscard]] Bytes encode_peer_message(const PeerMessage& message);
+/// Throws `InputError` if `bytes` are malformed or describe a log that no replica can have.
+[[nodiscard]] PeerMessage decode_peer_message(ByteView bytes);
+
+}  // namespace zanmere::consensus

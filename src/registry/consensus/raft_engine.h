@@ -1,0 +1,71 @@
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "net/time.h"
+#include "registry/consensus/buffered_log.h"
+#include "registry/consensus/libraft.h"
+#include "registry/consensus/peer_messages.h"
+
+namespace zanmere::consensus {
+
+struct OutgoingMessage {
+  std::size_t slot = 0;
+  PeerMessage message;
+};
+
+/// Elections and log replication: libraft's `raft_step` over a `BufferedLog`. The engine reports
+/// every write to libraft as durable at once, so the caller must flush the log before it sends the
+/// messages or uses the commit index. It keeps from libraft all input that would make it abort.
+class RaftEngine {
+ public:
+  RaftEngine(std::size_t slot, BufferedLog& log, unsigned random_seed, BootTime now);
+  RaftEngine(const RaftEngine&) = delete;
+  RaftEngine& operator=(const RaftEngine&) = delete;
+  ~RaftEngine();
+
+  /// Sets the time of the following calls, and the position below which a log gets no vote.
+  void set_context(BootTime now, LogPosition required_position);
+
+  /// These throw `InputError` for a message that no correct replica sends.
+  void handle_message(std::size_t sender_slot, std::uint64_t term, const VoteRequest& request);
+  void handle_message(std::size_t sender_slot, std::uint64_t term, const VoteReply& reply);
+  void handle_message(std::size_t sender_slot, std::uint64_t term, AppendRequest request);
+  void handle_message(std::size_t sender_slot, std::uint64_t term, SnapshotRequest request);
+  void handle_message(std::size_t sender_slot, std::uint64_t term, AppendReply reply);
+
+  /// Requires `is_leader()` and at least one entry, all of the current term.
+  void submit_entries(std::vector<LogEntry> entries);
+  /// Handles the timeout if it is due, and returns the time of the next.
+  BootTime handle_timeout();
+  /// A `SnapshotRequest` among the messages is empty, for the caller to fill.
+  [[nodiscard]] std::vector<OutgoingMessage> take_messages() { return std::exchange(outbox_, {}); }
+
+  [[nodiscard]] bool is_leader() const { return raft_.state == RAFT_LEADER; }
+  [[nodiscard]] std::optional<std::size_t> get_leader_slot() const;
+  [[nodiscard]] std::uint64_t get_commit_index() const { return raft_commit_index(&raft_); }
+  /// Returns the last index that `slot` has acknowledged to this leader, or zero.
+  [[nodiscard]] std::uint64_t get_match_index(std::size_t slot) const;
+
+ private:
+  /// `entries` are those of `event`; the ones that libraft accepts move to the log.
+  raft_update run_step(raft_event event, std::span<LogEntry> entries = {});
+  raft_update receive_message(std::size_t sender_slot, raft_message message,
+                              std::span<LogEntry> entries = {});
+  void store_entries(const raft_update& update, std::span<LogEntry> entries);
+  [[nodiscard]] PeerMessage convert_message(const raft_message& message) const;
+  /// Returns whether a leader's request in `term` is current, and answers it if it is not.
+  bool accept_leader_term(std::size_t sender_slot, std::uint64_t term);
+  void adjust_election_timeout();
+  [[nodiscard]] bool is_timeout_due() const { return now_ >= raft_timeout(&raft_); }
+  [[nodiscard]] std::uint64_t get_term() const { return raft_current_term(&raft_); }
+
+  BufferedLog& log_;
+  raft raft_{};
+  raft_time now_;
+  LogPosition required_position_;
+  std::vector<OutgoingMessage> outbox_;
+};
+
+}  // namespace zanmere::consensus
