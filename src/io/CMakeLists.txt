@@ -1,1 +1,3 @@
-add_module(io zanmere_forward OpenSSL::SSL spdlog::spdlog)
+find_package(tomlplusplus REQUIRED)
+add_module(io zanmere_forward OpenSSL::SSL spdlog::spdlog tomlplusplus::tomlplusplus
+           prometheus-cpp-core)

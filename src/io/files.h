@@ -31,11 +31,18 @@ void write_file(const Path& path, std::string_view contents,
                 Durability durability = Durability::kDurable,
                 FileAccess access = FileAccess::kPublic);
 
+/// Like `write_file`, but fails if `path` exists.
+void create_file(const Path& path, std::string_view contents, Durability durability,
+                 FileAccess access);
+
 /// Creates `path` with mode 0700, and its missing parents, unless it exists.
 /// Throws `std::system_error`.
 void create_private_directory(const Path& path, Durability durability = Durability::kDurable);
 
 /// Makes every earlier write to the file system of `path` durable. Throws `std::system_error`.
 void sync_file_system(const Path& path);
+
+/// Raises the process's soft limit on open files to its hard limit.
+void raise_open_file_limit() noexcept;
 
 }  // namespace zanmere

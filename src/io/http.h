@@ -1,15 +1,8 @@
 #pragma once
 
 #include <string>
-#include <variant>
-
-#include "io/files.h"
-#include "net/address.h"
 
 namespace zanmere {
-
-/// A TCP endpoint, or the path of a Unix socket. The path may be longer than `sun_path`.
-using HttpAddress = std::variant<Endpoint, Path>;
 
 enum class HttpStatus : unsigned {
   kOk = 200,

@@ -5,12 +5,13 @@
 #include <vector>
 
 #include "io/http.h"
+#include "io/stream_address.h"
 #include "net/time.h"
 
 namespace zanmere {
 
 struct HttpRequest {
-  HttpAddress server;
+  StreamAddress server;
   /// Such as "/readyz".
   std::string target;
 };

@@ -70,7 +70,7 @@ void read_toml_file(const Path& path, std::string_view format,
 /// Keys and table names must be bare TOML keys; values may be any text.
 class TomlWriter {
  public:
-  TomlWriter(const Path& path, std::string_view format);
+  TomlWriter(Path path, std::string_view format);
 
   void add_string(std::string_view key, std::string_view value);
   void add_strings(std::string_view key, const std::vector<std::string>& values);

@@ -4,6 +4,8 @@
 
 namespace zanmere {
 
+constexpr std::string_view kReplicaConfigFormat = "zanmere-replica-config/1";
+
 /// The file that `zanmere replica run` reads. Paths are absolute here, and relative in the file.
 struct ReplicaConfig {
   NodeConfig node;

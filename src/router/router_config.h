@@ -7,6 +7,8 @@
 
 namespace zanmere {
 
+constexpr std::string_view kRouterConfigFormat = "zanmere-router-config/1";
+
 struct BorderConfig {
   /// The public file of the alliance on the border's upper side.
   Path parent_alliance_file;

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "alliance/transport.h"
+#include "io/event_loop.h"
+
+namespace zanmere {
+
+/// The limits of a transport, beside the message sizes in alliance/transport.h.
+struct TransportLimits {
+  /// For the TCP and TLS handshakes of an outgoing connection.
+  Duration connect_timeout = std::chrono::seconds(5);
+  /// From accepting a connection until `Transport::admit`.
+  Duration admission_timeout = std::chrono::seconds(10);
+  /// For sending what is queued after `Transport::close`.
+  Duration close_timeout = std::chrono::seconds(2);
+  /// One more resets the oldest of those from the source address that has the most.
+  std::size_t max_unadmitted_count = 1024;
+  /// One more admitted connection resets the oldest with that key.
+  std::size_t max_connections_per_key = 128;
+  /// Bytes of incomplete input and unsent output. The connection that exceeds it fails.
+  std::size_t max_buffered_size_per_key = 2 * kMaxMessageSize;
+};
+
+/// The `Transport` of a real process: mutually authenticated TLS 1.3 over TCP.
+///
+/// Each iteration of the event loop serves every established connection, and at most one handshake
+/// step of a client. A flood of handshakes therefore hardly delays known peers.
+class TlsTransport : public Transport {
+ public:
+  /// Accepts clients on `endpoint`. Throws `std::system_error`. Call it at most once.
+  virtual void listen(const Endpoint& endpoint) = 0;
+  /// Makes the event loop drive `node`. Call it once, before the loop runs. An `InputError` from
+  /// `node.handle_message` fails that connection.
+  virtual void start(ControlNode& node) = 0;
+};
+
+/// Makes the process ignore SIGPIPE, which OpenSSL's writes would raise.
+[[nodiscard]] std::unique_ptr<TlsTransport> make_tls_transport(EventLoop& loop,
+                                                               const SigningKey& key,
+                                                               const TransportLimits& limits = {});
+
+}  // namespace zanmere
