@@ -241,7 +241,7 @@ class Consensus::Implementation {
   }
 
   void compact_log(BootTime now) {
-    if (is_compaction_due()) log_.compact_entries(applied_position_.index, host_.save_snapshot());
+    if (is_compaction_due()) engine_->compact_log(applied_position_.index, host_.save_snapshot());
     is_snapshot_requested_ = false;
     if (flush_log(now)) log_.release_snapshot();
   }

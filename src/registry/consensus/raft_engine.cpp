@@ -213,6 +213,11 @@ void RaftEngine::submit_entries(std::vector<LogEntry> entries) {
   raft_set_heartbeat_timeout(&raft_, kHeartbeatInterval.count());
 }
 
+void RaftEngine::compact_log(std::uint64_t index, Bytes snapshot) {
+  log_.compact_entries(index, std::move(snapshot));
+  run_step({.type = RAFT_SNAPSHOT, .snapshot = {make_metadata(log_.get_snapshot_position())}});
+}
+
 BootTime RaftEngine::handle_timeout() {
   if (!is_leader() && log_.get_last_position() < required_position_) return BootTime::max();
   if (is_timeout_due()) run_step({.type = RAFT_TIMEOUT});

@@ -37,6 +37,8 @@ class RaftEngine {
 
   /// Requires `is_leader()` and at least one entry, all of the current term.
   void submit_entries(std::vector<LogEntry> entries);
+  /// Replaces the entries up to the committed `index` by `snapshot`.
+  void compact_log(std::uint64_t index, Bytes snapshot);
   /// Handles the timeout if it is due, and returns the time of the next.
   BootTime handle_timeout();
   /// A `SnapshotRequest` among the messages is empty, for the caller to fill.
