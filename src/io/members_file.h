@@ -1,10 +1,10 @@
 #pragma once
 
 #include <cstddef>
-#include <filesystem>
 #include <string>
 #include <vector>
 
+#include "io/files.h"
 #include "net/address.h"
 
 namespace zanmere {
@@ -29,6 +29,6 @@ struct MemberRecord {
 /// Reads a CSV file with the columns `alliance`, `member` and `prefix`, one row per prefix, and
 /// returns the members in order of appearance. Throws `InputError` with `FILE:LINE` and the cause
 /// for an invalid value, a member in two alliances, a prefix with two owners or an empty table.
-[[nodiscard]] std::vector<MemberRecord> read_members_file(const std::filesystem::path& path);
+[[nodiscard]] std::vector<MemberRecord> read_members_file(const Path& path);
 
 }  // namespace zanmere
