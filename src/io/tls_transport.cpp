@@ -27,6 +27,11 @@ struct Entry {
   [[nodiscard]] bool is_unadmitted() const { return !is_admitted && connection->is_open(); }
 };
 
+void count_message(TrafficCount& count, ByteView message) {
+  ++count.message_count;
+  count.byte_count += message.size();
+}
+
 class AsioTransport final : public TlsTransport, private TlsConnection::Observer {
  public:
   AsioTransport(EventLoop& loop, const SigningKey& key, const TransportLimits& limits)
@@ -44,9 +49,18 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
     accept_connections();
   }
 
-  void start(ControlNode& node) override {
+  void start(ControlNode& node, EventLoop::Handler after_poll) override {
     node_ = &node;
+    after_poll_ = std::move(after_poll);
     schedule_poll();
+  }
+
+  [[nodiscard]] TransportStatistics get_statistics() const override {
+    TransportStatistics statistics = statistics_;
+    for (const auto& [id, entry] : entries_) {
+      ++(entry.is_admitted ? statistics.admitted_count : statistics.unadmitted_count);
+    }
+    return statistics;
   }
 
   ConnectionId connect(const ServerAddress& server) override {
@@ -61,6 +75,7 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
     Entry* entry = find_active_entry(id);
     if (entry == nullptr) return;
     if (!is_within_buffer_limit(*entry, message.size())) return entry->connection->abort();
+    count_message(statistics_.sent, message);
     entry->connection->send(message);
   }
 
@@ -174,6 +189,7 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
   }
 
   void handle_message(ConnectionId id, ByteView message) override {
+    count_message(statistics_.received, message);
     try {
       node_->handle_message(id, message, read_clocks());
     } catch (const InputError&) {
@@ -183,7 +199,9 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
   }
 
   void handle_end(ConnectionId id) override {
-    if (!entries_.extract(id).mapped().has_events) return;
+    const Entry entry = std::move(entries_.extract(id).mapped());
+    if (!entry.is_admitted) ++statistics_.refused_count;
+    if (!entry.has_events) return;
     node_->handle_close(id, read_clocks());
     schedule_poll();
   }
@@ -195,6 +213,7 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
   void poll_node() {
     is_poll_scheduled_ = false;
     const BootTime deadline = node_->poll(read_clocks());
+    if (after_poll_) after_poll_();
     const BootTime now = read_clocks().boot;
     poll_timer_.expires_after(std::clamp<BootTime>(deadline, now, now + kMaxPollInterval) - now);
     poll_timer_.async_wait([this](SocketError error) {
@@ -206,6 +225,8 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
   TransportLimits limits_;
   TlsContext context_;
   ControlNode* node_ = nullptr;
+  EventLoop::Handler after_poll_;
+  TransportStatistics statistics_;
   std::optional<StreamListener> listener_;
   /// Identifiers increase, so the oldest connection is first.
   Entries entries_;

@@ -24,6 +24,21 @@ struct TransportLimits {
   std::size_t max_buffered_size_per_key = 2 * kMaxMessageSize;
 };
 
+struct TrafficCount {
+  std::uint64_t message_count = 0;
+  /// Without the overhead of framing, TLS and TCP.
+  std::uint64_t byte_count = 0;
+};
+
+struct TransportStatistics {
+  TrafficCount sent;
+  TrafficCount received;
+  std::size_t admitted_count = 0;
+  std::size_t unadmitted_count = 0;
+  /// Accepted connections that ended without being admitted.
+  std::uint64_t refused_count = 0;
+};
+
 /// The `Transport` of a real process: mutually authenticated TLS 1.3 over TCP.
 ///
 /// Each iteration of the event loop serves every established connection, and at most one handshake
@@ -33,8 +48,10 @@ class TlsTransport : public Transport {
   /// Accepts clients on `endpoint`. Throws `std::system_error`. Call it at most once.
   virtual void listen(const Endpoint& endpoint) = 0;
   /// Makes the event loop drive `node`. Call it once, before the loop runs. An `InputError` from
-  /// `node.handle_message` fails that connection.
-  virtual void start(ControlNode& node) = 0;
+  /// `node.handle_message` fails that connection. `after_poll` follows each `node.poll`.
+  virtual void start(ControlNode& node, EventLoop::Handler after_poll = {}) = 0;
+
+  [[nodiscard]] virtual TransportStatistics get_statistics() const = 0;
 };
 
 /// Makes the process ignore SIGPIPE, which OpenSSL's writes would raise.

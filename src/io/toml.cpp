@@ -172,6 +172,11 @@ void read_toml_file(const Path& path, std::string_view format,
   reject_unused_keys(document, document.root);
 }
 
+std::string read_toml_format(const Path& path) {
+  Document document{path, parse_file(path)};
+  return TomlReader::Table{document, document.root}.make_reader().get_string(kFormatKey);
+}
+
 TomlWriter::TomlWriter(Path path, std::string_view format) : path_(std::move(path)) {
   add_string(kFormatKey, format);
 }

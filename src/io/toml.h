@@ -66,6 +66,9 @@ class TomlReader {
 void read_toml_file(const Path& path, std::string_view format,
                     const std::function<void(const TomlReader&)>& read);
 
+/// Returns the `format` key of `path`.
+[[nodiscard]] std::string read_toml_format(const Path& path);
+
 /// Builds a file that `read_toml_file` accepts, with the keys in the order of the calls.
 /// Keys and table names must be bare TOML keys; values may be any text.
 class TomlWriter {

@@ -1,0 +1,137 @@
+#include "io/service.h"
+
+#include <csignal>
+
+#include "io/clock.h"
+#include "io/http_server.h"
+#include "io/log.h"
+
+namespace zanmere {
+namespace {
+
+constexpr std::chrono::milliseconds kDrainPollInterval{10};
+
+void add_traffic_metrics(Metrics& metrics, const char* direction, const TrafficCount& count) {
+  const Metrics::Labels labels{{"direction", direction}};
+  metrics.add_sample("zanmere_control_messages_total", "Control messages.", count.message_count,
+                     labels);
+  metrics.add_sample("zanmere_control_bytes_total", "Bytes of control messages, before TLS.",
+                     count.byte_count, labels);
+}
+
+void add_transport_metrics(Metrics& metrics, const TransportStatistics& statistics) {
+  add_traffic_metrics(metrics, "sent", statistics.sent);
+  add_traffic_metrics(metrics, "received", statistics.received);
+  metrics.add_sample("zanmere_control_connections", "Control connections with known peers.",
+                     statistics.admitted_count);
+  metrics.add_sample("zanmere_control_unadmitted_connections",
+                     "Control connections whose client has not proved a known key.",
+                     statistics.unadmitted_count);
+  metrics.add_sample("zanmere_control_refused_connections_total",
+                     "Control connections that ended before the client proved a known key.",
+                     statistics.refused_count);
+}
+
+class Process {
+ public:
+  Process(EventLoop& loop, const NodeConfig& config, const ServiceFactory& make_service)
+      : loop_(loop),
+        identity_(read_identity(config.identity_directory)),
+        transport_(make_tls_transport(loop, identity_.signing_key)),
+        http_server_(loop, config.metrics, std::bind_front(&Process::handle_request, this)),
+        service_(make_service({loop, *transport_, identity_})) {
+    transport_->start(service_->get_control_node(), [this] { handle_poll(); });
+  }
+
+  void reload_config() {
+    try {
+      service_->reload_config();
+      has_reload_failed_ = false;
+      log_info("reloaded the configuration");
+    } catch (const std::runtime_error& error) {
+      has_reload_failed_ = true;
+      log_warning(fmt::format("kept the old configuration: {}", error.what()));
+    }
+  }
+
+  void stop_when_drained() {
+    if (service_->drain()) return loop_.stop();
+    loop_.call_after(kDrainPollInterval, [this] { stop_when_drained(); });
+  }
+
+ private:
+  void handle_poll() {
+    service_->handle_poll();
+    check_readiness();
+  }
+
+  /// Logs a change of readiness, and returns why the node is not ready.
+  std::string check_readiness() {
+    std::string reason = service_->get_unready_reason();
+    readiness_log_.report_state(reason.empty() ? "ready" : "not ready: " + reason, reason.empty());
+    return reason;
+  }
+
+  HttpResponse handle_request(std::string_view path) {
+    if (path == "/metrics") {
+      return {HttpStatus::kOk, format_metrics(), "text/plain; version=0.0.4; charset=utf-8"};
+    }
+    if (path != "/readyz") return {HttpStatus::kNotFound, "expected /metrics or /readyz\n"};
+    const std::string reason = check_readiness();
+    if (!reason.empty()) return {HttpStatus::kServiceUnavailable, reason + "\n"};
+    return {HttpStatus::kOk, "ready\n"};
+  }
+
+  std::string format_metrics() {
+    Metrics metrics;
+    metrics.add_sample(kReadyMetric, "Whether /readyz succeeds.", check_readiness().empty());
+    metrics.add_sample("zanmere_config_reload_failed", "Whether the last reload was refused.",
+                       has_reload_failed_);
+    add_transport_metrics(metrics, transport_->get_statistics());
+    service_->collect_metrics(metrics);
+    return metrics.format_text();
+  }
+
+  EventLoop& loop_;
+  Identity identity_;
+  std::unique_ptr<TlsTransport> transport_;
+  /// Precedes `service_`, so that a second process with this configuration fails to listen before
+  /// it touches the data directory or shares a UDP port.
+  HttpServer http_server_;
+  std::unique_ptr<Service> service_;
+  TransitionLog readiness_log_;
+  bool has_reload_failed_ = false;
+};
+
+}  // namespace
+
+void run_service(const NodeConfig& config, const ServiceFactory& make_service) {
+  EventLoop loop;
+  std::optional<Process> process;
+  // A signal that arrives during the start is handled once the loop runs.
+  loop.handle_signal(SIGHUP, [&] { process->reload_config(); });
+  for (const int signal_number : {SIGTERM, SIGINT}) {
+    loop.handle_signal(signal_number, [&] {
+      log_info("stopping");
+      process->stop_when_drained();
+    });
+  }
+  // A write beyond the file size limit must fail like one to a full disk.
+  std::signal(SIGXFSZ, SIG_IGN);
+  raise_open_file_limit();
+  set_clock_offset(config.clock_offset);
+  process.emplace(loop, config, make_service);
+  loop.run();
+}
+
+void add_state_metrics(Metrics& metrics, const AllianceState& state,
+                       const Metrics::Labels& labels) {
+  metrics.add_sample("zanmere_state_incarnation", "Incarnation of the alliance state in use.",
+                     state.version.incarnation, labels);
+  metrics.add_sample("zanmere_state_revision", "Revision of the alliance state in use.",
+                     state.version.revision, labels);
+  metrics.add_sample("zanmere_protected_ranges", "Address ranges in the protected set.",
+                     state.protected_ranges.get_range_count(), labels);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,152 @@
+#include "router/router_service.h"
+
+#include "io/clock.h"
+#include "io/http_server.h"
+#include "io/public_files.h"
+#include "io/random.h"
+#include "io/service.h"
+#include "router/diagnosis.h"
+#include "router/router_config.h"
+#include "router/router_status.h"
+#include "router/state_installer.h"
+
+namespace zanmere {
+namespace {
+
+std::vector<AttachmentConfig> read_attachments(const RouterConfig& config) {
+  const AllianceDescriptor alliance = read_alliance_file(config.node.alliance_file);
+  if (!config.border) return {{Side::kUpper, alliance}};
+  const Path& parent_file = config.border->parent_alliance_file;
+  const AllianceDescriptor parent = read_alliance_file(parent_file);
+  if (parent.id == alliance.id) {
+    throw InputError("{}: parent_alliance_file describes the same alliance as alliance_file",
+                     parent_file.string());
+  }
+  return {{Side::kLower, alliance}, {Side::kUpper, parent}};
+}
+
+DataPlaneConfig add_signing_key(DataPlaneConfig config, const PublicKey& signing_key) {
+  config.signing_key = signing_key;
+  return config;
+}
+
+void report_lease(TransitionLog& log, const AttachmentStatus& attachment, BootTime now) {
+  const auto report = [&](std::string_view message, bool is_healthy = false) {
+    log.report_state(fmt::format("alliance {}: {}", attachment.alliance_name, message), is_healthy);
+  };
+  if (attachment.is_removed) return report("this router has been removed");
+  if (now >= attachment.lease_deadline) return report("no lease");
+  if (attachment.lease_source == LeaseSource::kWitnesses && !attachment.is_registry_connected) {
+    return report("the registry is unreachable, and witnesses renew the lease");
+  }
+  report("holding a lease", /*is_healthy=*/true);
+}
+
+class RouterService final : public Service {
+ public:
+  RouterService(const ServiceContext& context, Path config_file, RouterConfig config)
+      : config_file_(std::move(config_file)),
+        config_(std::move(config)),
+        signing_key_(context.identity.signing_key.public_key),
+        data_plane_(add_signing_key(config_.data_plane, signing_key_), config_.options),
+        installer_(config_.node, context.identity, data_plane_),
+        agent_(signing_key_, installer_.load_stored_states(read_attachments(config_)),
+               context.transport, installer_, generate_random<std::uint64_t>()) {
+    if (config_.border) context.transport.listen(config_.border->control);
+    start_diagnosis_server(context.loop);
+    log_info(fmt::format("{} router started on {}", config_.border ? "border" : "member",
+                         to_string(config_.data_plane.outside)));
+  }
+
+  ControlNode& get_control_node() override { return agent_; }
+
+  void handle_poll() override {
+    installer_.retry_missing_keys();
+    for (const AttachmentStatus& attachment : agent_.get_status()) {
+      report_lease(lease_logs_[attachment.side], attachment, read_clocks().boot);
+    }
+  }
+
+  [[nodiscard]] std::string get_unready_reason() const override {
+    return data_plane_.get_status().unready_reason;
+  }
+
+  void collect_metrics(Metrics& metrics) const override {
+    add_router_metrics(metrics, get_status());
+  }
+
+  void reload_config() override {
+    RouterConfig config = read_router_config(config_file_);
+    const auto clock_offset = std::exchange(config.node.clock_offset, config_.node.clock_offset);
+    if (config.node != config_.node || config.border != config_.border ||
+        config.data_plane != config_.data_plane) {
+      throw InputError(
+          "{}: only clock_offset_ms, customer_prefixes and deliver_bare_without_lease can change "
+          "without a restart",
+          config_file_.string());
+    }
+    data_plane_.set_options(config.options);
+    set_clock_offset(clock_offset);
+  }
+
+  bool drain() override {
+    if (!std::exchange(is_draining_, true)) data_plane_.start_drain();
+    return data_plane_.is_drained();
+  }
+
+ private:
+  [[nodiscard]] RouterStatus get_status() const {
+    return {read_clocks().boot, signing_key_, data_plane_.get_status(), agent_.get_status(),
+            installer_.has_cache_write_failed()};
+  }
+
+  /// The router forwards without its data directory, so a failure is only logged and retried.
+  void start_diagnosis_server(EventLoop& loop) {
+    try {
+      create_private_directory(config_.node.data_directory, Durability::kBuffered);
+      diagnosis_server_.emplace(loop, get_diagnosis_socket(config_.node.data_directory),
+                                std::bind_front(&RouterService::handle_diagnosis_request, this));
+    } catch (const std::system_error& error) {
+      diagnosis_log_.report_state(error.what(), /*is_healthy=*/false);
+      loop.call_after(kStateWriteInterval, [this, &loop] { start_diagnosis_server(loop); });
+    }
+  }
+
+  [[nodiscard]] HttpResponse handle_diagnosis_request(std::string_view target) const {
+    if (target == kStatusTarget) {
+      return {HttpStatus::kOk, format_status_json(get_status()), "application/json"};
+    }
+    if (target == kPrefixesTarget) {
+      if (auto prefixes = format_own_prefixes(get_status())) return {.body = *std::move(prefixes)};
+    }
+    return {HttpStatus::kNotFound};
+  }
+
+  Path config_file_;
+  RouterConfig config_;
+  PublicKey signing_key_;
+  DataPlane data_plane_;
+  StateInstaller installer_;
+  RouterAgent agent_;
+  std::optional<HttpServer> diagnosis_server_;
+  TransitionLog diagnosis_log_;
+  std::map<Side, TransitionLog> lease_logs_;
+  bool is_draining_ = false;
+};
+
+}  // namespace
+
+void run_router(const Path& config_file) {
+  const RouterConfig config = read_router_config(config_file);
+  run_service(config.node, [&](const ServiceContext& context) {
+    return std::make_unique<RouterService>(context, config_file, config);
+  });
+}
+
+void check_router_config(const Path& config_file) {
+  const RouterConfig config = read_router_config(config_file);
+  std::ignore = read_identity(config.node.identity_directory);
+  read_attachments(config);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,146 @@
+#include "router/router_status.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "io/service.h"
+#include "net/search.h"
+
+namespace zanmere {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double count_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+double get_lease_seconds(const AttachmentStatus& attachment, BootTime now) {
+  return count_seconds(std::max(attachment.lease_deadline, now) - now);
+}
+
+LeaseSource get_lease_source(const AttachmentStatus& attachment, BootTime now) {
+  return now < attachment.lease_deadline ? attachment.lease_source : LeaseSource::kNone;
+}
+
+std::optional<RouterLocation> find_own_router(const AttachmentStatus& attachment,
+                                              const RouterStatus& status) {
+  return attachment.state ? attachment.state->state.find_router(status.signing_key) : std::nullopt;
+}
+
+void add_packet_metrics(Metrics& metrics, const DataPlaneStatus& status) {
+  metrics.add_sample(kForwardedMetric, "Packets forwarded or delivered.", status.forwarded_count);
+  for (const auto& [reason, count] : status.drop_counts) {
+    metrics.add_sample(kDroppedMetric, "Packets dropped, by reason.", count, {{"reason", reason}});
+  }
+  metrics.add_sample("zanmere_socket_dropped_datagrams_total",
+                     "Datagrams that the kernel dropped from full receive queues.",
+                     status.socket_drop_count);
+  metrics.add_sample("zanmere_failovers_total", "Times that flows were moved away from a peer.",
+                     status.failover_count);
+}
+
+void add_peer_metrics(Metrics& metrics, const std::vector<PeerStatus>& peers) {
+  std::size_t down_count = 0;
+  Duration max_offset{};
+  for (const PeerStatus& peer : peers) {
+    if (!peer.is_live.value_or(true)) ++down_count;
+    if (peer.clock_offset) max_offset = std::max(max_offset, std::chrono::abs(*peer.clock_offset));
+  }
+  metrics.add_sample(kPeerMetric, "Peers with tag state machines.", peers.size());
+  metrics.add_sample("zanmere_peers_down", "Peers that failed their last probes.", down_count);
+  metrics.add_sample("zanmere_peer_max_clock_offset_seconds",
+                     "Largest measured difference from a peer's clock.", count_seconds(max_offset));
+}
+
+void add_attachment_metrics(Metrics& metrics, const AttachmentStatus& attachment, BootTime now) {
+  const Metrics::Labels labels{{"alliance", attachment.alliance_name},
+                               {"side", get_side_name(attachment.side)}};
+  metrics.add_sample("zanmere_lease_remaining_seconds", "Time until the lease expires.",
+                     get_lease_seconds(attachment, now), labels);
+  metrics.add_sample("zanmere_lease_from_witnesses",
+                     "Whether witnesses, and not the registry, granted the lease.",
+                     get_lease_source(attachment, now) == LeaseSource::kWitnesses, labels);
+  metrics.add_sample("zanmere_registry_connected", "Whether the router reaches the registry.",
+                     attachment.is_registry_connected, labels);
+  metrics.add_sample("zanmere_witness_attesting",
+                     "Whether the router is a witness that may attest.", attachment.is_attesting,
+                     labels);
+  metrics.add_sample("zanmere_router_removed", "Whether the registry has removed the router.",
+                     attachment.is_removed, labels);
+  if (!attachment.state) return;
+  add_state_metrics(metrics, attachment.state->state, labels);
+  metrics.add_sample("zanmere_state_size_bytes", "Encoded size of the alliance state in use.",
+                     attachment.state->encoding.size(), labels);
+}
+
+Json describe_lease_source(LeaseSource source) {
+  if (source == LeaseSource::kNone) return nullptr;
+  return source == LeaseSource::kRegistry ? "registry" : "witnesses";
+}
+
+Json describe_attachment(const AttachmentStatus& attachment, const RouterStatus& status) {
+  const Version version = attachment.state ? attachment.state->state.version : Version{};
+  const auto location = find_own_router(attachment, status);
+  return {{"name", attachment.alliance_name},
+          {"side", get_side_name(attachment.side)},
+          {"participant", location ? Json(location->participant->name) : Json()},
+          {"router", location ? Json(location->router->descriptor.name) : Json()},
+          {"incarnation", version.incarnation},
+          {"revision", version.revision},
+          {"lease_remaining_seconds", get_lease_seconds(attachment, status.time)},
+          {"lease_source", describe_lease_source(get_lease_source(attachment, status.time))},
+          {"registry_connected", attachment.is_registry_connected},
+          {"attesting", attachment.is_attesting},
+          {"removed", attachment.is_removed},
+          {"last_error", attachment.last_error}};
+}
+
+Json describe_peer(const PeerStatus& peer) {
+  return {{"name", peer.name},
+          {"participant", peer.participant},
+          {"side", get_side_name(peer.side)},
+          {"endpoint", to_string(peer.endpoint)},
+          {"live", peer.is_live ? Json(*peer.is_live) : Json()},
+          {"clock_offset_seconds",
+           peer.clock_offset ? Json(count_seconds(*peer.clock_offset)) : Json()}};
+}
+
+}  // namespace
+
+void add_router_metrics(Metrics& metrics, const RouterStatus& status) {
+  add_packet_metrics(metrics, status.data_plane);
+  add_peer_metrics(metrics, status.data_plane.peers);
+  for (const AttachmentStatus& attachment : status.attachments) {
+    add_attachment_metrics(metrics, attachment, status.time);
+  }
+  metrics.add_sample("zanmere_state_cache_write_failed",
+                     "Whether the last attempt to store a state on disk failed.",
+                     status.has_cache_write_failed);
+}
+
+std::string format_status_json(const RouterStatus& status) {
+  const DataPlaneStatus& data_plane = status.data_plane;
+  Json document{{"ready", data_plane.unready_reason.empty()},
+                {"unready_reason", data_plane.unready_reason},
+                {"forwarded_count", data_plane.forwarded_count},
+                {"drop_counts", data_plane.drop_counts},
+                {"socket_drop_count", data_plane.socket_drop_count},
+                {"alliances", Json::array()},
+                {"peers", Json::array()}};
+  for (const AttachmentStatus& attachment : status.attachments) {
+    document["alliances"].push_back(describe_attachment(attachment, status));
+  }
+  for (const PeerStatus& peer : data_plane.peers) document["peers"].push_back(describe_peer(peer));
+  // An error can quote a peer's text, which need not be UTF-8.
+  return document.dump(/*indent=*/-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
+}
+
+std::optional<std::string> format_own_prefixes(const RouterStatus& status) {
+  const auto location =
+      find_own_router(*find_by(status.attachments, &AttachmentStatus::side, Side::kUpper), status);
+  if (!location) return std::nullopt;
+  std::string text;
+  for (const Prefix& prefix : location->participant->prefixes) text += to_string(prefix) + "\n";
+  return text;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,58 @@
+#include "router/state_cache.h"
+
+#include <functional>
+
+#include "io/log.h"
+#include "net/error.h"
+
+namespace zanmere {
+
+StateCache::StateCache(Path path, Duration write_interval)
+    : path_(std::move(path)),
+      write_interval_(write_interval),
+      writer_(std::bind_front(&StateCache::run_writer, this)) {}
+
+SignedStatePointer StateCache::read_state(const AllianceId& alliance) const {
+  try {
+    if (!exists(path_)) return nullptr;
+    SignedStatePointer state = decode_state_file(as_bytes(read_file(path_)));
+    if (state->state.id != alliance) throw InputError("it belongs to another alliance");
+    return state;
+  } catch (const std::runtime_error& error) {
+    log_warning(fmt::format("ignored the stored state {}: {}", path_.string(), error.what()));
+    return nullptr;
+  }
+}
+
+void StateCache::store_state(SignedStatePointer state) {
+  const std::lock_guard lock(mutex_);
+  unsaved_state_ = std::move(state);
+  condition_.notify_one();
+}
+
+void StateCache::run_writer(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  const auto has_unsaved_state = [this] { return unsaved_state_ != nullptr; };
+  while (condition_.wait(lock, stop_token, has_unsaved_state) && !stop_token.stop_requested()) {
+    write_unsaved_state(lock);
+    condition_.wait_for(lock, stop_token, write_interval_, [] { return false; });
+  }
+  if (has_unsaved_state()) write_unsaved_state(lock);
+}
+
+void StateCache::write_unsaved_state(std::unique_lock<std::mutex>& lock) {
+  const SignedStatePointer state = unsaved_state_;
+  lock.unlock();
+  try {
+    create_private_directory(path_.parent_path(), Durability::kBuffered);
+    write_file(path_, as_text(encode_state_file(*state)), Durability::kBuffered,
+               FileAccess::kPrivate);
+    if (has_write_failed_.exchange(false)) log_info("resumed writing " + path_.string());
+  } catch (const std::system_error& error) {
+    if (!has_write_failed_.exchange(true)) log_warning(error.what());
+  }
+  lock.lock();
+  if (!has_write_failed_ && unsaved_state_ == state) unsaved_state_.reset();
+}
+
+}  // namespace zanmere

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "alliance/signed_state.h"
+#include "io/files.h"
+#include "net/time.h"
+
+namespace zanmere {
+
+constexpr std::chrono::seconds kStateWriteInterval{3};
+
+/// A router's copy of one alliance's state on disk. It is only a cache, so a thread of its own
+/// writes it, without fsync, and no failure reaches the caller.
+class StateCache {
+ public:
+  explicit StateCache(Path path, Duration write_interval = kStateWriteInterval);
+
+  /// Returns null if the file is missing, damaged or of another alliance.
+  [[nodiscard]] SignedStatePointer read_state(const AllianceId& alliance) const;
+
+  /// Never waits for the disk. The newest state is written as soon as `write_interval` has passed
+  /// since the last attempt, and by the destructor. A failed write is repeated.
+  void store_state(SignedStatePointer state);
+
+  [[nodiscard]] bool has_write_failed() const noexcept { return has_write_failed_; }
+
+ private:
+  void run_writer(const std::stop_token& stop_token);
+  void write_unsaved_state(std::unique_lock<std::mutex>& lock);
+
+  Path path_;
+  Duration write_interval_;
+  std::atomic<bool> has_write_failed_ = false;
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+  SignedStatePointer unsaved_state_;
+  std::jthread writer_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,83 @@
+#include "router/state_installer.h"
+
+#include "net/search.h"
+#include "router/router_status.h"
+
+namespace zanmere {
+
+StateInstaller::StateInstaller(const NodeConfig& config, Identity identity, DataPlane& data_plane)
+    : config_(config), identity_(std::move(identity)), data_plane_(data_plane) {}
+
+std::vector<AttachmentConfig> StateInstaller::load_stored_states(
+    std::vector<AttachmentConfig> attachments) {
+  for (auto& [side, descriptor, stored_state] : attachments) {
+    caches_.emplace(side, config_.data_directory / fmt::format("{}.state", get_side_name(side)));
+    stored_state = states_[side] = caches_.at(side).read_state(descriptor.id);
+  }
+  return attachments;
+}
+
+void StateInstaller::install_state(Side side, const SignedStatePointer& state) {
+  const bool is_stored = std::exchange(states_.at(side), state) == state;
+  load_missing_keys();
+  data_plane_.install_state(side, state, identity_.exchange_keys);
+  if (!is_stored) caches_.at(side).store_state(state);
+  const Version& version = state->state.version;
+  log_info(fmt::format("alliance {}: installed revision {} of incarnation {}{}", state->state.name,
+                       version.revision, version.incarnation, is_stored ? " from disk" : ""));
+}
+
+void StateInstaller::set_authorization(const Authorization& authorization) {
+  data_plane_.set_authorization(authorization);
+}
+
+void StateInstaller::retry_missing_keys() {
+  if (!load_missing_keys()) return;
+  for (const auto& [side, state] : states_) {
+    if (state) data_plane_.install_state(side, state, identity_.exchange_keys);
+  }
+}
+
+bool StateInstaller::has_cache_write_failed() const {
+  return std::ranges::any_of(caches_,
+                             [](const auto& entry) { return entry.second.has_write_failed(); });
+}
+
+bool StateInstaller::has_key(const PublicKey& exchange_key) const {
+  return find_by(identity_.exchange_keys, &ExchangeKey::public_key, exchange_key) != nullptr;
+}
+
+std::optional<PublicKey> StateInstaller::find_missing_key() const {
+  for (const auto& [side, state] : states_) {
+    if (!state) continue;
+    const auto location = state->state.find_router(identity_.signing_key.public_key);
+    if (!location) continue;
+    for (const Seed& seed : location->router->seeds) {
+      if (!has_key(seed.exchange_key)) return seed.exchange_key;
+    }
+  }
+  return std::nullopt;
+}
+
+bool StateInstaller::load_missing_keys() {
+  if (!find_missing_key()) return false;
+  const std::size_t old_count = identity_.exchange_keys.size();
+  std::string cause = "it is not in " + config_.identity_directory.string();
+  try {
+    for (const ExchangeKey& key : read_identity(config_.identity_directory).exchange_keys) {
+      if (!has_key(key.public_key)) identity_.exchange_keys.push_back(key);
+    }
+  } catch (const std::runtime_error& error) {
+    cause = error.what();
+  }
+  if (const auto key = find_missing_key()) {
+    key_log_.report_state(fmt::format("cannot load exchange key {}: {}", format_hex(*key), cause),
+                          /*is_healthy=*/false);
+  } else {
+    key_log_.report_state("loaded exchange key " +
+                          format_hex(identity_.exchange_keys.back().public_key));
+  }
+  return identity_.exchange_keys.size() > old_count;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "alliance/router_agent.h"
+#include "io/identity.h"
+#include "io/log.h"
+#include "io/node_config.h"
+#include "router/data_plane.h"
+#include "router/state_cache.h"
+
+namespace zanmere {
+
+/// Passes each state to the data plane, with the private keys that it needs, and to the disk.
+class StateInstaller final : public Enforcer {
+ public:
+  /// `config` and `data_plane` must outlive the object.
+  StateInstaller(const NodeConfig& config, Identity identity, DataPlane& data_plane);
+
+  /// Opens the cache of each side, and returns `attachments` with their stored states.
+  /// Call it once, before `install_state`.
+  [[nodiscard]] std::vector<AttachmentConfig> load_stored_states(
+      std::vector<AttachmentConfig> attachments);
+
+  void install_state(Side side, const SignedStatePointer& state) override;
+  void set_authorization(const Authorization& authorization) override;
+
+  /// Installs the states again if an exchange key that was missing has appeared on disk.
+  void retry_missing_keys();
+
+  [[nodiscard]] bool has_cache_write_failed() const;
+
+ private:
+  [[nodiscard]] bool has_key(const PublicKey& exchange_key) const;
+  [[nodiscard]] std::optional<PublicKey> find_missing_key() const;
+  /// Reads the identity directory if a key is missing. Returns whether it found any new key.
+  bool load_missing_keys();
+
+  const NodeConfig& config_;
+  Identity identity_;
+  DataPlane& data_plane_;
+  std::map<Side, SignedStatePointer> states_;
+  std::map<Side, StateCache> caches_;
+  TransitionLog key_log_;
+};
+
+}  // namespace zanmere
