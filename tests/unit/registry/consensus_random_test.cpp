@@ -1,0 +1,104 @@
+#include <gtest/gtest.h>
+
+#include "unit/registry/consensus_group.h"
+
+namespace zanmere::consensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kScheduleCount = 200;
+constexpr int kStepCount = 400;
+
+class RandomSchedule : TestGroup {
+ public:
+  using TestGroup::TestGroup;
+
+  /// Returns the number of commands that were committed during the faults.
+  std::size_t run_faults() {
+    start_new_group();
+    duplication_probability = 0.05;
+    choose_delay = [&] { return 1ms * (1 + random() % (random() % 20 == 0 ? 4000 : 20)); };
+    is_deliverable = [&](const Envelope& envelope) {
+      return !is_cut_[envelope.sender][envelope.receiver] && random() % 20 != 0;
+    };
+    for (int step = 0; step < kStepCount; ++step) {
+      change_fault(nodes[random() % kReplicaCount]);
+      for (Node& node : nodes) {
+        if (get_status(node.slot).is_leader) submit_requests(node.slot);
+      }
+      run_for(1ms * (random() % (random() % 2 == 0 ? 30 : 1500)));
+    }
+    return committed_state.size();
+  }
+
+  void expect_convergence() {
+    heal_network();
+    choose_delay = [] { return 1ms; };
+    for (Node& node : nodes) repair_node(node);
+    run_for(15s);
+    const std::string expected_state = committed_state + "end";
+    propose_command(wait_for_leader(), "end");
+    EXPECT_TRUE(wait_for_state(expected_state));
+  }
+
+ private:
+  void submit_requests(std::size_t slot) {
+    request_read(slot);
+    for (auto count = random() % 4; count > 0; --count) {
+      propose_command(slot, std::string(1, static_cast<char>(random())));
+    }
+  }
+
+  void repair_node(Node& node) {
+    node.is_paused = false;
+    node.store.is_full = false;
+    is_cut_[node.slot] = {};
+    if (!node.consensus) start_replica(node.slot);
+  }
+
+  /// Does nothing while another disk is faulty, which it is until its replica has caught up.
+  void replace_disk(std::size_t slot, const StoredLog& log) {
+    if (slot != faulty_slot_ && nodes[faulty_slot_].state.size() < healthy_state_size_) return;
+    faulty_slot_ = slot;
+    // Entries that are not yet committed may still be, by acknowledgements that are in transit.
+    healthy_state_size_ = committed_state.size() + 1;
+    for (const Node& node : nodes) healthy_state_size_ += node.store.log.entries.size();
+    restart_with_log(slot, log);
+  }
+
+  void change_fault(Node& node) {
+    const std::function<void()> faults[] = {
+        [&] { stop_replica(node.slot); },
+        [&] { start_replica(node.slot); },
+        [&] { node.is_paused = true; },
+        [&] { node.store.is_full = true; },
+        [&] { is_cut_[node.slot][get_peer_slots(node.slot)[random() % 2]] = true; },
+        [&] { is_cut_[node.slot].fill(true); },
+        [&] { backups_[node.slot] = node.store.log; },
+        [&] { replace_disk(node.slot, backups_[node.slot]); },
+        [&] { replace_disk(node.slot, {}); },
+    };
+    if (node.consensus && random() % 8 == 0) node.consensus->request_snapshot();
+    random() % 4 == 0 ? faults[random() % std::size(faults)]() : repair_node(node);
+  }
+
+  std::array<std::array<bool, kReplicaCount>, kReplicaCount> is_cut_{};
+  std::array<StoredLog, kReplicaCount> backups_;
+  std::size_t faulty_slot_ = 0;
+  std::size_t healthy_state_size_ = 0;
+};
+
+TEST(ConsensusRandomTest, LosesNothingAndConvergesUnderRandomFaults) {
+  std::size_t command_count = 0;
+  for (std::uint64_t seed = 0; seed < kScheduleCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed=" + std::to_string(seed));
+    RandomSchedule schedule(seed);
+    EXPECT_NO_THROW(command_count += schedule.run_faults());
+    EXPECT_NO_THROW(schedule.expect_convergence());
+  }
+  EXPECT_GT(command_count, 50 * kScheduleCount);
+}
+
+}  // namespace
+}  // namespace zanmere::consensus

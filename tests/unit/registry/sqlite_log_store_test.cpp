@@ -1,0 +1,102 @@
+#include "registry/consensus/sqlite_log_store.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "net/error.h"
+
+namespace zanmere {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class SqliteLogStoreTest : public testing::Test {
+ protected:
+  SqliteLogStoreTest() { create_group(store.emplace(directory), as_bytes("genesis")); }
+  ~SqliteLogStoreTest() override { std::filesystem::remove_all(directory); }
+
+  StoredLog reopen_store() { return store.emplace(directory).load_log(); }
+
+  void save_entries(std::uint64_t first_index, const std::vector<LogEntry>& entries) {
+    store->save_update({{3, 1}, {1, 2}, std::nullopt, first_index, entries});
+  }
+
+  /// Closes the store and changes the first byte of `text` in its file.
+  void corrupt_text(std::string_view text) {
+    store.reset();
+    std::fstream file(directory / "log.sqlite");
+    const std::string content(std::istreambuf_iterator<char>(file), {});
+    file.seekp(content.find(text)).put('?');
+  }
+
+  const std::filesystem::path directory =
+      testing::TempDir() + "sqlite_log_store_test." + std::to_string(getpid());
+  std::optional<SqliteLogStore> store;
+};
+
+TEST_F(SqliteLogStoreTest, NewStoreIsEmpty) {
+  EXPECT_EQ(SqliteLogStore(directory / "new").load_log(), StoredLog());
+}
+
+TEST_F(SqliteLogStoreTest, RefusesSecondGroup) {
+  EXPECT_THROW(create_group(*store, as_bytes("other")), InputError);
+  EXPECT_EQ(as_text(reopen_store().snapshot), "genesis");
+}
+
+TEST_F(SqliteLogStoreTest, ReplacesSuffix) {
+  save_entries(3, {{2}, {2, Bytes{1}}, {2, Bytes{2}}});
+  save_entries(4, {{3, Bytes()}});
+  const StoredLog log = reopen_store();
+  EXPECT_EQ(log.vote, (Vote{3, 1}));
+  EXPECT_EQ(log.entries, (std::vector<LogEntry>{{2}, {3, Bytes()}}));
+}
+
+TEST_F(SqliteLogStoreTest, CompactionKeepsLaterEntriesAndFreesSpace) {
+  save_entries(3, {{2, Bytes(20 << 20)}, {2, Bytes{7}}});
+  store->save_update({{3}, {2, 3}, Bytes{9}, 5});
+  EXPECT_EQ(reopen_store(), (StoredLog{{3}, {2, 3}, {9}, {{2, Bytes{7}}}}));
+  EXPECT_LT(std::filesystem::file_size(directory / "log.sqlite"), 64 << 10);
+}
+
+TEST_F(SqliteLogStoreTest, RefusesSecondUser) {
+  store.emplace(directory);
+  EXPECT_THAT([&] { SqliteLogStore second_store(directory); },
+              ThrowsMessage<StorageError>(HasSubstr("log.sqlite: database is locked")));
+}
+
+TEST_F(SqliteLogStoreTest, ReportsCorruptRecord) {
+  corrupt_text("genesis");
+  EXPECT_THAT([&] { reopen_store(); },
+              ThrowsMessage<StorageError>(
+                  AllOf(HasSubstr("log.sqlite is corrupt"), HasSubstr("checksum"))));
+}
+
+TEST_F(SqliteLogStoreTest, ReportsCorruptFileHeader) {
+  corrupt_text("SQLite format");
+  EXPECT_THAT([&] { reopen_store(); },
+              ThrowsMessage<StorageError>(HasSubstr("log.sqlite is corrupt")));
+}
+
+TEST_F(SqliteLogStoreTest, FailedWriteChangesNothingAndCanBeRepeated) {
+  const std::vector<LogEntry> entries{{2, Bytes(1 << 20)}};
+  rlimit original_limit{};
+  getrlimit(RLIMIT_FSIZE, &original_limit);
+  const rlimit low_limit{256 << 10, original_limit.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+
+  setrlimit(RLIMIT_FSIZE, &low_limit);
+  EXPECT_THROW(save_entries(3, entries), StorageError);
+  setrlimit(RLIMIT_FSIZE, &original_limit);
+  EXPECT_TRUE(store->load_log().entries.empty());
+
+  save_entries(3, entries);
+  EXPECT_EQ(reopen_store().entries, entries);
+}
+
+}  // namespace
+}  // namespace zanmere
