@@ -1,0 +1,119 @@
+#include "registry/client.h"
+
+#include <list>
+
+#include "support/input_error.h"
+#include "support/scripted_node.h"
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+/// The replies to each successive request. The last element repeats.
+using Replies = std::vector<std::vector<Message>>;
+
+const ChangeRequest kRequest{"key-1", {RemoveParticipant{"as64500"}}};
+const Message kRedirect = Redirect{};
+const Message kSaved = ChangeReply{ChangeStatus::kSaved, 7, "waiting for b0"};
+const Message kComplete = ChangeReply{ChangeStatus::kComplete, 7};
+const Message kRefused = ChangeReply{ChangeStatus::kRefused, 0, "no such member"};
+const Message kLeaderDenial = AccessDenied{.is_leader = true};
+const Replies kSilent(1);
+
+class RegistryClientTest : public testing::Test {
+ protected:
+  ServerAddress start_replica(const Replies& replies) {
+    const auto reply = [replies, index = std::size_t{0}](
+                           Transport& transport, ConnectionId connection, const Bytes&) mutable {
+      for (const Message& message : replies[std::min(index++, replies.size() - 1)]) {
+        transport.send(connection, encode_message(message));
+      }
+    };
+    return replicas.emplace_back(NodeScript{.handle_message = reply}).get_address();
+  }
+
+  /// Returns a client of a group with one dead and one silent replica.
+  RegistryClient start_group(const Replies& replies) {
+    const ServerAddress dead{{}, closed_port.get_endpoint()};
+    return {{.name = "test", .replicas = {dead, start_replica(kSilent), start_replica(replies)}},
+            make_signing_key({1})};
+  }
+
+  LoopbackSocket closed_port;
+  std::list<ScriptedNode> replicas;
+};
+
+TEST_F(RegistryClientTest, RepeatsTheSameRequestThroughAnElection) {
+  const RegistryClient client = start_group({{kRedirect}, {AccessDenied{}}, {kComplete}});
+
+  const ChangeResult result = client.submit_change(kRequest, kTestTimeout);
+
+  EXPECT_EQ(result.outcome, ChangeOutcome::kComplete);
+  EXPECT_EQ(result.revision, 7);
+  EXPECT_EQ(replicas.back().get_events().messages, std::vector(3, encode_message(kRequest)));
+}
+
+TEST_F(RegistryClientTest, FollowsARedirectToAReplacementReplica) {
+  const RegistryClient client = start_group({{Redirect{start_replica({{kComplete}})}}});
+
+  EXPECT_EQ(client.submit_change(kRequest, kTestTimeout).outcome, ChangeOutcome::kComplete);
+}
+
+TEST_F(RegistryClientTest, ReportsEachNewProgressOnce) {
+  const RegistryClient client = start_group({{kSaved, kRedirect}, {kSaved, kComplete}});
+  std::vector<std::string> details;
+
+  const ChangeResult result = client.submit_change(kRequest, kTestTimeout, [&](const auto& saved) {
+    details.push_back(saved.detail);
+    return true;
+  });
+
+  EXPECT_EQ(result.outcome, ChangeOutcome::kComplete);
+  EXPECT_THAT(details, testing::ElementsAre("waiting for b0"));
+}
+
+TEST_F(RegistryClientTest, StopsWaitingWhenTheProgressHandlerSaysSo) {
+  const ChangeResult result =
+      start_group({{kSaved, kComplete}}).submit_change(kRequest, kTestTimeout, [](auto&) {
+        return false;
+      });
+
+  EXPECT_EQ(result.outcome, ChangeOutcome::kSaved);
+  EXPECT_EQ(result.detail, "waiting for b0");
+}
+
+TEST_F(RegistryClientTest, ReportsARefusalOnlyIfNothingCanHaveChanged) {
+  const std::pair<Replies, ChangeOutcome> test_cases[] = {
+      {{{kRefused}}, ChangeOutcome::kRefused},
+      {{{kLeaderDenial}}, ChangeOutcome::kRefused},
+      {{{kRedirect}, {kLeaderDenial}}, ChangeOutcome::kUnknown},
+      {{{kSaved, kRedirect}, {kLeaderDenial}}, ChangeOutcome::kSaved},
+      {{{kSaved, kRedirect}, {kRefused}}, ChangeOutcome::kSaved},
+  };
+  for (const auto& [replies, expected_outcome] : test_cases) {
+    EXPECT_EQ(start_group(replies).submit_change(kRequest, kTestTimeout).outcome, expected_outcome);
+  }
+}
+
+TEST_F(RegistryClientTest, TimeoutLeavesTheOutcomeUnknownAndNamesTheReplicas) {
+  const RegistryClient client = start_group({{kRedirect}});
+
+  const ChangeResult result = client.submit_change(kRequest, 100ms);
+
+  EXPECT_EQ(result.outcome, ChangeOutcome::kUnknown);
+  EXPECT_THAT(result.detail, HasSubstr(to_string(closed_port.get_endpoint())));
+  EXPECT_THROW(std::ignore = client.read_ledger({}, 100ms), RegistryUnavailableError);
+}
+
+TEST_F(RegistryClientTest, ReadsTheLedgerUnlessTheLeaderDeniesAccess) {
+  const RegistryClient client =
+      start_group({{LedgerReply{.ledger = {.confirmed_revision = 5}}}, {kLeaderDenial}});
+
+  EXPECT_EQ(client.read_ledger({}, kTestTimeout).ledger.confirmed_revision, 5);
+  EXPECT_INPUT_ERROR(client.read_ledger({}, kTestTimeout), "access denied");
+}
+
+}  // namespace
+}  // namespace zanmere

@@ -1,0 +1,60 @@
+#include "router/router_config.h"
+
+#include "registry/replica_config.h"
+#include "support/input_error.h"
+#include "support/temporary_directory.h"
+
+namespace zanmere {
+namespace {
+
+Endpoint make_endpoint(std::uint16_t port) { return {parse_address("192.0.2.1"), port}; }
+
+class ConfigTest : public testing::Test {
+ protected:
+  TemporaryDirectory directory;
+  Path root = directory.get_path();
+  Path path = root / "config.toml";
+  NodeConfig node{root / "identity", root / "data", root / "alliance.toml", make_endpoint(1),
+                  std::chrono::milliseconds(-400)};
+  RouterConfig router{
+      .node = node,
+      .data_plane = {
+          .outside = make_endpoint(2), .worker_count = 3, .path_mtu = 9000, .use_offload = false}};
+};
+
+TEST_F(ConfigTest, MemberSurvivesWriting) {
+  router.data_plane.member = MemberEndpoints{make_endpoint(3), make_endpoint(4), make_endpoint(5)};
+  router.options = {{parse_prefix("2001:db8::/32"), parse_prefix("198.51.100.0/24")}, true};
+  write_router_config(path, router);
+
+  const RouterConfig loaded = read_router_config(path);
+
+  EXPECT_EQ(loaded.node, node);
+  EXPECT_EQ(loaded.data_plane, router.data_plane);
+  EXPECT_EQ(loaded.options.customer_prefixes, router.options.customer_prefixes);
+  EXPECT_TRUE(loaded.options.deliver_bare_without_lease);
+}
+
+TEST_F(ConfigTest, BorderSurvivesWriting) {
+  router.border = {root / "parent.toml", make_endpoint(3)};
+  write_router_config(path, router);
+
+  EXPECT_EQ(read_router_config(path).border, router.border);
+}
+
+TEST_F(ConfigTest, RouterNeedsARole) {
+  write_router_config(path, router);
+
+  EXPECT_INPUT_ERROR(read_router_config(path), "exactly one of the tables");
+}
+
+TEST_F(ConfigTest, ReplicaSurvivesWritingAndIsNoRouter) {
+  const ReplicaConfig replica{node, make_endpoint(2)};
+  write_replica_config(path, replica);
+
+  EXPECT_EQ(read_replica_config(path), replica);
+  EXPECT_INPUT_ERROR(read_router_config(path), "config.toml:1: format: expected");
+}
+
+}  // namespace
+}  // namespace zanmere
