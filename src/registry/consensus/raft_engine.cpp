@@ -193,7 +193,7 @@ void RaftEngine::handle_message(std::size_t sender_slot, std::uint64_t term,
 
 void RaftEngine::handle_message(std::size_t sender_slot, std::uint64_t term, AppendReply reply) {
   if (term == get_term() && reply.rejected_index != 0) {
-    // libraft aborts if a delayed rejection contradicts a later acknowledgement.
+    // A delayed rejection that contradicts a later acknowledgement would stall replication.
     const std::uint64_t match_index = get_match_index(sender_slot);
     if (reply.rejected_index <= match_index) return;
     reply.last_index = std::max(reply.last_index, match_index);

@@ -17,7 +17,7 @@ struct OutgoingMessage {
 
 /// Elections and log replication: libraft's `raft_step` over a `BufferedLog`. The engine reports
 /// every write to libraft as durable at once, so the caller must flush the log before it sends the
-/// messages or uses the commit index. It keeps from libraft all input that would make it abort.
+/// messages or uses the commit index. It keeps from libraft input that breaks its assertions.
 class RaftEngine {
  public:
   RaftEngine(std::size_t slot, BufferedLog& log, unsigned random_seed, BootTime now);

@@ -146,7 +146,17 @@ TEST_F(ConsensusMessageTest, LeaderIgnoresRejectionThatWasOvertakenByAcknowledge
   send_message(1, {term, AppendReply{.last_index = 3}});
   run_for(2 * kHeartbeatInterval);
   send_message(1, {term, AppendReply{.rejected_index = 3, .last_index = 2}});
-  EXPECT_TRUE(get_status(0).is_leader);
+  propose_command(0, "a");
+  EXPECT_EQ(wait_for_message<AppendRequest>().entries, std::vector{make_entry(term, 'a')});
+}
+
+TEST_F(ConsensusMessageTest, FollowerThatMayNotCampaignVotesOnceItsLeaderIsSilent) {
+  restart_with_log(0, {});
+  open_gate(2);
+  send_message(1, {4, AppendRequest{kFirstPosition}});
+  EXPECT_FALSE(request_vote(2, 5));
+  run_for(2 * kElectionTimeout);
+  EXPECT_TRUE(request_vote(2, 5));
 }
 
 TEST_F(ConsensusMessageTest, RefusesMessagesThatNoCorrectReplicaSends) {

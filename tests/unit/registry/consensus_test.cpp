@@ -136,8 +136,8 @@ TEST_F(ConsensusTest, FollowerThatCompactedUnacknowledgedEntriesCatchesUp) {
   run_for(1s);
   ASSERT_GT(nodes[follower].store.log.snapshot_position.index, 128);
   heal_network();
-  stop_replica(other_follower);
   commit_command("b");
+  EXPECT_TRUE(wait_for_state(committed_state));
 }
 
 TEST_F(ConsensusTest, RequestedSnapshotIsAppliedInsideGate) {
