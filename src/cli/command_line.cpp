@@ -15,6 +15,7 @@ void dispatch_command(const std::vector<std::string>& arguments) {
 
   add_group(app, "router", "Run, inspect and administer routers");
   add_group(app, "replica", "Run and replace registry replicas");
+  add_diagnosis_commands(app);
 
   try {
     app.parse(std::vector(arguments.rbegin(), arguments.rend()));

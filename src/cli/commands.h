@@ -23,5 +23,6 @@ std::pair<CLI::App&, Options&> add_command(CLI::App& parent, const std::string& 
 }
 
 // Each command file defines one registration function, declared here.
+void add_diagnosis_commands(CLI::App& app);
 
 }  // namespace zanmere

@@ -63,6 +63,8 @@ class ReplicaService final : public Service {
     };
     add_state_metrics(metrics, ledger.state, labels);
     add_sample(kLeaderMetric, "Whether the replica leads its registry.", consensus.is_leader);
+    add_sample("zanmere_replica_has_leader", "Whether the replica knows a leader.",
+               consensus.leader_slot.has_value());
     add_sample("zanmere_replica_gated", "Whether the restart gate is closed.", consensus.is_gated);
     add_sample("zanmere_replica_term", "Raft term.", consensus.term);
     add_sample("zanmere_replica_commit_index", "Raft commit index.", consensus.commit_index);

@@ -1,0 +1,110 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "io/http_client.h"
+#include "router/diagnosis.h"
+#include "router/router_config.h"
+
+namespace zanmere {
+namespace {
+
+constexpr std::chrono::seconds kRouterTimeout{10};
+
+struct DiagnosisOptions {
+  std::string config_file;
+  bool use_json = false;
+};
+
+std::string query_router(const DiagnosisOptions& options, std::string_view target) {
+  const Path socket =
+      get_diagnosis_socket(read_router_config(options.config_file).node.data_directory);
+  auto response =
+      std::move(fetch_responses({{socket, std::string(target)}}, kRouterTimeout).front());
+  if (!response) {
+    throw InputError("{}: no answer; the router must be running, and you must be its user or root",
+                     socket.string());
+  }
+  if (response->status != HttpStatus::kOk) throw InputError("{}", response->body);
+  return std::move(response->body);
+}
+
+/// Returns a JSON string or number as the text of a table cell, and null as "-".
+std::string format_cell(const Json& value) {
+  if (value.is_boolean()) return value ? "yes" : "no";
+  if (value.is_null()) return "-";
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+std::string format_lease(const Json& alliance) {
+  if (alliance.at("removed")) return "none: removed";
+  if (alliance.at("lease_source").is_null()) return "none";
+  return fmt::format("{:.1f} s from {}", alliance.at("lease_remaining_seconds").get<double>(),
+                     format_cell(alliance.at("lease_source")));
+}
+
+Table tabulate_alliances(const Json& alliances) {
+  Table table{{"ALLIANCE", "SIDE", "AS", "REVISION", "LEASE", "REGISTRY", "WITNESS", "LAST ERROR"}};
+  for (const Json& alliance : alliances) {
+    const auto get_cell = [&](const char* key) { return format_cell(alliance.at(key)); };
+    table.push_back({get_cell("name"), get_cell("side"), get_cell("participant"),
+                     get_cell("revision"), format_lease(alliance),
+                     alliance.at("registry_connected") ? "connected" : "unreachable",
+                     get_cell("attesting"), get_cell("last_error")});
+  }
+  return table;
+}
+
+Table tabulate_peers(const Json& peers) {
+  Table table{{"PEER", "SIDE", "PARTICIPANT", "ENDPOINT", "LIVE", "CLOCK OFFSET"}};
+  for (const Json& peer : peers) {
+    const auto get_cell = [&](const char* key) { return format_cell(peer.at(key)); };
+    const Json& offset = peer.at("clock_offset_seconds");
+    table.push_back({get_cell("name"), get_cell("side"), get_cell("participant"),
+                     get_cell("endpoint"), get_cell("live"),
+                     offset.is_null() ? "-" : fmt::format("{:+.3f} s", offset.get<double>())});
+  }
+  return table;
+}
+
+Table tabulate_counters(const Json& status) {
+  Table table;
+  table.push_back({"OUTCOME", "COUNT"});
+  table.push_back({"forwarded", format_cell(status.at("forwarded_count"))});
+  table.push_back({"lost in socket queues", format_cell(status.at("socket_drop_count"))});
+  for (const auto& [reason, count] : status.at("drop_counts").items()) {
+    if (count != 0) table.push_back({"dropped: " + reason, format_cell(count)});
+  }
+  return table;
+}
+
+void print_status(const DiagnosisOptions& options) {
+  const Json status = Json::parse(query_router(options, kStatusTarget));
+  if (options.use_json) return print_json(status);
+  fmt::print("{}{}\n", status.at("ready") ? "ready" : "not ready: ",
+             format_cell(status.at("unready_reason")));
+  for (const Table& table : {tabulate_alliances(status.at("alliances")), tabulate_counters(status),
+                             tabulate_peers(status.at("peers"))}) {
+    fmt::print("\n");
+    print_table(table);
+  }
+}
+
+void add_diagnosis_options(CLI::App& command, DiagnosisOptions& options) {
+  command.add_option("CONFIG,--config", options.config_file, "The running router's configuration")
+      ->envname("ZANMERE_CONFIG")
+      ->required();
+  command.add_flag("--json", options.use_json, "Print JSON");
+}
+
+}  // namespace
+
+void add_diagnosis_commands(CLI::App& app) {
+  CLI::App& router = *app.get_subcommand("router");
+  auto [status, status_options] = add_command<DiagnosisOptions>(
+      router, "status", "Show a running router's leases, revisions, counters and peers",
+      print_status);
+  add_diagnosis_options(status, status_options);
+}
+
+}  // namespace zanmere
