@@ -1,0 +1,58 @@
+# Consensus on libraft's `raft_step`
+
+## Problem
+
+A registry must keep every acknowledged change while replicas crash, pause, fill their disks or
+return with an old or empty one. 198 replicas share one machine in the lab, and the same code has to
+run in a deterministic simulation.
+
+## Choices
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| When to write | One fsync per libraft update, or one per batch of events | Per batch. libraft is told at once that a write is durable, and no message or commit leaves the replica before the flush. Vote, entries and snapshot share one transaction. |
+| Full disk | Restart libraft from the disk and probe for space, or keep the failed write and repeat it | Repeat it. The replica is then equivalent to one paused inside a write, which Raft already tolerates. A small probe could succeed where the real write fails. |
+| Reads | A barrier entry, or a round trip that confirms the term | The round trip: no write, and one round serves all waiting reads. |
+| Snapshot for a follower | Read from disk, cached in memory, or encoded from the state machine | Encoded on demand, so a replica holds no second copy of a 20 MB ledger. |
+| Entries kept after compaction | A fixed tail, or none | None. A leader instead postpones compaction up to eightfold while a follower is behind. |
+| Timeouts | One election timeout, or two | 1 to 2 s while there is a leader or candidate; 150 to 300 ms when there is neither, as after the gate. Pre-vote makes an early attempt harmless. |
+
+The alternatives were rejected on paper and not built.
+
+## What libraft 0.22.1 needs around it
+
+Found by reading its source. Debian builds it without assertions, so a broken assumption stalls or
+corrupts instead of aborting. Each workaround was removed once to see a test fail.
+
+| Behaviour | Test that fails without the workaround |
+|---|---|
+| A snapshot at index 1 is never sent to an empty follower | `EmptyReplicasWaitUntilOneIsSeeded` |
+| The reply to a snapshot of an earlier term has an uninitialized index | `ReplyToSnapshotOfEarlierTermAcknowledgesNothing` |
+| A request that starts before the follower's snapshot is rejected | `FollowerThatCompactedUnacknowledgedEntriesCatchesUp` |
+| A delayed rejection moves `next_index` back to `match_index` | `LeaderIgnoresRejectionThatWasOvertakenByAcknowledgement` |
+| An idle follower falls into the probe state, where an entry waits for the next heartbeat | `FollowersApplyWithoutWaitingForHeartbeat` |
+| A snapshot in transit is sent again with each heartbeat | `SendsSlowLargeSnapshotOnce` |
+| A pre-vote reply echoes the candidate's term | `BestLogWithLowerTermWinsElection` |
+| A follower forgets its leader only by campaigning | `FollowerThatMayNotCampaignVotesOnceItsLeaderIsSilent` |
+
+## Restart gate and reads
+
+| Check removed | Directed test | 200 random schedules |
+|---|---|---|
+| Wait for both peers | fails | fail |
+| Join in a new term | fails | fail |
+| No vote for a log behind the best | fails | fail |
+| No campaign with a log behind the best | fails | pass |
+| Query again while behind | fails | pass |
+| Nonce in replies | fails | pass |
+| A follower confirms reads of its own term only | fails | fail |
+
+Random faults missed three of seven, so the directed tests are not redundant. The unchanged code
+passed 30,000 random schedules of 400 steps.
+
+## Mistakes
+
+- The first version compacted the log without telling libraft. Two directed tests and the first
+  random schedule failed.
+- Three workarounds at first survived their removal in the directed tests. Two tests were too weak,
+  and one was missing.
