@@ -51,6 +51,8 @@ struct LabSettings {
   /// Decides which node gets which clock offset. Keys are always random.
   std::uint64_t seed = 0;
   std::uint16_t first_port = 10'000;
+
+  bool operator==(const LabSettings&) const = default;
 };
 
 struct Manifest {
@@ -82,6 +84,9 @@ struct Lab {
   [[nodiscard]] Path get_identity_directory(const LabNode& node) const;
   [[nodiscard]] Path get_data_directory(const LabNode& node) const;
   [[nodiscard]] Path get_log_file(const LabNode& node) const;
+
+  /// Throws `InputError` unless the lab has `alliance`.
+  void require_alliance(std::string_view alliance) const;
 
   [[nodiscard]] bool is_local(const LabNode& node) const;
   [[nodiscard]] std::vector<LabNode> list_local_nodes() const;

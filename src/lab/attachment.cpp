@@ -1,0 +1,116 @@
+#include "lab/attachment.h"
+
+#include "io/identity.h"
+#include "lab/delegation.h"
+#include "lab/directory_lock.h"
+#include "lab/placement.h"
+#include "lab/processes.h"
+#include "lab/provisioning.h"
+#include "lab/resources.h"
+#include "net/error.h"
+#include "net/search.h"
+#include "registry/enrolment.h"
+
+namespace zanmere {
+namespace {
+
+/// Returns the states of the federation without those of `alliance` and below.
+AllianceStates read_other_states(const Lab& lab, const Registries& registries,
+                                 const std::string& alliance) {
+  if (alliance == kRootAlliance) throw InputError("the root alliance has no parent");
+  const std::string parent = get_parent_alliance(alliance);
+  std::vector<std::string> others = lab.manifest.alliances;
+  std::erase_if(others, [&](const auto& path) { return is_within_alliance(path, alliance); });
+  AllianceStates states = registries.read_states(others);
+  if (!states.contains(parent)) throw InputError("the federation has no alliance {}", parent);
+  const Participant* existing = states.at(parent).find_participant(get_participant_name(alliance));
+  if (existing != nullptr && existing->kind == ParticipantKind::kMember) {
+    throw InputError("alliance {} has a member {}", parent, existing->name);
+  }
+  return states;
+}
+
+Topology read_subtree(const Path& members_file, const std::string& alliance) {
+  Topology topology = read_topology(members_file);
+  for (const MemberRecord& member : topology.members) {
+    if (!is_within_alliance(member.alliance, alliance)) {
+      throw InputError("{}:{}: alliance {} is neither {} nor below it", members_file.string(),
+                       member.line, member.alliance, alliance);
+    }
+  }
+  std::erase_if(topology.alliances,
+                [&](const auto& entry) { return !is_within_alliance(entry.first, alliance); });
+  return topology;
+}
+
+}  // namespace
+
+void create_alliance(const Path& directory, const std::string& alliance, const Path& members_file,
+                     const Path& program, Duration timeout) {
+  Lab lab = read_lab(directory);
+  const Topology topology = read_subtree(members_file, alliance);
+  // Refuses conflicting prefixes before anything is written.
+  std::ignore = plan_delegation(read_other_states(lab, Registries(lab, timeout), alliance),
+                                alliance, topology.alliances.at(alliance));
+
+  const FileDescriptor lock = lock_lab(lab);
+  Manifest& manifest = lab.manifest;
+  if (std::ranges::count(manifest.alliances, alliance) > 0) {
+    throw InputError("alliance {} already exists; omit --members to attach it", alliance);
+  }
+  for (const MemberRecord& member : topology.members) {
+    if (find_by(manifest.nodes, &LabNode::name, member.name) ||
+        find_by(manifest.reserved_nodes, &LabNode::name, member.name)) {
+      throw InputError("{}:{}: the lab already has a node {}", members_file.string(), member.line,
+                       member.name);
+    }
+  }
+  std::vector<LabNode> nodes = plan_nodes(topology, manifest);
+  assign_hosts(nodes, {manifest.local_host});
+  assign_ports(nodes, manifest);
+  std::ranges::copy(nodes, std::back_inserter(manifest.nodes));
+  check_resources(lab, nodes);
+
+  const Lab staging = locate_staging(lab.directory, manifest.settings);
+  remove_all(staging.directory);
+  provision_alliances(staging, topology, nodes,
+                      read_identity(lab.get_administrator_directory()).signing_key.public_key);
+  install_nodes(staging, lab, nodes);
+  for (const auto& [path, prefixes] : topology.alliances) {
+    install_alliance_file(staging, lab, path);
+    manifest.alliances.push_back(path);
+  }
+  remove_all(staging.directory);
+  sync_file_system(lab.directory);
+  write_manifest(lab);
+  start_nodes(lab, nodes, program);
+}
+
+void attach_alliance(const Path& directory, const std::string& alliance, Duration timeout) {
+  const Lab lab = read_lab(directory);
+  lab.require_alliance(alliance);
+  const Registries registries(lab, timeout);
+  const AllianceStates states = read_other_states(lab, registries, alliance);
+  const AllianceState child = registries.read_state(alliance);
+  std::vector<Prefix> prefixes;
+  for (const Participant& participant : child.participants) {
+    std::ranges::copy(participant.prefixes, std::back_inserter(prefixes));
+  }
+  const DelegationPlan plan = plan_delegation(states, alliance, prefixes);
+
+  const std::string parent = get_parent_alliance(alliance);
+  const std::string name = get_participant_name(alliance);
+  if (states.at(parent).find_child(child.replicas.front().key) == nullptr) {
+    std::vector<RouterDescriptor> borders;
+    for (const Router& border : child.participants.front().routers)
+      borders.push_back(border.descriptor);
+    registries.submit_changes(parent,
+                              {make_child_admission(name, child.get_descriptor(), borders, {})},
+                              ChangeOutcome::kComplete);
+  }
+  delegate_prefixes(registries, plan, alliance, prefixes);
+  registries.submit_changes(alliance, {AttachParent{states.at(parent).get_descriptor()}},
+                            ChangeOutcome::kComplete);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,103 @@
+#include "lab/creation.h"
+
+#include "alliance/codec.h"
+#include "io/identity.h"
+#include "lab/directory_lock.h"
+#include "lab/placement.h"
+#include "lab/provisioning.h"
+#include "lab/resources.h"
+
+namespace zanmere {
+namespace {
+
+Digest compute_specification_digest(const LabSpecification& specification) {
+  return compute_digest(encode_value(/*format_version=*/1, specification));
+}
+
+/// The result has no endpoints yet.
+Manifest plan_manifest(const LabSpecification& specification) {
+  Manifest manifest{.settings = specification.settings,
+                    .specification_digest = compute_specification_digest(specification)};
+  for (const auto& [alliance, prefixes] : specification.topology.alliances) {
+    manifest.alliances.push_back(alliance);
+  }
+  manifest.nodes = plan_nodes(specification.topology, manifest);
+  return manifest;
+}
+
+/// Other files may share the directory, but none is overwritten.
+void require_no_lab_files(const Lab& lab) {
+  for (const Path& path :
+       {lab.get_manifest_file(), lab.get_administrator_directory(),
+        lab.get_alliance_file(kRootAlliance).parent_path(), lab.get_node_directory({})}) {
+    if (exists(path)) throw InputError("cannot create a lab, because {} exists", path.string());
+  }
+}
+
+/// The manifest comes last, so that a directory with a manifest is complete.
+void install_lab(const Lab& staging, const Lab& lab) {
+  install_nodes(staging, lab, lab.list_local_nodes());
+  for (const std::string& alliance : lab.manifest.alliances) {
+    install_alliance_file(staging, lab, alliance);
+  }
+  copy(staging.get_administrator_directory(), lab.get_administrator_directory());
+  sync_file_system(lab.directory);
+  write_manifest(lab);
+}
+
+/// Writes `labs`, which differ only in their directory and local host.
+void write_labs(const Path& directory, const Topology& topology, std::span<const Lab> labs) {
+  for (const Lab& lab : labs) require_no_lab_files(lab);
+  const Manifest& manifest = labs.front().manifest;
+  const Lab staging = locate_staging(directory, manifest.settings);
+  remove_all(staging.directory);
+  try {
+    const Identity administrator =
+        create_identity(staging.get_administrator_directory(), Durability::kBuffered);
+    provision_alliances(staging, topology, manifest.nodes, administrator.signing_key.public_key);
+  } catch (const std::exception&) {
+    remove_all(staging.directory);
+    throw;
+  }
+  for (const Lab& lab : labs) install_lab(staging, lab);
+  remove_all(staging.directory);
+}
+
+}  // namespace
+
+Lab create_lab(const Path& directory, const LabSpecification& specification) {
+  Lab lab{weakly_canonical(absolute(directory)), plan_manifest(specification)};
+  if (!exists(lab.get_manifest_file())) {
+    check_resources(lab, lab.manifest.nodes);
+    lab.manifest.local_host = generate_loopback_address();
+    assign_hosts(lab.manifest.nodes, {lab.manifest.local_host});
+    assign_ports(lab.manifest.nodes, lab.manifest);
+    create_directories(lab.directory);
+    const FileDescriptor lock = lock_directory(lab.directory);
+    write_labs(lab.directory, specification.topology, {&lab, 1});
+    return lab;
+  }
+  Lab existing = read_lab(directory);
+  if (existing.manifest.specification_digest != lab.manifest.specification_digest) {
+    throw InputError("{} holds a different lab; `lab up` without options resumes it",
+                     directory.string());
+  }
+  return existing;
+}
+
+void create_distributed_lab(const Path& directory, const LabSpecification& specification,
+                            const std::vector<Address>& hosts) {
+  Manifest manifest = plan_manifest(specification);
+  assign_hosts(manifest.nodes, hosts);
+  assign_ports(manifest.nodes, manifest);
+  std::vector<Lab> labs;
+  for (const Address& host : hosts) {
+    manifest.local_host = host;
+    labs.push_back({absolute(directory) / to_string(host), manifest});
+  }
+  create_directories(directory);
+  const FileDescriptor lock = lock_directory(directory);
+  write_labs(absolute(directory), specification.topology, labs);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,178 @@
+#include "lab/join.h"
+
+#include "lab/delegation.h"
+#include "lab/directory_lock.h"
+#include "lab/placement.h"
+#include "lab/processes.h"
+#include "lab/provisioning.h"
+#include "net/error.h"
+#include "net/search.h"
+
+namespace zanmere {
+namespace {
+
+/// Avoids the prefixes of removed members, and those of joins that `state` predates.
+std::vector<Prefix> select_free_prefixes(const Manifest& manifest, const std::string& alliance,
+                                         const AllianceState& state) {
+  std::vector<RangeSet> protected_sets{state.protected_ranges};
+  std::vector<RangeSet> used_sets{state.orphaned};
+  for (const Participant& participant : state.participants)
+    used_sets.emplace_back(participant.prefixes);
+  for (const LabNode& node : manifest.reserved_nodes) used_sets.emplace_back(node.prefixes);
+  for (const LabNode& node : manifest.nodes) {
+    (node.alliance == alliance ? used_sets : protected_sets).emplace_back(node.prefixes);
+  }
+  return allocate_prefixes(state.delegation ? state.delegation->ranges : RangeSet(),
+                           merge_sets(protected_sets), merge_sets(used_sets));
+}
+
+/// One join. It holds the lock of its staging directory throughout, but that of the lab only while
+/// it edits the manifest, so a join that waits for a registry delays no other.
+class Join {
+ public:
+  Join(const Path& directory, const MemberRecord& member, Duration timeout)
+      : lab_(locate_lab(directory)),
+        registries_(lab_, timeout),
+        node_{member.name, NodeKind::kMember, member.alliance, member.prefixes} {
+    lab_.require_alliance(node_.alliance);
+    const FileDescriptor lock = lock_lab(lab_);
+    staging_ = locate_staging(lab_.directory, lab_.manifest.settings, node_.name);
+    create_directory(staging_.directory);
+    staging_lock_ = lock_directory(staging_.directory, LockWait::kRefuse);
+  }
+
+  LabNode run(const Path& program) {
+    const bool is_retry = adopt_reservation();
+    bool may_be_saved = is_retry;
+    try {
+      if (!is_retry) reserve_node();
+      if (!is_retry || !is_saved()) {
+        obtain_delegation();
+        may_be_saved = true;
+        add_member(is_retry);
+      }
+    } catch (const InputError&) {
+      cancel_reservation();
+      throw;
+    } catch (const std::exception&) {
+      if (!may_be_saved) cancel_reservation();
+      throw;
+    }
+    install_node(program);
+    return node_;
+  }
+
+ private:
+  /// Returns whether an earlier attempt has left a reservation.
+  bool adopt_reservation() {
+    const LabNode* reserved = find_by(lab_.manifest.reserved_nodes, &LabNode::name, node_.name);
+    if (reserved == nullptr) return false;
+    if (reserved->alliance != node_.alliance ||
+        (!node_.prefixes.empty() && node_.prefixes != reserved->prefixes)) {
+      throw InputError("a join of {} to alliance {} with other arguments is unfinished; repeat it",
+                       node_.name, reserved->alliance);
+    }
+    node_ = *reserved;
+    return true;
+  }
+
+  void require_free_name() const {
+    const LabNode* existing = find_by(lab_.manifest.nodes, &LabNode::name, node_.name);
+    if (existing == nullptr) return;
+    if (existing->kind != NodeKind::kMember ||
+        registries_.read_state(existing->alliance).find_participant(node_.name) != nullptr) {
+      throw InputError("{} {} already exists in alliance {}", to_string(existing->kind), node_.name,
+                       existing->alliance);
+    }
+  }
+
+  void reserve_node() {
+    require_free_name();
+    const AllianceState state = registries_.read_state(node_.alliance);
+    if (state.find_participant(node_.name) != nullptr) {
+      throw InputError("alliance {} already has a participant {}", node_.alliance, node_.name);
+    }
+    const FileDescriptor lock = lock_lab(lab_);
+    if (node_.prefixes.empty())
+      node_.prefixes = select_free_prefixes(lab_.manifest, node_.alliance, state);
+    for (const LabNode& other : lab_.manifest.reserved_nodes) {
+      if (!(RangeSet(other.prefixes) & RangeSet(node_.prefixes)).empty()) {
+        throw InputError("the prefixes overlap those of {}, whose join is unfinished", other.name);
+      }
+    }
+    assign_hosts({&node_, 1}, {lab_.manifest.local_host});
+    assign_ports({&node_, 1}, lab_.manifest);
+    remove_all(staging_.get_node_directory(node_));
+    provision_node(staging_, node_, Durability::kDurable);
+    lab_.manifest.reserved_nodes.push_back(node_);
+    write_manifest(lab_);
+  }
+
+  /// Reads after the reservation, so that it sees every earlier join with overlapping prefixes.
+  void obtain_delegation() const {
+    if (is_delegated(registries_.read_state(node_.alliance), node_.prefixes)) return;
+    const AllianceStates states = registries_.read_states(lab_.manifest.alliances);
+    if (!states.contains(node_.alliance)) {
+      throw InputError("alliance {} is not attached to the federation", node_.alliance);
+    }
+    delegate_prefixes(registries_, plan_delegation(states, node_.alliance, node_.prefixes),
+                      node_.alliance, node_.prefixes);
+  }
+
+  [[nodiscard]] bool is_saved() const {
+    const PublicKey key = describe_node(staging_, node_).signing_key;
+    return registries_.read_state(node_.alliance).find_router(key).has_value();
+  }
+
+  void add_member(bool is_retry) const try {
+    registries_.submit_changes(
+        node_.alliance,
+        {AddParticipant{node_.name, node_.prefixes, {describe_node(staging_, node_)}}},
+        ChangeOutcome::kSaved);
+  } catch (const InputError&) {
+    // The request of the earlier attempt may have been saved meanwhile.
+    if (!is_retry || !is_saved()) throw;
+  }
+
+  void install_node(const Path& program) {
+    const FileDescriptor lock = lock_lab(lab_);
+    stop_nodes(lab_, {&node_, 1});  // The router of a removed member with the same name.
+    install_nodes(staging_, lab_, {&node_, 1});
+    erase_node(lab_.manifest.nodes);
+    lab_.manifest.nodes.push_back(node_);
+    release_reservation();
+    restart_node(lab_, node_, program);
+  }
+
+  void cancel_reservation() {
+    const FileDescriptor lock = lock_lab(lab_);
+    release_reservation();
+  }
+
+  /// Requires the lock of the lab.
+  void release_reservation() {
+    erase_node(lab_.manifest.reserved_nodes);
+    write_manifest(lab_);
+    remove_all(staging_.directory);
+  }
+
+  void erase_node(std::vector<LabNode>& nodes) const {
+    std::erase_if(nodes, [&](const LabNode& node) { return node.name == node_.name; });
+  }
+
+  Lab lab_;
+  Registries registries_;
+  LabNode node_;
+  Lab staging_;
+  FileDescriptor staging_lock_;
+};
+
+}  // namespace
+
+LabNode join_member(const Path& directory, const MemberRecord& member, const Path& program,
+                    Duration timeout) {
+  validate_name(member.name);
+  return Join(directory, member, timeout).run(program);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "lab/manifest.h"
+#include "lab/topology.h"
+
+// Decides the name, clock offset, host and ports of each node.
+
+namespace zanmere {
+
+/// Returns the nodes of `topology`, grouped by alliance and without endpoints. Generated names
+/// avoid those of members and of the nodes in `manifest`.
+[[nodiscard]] std::vector<LabNode> plan_nodes(const Topology& topology, const Manifest& manifest);
+
+/// Returns a random address in 127.0.0.0/8. With one address per lab and no port in the ephemeral
+/// range, nothing takes the ports of a lab that is down, or those that it leaves unbound.
+[[nodiscard]] Address generate_loopback_address();
+
+/// Divides `hosts` into one consecutive group per top-level alliance, and spreads the nodes below
+/// that alliance over its group. The nodes of the root are spread over all hosts.
+void assign_hosts(std::span<LabNode> nodes, const std::vector<Address>& hosts);
+
+/// Gives each of `nodes` ports on its host that no node of `manifest` has and, on the local host,
+/// that no socket is bound to. Throws `InputError` if a host has too few.
+void assign_ports(std::span<LabNode> nodes, const Manifest& manifest);
+
+/// Reads one IP address per line. Empty lines and comments from `#` are skipped.
+/// Throws `InputError` with `FILE:LINE`.
+[[nodiscard]] std::vector<Address> read_hosts_file(const Path& path);
+
+}  // namespace zanmere

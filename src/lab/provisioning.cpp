@@ -1,0 +1,145 @@
+#include "lab/provisioning.h"
+
+#include "io/identity.h"
+#include "io/public_files.h"
+#include "lab/parallel.h"
+#include "registry/enrolment.h"
+#include "registry/replica_config.h"
+#include "router/router_config.h"
+
+namespace zanmere {
+namespace {
+
+struct NewAlliance {
+  std::size_t replica_count = 0;
+  AllianceDescriptor descriptor;
+  std::vector<RouterDescriptor> borders;
+  std::vector<Change> changes;
+  Ledger ledger;
+};
+
+using NewAlliances = std::map<std::string, NewAlliance>;
+
+void write_config(const Lab& lab, const LabNode& node, Durability durability) {
+  const NodeConfig common{.identity_directory = lab.get_identity_directory(node),
+                          .data_directory = lab.get_data_directory(node),
+                          .alliance_file = lab.get_alliance_file(node.alliance),
+                          .metrics = node.get_endpoint(NodePort::kMetrics),
+                          .clock_offset = std::chrono::milliseconds(node.clock_offset_ms)};
+  if (node.kind == NodeKind::kReplica) {
+    write_replica_config(lab.get_config_file(node), {common, node.get_endpoint(NodePort::kControl)},
+                         durability);
+    return;
+  }
+  RouterConfig config{.node = common,
+                      .data_plane = {.outside = node.get_endpoint(NodePort::kOutside),
+                                     .worker_count = lab.manifest.settings.worker_count}};
+  if (node.kind == NodeKind::kBorder) {
+    config.border = {
+        .parent_alliance_file = lab.get_alliance_file(get_parent_alliance(node.alliance)),
+        .control = node.get_endpoint(NodePort::kControl)};
+  } else {
+    config.data_plane.member = MemberEndpoints{.inside = node.get_endpoint(NodePort::kInside),
+                                               .deliver = node.get_endpoint(NodePort::kDeliver),
+                                               .upstream = node.get_endpoint(NodePort::kUpstream)};
+  }
+  write_router_config(lab.get_config_file(node), config, durability);
+}
+
+/// Returns the alliances with their replicas, borders and members.
+NewAlliances provision_nodes(const Lab& staging, std::span<const LabNode> nodes) {
+  std::vector<RouterDescriptor> descriptors(nodes.size());
+  run_in_parallel(nodes.size(), [&](std::size_t index) {
+    provision_node(staging, nodes[index], Durability::kBuffered);
+    descriptors[index] = describe_node(staging, nodes[index]);
+  });
+  NewAlliances alliances;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const LabNode& node = nodes[index];
+    const RouterDescriptor& descriptor = descriptors[index];
+    NewAlliance& alliance = alliances[node.alliance];
+    switch (node.kind) {
+      case NodeKind::kReplica:
+        alliance.descriptor.replicas.at(alliance.replica_count++) = {descriptor.signing_key,
+                                                                     *descriptor.control};
+        break;
+      case NodeKind::kBorder:
+        alliance.borders.push_back(descriptor);
+        alliance.changes.emplace_back(AddRouter{std::string(kEdgeName), descriptor});
+        break;
+      case NodeKind::kMember:
+        alliance.changes.emplace_back(AddParticipant{node.name, node.prefixes, {descriptor}});
+        break;
+    }
+  }
+  return alliances;
+}
+
+NewAlliance* find_parent(NewAlliances& alliances, const std::string& path) {
+  return path == alliances.begin()->first ? nullptr : &alliances.at(get_parent_alliance(path));
+}
+
+}  // namespace
+
+Lab locate_staging(const Path& directory, const LabSettings& settings, std::string_view name) {
+  return {directory / fmt::format("{}.zanmere-staging", name), {.settings = settings}};
+}
+
+void provision_node(const Lab& staging, const LabNode& node, Durability durability) {
+  create_identity(staging.get_identity_directory(node), durability);
+  write_config(staging, node, durability);
+}
+
+RouterDescriptor describe_node(const Lab& lab, const LabNode& node) {
+  const Identity identity = read_identity(lab.get_identity_directory(node));
+  RouterDescriptor descriptor{.name = node.name,
+                              .signing_key = identity.signing_key.public_key,
+                              .exchange_key = identity.exchange_keys.back().public_key,
+                              .outside = node.get_endpoint(NodePort::kOutside)};
+  if (node.kind != NodeKind::kMember) descriptor.control = node.get_endpoint(NodePort::kControl);
+  return descriptor;
+}
+
+void provision_alliances(const Lab& staging, const Topology& topology,
+                         std::span<const LabNode> nodes, const PublicKey& administrator_key) {
+  NewAlliances alliances = provision_nodes(staging, nodes);
+  for (auto& [path, alliance] : alliances) {
+    alliance.descriptor = create_descriptor(path, alliance.descriptor.replicas);
+    create_directories(staging.get_alliance_file(path).parent_path());
+    write_alliance_file(staging.get_alliance_file(path), alliance.descriptor,
+                        Durability::kBuffered);
+    alliance.changes.emplace_back(AddAdministrator{{"lab", administrator_key}});
+    if (NewAlliance* parent = find_parent(alliances, path)) {
+      parent->changes.emplace_back(make_child_admission(get_participant_name(path),
+                                                        alliance.descriptor, alliance.borders,
+                                                        topology.alliances.at(path)));
+    }
+  }
+  for (auto& [path, alliance] : alliances) {
+    const NewAlliance* parent = find_parent(alliances, path);
+    alliance.ledger = create_first_ledger(alliance.descriptor, std::move(alliance.changes),
+                                          parent != nullptr ? &parent->ledger.state : nullptr);
+  }
+  run_in_parallel(nodes.size(), [&](std::size_t index) {
+    const LabNode& node = nodes[index];
+    if (node.kind != NodeKind::kReplica) return;
+    seed_replica(staging.get_data_directory(node), alliances.at(node.alliance).ledger);
+  });
+}
+
+void install_nodes(const Lab& staging, const Lab& lab, std::span<const LabNode> nodes) {
+  for (const LabNode& node : nodes) {
+    const Path target = lab.get_node_directory(node);
+    create_directories(target.parent_path());
+    remove_all(target);
+    rename(staging.get_node_directory(node), target);
+  }
+}
+
+void install_alliance_file(const Lab& staging, const Lab& lab, std::string_view alliance) {
+  const Path target = lab.get_alliance_file(alliance);
+  create_directories(target.parent_path());
+  write_file(target, read_file(staging.get_alliance_file(alliance)), Durability::kBuffered);
+}
+
+}  // namespace zanmere

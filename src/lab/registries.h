@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "lab/manifest.h"
+#include "registry/client.h"
+
+namespace zanmere {
+
+/// An operation on a lab has timed out and may have taken effect in part. It is safe to repeat.
+class IncompleteError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// By alliance path.
+using AllianceStates = std::map<std::string, AllianceState>;
+
+/// The lab administrator's access to every registry, under one deadline. The methods are
+/// thread-safe, and throw `IncompleteError` at the deadline and `InputError` for a refusal.
+class Registries {
+ public:
+  Registries(const Lab& lab, Duration timeout);
+
+  [[nodiscard]] Duration get_remaining_time() const;
+
+  /// Reads linearizably.
+  [[nodiscard]] AllianceState read_state(const std::string& alliance) const;
+
+  /// Returns the states of those `alliances` that are still attached to the root. The list must
+  /// include the ancestors of each alliance, parents first.
+  [[nodiscard]] AllianceStates read_states(const std::vector<std::string>& alliances) const;
+
+  /// Submits `changes` as one revision and waits for `required_outcome`: `kSaved` or `kComplete`.
+  void submit_changes(const std::string& alliance, std::vector<Change> changes,
+                      ChangeOutcome required_outcome) const;
+
+ private:
+  [[nodiscard]] RegistryClient make_client(const std::string& alliance) const;
+
+  Lab lab_;
+  SigningKey key_;
+  BootTime deadline_;
+};
+
+}  // namespace zanmere
