@@ -2,13 +2,32 @@
 
 #include <boost/endian/conversion.hpp>
 #include <cstring>
+#include <msgpack/null_visitor.hpp>
 #include <msgpack/unpack.hpp>
 
 namespace zanmere::codec {
 namespace {
 
 constexpr std::size_t kMaxDepth = 16;
-constexpr std::size_t kMaxArraySize = std::size_t{4} << 20;
+/// The densest large input, a list of IPv4 prefixes, needs 8 bytes of memory per byte. The base
+/// covers denser ones whose size is limited, such as the removal of every participant.
+constexpr std::size_t kMemoryPerInputByte = 12;
+constexpr std::size_t kBaseMemoryBudget = std::size_t{16} << 20;
+
+struct ElementCounter : msgpack::null_visitor {
+  std::size_t element_count = 0;
+  std::size_t depth = 0;
+
+  bool start_array(std::uint32_t size) {
+    element_count += size;
+    return ++depth <= kMaxDepth;
+  }
+  bool end_array() {
+    --depth;
+    return true;
+  }
+  static bool start_map(std::uint32_t /*size*/) { return false; }
+};
 
 template <typename Value>
 void swap_byte_order(std::vector<Range<Value>>& ranges) {
@@ -71,24 +90,32 @@ void pack_value(Packer& packer, const RangeSet& set) {
   pack_ranges(packer, set.get_ipv6_ranges());
 }
 
-msgpack::object_handle parse_document(std::uint8_t format_version, ByteView bytes) {
-  if (bytes.empty()) throw InputError("the encoded value is empty");
-  if (bytes[0] != format_version) {
-    throw InputError("format version {} is not the supported version {}", bytes[0], format_version);
+Unpacker::Unpacker(ByteView bytes)
+    : bytes_(bytes), memory_budget_(kBaseMemoryBudget + kMemoryPerInputByte * bytes.size()) {}
+
+void Unpacker::charge_memory(std::size_t size) {
+  if (size > memory_budget_) {
+    throw InputError("an encoded value of {} bytes has too many elements", bytes_.size());
   }
-  const std::size_t size = bytes.size();
-  // The parser allocates by declared size, so the limits are what bounds its memory.
-  const msgpack::unpack_limit limit(std::min(size, kMaxArraySize), 0, size, size, 0, kMaxDepth);
+  memory_budget_ -= size;
+}
+
+msgpack::object_handle Unpacker::parse_document(std::uint8_t format_version) {
+  if (bytes_.empty()) throw InputError("the encoded value is empty");
+  if (bytes_[0] != format_version) {
+    throw InputError("format version {} is not the supported version {}", bytes_[0],
+                     format_version);
+  }
+  // `unpack` allocates arrays by their declared sizes, so a first pass checks and counts them.
+  const std::string_view text = as_text(bytes_.subspan(1));
+  ElementCounter counter;
+  std::size_t offset = 0;
+  if (!msgpack::parse(text.data(), text.size(), offset, counter) || offset != text.size()) {
+    throw InputError("malformed MessagePack at byte {}", offset + 1);
+  }
+  charge_memory(counter.element_count * sizeof(Object));
   const auto reference_input = [](msgpack::type::object_type, std::size_t, void*) { return true; };
-  try {
-    std::size_t offset = 1;
-    auto document =
-        msgpack::unpack(as_text(bytes).data(), size, offset, reference_input, nullptr, limit);
-    if (offset != size) throw InputError("{} bytes follow the encoded value", size - offset);
-    return document;
-  } catch (const msgpack::unpack_error& error) {
-    throw InputError("malformed MessagePack: {}", error.what());
-  }
+  return msgpack::unpack(text.data(), text.size(), reference_input);
 }
 
 ByteView get_binary(const Object& object) {
@@ -103,17 +130,17 @@ std::span<const Object> get_array(const Object& object, std::size_t min_size) {
   return {object.via.array.ptr, object.via.array.size};
 }
 
-void unpack_value(const Object& object, Address& address) {
+void Unpacker::unpack_value(const Object& object, Address& address) {
   address = unpack_address(get_binary(object));
 }
 
-void unpack_value(const Object& object, Prefix& prefix) {
+void Unpacker::unpack_value(const Object& object, Prefix& prefix) {
   const ByteView bytes = get_binary(object);
   if (bytes.empty()) throw msgpack::type_error();
   prefix = make_prefix(unpack_address(bytes.subspan(1)), bytes[0]);
 }
 
-void unpack_value(const Object& object, RangeSet& set) {
+void Unpacker::unpack_value(const Object& object, RangeSet& set) {
   const auto fields = get_array(object, 2);
   set = RangeSet(unpack_ranges<std::uint32_t>(fields[0]), unpack_ranges<Uint128>(fields[1]));
 }

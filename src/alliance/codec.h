@@ -38,13 +38,29 @@ void pack_value(Packer& packer, const Address& address);
 void pack_value(Packer& packer, const Prefix& prefix);
 void pack_value(Packer& packer, const RangeSet& set);
 
-/// These functions throw `InputError` or `msgpack::type_error`.
-[[nodiscard]] msgpack::object_handle parse_document(std::uint8_t format_version, ByteView bytes);
+/// These functions throw `msgpack::type_error`.
 [[nodiscard]] ByteView get_binary(const Object& object);
 [[nodiscard]] std::span<const Object> get_array(const Object& object, std::size_t min_size = 0);
-void unpack_value(const Object& object, Address& address);
-void unpack_value(const Object& object, Prefix& prefix);
-void unpack_value(const Object& object, RangeSet& set);
+
+/// Decodes one input within a memory budget that is proportional to its size. The methods throw
+/// `InputError` or `msgpack::type_error`.
+class Unpacker {
+ public:
+  explicit Unpacker(ByteView bytes);
+
+  [[nodiscard]] msgpack::object_handle parse_document(std::uint8_t format_version);
+  template <typename Value>
+  void unpack_value(const Object& object, Value& value);
+  static void unpack_value(const Object& object, Address& address);
+  static void unpack_value(const Object& object, Prefix& prefix);
+  static void unpack_value(const Object& object, RangeSet& set);
+
+ private:
+  void charge_memory(std::size_t size);
+
+  ByteView bytes_;
+  std::size_t memory_budget_;
+};
 
 template <typename Value, template <typename...> typename Template>
 constexpr bool kIsInstance = false;
@@ -79,7 +95,7 @@ void pack_value(Packer& packer, const Value& value) {
 }
 
 template <typename Value>
-void unpack_value(const Object& object, Value& value) {
+void Unpacker::unpack_value(const Object& object, Value& value) {
   if constexpr (std::is_integral_v<Value> || std::is_same_v<Value, std::string>) {
     object.convert(value);
   } else if constexpr (std::is_enum_v<Value>) {
@@ -112,8 +128,10 @@ void unpack_value(const Object& object, Value& value) {
       unpack_value(fields[1], value[key]);
     }
   } else if constexpr (requires { value.emplace_back(); }) {
-    for (const Object& element : get_array(object)) unpack_value(element, value.emplace_back());
-    value.shrink_to_fit();
+    const auto elements = get_array(object);
+    charge_memory(elements.size() * sizeof(typename Value::value_type));
+    value.resize(elements.size());
+    for (auto element = elements.begin(); auto& target : value) unpack_value(*element++, target);
   } else if constexpr (requires { value.begin(); }) {
     auto element = get_array(object, value.size()).begin();
     for (auto& target : value) unpack_value(*element++, target);
@@ -141,7 +159,8 @@ template <typename Value>
 [[nodiscard]] Value decode_value(std::uint8_t format_version, ByteView bytes) {
   try {
     Value value{};
-    codec::unpack_value(codec::parse_document(format_version, bytes).get(), value);
+    codec::Unpacker unpacker(bytes);
+    unpacker.unpack_value(unpacker.parse_document(format_version).get(), value);
     return value;
   } catch (const msgpack::type_error&) {
     throw InputError("an encoded field has the wrong type or size");
