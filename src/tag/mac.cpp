@@ -1,49 +1,40 @@
 #include "tag/mac.h"
 
-#include <openssl/evp.h>
-
-#include <algorithm>
-#include <memory>
-
-#include "net/error.h"
+#include "tag/mac_backend.h"
 
 namespace zanmere {
 namespace {
 
-using CipherContext = std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)>;
-
-CipherContext create_context() {
-  CipherContext context(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
-  check_invariant(context && EVP_EncryptInit(context.get(), EVP_aes_128_gcm(), nullptr, nullptr),
-                  "OpenSSL creates an AES-128-GCM context");
-  return context;
-}
-
-bool authenticate_bytes(EVP_CIPHER_CTX* context, ByteView bytes) {
-  int size = 0;
-  return EVP_EncryptUpdate(context, nullptr, &size, bytes.data(), bytes.size()) == 1;
+const MacBackend& get_fastest_backend() {
+  static const MacBackend backend = list_mac_backends().front();
+  return backend;
 }
 
 }  // namespace
 
+std::vector<MacBackend> list_mac_backends() {
+  std::vector<MacBackend> backends;
+#ifdef __x86_64__
+  // These conditions mirror each backend's compiler options in CMakeLists.txt.
+  const bool has_clmul128 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("aes") &&
+                            __builtin_cpu_supports("pclmul");
+  const bool has_clmul256 = has_clmul128 && __builtin_cpu_supports("vpclmulqdq");
+  const bool has_clmul512 = has_clmul256 && __builtin_cpu_supports("avx512bw") &&
+                            __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("bmi2");
+  if (has_clmul512) backends.push_back(kClmul512MacBackend);
+  if (has_clmul256) backends.push_back(kClmul256MacBackend);
+  if (has_clmul128) backends.push_back(kClmul128MacBackend);
+#endif
+  backends.push_back(kOpenSslMacBackend);
+  return backends;
+}
+
 MacKey prepare_mac_key(std::span<const std::uint8_t, kMacKeySize> secret) noexcept {
-  MacKey key;
-  std::ranges::copy(secret, key.secret.begin());
-  return key;
+  return get_fastest_backend().prepare_key(secret);
 }
 
 void compute_tags(std::span<const MacJob> jobs) noexcept {
-  thread_local const CipherContext thread_context = create_context();
-  EVP_CIPHER_CTX* context = thread_context.get();
-  for (const MacJob& job : jobs) {
-    int size = 0;
-    check_invariant(
-        EVP_EncryptInit_ex(context, nullptr, nullptr, job.key->secret.data(), job.nonce) == 1 &&
-            authenticate_bytes(context, job.header) && authenticate_bytes(context, job.payload) &&
-            EVP_EncryptFinal_ex(context, job.tag, &size) == 1 &&
-            EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kMacTagSize, job.tag) == 1,
-        "OpenSSL computes a GMAC tag");
-  }
+  get_fastest_backend().compute_tags(jobs);
 }
 
 }  // namespace zanmere

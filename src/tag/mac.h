@@ -14,24 +14,30 @@ constexpr std::size_t kMacKeySize = 16;
 constexpr std::size_t kMacNonceSize = 12;
 /// A tag is the first 96 bits of the GMAC value.
 constexpr std::size_t kMacTagSize = 12;
-constexpr std::size_t kMaxMacHeaderSize = 32;
+constexpr std::size_t kMacHeaderSize = 16;
 
 using MacTag = std::array<std::uint8_t, kMacTagSize>;
 
 /// A prepared AES-128-GMAC key. It owns no heap memory, and threads may share it.
-struct MacKey {
-  std::array<std::uint8_t, kMacKeySize> secret{};
+struct alignas(64) MacKey {
+  using Block = std::array<std::uint8_t, 16>;
+
+  /// Descending powers of the hash key, down to the first. Their count trades memory for fewer
+  /// reductions (journal/mac.md).
+  std::array<Block, 32> hash_powers{};
+  /// The AES key schedule, which starts with the secret.
+  std::array<Block, 11> round_keys{};
 };
 
 [[nodiscard]] MacKey prepare_mac_key(std::span<const std::uint8_t, kMacKeySize> secret) noexcept;
 
-/// One tag to compute. The authenticated data is `header` followed by `payload`, without padding.
+/// One tag to compute. The authenticated data is `header` followed by `payload`.
 struct MacJob {
   const MacKey* key = nullptr;
   /// `kMacNonceSize` bytes. A sender must never repeat a nonce under one key.
   const std::uint8_t* nonce = nullptr;
-  /// At most `kMaxMacHeaderSize` bytes.
-  ByteView header;
+  /// `kMacHeaderSize` bytes.
+  const std::uint8_t* header = nullptr;
   ByteView payload;
   /// Receives `kMacTagSize` bytes. Must not overlap the input of any job of the same call.
   std::uint8_t* tag = nullptr;
