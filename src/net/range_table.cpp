@@ -1,86 +1,101 @@
 #include "net/range_table.h"
 
 #include <algorithm>
-#include <functional>
+#include <array>
 
 namespace zanmere {
 namespace {
 
-template <typename Value>
-using Intervals = RangeTable::Intervals<Value>;
+constexpr std::size_t kMaxChunkSize = 128;
+constexpr Uint128 kLowHalfMask = ~std::uint64_t{0};
 
-/// Applies `label` from `start` upwards. Requires `start >= intervals.starts.back()`.
-template <typename Value>
-void append_interval(Intervals<Value>& intervals, Value start, RangeLabel label) {
-  if (start == intervals.starts.back()) {
-    intervals.labels.back() = label;
-  } else if (label != intervals.labels.back()) {
-    intervals.starts.push_back(start);
-    intervals.labels.push_back(label);
-  }
+/// Inverting the sign bit preserves the order of the addresses.
+std::int32_t make_ipv4_key(std::uint32_t address) { return address ^ (1U << 31); }
+std::int64_t make_ipv6_key(Uint128 address) { return (address >> 64) ^ (1ULL << 63); }
+
+/// Returns a tree of the last address of each interval but the final one. The rank of an address
+/// is then the index of its interval.
+template <typename Key, typename Value>
+SearchTree<Key> build_tree(const std::vector<Value>& starts, Key (*make_key)(Value)) {
+  std::vector<Key> keys(starts.size() - 1);
+  std::transform(starts.begin() + 1, starts.end(), keys.begin(),
+                 [&](Value start) { return make_key(start - 1); });
+  return SearchTree<Key>(keys);
 }
 
-template <typename Value>
-Intervals<Value> overlay_intervals(const Intervals<Value>& lower, const Intervals<Value>& upper) {
-  Intervals<Value> result;
-  std::size_t lower_index = 0;
-  std::size_t upper_index = 0;
-  while (true) {
-    const bool has_lower = lower_index < lower.starts.size();
-    const bool has_upper = upper_index < upper.starts.size();
-    if (!has_lower && !has_upper) return result;
-    const Value start = std::min(has_lower ? lower.starts[lower_index] : ~Value{0},
-                                 has_upper ? upper.starts[upper_index] : ~Value{0});
-    lower_index += has_lower && lower.starts[lower_index] == start;
-    upper_index += has_upper && upper.starts[upper_index] == start;
-    const RangeLabel label = upper.labels[upper_index - 1];
-    append_interval(result, start, label != kNoLabel ? label : lower.labels[lower_index - 1]);
-  }
-}
-
-template <typename Value, typename RangeGetter>
-Intervals<Value> flatten_layers(std::span<const RangeLayer> layers, RangeGetter get_ranges) {
-  if (layers.size() > 1) {
-    const std::size_t middle = layers.size() / 2;
-    return overlay_intervals(flatten_layers<Value>(layers.first(middle), get_ranges),
-                             flatten_layers<Value>(layers.subspan(middle), get_ranges));
-  }
-  Intervals<Value> result;
-  for (const RangeLayer& layer : layers) {
-    for (const Range<Value>& range : std::invoke(get_ranges, layer.addresses)) {
-      append_interval(result, range.first, layer.label);
-      if (range.last != ~Value{0}) append_interval(result, range.last + 1, kNoLabel);
-    }
-  }
-  return result;
-}
-
-template <typename Value>
-RangeLabel search_intervals(const Intervals<Value>& intervals, Value value) {
-  const auto next = std::ranges::upper_bound(intervals.starts, value);
-  return intervals.labels[next - intervals.starts.begin() - 1];
-}
+/// The lookups of one family within a chunk of addresses.
+template <typename Key>
+struct Lookups {
+  std::array<Key, kMaxChunkSize> keys;
+  std::array<std::uint32_t, kMaxChunkSize> address_indices;
+  std::array<std::uint32_t, kMaxChunkSize> ranks;
+};
 
 }  // namespace
 
-RangeTable::RangeTable(std::span<const RangeLayer> layers)
-    : ipv4_(flatten_layers<std::uint32_t>(layers, &RangeSet::get_ipv4_ranges)),
-      ipv6_(flatten_layers<Uint128>(layers, &RangeSet::get_ipv6_ranges)) {}
+RangeTable::RangeTable(std::span<const RangeLayer> layers) {
+  const auto ipv4 = flatten_layers<std::uint32_t>(layers);
+  ipv4_tree_ = build_tree(ipv4.starts, make_ipv4_key);
+  ipv4_labels_ = ipv4.labels;
+  const auto ipv6 = flatten_layers<Uint128>(layers);
+  ipv6_tree_ = build_tree(ipv6.starts, make_ipv6_key);
+  ipv6_labels_ = ipv6.labels;
+  std::ranges::copy_if(ipv6.starts, std::back_inserter(unaligned_ipv6_starts_),
+                       [](Uint128 start) { return (start & kLowHalfMask) != 0; });
+}
 
 RangeLabel RangeTable::find_label(const Address& address) const noexcept {
-  return address.family == Family::kIpv4
-             ? search_intervals(ipv4_, static_cast<std::uint32_t>(address.value))
-             : search_intervals(ipv6_, address.value);
+  RangeLabel label = kNoLabel;
+  find_chunk_labels({&address, 1}, {&label, 1});
+  return label;
 }
 
 void RangeTable::find_labels(std::span<const Address> addresses,
                              std::span<RangeLabel> labels) const noexcept {
-  std::ranges::transform(addresses, labels.begin(), std::bind_front(&RangeTable::find_label, this));
+  for (std::size_t offset = 0; offset < addresses.size(); offset += kMaxChunkSize) {
+    const std::size_t size = std::min(kMaxChunkSize, addresses.size() - offset);
+    find_chunk_labels(addresses.subspan(offset, size), labels.subspan(offset, size));
+  }
+}
+
+void RangeTable::find_chunk_labels(std::span<const Address> addresses,
+                                   std::span<RangeLabel> labels) const noexcept {
+  Lookups<std::int32_t> ipv4;
+  Lookups<std::int64_t> ipv6;
+  std::size_t ipv4_count = 0;
+  // The family is unpredictable, so each address is written to both lists and counted in one.
+  for (std::size_t index = 0; index < addresses.size(); ++index) {
+    ipv4.keys[ipv4_count] = make_ipv4_key(addresses[index].value);
+    ipv6.keys[index - ipv4_count] = make_ipv6_key(addresses[index].value);
+    ipv4.address_indices[ipv4_count] = ipv6.address_indices[index - ipv4_count] = index;
+    ipv4_count += addresses[index].family == Family::kIpv4;
+  }
+  const std::size_t ipv6_count = addresses.size() - ipv4_count;
+
+  ipv4_tree_.find_ranks({ipv4.keys.data(), ipv4_count}, ipv4.ranks);
+  ipv6_tree_.find_ranks({ipv6.keys.data(), ipv6_count}, ipv6.ranks);
+  for (std::size_t index = 0; index < ipv4_count; ++index) {
+    labels[ipv4.address_indices[index]] = ipv4_labels_[ipv4.ranks[index]];
+  }
+  for (std::size_t index = 0; index < ipv6_count; ++index) {
+    const std::size_t address_index = ipv6.address_indices[index];
+    std::size_t rank = ipv6.ranks[index];
+    if (ipv6_tree_.get_key(rank) == ipv6.keys[index]) [[unlikely]] {
+      rank += count_unaligned_starts(addresses[address_index].value);
+    }
+    labels[address_index] = ipv6_labels_[rank];
+  }
+}
+
+std::size_t RangeTable::count_unaligned_starts(Uint128 address) const noexcept {
+  return std::ranges::upper_bound(unaligned_ipv6_starts_, address) -
+         std::ranges::upper_bound(unaligned_ipv6_starts_, address & ~kLowHalfMask);
 }
 
 std::size_t RangeTable::get_memory_size() const noexcept {
-  return ipv4_.starts.capacity() * (sizeof(std::uint32_t) + sizeof(RangeLabel)) +
-         ipv6_.starts.capacity() * (sizeof(Uint128) + sizeof(RangeLabel));
+  return ipv4_tree_.get_memory_size() + ipv6_tree_.get_memory_size() +
+         (ipv4_labels_.size() + ipv6_labels_.size()) * sizeof(RangeLabel) +
+         unaligned_ipv6_starts_.size() * sizeof(Uint128);
 }
 
 }  // namespace zanmere

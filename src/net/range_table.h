@@ -6,20 +6,10 @@
 #include <vector>
 
 #include "net/address.h"
-#include "net/range_set.h"
+#include "net/interval_list.h"
+#include "net/search_tree.h"
 
 namespace zanmere {
-
-using RangeLabel = std::uint16_t;
-
-/// The label of an address that no layer contains.
-constexpr RangeLabel kNoLabel = 0;
-
-/// Addresses with a common label, which must not be `kNoLabel`. Layers may share a label.
-struct RangeLayer {
-  const RangeSet* addresses;
-  RangeLabel label;
-};
 
 /// An immutable map from every IPv4 and IPv6 address to a label.
 /// Lookups are thread-safe and do not allocate.
@@ -38,16 +28,20 @@ class RangeTable {
   /// Returns the size of the table's heap memory in bytes.
   [[nodiscard]] std::size_t get_memory_size() const noexcept;
 
-  /// `labels[i]` applies from `starts[i]` up to the next start. `starts[0]` is 0.
-  template <typename Value>
-  struct Intervals {
-    std::vector<Value> starts{0};
-    std::vector<RangeLabel> labels{kNoLabel};
-  };
-
  private:
-  Intervals<std::uint32_t> ipv4_;
-  Intervals<Uint128> ipv6_;
+  void find_chunk_labels(std::span<const Address> addresses,
+                         std::span<RangeLabel> labels) const noexcept;
+  /// Returns how many intervals start inside the /64 of `address`, up to `address`.
+  [[nodiscard]] std::size_t count_unaligned_starts(Uint128 address) const noexcept;
+
+  SearchTree<std::int32_t> ipv4_tree_;
+  /// Holds only the upper 64 bits, which decide nearly every lookup.
+  SearchTree<std::int64_t> ipv6_tree_;
+  /// The starts of intervals that divide a /64, sorted.
+  std::vector<Uint128> unaligned_ipv6_starts_;
+  /// By interval index.
+  std::vector<RangeLabel> ipv4_labels_;
+  std::vector<RangeLabel> ipv6_labels_;
 };
 
 }  // namespace zanmere
