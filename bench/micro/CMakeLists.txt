@@ -5,7 +5,3 @@ target_link_libraries(mac_benchmark zanmere_tag benchmark::benchmark)
 
 add_executable(range_table_benchmark range_table_benchmark.cpp)
 target_link_libraries(range_table_benchmark zanmere_io benchmark::benchmark)
-
-# Needs libipsec-mb-dev and nettle-dev.
-add_executable(mac_library_benchmark EXCLUDE_FROM_ALL mac_library_benchmark.cpp)
-target_link_libraries(mac_library_benchmark zanmere_tag benchmark::benchmark IPSec_MB nettle)

@@ -10,7 +10,6 @@
 #include "io/members_file.h"
 #include "net/error.h"
 #include "net/range_table.h"
-#include "range_table_alternatives.h"
 
 namespace zanmere {
 namespace {
@@ -49,26 +48,22 @@ std::vector<RangeSet> group_rows(const std::vector<MemberRecord>& members, auto 
   return sets;
 }
 
-template <typename Table>
-Table build_table(const std::vector<RangeSet>& sets) {
+RangeTable build_table(const std::vector<RangeSet>& sets) {
   std::vector<RangeLayer> layers;
   layers.reserve(sets.size());
   for (const RangeSet& set : sets)
     layers.push_back({&set, static_cast<RangeLabel>(layers.size() + 1)});
-  return Table(layers);
+  return RangeTable(layers);
 }
 
-template <typename Table>
 void measure_build(benchmark::State& state, const std::vector<RangeSet>& sets) {
-  while (state.KeepRunning())
-    state.counters["memory_size"] = build_table<Table>(sets).get_memory_size();
+  while (state.KeepRunning()) state.counters["memory_size"] = build_table(sets).get_memory_size();
   state.counters["protected_range_count"] = sets.front().get_range_count();
 }
 
-template <typename Table>
 void measure_lookups(benchmark::State& state, const std::vector<RangeSet>& sets,
                      std::span<const Address> addresses) {
-  const auto table = build_table<Table>(sets);
+  const auto table = build_table(sets);
   std::vector<RangeLabel> labels(state.range());
   for (std::size_t index = 0; state.KeepRunningBatch(labels.size()); index += labels.size()) {
     table.find_labels(addresses.subspan(index % addresses.size(), labels.size()), labels);
@@ -76,27 +71,14 @@ void measure_lookups(benchmark::State& state, const std::vector<RangeSet>& sets,
   }
 }
 
-template <typename Table>
-void register_table(const std::string& name, const std::vector<RangeSet>& sets,
-                    std::span<const Address> addresses) {
-  benchmark::RegisterBenchmark((name + "/build").c_str(), measure_build<Table>, sets)
+void register_role(const std::string& name, const std::vector<RangeSet>& sets,
+                   std::span<const Address> addresses) {
+  benchmark::RegisterBenchmark((name + "/build").c_str(), measure_build, sets)
       ->Unit(benchmark::kMicrosecond);
-  benchmark::RegisterBenchmark(name.c_str(), measure_lookups<Table>, sets, addresses)
+  benchmark::RegisterBenchmark(name.c_str(), measure_lookups, sets, addresses)
       ->ArgName("batch")
       ->Arg(2)
       ->Arg(64);
-}
-
-template <template <typename> typename Table>
-using UniformTable = DualTable<Table<std::uint32_t>, Table<Uint128>>;
-
-void register_role(const std::string& role, const std::vector<RangeSet>& sets,
-                   std::span<const Address> addresses) {
-  register_table<RangeTable>(role, sets, addresses);
-  register_table<UniformTable<BinarySearch>>(role + "/binary", sets, addresses);
-  register_table<UniformTable<LockstepSearch>>(role + "/lockstep", sets, addresses);
-  register_table<UniformTable<StaticTree>>(role + "/tree", sets, addresses);
-  register_table<DualTable<DirectTable, StaticTree<Uint128>>>(role + "/direct", sets, addresses);
 }
 
 void run_benchmarks(const std::vector<MemberRecord>& members) {
