@@ -1,6 +1,7 @@
 #include "registry/consensus/consensus.h"
 
 #include <algorithm>
+#include <bitset>
 
 #include "net/error.h"
 #include "registry/consensus/raft_engine.h"
@@ -42,7 +43,11 @@ class Consensus::Implementation {
                message.body);
   }
 
-  void forget_replica(std::size_t slot) { gate_.forget_report(slot); }
+  void forget_replica(std::size_t slot) {
+    gate_.expire_reports();
+    is_replaced_.set(slot);
+  }
+
   void request_snapshot() { is_snapshot_requested_ = true; }
   std::uint64_t request_read() { return ++reads_.requested_id; }
 
@@ -98,6 +103,10 @@ class Consensus::Implementation {
   /// A replica that cannot write is silent, as if it were paused inside that write.
   [[nodiscard]] bool is_active() const { return engine_ && storage_error_.empty(); }
 
+  [[nodiscard]] bool accepts_messages(std::size_t sender_slot) const {
+    return is_active() && !is_replaced_[sender_slot];
+  }
+
   [[nodiscard]] bool is_ready_leader() const {
     return is_active() && engine_->is_leader() && applied_position_.term == get_term();
   }
@@ -123,26 +132,27 @@ class Consensus::Implementation {
   }
 
   /// One follower and the leader are a majority.
-  void handle_body(std::size_t /*sender_slot*/, std::uint64_t term, ReadReply reply) {
-    if (term != get_term() || !is_ready_leader()) return;
+  void handle_body(std::size_t sender_slot, std::uint64_t term, ReadReply reply) {
+    if (!accepts_messages(sender_slot) || term != get_term() || !is_ready_leader()) return;
     if (reply.read_id > reads_.sent_id) throw InputError("read {} was never sent", reply.read_id);
     reads_.confirmed_id = std::max(reads_.confirmed_id, reply.read_id);
   }
 
   template <typename RaftMessage>
   void handle_body(std::size_t sender_slot, std::uint64_t term, RaftMessage message) {
-    if (is_active()) engine_->handle_message(sender_slot, term, std::move(message));
+    if (accepts_messages(sender_slot))
+      engine_->handle_message(sender_slot, term, std::move(message));
   }
 
-  /// Starts the engine once the gate opens, and passes it the time and the gate's reports.
+  /// Starts the engine whenever the gate opens, and passes it the time and the gate's reports.
   void update_engine(BootTime now) {
-    if (!engine_) {
-      const std::optional<Vote> vote = gate_.make_initial_vote(get_term());
-      if (!vote) return;
+    const std::optional<Vote> vote = gate_.make_initial_vote(get_term());
+    if (vote && (!engine_ || is_replaced_.any())) {
       log_.set_vote(*vote);
-      engine_.emplace(slot_, log_, random_seed_, now);
+      engine_.emplace(slot_, log_, applied_position_.index, random_seed_, now);
+      is_replaced_.reset();
     }
-    engine_->set_context(now, gate_.get_required_position());
+    if (engine_) engine_->set_context(now, gate_.get_required_position());
   }
 
   BootTime query_peers(BootTime now) {
@@ -253,6 +263,8 @@ class Consensus::Implementation {
   RestartGate gate_;
   /// Absent inside the restart gate.
   std::optional<RaftEngine> engine_;
+  /// The slots whose replica has changed since the gate last opened.
+  std::bitset<kReplicaCount> is_replaced_;
 
   LogPosition applied_position_;
   std::vector<LogEntry> proposals_;

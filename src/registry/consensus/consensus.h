@@ -53,7 +53,10 @@ class Consensus {
 
   /// Throws `InputError` if `message` is malformed.
   void handle_message(std::size_t sender_slot, ByteView message, BootTime now);
-  /// Discards what the restart gate has learnt from `slot`, whose replica has been replaced.
+  /// The replica in `slot` has been replaced. Its votes and acknowledgements count again once this
+  /// replica has passed the restart gate anew, so that a slot never acts twice in one term. The
+  /// host must have told the third replica of the replacement before it sends it any further
+  /// message.
   void forget_replica(std::size_t slot);
 
   /// Queues a command for the next `poll`. It may be lost if the replica stops leading.

@@ -81,7 +81,8 @@ void skip_compacted_entries(AppendRequest& request, LogPosition snapshot_positio
 
 }  // namespace
 
-RaftEngine::RaftEngine(std::size_t slot, BufferedLog& log, unsigned random_seed, BootTime now)
+RaftEngine::RaftEngine(std::size_t slot, BufferedLog& log, std::uint64_t commit_index,
+                       unsigned random_seed, BootTime now)
     : log_(log), now_(to_raft_time(now)) {
   const int result = raft_init(&raft_, nullptr, nullptr, to_server_id(slot), kAddresses[slot]);
   check_invariant(result == 0, "raft_init succeeds");
@@ -105,6 +106,7 @@ RaftEngine::RaftEngine(std::size_t slot, BufferedLog& log, unsigned random_seed,
                       .start_index = snapshot_position.index + 1,
                       .entries = headers.data(),
                       .n_entries = static_cast<unsigned>(headers.size())}});
+  raft_.commit_index = std::max(commit_index, snapshot_position.index);
 }
 
 RaftEngine::~RaftEngine() { raft_close(&raft_, nullptr); }

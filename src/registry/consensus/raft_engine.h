@@ -20,7 +20,8 @@ struct OutgoingMessage {
 /// messages or uses the commit index. It keeps from libraft input that breaks its assertions.
 class RaftEngine {
  public:
-  RaftEngine(std::size_t slot, BufferedLog& log, unsigned random_seed, BootTime now);
+  RaftEngine(std::size_t slot, BufferedLog& log, std::uint64_t commit_index, unsigned random_seed,
+             BootTime now);
   RaftEngine(const RaftEngine&) = delete;
   RaftEngine& operator=(const RaftEngine&) = delete;
   ~RaftEngine();

@@ -5,16 +5,11 @@
 namespace zanmere::consensus {
 
 void RestartGate::record_reply(std::size_t peer_slot, std::uint64_t term, const GateReply& reply) {
-  if (reply.nonce == nonce_) reports_[peer_slot] = Report{term, reply.last_position};
-}
-
-void RestartGate::forget_report(std::size_t peer_slot) {
-  reports_[peer_slot].reset();
-  ++nonce_;
+  if (reply.nonce == nonce_) reports_[peer_slot] = Report{term, reply.last_position, nonce_};
 }
 
 bool RestartGate::has_report(std::size_t peer_slot) const {
-  return reports_[peer_slot].has_value();
+  return reports_[peer_slot] && reports_[peer_slot]->nonce == nonce_;
 }
 
 bool RestartGate::needs_report(std::size_t peer_slot, LogPosition own_position) const {

@@ -15,7 +15,8 @@ class RestartGate {
 
   [[nodiscard]] GateRequest make_request() const { return {nonce_}; }
   void record_reply(std::size_t peer_slot, std::uint64_t term, const GateReply& reply);
-  void forget_report(std::size_t peer_slot);
+  /// Requires new reports from both peers. The old ones still count for `get_required_position`.
+  void expire_reports() { ++nonce_; }
 
   [[nodiscard]] bool has_report(std::size_t peer_slot) const;
   /// True without a report, and while the report is ahead of `own_position`: the peer may lose that
@@ -32,6 +33,7 @@ class RestartGate {
   struct Report {
     std::uint64_t term = 0;
     LogPosition last_position;
+    std::uint64_t nonce = 0;
   };
 
   std::size_t slot_;

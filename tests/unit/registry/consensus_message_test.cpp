@@ -117,6 +117,20 @@ TEST_F(ConsensusMessageTest, GateDiscardsReportOfReplacedReplica) {
   EXPECT_TRUE(get_status(0).is_gated);
 }
 
+TEST_F(ConsensusMessageTest, ReplacementCountsOnlyInNewTermWhileThirdReplicaCarriesOn) {
+  const std::uint64_t term = grant_election();
+  nodes[0].consensus->forget_replica(1);
+  send_message(1, {term, AppendReply{.last_index = 3}});
+  EXPECT_FALSE(get_status(0).is_leader);
+  send_message(2, {term, AppendReply{.last_index = 3}});
+  EXPECT_TRUE(get_status(0).is_leader);
+
+  open_gate(term);
+  EXPECT_EQ(get_status(0).term, term + 1);
+  send_message(1, {grant_election(), AppendReply{.last_index = 4}});
+  EXPECT_TRUE(get_status(0).is_leader);
+}
+
 TEST_F(ConsensusMessageTest, ReadRequiresReplyInCurrentTerm) {
   const std::uint64_t term = grant_election();
   send_message(1, {term, AppendReply{.last_index = 3}});
