@@ -1,0 +1,37 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace zanmere {
+
+/// Each dropped packet, or datagram that fails as a whole, increments exactly one counter.
+/// The reasons are in the order of the checks.
+enum class DropReason : std::uint8_t {
+  kMalformed,         ///< Neither an IP packet nor a tagged datagram, or too large to tag.
+  kNoLease,           ///< The router has no lease.
+  kClockInvalid,      ///< The router's clock disagrees with most replicas and witnesses.
+  kMissingTag,        ///< Bare, and with a protected source or sent to a border.
+  kWrongQueue,        ///< A GRO batch took the datagram to a thread that does not own its stream.
+  kExpiredTimestamp,  ///< The timestamp is more than the tolerance in the past.
+  kFutureTimestamp,   ///< The timestamp is more than the tolerance in the future.
+  kBeforeRestart,     ///< The router's previous process could have accepted the timestamp.
+  kUnknownPeer,       ///< The sender is no peer of this router.
+  kUnknownSeed,       ///< The seed selectors name no current pair seed.
+  kTagMismatch,       ///< The tag differs from the computed one.
+  kStreamLimit,       ///< The sender has too many unexpired streams.
+  kReplay,            ///< The datagram may have been accepted before.
+  kSourceNotOwned,    ///< The sending participant does not own the source address.
+  kNoRoute,           ///< The destination has no reachable owner on the router's other side.
+  kSendFailed,        ///< The kernel refused the datagram.
+};
+
+/// By reason. Alert rules match these labels, so renaming one is a breaking change.
+constexpr auto kDropLabels = std::to_array<std::string_view>(
+    {"malformed", "no_lease", "clock_invalid", "missing_tag", "wrong_queue", "expired_timestamp",
+     "future_timestamp", "before_restart", "unknown_peer", "unknown_seed", "tag_mismatch",
+     "stream_limit", "replay", "source_not_owned", "no_route", "send_failed"});
+static_assert(kDropLabels.size() == static_cast<std::size_t>(DropReason::kSendFailed) + 1);
+
+}  // namespace zanmere

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+
+#include "forward/output_queues.h"
+#include "forward/rules.h"
+
+namespace zanmere {
+
+enum class Port : std::uint8_t { kOutside, kInside };
+
+struct alignas(kCacheLineSize) ForwardingCounters {
+  Counter forwarded_count;
+  std::array<Counter, kDropLabels.size()> drop_counts;
+
+  void count_drops(DropReason reason, std::uint64_t count = 1) noexcept {
+    drop_counts[static_cast<std::size_t>(reason)].add(count);
+  }
+};
+
+struct ForwarderConfig {
+  std::uint32_t worker_index = 0;
+  std::uint32_t worker_count = 1;
+  /// Limit on the outer IP packet of a bundle. 0 turns bundling and padding off.
+  std::size_t bundle_mtu = 0;
+  /// Unused on a border.
+  Endpoint deliver;
+  Endpoint upstream;
+};
+
+/// One worker's packet path, from received datagrams to datagrams to send.
+class Forwarder {
+ public:
+  /// Packets whose addresses are looked up together.
+  static constexpr std::size_t kGroupSize = 64;
+
+  /// `counters` must outlive the forwarder.
+  Forwarder(const ForwarderConfig& config, ForwardingCounters& counters)
+      : config_(config), counters_(counters) {}
+
+  /// `now` must have been read after `datagrams` were received.
+  void forward_datagrams(const Snapshot& snapshot, Instant now, Port port,
+                         std::span<const ByteView> datagrams, DatagramWriter& writer);
+
+ private:
+  struct Batch {
+    const ForwardingTable& table;
+    Rules rules;
+    Port port;
+  };
+
+  struct PendingPacket {
+    ByteView bytes;
+    /// Null for a bare packet.
+    const Peer* sender;
+    std::uint32_t flow_hash;
+  };
+
+  void accept_datagram(const Batch& batch, ByteView datagram);
+  void accept_packet(const Batch& batch, ByteView packet, const Peer* sender);
+  void route_pending_packets(const Batch& batch);
+  void route_packet(const Batch& batch, const PendingPacket& packet, RangeLabel source,
+                    RangeLabel destination);
+  void write_tagged_packets(const ForwardingTable& table, WallTime now, DatagramWriter& writer);
+  void drop_bytes(DropReason reason, ByteView bytes);
+
+  ForwarderConfig config_;
+  ForwardingCounters& counters_;
+  std::size_t pending_count_ = 0;
+  std::array<PendingPacket, kGroupSize> pending_packets_{};
+  /// The source and the destination of each pending packet.
+  std::array<Address, 2 * kGroupSize> addresses_;
+  /// By peer index.
+  PacketQueues tagged_queues_;
+  BareQueue deliver_queue_;
+  BareQueue upstream_queue_;
+};
+
+}  // namespace zanmere

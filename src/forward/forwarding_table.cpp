@@ -1,0 +1,115 @@
+#include "forward/forwarding_table.h"
+
+#include "net/ip_packet.h"
+#include "net/search.h"
+
+namespace zanmere {
+namespace {
+
+std::uint64_t make_peer_key(Side side, RouterId id) {
+  return static_cast<std::uint64_t>(side) << 32 | static_cast<std::uint32_t>(id);
+}
+
+std::shared_ptr<PeerState> make_peer_state(const TableInputs& inputs) {
+  auto state = std::make_shared<PeerState>();
+  while (state->threads.size() < inputs.thread_count) {
+    state->threads.emplace_back(inputs.generate_stream_id());
+  }
+  return state;
+}
+
+}  // namespace
+
+ForwardingTable::ForwardingTable(const TableInputs& inputs, const ForwardingTable* previous)
+    : is_border_(inputs.is_border), states_(inputs.states) {
+  if (!has_states()) {
+    unready_reason_ = "no alliance state";
+    return;
+  }
+  add_alliance(Side::kUpper, inputs, previous);
+  if (is_border_) add_alliance(Side::kLower, inputs, previous);
+  labels_ = make_labels(inputs);
+}
+
+void ForwardingTable::add_alliance(Side side, const TableInputs& inputs,
+                                   const ForwardingTable* previous) {
+  const AllianceState& state = states_.at(side)->state;
+  const std::optional<RouterLocation> own = state.find_router(inputs.signing_key);
+  if (!own) {
+    unready_reason_ = "not registered";
+    return;
+  }
+  if (!own->router->is_settled()) unready_reason_ = "peers may not have its key yet";
+  if (find_by(inputs.exchange_keys, &ExchangeKey::public_key,
+              own->router->get_sending_seed().exchange_key) == nullptr) {
+    unready_reason_ = "the private exchange key is missing";
+  }
+  for (const Participant& participant : state.participants) {
+    if (&participant == own->participant) continue;
+    owners_.push_back({side, &participant});
+    for (const Router& router : participant.routers) {
+      add_peer(side, *own->router, {&participant, &router}, inputs, previous);
+    }
+  }
+}
+
+void ForwardingTable::add_peer(Side side, const Router& own, const RouterLocation& location,
+                               const TableInputs& inputs, const ForwardingTable* previous) {
+  const Router& router = *location.router;
+  const Peer* old = previous != nullptr ? previous->find_peer(side, router.id) : nullptr;
+  Peer peer{.link = make_link(states_.at(side)->state.id, own, inputs.exchange_keys, router,
+                              old != nullptr ? &old->link : nullptr),
+            .side = side,
+            .label = static_cast<RangeLabel>(kFirstOwnerLabel + owners_.size() - 1),
+            .state = old != nullptr ? old->state : make_peer_state(inputs),
+            .location = location};
+  if (router.is_drained || !router.is_settled()) peer.max_health = Health::kUnready;
+  if (peer.link.sending_seed_index) owners_.back().peer_indexes.push_back(peers_.size());
+  peer_indexes_.emplace(make_peer_key(side, router.id), peers_.size());
+  peers_.push_back(std::move(peer));
+}
+
+RangeTable ForwardingTable::make_labels(const TableInputs& inputs) const {
+  const AllianceState& upper = states_.at(Side::kUpper)->state;
+  std::vector<RangeLayer> layers{{&inputs.customer_ranges, kCustomerLabel},
+                                 {&upper.protected_ranges, kUnownedLabel}};
+  const std::optional<RouterLocation> own = upper.find_router(inputs.signing_key);
+  if (own && upper.delegation) {
+    // The first owner is the upper alliance's edge.
+    layers.back().label = kFirstOwnerLabel;
+    layers.push_back({&upper.delegation->ranges, kUnownedLabel});
+  }
+  if (own && !is_border_) layers.push_back({&own->participant->owned, kOwnLabel});
+  // The upper state comes last and wins, because it delegates to the lower one.
+  for (std::size_t index = owners_.size(); index-- > 0;) {
+    layers.push_back(
+        {&owners_[index].participant->owned, static_cast<RangeLabel>(kFirstOwnerLabel + index)});
+  }
+  return RangeTable(layers);
+}
+
+const Peer* ForwardingTable::find_peer(Side side, RouterId id) const noexcept {
+  const auto entry = peer_indexes_.find(make_peer_key(side, id));
+  return entry == peer_indexes_.end() ? nullptr : &peers_[entry->second];
+}
+
+std::optional<std::uint32_t> ForwardingTable::select_next_hop(
+    RangeLabel label, std::uint32_t flow_hash) const noexcept {
+  const std::vector<std::uint32_t>& candidates = get_owner(label).peer_indexes;
+  if (candidates.empty()) return std::nullopt;
+  if (candidates.size() == 1) return candidates.front();
+  // A score is 8 bits of health, 32 bits of hash and 24 bits of peer index.
+  std::uint64_t best_score = 0;
+  for (const std::uint32_t index : candidates) {
+    const Peer& peer = peers_[index];
+    const auto health = static_cast<std::uint64_t>(
+        std::min(peer.state->health.load(std::memory_order_relaxed), peer.max_health));
+    const std::uint32_t hash =
+        mix_bits(flow_hash ^
+                 boost::endian::load_big_u64(peer.location.router->descriptor.signing_key.data()));
+    best_score = std::max(best_score, health << 56 | std::uint64_t{hash} << 24 | index);
+  }
+  return best_score % (1 << 24);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "alliance/lease.h"
+#include "alliance/signed_state.h"
+#include "forward/channel.h"
+#include "forward/counter.h"
+#include "forward/liveness.h"
+#include "net/range_table.h"
+
+namespace zanmere {
+
+// The labels of addresses. `kNoLabel` is any other address of a non-member.
+constexpr RangeLabel kCustomerLabel = 1;
+/// This label and all higher ones are protected.
+constexpr RangeLabel kUnownedLabel = 2;
+/// A member router's own network.
+constexpr RangeLabel kOwnLabel = 3;
+constexpr RangeLabel kFirstOwnerLabel = 4;
+
+/// The state of a peer that outlives forwarding tables.
+struct PeerState {
+  struct alignas(kCacheLineSize) ThreadState {
+    explicit ThreadState(std::uint64_t stream_id) : channel(stream_id) {}
+
+    Channel channel;
+    Counter sent_packet_count;
+  };
+
+  /// By thread index: the workers, and then the prober.
+  std::deque<ThreadState> threads;
+  /// Used by the prober only, which publishes its conclusions in the following fields.
+  LivenessSession session;
+  alignas(kCacheLineSize) std::atomic<Health> health = Health::kSuspect;
+  std::atomic<std::optional<bool>> is_reachable;
+  /// The peer's wall clock minus this router's, less the one-way delay.
+  std::atomic<Duration> clock_offset;
+};
+
+struct Peer {
+  Link link;
+  Side side = Side::kUpper;
+  /// The label of the addresses that its participant owns.
+  RangeLabel label = kNoLabel;
+  /// The highest preference that the alliance state allows.
+  Health max_health = Health::kLive;
+  std::shared_ptr<PeerState> state;
+  RouterLocation location{};
+};
+
+/// Another participant of one of the router's alliances.
+struct Owner {
+  Side side = Side::kUpper;
+  const Participant* participant = nullptr;
+  /// Its routers to which this router can send.
+  std::vector<std::uint32_t> peer_indexes;
+};
+
+struct TableInputs {
+  PublicKey signing_key{};
+  bool is_border = false;
+  std::size_t thread_count = 0;
+  std::map<Side, SignedStatePointer> states;
+  std::vector<ExchangeKey> exchange_keys;
+  RangeSet customer_ranges;
+  std::function<std::uint64_t()> generate_stream_id;
+};
+
+/// What a router derives from its alliance states. Immutable, apart from each `Peer::state`.
+class ForwardingTable {
+ public:
+  /// Takes over the pair seeds and peer states of `previous`, if it is not null.
+  ForwardingTable(const TableInputs& inputs, const ForwardingTable* previous);
+
+  [[nodiscard]] bool is_border() const noexcept { return is_border_; }
+  [[nodiscard]] bool has_states() const noexcept { return states_.size() == (is_border_ ? 2 : 1); }
+  /// Returns why the router cannot use its seeds with every peer yet, or an empty string.
+  [[nodiscard]] std::string_view get_unready_reason() const noexcept { return unready_reason_; }
+  [[nodiscard]] const RangeTable& get_labels() const noexcept { return labels_; }
+  [[nodiscard]] const std::vector<Peer>& get_peers() const noexcept { return peers_; }
+  /// Requires `label >= kFirstOwnerLabel`.
+  [[nodiscard]] const Owner& get_owner(RangeLabel label) const noexcept {
+    return owners_[label - kFirstOwnerLabel];
+  }
+  [[nodiscard]] const Peer* find_peer(Side side, RouterId id) const noexcept;
+
+  /// Returns the index of the peer that carries a flow to the owner of `label`: by rendezvous
+  /// hashing, one of its routers with the best health, however bad that is.
+  [[nodiscard]] std::optional<std::uint32_t> select_next_hop(
+      RangeLabel label, std::uint32_t flow_hash) const noexcept;
+
+ private:
+  void add_alliance(Side side, const TableInputs& inputs, const ForwardingTable* previous);
+  void add_peer(Side side, const Router& own, const RouterLocation& location,
+                const TableInputs& inputs, const ForwardingTable* previous);
+  [[nodiscard]] RangeTable make_labels(const TableInputs& inputs) const;
+
+  bool is_border_;
+  /// Keeps the targets of `Peer::location` and `Owner::participant` alive.
+  std::map<Side, SignedStatePointer> states_;
+  std::string_view unready_reason_;
+  std::vector<Owner> owners_;
+  std::vector<Peer> peers_;
+  boost::unordered_flat_map<std::uint64_t, std::uint32_t> peer_indexes_;
+  RangeTable labels_;
+};
+
+}  // namespace zanmere

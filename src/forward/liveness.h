@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "net/time.h"
+
+namespace zanmere {
+
+/// In ascending order of preference as a next hop.
+enum class Health : std::uint8_t {
+  kDead,        ///< Silent for a long time.
+  kUnready,     ///< Answers, and asks for no traffic.
+  kSuspect,     ///< Has just missed its deadline, or has never been probed.
+  kRecovering,  ///< Ready again, but not yet for `kFailbackDelay`.
+  kLive,
+};
+
+constexpr std::chrono::milliseconds kMinHeartbeatInterval{2};
+constexpr std::chrono::seconds kIdleProbeInterval{2};
+/// How often the traffic is sampled, and the request for faster heartbeats than this renewed.
+constexpr std::chrono::milliseconds kRenewalInterval{100};
+constexpr std::chrono::seconds kFailbackDelay{1};
+
+/// The payload of a probe datagram, as on the wire (docs/protocol.md).
+struct ProbeMessage {
+  std::uint8_t is_ready = 0;
+  /// Not 0 in a request, which the receiver answers at once.
+  std::uint8_t request_id = 0;
+  /// Not 0 in the answer to that request.
+  std::uint8_t answered_request_id = 0;
+  /// In a request: the heartbeat interval, or 0 for no heartbeats.
+  std::uint8_t requested_interval_ms = 0;
+  /// The time until the sender's next heartbeat, or 0 if it promises none.
+  std::uint8_t promised_interval_ms = 0;
+};
+
+/// Both directions of the liveness protocol with one peer. A router asks for heartbeats at a rate
+/// that follows its traffic to the peer, so detection does not wait for a round trip.
+class LivenessSession {
+ public:
+  void handle_message(const ProbeMessage& message, BootTime now);
+
+  /// Adapts the requested interval to the total `sent_packet_count` to the peer.
+  void sample_traffic(std::uint64_t sent_packet_count, BootTime now);
+  /// Suspects the peer and probes it at once, after a socket error.
+  void handle_hint(BootTime now);
+  /// A session that is not monitoring only answers.
+  void set_monitoring(bool is_monitoring) noexcept { is_monitoring_ = is_monitoring; }
+
+  /// Applies expired deadlines and returns the message to send, if one is due or `is_ready` has
+  /// changed. The caller must have passed every message received before `now` to `handle_message`.
+  [[nodiscard]] std::optional<ProbeMessage> poll(bool is_ready, BootTime now);
+  [[nodiscard]] BootTime get_next_poll_time() const;
+
+  [[nodiscard]] Health get_health() const noexcept { return health_; }
+  /// Returns whether the peer has been heard and is not dead, or nothing while that is unknown.
+  [[nodiscard]] std::optional<bool> is_reachable() const;
+
+ private:
+  [[nodiscard]] BootTime get_next_request_time() const;
+  void add_request(ProbeMessage& message, BootTime now);
+  void add_heartbeat(ProbeMessage& message, BootTime now);
+
+  bool is_monitoring_ = false;
+  bool has_been_heard_ = false;
+  bool has_been_ready_ = false;
+  Health health_ = Health::kSuspect;
+  BootTime failback_time_;
+  BootTime deadline_ = BootTime::max();
+  Duration round_trip_time_ = kRenewalInterval;
+
+  Duration interval_ = kIdleProbeInterval;
+  BootTime sample_time_;
+  std::uint64_t sampled_packet_count_ = 0;
+  std::uint8_t request_id_ = 0;
+  BootTime request_time_;
+
+  bool has_announced_readiness_ = false;
+  std::uint8_t unanswered_request_id_ = 0;
+  std::chrono::milliseconds heartbeat_interval_{};
+  BootTime heartbeat_time_ = BootTime::max();
+  BootTime last_heartbeat_time_;
+};
+
+}  // namespace zanmere

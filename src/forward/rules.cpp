@@ -1,0 +1,104 @@
+#include "forward/rules.h"
+
+namespace zanmere {
+namespace {
+
+bool is_protected(RangeLabel label) { return label >= kUnownedLabel; }
+
+std::optional<DropReason> find_tag_obstacle(const Authorization& authorization, Instant now) {
+  if (authorization.is_removed || !authorization.has_lease(now)) return DropReason::kNoLease;
+  if (!authorization.is_clock_valid(now)) return DropReason::kClockInvalid;
+  return std::nullopt;
+}
+
+}  // namespace
+
+Rules::Rules(const Snapshot& snapshot, Instant now) noexcept
+    : snapshot_(snapshot),
+      table_(*snapshot.table),
+      now_(now),
+      tag_obstacle_(find_tag_obstacle(snapshot.authorization, now)),
+      may_deliver_bare_(snapshot.authorization.has_lease(now) ||
+                        snapshot.authorization.is_removed || snapshot.deliver_bare_without_lease),
+      // Counting back from the present keeps this right if the clock was wrong at the start.
+      restart_timestamp_(now.wall - (now.boot - snapshot.process_start_time) +
+                         kTimestampTolerance) {}
+
+Verdict Rules::judge_inside(RangeLabel source, RangeLabel destination) const noexcept {
+  if (!table_.has_states()) return DropReason::kNoLease;
+  if (source == kCustomerLabel) return Action::kUpstream;
+  if (source != kOwnLabel) return DropReason::kSourceNotOwned;
+  if (!is_protected(destination)) return Action::kUpstream;
+  if (tag_obstacle_) return *tag_obstacle_;
+  if (destination == kUnownedLabel) return DropReason::kNoRoute;
+  if (destination == kOwnLabel) return Action::kDeliver;
+  return Action::kTag;
+}
+
+Verdict Rules::judge_bare(RangeLabel source, RangeLabel destination) const noexcept {
+  if (!table_.has_states()) return DropReason::kNoLease;
+  if (table_.is_border()) return DropReason::kMissingTag;
+  if (destination != kCustomerLabel) {
+    if (is_protected(source)) return DropReason::kMissingTag;
+    if (destination != kOwnLabel) return DropReason::kNoRoute;
+  }
+  return may_deliver_bare_ ? Verdict(Action::kDeliver) : DropReason::kNoLease;
+}
+
+Verdict Rules::judge_tagged(const Peer& sender, RangeLabel source,
+                            RangeLabel destination) const noexcept {
+  if (source != sender.label) return DropReason::kSourceNotOwned;
+  if (destination == kOwnLabel) return Action::kDeliver;
+  if (destination == kUnownedLabel) return DropReason::kNoRoute;
+  if (!is_protected(destination) || table_.get_owner(destination).side == sender.side) {
+    return DropReason::kNoRoute;
+  }
+  return Action::kTag;
+}
+
+Rules::Authentication Rules::authenticate_datagram(const TagHeader& header, ByteView datagram,
+                                                   std::size_t thread_index) const {
+  const WallTime timestamp = header.get_timestamp();
+  if (tag_obstacle_ && header.type == DatagramType::kData) return {nullptr, *tag_obstacle_};
+  if (timestamp < now_.wall - kTimestampTolerance) return {nullptr, DropReason::kExpiredTimestamp};
+  if (timestamp > now_.wall + kTimestampTolerance) return {nullptr, DropReason::kFutureTimestamp};
+  if (timestamp <= restart_timestamp_) return {nullptr, DropReason::kBeforeRestart};
+
+  // A border's two alliances may both have this identifier. The peer that passes more checks
+  // counts.
+  DropReason furthest_reason = DropReason::kUnknownPeer;
+  for (const Side side : {Side::kUpper, Side::kLower}) {
+    const Peer* sender = table_.find_peer(side, RouterId{header.sender_id.value()});
+    if (sender == nullptr) continue;
+    Channel& channel = sender->state->threads[thread_index].channel;
+    const auto reason = channel.verify_datagram(sender->link, header, datagram, now_.wall);
+    if (!reason) return {sender};
+    furthest_reason = std::max(furthest_reason, *reason);
+  }
+  return {nullptr, furthest_reason};
+}
+
+bool Rules::has_reachable_peer(Side side) const {
+  bool has_peers = false;
+  for (const Peer& peer : table_.get_peers()) {
+    if (peer.side != side) continue;
+    if (peer.state->is_reachable.load() != false) return true;
+    has_peers = true;
+  }
+  return !has_peers;
+}
+
+std::string_view Rules::get_unready_reason() const {
+  if (snapshot_.authorization.is_removed) return "removed from the alliance";
+  if (tag_obstacle_ == DropReason::kNoLease) return "no lease";
+  if (tag_obstacle_) return "the clock disagrees with the replicas and witnesses";
+  if (!table_.get_unready_reason().empty()) return table_.get_unready_reason();
+  if (now_.wall <= restart_timestamp_ + kTimestampTolerance) return "started too recently";
+  if (snapshot_.is_draining) return "draining";
+  if (!table_.is_border()) return {};
+  if (!has_reachable_peer(Side::kLower)) return "no peer on the lower side answers";
+  if (!has_reachable_peer(Side::kUpper)) return "no peer on the upper side answers";
+  return {};
+}
+
+}  // namespace zanmere

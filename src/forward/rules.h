@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+
+#include "forward/forwarding_table.h"
+
+// The forwarding rules, as pure functions.
+
+namespace zanmere {
+
+/// Everything that the packet path reads. The control thread replaces it as a whole.
+struct Snapshot {
+  std::shared_ptr<const ForwardingTable> table;
+  Authorization authorization;
+  BootTime process_start_time;
+  bool deliver_bare_without_lease = false;
+  bool is_draining = false;
+};
+
+enum class Action : std::uint8_t { kDrop, kTag, kDeliver, kUpstream };
+
+struct Verdict {
+  Verdict(Action value) noexcept : action(value) {}
+  Verdict(DropReason reason) noexcept : drop_reason(reason) {}
+
+  Action action = Action::kDrop;
+  /// Valid for `kDrop` only.
+  DropReason drop_reason{};
+
+  bool operator==(const Verdict&) const = default;
+};
+
+/// The rules of one snapshot at one instant. Addresses are given by their labels.
+class Rules {
+ public:
+  Rules(const Snapshot& snapshot, Instant now) noexcept;
+
+  [[nodiscard]] Verdict judge_inside(RangeLabel source, RangeLabel destination) const noexcept;
+  [[nodiscard]] Verdict judge_bare(RangeLabel source, RangeLabel destination) const noexcept;
+  /// Requires that `authenticate_datagram` has returned `sender`.
+  [[nodiscard]] Verdict judge_tagged(const Peer& sender, RangeLabel source,
+                                     RangeLabel destination) const noexcept;
+
+  struct Authentication {
+    /// Null if the datagram must be dropped, for `drop_reason`.
+    const Peer* sender = nullptr;
+    DropReason drop_reason{};
+  };
+
+  /// Verifies `datagram`, which starts with `header`, and records it in the replay windows of
+  /// thread `thread_index`. The caller must be that thread, and must own the datagram's stream.
+  [[nodiscard]] Authentication authenticate_datagram(const TagHeader& header, ByteView datagram,
+                                                     std::size_t thread_index) const;
+
+  /// Returns why peers should not send through this router, or an empty string.
+  [[nodiscard]] std::string_view get_unready_reason() const;
+
+ private:
+  [[nodiscard]] bool has_reachable_peer(Side side) const;
+
+  const Snapshot& snapshot_;
+  const ForwardingTable& table_;
+  Instant now_;
+  /// Why the router may neither send nor accept tagged datagrams.
+  std::optional<DropReason> tag_obstacle_;
+  bool may_deliver_bare_;
+  /// The newest timestamp that the previous process could have accepted.
+  WallTime restart_timestamp_;
+};
+
+}  // namespace zanmere

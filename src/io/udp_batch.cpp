@@ -1,0 +1,146 @@
+#include "io/udp_batch.h"
+
+#include <netinet/udp.h>
+
+#include <cstring>
+
+namespace zanmere {
+namespace {
+
+/// The extra cache line keeps small datagrams from all mapping to the same cache sets.
+constexpr std::size_t kReceiveSlotSize = (64 << 10) + 64;
+constexpr std::size_t kMaxGroSegmentCount = 128;
+
+/// Small enough to stay in the level 2 cache.
+constexpr std::size_t kSendStorageSize = 256 << 10;
+constexpr std::size_t kMaxSendMessageCount = 64;
+constexpr int kMaxSendAttemptCount = 3;
+/// The limit of Linux before 6.9.
+constexpr std::size_t kMaxGsoSegmentCount = 64;
+
+}  // namespace
+
+UdpReceiver::UdpReceiver()
+    : storage_(std::make_unique_for_overwrite<std::uint8_t[]>(kMessageCount * kReceiveSlotSize)) {
+  datagrams_.reserve(kMessageCount * kMaxGroSegmentCount);
+  for (std::size_t index = 0; index < kMessageCount; ++index) {
+    Slot& slot = slots_[index];
+    slot.buffer = {&storage_[index * kReceiveSlotSize], kReceiveSlotSize};
+    messages_[index].msg_hdr = {.msg_iov = &slot.buffer,
+                                .msg_iovlen = 1,
+                                .msg_control = slot.control.data(),
+                                .msg_controllen = slot.control.size()};
+  }
+}
+
+std::span<const ByteView> UdpReceiver::receive_datagrams(int socket) {
+  datagrams_.clear();
+  const int count = recvmmsg(socket, messages_.data(), kMessageCount, MSG_DONTWAIT, nullptr);
+  for (int index = 0; index < count; ++index) split_message(messages_[index]);
+  return datagrams_;
+}
+
+void UdpReceiver::split_message(mmsghdr& message) {
+  msghdr& header = message.msg_hdr;
+  ByteView bytes(static_cast<const std::uint8_t*>(header.msg_iov->iov_base), message.msg_len);
+  unsigned segment_size = message.msg_len;
+  // UDP_GRO is the only control message that these sockets enable.
+  if (cmsghdr* control = CMSG_FIRSTHDR(&header)) {
+    std::memcpy(&segment_size, CMSG_DATA(control), sizeof segment_size);
+  }
+  header.msg_controllen = sizeof(Slot::control);
+  for (; bytes.size() > segment_size; bytes = bytes.subspan(segment_size)) {
+    datagrams_.push_back(bytes.first(segment_size));
+  }
+  datagrams_.push_back(bytes);
+}
+
+UdpSender::UdpSender(const Address& source, bool use_gso)
+    : use_gso_(use_gso),
+      storage_(std::make_unique_for_overwrite<std::uint8_t[]>(kSendStorageSize)) {
+  sockets_[static_cast<std::size_t>(source.family)] = open_sending_socket(source);
+  messages_.reserve(kMaxSendMessageCount);
+  headers_.reserve(kMaxSendMessageCount);
+}
+
+bool UdpSender::can_extend_message(const Endpoint& destination, std::size_t size) const {
+  if (!use_gso_ || messages_.empty()) return false;
+  const Message& last = messages_.back();
+  return size <= last.segment_size && last.segment_count < kMaxGsoSegmentCount &&
+         last.bytes.iov_len == std::size_t{last.segment_size} * last.segment_count &&
+         last.bytes.iov_len + size <= kMaxDatagramSize && last.destination == destination;
+}
+
+std::span<std::uint8_t> UdpSender::append_datagram(const Endpoint& destination, std::size_t size) {
+  if (!can_extend_message(destination, size)) {
+    const bool is_full = messages_.size() == kMaxSendMessageCount ||
+                         used_size_ + kMaxDatagramSize > kSendStorageSize;
+    const bool needs_other_socket =
+        !messages_.empty() && messages_[0].destination.address.family != destination.address.family;
+    if (is_full || needs_other_socket) flush();
+    messages_.push_back(
+        {destination, {&storage_[used_size_], 0}, static_cast<std::uint16_t>(size)});
+  }
+  messages_.back().bytes.iov_len += size;
+  ++messages_.back().segment_count;
+  return {&storage_[std::exchange(used_size_, used_size_ + size)], size};
+}
+
+msghdr UdpSender::make_header(Message& message) {
+  message.address = make_socket_address(message.destination);
+  msghdr header{&message.address, sizeof message.address, &message.bytes, 1};
+  if (message.segment_count > 1) {
+    header.msg_control = message.control.data();
+    header.msg_controllen = message.control.size();
+    cmsghdr* control = CMSG_FIRSTHDR(&header);
+    *control = {CMSG_LEN(sizeof message.segment_size), SOL_UDP, UDP_SEGMENT};
+    std::memcpy(CMSG_DATA(control), &message.segment_size, sizeof message.segment_size);
+  }
+  return header;
+}
+
+int UdpSender::get_socket(Family family) {
+  FileDescriptor& socket = sockets_[static_cast<std::size_t>(family)];
+  try {
+    if (socket.get() < 0) socket = open_sending_socket({family, 0});
+  } catch (const std::system_error&) {
+    // The host lacks this family, so the datagrams fail and are counted.
+  }
+  return socket.get();
+}
+
+void UdpSender::flush() {
+  if (messages_.empty()) return;
+  const int socket = get_socket(messages_[0].destination.address.family);
+  for (Message& message : messages_) headers_.push_back({make_header(message)});
+  for (std::size_t index = 0; index < headers_.size();) {
+    int sent_count = -1;
+    // An ICMP error about an earlier datagram makes one unrelated call fail.
+    for (int attempt = 0; attempt < kMaxSendAttemptCount && sent_count < 0; ++attempt) {
+      sent_count = sendmmsg(socket, &headers_[index], headers_.size() - index, 0);
+    }
+    if (sent_count < 0) {
+      send_segments_singly(socket, messages_[index++]);
+    } else {
+      index += sent_count;
+    }
+  }
+  messages_.clear();
+  headers_.clear();
+  used_size_ = 0;
+}
+
+// A route or device may refuse GSO with EIO, EINVAL or EMSGSIZE and still accept each segment.
+void UdpSender::send_segments_singly(int socket, const Message& message) {
+  ByteView bytes(static_cast<const std::uint8_t*>(message.bytes.iov_base), message.bytes.iov_len);
+  while (!bytes.empty()) {
+    const std::size_t size = std::min<std::size_t>(bytes.size(), message.segment_size);
+    if (sendto(socket, bytes.data(), size, 0, &message.address.generic, sizeof message.address) <
+        0) {
+      ++failure_count_;
+    }
+    bytes = bytes.subspan(size);
+  }
+}
+
+}  // namespace zanmere

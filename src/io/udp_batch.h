@@ -1,0 +1,84 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "io/udp_socket.h"
+#include "net/bytes.h"
+#include "net/datagram_writer.h"
+
+// The buffers of both classes occupy memory only once traffic has touched them.
+
+namespace zanmere {
+
+/// Receives batches of datagrams from any socket, and splits GRO batches.
+class UdpReceiver {
+ public:
+  UdpReceiver();
+  UdpReceiver(const UdpReceiver&) = delete;
+
+  /// Never blocks. The datagrams are valid until the next call.
+  [[nodiscard]] std::span<const ByteView> receive_datagrams(int socket);
+
+ private:
+  static constexpr std::size_t kMessageCount = 32;
+
+  struct Slot {
+    iovec buffer;
+    alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int))> control;
+  };
+
+  void split_message(mmsghdr& message);
+
+  std::unique_ptr<std::uint8_t[]> storage_;
+  std::array<Slot, kMessageCount> slots_{};
+  std::array<mmsghdr, kMessageCount> messages_{};
+  std::vector<ByteView> datagrams_;
+};
+
+/// Sends batches of datagrams from a port of its own. With GSO, consecutive datagrams of one size
+/// and destination, and one shorter datagram after them, traverse the kernel once.
+class UdpSender final : public DatagramWriter {
+ public:
+  /// Datagrams of the family of `source` have that source address. Throws `std::system_error`.
+  UdpSender(const Address& source, bool use_gso);
+
+  [[nodiscard]] std::span<std::uint8_t> append_datagram(const Endpoint& destination,
+                                                        std::size_t size) override;
+
+  /// Sends the appended datagrams without blocking. One that fails does not delay the others.
+  void flush();
+
+  /// Opens the socket if necessary. Returns -1 if the host lacks `family`.
+  [[nodiscard]] int get_socket(Family family);
+
+  /// Returns the number of datagrams that the kernel has refused.
+  [[nodiscard]] std::uint64_t get_failure_count() const noexcept { return failure_count_; }
+
+ private:
+  struct Message {
+    Endpoint destination;
+    iovec bytes;
+    std::uint16_t segment_size;
+    std::uint16_t segment_count;
+    SocketAddress address;
+    alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(std::uint16_t))> control;
+  };
+
+  [[nodiscard]] bool can_extend_message(const Endpoint& destination, std::size_t size) const;
+  [[nodiscard]] static msghdr make_header(Message& message);
+  void send_segments_singly(int socket, const Message& message);
+
+  bool use_gso_;
+  std::array<FileDescriptor, 2> sockets_;
+  std::unique_ptr<std::uint8_t[]> storage_;
+  std::size_t used_size_ = 0;
+  std::vector<Message> messages_;
+  std::vector<mmsghdr> headers_;
+  std::uint64_t failure_count_ = 0;
+};
+
+}  // namespace zanmere

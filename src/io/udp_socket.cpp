@@ -1,0 +1,95 @@
+#include "io/udp_socket.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+
+#include <array>
+
+namespace zanmere {
+namespace {
+
+/// Holds 40 ms of IMIX at 2 Mpps. Without CAP_NET_ADMIN, `net.core.rmem_max` limits it.
+constexpr int kBufferSize = 32 << 20;
+
+int set_option(int socket, int level, int name, int value) {
+  return setsockopt(socket, level, name, &value, sizeof value);
+}
+
+void enlarge_buffer(int socket, int privileged_option, int option) {
+  if (set_option(socket, SOL_SOCKET, privileged_option, kBufferSize) == 0) return;
+  check_system_call(set_option(socket, SOL_SOCKET, option, kBufferSize), "socket buffer size");
+}
+
+FileDescriptor bind_socket(const Endpoint& endpoint, bool is_shared) {
+  const SocketAddress address = make_socket_address(endpoint);
+  const std::string context = "cannot bind UDP endpoint " + to_string(endpoint);
+  FileDescriptor result(check_system_call(
+      socket(address.generic.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+      context.c_str()));
+  check_system_call(set_option(result.get(), SOL_SOCKET, SO_REUSEPORT, is_shared), "SO_REUSEPORT");
+  check_system_call(bind(result.get(), &address.generic, sizeof address), context.c_str());
+  return result;
+}
+
+}  // namespace
+
+SocketAddress make_socket_address(const Endpoint& endpoint) noexcept {
+  SocketAddress result{.ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)}};
+  if (endpoint.address.family == Family::kIpv6) {
+    store_address(endpoint.address, result.ipv6.sin6_addr.s6_addr);
+  } else {
+    result.ipv4 = {AF_INET, htons(endpoint.port), {htonl(endpoint.address.value)}};
+  }
+  return result;
+}
+
+FileDescriptor open_sending_socket(const Address& address) {
+  FileDescriptor socket = bind_socket({address, 0}, false);
+  enlarge_buffer(socket.get(), SO_SNDBUFFORCE, SO_SNDBUF);
+  check_system_call(address.family == Family::kIpv4
+                        ? set_option(socket.get(), SOL_IP, IP_RECVERR, 1)
+                        : set_option(socket.get(), SOL_IPV6, IPV6_RECVERR, 1),
+                    "IP_RECVERR");
+  return socket;
+}
+
+std::vector<FileDescriptor> open_receiving_sockets(const Endpoint& endpoint,
+                                                   std::size_t socket_count, bool use_gro) {
+  // A shared socket would silently join the group of another process.
+  bind_socket(endpoint, false);
+  std::vector<FileDescriptor> sockets;
+  while (sockets.size() < socket_count) {
+    const int socket = sockets.emplace_back(bind_socket(endpoint, socket_count > 1)).get();
+    enlarge_buffer(socket, SO_RCVBUFFORCE, SO_RCVBUF);
+    if (use_gro) check_system_call(set_option(socket, SOL_UDP, UDP_GRO, 1), "UDP_GRO");
+  }
+  return sockets;
+}
+
+void attach_steering_program(int socket, std::span<const sock_filter> program) {
+  const sock_fprog filter{static_cast<std::uint16_t>(program.size()),
+                          const_cast<sock_filter*>(program.data())};
+  check_system_call(
+      setsockopt(socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &filter, sizeof filter),
+      "SO_ATTACH_REUSEPORT_CBPF");
+}
+
+std::optional<Endpoint> read_unreachable_endpoint(int socket) {
+  SocketAddress address{};
+  msghdr header{&address, sizeof address};
+  if (recvmsg(socket, &header, MSG_ERRQUEUE) < 0) return std::nullopt;
+  if (address.generic.sa_family == AF_INET) {
+    return {{{Family::kIpv4, ntohl(address.ipv4.sin_addr.s_addr)}, ntohs(address.ipv4.sin_port)}};
+  }
+  return {
+      {load_address(Family::kIpv6, address.ipv6.sin6_addr.s6_addr), ntohs(address.ipv6.sin6_port)}};
+}
+
+std::uint32_t read_drop_count(int socket) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof values;
+  check_system_call(getsockopt(socket, SOL_SOCKET, SO_MEMINFO, values.data(), &size), "SO_MEMINFO");
+  return values[SK_MEMINFO_DROPS];
+}
+
+}  // namespace zanmere

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <linux/filter.h>
+#include <netinet/in.h>
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "io/file_descriptor.h"
+#include "net/address.h"
+
+// Functions that return sockets throw `std::system_error`, naming the endpoint.
+
+namespace zanmere {
+
+union SocketAddress {
+  sockaddr generic;
+  sockaddr_in ipv4;
+  sockaddr_in6 ipv6;
+};
+
+[[nodiscard]] SocketAddress make_socket_address(const Endpoint& endpoint) noexcept;
+
+/// Returns a non-blocking socket for sending, on `address` and a port that the kernel chooses.
+[[nodiscard]] FileDescriptor open_sending_socket(const Address& address);
+
+/// Returns `socket_count` non-blocking sockets that share `endpoint`, which must be unused. The
+/// kernel spreads senders over them by address and port.
+[[nodiscard]] std::vector<FileDescriptor> open_receiving_sockets(const Endpoint& endpoint,
+                                                                 std::size_t socket_count,
+                                                                 bool use_gro);
+
+/// Makes `program`, which sees the UDP payload, return the index of the socket that receives it.
+void attach_steering_program(int socket, std::span<const sock_filter> program);
+
+/// Removes and returns the destination of the next ICMP error on a sending socket, if any.
+[[nodiscard]] std::optional<Endpoint> read_unreachable_endpoint(int socket);
+
+/// Returns the datagrams and GRO batches that the kernel dropped from a full queue, modulo 2^32.
+[[nodiscard]] std::uint32_t read_drop_count(int socket);
+
+}  // namespace zanmere

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <boost/endian/arithmetic.hpp>
+#include <cstring>
+
+#include "net/time.h"
+#include "tag/mac.h"
+
+namespace zanmere {
+
+/// The first byte of a tagged datagram. Its high nibble is the format version, 1.
+enum class DatagramType : std::uint8_t {
+  kData = 0x10,   ///< One or more IP packets, and optional padding.
+  kProbe = 0x11,  ///< A liveness message.
+};
+
+/// The start of a tagged datagram, as on the wire (docs/protocol.md).
+struct TagHeader {
+  DatagramType type{};
+  /// Constant within a flow and within a stream.
+  std::uint8_t queue_index = 0;
+  /// The sender's seed selector in the high nibble, and the receiver's in the low one.
+  std::uint8_t seed_selectors = 0;
+  std::uint8_t reserved = 0;
+  boost::endian::big_uint32_t sender_id = 0;
+  /// Nanoseconds since 1970-01-01 UTC on the sender's clock.
+  boost::endian::big_int64_t timestamp_ns = 0;
+  /// This field and the next are the nonce.
+  boost::endian::big_uint64_t stream_id = 0;
+  boost::endian::big_uint32_t sequence = 0;
+  MacTag tag{};
+
+  [[nodiscard]] WallTime get_timestamp() const noexcept { return WallTime(Duration(timestamp_ns)); }
+
+  /// Returns the only worker that accepts this data datagram.
+  [[nodiscard]] std::size_t get_worker_index(std::uint32_t worker_count) const noexcept {
+    return (sender_id + queue_index) % worker_count;
+  }
+};
+
+constexpr std::size_t kTagHeaderSize = kMacHeaderSize + kMacNonceSize + kMacTagSize;
+static_assert(sizeof(TagHeader) == kTagHeaderSize);
+
+/// Requires `datagram.size() >= kTagHeaderSize`, like the following function.
+[[nodiscard]] inline TagHeader load_tag_header(ByteView datagram) noexcept {
+  TagHeader header;
+  std::memcpy(&header, datagram.data(), kTagHeaderSize);
+  return header;
+}
+
+/// Returns the tag over every byte of `datagram` except its `tag` field.
+[[nodiscard]] inline MacTag compute_datagram_tag(const MacKey& key, ByteView datagram) noexcept {
+  MacTag tag;
+  const MacJob job{.key = &key,
+                   .nonce = datagram.data() + kMacHeaderSize,
+                   .header = datagram.data(),
+                   .payload = datagram.subspan(kTagHeaderSize),
+                   .tag = tag.data()};
+  compute_tags({&job, 1});
+  return tag;
+}
+
+}  // namespace zanmere
