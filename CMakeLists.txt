@@ -54,4 +54,5 @@ endforeach()
 
 enable_testing()
 add_subdirectory(tests)
+add_subdirectory(bench/forwarding)
 add_subdirectory(bench/micro)

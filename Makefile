@@ -3,7 +3,7 @@ PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 LIBRAFT := build/libraries/usr/include/raft.h
 
-.PHONY: build build-sanitized setup setup-test lint test clean
+.PHONY: build build-sanitized setup setup-test lint test bench clean
 .NOTPARALLEL:
 
 build: setup
@@ -26,6 +26,10 @@ lint: build setup-test
 
 test: lint build-sanitized
 	ctest --test-dir build/asan --output-on-failure -j $(CORE_COUNT)
+
+bench: build
+	build/bin/zanmere-bench workloads --output build/bench.json $(if $(filter 1,$(QUICK)),--quick) \
+		$(if $(WORKLOAD),--workload "$(WORKLOAD)") $(if $(DATA),--data "$(DATA)")
 
 clean:
 	rm -rf build

@@ -1,0 +1,96 @@
+#include "forwarding/address_plan.h"
+
+#include <algorithm>
+#include <boost/iostreams/copy.hpp>
+#include <boost/iostreams/device/back_inserter.hpp>
+#include <boost/iostreams/filter/lzma.hpp>
+#include <boost/iostreams/filtering_streambuf.hpp>
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "io/csv_table.h"
+#include "lab/load/traffic.h"
+#include "net/error.h"
+
+namespace zanmere {
+namespace {
+
+constexpr std::size_t kMemberCount = 3000;
+
+std::string decompress_xz(std::string_view compressed) {
+  boost::iostreams::filtering_istreambuf input;
+  input.push(boost::iostreams::lzma_decompressor());
+  input.push(boost::iostreams::array_source(compressed.data(), compressed.size()));
+  std::string text;
+  boost::iostreams::copy(input, boost::iostreams::back_inserter(text));
+  return text;
+}
+
+std::set<Path> list_routing_tables(const Path& data_directory) {
+  std::set<Path> paths;
+  for (const Path& path : std::filesystem::directory_iterator(data_directory)) {
+    if (path.string().ends_with(".csv") || path.string().ends_with(".csv.xz")) paths.insert(path);
+  }
+  if (paths.empty()) throw InputError("{} has no *.csv or *.csv.xz file", data_directory.string());
+  return paths;
+}
+
+/// Sorts `plan`. Of the members that have one prefix, the first keeps it.
+AddressPlan normalize_plan(AddressPlan plan) {
+  std::ranges::stable_sort(plan, {}, &LabelledPrefix::prefix);
+  const auto has_equal_prefix = [](const auto& left, const auto& right) {
+    return left.prefix == right.prefix;
+  };
+  plan.erase(std::unique(plan.begin(), plan.end(), has_equal_prefix), plan.end());
+  return plan;
+}
+
+Prefix draw_prefix(const Prefix& pool, unsigned length, TrafficRandom& random) {
+  Address address = draw_address(RangeSet(pool), pool.address.family, random);
+  const unsigned host_bit_count = get_bit_count(address.family) - length;
+  address.value = address.value >> host_bit_count << host_bit_count;
+  return make_prefix(address, length);
+}
+
+}  // namespace
+
+AddressPlan read_address_plan(const Path& data_directory, std::uint64_t seed) {
+  std::unordered_map<std::string, std::vector<Prefix>> systems;
+  for (const Path& path : list_routing_tables(data_directory)) {
+    const auto text = path.extension() == ".xz" ? decompress_xz(read_file(path)) : read_file(path);
+    parse_csv_table(path, text, {"asn", "prefix"}, [&](auto values, std::size_t /*line*/) {
+      systems[std::string(values[0])].push_back(parse_prefix(values[1]));
+    });
+  }
+  std::vector<std::pair<std::string, std::vector<Prefix>>> members;
+  std::sample(systems.begin(), systems.end(), std::back_inserter(members), kMemberCount,
+              TrafficRandom(seed));
+  AddressPlan plan;
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    for (const Prefix& prefix : members[index].second) plan.push_back({prefix, index});
+  }
+  return normalize_plan(std::move(plan));
+}
+
+AddressPlan generate_address_plan(std::uint64_t seed) {
+  constexpr std::size_t kIpv4PrefixCount = 13 * kMemberCount;
+  const Prefix ipv4_pool = parse_prefix("0.0.0.0/0");
+  const Prefix ipv6_pool = parse_prefix("2000::/4");
+  TrafficRandom random(seed);
+  AddressPlan plan;
+  for (std::size_t index = 0; index < kIpv4PrefixCount; ++index) {
+    plan.push_back({draw_prefix(ipv4_pool, 19 + random() % 6, random), index % kMemberCount});
+  }
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    plan.push_back({draw_prefix(ipv6_pool, 32 + random() % 17, random), index});
+  }
+  return normalize_plan(std::move(plan));
+}
+
+std::vector<RangeSet> partition_addresses(AddressPlan plan, std::size_t participant_count) {
+  for (LabelledPrefix& entry : plan) entry.label %= participant_count;
+  return resolve_longest_match(plan, participant_count);
+}
+
+}  // namespace zanmere

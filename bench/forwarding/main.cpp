@@ -1,0 +1,176 @@
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "forwarding/cpu_layout.h"
+#include "forwarding/results.h"
+#include "io/random.h"
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Selects workloads and roles, and overrides parameters of the workloads.
+struct Selection {
+  std::string workload;
+  std::string role;
+  Path data_directory;
+  std::uint64_t seed = generate_random<std::uint32_t>();
+  std::optional<std::size_t> border_count;
+  std::optional<std::size_t> worker_count;
+  std::optional<std::size_t> flow_count;
+  std::optional<std::size_t> lane_count;
+  bool use_gso = true;
+  bool use_gro = true;
+};
+
+void add_selection_options(CLI::App& command, Selection& selection) {
+  command.add_option("--workload", selection.workload, "imix, small, fanout, plain or flood (all)");
+  command.add_option("--role", selection.role, "ingress, border or egress (all)");
+  command.add_option("--data", selection.data_directory, "Directory with routing tables");
+  command.add_option("--seed", selection.seed, "Seed of prefixes and flows (random)");
+  const CLI::Range count_range(1, 1 << 22);
+  command.add_option("--borders", selection.border_count, "Sibling borders")->check(count_range);
+  command.add_option("--workers", selection.worker_count, "Workers")->check(count_range);
+  command.add_option("--flows", selection.flow_count, "Flows")->check(count_range);
+  command.add_option("--lanes", selection.lane_count, "Source ports")->check(count_range);
+  command.add_flag("!--no-gso", selection.use_gso, "The generator sends datagrams singly");
+  command.add_flag("!--no-gro", selection.use_gro, "The sink receives datagrams singly");
+}
+
+/// Returns the variants of each selected workload.
+std::vector<std::vector<Workload>> select_workloads(const Selection& selection) {
+  std::vector<std::vector<Workload>> groups;
+  for (Workload workload : list_workloads()) {
+    if (!selection.workload.empty() && selection.workload != workload.name) continue;
+    RoleParameters& parameters = workload.parameters;
+    parameters.border_count = selection.border_count.value_or(parameters.border_count);
+    parameters.worker_count = selection.worker_count.value_or(parameters.worker_count);
+    workload.flow_count = selection.flow_count.value_or(workload.flow_count);
+    workload.load.lane_count = selection.lane_count.value_or(workload.load.lane_count);
+    workload.load.use_gso &= selection.use_gso;
+    workload.load.use_gro &= selection.use_gro;
+    if (groups.empty() || groups.back().back().name != workload.name) groups.emplace_back();
+    groups.back().push_back(workload);
+  }
+  if (groups.empty()) throw InputError("unknown workload {}", quote_text(selection.workload));
+  return groups;
+}
+
+Campaign make_campaign(const Selection& selection) {
+  Campaign campaign{.seed = selection.seed};
+  for (const Role role : {Role::kIngress, Role::kBorder, Role::kEgress}) {
+    if (selection.role.empty() || selection.role == to_string(role)) campaign.roles.push_back(role);
+  }
+  if (campaign.roles.empty()) throw InputError("unknown role {}", quote_text(selection.role));
+  campaign.plan = selection.data_directory.empty()
+                      ? generate_address_plan(selection.seed)
+                      : read_address_plan(selection.data_directory, selection.seed);
+  report_progress(fmt::format("seed {}, {} prefixes, {} CPUs", selection.seed, campaign.plan.size(),
+                              list_available_cpus().size()));
+  return campaign;
+}
+
+struct WorkloadsOptions {
+  Selection selection;
+  bool is_quick = false;
+  Path output_file;
+};
+
+void run_workloads(const WorkloadsOptions& options) {
+  Campaign campaign = make_campaign(options.selection);
+  campaign.is_quick = options.is_quick;
+  std::vector<Measurement> measurements;
+  for (const auto& variants : select_workloads(options.selection)) {
+    std::ranges::move(measure_workload(variants, campaign), std::back_inserter(measurements));
+  }
+  print_table(tabulate_measurements(measurements));
+  if (!options.output_file.empty()) {
+    write_file(options.output_file, describe_measurements(measurements).dump(2) + "\n");
+  }
+  for (const Measurement& measurement : measurements) {
+    if (measurement.tagged.trial.violation_count == 0) continue;
+    throw std::runtime_error("the router delivered wrong or reordered packets");
+  }
+}
+
+struct TrialOptions {
+  Selection selection;
+  std::vector<double> rates_pps;
+  double duration_seconds = 2;
+  bool is_untagged = false;
+};
+
+void run_trials(const TrialOptions& options) {
+  const Campaign campaign = make_campaign(options.selection);
+  const RoleTestbed role_testbed(
+      select_workloads(options.selection).front().front(), campaign.roles.front(),
+      options.is_untagged ? Device::kUntagged : Device::kRouter, campaign.plan, campaign.seed);
+  const Testbed& testbed = role_testbed.get_testbed();
+  testbed.wait_until_forwarding();
+  for (const double rate_pps : options.rates_pps) {
+    testbed.run_trial(rate_pps, std::chrono::round<Duration>(options.duration_seconds * 1s));
+  }
+}
+
+struct TunnelOptions {
+  std::string endpoint;
+  std::vector<pid_t> processes;
+  bool is_quick = false;
+};
+
+void run_tunnel(const TunnelOptions& options) {
+  constexpr std::size_t kTunnelCpuCount = 8;
+  const auto seed = generate_random<std::uint64_t>();
+  const auto addresses = partition_addresses(generate_address_plan(seed), 2);
+  const TrafficNetwork networks[] = {{addresses[0], true, false}, {addresses[1], false, true}};
+  const Endpoint endpoint = parse_endpoint(options.endpoint);
+  Testbed testbed{.name = "tunnel",
+                  .scenario = {.flows = generate_flows(networks, kDefaultFlowCount, seed),
+                               .ports = {{.entry = endpoint}, {.exit = endpoint}}},
+                  .options = {.use_gso = false, .use_gro = false},
+                  .processes = options.processes};
+  pin_processes(options.processes,
+                assign_cpus(list_available_cpus(), kTunnelCpuCount, testbed.options));
+  testbed.wait_until_forwarding();
+  const RateResult result = testbed.measure_rate(options.is_quick ? 10s : 120s);
+  print_json({{"pps", std::llround(result.trial.offered_pps)},
+              {"cpu_cores", result.trial.cpu_cores},
+              {"p99_us", result.trial.p99_latency / 1us},
+              {"validity", get_validity(result)}});
+}
+
+void add_commands(CLI::App& app) {
+  auto [workloads, workloads_options] = add_command<WorkloadsOptions>(
+      app, "workloads", "Find the rates of the router and the untagged baseline", run_workloads);
+  add_selection_options(workloads, workloads_options.selection);
+  workloads.add_flag("--quick", workloads_options.is_quick, "Skip the long trials");
+  workloads.add_option("--output", workloads_options.output_file, "JSON file to write");
+
+  auto [trial, trial_options] = add_command<TrialOptions>(
+      app, "trial", "Offer fixed rates to the first selected workload and role", run_trials);
+  add_selection_options(trial, trial_options.selection);
+  trial.add_option("--rate", trial_options.rates_pps, "Packets per second")->required();
+  trial.add_option("--duration", trial_options.duration_seconds, "Seconds per rate");
+  trial.add_flag("--untagged", trial_options.is_untagged, "Load the untagged baseline");
+
+  auto [tunnel, tunnel_options] = add_command<TunnelOptions>(
+      app, "tunnel", "Find the IMIX rate of a tunnel that this host routes through", run_tunnel);
+  tunnel.add_option("ENDPOINT", tunnel_options.endpoint, "Local end of the route")->required();
+  tunnel.add_option("--pid", tunnel_options.processes, "The tunnel's processes")->required();
+  tunnel.add_flag("--quick", tunnel_options.is_quick, "Skip the long trials");
+}
+
+}  // namespace
+}  // namespace zanmere
+
+int main(int argc, char** argv) try {
+  CLI::App app("Measures the forwarding rate of Zanmere's data plane");
+  zanmere::add_commands(*app.require_subcommand(1));
+  CLI11_PARSE(app, argc, argv);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "error: {}\n", error.what());
+  return EXIT_FAILURE;
+}

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <span>
+
+#include "cli/output.h"
+#include "forwarding/workloads.h"
+
+namespace zanmere {
+
+/// Returns the contents of `bench.json`.
+[[nodiscard]] Json describe_measurements(std::span<const Measurement> measurements);
+[[nodiscard]] Table tabulate_measurements(std::span<const Measurement> measurements);
+
+/// Returns "valid", or why the rate is no measurement of the device: "generator" or "sink" (it is a
+/// lower bound), "loss" (no trial passed in time) or "violation" (a wrong or reordered delivery).
+[[nodiscard]] std::string get_validity(const RateResult& result);
+
+}  // namespace zanmere

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "forward/link.h"
+#include "forwarding/address_plan.h"
+#include "lab/load/traffic.h"
+#include "router/data_plane.h"
+
+namespace zanmere {
+
+enum class Role : std::uint8_t {
+  kIngress,  ///< Adds tags.
+  kBorder,   ///< Verifies and replaces tags.
+  kEgress,   ///< Verifies and strips tags.
+};
+
+[[nodiscard]] std::string_view to_string(Role role);
+
+struct RoleParameters {
+  /// Peers in each of the router's alliances.
+  std::size_t peer_count = 3;
+  /// For the border role: the siblings over which the peers spread their flows.
+  std::size_t border_count = 1;
+  std::size_t worker_count = 1;
+  bool use_offload = true;
+};
+
+/// A network beside the tested routers, which the generator and the sink stand in for.
+struct Neighbor {
+  RangeSet owned;
+  /// The neighbor sends the benchmark's traffic; otherwise it receives it.
+  bool is_source = false;
+  /// Where the tested routers send to this neighbor.
+  Endpoint endpoint;
+  /// From this neighbor to each tested router. Empty for a member's own network.
+  std::vector<Link> links;
+
+  [[nodiscard]] bool is_peer() const noexcept { return !links.empty(); }
+};
+
+struct TestedRouter {
+  DataPlaneConfig config;
+  ExchangeKey exchange_key;
+};
+
+/// Routers in one role, and the alliance states that a registry would give them.
+struct RoleTopology {
+  std::vector<TestedRouter> routers;
+  std::map<Side, SignedStatePointer> states;
+  std::vector<Neighbor> neighbors;
+};
+
+/// The neighbors share all of `plan`, so the lookup table has an owner for every prefix of a
+/// federation. Endpoints are on a random loopback address.
+[[nodiscard]] RoleTopology make_role_topology(Role role, const RoleParameters& parameters,
+                                              const AddressPlan& plan);
+
+/// Returns flows through the tested routers. Their network indexes are those of the neighbors.
+[[nodiscard]] std::vector<TrafficFlow> generate_role_flows(const RoleTopology& topology,
+                                                           std::size_t flow_count,
+                                                           std::uint64_t seed);
+
+}  // namespace zanmere

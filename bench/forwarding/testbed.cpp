@@ -1,0 +1,88 @@
+#include "forwarding/testbed.h"
+
+#include <fmt/core.h>
+
+#include "io/clock.h"
+#include "io/random.h"
+#include "lab/load/forked_process.h"
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Longer than any queue on the path.
+constexpr Duration kDrainTimeout = 100ms;
+constexpr Duration kStartTimeout = 30s;
+constexpr Duration kMaxShortTrialDuration = 500ms;
+/// A search has time for this many short trials, less the gaps between them.
+constexpr int kShortTrialCount = 14;
+
+Duration read_total_cpu_time(std::span<const pid_t> processes) {
+  Duration sum{};
+  for (const pid_t process : processes) sum += read_cpu_time(process);
+  return sum;
+}
+
+LoadOptions make_trial_options(LoadOptions options, double rate_pps, Duration duration) {
+  options.rate_pps = rate_pps;
+  options.duration = duration;
+  options.drain_timeout = kDrainTimeout;
+  options.seed = generate_random<std::uint64_t>();
+  return options;
+}
+
+}  // namespace
+
+Trial Testbed::run_trial(double rate_pps, Duration duration) const {
+  const double loss_budget = kMaxLossRatio * rate_pps * (duration / 1.0s);
+  Duration last_time_within_budget{};
+  const auto can_pass = [&](Duration elapsed, const DeliveryCounts& counts) {
+    if (counts.get_lost_count() <= loss_budget) last_time_within_budget = elapsed;
+    return duration < kLongTrialDuration || elapsed - last_time_within_budget < 1s;
+  };
+  const Duration initial_cpu_time = read_total_cpu_time(processes);
+  const LoadReport report =
+      run_load(scenario, make_trial_options(options, rate_pps, duration), can_pass);
+
+  const LoadStatistics& statistics = report.statistics;
+  const auto [counts, latency] = statistics.compute_total();
+  const Trial trial{
+      .duration = report.duration,
+      .offered_pps = report.get_offered_pps(),
+      .loss_ratio = counts.get_loss_ratio(),
+      .median_latency = latency.get_quantile(0.5),
+      .p99_latency = latency.get_quantile(0.99),
+      .cpu_cores = 1.0 * (read_total_cpu_time(processes) - initial_cpu_time) / report.duration,
+      .bottleneck = find_bottleneck(statistics),
+      .spoofed_count = statistics.spoofed_count,
+      .violation_count = statistics.count_wrong_deliveries() + statistics.reordered_count};
+  fmt::print(stderr,
+             "{}: {:.3f} Mpps for {:.2f} s, loss {:.4f}%, p99 {} us, {:.2f} cores, "
+             "{} wrong, {} reordered, bottleneck {}\n",
+             name, trial.offered_pps / 1e6, trial.duration / 1.0s, trial.loss_ratio * 100,
+             trial.p99_latency / 1us, trial.cpu_cores, statistics.count_wrong_deliveries(),
+             statistics.reordered_count, to_string(trial.bottleneck));
+  return trial;
+}
+
+RateResult Testbed::measure_rate(Duration time_limit) const {
+  const BootTime deadline = read_clocks().boot + time_limit;
+  const TrialRunner runner = std::bind_front(&Testbed::run_trial, this);
+  const Duration trial_duration = std::min(time_limit / kShortTrialCount, kMaxShortTrialDuration);
+  const RateResult estimate = find_rate(runner, trial_duration, deadline);
+  return time_limit > kLongTrialDuration ? confirm_rate(runner, estimate, deadline) : estimate;
+}
+
+void Testbed::wait_until_forwarding() const {
+  const BootTime deadline = read_clocks().boot + kStartTimeout;
+  while (read_clocks().boot < deadline) {
+    LoadOptions probe = make_trial_options(options, 10'000, 50ms);
+    probe.flood_pps = 0;
+    const LoadReport report = run_load(scenario, probe, [](auto...) { return true; });
+    if (report.statistics.compute_total().counts.get_lost_count() == 0) return;
+  }
+  throw std::runtime_error(fmt::format("{} does not forward after {} s", name, kStartTimeout / 1s));
+}
+
+}  // namespace zanmere

@@ -1,0 +1,92 @@
+#include "lab/load/flood.h"
+
+#include "forward/channel.h"
+#include "io/clock.h"
+#include "io/random.h"
+#include "io/udp_batch.h"
+#include "lab/load/generator.h"
+
+namespace zanmere {
+namespace {
+
+/// Keeps the timestamps within tolerance, also at the largest clock skew.
+constexpr std::chrono::milliseconds kRefreshInterval{100};
+/// Copies of one datagram that are sent in a row.
+constexpr std::size_t kRunLength = 64;
+
+class Flooder final : public LoadTask {
+ public:
+  Flooder(const LoadContext& context, std::size_t thread_index)
+      : context_(context), sender_({}, context.options.use_gso), next_sequence_(thread_index) {
+    for (const FloodTarget& target : context.scenario.flood_targets) {
+      if (!target.link.sending_seed_index) continue;
+      channels_.emplace_back(&target, generate_random<std::uint64_t>());
+    }
+  }
+
+  LoadStatistics run_until_stopped(const std::stop_token& stop_token) override {
+    if (channels_.empty()) return {};
+    const LoadOptions& options = context_.options;
+    Pacer pacer(options.flood_pps / options.flood.thread_count, options.duration,
+                options.get_max_burst_size());
+    follow_schedule(pacer, context_.progress.start_time, stop_token,
+                    std::bind_front(&Flooder::send_burst, this));
+    return {.flood_count = sent_count_, .skipped_flood_count = pacer.get_skipped_count()};
+  }
+
+ private:
+  void send_burst(std::size_t packet_count, Duration send_time) {
+    if (send_time >= refresh_time_) refresh_datagrams(send_time);
+    for (; packet_count > 0; --packet_count) {
+      const auto& [destination, bytes] = datagrams_[sent_count_++ / kRunLength % datagrams_.size()];
+      std::memcpy(sender_.append_datagram(destination, bytes.size()).data(), bytes.data(),
+                  bytes.size());
+    }
+    sender_.flush();
+  }
+
+  void refresh_datagrams(Duration send_time) {
+    refresh_time_ = send_time + kRefreshInterval;
+    datagrams_.clear();
+    for (auto& [target, channel] : channels_) {
+      const Endpoint& destination = target->link.endpoint;
+      datagrams_.emplace_back(destination,
+                              seal_packet(*target, channel, TestPacketKind::kReplayed));
+      Bytes forged = seal_packet(*target, channel, TestPacketKind::kSpoofed);
+      forged[kTagHeaderSize - 1] ^= 1;
+      datagrams_.emplace_back(destination, forged);
+      datagrams_.emplace_back(destination, Bytes(forged.begin() + kTagHeaderSize, forged.end()));
+    }
+  }
+
+  Bytes seal_packet(const FloodTarget& target, Channel& channel, TestPacketKind kind) {
+    Bytes datagram(kTagHeaderSize + kMinTestPacketSize);
+    context_.codec.write_packet({target.flow_index, next_sequence_, {}, kind},
+                                std::span(datagram).subspan(kTagHeaderSize));
+    next_sequence_ += context_.options.flood.thread_count;
+    channel.seal_datagram(target.link, DatagramType::kData, target.flow_index, read_clocks().wall,
+                          datagram);
+    return datagram;
+  }
+
+  LoadContext context_;
+  UdpSender sender_;
+  std::vector<std::pair<const FloodTarget*, Channel>> channels_;
+  std::vector<std::pair<Endpoint, Bytes>> datagrams_;
+  /// The threads interleave their sequence numbers.
+  std::uint32_t next_sequence_;
+  Duration refresh_time_{};
+  std::uint64_t sent_count_ = 0;
+};
+
+}  // namespace
+
+LoadTasks make_flood_tasks(const LoadContext& context) {
+  LoadTasks tasks;
+  while (tasks.size() < context.options.flood.thread_count) {
+    tasks.push_back(std::make_unique<Flooder>(context, tasks.size()));
+  }
+  return tasks;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "forward/link.h"
+#include "forward/output_queues.h"
+#include "lab/load/test_packet.h"
+
+// What a load run consists of.
+
+namespace zanmere {
+
+/// The generator groups packets of equal size, as GSO requires, within this many packets.
+constexpr std::size_t kMaxBurstSize = 256;
+
+struct ThreadPlacement {
+  std::size_t thread_count = 1;
+  /// If not empty, thread `i` is pinned to `cpus[i % cpus.size()]`.
+  std::vector<int> cpus;
+};
+
+struct LoadOptions {
+  /// The total over all hosts.
+  double rate_pps = 10'000;
+  /// From this host.
+  double flood_pps = 0;
+  Duration duration = std::chrono::seconds(10);
+  /// A packet that has not arrived this long after the end is lost.
+  Duration drain_timeout = std::chrono::seconds(1);
+  /// The default is at once.
+  std::optional<WallTime> start_time;
+  SizeMix sizes = SizeMix::kImix;
+  /// A lane is a source port with its own share of the flows. Each burst uses one lane.
+  std::size_t lane_count = 64;
+  bool use_gso = true;
+  bool use_gro = true;
+  /// Determines the contents of the packets, so that those of another run are not accepted.
+  std::uint64_t seed = 0;
+  ThreadPlacement generator;
+  ThreadPlacement flood;
+  ThreadPlacement sink;
+
+  /// Without GSO, a long burst would only add the generator's own delay to the latency.
+  [[nodiscard]] std::size_t get_max_burst_size() const { return use_gso ? kMaxBurstSize : 16; }
+};
+
+struct BurstPacket {
+  ByteView bytes;
+  std::uint32_t source_index = 0;
+};
+
+/// Where the packets of one network enter and leave. Absent endpoints are on another host.
+struct NetworkPorts {
+  std::optional<Endpoint> entry;
+  std::optional<Endpoint> exit;
+};
+
+/// Converts between packets and datagrams for one thread. Here, each datagram is one bare packet.
+class Encapsulator {
+ public:
+  virtual ~Encapsulator() = default;
+  /// Writes a burst, which is not empty, without reordering the packets of one flow.
+  virtual void write_packets(std::span<const NetworkPorts> ports, std::size_t lane_index,
+                             std::span<const BurstPacket> packets, DatagramWriter& writer);
+  /// The result is valid until the next call.
+  virtual std::span<const ByteView> extract_packets(std::uint32_t destination_index,
+                                                    std::span<const ByteView> datagrams);
+
+ private:
+  PacketQueues queues_;
+};
+
+/// A hop of a flow, on which the flood imitates that flow's packets.
+struct FloodTarget {
+  Link link;
+  std::uint32_t flow_index = 0;
+};
+
+struct LoadScenario {
+  std::vector<TrafficFlow> flows;
+  /// By network index.
+  std::vector<NetworkPorts> ports;
+  std::vector<FloodTarget> flood_targets;
+  std::function<std::unique_ptr<Encapsulator>()> make_encapsulator = [] {
+    return std::make_unique<Encapsulator>();
+  };
+};
+
+/// The variables that the generator and the sink process share.
+struct LoadProgress {
+  std::atomic<BootTime> start_time;
+  std::atomic<std::uint64_t> sent_count;
+  std::atomic<std::uint64_t> received_count;
+};
+
+/// One run, as its threads see it.
+struct LoadContext {
+  const LoadScenario& scenario;
+  const LoadOptions& options;
+  const TestPacketCodec& codec;
+  LoadProgress& progress;
+};
+
+}  // namespace zanmere
