@@ -3,7 +3,13 @@ PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 LIBRAFT := build/libraries/usr/include/raft.h
 
-.PHONY: build build-sanitized setup setup-test lint test bench clean
+# Process-level tests mostly wait, so even a small machine runs several at once.
+TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) '*' 3 / 4 + 2)
+HEAVY_TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) / 8 + 1)
+PYTEST := $(PYTHON) -m pytest
+
+.PHONY: build build-sanitized build-tsan setup setup-test lint bench clean
+.PHONY: test test-unit test-release test-asan test-tsan test-long
 .NOTPARALLEL:
 
 build: setup
@@ -13,6 +19,10 @@ build: setup
 build-sanitized: setup
 	@test -f build/asan/build.ninja || cmake -S . -B build/asan -G Ninja -DSANITIZE=address,undefined
 	cmake --build build/asan --target all unit_tests
+
+build-tsan: setup
+	@test -f build/tsan/build.ninja || cmake -S . -B build/tsan -G Ninja -DSANITIZE=thread
+	cmake --build build/tsan --target zanmere
 
 setup:
 	@scripts/install-packages.sh scripts/packages.txt
@@ -24,12 +34,27 @@ setup-test:
 lint: build setup-test
 	scripts/lint.sh
 
-test: lint build-sanitized
+test: lint test-unit test-release test-asan test-tsan
+
+test-unit: build-sanitized
 	ctest --test-dir build/asan --output-on-failure -j $(CORE_COUNT)
 
 bench: build
 	build/bin/zanmere-bench workloads --output build/bench.json $(if $(filter 1,$(QUICK)),--quick) \
 		$(if $(WORKLOAD),--workload "$(WORKLOAD)") $(if $(DATA),--data "$(DATA)")
+
+test-release: build setup-test
+	$(PYTEST) -n $(TEST_PROCESS_COUNT) -m 'not long'
+
+test-asan: build-sanitized setup-test
+	ZANMERE_BINARY=build/asan/bin/zanmere $(PYTEST) -n $(TEST_PROCESS_COUNT) -m 'asan and not long'
+
+test-tsan: build-tsan setup-test
+	ZANMERE_BINARY=build/tsan/bin/zanmere $(PYTEST) -n $(HEAVY_TEST_PROCESS_COUNT) -m 'tsan and not long'
+
+# These tests assert loss limits at high rates, so each needs idle cores.
+test-long: build setup-test
+	$(PYTEST) -n $(HEAVY_TEST_PROCESS_COUNT) -m long -rP
 
 clean:
 	rm -rf build

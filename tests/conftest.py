@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from support.firewall import Firewall
 from support.lab import Lab
 from support.namespaces import enter_private_namespaces
 
@@ -22,6 +23,12 @@ def require_namespaces(is_isolated):
     """Skips a test that changes firewall rules, devices or mounts unless they are private."""
     if not is_isolated:
         pytest.skip("creating network and mount namespaces needs root")
+
+
+@pytest.fixture
+def require_loop_devices(require_namespaces):
+    if not os.path.exists("/dev/loop-control"):
+        pytest.skip("/dev/loop-control is absent")
 
 
 @pytest.fixture(scope="session")
@@ -44,3 +51,9 @@ def create_lab(tmp_path):
 @pytest.fixture
 def lab(create_lab):
     return create_lab()
+
+
+@pytest.fixture
+def firewall(lab, require_namespaces):
+    with Firewall(lab) as instance:
+        yield instance

@@ -5,7 +5,10 @@ import json
 import os
 import re
 import signal
+import tomllib
 from pathlib import Path
+
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from support.node import Node, is_process_running
 from support.program import run_zanmere
@@ -23,6 +26,8 @@ class Lab:
 
     def __init__(self, directory):
         self.directory = Path(directory)
+        # The Unix group in which `start` runs a node, by name.
+        self.group_ids = {}
         self._is_up = False
         self._killed_names = set()
 
@@ -68,8 +73,23 @@ class Lab:
         """Returns the parsed output of `member list --json`."""
         return json.loads(self.admin(alliance, "member", "list", "--json", *arguments).stdout)
 
-    def list_nodes(self, kind=None, alliance=None):
-        nodes = map(Node, json.loads(self.run("status", "--json").stdout)["nodes"])
+    def read_members(self, alliance):
+        return {member["name"]: member for member in self.read_registry(alliance)["members"]}
+
+    def read_alliance_id(self, alliance):
+        return bytes.fromhex(self.read_registry(alliance, "--verbose")["alliance_id"])
+
+    def read_key(self, node, file_name="signing.pem"):
+        path = self.get_config_path(node).with_name("identity") / file_name
+        return load_pem_private_key(path.read_bytes(), password=None)
+
+    def read_administrator_key(self):
+        path = self.directory / "administrator" / "signing.pem"
+        return load_pem_private_key(path.read_bytes(), password=None)
+
+    def list_nodes(self, kind=None, alliance=None, on_all_hosts=False):
+        result = self.run("status", "--json", *["--all-hosts"] * on_all_hosts)
+        nodes = map(Node, json.loads(result.stdout)["nodes"])
         return [node for node in nodes
                 if kind in (None, node.kind) and alliance in (None, node.alliance)]
 
@@ -111,18 +131,20 @@ class Lab:
         pids = self.send_signal(signal_number, *nodes)
         wait_until(lambda: not any(map(is_process_running, pids)), f"{nodes} have exited")
 
-    def start(self, *nodes, **options):
+    def start(self, *nodes):
         """Starts dead nodes without waiting for readiness."""
         for node in nodes:
-            self.run("start", node, **options)
+            self.run("start", node, group=self.group_ids.get(str(node)))
             self._killed_names.discard(str(node))
 
     def set_clock_offset(self, node, offset_ms):
-        """Steps the wall clock of a running node."""
+        """Steps the wall clock of a running node, and returns its previous offset."""
         path = self.get_config_path(node)
-        other_lines = re.sub(r"(?m)^clock_offset_ms\b.*\n", "", path.read_text())
+        text = path.read_text()
+        other_lines = re.sub(r"(?m)^clock_offset_ms\b.*\n", "", text)
         path.write_text(f"clock_offset_ms = {offset_ms}\n{other_lines}")
         self.send_signal(signal.SIGHUP, node)
+        return tomllib.loads(text).get("clock_offset_ms", 0)
 
     def assert_no_sanitizer_report(self):
         for path in self.directory.rglob("*.log"):

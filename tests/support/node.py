@@ -2,6 +2,7 @@
 
 import http.client
 import ipaddress
+import subprocess
 from pathlib import Path
 
 ENDPOINT_FIELDS = ("metrics", "outside", "inside", "deliver", "upstream")
@@ -34,10 +35,24 @@ class Node:
     def __repr__(self):
         return self.name
 
+    def __eq__(self, other):
+        return self.name == other.name
+
+    def __hash__(self):
+        return hash(self.name)
+
     def get_address(self, version=4):
         """Returns the second address of the member's first prefix of that IP version."""
         networks = map(ipaddress.ip_network, self.prefixes)
         return next(network[1] for network in networks if network.version == version)
+
+    def find_control_endpoint(self):
+        """Returns where a running replica or border listens for control connections."""
+        rows = subprocess.check_output(["ss", "--tcp", "--listening", "--numeric", "--processes"],
+                                       text=True).splitlines()
+        endpoints = {parse_endpoint(row.split()[3]) for row in rows if f"pid={self.pid}," in row}
+        (endpoint,) = endpoints - {self.metrics}
+        return endpoint
 
     def fetch_page(self, path):
         """Returns the status and the body of an HTTP GET on the metrics endpoint."""

@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 from support.flows import Flow
 
-MAX_LOSS_RATIO = 0.0001
 MAX_EXAMPLE_COUNT = 8
 
 
@@ -89,6 +88,10 @@ class Report:
     def count_lost(self, flows=None, start_time=-math.inf, end_time=math.inf):
         """Counts the lost packets among those that `count_sent` counts."""
         return sum(loss.count_packets(start_time, end_time) for loss in self._list_losses(flows))
+
+    def get_first_delivery_time(self, flow):
+        deliveries = self.deliveries.get(flow.template, [])
+        return min((delivery.start_time for delivery in deliveries), default=math.inf)
 
     def get_last_delivery_time(self, flows):
         return max((delivery.end_time for flow in flows

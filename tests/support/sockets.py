@@ -3,6 +3,7 @@
 import contextlib
 import socket
 
+from support.packets import IP_HEADER_SIZES, UDP_HEADER_SIZE
 from support.waiting import DEFAULT_TIMEOUT_S
 
 MAX_DATAGRAM_SIZE = 65535
@@ -26,3 +27,24 @@ def send_datagrams(endpoint, *datagrams):
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         for datagram in datagrams:
             sender.sendto(datagram, endpoint)
+
+
+class Capture(socket.socket):
+    """Copies the datagrams that are sent to a loopback endpoint. Needs root.
+
+    A segmented send appears as one datagram.
+    """
+
+    def __init__(self, endpoint):
+        super().__init__(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP)
+        self.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 4 * RECEIVE_BUFFER_SIZE)
+        self.setblocking(False)
+        self._port = endpoint[1]
+
+    def read_datagrams(self):
+        """Yields the datagrams that have been captured and not yet read."""
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                segment = self.recv(MAX_DATAGRAM_SIZE)[IP_HEADER_SIZES[4]:]
+                if int.from_bytes(segment[2:4], "big") == self._port:
+                    yield segment[UDP_HEADER_SIZE:]

@@ -38,8 +38,11 @@ class BackgroundTask:
     def __exit__(self, *_):
         self.stop()
 
-    def stop(self):
+    def request_stop(self):
         self._stop_event.set()
+
+    def stop(self):
+        self.request_stop()
         self._future.result()
 
 
@@ -47,6 +50,7 @@ class Sender(BackgroundTask):
     """Sends `packet_rate` packets per second, spread evenly over `flows`."""
 
     def __init__(self, flows, packet_rate=DEFAULT_PACKET_RATE):
+        self.flows = flows
         self.log = SendLog(flows)
         self._rate_per_flow = packet_rate / len(flows)
 
@@ -58,7 +62,7 @@ class Sender(BackgroundTask):
                 due_count = int((time.monotonic() - start_time) * self._rate_per_flow) + 1
                 if sequences := range(first, min(due_count, first + MAX_SEGMENT_COUNT)):
                     self.log.record_round(time.time(), len(sequences))
-                    for flow in self.log.flows:
+                    for flow in self.flows:
                         self._send_packets(sender, flow, sequences)
                 self._stop_event.wait(max(MIN_ROUND_INTERVAL_S, 0.5 / self._rate_per_flow))
 
@@ -131,6 +135,7 @@ class Traffic(contextlib.ExitStack):
             flows = create_mesh_flows(members)
             for victim, receiver in itertools.pairwise([*members, members[0]]):
                 flows += create_spoofed_flows(victim, receiver)
+        self.flows = flows
         self.recorder = Recorder(members)
         self.report = None
         self._main_sender = Sender(flows, packet_rate)

@@ -1,0 +1,112 @@
+"""P2 while border routers fail, drain and return."""
+
+import signal
+import time
+
+import pytest
+
+from support.flows import create_flows, create_spoofed_flows
+from support.promises import FAILOVER_TIMEOUT_S, LOSS_WINDOW_S, MAX_LOSS_RATIO
+from support.traffic import Traffic
+from support.waiting import sleep_until, wait_until
+
+PAIR_REPEAT_COUNT = 15
+
+at_both_levels = pytest.mark.parametrize("alliance", ["/t0/r0", "/t0"])
+with_both_faults = pytest.mark.parametrize("fault, repair",
+                                           [("kill", "start"), ("pause", "resume")])
+
+
+def create_traffic(lab, packet_rate=1000):
+    """Starts the lab. The traffic has enough flows on the longest path to use every border."""
+    lab.up("--shape", "2x1x1", "--skew-ms", 500)
+    first, second = lab.list_nodes("member")
+    flows = create_flows([(first, second), (second, first)] * PAIR_REPEAT_COUNT)
+    return Traffic([first, second], flows + create_spoofed_flows(first, second), packet_rate)
+
+
+def list_borders_by_load(lab, alliance):
+    return sorted(lab.list_nodes("border", alliance), key=lambda border: -border.forwarded_count)
+
+
+def wait_for_failback(lab, border):
+    lab.wait_until_ready(border)
+    # Exceeds what a paused border finds in its socket buffer and can still forward.
+    expected_count = lab.get_node(border).forwarded_count + 500
+    wait_until(lambda: (lab.get_node(border).forwarded_count or 0) > expected_count,
+               f"{border} carries traffic again", interval_s=0.5)
+
+
+@at_both_levels
+@with_both_faults
+def test_border_failure_loses_packets_only_until_failover(lab, alliance, fault, repair):
+    with create_traffic(lab) as traffic:
+        border = list_borders_by_load(lab, alliance)[0]
+        getattr(lab, fault)(border)
+        failover_time = time.time() + FAILOVER_TIMEOUT_S
+        sleep_until(failover_time + 2)
+        getattr(lab, repair)(border)
+        wait_for_failback(lab, border)
+
+    traffic.report.assert_delivered(start_time=failover_time)
+
+
+@pytest.mark.long
+@at_both_levels
+@with_both_faults
+def test_border_failure_stays_within_the_loss_limit(lab, alliance, fault, repair):
+    with create_traffic(lab, packet_rate=30_000) as traffic:
+        start_time = time.time()
+        sleep_until(start_time + LOSS_WINDOW_S / 3)
+        border = list_borders_by_load(lab, alliance)[0]
+        getattr(lab, fault)(border)
+        sleep_until(start_time + LOSS_WINDOW_S / 2)
+        getattr(lab, repair)(border)
+        wait_for_failback(lab, border)
+        sleep_until(start_time + LOSS_WINDOW_S)
+
+    print(f"lost_count={traffic.report.count_lost()} sent_count={traffic.report.count_sent()}")
+    traffic.report.assert_delivered(max_loss_ratio=MAX_LOSS_RATIO)
+
+
+@pytest.mark.asan
+@pytest.mark.tsan
+def test_two_of_three_borders_fail_at_both_levels(lab):
+    with create_traffic(lab) as traffic:
+        regional, top = (list_borders_by_load(lab, alliance) for alliance in ("/t0/r0", "/t0"))
+        lab.pause(regional[0], top[0])
+        lab.kill(regional[1], top[1])
+        failover_time = time.time() + FAILOVER_TIMEOUT_S
+        sleep_until(failover_time + 20)
+
+    traffic.report.assert_delivered(start_time=failover_time)
+
+
+@at_both_levels
+def test_rolling_restart_loses_nothing(lab, alliance):
+    with create_traffic(lab) as traffic:
+        for border in lab.list_nodes("border", alliance):
+            lab.kill(border, signal_number=signal.SIGTERM)
+            lab.start(border)
+            lab.wait_until_ready(border)
+        wait_for_failback(lab, border)
+
+    traffic.report.assert_delivered()
+
+
+def test_drained_border_can_be_killed_without_loss(lab):
+    def is_idle(border):
+        forwarded_count = lab.get_node(border).forwarded_count
+        traffic.wait_for_delivery()
+        time.sleep(1)
+        return forwarded_count and lab.get_node(border).forwarded_count == forwarded_count
+
+    with create_traffic(lab) as traffic:
+        border = list_borders_by_load(lab, "/t0/r0")[0]
+        for alliance in "/t0/r0", "/t0":
+            lab.admin(alliance, "router", "drain", border)
+        wait_until(lambda: is_idle(border), f"{border} forwards nothing")
+        lab.kill(border)
+        traffic.wait_for_delivery()
+
+    traffic.report.assert_delivered()

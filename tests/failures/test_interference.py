@@ -1,0 +1,77 @@
+"""Overload, large updates and slow peers must not disturb traffic that they do not concern."""
+
+import ipaddress
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.flows import create_flows
+from support.promises import LEASE_S
+from support.traffic import Traffic
+from support.waiting import wait_until
+
+REGION = "/t0/r0"
+
+
+@pytest.mark.tsan
+def test_large_table_updates_cost_no_packet(lab):
+    lab.up("--shape", "2x1x1", "--workers", 2)
+    first, second = members = lab.list_nodes("member")
+    path = [("/", "t0"), ("/t0", "r0"), (REGION, first)]
+
+    with Traffic(members, create_flows([(first, second), (second, first)] * 8)) as traffic:
+        for block in range(3):
+            base = ipaddress.ip_address(f"3fff:{block}::")
+            prefixes = [f"{base + 2 * index}/128" for index in range(20_000)]
+            for alliance, participant in path:
+                lab.admin(alliance, "prefix", "add", participant, *prefixes, "--timeout", 120)
+        traffic.wait_for_delivery()
+
+    traffic.report.assert_delivered()
+
+
+@pytest.mark.tsan
+def test_overload_costs_no_lease_and_ends_with_the_load(lab):
+    lab.up("--shape", "1x2x1", "--workers", 2)
+    routers = lab.list_nodes("member") + lab.list_nodes("border")
+
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(lab.run, "load", "--rate", 1_000_000, "--flood", 1_000_000,
+                               "--threads", 1, "--duration", LEASE_S + 5, "--json",
+                               expected_status=None)
+        while not load.done():
+            assert [router for router in routers if not router.is_ready()] == []
+            lab.admin(REGION, "seed", "rotate", "--all")
+            time.sleep(2)
+
+    report = json.loads(load.result().stdout)
+    assert report["received_count"] > 0
+    assert report["spoofed_count"] == report["duplicate_count"] == report["corrupt_count"] == 0
+    with Traffic(lab.list_nodes("member")) as traffic:
+        start_time = time.time()
+        time.sleep(1)
+    traffic.report.assert_delivered(start_time=start_time)
+
+
+def test_new_seed_is_not_used_before_the_peer_has_it(lab, firewall):
+    def count_seeds():
+        participants = lab.read_registry(REGION, "--verbose")["members"]
+        return max(len(participant["routers"][0]["seeds"]) for participant in participants)
+
+    lab.up("--shape", "1x1x2")
+    members = lab.list_nodes("member")
+    firewall.track(members[1])
+
+    with Traffic(members) as traffic:
+        firewall.isolate(members[1])
+        lab.admin(REGION, "seed", "rotate", "--all", "--timeout", 3, expected_status=None)
+        # The isolated router's lease outlasts this.
+        time.sleep(4)
+        assert count_seeds() == 2
+        firewall.heal()
+        wait_until(lambda: count_seeds() == 1, "the old seeds are retired")
+        traffic.wait_for_delivery()
+
+    traffic.report.assert_delivered()

@@ -1,0 +1,46 @@
+"""Genuine and non-member traffic, as a client without keys sees it."""
+
+import ipaddress
+import time
+
+import pytest
+
+from support.flows import Flow, build_template
+from support.promises import PERIOD_S
+from support.traffic import Traffic
+
+NON_MEMBER_ADDRESSES = [ipaddress.ip_address("192.0.2.1"), ipaddress.ip_address("3fff::1")]
+
+
+@pytest.mark.parametrize("shape", ["3x2x5", pytest.param("2x1x2", marks=pytest.mark.asan)])
+def test_mesh_loses_nothing_across_three_rotations_with_skew(lab, shape):
+    lab.up("--shape", shape, "--skew-ms", 800)
+
+    with Traffic(lab.list_nodes("member"), packet_rate=2000) as traffic:
+        time.sleep(3 * PERIOD_S)
+
+    traffic.report.assert_delivered()
+
+
+@pytest.mark.asan
+def test_members_exchange_bare_packets_with_non_members(lab):
+    lab.up("--shape", "1x1x2")
+    member, neighbour = lab.list_nodes("member")
+    flows = []
+    for outsider in NON_MEMBER_ADDRESSES:
+        own, other = member.get_address(outsider.version), neighbour.get_address(outsider.version)
+        flows += [
+            Flow("outbound", member.inside, build_template(own, outsider), f"{member}.upstream"),
+            Flow("inbound", member.outside, build_template(outsider, own), member.name),
+            Flow("foreign source outbound", member.inside, build_template(other, outsider), None),
+            Flow("outside source to member", member.inside, build_template(outsider, other), None),
+            Flow("outside source outbound", member.inside,
+                 build_template(outsider, outsider + 1), None),
+            Flow("transit to member", member.outside, build_template(outsider, other), None),
+            Flow("transit", member.outside, build_template(outsider, outsider + 1), None),
+        ]
+
+    with Traffic([member, neighbour], flows) as traffic:
+        time.sleep(2)
+
+    traffic.report.assert_delivered()

@@ -1,0 +1,118 @@
+"""Clients that change and read a registry, and record each outcome."""
+
+import itertools
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from history.events import COMPLETE, UNKNOWN, Change, Membership, Read
+from support.flows import create_flows
+from support.peer import ForgingSender, Peer, TaggedSender
+from support.promises import MEMBERSHIP_DEADLINE_S, PERIOD_S
+from support.traffic import BackgroundTask, Recorder, Sender
+from support.waiting import wait_until
+
+
+def record_change(history, kind, alliance, member, run_command):
+    start_time = time.time()
+    result = run_command()
+    change = Change(kind, alliance, member, start_time, time.time(), result.returncode,
+                    result.stderr)
+    history.changes.append(change)
+    return change
+
+
+class Reader(BackgroundTask):
+    """Lists the members of one alliance again and again."""
+
+    def __init__(self, lab, history, alliance, interval_s):
+        self._lab, self._history, self._alliance = lab, history, alliance
+        self._interval_s = interval_s
+
+    def _run(self):
+        while not self._stop_event.wait(self._interval_s):
+            start_time = time.time()
+            result = self._lab.admin(self._alliance, "member", "list", "--json",
+                                     expected_status=None)
+            if result.returncode == COMPLETE:
+                listing = json.loads(result.stdout)
+                generations = {member["name"]: member["seed_generation"]
+                               for member in listing["members"] if member["state"] == "active"}
+                self._history.reads.append(
+                    Read(self._alliance, start_time, time.time(), listing["revision"], generations))
+
+
+class SeedRotator(BackgroundTask):
+    """Changes the seed of one participant again and again."""
+
+    def __init__(self, lab, history, alliance, interval_s):
+        self._lab, self._history, self._alliance = lab, history, alliance
+        self._interval_s = interval_s
+        self.participant = lab.read_registry(alliance)["members"][0]["name"]
+
+    def _run(self):
+        while not self._stop_event.wait(self._interval_s):
+            record_change(self._history, "rotate", self._alliance, self.participant, self._rotate)
+
+    def _rotate(self):
+        return self._lab.admin(self._alliance, "seed", "rotate", self.participant,
+                               expected_status=None)
+
+
+class MembershipChanger(BackgroundTask):
+    """Adds a member to a region in each period, and removes it later.
+
+    The member's key also tags genuine and forged packets for `neighbours`, whose seeds must not
+    change, until well after the removal.
+    """
+
+    def __init__(self, lab, history, members, neighbours):
+        self._lab, self._history = lab, history
+        self._members, self._neighbours = members, neighbours
+        self._alliance = neighbours[0].alliance
+
+    def _run(self):
+        prefix = "temporary" + self._alliance.replace("/", "-")
+        futures = []
+        with ThreadPoolExecutor(max_workers=16) as executor:
+            for index in itertools.count():
+                futures.append(executor.submit(self._record_membership, f"{prefix}-{index}"))
+                if self._stop_event.wait(PERIOD_S):
+                    break
+        for future in futures:
+            future.result()
+
+    def _record_membership(self, name):
+        join = record_change(self._history, "join", self._alliance, name, lambda: self._lab.run(
+            "join", name, "--alliance", self._alliance, expected_status=None))
+        if join.status != COMPLETE:
+            return
+        member = self._lab.get_node(name)
+        router_sender, keyed_sender, _ = senders = self._create_senders(member)
+        with Recorder([member]) as recorder, senders[0], senders[1], senders[2]:
+            time.sleep(MEMBERSHIP_DEADLINE_S)
+            removal = record_change(self._history, "remove", self._alliance, name,
+                                    lambda: self._remove_member(name))
+            self._stop_event.wait(MEMBERSHIP_DEADLINE_S + PERIOD_S)
+            self._lab.kill(member)
+        self._history.other_logs += [sender.log for sender in senders]
+        self._history.recordings.append(recorder.deliveries)
+        self._history.memberships.append(
+            Membership(join, removal, router_sender.flows, keyed_sender.flows))
+
+    def _create_senders(self, member):
+        pairs = [pair for other in self._members for pair in ((member, other), (other, member))]
+        peer = Peer(self._lab, member)
+        distant = next(other for other in self._members if other.alliance != self._alliance)
+        routes = [(neighbour, neighbour) for neighbour in self._neighbours]
+        routes += [(border, distant) for border in self._lab.list_nodes("border", self._alliance)]
+        return (Sender(create_flows(pairs), packet_rate=100), TaggedSender(peer, routes),
+                ForgingSender(peer, routes, victims=[self._neighbours[0], distant]))
+
+    def _remove_member(self, name):
+        def attempt_removal():
+            result = self._lab.admin(self._alliance, "member", "remove", name,
+                                     "--idempotency-key", f"remove-{name}", expected_status=None)
+            return result if result.returncode != UNKNOWN else None
+
+        return wait_until(attempt_removal, f"the removal of {name} has a known outcome")

@@ -1,0 +1,84 @@
+"""Faults of a stopped node's data directory."""
+
+import errno
+import fcntl
+import os
+import random
+import shutil
+import struct
+import subprocess
+
+VOLUME_SIZE = 64 << 20
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+
+
+def list_data_files(node):
+    return [path for path in node.data_directory.rglob("*") if path.is_file()]
+
+
+def back_up_disk(node):
+    return {path: path.read_bytes() for path in list_data_files(node)}
+
+
+def wipe_disk(node):
+    for path in list_data_files(node):
+        path.unlink()
+
+
+def restore_disk(node, backup):
+    wipe_disk(node)
+    for path, content in backup.items():
+        path.touch(mode=0o600)
+        path.write_bytes(content)
+
+
+def corrupt_disk(node):
+    """Inverts one random byte of every file."""
+    for path, content in back_up_disk(node).items():
+        if content:
+            damaged = bytearray(content)
+            damaged[random.randrange(len(damaged))] ^= 0xFF
+            path.write_bytes(damaged)
+
+
+class Volume:
+    """A small ext4 file system that holds a node's data. Needs a private mount namespace."""
+
+    def __init__(self, node):
+        """Mounts a copy of the stopped node's data directory over the original."""
+        self._directory = node.data_directory
+        self._image = self._directory.with_suffix(".ext4")
+        self._filler = self._directory / "filler"
+        subprocess.run(["mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-d", self._directory,
+                        self._image, f"{VOLUME_SIZE >> 10}k"], check=True, capture_output=True)
+        self._mount()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        """Detaches the volume, which a running node keeps using."""
+        subprocess.run(["umount", "--lazy", self._directory], check=True)
+        self._image.unlink()
+
+    def cut_power(self):
+        """Discards every write that the stopped node did not synchronize."""
+        descriptor = os.open(self._directory, os.O_RDONLY)
+        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+        os.close(descriptor)
+        subprocess.run(["umount", self._directory], check=True)
+        self._mount()
+
+    def fill(self):
+        try:
+            with open("/dev/zero", "rb") as zeros, open(self._filler, "ab", buffering=0) as filler:
+                shutil.copyfileobj(zeros, filler, 4096)
+        except OSError as error:
+            assert error.errno == errno.ENOSPC
+
+    def free(self):
+        self._filler.unlink()
+
+    def _mount(self):
+        subprocess.run(["mount", "-o", "loop,commit=600", self._image, self._directory], check=True)

@@ -1,0 +1,76 @@
+"""The tag protocol, implemented from docs/protocol.md alone."""
+
+import hmac
+import struct
+from typing import NamedTuple
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PublicKey
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+
+DATA = 0x10
+PERIOD_NS = 10_000_000_000
+HEADER = struct.Struct("!BBBxIQQI")
+TAG_SIZE = 12
+AUTHENTICATED_HEADER, NONCE = slice(0, 16), slice(16, 28)
+TAG, PAYLOAD = slice(28, 40), slice(40, None)
+
+
+class Header(NamedTuple):
+    version_and_type: int
+    queue: int
+    selectors: int
+    sender: int
+    timestamp_ns: int
+    stream: int
+    sequence: int
+
+
+class Seed(NamedTuple):
+    router_id: int
+    selector: int
+    exchange_key: bytes
+    salt: bytes
+
+
+def select_sending_seed(router):
+    """`router` is an entry of `member list --json --verbose`."""
+    seeds = router["seeds"]
+    seed = next((seed for seed in seeds if seed["phase"] == "active"), seeds[0])
+    return Seed(router["id"], seed["selector"], bytes.fromhex(seed["exchange_key"]),
+                bytes.fromhex(seed["salt"]))
+
+
+def derive_pair_seed(private_key, alliance_id, own_seed, peer_seed):
+    low, high = sorted([own_seed, peer_seed])
+    info = (b"zanmere pair seed 1" + struct.pack("!II", low.router_id, high.router_id)
+            + low.salt + high.salt)
+    secret = private_key.exchange(X25519PublicKey.from_public_bytes(peer_seed.exchange_key))
+    return HKDF(SHA256(), 32, alliance_id, info).derive(secret)
+
+
+def derive_epoch_key(pair_seed, sender_id, timestamp_ns):
+    message = b"zanmere epoch key 1" + struct.pack("!IQ", sender_id, timestamp_ns // PERIOD_NS)
+    return hmac.digest(pair_seed, message, "sha256")[:16]
+
+
+def parse_header(datagram):
+    return Header(*HEADER.unpack_from(datagram))
+
+
+def compute_tag(pair_seed, datagram):
+    """Returns the tag that belongs in `datagram`, whatever its tag field holds."""
+    header = parse_header(datagram)
+    cipher = AESGCM(derive_epoch_key(pair_seed, header.sender, header.timestamp_ns))
+    data = datagram[AUTHENTICATED_HEADER] + datagram[PAYLOAD]
+    return cipher.encrypt(datagram[NONCE], b"", data)[:TAG_SIZE]
+
+
+def replace_tag(datagram, tag):
+    return datagram[:TAG.start] + tag + datagram[PAYLOAD]
+
+
+def seal_datagram(pair_seed, header, payload):
+    datagram = HEADER.pack(*header) + bytes(TAG_SIZE) + payload
+    return replace_tag(datagram, compute_tag(pair_seed, datagram))
