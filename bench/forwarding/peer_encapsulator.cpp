@@ -12,7 +12,7 @@ PeerEncapsulator::PeerEncapsulator(std::shared_ptr<const RoleTopology> topology,
     : topology_(std::move(topology)), has_tags_(has_tags) {
   const DataPlaneConfig& config = topology_->routers.front().config;
   queue_count_ = config.worker_count;
-  bundle_size_ = compute_bundle_size(make_forwarder_config(config, 0).bundle_mtu, config.outside);
+  bundle_size_ = compute_bundle_size(config.get_bundle_mtu(), config.outside);
   const std::size_t link_count = topology_->neighbors.size() * topology_->routers.size();
   while (channels_.size() < link_count * queue_count_) {
     channels_.emplace_back(generate_random<std::uint64_t>());

@@ -52,7 +52,7 @@ LoadScenario make_scenario(const std::shared_ptr<const RoleTopology>& topology, 
   const DataPlaneConfig& config = topology->routers.front().config;
   for (const Neighbor& neighbor : topology->neighbors) {
     scenario.ports.push_back(
-        {neighbor.is_peer() ? config.outside : config.member->inside, neighbor.endpoint});
+        {neighbor.is_peer() ? config.outside : *config.member->inside, neighbor.endpoint});
   }
   // The baseline cannot tell a flood from genuine packets, so it gets none.
   if (device == Device::kRouter) add_flood_targets(*topology, scenario);

@@ -27,7 +27,7 @@ class TopologyBuilder {
   RoleTopology build_member(bool is_ingress) {
     const MemberEndpoints endpoints{allocate_endpoint(), allocate_endpoint(), allocate_endpoint()};
     add_tested_router().config.member = endpoints;
-    const RangeSet owned = add_neighbor(is_ingress, endpoints.deliver).owned;
+    const RangeSet owned = add_neighbor(is_ingress, std::get<Endpoint>(endpoints.deliver)).owned;
     AllianceState state = make_alliance();
     register_tested_routers(state, add_participant(state, ParticipantKind::kMember, owned));
     complete_alliance(Side::kUpper, std::move(state), !is_ingress);

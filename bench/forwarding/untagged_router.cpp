@@ -75,7 +75,8 @@ class UntaggedForwarder {
 UntaggedRouter::UntaggedRouter(const DataPlaneConfig& config, std::span<const Neighbor> neighbors)
     : labels_(make_labels(neighbors)), sockets_(config), counters_(config.worker_count) {
   for (std::size_t index = 0; index < config.worker_count; ++index) {
-    const UntaggedForwarder forwarder(make_forwarder_config(config, index), neighbors, labels_);
+    const UntaggedForwarder forwarder(
+        make_forwarder_config(config, sockets_, index, counters_[index]), neighbors, labels_);
     workers_.emplace_back(config, sockets_, index, counters_[index], forwarder);
   }
 }

@@ -24,8 +24,8 @@ struct ForwarderConfig {
   /// Limit on the outer IP packet of a bundle. 0 turns bundling and padding off.
   std::size_t bundle_mtu = 0;
   /// Unused on a border.
-  Endpoint deliver;
-  Endpoint upstream;
+  BareOutput deliver;
+  BareOutput upstream;
 };
 
 /// One worker's packet path, from received datagrams to datagrams to send.

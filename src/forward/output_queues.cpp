@@ -28,9 +28,13 @@ void BareQueue::add_packet(ByteView packet, std::uint32_t flow_hash) {
   runs_.add_packet(size_run - first_run_, packet);
 }
 
-void BareQueue::write_packets(const Endpoint& destination, DatagramWriter& writer) {
+void BareQueue::write_packets(const BareOutput& output, DatagramWriter& writer) {
   runs_.drain_queues([&](std::uint32_t /*run_index*/, std::span<const ByteView> packets) {
-    write_bare_packets(packets, destination, writer);
+    if (const auto* destination = std::get_if<Endpoint>(&output)) {
+      write_bare_packets(packets, *destination, writer);
+    } else {
+      std::get<PacketSink>(output)(packets);
+    }
   });
   first_run_ = next_run_;
 }

@@ -2,6 +2,8 @@
 
 #include <array>
 #include <cstring>
+#include <functional>
+#include <variant>
 #include <vector>
 
 #include "net/bytes.h"
@@ -89,12 +91,16 @@ void write_bundles(std::span<const ByteView> packets, const Endpoint& destinatio
 void write_bare_packets(std::span<const ByteView> packets, const Endpoint& destination,
                         DatagramWriter& writer);
 
+/// Takes packets in place of a UDP endpoint, and keeps no view of them.
+using PacketSink = std::function<void(std::span<const ByteView>)>;
+using BareOutput = std::variant<Endpoint, PacketSink>;
+
 /// Sorts bare packets for one destination, which cannot be padded, into runs of equal size.
 class BareQueue {
  public:
   void add_packet(ByteView packet, std::uint32_t flow_hash);
-  /// Empties the queue into `writer`, one datagram per packet.
-  void write_packets(const Endpoint& destination, DatagramWriter& writer);
+  /// Empties the queue into a sink, or into `writer` as one datagram per packet.
+  void write_packets(const BareOutput& output, DatagramWriter& writer);
 
  private:
   /// Collisions only shorten the runs.

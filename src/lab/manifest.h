@@ -51,6 +51,8 @@ struct LabSettings {
   /// Decides which node gets which clock offset. Keys are always random.
   std::uint64_t seed = 0;
   std::uint16_t first_port = 10'000;
+  /// Gives each member a network namespace behind a TUN device.
+  bool use_tun = false;
 
   bool operator==(const LabSettings&) const = default;
 };

@@ -14,6 +14,7 @@ extern "C" {  // The header of glibc 2.36 lacks this declaration.
 
 #include "io/clock.h"
 #include "io/file_descriptor.h"
+#include "lab/member_namespace.h"
 #include "lab/resources.h"
 #include "net/error.h"
 
@@ -77,6 +78,7 @@ void execute_node(std::span<const FileDescriptor> files, const char* const* argu
 
 /// Returns once the process holds the node's lock, which `posix_spawn` could not take.
 void spawn_node(const Lab& lab, const LabNode& node, const Path& program) {
+  if (has_namespace(lab, node)) create_namespace(lab, node);
   const Path program_file = canonical(program);
   const Path config_file = lab.get_config_file(node);
   const std::array<const char*, 5> arguments{program_file.c_str(),
@@ -149,6 +151,9 @@ void stop_nodes(const Lab& lab, std::span<const LabNode> nodes) {
   }
   if (!processes.empty()) {
     throw std::runtime_error(fmt::format("{} processes did not exit on SIGKILL", processes.size()));
+  }
+  for (const LabNode& node : nodes) {
+    if (has_namespace(lab, node)) delete_namespace(node);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "io/identity.h"
 #include "io/public_files.h"
+#include "lab/member_namespace.h"
 #include "lab/parallel.h"
 #include "registry/enrolment.h"
 #include "registry/replica_config.h"
@@ -42,6 +43,9 @@ void write_config(const Lab& lab, const LabNode& node, Durability durability) {
     config.data_plane.member = MemberEndpoints{.inside = node.get_endpoint(NodePort::kInside),
                                                .deliver = node.get_endpoint(NodePort::kDeliver),
                                                .upstream = node.get_endpoint(NodePort::kUpstream)};
+  }
+  if (has_namespace(lab, node)) {
+    config.data_plane.member->deliver = TunDevice{kLabDeviceName, get_namespace_name(node)};
   }
   write_router_config(lab.get_config_file(node), config, durability);
 }

@@ -85,7 +85,8 @@ class DataPlane::Implementation {
   std::deque<Worker> start_workers() {
     std::deque<Worker> workers;
     for (std::size_t index = 0; index < config_.worker_count; ++index) {
-      Forwarder forwarder(make_forwarder_config(config_, index), counters_[index]);
+      Forwarder forwarder(make_forwarder_config(config_, sockets_, index, counters_[index]),
+                          counters_[index]);
       auto handle_batch = [this, index, forwarder](Instant now, Port port, auto datagrams,
                                                    DatagramWriter& writer) mutable {
         snapshots_.read_snapshot(index, [&](const Snapshot& snapshot) {

@@ -5,18 +5,25 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "alliance/lease.h"
 #include "alliance/signed_state.h"
+#include "io/tun_queue.h"
 
 namespace zanmere {
 
-/// The UDP endpoints of a member router's lower side.
+/// Where bare packets go. The router also receives from a device.
+using BareTarget = std::variant<Endpoint, TunDevice>;
+
+/// How a member router exchanges bare packets.
 struct MemberEndpoints {
-  Endpoint inside;
-  Endpoint deliver;
-  Endpoint upstream;
+  /// May be absent if `deliver` is a device, which then is the only inside port.
+  std::optional<Endpoint> inside;
+  BareTarget deliver;
+  /// A device is a second outside port.
+  BareTarget upstream;
 
   bool operator==(const MemberEndpoints&) const = default;
 };
@@ -32,6 +39,7 @@ struct DataPlaneConfig {
   std::size_t path_mtu = 1500;
   bool use_offload = true;
 
+  [[nodiscard]] std::size_t get_bundle_mtu() const noexcept { return use_offload ? path_mtu : 0; }
   bool operator==(const DataPlaneConfig&) const = default;
 };
 

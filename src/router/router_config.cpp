@@ -1,11 +1,22 @@
 #include "router/router_config.h"
 
+#include <net/if.h>
+
 namespace zanmere {
 namespace {
 
 constexpr std::int64_t kMaxConfiguredWorkerCount = 64;
 constexpr std::int64_t kMinPathMtu = 1280;
 constexpr std::int64_t kMaxPathMtu = 65535;
+
+/// The two alternative keys of a `BareTarget`.
+struct TargetKeys {
+  std::string_view endpoint;
+  std::string_view device;
+};
+constexpr TargetKeys kDeliverKeys{"deliver", "inside_device"};
+constexpr TargetKeys kUpstreamKeys{"upstream", "upstream_device"};
+constexpr std::string_view kNamespaceKey = "device_namespace";
 
 void read_packet_settings(const TomlReader& root, DataPlaneConfig& config) {
   config.outside = root.parse_string("outside", parse_endpoint);
@@ -15,10 +26,53 @@ void read_packet_settings(const TomlReader& root, DataPlaneConfig& config) {
   config.use_offload = root.get_boolean("use_offload", config.use_offload);
 }
 
+std::string parse_device_name(const std::string& name) {
+  validate_name(name);
+  if (name.size() >= IF_NAMESIZE) {
+    throw InputError("device name {} has more than {} characters", quote_text(name),
+                     IF_NAMESIZE - 1);
+  }
+  return name;
+}
+
+BareTarget read_target(const TomlReader& table, const TargetKeys& keys) {
+  if (!table.contains(keys.device)) return table.parse_string(keys.endpoint, parse_endpoint);
+  if (table.contains(keys.endpoint))
+    table.reject_value(keys.endpoint, fmt::format("conflicts with {}", keys.device));
+  return TunDevice{table.parse_string(keys.device, parse_device_name),
+                   table.contains(kNamespaceKey) ? table.get_string(kNamespaceKey) : ""};
+}
+
+void write_targets(TomlWriter& writer, const MemberEndpoints& endpoints) {
+  std::string network_namespace;
+  for (const auto& [keys, target] :
+       {std::pair(kDeliverKeys, endpoints.deliver), std::pair(kUpstreamKeys, endpoints.upstream)}) {
+    if (const auto* device = std::get_if<TunDevice>(&target)) {
+      writer.add_string(keys.device, device->name);
+      network_namespace = device->network_namespace;
+    } else {
+      writer.add_string(keys.endpoint, to_string(std::get<Endpoint>(target)));
+    }
+  }
+  if (!network_namespace.empty()) writer.add_string(kNamespaceKey, network_namespace);
+}
+
+MemberEndpoints read_member_endpoints(const TomlReader& table) {
+  MemberEndpoints endpoints;
+  if (table.contains("inside") || !table.contains(kDeliverKeys.device))
+    endpoints.inside = table.parse_string("inside", parse_endpoint);
+  endpoints.deliver = read_target(table, kDeliverKeys);
+  endpoints.upstream = read_target(table, kUpstreamKeys);
+  // The kernel would spread one device's packets over the inside and the outside queues.
+  if (table.contains(kUpstreamKeys.device) && endpoints.upstream == endpoints.deliver) {
+    table.reject_value(kUpstreamKeys.device,
+                       fmt::format("must differ from {}", kDeliverKeys.device));
+  }
+  return endpoints;
+}
+
 void read_member_table(const TomlReader& table, RouterConfig& config) {
-  config.data_plane.member = {.inside = table.parse_string("inside", parse_endpoint),
-                              .deliver = table.parse_string("deliver", parse_endpoint),
-                              .upstream = table.parse_string("upstream", parse_endpoint)};
+  config.data_plane.member = read_member_endpoints(table);
   config.options.customer_prefixes = table.parse_strings("customer_prefixes", parse_prefix);
   config.options.deliver_bare_without_lease =
       table.get_boolean("deliver_bare_without_lease", false);
@@ -27,9 +81,8 @@ void read_member_table(const TomlReader& table, RouterConfig& config) {
 void write_member_table(TomlWriter& writer, const MemberEndpoints& endpoints,
                         const DataPlaneOptions& options) {
   writer.start_table("member");
-  writer.add_string("inside", to_string(endpoints.inside));
-  writer.add_string("deliver", to_string(endpoints.deliver));
-  writer.add_string("upstream", to_string(endpoints.upstream));
+  if (endpoints.inside) writer.add_string("inside", to_string(*endpoints.inside));
+  write_targets(writer, endpoints);
   std::vector<std::string> prefixes;
   prefixes.reserve(options.customer_prefixes.size());
   for (const Prefix& prefix : options.customer_prefixes) prefixes.push_back(to_string(prefix));

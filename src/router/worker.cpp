@@ -4,6 +4,7 @@
 #include <pthread.h>
 
 #include "io/clock.h"
+#include "io/log.h"
 #include "net/ip_packet.h"
 
 namespace zanmere {
@@ -38,21 +39,37 @@ void steer_outside_datagrams(int socket, Family family, std::uint32_t worker_cou
 RouterSockets::RouterSockets(const DataPlaneConfig& config)
     : outside(open_receiving_sockets(config.outside, config.worker_count + 1, config.use_offload)) {
   steer_outside_datagrams(outside[0].get(), config.outside.address.family, config.worker_count);
-  if (config.member) {
-    inside = open_receiving_sockets(config.member->inside, config.worker_count, config.use_offload);
+  if (!config.member) return;
+  if (config.member->inside) {
+    inside =
+        open_receiving_sockets(*config.member->inside, config.worker_count, config.use_offload);
+  }
+  for (const auto& [port, target] : {std::pair(Port::kInside, config.member->deliver),
+                                     std::pair(Port::kOutside, config.member->upstream)}) {
+    const auto* device = std::get_if<TunDevice>(&target);
+    while (device != nullptr && devices[port].size() < config.worker_count) {
+      devices[port].emplace_back(*device, config.use_offload);
+    }
   }
 }
 
-ForwarderConfig make_forwarder_config(const DataPlaneConfig& config, std::uint32_t worker_index) {
+ForwarderConfig make_forwarder_config(const DataPlaneConfig& config, RouterSockets& sockets,
+                                      std::uint32_t worker_index, ForwardingCounters& counters) {
+  const auto make_output = [&](Port port, const BareTarget& target) -> BareOutput {
+    if (const auto* endpoint = std::get_if<Endpoint>(&target)) return *endpoint;
+    return [&counters, &queue = sockets.devices.at(port)[worker_index]](auto packets) {
+      counters.count_drops(DropReason::kSendFailed, packets.size() - queue.send_packets(packets));
+    };
+  };
   const MemberEndpoints member = config.member.value_or(MemberEndpoints());
   return {.worker_index = worker_index,
           .worker_count = static_cast<std::uint32_t>(config.worker_count),
-          .bundle_mtu = config.use_offload ? config.path_mtu : 0,
-          .deliver = member.deliver,
-          .upstream = member.upstream};
+          .bundle_mtu = config.get_bundle_mtu(),
+          .deliver = make_output(Port::kInside, member.deliver),
+          .upstream = make_output(Port::kOutside, member.upstream)};
 }
 
-Worker::Worker(const DataPlaneConfig& config, const RouterSockets& sockets, std::size_t index,
+Worker::Worker(const DataPlaneConfig& config, RouterSockets& sockets, std::size_t index,
                ForwardingCounters& counters, BatchHandler handler)
     : sockets_{sockets.outside[index].get()},
       counters_(counters),
@@ -60,26 +77,37 @@ Worker::Worker(const DataPlaneConfig& config, const RouterSockets& sockets, std:
       // With a source port per worker, no GRO batch mixes two streams.
       sender_(config.outside.address, config.use_offload),
       sending_socket_(sender_.get_socket(config.outside.address.family)) {
-  if (config.member) sockets_.push_back(sockets.inside[index].get());
+  if (!sockets.inside.empty()) sockets_.push_back(sockets.inside[index].get());
+  for (auto& [port, queues] : sockets.devices) device_queues_.emplace_back(port, &queues[index]);
   thread_ = std::jthread(std::bind_front(&Worker::run_loop, this));
   pthread_setname_np(thread_.native_handle(), "worker");
 }
 
-void Worker::run_loop(const std::stop_token& stop_token) {
+void Worker::run_loop(const std::stop_token& stop_token) try {
   const std::stop_callback wake_for_stop(stop_token, [this] { stop_notifier_.notify(); });
   std::vector<pollfd> descriptors{{stop_notifier_.get_descriptor(), POLLIN}};
   for (const int socket : sockets_) descriptors.push_back({socket, POLLIN});
+  for (const auto& [port, queue] : device_queues_) {
+    descriptors.push_back({queue->get_descriptor(), POLLIN});
+  }
   while (!stop_token.stop_requested()) {
     bool has_received = false;
     for (std::size_t index = 0; index < sockets_.size(); ++index) {
-      has_received |= process_batch(static_cast<Port>(index), sockets_[index]);
+      has_received |=
+          process_batch(static_cast<Port>(index), receiver_.receive_datagrams(sockets_[index]));
+    }
+    for (const auto& [port, queue] : device_queues_) {
+      has_received |= process_batch(port, queue->receive_packets());
     }
     if (!has_received) poll(descriptors.data(), descriptors.size(), -1);
   }
+} catch (const std::system_error& error) {
+  // Only a new process can attach to a device that has been deleted and created again.
+  log_warning(error.what());
+  std::_Exit(EXIT_FAILURE);
 }
 
-bool Worker::process_batch(Port port, int socket) {
-  const std::span datagrams = receiver_.receive_datagrams(socket);
+bool Worker::process_batch(Port port, std::span<const ByteView> datagrams) {
   if (datagrams.empty()) return false;
   const Instant now = read_clocks();
   batch_start_time_.store(now.boot, std::memory_order_relaxed);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <thread>
 
 #include "forward/forwarder.h"
@@ -17,8 +18,10 @@ struct RouterSockets {
 
   /// One per worker, and then the prober's, so that no flood of data delays a probe.
   std::vector<FileDescriptor> outside;
-  /// One per worker. Empty on a border.
+  /// One per worker, or none.
   std::vector<FileDescriptor> inside;
+  /// One queue per worker for each port that has a device.
+  std::map<Port, std::vector<TunQueue>> devices;
 };
 
 /// Handles a batch of datagrams that arrived before `now`.
@@ -30,7 +33,7 @@ using BatchHandler = std::function<void(Instant now, Port port, std::span<const 
 class Worker {
  public:
   /// `sockets` and `counters` must outlive the worker.
-  Worker(const DataPlaneConfig& config, const RouterSockets& sockets, std::size_t index,
+  Worker(const DataPlaneConfig& config, RouterSockets& sockets, std::size_t index,
          ForwardingCounters& counters, BatchHandler handler);
 
   /// Returns when the worker started its current batch, or `BootTime::max()`. Thread-safe.
@@ -40,11 +43,12 @@ class Worker {
 
  private:
   void run_loop(const std::stop_token& stop_token);
-  /// Returns false if the socket was empty.
-  bool process_batch(Port port, int socket);
+  /// Returns false if there are no `datagrams`.
+  bool process_batch(Port port, std::span<const ByteView> datagrams);
 
   /// By `Port`.
   std::vector<int> sockets_;
+  std::vector<std::pair<Port, TunQueue*>> device_queues_;
   ForwardingCounters& counters_;
   BatchHandler handler_;
   UdpReceiver receiver_;
@@ -56,7 +60,10 @@ class Worker {
   std::jthread thread_;
 };
 
+/// The result refers to `sockets` and `counters`.
 [[nodiscard]] ForwarderConfig make_forwarder_config(const DataPlaneConfig& config,
-                                                    std::uint32_t worker_index);
+                                                    RouterSockets& sockets,
+                                                    std::uint32_t worker_index,
+                                                    ForwardingCounters& counters);
 
 }  // namespace zanmere
