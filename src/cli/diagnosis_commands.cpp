@@ -14,6 +14,9 @@ constexpr std::chrono::seconds kRouterTimeout{10};
 struct DiagnosisOptions {
   std::string config_file;
   bool use_json = false;
+  std::string source;
+  std::string destination;
+  std::string output_file;
 };
 
 std::string query_router(const DiagnosisOptions& options, std::string_view target) {
@@ -90,21 +93,82 @@ void print_status(const DiagnosisOptions& options) {
   }
 }
 
-void add_diagnosis_options(CLI::App& command, DiagnosisOptions& options) {
+std::string format_verdict(const Json& arrival) {
+  std::string text = format_cell(arrival.at("action"));
+  if (const Json& reason = arrival.at("drop_reason"); !reason.is_null()) {
+    text += ": " + format_cell(reason);
+  }
+  return text;
+}
+
+void print_explanation(const DiagnosisOptions& options) {
+  const std::string source = to_string(parse_address(options.source));
+  const std::string destination = to_string(parse_address(options.destination));
+  const Json explanation = Json::parse(
+      query_router(options, fmt::format("{}{}/{}", kExplainTarget, source, destination)));
+  if (options.use_json) return print_json(explanation);
+  fmt::print("Owner of {}: {}\nOwner of {}: {}\n\n", source,
+             format_cell(explanation.at("source_owner")), destination,
+             format_cell(explanation.at("destination_owner")));
+  Table table{{"ARRIVAL", "VERDICT", "RULE"}};
+  for (const auto& [name, arrival] : explanation.at("arrivals").items()) {
+    table.push_back({name, format_verdict(arrival), format_cell(arrival.at("rule"))});
+    for (const Json& hop : arrival.at("next_hops")) {
+      const std::string text = fmt::format("next hop {} at {}", format_cell(hop.at("router")),
+                                           format_cell(hop.at("endpoint")));
+      table.push_back({"", "", text});
+    }
+  }
+  print_table(table);
+}
+
+void save_drop_samples(const DiagnosisOptions& options) {
+  const std::string capture = query_router(options, kDropsTarget);
+  if (options.output_file == "-") return fmt::print("{}", capture);
+  write_file(options.output_file, capture, Durability::kBuffered, FileAccess::kPrivate);
+}
+
+/// Call it after adding the command's other positional arguments.
+void add_config_option(CLI::App& command, DiagnosisOptions& options) {
   command.add_option("CONFIG,--config", options.config_file, "The running router's configuration")
       ->envname("ZANMERE_CONFIG")
       ->required();
+}
+
+void add_status_command(CLI::App& router) {
+  auto [command, options] = add_command<DiagnosisOptions>(
+      router, "status", "Show a running router's leases, revisions, counters and peers",
+      print_status);
+  add_config_option(command, options);
+  command.add_flag("--json", options.use_json, "Print JSON");
+}
+
+void add_drops_command(CLI::App& router) {
+  auto [command, options] = add_command<DiagnosisOptions>(
+      router, "drops", "Save samples of a running router's recent drops as a capture",
+      save_drop_samples);
+  add_config_option(command, options);
+  command
+      .add_option("-o,--output", options.output_file, "The pcapng file, or - for standard output")
+      ->required();
+}
+
+void add_explain_command(CLI::App& app) {
+  auto [command, options] = add_command<DiagnosisOptions>(
+      app, "explain", "Show what a running router would do with a packet, and why",
+      print_explanation);
+  command.add_option("SOURCE", options.source, "Source address")->required();
+  command.add_option("DESTINATION", options.destination, "Destination address")->required();
+  add_config_option(command, options);
   command.add_flag("--json", options.use_json, "Print JSON");
 }
 
 }  // namespace
 
 void add_diagnosis_commands(CLI::App& app) {
-  CLI::App& router = *app.get_subcommand("router");
-  auto [status, status_options] = add_command<DiagnosisOptions>(
-      router, "status", "Show a running router's leases, revisions, counters and peers",
-      print_status);
-  add_diagnosis_options(status, status_options);
+  add_status_command(*app.get_subcommand("router"));
+  add_drops_command(*app.get_subcommand("router"));
+  add_explain_command(app);
 }
 
 }  // namespace zanmere

@@ -6,7 +6,7 @@ namespace zanmere {
 
 void Forwarder::forward_datagrams(const Snapshot& snapshot, Instant now, Port port,
                                   std::span<const ByteView> datagrams, DatagramWriter& writer) {
-  const Batch batch{*snapshot.table, Rules(snapshot, now), port};
+  const Batch batch{*snapshot.table, Rules(snapshot, now), port, now};
   for (const ByteView datagram : datagrams) accept_datagram(batch, datagram);
   route_pending_packets(batch);
   write_tagged_packets(batch.table, now.wall, writer);
@@ -20,17 +20,17 @@ void Forwarder::accept_datagram(const Batch& batch, ByteView datagram) {
   }
   if (batch.port == Port::kInside || datagram.size() <= kTagHeaderSize ||
       DatagramType{datagram[0]} != DatagramType::kData) {
-    return drop_bytes(DropReason::kMalformed, datagram);
+    return drop_bytes(batch, DropReason::kMalformed, datagram);
   }
   const TagHeader header = load_tag_header(datagram);
   if (header.get_worker_index(config_.worker_count) != config_.worker_index) {
-    return drop_bytes(DropReason::kWrongQueue, datagram);
+    return drop_bytes(batch, DropReason::kWrongQueue, datagram);
   }
   const auto result = batch.rules.authenticate_datagram(header, datagram, config_.worker_index);
-  if (result.sender == nullptr) return drop_bytes(result.drop_reason, datagram);
+  if (result.sender == nullptr) return drop_bytes(batch, result.drop_reason, datagram);
   const auto accept = [&](ByteView packet) { accept_packet(batch, packet, result.sender); };
   if (!visit_packets(datagram.subspan(kTagHeaderSize), accept)) {
-    drop_bytes(DropReason::kMalformed, datagram);
+    drop_bytes(batch, DropReason::kMalformed, datagram);
   }
 }
 
@@ -57,13 +57,13 @@ void Forwarder::route_packet(const Batch& batch, const PendingPacket& packet, Ra
                           : packet.sender == nullptr
                               ? rules.judge_bare(source, destination)
                               : rules.judge_tagged(*packet.sender, source, destination);
-  if (verdict.action == Action::kDrop) return drop_bytes(verdict.drop_reason, packet.bytes);
+  if (verdict.action == Action::kDrop) return drop_bytes(batch, verdict.drop_reason, packet.bytes);
   if (packet.bytes.size() > kMaxDatagramSize - kTagHeaderSize) {
-    return drop_bytes(DropReason::kMalformed, packet.bytes);
+    return drop_bytes(batch, DropReason::kMalformed, packet.bytes);
   }
   if (verdict.action == Action::kTag) {
     const auto peer_index = batch.table.select_next_hop(destination, packet.flow_hash);
-    if (!peer_index) return drop_bytes(DropReason::kNoRoute, packet.bytes);
+    if (!peer_index) return drop_bytes(batch, DropReason::kNoRoute, packet.bytes);
     tagged_queues_.add_packet(*peer_index, packet.bytes);
   } else {
     BareQueue& queue = verdict.action == Action::kDeliver ? deliver_queue_ : upstream_queue_;
@@ -87,6 +87,9 @@ void Forwarder::write_tagged_packets(const ForwardingTable& table, WallTime now,
   });
 }
 
-void Forwarder::drop_bytes(DropReason reason, ByteView /*bytes*/) { counters_.count_drops(reason); }
+void Forwarder::drop_bytes(const Batch& batch, DropReason reason, ByteView bytes) {
+  counters_.count_drops(reason);
+  counters_.drop_sampler.offer_sample(reason, batch.port == Port::kInside, batch.time, bytes);
+}
 
 }  // namespace zanmere

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "forward/drop_sampler.h"
 #include "forward/output_queues.h"
 #include "forward/rules.h"
 
@@ -12,6 +13,7 @@ enum class Port : std::uint8_t { kOutside, kInside };
 struct alignas(kCacheLineSize) ForwardingCounters {
   Counter forwarded_count;
   std::array<Counter, kDropLabels.size()> drop_counts;
+  DropSampler drop_sampler;
 
   void count_drops(DropReason reason, std::uint64_t count = 1) noexcept {
     drop_counts[static_cast<std::size_t>(reason)].add(count);
@@ -47,6 +49,7 @@ class Forwarder {
     const ForwardingTable& table;
     Rules rules;
     Port port;
+    Instant time;
   };
 
   struct PendingPacket {
@@ -62,7 +65,7 @@ class Forwarder {
   void route_packet(const Batch& batch, const PendingPacket& packet, RangeLabel source,
                     RangeLabel destination);
   void write_tagged_packets(const ForwardingTable& table, WallTime now, DatagramWriter& writer);
-  void drop_bytes(DropReason reason, ByteView bytes);
+  void drop_bytes(const Batch& batch, DropReason reason, ByteView bytes);
 
   ForwarderConfig config_;
   ForwardingCounters& counters_;

@@ -52,6 +52,9 @@ class Rules {
   [[nodiscard]] Authentication authenticate_datagram(const TagHeader& header, ByteView datagram,
                                                      std::size_t thread_index) const;
 
+  [[nodiscard]] std::optional<DropReason> get_tag_obstacle() const noexcept {
+    return tag_obstacle_;
+  }
   /// Returns why peers should not send through this router, or an empty string.
   [[nodiscard]] std::string_view get_unready_reason() const;
 

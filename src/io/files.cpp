@@ -72,7 +72,13 @@ std::string read_file(const Path& path, std::uintmax_t max_size) {
 
 void write_file(const Path& path, std::string_view contents, Durability durability,
                 FileAccess access) {
-  write_and_rename(path, contents, durability, access, 0);
+  // Renaming would replace a device or pipe, such as /dev/stdout, instead of writing to it.
+  if (is_other(path)) {
+    throw std::system_error(std::make_error_code(std::errc::not_supported),
+                            path.string() + " is not a regular file");
+  }
+  write_and_rename(is_symlink(path) ? weakly_canonical(path) : path, contents, durability, access,
+                   0);
 }
 
 void create_file(const Path& path, std::string_view contents, Durability durability,

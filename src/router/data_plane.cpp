@@ -81,6 +81,14 @@ class DataPlane::Implementation {
     return status;
   }
 
+  [[nodiscard]] std::vector<DropSample> get_drop_samples() const {
+    std::vector<DropSample> samples;
+    for (const auto& counters : counters_) counters.drop_sampler.append_samples(samples);
+    return samples;
+  }
+
+  [[nodiscard]] const Snapshot& get_snapshot() const { return snapshots_.get_snapshot(); }
+
  private:
   std::deque<Worker> start_workers() {
     std::deque<Worker> workers;
@@ -144,5 +152,14 @@ void DataPlane::start_drain() { implementation_->start_drain(); }
 bool DataPlane::is_drained() const { return implementation_->is_drained(); }
 
 DataPlaneStatus DataPlane::get_status() const { return implementation_->get_status(); }
+
+std::vector<DropSample> DataPlane::get_drop_samples() const {
+  return implementation_->get_drop_samples();
+}
+
+Explanation DataPlane::explain_packet(const Address& source, const Address& destination) const {
+  return zanmere::explain_packet(implementation_->get_snapshot(), read_clocks(), source,
+                                 destination);
+}
 
 }  // namespace zanmere

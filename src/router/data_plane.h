@@ -10,6 +10,8 @@
 
 #include "alliance/lease.h"
 #include "alliance/signed_state.h"
+#include "forward/drop_sampler.h"
+#include "forward/explanation.h"
 #include "io/tun_queue.h"
 
 namespace zanmere {
@@ -92,6 +94,8 @@ class DataPlane {
   [[nodiscard]] bool is_drained() const;
 
   [[nodiscard]] DataPlaneStatus get_status() const;
+  [[nodiscard]] std::vector<DropSample> get_drop_samples() const;
+  [[nodiscard]] Explanation explain_packet(const Address& source, const Address& destination) const;
 
  private:
   class Implementation;

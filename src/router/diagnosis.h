@@ -3,6 +3,8 @@
 #include <string_view>
 
 #include "io/files.h"
+#include "io/http.h"
+#include "router/router_status.h"
 
 // A router answers diagnostic HTTP requests on a Unix socket that only its own user can open.
 
@@ -10,9 +12,18 @@ namespace zanmere {
 
 constexpr std::string_view kStatusTarget = "/v1/status";
 constexpr std::string_view kPrefixesTarget = "/v1/prefixes";
+/// The drop samples as a pcapng file.
+constexpr std::string_view kDropsTarget = "/v1/drops";
+/// Followed by "SOURCE/DESTINATION".
+constexpr std::string_view kExplainTarget = "/v1/explain/";
 
 [[nodiscard]] inline Path get_diagnosis_socket(const Path& data_directory) {
   return data_directory / "router.sock";
 }
+
+/// Throws `InputError` for an invalid address in `target`.
+[[nodiscard]] HttpResponse answer_diagnosis_request(std::string_view target,
+                                                    const RouterStatus& status,
+                                                    const DataPlane& data_plane);
 
 }  // namespace zanmere

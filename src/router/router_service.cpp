@@ -102,24 +102,17 @@ class RouterService final : public Service {
 
   /// The router forwards without its data directory, so a failure is only logged and retried.
   void start_diagnosis_server(EventLoop& loop) {
+    const auto answer_request = [this](std::string_view target) {
+      return answer_diagnosis_request(target, get_status(), data_plane_);
+    };
     try {
       create_private_directory(config_.node.data_directory, Durability::kBuffered);
       diagnosis_server_.emplace(loop, get_diagnosis_socket(config_.node.data_directory),
-                                std::bind_front(&RouterService::handle_diagnosis_request, this));
+                                answer_request);
     } catch (const std::system_error& error) {
       diagnosis_log_.report_state(error.what(), /*is_healthy=*/false);
       loop.call_after(kStateWriteInterval, [this, &loop] { start_diagnosis_server(loop); });
     }
-  }
-
-  [[nodiscard]] HttpResponse handle_diagnosis_request(std::string_view target) const {
-    if (target == kStatusTarget) {
-      return {HttpStatus::kOk, format_status_json(get_status()), "application/json"};
-    }
-    if (target == kPrefixesTarget) {
-      if (auto prefixes = format_own_prefixes(get_status())) return {.body = *std::move(prefixes)};
-    }
-    return {HttpStatus::kNotFound};
   }
 
   Path config_file_;

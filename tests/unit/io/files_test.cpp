@@ -1,5 +1,7 @@
 #include "io/files.h"
 
+#include <sys/stat.h>
+
 #include "support/input_error.h"
 #include "support/temporary_directory.h"
 
@@ -34,6 +36,19 @@ TEST_F(FilesTest, FailedCreationKeepsTheOldFileAndLeavesNoOther) {
 
   EXPECT_EQ(read_file(path), "old");
   EXPECT_EQ(std::distance(directory_iterator(directory.get_path()), {}), 1);
+}
+
+TEST_F(FilesTest, WriteReplacesNeitherASymbolicLinkNorAPipe) {
+  const Path link = directory.get_path() / "link";
+  const Path pipe = directory.get_path() / "pipe";
+  write_file(path, "old");
+  create_symlink(path, link);
+  ASSERT_EQ(mkfifo(pipe.c_str(), 0600), 0);
+
+  write_file(link, "new");
+
+  EXPECT_EQ(read_file(path), "new");
+  EXPECT_THROW(write_file(pipe, "new"), std::system_error);
 }
 
 TEST_F(FilesTest, ReadNamesThePathAndTheCause) {
