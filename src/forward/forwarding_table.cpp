@@ -18,17 +18,28 @@ std::shared_ptr<PeerState> make_peer_state(const TableInputs& inputs) {
   return state;
 }
 
+bool are_layers_equal(const RangeLayer& left, const RangeLayer& right) {
+  return left.label == right.label && *left.addresses == *right.addresses;
+}
+
 }  // namespace
 
 ForwardingTable::ForwardingTable(const TableInputs& inputs, const ForwardingTable* previous)
-    : is_border_(inputs.is_border), states_(inputs.states) {
+    : is_border_(inputs.is_border),
+      states_(inputs.states),
+      customer_ranges_(inputs.customer_ranges) {
   if (!has_states()) {
     unready_reason_ = "no alliance state";
     return;
   }
   add_alliance(Side::kUpper, inputs, previous);
   if (is_border_) add_alliance(Side::kLower, inputs, previous);
-  labels_ = make_labels(inputs);
+
+  const std::vector<RangeLayer> layers = list_layers(inputs.signing_key);
+  const bool are_labels_unchanged =
+      previous != nullptr && previous->has_states() &&
+      std::ranges::equal(layers, previous->list_layers(inputs.signing_key), are_layers_equal);
+  labels_ = are_labels_unchanged ? previous->labels_ : std::make_shared<RangeTable>(layers);
 }
 
 void ForwardingTable::add_alliance(Side side, const TableInputs& inputs,
@@ -46,34 +57,42 @@ void ForwardingTable::add_alliance(Side side, const TableInputs& inputs,
   }
   for (const Participant& participant : state.participants) {
     if (&participant == own->participant) continue;
-    owners_.push_back({side, &participant});
+    const RangeLabel label = kFirstOwnerLabel + owners_.size();
+    Owner& owner = owners_.emplace_back(Owner{side, &participant});
     for (const Router& router : participant.routers) {
-      add_peer(side, *own->router, {&participant, &router}, inputs, previous);
+      add_peer(side, label, *own->router, {&participant, &router}, inputs, previous);
+      if (peers_.back().link.sending_seed_index) owner.peer_indexes.push_back(peers_.size() - 1);
     }
+  }
+  // Sibling borders share both alliances, and one session is enough.
+  if (side == Side::kLower) return;
+  for (const Router& router : own->participant->routers) {
+    if (&router == own->router) continue;
+    add_peer(side, kSiblingLabel, *own->router, {own->participant, &router}, inputs, previous);
   }
 }
 
-void ForwardingTable::add_peer(Side side, const Router& own, const RouterLocation& location,
-                               const TableInputs& inputs, const ForwardingTable* previous) {
+void ForwardingTable::add_peer(Side side, RangeLabel label, const Router& own,
+                               const RouterLocation& location, const TableInputs& inputs,
+                               const ForwardingTable* previous) {
   const Router& router = *location.router;
   const Peer* old = previous != nullptr ? previous->find_peer(side, router.id) : nullptr;
   Peer peer{.link = make_link(states_.at(side)->state.id, own, inputs.exchange_keys, router,
                               old != nullptr ? &old->link : nullptr),
             .side = side,
-            .label = static_cast<RangeLabel>(kFirstOwnerLabel + owners_.size() - 1),
+            .label = label,
             .state = old != nullptr ? old->state : make_peer_state(inputs),
             .location = location};
   if (router.is_drained || !router.is_settled()) peer.max_health = Health::kUnready;
-  if (peer.link.sending_seed_index) owners_.back().peer_indexes.push_back(peers_.size());
   peer_indexes_.emplace(make_peer_key(side, router.id), peers_.size());
   peers_.push_back(std::move(peer));
 }
 
-RangeTable ForwardingTable::make_labels(const TableInputs& inputs) const {
+std::vector<RangeLayer> ForwardingTable::list_layers(const PublicKey& signing_key) const {
   const AllianceState& upper = states_.at(Side::kUpper)->state;
-  std::vector<RangeLayer> layers{{&inputs.customer_ranges, kCustomerLabel},
+  std::vector<RangeLayer> layers{{&customer_ranges_, kCustomerLabel},
                                  {&upper.protected_ranges, kUnownedLabel}};
-  const std::optional<RouterLocation> own = upper.find_router(inputs.signing_key);
+  const std::optional<RouterLocation> own = upper.find_router(signing_key);
   if (own && upper.delegation) {
     // The first owner is the upper alliance's edge.
     layers.back().label = kFirstOwnerLabel;
@@ -85,7 +104,7 @@ RangeTable ForwardingTable::make_labels(const TableInputs& inputs) const {
     layers.push_back(
         {&owners_[index].participant->owned, static_cast<RangeLabel>(kFirstOwnerLabel + index)});
   }
-  return RangeTable(layers);
+  return layers;
 }
 
 const Peer* ForwardingTable::find_peer(Side side, RouterId id) const noexcept {

@@ -23,6 +23,8 @@ constexpr RangeLabel kUnownedLabel = 2;
 /// A member router's own network.
 constexpr RangeLabel kOwnLabel = 3;
 constexpr RangeLabel kFirstOwnerLabel = 4;
+/// The label of the own participant's other routers. No address has it, so they can only probe.
+constexpr RangeLabel kSiblingLabel = UINT16_MAX;
 
 /// The state of a peer that outlives forwarding tables.
 struct PeerState {
@@ -37,10 +39,10 @@ struct PeerState {
   std::deque<ThreadState> threads;
   /// Used by the prober only, which publishes its conclusions in the following fields.
   LivenessSession session;
-  alignas(kCacheLineSize) std::atomic<Health> health = Health::kSuspect;
   std::atomic<std::optional<bool>> is_reachable;
   /// The peer's wall clock minus this router's, less the one-way delay.
   std::atomic<Duration> clock_offset;
+  alignas(kCacheLineSize) std::atomic<Health> health = Health::kSuspect;
 };
 
 struct Peer {
@@ -52,6 +54,8 @@ struct Peer {
   Health max_health = Health::kLive;
   std::shared_ptr<PeerState> state;
   RouterLocation location{};
+
+  [[nodiscard]] bool is_sibling() const noexcept { return label == kSiblingLabel; }
 };
 
 /// Another participant of one of the router's alliances.
@@ -75,20 +79,28 @@ struct TableInputs {
 /// What a router derives from its alliance states. Immutable, apart from each `Peer::state`.
 class ForwardingTable {
  public:
-  /// Takes over the pair seeds and peer states of `previous`, if it is not null.
+  /// Takes over the peer states and the unchanged pair seeds and labels of `previous`, if it is not
+  /// null.
   ForwardingTable(const TableInputs& inputs, const ForwardingTable* previous);
 
   [[nodiscard]] bool is_border() const noexcept { return is_border_; }
   [[nodiscard]] bool has_states() const noexcept { return states_.size() == (is_border_ ? 2 : 1); }
   /// Returns why the router cannot use its seeds with every peer yet, or an empty string.
   [[nodiscard]] std::string_view get_unready_reason() const noexcept { return unready_reason_; }
-  [[nodiscard]] const RangeTable& get_labels() const noexcept { return labels_; }
+  [[nodiscard]] const RangeTable& get_labels() const noexcept { return *labels_; }
+  [[nodiscard]] const std::map<Side, SignedStatePointer>& get_states() const noexcept {
+    return states_;
+  }
   [[nodiscard]] const std::vector<Peer>& get_peers() const noexcept { return peers_; }
   /// Requires `label >= kFirstOwnerLabel`.
   [[nodiscard]] const Owner& get_owner(RangeLabel label) const noexcept {
     return owners_[label - kFirstOwnerLabel];
   }
   [[nodiscard]] const Peer* find_peer(Side side, RouterId id) const noexcept;
+  /// Returns whether another router can take over this router's flows to `peer`.
+  [[nodiscard]] bool has_alternative(const Peer& peer) const noexcept {
+    return !peer.is_sibling() && get_owner(peer.label).peer_indexes.size() > 1;
+  }
 
   /// Returns the index of the peer that carries a flow to the owner of `label`: by rendezvous
   /// hashing, one of its routers with the best health, however bad that is.
@@ -97,9 +109,9 @@ class ForwardingTable {
 
  private:
   void add_alliance(Side side, const TableInputs& inputs, const ForwardingTable* previous);
-  void add_peer(Side side, const Router& own, const RouterLocation& location,
+  void add_peer(Side side, RangeLabel label, const Router& own, const RouterLocation& location,
                 const TableInputs& inputs, const ForwardingTable* previous);
-  [[nodiscard]] RangeTable make_labels(const TableInputs& inputs) const;
+  [[nodiscard]] std::vector<RangeLayer> list_layers(const PublicKey& signing_key) const;
 
   bool is_border_;
   /// Keeps the targets of `Peer::location` and `Owner::participant` alive.
@@ -108,7 +120,8 @@ class ForwardingTable {
   std::vector<Owner> owners_;
   std::vector<Peer> peers_;
   boost::unordered_flat_map<std::uint64_t, std::uint32_t> peer_indexes_;
-  RangeTable labels_;
+  RangeSet customer_ranges_;
+  std::shared_ptr<const RangeTable> labels_ = std::make_shared<RangeTable>();
 };
 
 }  // namespace zanmere

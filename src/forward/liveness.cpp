@@ -14,23 +14,30 @@ constexpr Duration kDeadlineSlack = 3ms;
 constexpr Duration kSuspicionDuration = 300ms;
 constexpr Duration kRecoveryProbeInterval = 200ms;
 constexpr Duration kRequestLifetime = 3 * kRenewalInterval;
+/// A router's failure costs about twice this many packets, at low rates.
+constexpr std::int64_t kPacketsPerSiblingHeartbeat = 4;
+/// The same for the failure of a path, which the siblings do not see.
+constexpr std::int64_t kPacketsPerRequestedHeartbeat = 256;
+constexpr Duration kMaxActiveProbeInterval = 500ms;
+
+/// One lost heartbeat is tolerated.
+Duration compute_detection_time(Duration interval) { return 2 * interval + kDeadlineSlack; }
 
 }  // namespace
 
 void LivenessSession::handle_message(const ProbeMessage& message, BootTime now) {
   if (message.request_id != 0) {
     unanswered_request_id_ = message.request_id;
-    heartbeat_interval_ = message.requested_interval_ms * 1ms;
     heartbeat_time_ = {};
-    last_heartbeat_time_ = now + kRequestLifetime;
+    if (role_ != SessionRole::kSibling) start_heartbeats(message.requested_interval_ms * 1ms, now);
   }
   if (request_id_ != 0 && message.answered_request_id == request_id_) {
     round_trip_time_ = now - request_time_;
   }
-  // One lost heartbeat is tolerated.
   deadline_ = message.promised_interval_ms == 0
                   ? BootTime::max()
-                  : now + 2 * message.promised_interval_ms * 1ms + kDeadlineSlack;
+                  : now + compute_detection_time(message.promised_interval_ms * 1ms);
+  can_extend_deadline_ = true;
   has_been_heard_ = true;
 
   if (message.is_ready == 0) {
@@ -43,24 +50,41 @@ void LivenessSession::handle_message(const ProbeMessage& message, BootTime now) 
   health_ = now >= failback_time_ ? Health::kLive : Health::kRecovering;
 }
 
-void LivenessSession::sample_traffic(std::uint64_t sent_packet_count, BootTime now) {
-  const Duration elapsed = now - std::exchange(sample_time_, now);
+void LivenessSession::sample_traffic(std::uint64_t total_packet_count, BootTime now) {
+  const Duration elapsed =
+      std::min<Duration>(now - std::exchange(sample_time_, now), kRenewalInterval);
   const std::int64_t packet_count =
-      sent_packet_count - std::exchange(sampled_packet_count_, sent_packet_count);
-  // Two heartbeats per packet, so that a failure costs a slow sender about one packet. The
-  // interval shrinks at once and grows gradually.
-  const Duration target = packet_count == 0
-                              ? kIdleProbeInterval
-                              : std::min<Duration>(elapsed, kRenewalInterval) / (2 * packet_count);
-  interval_ = std::max<Duration>(std::min(target, 4 * interval_), kMinHeartbeatInterval);
+      total_packet_count - std::exchange(sampled_packet_count_, total_packet_count);
+  const std::int64_t packets_per_heartbeat =
+      role_ == SessionRole::kSibling ? kPacketsPerSiblingHeartbeat : kPacketsPerRequestedHeartbeat;
+  interval_ = packet_count == 0
+                  ? kIdleProbeInterval
+                  : std::clamp<Duration>(elapsed * packets_per_heartbeat / packet_count,
+                                         kMinHeartbeatInterval, kMaxActiveProbeInterval);
 }
 
 void LivenessSession::handle_hint(BootTime now) {
-  if (health_ > Health::kSuspect) deadline_ = now;
+  if (health_ <= Health::kSuspect) return;
+  deadline_ = now;
+  can_extend_deadline_ = false;
+}
+
+void LivenessSession::handle_stall(BootTime now) {
+  const BootTime extended_deadline = now + kMinHeartbeatInterval;
+  if (deadline_ < extended_deadline && std::exchange(can_extend_deadline_, false)) {
+    deadline_ = extended_deadline;
+  }
+}
+
+bool LivenessSession::take_failure_report(BootTime now) {
+  const bool is_due = role_ == SessionRole::kSibling && has_been_ready_ &&
+                      health_ == Health::kSuspect && now >= next_report_time_;
+  if (is_due) next_report_time_ = now + kRenewalInterval;
+  return is_due;
 }
 
 BootTime LivenessSession::get_next_request_time() const {
-  if (!is_monitoring_) return BootTime::max();
+  if (role_ == SessionRole::kResponder) return BootTime::max();
   const Duration limit = health_ == Health::kLive ? kIdleProbeInterval : kRecoveryProbeInterval;
   return request_time_ + std::clamp<Duration>(interval_, kRenewalInterval, limit);
 }
@@ -89,10 +113,22 @@ void LivenessSession::add_request(ProbeMessage& message, BootTime now) {
   request_id_ = request_id_ % UINT8_MAX + 1;
   request_time_ = now;
   message.request_id = request_id_;
-  message.requested_interval_ms = interval_ < kRenewalInterval ? interval_ / 1ms : 0;
+  const std::uint8_t interval_ms = interval_ < kRenewalInterval ? interval_ / 1ms : 0;
+  if (role_ == SessionRole::kSibling) {
+    start_heartbeats(interval_ms * 1ms, now);
+  } else {
+    message.requested_interval_ms = interval_ms;
+  }
   if (health_ == Health::kDead) return;
-  const Duration slack = health_ > Health::kSuspect ? kDeadlineSlack : kSuspicionDuration;
+  const Duration slack = health_ > Health::kSuspect
+                             ? std::min(compute_detection_time(interval_), kSuspicionDuration)
+                             : kSuspicionDuration;
   deadline_ = std::min(deadline_, now + 2 * round_trip_time_ + slack);
+}
+
+void LivenessSession::start_heartbeats(std::chrono::milliseconds interval, BootTime now) {
+  heartbeat_interval_ = interval;
+  last_heartbeat_time_ = now + kRequestLifetime;
 }
 
 void LivenessSession::add_heartbeat(ProbeMessage& message, BootTime now) {

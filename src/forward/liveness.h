@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/endian/arithmetic.hpp>
 #include <cstdint>
 #include <optional>
 
@@ -33,25 +34,36 @@ struct ProbeMessage {
   std::uint8_t requested_interval_ms = 0;
   /// The time until the sender's next heartbeat, or 0 if it promises none.
   std::uint8_t promised_interval_ms = 0;
+  /// If not 0, the message only reports that this sibling of the sender has fallen silent.
+  boost::endian::big_uint32_t failed_router_id = 0;
 };
 
-/// Both directions of the liveness protocol with one peer. A router asks for heartbeats at a rate
-/// that follows its traffic to the peer, so detection does not wait for a round trip.
+enum class SessionRole : std::uint8_t {
+  kResponder,  ///< Only answers.
+  kMonitor,    ///< Asks for heartbeats at a rate that follows the traffic to the peer.
+  kSibling,    ///< Sends heartbeats unasked, at a rate that follows this router's traffic.
+};
+
+/// Both directions of the liveness protocol with one peer. A failure shows as missing heartbeats,
+/// so detection does not wait for a round trip.
 class LivenessSession {
  public:
   void handle_message(const ProbeMessage& message, BootTime now);
 
-  /// Adapts the requested interval to the total `sent_packet_count` to the peer.
-  void sample_traffic(std::uint64_t sent_packet_count, BootTime now);
-  /// Suspects the peer and probes it at once, after a socket error.
+  /// Adapts the heartbeat interval to the growth of `total_packet_count`.
+  void sample_traffic(std::uint64_t total_packet_count, BootTime now);
+  /// Suspects the peer and probes it at once, after a socket error or a failure report.
   void handle_hint(BootTime now);
-  /// A session that is not monitoring only answers.
-  void set_monitoring(bool is_monitoring) noexcept { is_monitoring_ = is_monitoring; }
+  /// Extends the deadline, once: what delayed this thread may have delayed the peer's probes too.
+  void handle_stall(BootTime now);
+  void set_role(SessionRole role) noexcept { role_ = role; }
 
   /// Applies expired deadlines and returns the message to send, if one is due or `is_ready` has
   /// changed. The caller must have passed every message received before `now` to `handle_message`.
   [[nodiscard]] std::optional<ProbeMessage> poll(bool is_ready, BootTime now);
   [[nodiscard]] BootTime get_next_poll_time() const;
+  /// Returns true once per `kRenewalInterval` while a sibling that has been ready is suspect.
+  [[nodiscard]] bool take_failure_report(BootTime now);
 
   [[nodiscard]] Health get_health() const noexcept { return health_; }
   /// Returns whether the peer has been heard and is not dead, or nothing while that is unknown.
@@ -60,14 +72,17 @@ class LivenessSession {
  private:
   [[nodiscard]] BootTime get_next_request_time() const;
   void add_request(ProbeMessage& message, BootTime now);
+  void start_heartbeats(std::chrono::milliseconds interval, BootTime now);
   void add_heartbeat(ProbeMessage& message, BootTime now);
 
-  bool is_monitoring_ = false;
+  SessionRole role_ = SessionRole::kResponder;
   bool has_been_heard_ = false;
   bool has_been_ready_ = false;
   Health health_ = Health::kSuspect;
   BootTime failback_time_;
   BootTime deadline_ = BootTime::max();
+  bool can_extend_deadline_ = true;
+  BootTime next_report_time_;
   Duration round_trip_time_ = kRenewalInterval;
 
   Duration interval_ = kIdleProbeInterval;

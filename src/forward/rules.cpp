@@ -3,12 +3,24 @@
 namespace zanmere {
 namespace {
 
+/// After this time, every peer's clock has passed the restart timestamp.
+constexpr Duration kStartDelay = 2 * kTimestampTolerance;
+
 bool is_protected(RangeLabel label) { return label >= kUnownedLabel; }
 
 std::optional<DropReason> find_tag_obstacle(const Authorization& authorization, Instant now) {
   if (authorization.is_removed || !authorization.has_lease(now)) return DropReason::kNoLease;
   if (!authorization.is_clock_valid(now)) return DropReason::kClockInvalid;
   return std::nullopt;
+}
+
+// Converting the start time with present offsets keeps it right if the clock was wrong at the
+// start. The reference keeps a clock that steps back, within the tolerance, from lowering it.
+WallTime compute_restart_timestamp(const Snapshot& snapshot, Instant now) {
+  const Duration offset =
+      std::max(now.get_wall_offset(),
+               snapshot.authorization.reference_wall_offset.value_or(Duration::min()));
+  return WallTime(snapshot.process_start_time.time_since_epoch() + offset + kTimestampTolerance);
 }
 
 }  // namespace
@@ -20,9 +32,7 @@ Rules::Rules(const Snapshot& snapshot, Instant now) noexcept
       tag_obstacle_(find_tag_obstacle(snapshot.authorization, now)),
       may_deliver_bare_(snapshot.authorization.has_lease(now) ||
                         snapshot.authorization.is_removed || snapshot.deliver_bare_without_lease),
-      // Counting back from the present keeps this right if the clock was wrong at the start.
-      restart_timestamp_(now.wall - (now.boot - snapshot.process_start_time) +
-                         kTimestampTolerance) {}
+      restart_timestamp_(compute_restart_timestamp(snapshot, now)) {}
 
 Verdict Rules::judge_inside(RangeLabel source, RangeLabel destination) const noexcept {
   if (!table_.has_states()) return DropReason::kNoLease;
@@ -81,7 +91,7 @@ Rules::Authentication Rules::authenticate_datagram(const TagHeader& header, Byte
 bool Rules::has_reachable_peer(Side side) const {
   bool has_peers = false;
   for (const Peer& peer : table_.get_peers()) {
-    if (peer.side != side) continue;
+    if (peer.side != side || peer.is_sibling()) continue;
     if (peer.state->is_reachable.load() != false) return true;
     has_peers = true;
   }
@@ -93,7 +103,7 @@ std::string_view Rules::get_unready_reason() const {
   if (tag_obstacle_ == DropReason::kNoLease) return "no lease";
   if (tag_obstacle_) return "the clock disagrees with the replicas and witnesses";
   if (!table_.get_unready_reason().empty()) return table_.get_unready_reason();
-  if (now_.wall <= restart_timestamp_ + kTimestampTolerance) return "started too recently";
+  if (now_.boot <= snapshot_.process_start_time + kStartDelay) return "started too recently";
   if (snapshot_.is_draining) return "draining";
   if (!table_.is_border()) return {};
   if (!has_reachable_peer(Side::kLower)) return "no peer on the lower side answers";

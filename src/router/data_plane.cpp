@@ -37,7 +37,7 @@ class DataPlane::Implementation {
                     .process_start_time = read_clocks().boot}),
         counters_(inputs_.thread_count),
         workers_(start_workers()),
-        prober_({config_, sockets_, workers_, snapshots_, counters_.back(), traffic_signal_}) {}
+        prober_({config_, sockets_, workers_, snapshots_, counters_, traffic_signal_}) {}
 
   void update_snapshot(const std::function<void(Snapshot&)>& edit) {
     Snapshot snapshot = snapshots_.get_snapshot();

@@ -2,6 +2,8 @@
 
 #include <poll.h>
 #include <pthread.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include "io/clock.h"
 
@@ -23,6 +25,23 @@ void handle_socket_errors(const ForwardingTable& table, int socket, BootTime now
       if (peer.link.endpoint == endpoint) peer.state->session.handle_hint(now);
     }
   }
+}
+
+// From Linux 6.12 on, a thread with a short time slice preempts busy threads when it wakes. This
+// needs no privilege, and older kernels ignore it.
+void request_short_time_slice() {
+  // `struct sched_attr` of sched_setattr(2), which glibc does not declare.
+  const struct {
+    std::uint32_t size = sizeof(*this);
+    std::uint32_t policy = SCHED_OTHER;
+    std::uint64_t flags = 0;
+    std::int32_t nice = getpriority(PRIO_PROCESS, 0);
+    std::uint32_t priority = 0;
+    std::uint64_t runtime_ns = 100'000;
+    std::uint64_t deadline_ns = 0;
+    std::uint64_t period_ns = 0;
+  } attributes;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 void wait_for_events(std::span<pollfd> descriptors, BootTime deadline) {
@@ -49,6 +68,7 @@ std::string_view Prober::get_unready_reason(const Snapshot& snapshot, Instant no
 }
 
 void Prober::run_loop(const std::stop_token& stop_token) {
+  request_short_time_slice();
   const Notifier& notifier = context_.traffic_signal.notifier;
   const std::stop_callback wake_for_stop(stop_token, [&] { notifier.notify(); });
   std::vector<pollfd> descriptors{{notifier.get_descriptor(), POLLIN},
@@ -67,7 +87,9 @@ void Prober::run_loop(const std::stop_token& stop_token) {
         if ((results & POLLERR) != 0) handle_socket_errors(*snapshot.table, socket, now.boot);
       }
       sample_traffic(*snapshot.table, now.boot);
-      next_poll_time = std::min(poll_sessions(snapshot, now), next_sample_time_);
+      const bool is_ready = get_unready_reason(snapshot, now).empty();
+      next_poll_time = std::min(monitor_.poll_sessions(*snapshot.table, is_ready, now, sender_),
+                                next_sample_time_);
     });
     sender_.flush();
     wait_for_events(descriptors, next_poll_time);
@@ -81,77 +103,23 @@ void Prober::receive_probes(const Snapshot& snapshot) {
         receiver_.receive_datagrams(context_.sockets.outside[thread_index_].get());
     if (datagrams.empty()) return;
     const Instant now = read_clocks();
-    const Rules rules(snapshot, now);
     for (const ByteView datagram : datagrams) {
-      if (auto reason = accept_probe(rules, datagram, now)) context_.counters.count_drops(*reason);
+      if (auto reason = monitor_.accept_probe(snapshot, datagram, now)) {
+        context_.counters[thread_index_].count_drops(*reason);
+      }
     }
   }
-}
-
-std::optional<DropReason> Prober::accept_probe(const Rules& rules, ByteView datagram,
-                                               Instant now) const {
-  ProbeMessage message;
-  if (datagram.size() < kTagHeaderSize + sizeof message) return DropReason::kMalformed;
-  const TagHeader header = load_tag_header(datagram);
-  if (header.type != DatagramType::kProbe) return DropReason::kWrongQueue;
-  const auto [sender, drop_reason] = rules.authenticate_datagram(header, datagram, thread_index_);
-  if (sender == nullptr) return drop_reason;
-  std::memcpy(&message, &datagram[kTagHeaderSize], sizeof message);
-  sender->state->session.handle_message(message, now.boot);
-  sender->state->clock_offset = header.get_timestamp() - now.wall;
-  return std::nullopt;
 }
 
 void Prober::sample_traffic(const ForwardingTable& table, BootTime now) {
   std::atomic<bool>& is_traffic_awaited = context_.traffic_signal.is_awaited;
   if (next_sample_time_ == BootTime::max() && !is_traffic_awaited) next_sample_time_ = now;
   if (now < next_sample_time_) return;
-  for (const Peer& peer : table.get_peers()) {
-    // Without a sibling to fail over to, fast detection is of no use.
-    if (table.get_owner(peer.label).peer_indexes.size() < 2) continue;
-    std::uint64_t packet_count = 0;
-    for (const auto& thread : peer.state->threads) {
-      packet_count += thread.sent_packet_count.get_value();
-    }
-    peer.state->session.sample_traffic(packet_count, now);
-  }
+  std::uint64_t forwarded_count = 0;
+  for (const auto& counters : context_.counters)
+    forwarded_count += counters.forwarded_count.get_value();
+  PeerMonitor::sample_traffic(table, forwarded_count, now);
   next_sample_time_ = is_traffic_awaited.exchange(true) ? BootTime::max() : now + kRenewalInterval;
-}
-
-BootTime Prober::poll_sessions(const Snapshot& snapshot, Instant now) {
-  const ForwardingTable& table = *snapshot.table;
-  const bool is_ready = get_unready_reason(snapshot, now).empty();
-  BootTime next_poll_time = BootTime::max();
-  for (const Peer& peer : table.get_peers()) {
-    if (!peer.link.sending_seed_index) continue;
-    LivenessSession& session = peer.state->session;
-    session.set_monitoring(table.is_border() ||
-                           table.get_owner(peer.label).peer_indexes.size() > 1);
-    if (const auto message = session.poll(is_ready, now.boot)) send_probe(peer, *message, now.wall);
-    publish_health(*peer.state);
-    next_poll_time = std::min(next_poll_time, session.get_next_poll_time());
-  }
-  return next_poll_time;
-}
-
-void Prober::send_probe(const Peer& peer, const ProbeMessage& message, WallTime now) {
-  const std::span datagram =
-      sender_.append_datagram(peer.link.endpoint, kTagHeaderSize + sizeof message);
-  std::memcpy(&datagram[kTagHeaderSize], &message, sizeof message);
-  peer.state->threads[thread_index_].channel.seal_datagram(peer.link, DatagramType::kProbe, 0, now,
-                                                           datagram);
-}
-
-// Stores only changes, because workers read this cache line for every packet.
-void Prober::publish_health(PeerState& state) {
-  const LivenessSession& session = state.session;
-  if (state.health != session.get_health() &&
-      state.health.exchange(session.get_health()) == Health::kLive) {
-    failover_count_.add(1);
-  }
-  if (state.is_reachable.load() != session.is_reachable()) {
-    state.is_reachable = session.is_reachable();
-  }
 }
 
 }  // namespace zanmere

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "forward/peer_monitor.h"
 #include "router/snapshot_cell.h"
 #include "router/worker.h"
 
@@ -18,7 +19,7 @@ struct TrafficSignal {
   Notifier notifier;
 };
 
-/// The thread that runs the liveness session of every peer and publishes each peer's health.
+/// The thread that runs the `PeerMonitor`. It has a socket of its own, so overload delays no probe.
 class Prober {
  public:
   /// Everything that it refers to must outlive the prober.
@@ -27,7 +28,8 @@ class Prober {
     const RouterSockets& sockets;
     const std::deque<Worker>& workers;
     SnapshotCell& snapshots;
-    ForwardingCounters& counters;
+    /// By thread index.
+    std::span<ForwardingCounters> counters;
     TrafficSignal& traffic_signal;
   };
 
@@ -35,25 +37,19 @@ class Prober {
 
   /// These two methods are thread-safe.
   [[nodiscard]] std::string_view get_unready_reason(const Snapshot& snapshot, Instant now) const;
-  [[nodiscard]] std::uint64_t get_failover_count() const { return failover_count_.get_value(); }
+  [[nodiscard]] std::uint64_t get_failover_count() const { return monitor_.get_failover_count(); }
 
  private:
   void run_loop(const std::stop_token& stop_token);
   void receive_probes(const Snapshot& snapshot);
-  [[nodiscard]] std::optional<DropReason> accept_probe(const Rules& rules, ByteView datagram,
-                                                       Instant now) const;
   void sample_traffic(const ForwardingTable& table, BootTime now);
-  /// Returns when to poll again.
-  [[nodiscard]] BootTime poll_sessions(const Snapshot& snapshot, Instant now);
-  void send_probe(const Peer& peer, const ProbeMessage& message, WallTime now);
-  void publish_health(PeerState& state);
 
   Context context_;
   std::size_t thread_index_;
   UdpReceiver receiver_;
   UdpSender sender_;
   BootTime next_sample_time_;
-  Counter failover_count_;
+  PeerMonitor monitor_{thread_index_};
   std::jthread thread_;
 };
 

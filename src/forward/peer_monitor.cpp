@@ -1,0 +1,99 @@
+#include "forward/peer_monitor.h"
+
+namespace zanmere {
+
+std::optional<DropReason> PeerMonitor::accept_probe(const Snapshot& snapshot, ByteView datagram,
+                                                    Instant now) const {
+  ProbeMessage message;
+  if (datagram.size() < kTagHeaderSize + sizeof message) return DropReason::kMalformed;
+  const TagHeader header = load_tag_header(datagram);
+  if (header.type != DatagramType::kProbe) return DropReason::kWrongQueue;
+  const auto [sender, drop_reason] =
+      Rules(snapshot, now).authenticate_datagram(header, datagram, thread_index_);
+  if (sender == nullptr) return drop_reason;
+
+  std::memcpy(&message, &datagram[kTagHeaderSize], sizeof message);
+  sender->state->clock_offset = header.get_timestamp() - now.wall;
+  if (message.failed_router_id == 0) {
+    sender->state->session.handle_message(message, now.boot);
+    return std::nullopt;
+  }
+  const Peer* failed =
+      snapshot.table->find_peer(sender->side, RouterId{message.failed_router_id.value()});
+  if (failed != nullptr && failed->label == sender->label) {
+    failed->state->session.handle_hint(now.boot);
+  }
+  return std::nullopt;
+}
+
+void PeerMonitor::sample_traffic(const ForwardingTable& table, std::uint64_t forwarded_count,
+                                 BootTime now) {
+  for (const Peer& peer : table.get_peers()) {
+    if (peer.is_sibling()) {
+      peer.state->session.sample_traffic(forwarded_count, now);
+    } else if (table.has_alternative(peer)) {
+      std::uint64_t sent_count = 0;
+      for (const auto& thread : peer.state->threads) {
+        sent_count += thread.sent_packet_count.get_value();
+      }
+      peer.state->session.sample_traffic(sent_count, now);
+    }
+  }
+}
+
+BootTime PeerMonitor::poll_sessions(const ForwardingTable& table, bool is_ready, Instant now,
+                                    DatagramWriter& writer) {
+  const bool was_stalled = now.boot - kMinHeartbeatInterval > next_poll_time_;
+  next_poll_time_ = BootTime::max();
+  for (const Peer& peer : table.get_peers()) {
+    LivenessSession& session = peer.state->session;
+    session.set_role(peer.is_sibling()                                  ? SessionRole::kSibling
+                     : table.is_border() || table.has_alternative(peer) ? SessionRole::kMonitor
+                                                                        : SessionRole::kResponder);
+    if (was_stalled) session.handle_stall(now.boot);
+    if (const auto message = session.poll(is_ready, now.boot)) {
+      write_probe(peer, *message, now.wall, writer);
+    }
+    if (is_ready && session.take_failure_report(now.boot)) {
+      report_failure(table, peer, now.wall, writer);
+    }
+    publish_health(table, peer);
+    next_poll_time_ = std::min(next_poll_time_, session.get_next_poll_time());
+  }
+  return next_poll_time_;
+}
+
+void PeerMonitor::report_failure(const ForwardingTable& table, const Peer& sibling, WallTime now,
+                                 DatagramWriter& writer) const {
+  for (const auto& [side, state] : table.get_states()) {
+    const auto failed = state->state.find_router(sibling.location.router->descriptor.signing_key);
+    if (!failed) continue;
+    const ProbeMessage report{.failed_router_id = static_cast<std::uint32_t>(failed->router->id)};
+    for (const Peer& peer : table.get_peers()) {
+      if (peer.side == side && !peer.is_sibling()) write_probe(peer, report, now, writer);
+    }
+  }
+}
+
+void PeerMonitor::write_probe(const Peer& peer, const ProbeMessage& message, WallTime now,
+                              DatagramWriter& writer) const {
+  if (!peer.link.sending_seed_index) return;
+  const std::span datagram =
+      writer.append_datagram(peer.link.endpoint, kTagHeaderSize + sizeof message);
+  std::memcpy(&datagram[kTagHeaderSize], &message, sizeof message);
+  peer.state->threads[thread_index_].channel.seal_datagram(peer.link, DatagramType::kProbe, 0, now,
+                                                           datagram);
+}
+
+void PeerMonitor::publish_health(const ForwardingTable& table, const Peer& peer) {
+  PeerState& state = *peer.state;
+  state.is_reachable.store(state.session.is_reachable(), std::memory_order_relaxed);
+  const Health health = state.session.get_health();
+  // Workers read this cache line for every packet, so only changes are stored.
+  if (state.health == health) return;
+  const bool has_failed =
+      state.health.exchange(health) == Health::kLive && health != Health::kUnready;
+  if (has_failed && table.has_alternative(peer)) failover_count_.add(1);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "forward/rules.h"
+#include "net/datagram_writer.h"
+
+namespace zanmere {
+
+/// Runs the liveness sessions of one router and publishes each peer's health to the workers.
+///
+/// A busy router sends fast heartbeats to its siblings, and they report its silence to every peer.
+/// So a failure is detected in milliseconds even by peers that send too little to watch it closely.
+class PeerMonitor {
+ public:
+  /// All methods but `get_failover_count` are for the thread with `thread_index`.
+  explicit PeerMonitor(std::size_t thread_index) : thread_index_(thread_index) {}
+
+  [[nodiscard]] std::optional<DropReason> accept_probe(const Snapshot& snapshot, ByteView datagram,
+                                                       Instant now) const;
+
+  /// Adapts the heartbeat rates. Call it every `kRenewalInterval` while there is traffic.
+  static void sample_traffic(const ForwardingTable& table, std::uint64_t forwarded_count,
+                             BootTime now);
+
+  /// Writes the probes that are due, and returns when to poll again. The caller must have passed
+  /// every probe received before `now` to `accept_probe`.
+  BootTime poll_sessions(const ForwardingTable& table, bool is_ready, Instant now,
+                         DatagramWriter& writer);
+
+  /// Returns how often flows have moved away from a router that failed.
+  [[nodiscard]] std::uint64_t get_failover_count() const { return failover_count_.get_value(); }
+
+ private:
+  void report_failure(const ForwardingTable& table, const Peer& sibling, WallTime now,
+                      DatagramWriter& writer) const;
+  void write_probe(const Peer& peer, const ProbeMessage& message, WallTime now,
+                   DatagramWriter& writer) const;
+  void publish_health(const ForwardingTable& table, const Peer& peer);
+
+  std::size_t thread_index_;
+  BootTime next_poll_time_ = BootTime::max();
+  Counter failover_count_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,225 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "unit/forward/alliance_fixture.h"
+
+namespace zanmere {
+namespace {
+
+using enum Port;
+
+struct BareCase {
+  const char* name;
+  Port port;
+  const char* source;
+  const char* destination;
+  const char* expected;
+  const char* expected_without_lease;
+};
+
+constexpr BareCase kBareCases[] = {
+    {"ToMember", kInside, "10.1.1.255", "10.1.2.0", "tag", "no_lease"},
+    {"ToMemberIpv6", kInside, "2001:db8:1::1", "2001:db8:2::1", "tag", "no_lease"},
+    {"ToOtherAlliance", kInside, "10.1.1.1", "10.2.0.1", "tag", "no_lease"},
+    {"ToUnowned", kInside, "10.1.1.1", "10.1.3.0", "no_route", "no_lease"},
+    {"ToNonMember", kInside, "10.1.1.1", "192.0.2.1", "upstream", "upstream"},
+    {"FromCustomer", kInside, "198.51.100.1", "10.1.2.1", "upstream", "upstream"},
+    {"FromProtectedCustomer", kInside, "10.9.0.1", "192.0.2.1", "source_not_owned",
+     "source_not_owned"},
+    {"FromOtherMember", kInside, "10.1.2.0", "10.2.0.1", "source_not_owned", "source_not_owned"},
+    {"FromNonMember", kOutside, "192.0.2.1", "10.1.1.1", "deliver", "no_lease"},
+    {"ToCustomer", kOutside, "10.1.2.1", "198.51.100.1", "deliver", "no_lease"},
+    {"ToProtectedCustomer", kOutside, "10.1.2.1", "10.9.0.1", "missing_tag", "missing_tag"},
+    {"SpoofedMember", kOutside, "10.1.2.1", "10.1.1.1", "missing_tag", "missing_tag"},
+    {"SpoofedReceiver", kOutside, "10.1.1.2", "10.1.1.1", "missing_tag", "missing_tag"},
+    {"SpoofedUnowned", kOutside, "10.1.3.1", "10.1.1.1", "missing_tag", "missing_tag"},
+    {"Transit", kOutside, "192.0.2.1", "10.1.2.1", "no_route", "no_route"},
+};
+
+class BarePacketTest : public testing::TestWithParam<BareCase> {};
+
+TEST_P(BarePacketTest, HasExpectedOutcome) {
+  const BareCase& row = GetParam();
+  const Bytes packet = make_packet(row.source, row.destination);
+  TestRouter router(kAlice);
+  EXPECT_EQ(router.get_outcome(row.port, packet), row.expected);
+  router.snapshot.authorization.lease_deadline = router.now.boot;
+  EXPECT_EQ(router.get_outcome(row.port, packet), row.expected_without_lease);
+  EXPECT_EQ(TestRouter(kBorders[0]).get_outcome(kOutside, packet), "missing_tag");
+}
+
+INSTANTIATE_TEST_SUITE_P(Rules, BarePacketTest, testing::ValuesIn(kBareCases),
+                         [](const auto& entry) { return entry.param.name; });
+
+struct TaggedDatagramTest : testing::Test {
+  Bytes send_packet() { return alice.forward_datagrams(kInside, {packet}).at(0).bytes; }
+
+  /// Tags any `payload` with a valid key, as a dishonest peer can.
+  static Bytes seal_payload(const TestRouter& sender, std::uint32_t receiver_id, Bytes payload) {
+    const Peer& peer = *sender.snapshot.table->find_peer(Side::kUpper, RouterId{receiver_id});
+    payload.insert(payload.begin(), kTagHeaderSize, 0);
+    peer.state->threads[0].channel.seal_datagram(peer.link, DatagramType::kData, 0, sender.now.wall,
+                                                 payload);
+    return payload;
+  }
+
+  Bytes packet = make_packet("10.1.1.1", "10.1.2.1");
+  TestRouter alice{kAlice};
+  TestRouter bob{kBob};
+};
+
+TEST_F(TaggedDatagramTest, MatchesDocumentedTestVector) {
+  const std::string payload = "4500001400000000001100000a0101010a010201";
+  Bytes datagram(kTagHeaderSize + payload.size() / 2);
+  parse_hex(payload, std::span(datagram).subspan(kTagHeaderSize));
+  const Link& link = alice.snapshot.table->find_peer(Side::kUpper, RouterId{kBob + 1})->link;
+  Channel(0x0102030405060708).seal_datagram(link, DatagramType::kData, 0, alice.now.wall, datagram);
+
+  EXPECT_EQ(format_hex(link.seeds.at(0).secret),
+            "be00946d6f3324cab4c999fd4892d31e8679b5e8b101aaa08a41efeadcef0ec9");
+  EXPECT_EQ(format_hex(datagram),
+            "100000000000000218fae277bdb9f200010203040506070800000000"
+            "39fa35611151c2b5f355d470" +
+                payload);
+}
+
+TEST_F(TaggedDatagramTest, DeliversOnce) {
+  const Bytes datagram = send_packet();
+  EXPECT_EQ(bob.forward_datagrams(kOutside, {datagram}).at(0).bytes, packet);
+  EXPECT_EQ(bob.get_outcome(kOutside, datagram), "replay");
+  EXPECT_EQ(TestRouter(kBorders[0]).get_outcome(kOutside, datagram), "tag_mismatch");
+  EXPECT_EQ(alice.get_outcome(kOutside, datagram), "unknown_peer");
+}
+
+TEST_F(TaggedDatagramTest, DropsEveryFlippedBitAndTruncation) {
+  const Bytes datagram = send_packet();
+  for (std::size_t bit = 0; bit < 8 * datagram.size(); ++bit) {
+    Bytes flipped = datagram;
+    flipped[bit / 8] ^= 1 << bit % 8;
+    const Bytes truncated(datagram.begin(), datagram.begin() + bit / 8);
+    EXPECT_TRUE(bob.forward_datagrams(kOutside, {flipped, truncated}).empty()) << "bit=" << bit;
+  }
+  EXPECT_EQ(bob.forward_datagrams(kOutside, {datagram}).size(), 1);
+}
+
+TEST_F(TaggedDatagramTest, AcceptsTimestampsWithinToleranceAcrossRotation) {
+  const std::pair<Duration, const char*> rows[] = {{-1500ms - 1ns, "expired_timestamp"},
+                                                   {-1500ms, "deliver"},
+                                                   {1500ms, "deliver"},
+                                                   {1500ms + 1ns, "future_timestamp"}};
+  bob.now = make_instant(10s);
+  for (const auto& [offset, expected] : rows) {
+    alice.now = make_instant(10s + offset);
+    EXPECT_EQ(bob.get_outcome(kOutside, send_packet()), expected) << "offset=" << offset.count();
+  }
+}
+
+TEST_F(TaggedDatagramTest, RequiresLeaseAndValidClock) {
+  bob.now = make_instant(5s, 1min);
+  EXPECT_EQ(bob.get_outcome(kOutside, send_packet()), "clock_invalid");
+  bob.now = make_instant(5s);
+  EXPECT_EQ(bob.get_outcome(kOutside, send_packet()), "deliver");
+  bob.snapshot.authorization.lease_deadline = bob.now.boot;
+  EXPECT_EQ(bob.get_outcome(kOutside, send_packet()), "no_lease");
+}
+
+TEST_F(TaggedDatagramTest, RejectsWhatPreviousProcessCouldHaveAccepted) {
+  alice.now = make_instant(0s, 1500ms);
+  const Bytes captured = send_packet();
+  for (const Duration clock_error : {0ms, 400ms, -1400ms}) {
+    bob.now = make_instant(2s, clock_error);
+    EXPECT_EQ(bob.get_outcome(kOutside, captured), "before_restart") << clock_error.count();
+  }
+}
+
+TEST_F(TaggedDatagramTest, RejectsEvictedStreamAfterClockStepsBack) {
+  const Bytes captured = send_packet();
+  ASSERT_EQ(bob.get_outcome(kOutside, captured), "deliver");
+  alice.snapshot.table = nullptr;  // Starts new streams.
+  alice.install_state(Side::kUpper, make_region());
+  alice.now = bob.now = make_instant(7s);
+  ASSERT_EQ(bob.get_outcome(kOutside, send_packet()), "deliver");
+  bob.now = make_instant(7s, -1s);
+  EXPECT_EQ(bob.get_outcome(kOutside, captured), "replay");
+}
+
+TEST_F(TaggedDatagramTest, BindsKeyToSourceAndSide) {
+  struct Row {
+    std::uint8_t sender;
+    const char* source;
+    const char* destination;
+    const char* expected;
+  };
+  const Row rows[] = {{kBob, "10.1.2.1", "10.2.0.1", "tag"},
+                      {kBob, "10.1.1.1", "10.2.0.1", "source_not_owned"},
+                      {kBob, "10.2.0.1", "10.1.1.1", "source_not_owned"},
+                      {kBob, "192.0.2.1", "10.2.0.1", "source_not_owned"},
+                      {kBob, "10.1.2.1", "10.1.1.1", "no_route"},
+                      {kBob, "10.1.2.1", "192.0.2.1", "no_route"},
+                      {kRemoteBorder, "10.2.0.1", "10.1.1.1", "tag"},
+                      {kRemoteBorder, "10.1.2.1", "10.1.1.1", "source_not_owned"},
+                      {kBorders[1], "10.1.2.1", "10.1.1.1", "source_not_owned"},
+                      {kBorders[1], "10.1.3.1", "10.1.1.1", "source_not_owned"}};
+  for (const auto& [sender, source, destination, expected] : rows) {
+    const Bytes datagram = seal_payload(TestRouter(sender), kBorders[0] + (sender == kBob ? 1 : 0),
+                                        make_packet(source, destination));
+    EXPECT_EQ(TestRouter(kBorders[0]).get_outcome(kOutside, datagram), expected)
+        << "sender=" << int{sender} << " source=" << source << " destination=" << destination;
+  }
+}
+
+TEST_F(TaggedDatagramTest, JudgesEachPacketOfBundle) {
+  Bytes payload = make_packet("10.2.0.1", "10.1.2.1");
+  payload.insert(payload.end(), packet.begin(), packet.end());
+  EXPECT_EQ(bob.get_outcome(kOutside, seal_payload(alice, kBob + 1, payload)),
+            std::string("deliver") + "source_not_owned");
+}
+
+TEST_F(TaggedDatagramTest, AcceptsOldSeedUntilRemovedAndThenMemberUntilRemoved) {
+  const Bytes old_seed_datagram = send_packet();
+  AllianceState state = make_region();
+  std::vector<Seed>& seeds = state.participants[1].routers[0].seeds;
+  seeds.push_back({1, seeds[0].exchange_key, {42}, SeedPhase::kPending});
+  bob.install_state(Side::kUpper, state);
+  EXPECT_EQ(bob.get_outcome(kOutside, send_packet()), "deliver");
+
+  seeds.erase(seeds.begin());
+  alice.install_state(Side::kUpper, state);
+  const Bytes new_seed_datagram = send_packet();
+  EXPECT_EQ(bob.get_outcome(kOutside, new_seed_datagram), "deliver");
+  bob.install_state(Side::kUpper, state);
+  EXPECT_EQ(bob.get_outcome(kOutside, old_seed_datagram), "unknown_seed");
+  EXPECT_EQ(bob.get_outcome(kOutside, new_seed_datagram), "replay");
+
+  state.participants.erase(state.participants.begin() + 1);
+  bob.install_state(Side::kUpper, state);
+  EXPECT_EQ(bob.get_outcome(kOutside, send_packet()), "unknown_peer");
+  EXPECT_EQ(bob.get_outcome(kOutside, packet), "missing_tag");
+}
+
+RC_GTEST_FIXTURE_PROP(TaggedDatagramTest, KeepsFlowsIntactAndInOrderWithinMtu, ()) {
+  constexpr std::size_t kFlowOffset = kIpv4HeaderSize + 1;
+  const auto sizes = *rc::gen::scale(
+      5, rc::gen::container<std::vector<int>>(rc::gen::element(64, 65, 576, 1400, 1432)));
+  std::vector<Bytes> packets;
+  std::map<int, std::vector<Bytes>> expected_flows;
+  for (const int size : sizes) {
+    Bytes& added =
+        packets.emplace_back(make_packet("10.1.1.1", "10.1.2.1", *rc::gen::inRange(0, 9), size));
+    boost::endian::store_big_u16(&added[size - 2], packets.size());
+    expected_flows[added[kFlowOffset]].push_back(added);
+  }
+  std::vector<Bytes> datagrams;
+  for (const auto& [port, bytes] : alice.forward_datagrams(kInside, packets)) {
+    RC_ASSERT(kIpv4HeaderSize + kUdpHeaderSize + bytes.size() <= 1500U);
+    datagrams.push_back(bytes);
+  }
+  std::map<int, std::vector<Bytes>> flows;
+  for (const auto& [port, bytes] : bob.forward_datagrams(kOutside, datagrams)) {
+    flows[bytes[kFlowOffset]].push_back(bytes);
+  }
+  RC_ASSERT(flows == expected_flows);
+}
+
+}  // namespace
+}  // namespace zanmere

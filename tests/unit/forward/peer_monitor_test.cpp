@@ -1,0 +1,148 @@
+#include "forward/peer_monitor.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "unit/forward/alliance_fixture.h"
+
+namespace zanmere {
+namespace {
+
+using NextHops = std::set<int>;
+
+/// Runs the monitors of all routers in simulated time. A probe takes one step to arrive.
+class PeerMonitorTest : public testing::Test {
+ protected:
+  static constexpr Duration kStep = 500us;
+
+  struct Node {
+    explicit Node(std::uint8_t number) : router(number) {}
+
+    TestRouter router;
+    PeerMonitor monitor{1};
+    bool is_running = true;
+    bool is_ready = true;
+    std::vector<Bytes> received;
+  };
+
+  PeerMonitorTest() {
+    for (std::uint8_t number = kAlice; number <= kBorders.back(); ++number) {
+      nodes.try_emplace(number, number);
+    }
+    run_for(1s);
+  }
+
+  void run_for(Duration duration) {
+    for (const Duration end = elapsed + duration; elapsed < end; elapsed += kStep) {
+      forwarded_count += packets_per_step;
+      MemoryWriter network;
+      for (auto& [number, node] : nodes) {
+        if (node.is_running) run_node(node, network);
+      }
+      probe_count += network.datagrams.size();
+      for (auto& [port, bytes] : network.datagrams) {
+        const bool is_lost = port == kAlice && load_tag_header(bytes).sender_id == unheard_id;
+        if (!is_lost) nodes.at(port).received.push_back(std::move(bytes));
+      }
+    }
+  }
+
+  void run_node(Node& node, DatagramWriter& network) const {
+    const Instant now = make_instant(elapsed);
+    const Snapshot& snapshot = node.router.snapshot;
+    for (const Bytes& datagram : std::exchange(node.received, {})) {
+      EXPECT_EQ(node.monitor.accept_probe(snapshot, datagram, now), std::nullopt);
+    }
+    if (elapsed % kRenewalInterval == 0s) {
+      PeerMonitor::sample_traffic(*snapshot.table, forwarded_count, now.boot);
+    }
+    node.monitor.poll_sessions(*snapshot.table, node.is_ready, now, network);
+  }
+
+  /// Returns the borders over which the router with `number` spreads its flows.
+  NextHops list_next_hops(std::uint8_t number) {
+    const ForwardingTable& table = *nodes.at(number).router.snapshot.table;
+    const RangeLabel label =
+        table.get_labels().find_label(parse_address(number == kAlice ? "10.2.0.1" : "10.1.1.1"));
+    NextHops next_hops;
+    for (std::uint32_t flow_hash = 0; flow_hash < 100; ++flow_hash) {
+      next_hops.insert(
+          table.get_peers()[*table.select_next_hop(label, flow_hash)].link.endpoint.port);
+    }
+    return next_hops;
+  }
+
+  std::map<int, Node> nodes;
+  Duration elapsed = 5s;
+  std::uint64_t packets_per_step = 1;
+  std::uint64_t forwarded_count = 0;
+  std::uint64_t probe_count = 0;
+  /// Alice receives nothing from the router with this identifier.
+  std::uint32_t unheard_id = 0;
+};
+
+TEST_F(PeerMonitorTest, IdleSendersOnBothSidesAvoidFailedBorderWithin10Milliseconds) {
+  EXPECT_EQ(list_next_hops(kAlice), (NextHops{4, 5, 6}));
+  nodes.at(4).is_running = false;
+  run_for(10ms);
+  EXPECT_EQ(list_next_hops(kAlice), (NextHops{5, 6}));
+  EXPECT_EQ(list_next_hops(kRemoteBorder), (NextHops{5, 6}));
+}
+
+TEST_F(PeerMonitorTest, FailbackIsDelayed) {
+  nodes.at(4).is_running = false;
+  run_for(1s);
+  nodes.at(4).is_running = true;
+  run_for(kFailbackDelay - 100ms);
+  EXPECT_EQ(list_next_hops(kAlice), (NextHops{5, 6}));
+  run_for(400ms);
+  EXPECT_EQ(list_next_hops(kAlice), (NextHops{4, 5, 6}));
+  EXPECT_EQ(nodes.at(kAlice).monitor.get_failover_count(), 1);
+}
+
+TEST_F(PeerMonitorTest, LastBorderIsNeverAbandoned) {
+  nodes.at(4).is_running = nodes.at(5).is_running = false;
+  run_for(10ms);
+  EXPECT_EQ(list_next_hops(kAlice), NextHops{6});
+  run_for(1s);
+  nodes.at(6).is_ready = false;
+  run_for(1s);
+  EXPECT_EQ(list_next_hops(kAlice), NextHops{6});
+}
+
+TEST_F(PeerMonitorTest, DrainMovesFlowsAtOnce) {
+  nodes.at(5).is_ready = false;
+  run_for(2 * kStep);
+  EXPECT_EQ(list_next_hops(kAlice), (NextHops{4, 6}));
+}
+
+TEST_F(PeerMonitorTest, PathFailureAffectsOnlyItsSender) {
+  unheard_id = 4 + 1;
+  run_for(3s);
+  EXPECT_EQ(list_next_hops(kAlice), (NextHops{5, 6}));
+  EXPECT_EQ(list_next_hops(kRemoteBorder), (NextHops{4, 5, 6}));
+}
+
+TEST_F(PeerMonitorTest, SchedulingDelaysCauseNoFailover) {
+  nodes.at(4).is_running = false;
+  run_for(4ms);
+  nodes.at(4).is_running = true;
+  run_for(11ms);
+  elapsed += 50ms;  // The whole machine pauses.
+  run_for(1s);
+  EXPECT_EQ(nodes.at(kAlice).monitor.get_failover_count(), 0);
+}
+
+TEST_F(PeerMonitorTest, HeartbeatsStopWithTraffic) {
+  constexpr std::uint64_t kMonitoringSessionCount = 3 * 3 + 3 * 5;
+  packets_per_step = 0;
+  run_for(1s);
+  probe_count = 0;
+  run_for(kIdleProbeInterval);
+  EXPECT_LE(probe_count, 2 * kMonitoringSessionCount);
+  EXPECT_EQ(nodes.at(kAlice).monitor.get_failover_count(), 0);
+}
+
+}  // namespace
+}  // namespace zanmere
