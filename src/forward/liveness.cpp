@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 
 /// Added to every deadline, for the peer's scheduling delay.
 constexpr Duration kDeadlineSlack = 3ms;
+constexpr Duration kDeadlineExtension = 2ms;
 /// A suspect peer is dead after this much more silence.
 constexpr Duration kSuspicionDuration = 300ms;
 constexpr Duration kRecoveryProbeInterval = 200ms;
@@ -69,10 +70,13 @@ void LivenessSession::handle_hint(BootTime now) {
   can_extend_deadline_ = false;
 }
 
+void LivenessSession::handle_backlog(BootTime now) {
+  if (can_extend_deadline_) deadline_ = std::max(deadline_, now + kDeadlineExtension);
+}
+
 void LivenessSession::handle_stall(BootTime now) {
-  const BootTime extended_deadline = now + kMinHeartbeatInterval;
-  if (deadline_ < extended_deadline && std::exchange(can_extend_deadline_, false)) {
-    deadline_ = extended_deadline;
+  if (deadline_ < now + kDeadlineExtension && std::exchange(can_extend_deadline_, false)) {
+    deadline_ = now + kDeadlineExtension;
   }
 }
 

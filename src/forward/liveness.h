@@ -54,6 +54,8 @@ class LivenessSession {
   void sample_traffic(std::uint64_t total_packet_count, BootTime now);
   /// Suspects the peer and probes it at once, after a socket error or a failure report.
   void handle_hint(BootTime now);
+  /// Extends the deadline, because the peer's probe may be among those not yet read.
+  void handle_backlog(BootTime now);
   /// Extends the deadline, once: what delayed this thread may have delayed the peer's probes too.
   void handle_stall(BootTime now);
   void set_role(SessionRole role) noexcept { role_ = role; }

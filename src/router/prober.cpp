@@ -15,10 +15,11 @@ using namespace std::chrono_literals;
 /// A worker that needs longer for one batch is hung.
 constexpr Duration kWorkerTimeout = 250ms;
 /// Bounds the time for which a flood of probes can delay heartbeats.
-constexpr int kMaxBatchCount = 32;
+constexpr Duration kMaxReceiveDuration = 500us;
+constexpr int kMaxSocketErrorCount = 32;
 
 void handle_socket_errors(const ForwardingTable& table, int socket, BootTime now) {
-  for (int count = 0; count < kMaxBatchCount; ++count) {
+  for (int count = 0; count < kMaxSocketErrorCount; ++count) {
     const std::optional<Endpoint> endpoint = read_unreachable_endpoint(socket);
     if (!endpoint) return;
     for (const Peer& peer : table.get_peers()) {
@@ -82,7 +83,7 @@ void Prober::run_loop(const std::stop_token& stop_token) {
     context_.snapshots.read_snapshot(thread_index_, [&](const Snapshot& snapshot) {
       // Deadlines are judged by a time before the receive call, so a stall here suspects no peer.
       const Instant now = read_clocks();
-      receive_probes(snapshot);
+      receive_probes(snapshot, now.boot + kMaxReceiveDuration);
       for (const auto& [socket, events, results] : descriptors) {
         if ((results & POLLERR) != 0) handle_socket_errors(*snapshot.table, socket, now.boot);
       }
@@ -97,18 +98,19 @@ void Prober::run_loop(const std::stop_token& stop_token) {
   }
 }
 
-void Prober::receive_probes(const Snapshot& snapshot) {
-  for (int count = 0; count < kMaxBatchCount; ++count) {
+void Prober::receive_probes(const Snapshot& snapshot, BootTime deadline) {
+  for (Instant now; now.boot < deadline;) {
     const std::span datagrams =
         receiver_.receive_datagrams(context_.sockets.outside[thread_index_].get());
     if (datagrams.empty()) return;
-    const Instant now = read_clocks();
+    now = read_clocks();
     for (const ByteView datagram : datagrams) {
       if (auto reason = monitor_.accept_probe(snapshot, datagram, now)) {
         context_.counters[thread_index_].count_drops(*reason);
       }
     }
   }
+  for (const Peer& peer : snapshot.table->get_peers()) peer.state->session.handle_backlog(deadline);
 }
 
 void Prober::sample_traffic(const ForwardingTable& table, BootTime now) {

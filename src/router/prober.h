@@ -41,7 +41,7 @@ class Prober {
 
  private:
   void run_loop(const std::stop_token& stop_token);
-  void receive_probes(const Snapshot& snapshot);
+  void receive_probes(const Snapshot& snapshot, BootTime deadline);
   void sample_traffic(const ForwardingTable& table, BootTime now);
 
   Context context_;
