@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "net/time.h"
 #include "tag/constants.h"
@@ -16,6 +17,15 @@ constexpr std::chrono::seconds kLeaseRenewalInterval{3};
 /// A router's position in an alliance. A member router has an alliance on its upper side only.
 /// A border is the edge of the alliance on its lower side.
 enum class Side : std::uint8_t { kLower, kUpper };
+
+[[nodiscard]] constexpr bool are_clocks_close(Duration offset, Duration other_offset) noexcept {
+  return std::chrono::abs(offset - other_offset) <= kTimestampTolerance;
+}
+
+/// Returns the median of the servers' clock `offsets` if more than half of all clocks, including
+/// the local one, are close to it. So one wrong clock, local or remote, is never the result.
+[[nodiscard]] std::optional<Duration> find_majority_offset(std::vector<Duration> offsets,
+                                                           Duration own_offset);
 
 /// The conditions under which workers may use the installed states. They check them per batch.
 struct Authorization {
@@ -32,8 +42,7 @@ struct Authorization {
 
   /// Becomes false at the moment at which the local wall clock steps out of tolerance.
   [[nodiscard]] bool is_clock_valid(Instant now) const noexcept {
-    return reference_wall_offset &&
-           std::chrono::abs(now.get_wall_offset() - *reference_wall_offset) <= kTimestampTolerance;
+    return reference_wall_offset && are_clocks_close(now.get_wall_offset(), *reference_wall_offset);
   }
 };
 

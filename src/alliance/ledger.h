@@ -34,6 +34,12 @@ struct AuditEntry {
   Completion completion = Completion::kSaved;
 };
 
+/// A refused request. A delayed copy of it must not succeed after the client was told otherwise.
+struct Refusal {
+  Digest request_digest{};
+  std::string cause;
+};
+
 struct Witness {
   std::string name;
   PublicKey key{};
@@ -47,6 +53,8 @@ struct WitnessSet {
   Revision first_revision = 0;
   std::vector<Witness> witnesses;
 };
+
+[[nodiscard]] WitnessSet make_witness_set(const AllianceState& state);
 
 /// A participant whose removal is saved but not confirmed.
 struct Removal {
@@ -82,6 +90,7 @@ struct Ledger {
   Version settled_grant;
   /// The most recent saved requests, oldest first.
   std::deque<AuditEntry> audit_log;
+  std::deque<Refusal> refusals;
 };
 
 /// The contents of a new alliance.

@@ -32,6 +32,7 @@ struct Confirmation {
 struct Acknowledgement {
   Version version;
   Revision confirmed_revision = 0;
+  Digest digest{};
 };
 
 struct LeaseRequest {
@@ -44,8 +45,6 @@ struct LeaseReply {
   /// From the leader, the result of a linearizable read. From a witness, the revision that it
   /// attests. Absent if the server can do neither and only reports its time.
   std::optional<Version> version;
-  /// From a replica that does not lead: the leader, if known.
-  std::optional<PublicKey> leader;
 };
 
 /// Leader to router: the router is not part of `version`.
@@ -74,7 +73,8 @@ struct ConsensusMessage {
 };
 
 /// Answers a `ChangeRequest` or `LedgerRequest` at a replica that does not lead, or no longer does.
-/// The change may still be saved: repeat it with the same idempotency key.
+/// The change may still be saved: repeat it with the same idempotency key. A replica that stops
+/// leading also sends it to its watchers.
 struct Redirect {
   /// The leader, if known. It may be a replacement that the client's descriptor lacks.
   std::optional<ServerAddress> leader;

@@ -91,6 +91,7 @@ struct Seed {
   SeedPhase phase = SeedPhase::kPending;
   /// The revision at which the seed entered `phase`.
   Revision revision = 0;
+  Revision creation_revision = 0;
 
   bool operator==(const Seed&) const = default;
 };

@@ -1,0 +1,62 @@
+#include "alliance/access.h"
+
+#include <algorithm>
+
+#include "net/error.h"
+
+namespace zanmere {
+namespace {
+
+bool is_own_change(const Participant& participant, const Change& change) {
+  if (const auto* rotation = std::get_if<RotateSeed>(&change))
+    return rotation->participant == participant.name;
+  const auto* update = std::get_if<UpdateRouter>(&change);
+  return update != nullptr && std::ranges::any_of(participant.routers, [&](const Router& router) {
+           return router.descriptor.name == update->name;
+         });
+}
+
+std::string authorize_participant(const std::string& actor, const Participant* participant,
+                                  const ChangeRequest& request) {
+  for (const Change& change : request.changes) {
+    if (participant == nullptr || !is_own_change(*participant, change)) {
+      throw InputError(
+          "permission denied: {} may change only its own member's seed, keys and endpoints", actor);
+    }
+  }
+  return actor;
+}
+
+}  // namespace
+
+std::map<PublicKey, ClientRole> list_client_roles(const AllianceState& state) {
+  std::map<PublicKey, ClientRole> roles;
+  for (const Administrator& administrator : state.administrators) {
+    roles.emplace(administrator.key, administrator.participant
+                                         ? ClientRole::kParticipantAdministrator
+                                         : ClientRole::kAdministrator);
+  }
+  for (const Participant& participant : state.participants) {
+    for (const Router& router : participant.routers)
+      roles.emplace(router.descriptor.signing_key, ClientRole::kRouter);
+    for (const PublicKey& key : participant.replica_keys)
+      roles.emplace(key, ClientRole::kChildReplica);
+  }
+  return roles;
+}
+
+std::string authorize_request(const AllianceState& state, const PublicKey& key,
+                              const ChangeRequest& request) {
+  validate_name(request.idempotency_key);
+  if (const Administrator* administrator = state.find_administrator(key)) {
+    if (!administrator->participant) return administrator->name;
+    return authorize_participant(administrator->name,
+                                 state.find_participant(*administrator->participant), request);
+  }
+  if (const auto location = state.find_router(key)) {
+    return authorize_participant(location->router->descriptor.name, location->participant, request);
+  }
+  throw InputError("permission denied: the key may not change alliance {}", state.name);
+}
+
+}  // namespace zanmere

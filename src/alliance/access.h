@@ -1,0 +1,25 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "alliance/change.h"
+
+namespace zanmere {
+
+/// What a signing key is to an alliance.
+enum class ClientRole : std::uint8_t {
+  kAdministrator,
+  kParticipantAdministrator,
+  kRouter,
+  kChildReplica,
+};
+
+/// Returns every key that may read `state`.
+[[nodiscard]] std::map<PublicKey, ClientRole> list_client_roles(const AllianceState& state);
+
+/// Returns the name of the holder of `key`. Throws `InputError` unless it may make `request`.
+std::string authorize_request(const AllianceState& state, const PublicKey& key,
+                              const ChangeRequest& request);
+
+}  // namespace zanmere

@@ -1,0 +1,85 @@
+#include "alliance/change.h"
+
+#include <fmt/core.h>
+
+namespace zanmere {
+namespace {
+
+/// Joins the descriptions of the first few elements, and counts the others.
+template <typename Element, typename Describe>
+std::string summarize_list(const std::vector<Element>& elements, std::string_view separator,
+                           Describe describe) {
+  constexpr std::size_t kMaxListedCount = 4;
+  std::string text;
+  for (std::size_t index = 0; index < elements.size(); ++index) {
+    if (index == kMaxListedCount)
+      return fmt::format("{} (+{} more)", text, elements.size() - index);
+    if (index > 0) text += separator;
+    text += describe(elements[index]);
+  }
+  return text;
+}
+
+std::string describe_prefixes(const std::vector<Prefix>& prefixes) {
+  return summarize_list(prefixes, "", [](const Prefix& prefix) { return " " + to_string(prefix); });
+}
+
+struct Describer {
+  std::string operator()(const AddParticipant& change) const {
+    return "member add " + change.name + describe_prefixes(change.prefixes);
+  }
+  std::string operator()(const RemoveParticipant& change) const {
+    return "member remove " + change.name;
+  }
+  std::string operator()(const UpdatePrefixes& change) const {
+    constexpr std::array kVerbs{"add", "remove", "exclude", "include"};
+    return fmt::format("prefix {} {}{}", kVerbs.at(static_cast<std::size_t>(change.action)),
+                       change.participant, describe_prefixes(change.prefixes));
+  }
+  std::string operator()(const ReleasePrefix& change) const {
+    return "prefix release " + to_string(change.prefix);
+  }
+  std::string operator()(const RotateSeed& change) const {
+    return "seed rotate " + change.participant.value_or("--all");
+  }
+  std::string operator()(const AddRouter& change) const {
+    return fmt::format("router add {} {}", change.participant, change.router.name);
+  }
+  std::string operator()(const RevokeRouter& change) const {
+    return "router revoke " + change.name;
+  }
+  std::string operator()(const UpdateRouter& change) const {
+    std::string text = "router update " + change.name;
+    if (change.exchange_key) text += " exchange_key=" + format_hex(*change.exchange_key);
+    if (change.outside) text += " outside=" + to_string(*change.outside);
+    if (change.control) text += " control=" + to_string(*change.control);
+    if (change.is_drained) text += fmt::format(" drained={}", *change.is_drained);
+    return text;
+  }
+  std::string operator()(const DeclareWitness& change) const {
+    return fmt::format("witness {} switched {}", change.name,
+                       change.is_switched_off ? "off" : "on");
+  }
+  std::string operator()(const AddAdministrator& change) const {
+    return "admin add " + change.administrator.name;
+  }
+  std::string operator()(const RevokeAdministrator& change) const {
+    return "admin revoke " + change.name;
+  }
+  std::string operator()(const ReplaceReplica& change) const {
+    return fmt::format("replica replace {} {}", change.slot, to_string(change.address.endpoint));
+  }
+  std::string operator()(const AttachParent& change) const {
+    return "alliance attach " + format_hex(change.parent.id);
+  }
+  std::string operator()(const DetachParent& /*change*/) const { return "alliance detach"; }
+};
+
+}  // namespace
+
+std::string describe_changes(const std::vector<Change>& changes) {
+  return summarize_list(changes, "; ",
+                        [](const Change& change) { return std::visit(Describer{}, change); });
+}
+
+}  // namespace zanmere

@@ -1,0 +1,374 @@
+#include "alliance/editor.h"
+
+#include <algorithm>
+#include <map>
+
+#include "alliance/seed_lifecycle.h"
+#include "net/error.h"
+#include "net/search.h"
+
+namespace zanmere {
+namespace {
+
+constexpr std::size_t kMaxParticipantCount = 10'000;
+constexpr std::size_t kMaxRoutersPerParticipant = 16;
+constexpr std::size_t kMaxPrefixCount = 750'000;
+
+std::vector<Prefix> sort_prefixes(std::vector<Prefix> prefixes) {
+  std::ranges::sort(prefixes);
+  prefixes.erase(std::unique(prefixes.begin(), prefixes.end()), prefixes.end());
+  return prefixes;
+}
+
+std::vector<Prefix> subtract_prefixes(const std::vector<Prefix>& left,
+                                      const std::vector<Prefix>& right) {
+  std::vector<Prefix> result;
+  std::ranges::set_difference(left, right, std::back_inserter(result));
+  return result;
+}
+
+void insert_prefixes(std::vector<Prefix>& list, const std::vector<Prefix>& prefixes) {
+  std::vector<Prefix> result;
+  std::ranges::set_union(list, prefixes, std::back_inserter(result));
+  list = std::move(result);
+}
+
+void erase_prefixes(std::vector<Prefix>& list, const std::vector<Prefix>& prefixes,
+                    const std::string& list_name) {
+  const auto missing = subtract_prefixes(prefixes, list);
+  if (!missing.empty())
+    throw InputError("{} is not among the {}", to_string(missing[0]), list_name);
+  list = subtract_prefixes(list, prefixes);
+}
+
+void check_limit(std::size_t count, std::size_t limit, std::string_view description) {
+  if (count > limit) throw InputError("{} {} exceed the limit of {}", count, description, limit);
+}
+
+/// Checks what must hold across the whole state: distinct keys, names and endpoints, and limits.
+void validate_state(const AllianceState& state) {
+  std::map<PublicKey, std::string_view> keys;
+  std::map<std::string_view, std::string_view> router_names;
+  std::map<Endpoint, std::string_view> endpoints;
+  const auto insert_key = [&](const PublicKey& key, std::string_view holder) {
+    if (const auto [entry, is_new] = keys.emplace(key, holder); !is_new) {
+      throw InputError("{} and {} cannot have the same signing key", entry->second, holder);
+    }
+  };
+  for (const ServerAddress& replica : state.replicas) insert_key(replica.key, "a replica");
+  for (const auto& administrator : state.administrators)
+    insert_key(administrator.key, administrator.name);
+  std::size_t prefix_count = 0;
+  for (const Participant& participant : state.participants) {
+    prefix_count += participant.prefixes.size() + participant.exclusions.size();
+    check_limit(participant.routers.size(), kMaxRoutersPerParticipant,
+                "routers of one participant");
+    for (const PublicKey& key : participant.replica_keys) insert_key(key, participant.name);
+    for (const Router& router : participant.routers) {
+      const RouterDescriptor& descriptor = router.descriptor;
+      insert_key(descriptor.signing_key, descriptor.name);
+      if (const auto [entry, is_new] = router_names.emplace(descriptor.name, participant.name);
+          !is_new) {
+        throw InputError("router {} already exists", descriptor.name);
+      }
+      if (const auto [entry, is_new] = endpoints.emplace(descriptor.outside, descriptor.name);
+          !is_new) {
+        throw InputError("routers {} and {} cannot have the same endpoint {}", entry->second,
+                         descriptor.name, to_string(descriptor.outside));
+      }
+      if ((participant.kind != ParticipantKind::kMember) != descriptor.control.has_value()) {
+        throw InputError("router {} must have a control endpoint if and only if it is a border",
+                         descriptor.name);
+      }
+    }
+  }
+  check_limit(prefix_count, kMaxPrefixCount, "prefixes");
+  if (std::ranges::all_of(state.administrators,
+                          [](const auto& entry) { return entry.participant.has_value(); })) {
+    throw InputError("alliance {} must keep at least one administrator", state.name);
+  }
+}
+
+/// Makes one change of each type to the next revision.
+class Editor {
+ public:
+  Editor(const Ledger& ledger, const ChangeContext& context, AllianceState& state)
+      : ledger_(ledger), context_(context), state_(state) {}
+
+  void operator()(const AddParticipant& change) {
+    validate_name(change.name);
+    check_limit(state_.participants.size(), kMaxParticipantCount, "participants");
+    if (state_.find_participant(change.name) != nullptr) {
+      throw InputError("member {} already exists in alliance {}", change.name, state_.name);
+    }
+    for (const Removal& removal : ledger_.removals) {
+      if (removal.participant.name == change.name) {
+        throw InputError("the removal of member {} is not yet confirmed", change.name);
+      }
+    }
+    const bool is_member = change.replica_keys.empty();
+    if (!is_member && change.replica_keys.size() != kReplicaCount) {
+      throw InputError("alliance {} must have {} replicas", change.name, kReplicaCount);
+    }
+    state_.participants.push_back(
+        {.id = ParticipantId{++state_.last_identifier},
+         .name = change.name,
+         .kind = is_member ? ParticipantKind::kMember : ParticipantKind::kAlliance,
+         .replica_keys = change.replica_keys});
+    for (const RouterDescriptor& router : change.routers)
+      add_router(state_.participants.back(), router);
+    add_prefixes(state_.participants.back(), sort_prefixes(change.prefixes));
+  }
+
+  void operator()(const RemoveParticipant& change) {
+    const ParticipantId id = get_member(change.name).id;
+    std::erase_if(state_.participants, [&](const auto& entry) { return entry.id == id; });
+    std::erase_if(state_.administrators,
+                  [&](const auto& entry) { return entry.participant == change.name; });
+  }
+
+  void operator()(const UpdatePrefixes& change) {
+    Participant& member = get_member(change.participant);
+    const auto prefixes = sort_prefixes(change.prefixes);
+    switch (change.action) {
+      case PrefixAction::kAdd:
+        return add_prefixes(member, prefixes);
+      case PrefixAction::kRemove:
+        return remove_prefixes(member, prefixes);
+      case PrefixAction::kExclude:
+        return add_exclusions(member, prefixes);
+      case PrefixAction::kInclude:
+        return erase_prefixes(member.exclusions, prefixes, "exclusions of " + member.name);
+    }
+    throw InputError("unknown prefix action {}", static_cast<int>(change.action));
+  }
+
+  void operator()(const ReleasePrefix& change) {
+    const RangeSet ranges(change.prefix);
+    if ((state_.orphaned & ranges).empty()) {
+      throw InputError("{} has no withdrawn address in alliance {}; remove the prefix there first",
+                       to_string(change.prefix), state_.name);
+    }
+    const auto covers_prefix = [&](const Participant& participant) {
+      return RangeSet(participant.prefixes).contains(change.prefix);
+    };
+    if (state_.delegation && std::ranges::none_of(state_.participants, covers_prefix)) {
+      throw InputError(
+          "no prefix in alliance {} covers {}, and only the root can stop protecting it",
+          state_.name, to_string(change.prefix));
+    }
+    state_.orphaned = state_.orphaned - ranges;
+  }
+
+  void operator()(const RotateSeed& change) {
+    if (change.participant) return rotate_seed(get_participant(*change.participant));
+    for (Participant& participant : state_.participants) rotate_seed(participant);
+  }
+
+  void operator()(const AddRouter& change) {
+    add_router(get_participant(change.participant), change.router);
+  }
+
+  void operator()(const RevokeRouter& change) {
+    const auto [participant, router] = get_router(change.name);
+    participant->routers.erase(participant->routers.begin() +
+                               (router - participant->routers.data()));
+  }
+
+  void operator()(const UpdateRouter& change) {
+    const auto [participant, router] = get_router(change.name);
+    if (change.outside) router->descriptor.outside = *change.outside;
+    if (change.control) router->descriptor.control = change.control;
+    if (change.exchange_key) {
+      router->descriptor.exchange_key = *change.exchange_key;
+      add_seed(*router, state_.version.revision, context_.entropy);
+    }
+    if (change.is_drained) {
+      router->is_drained = *change.is_drained;
+      if (router->is_drained) validate_drain(*participant, *router);
+    }
+  }
+
+  void operator()(const DeclareWitness& change) {
+    // A witness of an unconfirmed revision may already have left the state.
+    const bool is_listed = std::ranges::any_of(ledger_.witness_sets, [&](const WitnessSet& set) {
+      return find_by(set.witnesses, &Witness::name, change.name) != nullptr;
+    });
+    Router* router = find_router(change.name).second;
+    if (!is_listed && (router == nullptr || !router->is_switched_off)) {
+      throw InputError("{} is not a witness of alliance {}", quote_text(change.name), state_.name);
+    }
+    if (router != nullptr) router->is_switched_off = change.is_switched_off;
+  }
+
+  void operator()(const AddAdministrator& change) {
+    const Administrator& administrator = change.administrator;
+    validate_name(administrator.name);
+    if (find_by(state_.administrators, &Administrator::name, administrator.name) != nullptr) {
+      throw InputError("administrator {} already exists", administrator.name);
+    }
+    if (administrator.participant) get_member(*administrator.participant);
+    state_.administrators.push_back(administrator);
+  }
+
+  void operator()(const RevokeAdministrator& change) {
+    if (std::erase_if(state_.administrators,
+                      [&](const auto& entry) { return entry.name == change.name; }) == 0) {
+      throw InputError("alliance {} has no administrator {}", state_.name, quote_text(change.name));
+    }
+  }
+
+  void operator()(const ReplaceReplica& change) {
+    if (change.slot >= kReplicaCount) {
+      throw InputError("slot {} must be less than {}", change.slot, kReplicaCount);
+    }
+    if (state_.replicas != ledger_.state.replicas)
+      throw InputError("replace one replica at a time");
+    state_.replicas[change.slot] = change.address;
+  }
+
+  void operator()(const AttachParent& change) {
+    if (change.parent.id == state_.id ||
+        state_.find_child(change.parent.replicas[0].key) != nullptr) {
+      throw InputError("alliance {} cannot be attached to itself or to its child", state_.name);
+    }
+    if (state_.parent && state_.parent->id != change.parent.id) {
+      throw InputError("alliance {} is attached to {}; detach it first", state_.name,
+                       state_.parent->name);
+    }
+    state_.parent = change.parent;
+  }
+
+  void operator()(const DetachParent& /*change*/) {
+    if (!state_.parent) throw InputError("alliance {} has no parent", state_.name);
+    state_.parent.reset();
+    state_.delegation.reset();
+  }
+
+ private:
+  Participant& get_participant(const std::string& name) {
+    Participant* participant = find_by(state_.participants, &Participant::name, name);
+    if (participant == nullptr)
+      throw InputError("alliance {} has no member {}", state_.name, quote_text(name));
+    return *participant;
+  }
+
+  /// Returns a participant other than the edge.
+  Participant& get_member(const std::string& name) {
+    validate_name(name);
+    return get_participant(name);
+  }
+
+  std::pair<Participant*, Router*> find_router(const std::string& name) {
+    for (Participant& participant : state_.participants) {
+      for (Router& router : participant.routers) {
+        if (router.descriptor.name == name) return {&participant, &router};
+      }
+    }
+    return {};
+  }
+
+  std::pair<Participant*, Router*> get_router(const std::string& name) {
+    const auto location = find_router(name);
+    if (location.second == nullptr)
+      throw InputError("alliance {} has no router {}", state_.name, quote_text(name));
+    return location;
+  }
+
+  void add_router(Participant& participant, const RouterDescriptor& descriptor) {
+    validate_name(descriptor.name);
+    participant.routers.push_back({RouterId{++state_.last_identifier}, descriptor});
+    add_seed(participant.routers.back(), state_.version.revision, context_.entropy);
+  }
+
+  void rotate_seed(Participant& participant) {
+    ++participant.seed_generation;
+    for (Router& router : participant.routers)
+      add_seed(router, state_.version.revision, context_.entropy);
+  }
+
+  void add_prefixes(Participant& participant, const std::vector<Prefix>& prefixes) {
+    const auto added = subtract_prefixes(prefixes, participant.prefixes);
+    if (state_.delegation && !added.empty()) validate_delegated(added, *state_.delegation);
+    insert_prefixes(participant.prefixes, added);
+  }
+
+  void validate_delegated(const std::vector<Prefix>& prefixes, const Delegation& delegation) const {
+    for (const Prefix& prefix : prefixes) {
+      if (!delegation.assignable.contains(prefix)) {
+        throw InputError(
+            "prefix {} is not delegated to alliance {}, or its delegation is not yet settled",
+            to_string(prefix), state_.name);
+      }
+    }
+    // Routing tables have prefixes that other networks' more-specific ones cover completely. They
+    // are accepted in a new alliance's initial table, and beside a prefix that has an effect.
+    const bool is_initial = ledger_.state.version.revision == 0;
+    if (!is_initial &&
+        (RangeSet(prefixes) - (state_.protected_ranges - delegation.ranges)).empty()) {
+      throw InputError("every address of prefix {} belongs to another alliance",
+                       to_string(prefixes[0]));
+    }
+  }
+
+  static void remove_prefixes(Participant& member, const std::vector<Prefix>& prefixes) {
+    erase_prefixes(member.prefixes, prefixes, "prefixes of " + member.name);
+    const RangeSet remaining(member.prefixes);
+    std::erase_if(member.exclusions,
+                  [&](const Prefix& prefix) { return !remaining.contains(prefix); });
+  }
+
+  static void add_exclusions(Participant& member, const std::vector<Prefix>& prefixes) {
+    const RangeSet registered(member.prefixes);
+    for (const Prefix& prefix : prefixes) {
+      if (!registered.contains(prefix)) {
+        throw InputError("{} is not inside a prefix of {}", to_string(prefix), member.name);
+      }
+    }
+    insert_prefixes(member.exclusions, prefixes);
+  }
+
+  void validate_drain(const Participant& participant, const Router& router) const {
+    const auto is_in_service = [&](const Router* candidate) {
+      return !candidate->is_drained && !candidate->is_switched_off &&
+             std::ranges::count(context_.absent_witnesses, candidate->id) == 0;
+    };
+    if (std::ranges::none_of(participant.routers,
+                             [&](const Router& sibling) { return is_in_service(&sibling); })) {
+      throw InputError("router {} has no sibling in service to take its traffic",
+                       router.descriptor.name);
+    }
+    const auto witnesses = state_.list_witnesses();
+    const std::size_t remaining_count = std::ranges::count_if(witnesses, is_in_service);
+    if (std::ranges::count(witnesses, &router) > 0 && 2 * remaining_count <= witnesses.size()) {
+      throw InputError(
+          "draining router {} would leave {} of {} witnesses in service, too few to renew leases "
+          "during a registry outage",
+          router.descriptor.name, remaining_count, witnesses.size());
+    }
+  }
+
+  const Ledger& ledger_;
+  const ChangeContext& context_;
+  AllianceState& state_;
+};
+
+}  // namespace
+
+AllianceState begin_revision(const AllianceState& state) {
+  AllianceState next = state;
+  ++next.version.revision;
+  return next;
+}
+
+AllianceState edit_state(const Ledger& ledger, const std::vector<Change>& changes,
+                         const ChangeContext& context) {
+  if (changes.empty()) throw InputError("the request has no change");
+  AllianceState next = begin_revision(ledger.state);
+  Editor editor(ledger, context, next);
+  for (const Change& change : changes) std::visit(editor, change);
+  validate_state(next);
+  return next;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,94 @@
+#include "alliance/ledger.h"
+
+#include "alliance/editor.h"
+#include "alliance/ownership.h"
+#include "alliance/seed_lifecycle.h"
+#include "net/error.h"
+
+namespace zanmere {
+namespace {
+
+/// Returns revision 0, from which the first revision is made.
+AllianceState make_empty_state(const Genesis& genesis) {
+  const AllianceDescriptor& descriptor = genesis.descriptor;
+  AllianceState state{descriptor.id, descriptor.name, {.incarnation = 1}, descriptor.replicas};
+  state.participants.push_back(
+      {ParticipantId{++state.last_identifier}, std::string(kEdgeName), ParticipantKind::kEdge});
+  if (genesis.parent == nullptr) return state;
+  const Participant* child = genesis.parent->find_child(descriptor.replicas[0].key);
+  if (child == nullptr) {
+    throw InputError("alliance {} is not a participant of {}", descriptor.name,
+                     genesis.parent->name);
+  }
+  state.parent = genesis.parent->get_descriptor();
+  state.protected_ranges = genesis.parent->protected_ranges;
+  state.delegation = derive_delegation(*genesis.parent, *child);
+  return state;
+}
+
+AuditEntry make_operator_entry(const AllianceState& state, WallTime time, std::string description) {
+  return {.revision = state.version.revision,
+          .time = time,
+          .actor = "@operator",
+          .description = std::move(description)};
+}
+
+}  // namespace
+
+WitnessSet make_witness_set(const AllianceState& state) {
+  WitnessSet set{state.version.revision};
+  for (const Router* router : state.list_witnesses()) {
+    set.witnesses.push_back({router->descriptor.name, router->descriptor.signing_key});
+  }
+  return set;
+}
+
+Ledger create_ledger(const Genesis& genesis) {
+  const Ledger empty{make_empty_state(genesis)};
+  Ledger ledger{edit_state(empty, genesis.changes, {genesis.time, genesis.entropy})};
+  AllianceState& state = ledger.state;
+  update_ownership(empty.state, state);
+
+  const Revision revision = state.version.revision;
+  state.quarantines.clear();
+  for (Participant& participant : state.participants) {
+    participant.owned = participant.owned | std::exchange(participant.pending, {});
+    for (Router& router : participant.routers) activate_settled_seed(router, revision, revision);
+    if (participant.kind == ParticipantKind::kAlliance)
+      ledger.children[participant.id].settled_grant = revision;
+  }
+  ledger.confirmed_revision = ledger.settled_revision = revision;
+  if (state.delegation) ledger.settled_grant = state.delegation->version;
+  ledger.witness_sets.push_back(make_witness_set(state));
+  ledger.audit_log.push_back(make_operator_entry(state, genesis.time, "alliance init"));
+  return ledger;
+}
+
+Ledger recover_ledger(Ledger backup, const AllianceState& newest_state, const ReplicaSet& replicas,
+                      WallTime time) {
+  if (backup.state.version != Version{} && backup.state.id != newest_state.id) {
+    throw InputError("the backup belongs to alliance {}, not to {}", format_hex(backup.state.id),
+                     format_hex(newest_state.id));
+  }
+  Ledger ledger{.state = begin_revision(backup.state.version > newest_state.version ? backup.state
+                                                                                    : newest_state),
+                .revoked_keys = std::move(backup.revoked_keys),
+                .audit_log = std::move(backup.audit_log)};
+  AllianceState& state = ledger.state;
+  ++state.version.incarnation;
+  state.replicas = replicas;
+
+  // Nothing is known to be confirmed or settled, here or below, and every child may be attached.
+  for (Participant& participant : state.participants) {
+    if (participant.kind != ParticipantKind::kAlliance) continue;
+    participant.grant_revision = state.version.revision;
+    ledger.children[participant.id] = {};
+  }
+  if (state.delegation)
+    ledger.unsettled_grants.push_back({state.delegation->version, state.version.revision});
+  ledger.witness_sets.push_back(make_witness_set(state));
+  ledger.audit_log.push_back(make_operator_entry(state, time, "registry recover"));
+  return ledger;
+}
+
+}  // namespace zanmere
