@@ -176,10 +176,6 @@ void apply_report(Ledger& ledger, const RecordReport& command) {
   commit_revision(ledger, std::move(next));
 }
 
-std::optional<Version> get_grant_version(const AllianceState& state) {
-  return state.delegation ? std::optional(state.delegation->version) : std::nullopt;
-}
-
 RangeSetDelta compute_delta(const RangeSet& base, const RangeSet& target) {
   return {target - base, base - target};
 }
@@ -191,13 +187,13 @@ RangeSet apply_delta(const RangeSet& base, const RangeSetDelta& delta) {
 void apply_grant(Ledger& ledger, const ApplyGrant& grant) {
   const AllianceState& state = ledger.state;
   if (!state.parent || state.parent->id != grant.parent.id ||
-      get_grant_version(state) != grant.base)
+      state.get_grant_version() != grant.base)
     return;
   const Delegation base = state.delegation.value_or(Delegation{});
   AllianceState next = begin_revision(state);
   next.parent = grant.parent;
   next.protected_ranges =
-      apply_delta(grant.base ? state.protected_ranges : RangeSet{}, grant.protected_ranges);
+      apply_delta(state.delegation ? state.protected_ranges : RangeSet{}, grant.protected_ranges);
   next.delegation = {grant.version, apply_delta(base.ranges, grant.ranges),
                      apply_delta(base.assignable, grant.assignable)};
   ledger.unsettled_grants.push_back({grant.version, next.version.revision});
@@ -247,7 +243,7 @@ ApplyGrant make_grant(const AllianceState& state, const AllianceState& parent,
   const Delegation base = state.delegation.value_or(Delegation{});
   const Delegation target = derive_delegation(parent, child);
   return {parent.get_descriptor(),
-          get_grant_version(state),
+          state.get_grant_version(),
           target.version,
           compute_delta(state.delegation ? state.protected_ranges : RangeSet{},
                         parent.protected_ranges),

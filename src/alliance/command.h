@@ -45,8 +45,8 @@ struct RangeSetDelta {
 /// Moves the delegation and the protected set from the parent's grant `base` to `version`.
 struct ApplyGrant {
   AllianceDescriptor parent;
-  /// Absent for the first grant, whose deltas are relative to empty sets.
-  std::optional<Version> base;
+  /// Zero for the first grant, whose deltas are relative to empty sets.
+  Version base;
   Version version;
   RangeSetDelta protected_ranges;
   RangeSetDelta ranges;

@@ -201,6 +201,10 @@ struct AllianceState {
   bool operator==(const AllianceState&) const = default;
 
   [[nodiscard]] AllianceDescriptor get_descriptor() const;
+  /// Returns the version of `delegation`, or zero if there is none.
+  [[nodiscard]] Version get_grant_version() const {
+    return delegation ? delegation->version : Version{};
+  }
   [[nodiscard]] const Participant* find_participant(std::string_view participant_name) const;
   /// Returns the child alliance that has a replica with `replica_key`, or null.
   [[nodiscard]] const Participant* find_child(const PublicKey& replica_key) const;

@@ -3,9 +3,10 @@
 #include <cstdint>
 #include <string>
 
-#include "alliance/ledger.h"
-#include "alliance/transport.h"
-#include "registry/consensus/consensus.h"
+#include "alliance/client_table.h"
+#include "registry/replica_mesh.h"
+#include "registry/request_service.h"
+#include "registry/watch_service.h"
 
 namespace zanmere {
 
@@ -19,12 +20,11 @@ struct ReplicaStatus {
 
 /// A registry replica's logic. It is deterministic, and its only I/O is through `Transport` and
 /// `LogStore`.
-class Replica final : public ControlNode {
+class Replica final : public ControlNode, private ConsensusHost {
  public:
   /// Throws `InputError` unless `descriptor` lists `key`. The references must outlive the replica.
   Replica(const AllianceDescriptor& descriptor, const SigningKey& key, LogStore& store,
           Transport& transport, const Secret& random_seed);
-  ~Replica() override;
 
   void handle_accept(ConnectionId connection, const PublicKey& key, Instant now) override;
   void handle_message(ConnectionId connection, ByteView message, Instant now) override;
@@ -33,7 +33,47 @@ class Replica final : public ControlNode {
 
   [[nodiscard]] ReplicaStatus get_status() const;
   /// Returns the applied ledger, which may be stale. Its version is zero before the first snapshot.
-  [[nodiscard]] const Ledger& get_ledger() const;
+  [[nodiscard]] const Ledger& get_ledger() const { return context_.ledger; }
+
+ private:
+  struct Session {
+    /// Absent once the key is no longer registered.
+    std::optional<ClientRole> role;
+    bool is_revocation_sent = false;
+    WatchSession watch;
+    RequestSession request;
+  };
+  using Client = ClientTable<Session>::Client;
+
+  void send_to_replica(std::size_t slot, Bytes message) override;
+  void apply_command(ByteView command) override;
+  Bytes save_snapshot() override;
+  void restore_snapshot(ByteView snapshot) override;
+  void complete_reads(std::uint64_t read_id) override;
+
+  /// Returns why this replica must take no further part in its group, or an empty string.
+  [[nodiscard]] std::string get_retirement_reason() const;
+  [[nodiscard]] std::string get_unready_reason() const;
+  [[nodiscard]] bool is_revoked(const PublicKey& key) const;
+  [[nodiscard]] std::map<PublicKey, Version> list_watchers() const;
+  void dispatch_message(ConnectionId connection, Client& client, ByteView bytes, Instant now);
+  void update_roles();
+  void update_leadership();
+  /// Returns false if the connection is to be closed.
+  bool serve_client(ConnectionId connection, Client& client, Instant now);
+
+  PublicKey own_key_;
+  std::size_t slot_;
+  Consensus consensus_;
+  ReplicaContext context_;
+  ReplicaMesh mesh_;
+  ParentLink parent_;
+  WatchService watches_;
+  RequestService requests_;
+  ClientTable<Session> clients_;
+  Version roles_version_;
+  bool has_new_replica_ = false;
+  std::uint64_t term_ = 0;
 };
 
 }  // namespace zanmere

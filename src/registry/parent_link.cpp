@@ -1,0 +1,98 @@
+#include "registry/parent_link.h"
+
+#include <utility>
+
+#include "alliance/lease.h"
+#include "alliance/ownership.h"
+
+namespace zanmere {
+
+bool ParentLink::handle_message(ConnectionId connection, ByteView bytes, BootTime now) {
+  return subscription_ && subscription_->handle_message(connection, bytes, now);
+}
+
+bool ParentLink::handle_close(ConnectionId connection, BootTime now) {
+  return subscription_ && subscription_->handle_close(connection, now);
+}
+
+void ParentLink::request_read() {
+  if (subscription_) subscription_->request_read();
+}
+
+bool ParentLink::is_connected() const {
+  return subscription_ && subscription_->get_leader_connection();
+}
+
+bool ParentLink::has_grants_until(BootTime time) const {
+  return subscription_ && subscription_->get_read_time() >= time && find_new_grant() == nullptr;
+}
+
+const Participant* ParentLink::find_new_grant() const {
+  if (!subscription_->get_state()) return nullptr;
+  const AllianceState& parent = subscription_->get_state()->state;
+  const AllianceState& state = context_.ledger.state;
+  for (const ServerAddress& replica : state.replicas) {
+    const Participant* child = parent.find_child(replica.key);
+    if (child != nullptr &&
+        Version{parent.version.incarnation, child->grant_revision} > state.get_grant_version())
+      return child;
+  }
+  return nullptr;
+}
+
+void ParentLink::update_subscription() {
+  const auto& parent = context_.ledger.state.parent;
+  if (subscription_) {
+    const AllianceDescriptor& current = subscription_->get_descriptor();
+    if (parent && parent->id == current.id &&
+        (parent->version <= current.version || parent->replicas == current.replicas))
+      return;
+    subscription_->close_connections();
+    subscription_.reset();
+    proposed_base_.reset();
+  }
+  if (parent)
+    subscription_.emplace(
+        own_key_, *parent, context_.transport, [](const auto& /*state*/) {}, random_seed_);
+}
+
+void ParentLink::update_report() {
+  const Ledger& ledger = context_.ledger;
+  if (report_.child_version == ledger.state.version &&
+      report_.settled_grant == ledger.settled_grant)
+    return;
+  ChildReport report{
+      ledger.state.version, ledger.settled_grant, {}, collect_exclusions(ledger.state)};
+  for (const ServerAddress& replica : ledger.state.replicas)
+    report.replica_keys.push_back(replica.key);
+  report_.child_version = report.child_version;
+  if (std::exchange(report_, report) != report) next_report_time_ = BootTime::min();
+}
+
+BootTime ParentLink::poll(BootTime now) {
+  update_subscription();
+  if (!subscription_) return BootTime::max();
+  const BootTime deadline = subscription_->poll(now, false);
+
+  const AllianceState& state = context_.ledger.state;
+  const Participant* child = find_new_grant();
+  if (!context_.is_leader || child == nullptr) {
+    proposed_base_.reset();
+  } else if (proposed_base_ != state.get_grant_version()) {
+    proposed_base_ = state.get_grant_version();
+    context_.propose_command(make_grant(state, subscription_->get_state()->state, *child));
+  }
+
+  // The report is repeated because the parent does not acknowledge it.
+  update_report();
+  const auto connection = subscription_->get_leader_connection();
+  if (!connection) {
+    next_report_time_ = BootTime::min();
+  } else if (now >= next_report_time_) {
+    context_.send_message(*connection, report_);
+    next_report_time_ = now + kLeaseRenewalInterval;
+  }
+  return deadline;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,226 @@
+#include "registry/replica.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include "net/error.h"
+#include "net/search.h"
+
+namespace zanmere {
+namespace {
+
+constexpr std::ptrdiff_t kMaxAdministratorConnections = 512;
+constexpr std::ptrdiff_t kMaxConnectionsPerKey = 8;
+
+std::size_t find_slot(const AllianceDescriptor& descriptor, const PublicKey& key) {
+  const ServerAddress* replica = find_by(descriptor.replicas, &ServerAddress::key, key);
+  if (replica == nullptr) {
+    throw InputError("the descriptor of alliance {} lists no replica with key {}", descriptor.name,
+                     format_hex(key));
+  }
+  return replica - descriptor.replicas.data();
+}
+
+}  // namespace
+
+Replica::Replica(const AllianceDescriptor& descriptor, const SigningKey& key, LogStore& store,
+                 Transport& transport, const Secret& random_seed)
+    : own_key_(key.public_key),
+      slot_(find_slot(descriptor, own_key_)),
+      consensus_(slot_, store, *this, boost::endian::load_big_u64(&random_seed[0])),
+      context_{transport, consensus_},
+      mesh_(descriptor, slot_, transport, consensus_),
+      parent_(context_, own_key_, boost::endian::load_big_u64(&random_seed[8])),
+      watches_(context_, key),
+      requests_(
+          context_, parent_, [this] { return list_watchers(); }, random_seed),
+      clients_(transport) {}
+
+void Replica::handle_accept(ConnectionId connection, const PublicKey& key, Instant now) {
+  if (!get_retirement_reason().empty()) return context_.transport.close(connection);
+  if (mesh_.handle_accept(connection, key)) return;
+  const auto role = context_.find_role(key);
+  if (!role && !is_revoked(key)) {
+    context_.send_message(connection, AccessDenied{context_.is_leader});
+    return context_.transport.close(connection);
+  }
+  if (role) context_.transport.admit(connection);
+  const auto limit =
+      role == ClientRole::kAdministrator ? kMaxAdministratorConnections : kMaxConnectionsPerKey;
+  clients_.insert(connection, key, limit, now.boot).role = role;
+}
+
+void Replica::handle_message(ConnectionId connection, ByteView message, Instant now) {
+  if (!get_retirement_reason().empty()) return context_.transport.close(connection);
+  if (mesh_.handle_message(connection, message, now.boot) ||
+      parent_.handle_message(connection, message, now.boot))
+    return;
+  Client* client = clients_.find(connection);
+  if (client == nullptr) return;
+  try {
+    dispatch_message(connection, *client, message, now);
+  } catch (const InputError&) {
+    clients_.close(connection);
+  }
+}
+
+void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView bytes,
+                               Instant now) {
+  const bool may_send_prefixes =
+      client.role == ClientRole::kAdministrator || client.role == ClientRole::kChildReplica;
+  if (!may_send_prefixes && bytes.size() > kMaxUnadmittedMessageSize) {
+    const auto cause =
+        fmt::format("permission denied: this key may send messages of up to {} bytes",
+                    kMaxUnadmittedMessageSize);
+    context_.send_message(connection, ChangeReply{ChangeStatus::kRefused, 0, cause});
+    return clients_.close(connection);
+  }
+  Message message = decode_message(bytes);
+  if (client.role) {
+    client.last_activity_time = now.boot;
+    if (!requests_.handle_message(connection, client.key, client.request, message, now)) {
+      watches_.handle_message(client.key, client.watch, message);
+    }
+  } else if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
+    watches_.record_acknowledgement(client.key, *acknowledgement);
+  }
+}
+
+void Replica::handle_close(ConnectionId connection, Instant now) {
+  if (!mesh_.handle_close(connection, now.boot) && !parent_.handle_close(connection, now.boot))
+    clients_.close(connection);
+}
+
+BootTime Replica::poll(Instant now) {
+  if (!get_retirement_reason().empty()) {
+    mesh_.close_connections();
+    return BootTime::max();
+  }
+  BootTime deadline = mesh_.poll(now.boot);
+  consensus_.poll(now.boot);
+  update_roles();
+  update_leadership();
+  deadline =
+      std::min({deadline, parent_.poll(now.boot), watches_.propose_progress(term_, now.boot)});
+  clients_.serve_clients(now.boot, [&](ConnectionId connection, Client& client) {
+    return serve_client(connection, client, now);
+  });
+
+  // This call writes what the services have just proposed.
+  const ConsensusStatus before = consensus_.get_status();
+  deadline = std::min(deadline, consensus_.poll(now.boot));
+  const ConsensusStatus after = consensus_.get_status();
+  return before.is_leader == after.is_leader && before.commit_index == after.commit_index
+             ? deadline
+             : now.boot;
+}
+
+void Replica::update_roles() {
+  const Ledger& ledger = context_.ledger;
+  if (std::exchange(roles_version_, ledger.state.version) == ledger.state.version) return;
+  mesh_.adopt_descriptor(ledger.state.get_descriptor());
+  // Inside the restart gate only the snapshot is applied, so it must name the current replicas.
+  if (std::exchange(has_new_replica_, false)) consensus_.request_snapshot();
+  context_.roles = list_client_roles(ledger.state);
+  for (auto& [connection, client] : clients_) client.role = context_.find_role(client.key);
+  // A revoked witness's position matters until its revocation is confirmed.
+  if (ledger.witness_sets.size() == 1) {
+    std::erase_if(context_.positions,
+                  [&](const auto& entry) { return !context_.roles.contains(entry.first); });
+  }
+}
+
+void Replica::update_leadership() {
+  const ConsensusStatus status = consensus_.get_status();
+  context_.redirect = {.reason = get_unready_reason()};
+  if (status.leader_slot && status.leader_slot != slot_) {
+    context_.redirect.leader = mesh_.get_descriptor().replicas[*status.leader_slot];
+  }
+  if (context_.is_leader && (!status.is_leader || status.term != term_)) {
+    for (auto& [connection, client] : clients_) {
+      watches_.handle_leadership_loss(connection, client.watch);
+      requests_.handle_leadership_loss(connection, client.request);
+    }
+  }
+  context_.is_leader = status.is_leader;
+  term_ = status.term;
+}
+
+bool Replica::serve_client(ConnectionId connection, Client& client, Instant now) {
+  // An administrator that has revoked its own key still gets the outcome.
+  const bool has_request = requests_.serve_session(connection, client.key, client.request, now);
+  if (client.role) {
+    if (has_request) client.last_activity_time = now.boot;
+    watches_.serve_session(connection, client.key, *client.role, client.watch, now);
+    return true;
+  }
+  if (client.is_revocation_sent) return true;
+  // The connection of a revoked router stays open for its acknowledgement.
+  client.is_revocation_sent = is_revoked(client.key);
+  if (client.is_revocation_sent)
+    context_.send_message(connection, Revocation{context_.ledger.state.version});
+  context_.send_message(connection, AccessDenied{context_.is_leader});
+  return client.is_revocation_sent;
+}
+
+bool Replica::is_revoked(const PublicKey& key) const {
+  return context_.is_leader && std::ranges::count(context_.ledger.revoked_keys, key) > 0;
+}
+
+std::map<PublicKey, Version> Replica::list_watchers() const {
+  std::map<PublicKey, Version> watchers;
+  for (const auto& [connection, client] : clients_) {
+    if (client.watch.feed.version) watchers[client.key] = *client.watch.feed.version;
+  }
+  return watchers;
+}
+
+std::string Replica::get_retirement_reason() const {
+  const AllianceDescriptor& descriptor = mesh_.get_descriptor();
+  const AllianceState& state = context_.ledger.state;
+  if (descriptor.replicas[slot_].key != own_key_) return "this replica has been replaced";
+  if (state.version == Version{}) return {};
+  if (state.id != descriptor.id) return "the data directory belongs to another alliance";
+  if (state.version.incarnation >= descriptor.version.incarnation) return {};
+  return fmt::format(
+      "the data directory is of incarnation {}, but the registry was recovered as incarnation {}; "
+      "restart this replica with an empty data directory",
+      state.version.incarnation, descriptor.version.incarnation);
+}
+
+std::string Replica::get_unready_reason() const {
+  const ConsensusStatus status = consensus_.get_status();
+  if (std::string reason = get_retirement_reason(); !reason.empty()) return reason;
+  if (!status.storage_error.empty()) return status.storage_error;
+  if (status.is_gated) return "the restart gate waits for both other replicas";
+  const bool has_leader = status.is_leader || status.leader_slot.value_or(slot_) != slot_;
+  if (!has_leader) return "no leader is elected";
+  return context_.ledger.state.version == Version{} ? "the replica waits for a snapshot" : "";
+}
+
+ReplicaStatus Replica::get_status() const {
+  ReplicaStatus status{consensus_.get_status(), get_unready_reason(), list_watchers().size(),
+                       parent_.is_connected()};
+  if (!get_retirement_reason().empty()) status.consensus.is_leader = false;
+  return status;
+}
+
+void Replica::send_to_replica(std::size_t slot, Bytes message) {
+  if (get_retirement_reason().empty()) mesh_.send_to_replica(slot, std::move(message));
+}
+
+void Replica::apply_command(ByteView command) {
+  const ReplicaSet replicas = context_.ledger.state.replicas;
+  const auto outcome = zanmere::apply_command(context_.ledger, decode_command(command));
+  has_new_replica_ |= replicas != context_.ledger.state.replicas;
+  if (!outcome) return;
+  for (auto& [connection, client] : clients_)
+    RequestService::handle_outcome(client.request, *outcome);
+}
+
+Bytes Replica::save_snapshot() { return encode_ledger(context_.ledger); }
+
+void Replica::restore_snapshot(ByteView snapshot) { context_.ledger = decode_ledger(snapshot); }
+
+void Replica::complete_reads(std::uint64_t read_id) { context_.completed_read_id = read_id; }
+
+}  // namespace zanmere

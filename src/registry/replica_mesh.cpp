@@ -1,0 +1,140 @@
+#include "registry/replica_mesh.h"
+
+#include <algorithm>
+
+#include "net/error.h"
+#include "net/search.h"
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kHelloInterval = 2s;
+/// A new connection after a partition is faster than TCP's exponential backoff.
+constexpr Duration kReplyTimeout = 6s;
+
+}  // namespace
+
+ReplicaMesh::ReplicaMesh(AllianceDescriptor descriptor, std::size_t own_slot, Transport& transport,
+                         Consensus& consensus)
+    : descriptor_(std::move(descriptor)),
+      own_slot_(own_slot),
+      transport_(transport),
+      consensus_(consensus) {}
+
+void ReplicaMesh::adopt_descriptor(const AllianceDescriptor& descriptor) {
+  if (descriptor.id != descriptor_.id || descriptor.version <= descriptor_.version) return;
+  const AllianceDescriptor previous = std::exchange(descriptor_, descriptor);
+  for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
+    const bool is_unchanged = previous.replicas[slot] == descriptor.replicas[slot] &&
+                              previous.version.incarnation == descriptor.version.incarnation;
+    if (slot == own_slot_ || is_unchanged) continue;
+    close_connection(peers_[slot].outgoing);
+    close_connection(peers_[slot].incoming);
+    peers_[slot] = {};
+    consensus_.forget_replica(slot);
+  }
+}
+
+bool ReplicaMesh::handle_accept(ConnectionId connection, const PublicKey& key) {
+  const ServerAddress* replica = find_by(descriptor_.replicas, &ServerAddress::key, key);
+  if (replica == nullptr || replica == &descriptor_.replicas[own_slot_]) return false;
+  Peer& peer = peers_[replica - descriptor_.replicas.data()];
+  close_connection(peer.incoming);
+  peer.incoming = connection;
+  peer.incarnation = 0;
+  // The peer may have restarted: connect to it, or test the old connection, at once.
+  peer.next_hello_time = BootTime::min();
+  transport_.admit(connection);
+  return true;
+}
+
+bool ReplicaMesh::handle_message(ConnectionId connection, ByteView bytes, BootTime now) {
+  Peer* peer = find_peer(connection);
+  if (peer == nullptr) return false;
+  try {
+    const Message message = decode_message(bytes);
+    if (const auto* hello = std::get_if<ReplicaHello>(&message)) {
+      handle_hello(*peer, connection, *hello, now);
+    } else if (!std::holds_alternative<ConsensusMessage>(message)) {
+      handle_close(connection, now);
+    } else if (peer->incarnation == descriptor_.version.incarnation) {
+      consensus_.handle_message(peer - peers_.data(), std::get<ConsensusMessage>(message).payload,
+                                now);
+    }
+  } catch (const InputError&) {
+    handle_close(connection, now);
+  }
+  return true;
+}
+
+void ReplicaMesh::handle_hello(Peer& peer, ConnectionId connection, const ReplicaHello& hello,
+                               BootTime now) {
+  if (hello.descriptor.id != descriptor_.id)
+    throw InputError("the replica serves another alliance");
+  if (connection == peer.incoming) {
+    peer.incarnation = hello.descriptor.version.incarnation;
+    send_hello(connection);
+  } else {
+    peer.last_reply_time = now;
+  }
+  adopt_descriptor(hello.descriptor);
+}
+
+bool ReplicaMesh::handle_close(ConnectionId connection, BootTime now) {
+  Peer* peer = find_peer(connection);
+  if (peer == nullptr) return false;
+  if (connection == peer->outgoing) peer->next_hello_time = now + kRetryDelay;
+  close_connection(connection == peer->outgoing ? peer->outgoing : peer->incoming);
+  return true;
+}
+
+void ReplicaMesh::send_to_replica(std::size_t slot, Bytes payload) {
+  const auto& connection = peers_[slot].outgoing;
+  if (connection)
+    transport_.send(*connection, encode_message(ConsensusMessage{std::move(payload)}));
+}
+
+BootTime ReplicaMesh::poll(BootTime now) {
+  BootTime deadline = BootTime::max();
+  for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
+    if (slot == own_slot_) continue;
+    Peer& peer = peers_[slot];
+    if (now >= peer.next_hello_time) {
+      if (!peer.outgoing || now >= peer.last_reply_time + kReplyTimeout) {
+        close_connection(peer.outgoing);
+        peer.outgoing = transport_.connect(descriptor_.replicas[slot]);
+        peer.last_reply_time = now;
+      }
+      send_hello(*peer.outgoing);
+      peer.next_hello_time = now + kHelloInterval;
+    }
+    deadline = std::min(deadline, peer.next_hello_time);
+  }
+  return deadline;
+}
+
+void ReplicaMesh::close_connections() {
+  for (Peer& peer : peers_) {
+    close_connection(peer.outgoing);
+    close_connection(peer.incoming);
+  }
+}
+
+ReplicaMesh::Peer* ReplicaMesh::find_peer(ConnectionId connection) {
+  Peer* peer = find_by(peers_, &Peer::outgoing, connection);
+  return peer != nullptr ? peer : find_by(peers_, &Peer::incoming, connection);
+}
+
+void ReplicaMesh::send_hello(ConnectionId connection) {
+  transport_.send(connection, encode_message(ReplicaHello{descriptor_}));
+}
+
+void ReplicaMesh::close_connection(std::optional<ConnectionId>& connection) {
+  if (connection) transport_.close(*connection);
+  connection.reset();
+}
+
+}  // namespace zanmere

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "alliance/messages.h"
+#include "alliance/transport.h"
+#include "registry/consensus/consensus.h"
+
+namespace zanmere {
+
+/// The connections between the replicas of one group. Each replica sends on a connection that it
+/// opens. They also exchange descriptors, so that one that lags learns of a replaced replica.
+class ReplicaMesh {
+ public:
+  ReplicaMesh(AllianceDescriptor descriptor, std::size_t own_slot, Transport& transport,
+              Consensus& consensus);
+
+  [[nodiscard]] const AllianceDescriptor& get_descriptor() const { return descriptor_; }
+  /// Adopts a committed descriptor if it is newer than the current one.
+  void adopt_descriptor(const AllianceDescriptor& descriptor);
+
+  /// These three return false if the connection does not belong to a replica of this group.
+  bool handle_accept(ConnectionId connection, const PublicKey& key);
+  bool handle_message(ConnectionId connection, ByteView bytes, BootTime now);
+  bool handle_close(ConnectionId connection, BootTime now);
+
+  /// Drops `payload` while there is no connection.
+  void send_to_replica(std::size_t slot, Bytes payload);
+  BootTime poll(BootTime now);
+  void close_connections();
+
+ private:
+  struct Peer {
+    std::optional<ConnectionId> outgoing;
+    std::optional<ConnectionId> incoming;
+    /// As announced on `incoming`. Consensus messages of another incarnation are ignored.
+    std::uint32_t incarnation = 0;
+    /// When to connect or, if connected, to send the next hello.
+    BootTime next_hello_time = BootTime::min();
+    BootTime last_reply_time;
+  };
+
+  [[nodiscard]] Peer* find_peer(ConnectionId connection);
+  void handle_hello(Peer& peer, ConnectionId connection, const ReplicaHello& hello, BootTime now);
+  void send_hello(ConnectionId connection);
+  void close_connection(std::optional<ConnectionId>& connection);
+
+  AllianceDescriptor descriptor_;
+  std::size_t own_slot_;
+  Transport& transport_;
+  Consensus& consensus_;
+  std::array<Peer, kReplicaCount> peers_;
+};
+
+}  // namespace zanmere

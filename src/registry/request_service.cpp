@@ -1,0 +1,138 @@
+#include "registry/request_service.h"
+
+#include <algorithm>
+
+#include "net/error.h"
+
+namespace zanmere {
+namespace {
+
+/// After this time a request is judged by the delegation that the alliance already has.
+constexpr std::chrono::seconds kGrantTimeout{3};
+
+bool exceeds_delegation(const AllianceState& state, const ChangeRequest& request) {
+  const auto is_assignable = [&](const Prefix& prefix) {
+    return state.delegation->assignable.contains(prefix);
+  };
+  return state.delegation && std::ranges::any_of(request.changes, [&](const Change& change) {
+           if (const auto* addition = std::get_if<AddParticipant>(&change)) {
+             return !std::ranges::all_of(addition->prefixes, is_assignable);
+           }
+           const auto* update = std::get_if<UpdatePrefixes>(&change);
+           return update != nullptr && !std::ranges::all_of(update->prefixes, is_assignable);
+         });
+}
+
+}  // namespace
+
+bool RequestService::handle_message(ConnectionId connection, const PublicKey& client_key,
+                                    RequestSession& session, Message& message, Instant now) {
+  auto* change = std::get_if<ChangeRequest>(&message);
+  const auto* read = std::get_if<LedgerRequest>(&message);
+  if (change == nullptr && read == nullptr) return false;
+  if (!std::holds_alternative<std::monostate>(session.phase))
+    throw InputError("a request is already in progress");
+  if (!context_.is_leader) {
+    context_.send_message(connection, context_.redirect);
+  } else if (change != nullptr) {
+    start_change(client_key, session, std::move(*change), now);
+  } else {
+    const bool is_administrator = context_.find_role(client_key) == ClientRole::kAdministrator;
+    session.phase = RequestSession::Reading{context_.consensus.request_read(),
+                                            read->include_audit_log && is_administrator};
+  }
+  return true;
+}
+
+void RequestService::start_change(const PublicKey& client_key, RequestSession& session,
+                                  ChangeRequest request, Instant now) {
+  try {
+    // This check keeps unauthorized requests out of the log. The binding one is made on commit.
+    authorize_request(context_.ledger.state, client_key, request);
+  } catch (const InputError& error) {
+    session.phase = RequestSession::Applied{{.refusal = error.what()}};
+    return;
+  }
+  if (!exceeds_delegation(context_.ledger.state, request))
+    return propose_request(client_key, session, std::move(request), now.wall);
+  parent_.request_read();
+  session.phase = RequestSession::AwaitingGrant{std::move(request), now.boot};
+}
+
+void RequestService::propose_request(const PublicKey& client_key, RequestSession& session,
+                                     ChangeRequest request, WallTime time) {
+  entropy_ = compute_digest(entropy_);
+  ChangeContext change_context{time, entropy_};
+  const auto watchers = list_watchers_();
+  for (const Router* witness : context_.ledger.state.list_witnesses()) {
+    if (!watchers.contains(witness->descriptor.signing_key))
+      change_context.absent_witnesses.push_back(witness->id);
+  }
+  session.phase = RequestSession::Proposed{compute_request_digest(client_key, request)};
+  context_.propose_command(
+      SubmitRequest{client_key, std::move(request), std::move(change_context)});
+}
+
+void RequestService::handle_outcome(RequestSession& session, const RequestOutcome& outcome) {
+  const auto* proposed = std::get_if<RequestSession::Proposed>(&session.phase);
+  if (proposed != nullptr && proposed->request_digest == outcome.request_digest)
+    session.phase = RequestSession::Applied{outcome};
+}
+
+void RequestService::handle_leadership_loss(ConnectionId connection, RequestSession& session) {
+  if (std::holds_alternative<std::monostate>(session.phase)) return;
+  context_.send_message(connection, context_.redirect);
+  session = {};
+}
+
+bool RequestService::serve_session(ConnectionId connection, const PublicKey& client_key,
+                                   RequestSession& session, Instant now) {
+  if (const auto* reading = std::get_if<RequestSession::Reading>(&session.phase)) {
+    if (!context_.find_role(client_key)) return false;
+    if (reading->read_id > context_.completed_read_id) return true;
+    context_.send_message(connection, make_ledger_reply(reading->include_audit_log));
+    session = {};
+  } else if (auto* awaiting = std::get_if<RequestSession::AwaitingGrant>(&session.phase)) {
+    if (parent_.has_grants_until(awaiting->arrival_time) ||
+        now.boot >= awaiting->arrival_time + kGrantTimeout) {
+      propose_request(client_key, session, std::move(awaiting->request), now.wall);
+    }
+  } else if (auto* applied = std::get_if<RequestSession::Applied>(&session.phase)) {
+    const ChangeReply reply = make_change_reply(applied->outcome);
+    if (std::exchange(applied->last_reply, reply) != reply)
+      context_.send_message(connection, reply);
+    if (reply.status != ChangeStatus::kSaved) session = {};
+  }
+  return !std::holds_alternative<std::monostate>(session.phase);
+}
+
+ChangeReply RequestService::make_change_reply(const RequestOutcome& outcome) const {
+  if (outcome.refusal) return {ChangeStatus::kRefused, 0, *outcome.refusal};
+  const auto wait =
+      describe_wait(context_.ledger, context_.positions, outcome.revision, outcome.completion);
+  return {wait ? ChangeStatus::kSaved : ChangeStatus::kComplete, outcome.revision,
+          wait.value_or("")};
+}
+
+LedgerReply RequestService::make_ledger_reply(bool include_audit_log) const {
+  Ledger& ledger = context_.ledger;
+  // The audit log can be far larger than the rest, so it is set aside instead of being copied.
+  std::deque<AuditEntry> omitted_log;
+  if (!include_audit_log) omitted_log.swap(ledger.audit_log);
+  LedgerReply reply{ledger};
+  if (!include_audit_log) {
+    omitted_log.swap(ledger.audit_log);
+    reply.ledger.refusals.clear();
+  }
+  const auto watchers = list_watchers_();
+  for (const Participant& participant : ledger.state.participants) {
+    for (const Router& router : participant.routers) {
+      const auto watcher = watchers.find(router.descriptor.signing_key);
+      if (watcher != watchers.end())
+        reply.routers.push_back({router.descriptor.name, watcher->second});
+    }
+  }
+  return reply;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <variant>
+
+#include "registry/parent_link.h"
+#include "registry/replica_context.h"
+
+namespace zanmere {
+
+struct RequestSession {
+  struct Reading {
+    std::uint64_t read_id;
+    bool include_audit_log;
+  };
+  /// The request needs address space that the parent may have delegated a moment ago.
+  struct AwaitingGrant {
+    ChangeRequest request;
+    BootTime arrival_time;
+  };
+  struct Proposed {
+    Digest request_digest;
+  };
+  struct Applied {
+    RequestOutcome outcome;
+    ChangeReply last_reply;
+  };
+
+  std::variant<std::monostate, Reading, AwaitingGrant, Proposed, Applied> phase;
+};
+
+/// Serves changes and linearizable reads of the ledger.
+class RequestService {
+ public:
+  /// Returns the version that each connected router has acknowledged, by signing key.
+  using WatcherLister = std::function<std::map<PublicKey, Version>()>;
+
+  RequestService(ReplicaContext& context, ParentLink& parent, WatcherLister list_watchers,
+                 const Secret& random_seed)
+      : context_(context),
+        parent_(parent),
+        list_watchers_(std::move(list_watchers)),
+        entropy_(random_seed) {}
+
+  /// Returns false if `message` is not a request. Throws `InputError` if another is in progress.
+  bool handle_message(ConnectionId connection, const PublicKey& client_key, RequestSession& session,
+                      Message& message, Instant now);
+  /// Passes the result of a committed request to the session, if the session waits for it.
+  static void handle_outcome(RequestSession& session, const RequestOutcome& outcome);
+  void handle_leadership_loss(ConnectionId connection, RequestSession& session);
+  /// Sends what is due, and returns whether a request is still in progress.
+  bool serve_session(ConnectionId connection, const PublicKey& client_key, RequestSession& session,
+                     Instant now);
+
+ private:
+  void start_change(const PublicKey& client_key, RequestSession& session, ChangeRequest request,
+                    Instant now);
+  void propose_request(const PublicKey& client_key, RequestSession& session, ChangeRequest request,
+                       WallTime time);
+  [[nodiscard]] ChangeReply make_change_reply(const RequestOutcome& outcome) const;
+  [[nodiscard]] LedgerReply make_ledger_reply(bool include_audit_log) const;
+
+  ReplicaContext& context_;
+  ParentLink& parent_;
+  WatcherLister list_watchers_;
+  /// A hash chain. Salts must be unique, but are public.
+  Secret entropy_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,101 @@
+#include "registry/watch_service.h"
+
+#include "net/error.h"
+
+namespace zanmere {
+
+void WatchService::handle_message(const PublicKey& client_key, WatchSession& session,
+                                  const Message& message) {
+  if (const auto* watch = std::get_if<Watch>(&message)) {
+    if (watch->alliance != context_.ledger.state.id)
+      throw InputError("the client watches another alliance");
+    session.feed.record_position(watch->version, watch->digest);
+  } else if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
+    session.feed.record_acknowledgement(acknowledgement->version, acknowledgement->digest);
+    record_acknowledgement(client_key, *acknowledgement);
+  } else if (const auto* request = std::get_if<LeaseRequest>(&message)) {
+    session.lease = {request->nonce, context_.is_leader ? context_.consensus.request_read() : 0};
+  } else if (const auto* report = std::get_if<ChildReport>(&message)) {
+    handle_report(client_key, *report);
+  } else {
+    throw InputError("unexpected message type {}", message.index());
+  }
+}
+
+void WatchService::record_acknowledgement(const PublicKey& client_key,
+                                          const Acknowledgement& acknowledgement) {
+  if (acknowledgement.version.incarnation != context_.ledger.state.version.incarnation) return;
+  const Revision revision = acknowledgement.version.revision;
+  RouterPosition& position = context_.positions[client_key];
+  position.applied_revision = std::max(position.applied_revision, revision);
+  position.confirmed_revision =
+      std::max(position.confirmed_revision, std::min(revision, acknowledgement.confirmed_revision));
+}
+
+void WatchService::handle_report(const PublicKey& client_key, const ChildReport& report) {
+  const Ledger& ledger = context_.ledger;
+  const Participant* child = ledger.state.find_child(client_key);
+  if (child == nullptr) throw InputError("only a child registry may report");
+  const auto progress = ledger.children.find(child->id);
+  const bool is_new = progress == ledger.children.end() ||
+                      (report.child_version >= progress->second.child_version &&
+                       (report.settled_grant > Version{ledger.state.version.incarnation,
+                                                       progress->second.settled_grant} ||
+                        report.replica_keys != child->replica_keys ||
+                        report.exclusions != child->reported_exclusions));
+  if (context_.is_leader && is_new) context_.propose_command(RecordReport{child->id, report});
+}
+
+void WatchService::handle_leadership_loss(ConnectionId connection, WatchSession& session) {
+  if (session.lease) session.lease->read_id = 0;
+  session.sent_confirmation.reset();
+  if (session.feed.version) context_.send_message(connection, context_.redirect);
+}
+
+void WatchService::send_state(ConnectionId connection, WatchSession& session) {
+  const AllianceState& state = context_.ledger.state;
+  if (publisher_.get_certificate().version != state.version)
+    publisher_.set_state(sign_state(state, key_));
+  publisher_.send_update(connection, session.feed);
+}
+
+void WatchService::serve_session(ConnectionId connection, const PublicKey& client_key,
+                                 ClientRole role, WatchSession& session, Instant now) {
+  if (!session.feed.version) return;
+  const Ledger& ledger = context_.ledger;
+  // A child gets its first grant only once new blocks wait for it.
+  if (role != ClientRole::kChildReplica ||
+      ledger.children.contains(ledger.state.find_child(client_key)->id)) {
+    send_state(connection, session);
+  }
+
+  // Routers acknowledge every confirmation. Other watchers need one, to find the leader.
+  const bool needs_confirmation = role == ClientRole::kRouter
+                                      ? session.sent_confirmation != ledger.confirmed_revision
+                                      : !session.sent_confirmation;
+  if (context_.is_leader && needs_confirmation && !session.feed.is_awaiting_acknowledgement) {
+    context_.send_message(connection, Confirmation{ledger.confirmed_revision});
+    session.sent_confirmation = ledger.confirmed_revision;
+    session.feed.is_awaiting_acknowledgement = true;
+  }
+
+  if (session.lease && session.lease->read_id <= context_.completed_read_id) {
+    LeaseReply reply{session.lease->nonce, now.wall};
+    if (session.lease->read_id != 0) reply.version = ledger.state.version;
+    context_.send_message(connection, reply);
+    session.lease.reset();
+  }
+}
+
+BootTime WatchService::propose_progress(std::uint64_t term, BootTime now) {
+  tracker_.observe_ledger(context_.ledger, now);
+  if (!context_.is_leader) return BootTime::max();
+  const auto result = tracker_.compute_progress(context_.ledger, context_.positions, now);
+  if (result.command && proposal_ != std::pair(term, *result.command)) {
+    proposal_ = {term, *result.command};
+    context_.propose_command(*result.command);
+  }
+  return result.next_deadline;
+}
+
+}  // namespace zanmere

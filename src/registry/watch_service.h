@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "alliance/progress_tracker.h"
+#include "alliance/state_publisher.h"
+#include "registry/replica_context.h"
+
+namespace zanmere {
+
+struct WatchSession {
+  struct PendingLease {
+    std::uint64_t nonce;
+    /// 0 if no read was started or the replica has stopped leading since.
+    std::uint64_t read_id;
+  };
+
+  StateFeed feed;
+  std::optional<PendingLease> lease;
+  std::optional<Revision> sent_confirmation;
+};
+
+/// Serves routers and child registries: sends them states, grants leases, and records the
+/// confirmation and settlement that follow from their acknowledgements.
+class WatchService {
+ public:
+  WatchService(ReplicaContext& context, const SigningKey& key)
+      : context_(context), key_(key), publisher_(context.transport) {}
+
+  /// Throws `InputError` for a message that the client may not send.
+  void handle_message(const PublicKey& client_key, WatchSession& session, const Message& message);
+  /// Also accepts the acknowledgement of a `Revocation`.
+  void record_acknowledgement(const PublicKey& client_key, const Acknowledgement& acknowledgement);
+  void handle_leadership_loss(ConnectionId connection, WatchSession& session);
+  /// Sends what is due to an authorized client.
+  void serve_session(ConnectionId connection, const PublicKey& client_key, ClientRole role,
+                     WatchSession& session, Instant now);
+  /// Proposes the progress that is due, and returns the time of the next timeout.
+  BootTime propose_progress(std::uint64_t term, BootTime now);
+
+ private:
+  void handle_report(const PublicKey& client_key, const ChildReport& report);
+  void send_state(ConnectionId connection, WatchSession& session);
+
+  ReplicaContext& context_;
+  SigningKey key_;
+  StatePublisher publisher_;
+  ProgressTracker tracker_;
+  /// The last proposal and its term, in which it cannot be lost.
+  std::pair<std::uint64_t, RecordProgress> proposal_;
+};
+
+}  // namespace zanmere
