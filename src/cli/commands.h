@@ -22,7 +22,22 @@ std::pair<CLI::App&, Options&> add_command(CLI::App& parent, const std::string& 
   return {*parent.add_subcommand(name, description)->callback([=] { run(*options); }), *options};
 }
 
+/// Adds a repeatable option. Each occurrence takes one value, so that a positional can follow.
+template <typename Value>
+CLI::Option* add_list_option(CLI::App& command, const std::string& name, std::vector<Value>& values,
+                             const std::string& description) {
+  return command.add_option(name, values, description)->allow_extra_args(false);
+}
+
+struct RegistryOptions;
+
 // Each command file defines one registration function, declared here.
 void add_diagnosis_commands(CLI::App& app);
+void add_identity_commands(CLI::App& app);
+void add_alliance_commands(CLI::App& app, RegistryOptions& options);
+void add_member_commands(CLI::App& app, RegistryOptions& options);
+void add_prefix_commands(CLI::App& app, RegistryOptions& options);
+void add_router_administration_commands(CLI::App& app, RegistryOptions& options);
+void add_registry_commands(CLI::App& app, RegistryOptions& options);
 
 }  // namespace zanmere

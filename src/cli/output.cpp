@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <nlohmann/json.hpp>
 
 namespace zanmere {
@@ -26,6 +27,40 @@ void print_table(const Table& table) {
 
 void print_json(const Json& document) {
   fmt::print("{}\n", document.dump(2, ' ', false, Json::error_handler_t::replace));
+}
+
+std::string format_cell(const Json& value) {
+  if (value.is_null()) return "-";
+  if (value.is_boolean()) return value ? "yes" : "no";
+  if (!value.is_string()) return value.dump();
+  const auto& text = value.get_ref<const std::string&>();
+  const auto is_control = [](unsigned char byte) { return std::iscntrl(byte) != 0; };
+  return std::ranges::any_of(text, is_control) ? fmt::format("{:?}", text) : text;
+}
+
+Table tabulate_records(const Json& records) {
+  if (records.empty()) return {};
+  Table table(1);
+  for (const auto& field : records.front().items()) {
+    table.front().push_back(boost::to_upper_copy(field.key()));
+  }
+  for (const Json& record : records) {
+    auto& row = table.emplace_back();
+    for (const Json& value : record) row.push_back(format_cell(value));
+  }
+  return table;
+}
+
+void print_records(const std::string& name, Json records, std::uint64_t revision, bool use_json) {
+  if (use_json) return print_json({{"revision", revision}, {name, std::move(records)}});
+  if (records.empty()) fmt::print("no {}\n", name);
+  print_table(tabulate_records(records));
+}
+
+std::vector<std::string> format_prefixes(std::span<const Prefix> prefixes) {
+  std::vector<std::string> texts;
+  for (const Prefix& prefix : prefixes) texts.push_back(to_string(prefix));
+  return texts;
 }
 
 void report_progress(std::string_view message) { fmt::print(stderr, "{}\n", message); }

@@ -1,9 +1,12 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "net/address.h"
 
 // Results go to standard output; progress and errors go to standard error.
 
@@ -19,6 +22,17 @@ using Table = std::vector<std::vector<std::string>>;
 void print_table(const Table& table);
 
 void print_json(const Json& document);
+
+/// Returns a scalar as the text of a table cell: "-" for null, and with control characters escaped.
+[[nodiscard]] std::string format_cell(const Json& value);
+
+/// Converts an array of objects with equal keys and scalar values. The keys become the header.
+[[nodiscard]] Table tabulate_records(const Json& records);
+
+/// Prints `records` as a table, or as the JSON object {"revision": revision, name: records}.
+void print_records(const std::string& name, Json records, std::uint64_t revision, bool use_json);
+
+[[nodiscard]] std::vector<std::string> format_prefixes(std::span<const Prefix> prefixes);
 
 /// Prints one line to standard error.
 void report_progress(std::string_view message);

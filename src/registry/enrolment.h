@@ -1,14 +1,18 @@
 #pragma once
 
-#include <filesystem>
 #include <string>
 #include <vector>
 
 #include "alliance/ledger.h"
+#include "io/files.h"
 
 // The offline steps that bring an alliance into being, for operators and the lab alike.
 
 namespace zanmere {
+
+/// Reads replicas' public files, in slot order. Throws `InputError` unless they describe
+/// `kReplicaCount` distinct replicas.
+[[nodiscard]] ReplicaSet read_replica_set(const std::vector<Path>& paths);
 
 /// Returns the descriptor of a new alliance, with a random identifier.
 [[nodiscard]] AllianceDescriptor create_descriptor(const std::string& name,
@@ -27,6 +31,10 @@ namespace zanmere {
 
 /// Writes `ledger` as the first snapshot of the replica that will use `data_directory`, which is
 /// created if necessary. Throws `InputError` if the directory already holds a registry's data.
-void seed_replica(const std::filesystem::path& data_directory, const Ledger& ledger);
+void seed_replica(const Path& data_directory, const Ledger& ledger);
+
+/// Seeds one replica and creates the alliance's public file, or does neither. Throws `InputError`
+/// if `alliance_file` exists.
+void create_registry(const Ledger& ledger, const Path& data_directory, const Path& alliance_file);
 
 }  // namespace zanmere

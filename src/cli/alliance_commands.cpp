@@ -1,0 +1,138 @@
+#include "cli/registry_group.h"
+#include "cli/registry_reports.h"
+#include "io/public_files.h"
+#include "net/error.h"
+#include "registry/enrolment.h"
+
+namespace zanmere {
+namespace {
+
+struct InitArguments {
+  std::string name;
+  std::vector<Path> replica_files;
+  std::pair<std::string, std::string> administrator;
+  Path data_directory;
+  Path output_file;
+};
+
+void initialize_alliance(const InitArguments& arguments) {
+  validate_name(arguments.name);
+  const auto& [administrator_name, administrator_file] = arguments.administrator;
+  const Ledger ledger = create_first_ledger(
+      create_descriptor(arguments.name, read_replica_set(arguments.replica_files)),
+      {AddAdministrator{{administrator_name, read_administrator_file(administrator_file)}}});
+  create_registry(ledger, arguments.data_directory, arguments.output_file);
+  print_written_file(arguments.output_file, ledger.state, false);
+}
+
+void define_init(CLI::App& group) {
+  auto [command, arguments] = add_command<InitArguments>(
+      group, "init", "Create an alliance, once, on the host of one of its replicas",
+      initialize_alliance);
+  command.add_option("NAME", arguments.name, "Name of the alliance")->required();
+  add_list_option(command, "--replica", arguments.replica_files,
+                  "Public file of a replica; give 3, in slot order")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("--admin", arguments.administrator, "The first administrator's public file")
+      ->type_name("NAME FILE")
+      ->required();
+  command
+      .add_option("--data-directory", arguments.data_directory,
+                  "Data directory of the replica on this host")
+      ->type_name("DIR")
+      ->required();
+  command.add_option("--output", arguments.output_file, "The alliance's public file to create")
+      ->type_name("FILE")
+      ->required();
+}
+
+struct AttachArguments {
+  Path parent_file;
+  std::vector<Path> border_files;
+};
+
+void attach_alliance(const RegistrySession& session, const AttachArguments& arguments) {
+  std::vector<Change> changes =
+      convert_arguments(arguments.border_files, [](const Path& path) -> Change {
+        return AddRouter{std::string(kEdgeName), read_router_file(path)};
+      });
+  changes.emplace_back(AttachParent{read_alliance_file(arguments.parent_file)});
+  session.submit_changes(std::move(changes));
+}
+
+void define_attach(const RegistryGroup& group) {
+  auto [command, arguments] = group.add_update<AttachArguments>(
+      "attach", "Attach the alliance to a parent that has added it", attach_alliance);
+  command.add_option("PARENT", arguments.parent_file, "The parent's public file")->required();
+  add_list_option(command, "--border", arguments.border_files,
+                  "Public file of a border to register in the same revision")
+      ->type_name("FILE");
+}
+
+void export_descriptor(const RegistrySession& session, const Path& output_file) {
+  const AllianceState state = session.read_ledger().ledger.state;
+  write_alliance_file(output_file, state.get_descriptor());
+  print_written_file(output_file, state, session.uses_json());
+}
+
+void define_export(const RegistryGroup& group) {
+  auto [command, output_file] = group.add_query<Path>(
+      "export", "Write the alliance's public file with its current replicas", export_descriptor);
+  command.add_option("FILE", output_file, "The public file to write")->required();
+}
+
+struct AdministratorArguments {
+  std::string name;
+  Path public_file;
+  std::optional<std::string> participant;
+};
+
+Change make_administrator_addition(const AdministratorArguments& arguments) {
+  return AddAdministrator{
+      {arguments.name, read_administrator_file(arguments.public_file), arguments.participant}};
+}
+
+void define_administrator_addition(const RegistryGroup& group) {
+  auto [command, arguments] = group.add_change<AdministratorArguments>(
+      "add", "Authorize an administrator's key", make_administrator_addition);
+  command.add_option("NAME", arguments.name, "Name for the audit log")->required();
+  command.add_option("FILE", arguments.public_file, "The administrator's public file")->required();
+  // CLI11 would assign an empty value as an absent one, which grants access to the whole alliance.
+  command
+      .add_option_function<std::string>(
+          "--participant",
+          [&participant = arguments.participant](const std::string& name) { participant = name; },
+          "Limit the key to this participant's seed, router keys and endpoints")
+      ->type_name("NAME");
+}
+
+void define_administrator_revocation(const RegistryGroup& group) {
+  auto [command, change] =
+      group.add_change<RevokeAdministrator>("revoke", "Revoke an administrator's key");
+  command.add_option("NAME", change.name, "Name of the administrator")->required();
+}
+
+void list_administrators(const RegistrySession& session, std::monostate /*arguments*/) {
+  print_administrators(session.read_ledger().ledger.state, session.uses_json());
+}
+
+}  // namespace
+
+void add_alliance_commands(CLI::App& app, RegistryOptions& options) {
+  CLI::App& alliance_group = add_group(app, "alliance", "Create, attach and detach alliances");
+  define_init(alliance_group);
+  const RegistryGroup alliances(alliance_group, options);
+  define_attach(alliances);
+  alliances.add_change<DetachParent>("detach",
+                                     "Make the alliance a root after its parent has removed it");
+  define_export(alliances);
+
+  const RegistryGroup administrators(add_group(app, "admin", "Add, revoke and list administrators"),
+                                     options);
+  define_administrator_addition(administrators);
+  define_administrator_revocation(administrators);
+  administrators.add_query<std::monostate>("list", "List the administrators", list_administrators);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,119 @@
+#include "cli/difference.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "cli/output.h"
+
+namespace zanmere {
+namespace {
+
+std::vector<Prefix> subtract_prefixes(const std::vector<Prefix>& left,
+                                      const std::vector<Prefix>& right) {
+  std::vector<Prefix> result;
+  std::ranges::set_difference(left, right, std::back_inserter(result));
+  return result;
+}
+
+Json format_difference(const Difference& difference) {
+  constexpr std::array kActionNames{"add", "update", "remove"};
+  Json members = Json::array();
+  for (const MemberDifference& member : difference) {
+    members.push_back({{"name", member.name},
+                       {"action", kActionNames.at(static_cast<std::size_t>(member.action))},
+                       {"added", format_prefixes(member.added)},
+                       {"withdrawn", format_prefixes(member.withdrawn)}});
+  }
+  return {{"members", std::move(members)}};
+}
+
+std::string find_obstacle(const Ledger& ledger, Revision revision) {
+  if (ledger.confirmed_revision < revision) {
+    return fmt::format("waiting for the witnesses to confirm revision {}", revision);
+  }
+  for (const Quarantine& quarantine : ledger.state.quarantines) {
+    if (quarantine.revision > revision) continue;
+    return fmt::format("waiting for the addresses of revision {} to leave quarantine",
+                       quarantine.revision);
+  }
+  return {};
+}
+
+}  // namespace
+
+Difference compare_prefixes(const Participant& participant, const std::vector<Prefix>& prefixes) {
+  const MemberDifference difference{
+      .name = participant.name,
+      .added = subtract_prefixes(subtract_prefixes(prefixes, participant.prefixes),
+                                 participant.exclusions),
+      .withdrawn = subtract_prefixes(participant.prefixes, prefixes)};
+  if (difference.added.empty() && difference.withdrawn.empty()) return {};
+  return {difference};
+}
+
+Difference compare_members(const AllianceState& state, const std::vector<MemberRecord>& members) {
+  std::map<std::string_view, const Participant*> unlisted;
+  for (const Participant& participant : state.participants) {
+    unlisted.emplace(participant.name, &participant);
+  }
+  Difference difference;
+  for (const MemberRecord& member : members) {
+    if (const auto entry = unlisted.extract(member.name)) {
+      std::ranges::move(compare_prefixes(*entry.mapped(), member.prefixes),
+                        std::back_inserter(difference));
+    } else {
+      difference.push_back(
+          {.name = member.name, .action = MemberAction::kAdd, .added = member.prefixes});
+    }
+  }
+  for (const auto& [name, participant] : unlisted) {
+    if (participant->kind != ParticipantKind::kMember) continue;
+    difference.push_back({.name = participant->name,
+                          .action = MemberAction::kRemove,
+                          .withdrawn = participant->prefixes});
+  }
+  return difference;
+}
+
+std::vector<Change> make_changes(const Difference& difference) {
+  std::vector<Change> changes;
+  for (const MemberDifference& member : difference) {
+    if (member.action == MemberAction::kRemove) {
+      changes.emplace_back(RemoveParticipant{member.name});
+    } else if (!member.withdrawn.empty()) {
+      changes.emplace_back(UpdatePrefixes{member.name, PrefixAction::kRemove, member.withdrawn});
+    }
+  }
+  for (const MemberDifference& member : difference) {
+    if (member.action == MemberAction::kAdd) {
+      changes.emplace_back(AddParticipant{member.name, member.added});
+    } else if (!member.added.empty()) {
+      changes.emplace_back(UpdatePrefixes{member.name, PrefixAction::kAdd, member.added});
+    }
+  }
+  return changes;
+}
+
+void print_difference(const Difference& difference, bool use_json) {
+  if (use_json) return print_json(format_difference(difference));
+  if (difference.empty()) fmt::print("no difference\n");
+  for (const auto& [name, action, added, withdrawn] : difference) {
+    if (action == MemberAction::kAdd) fmt::print("+ member {}\n", name);
+    if (action == MemberAction::kRemove) fmt::print("- member {}\n", name);
+    for (const Prefix& prefix : withdrawn) fmt::print("- prefix {} {}\n", name, to_string(prefix));
+    for (const Prefix& prefix : added) fmt::print("+ prefix {} {}\n", name, to_string(prefix));
+  }
+}
+
+void apply_difference(const RegistrySession& session, const Difference& difference,
+                      Revision revision) {
+  if (!session.uses_json()) print_difference(difference, false);
+  if (!difference.empty()) return session.submit_changes(make_changes(difference));
+  session.wait_for_ledger([&](const Ledger& ledger) { return find_obstacle(ledger, revision); });
+  if (session.uses_json()) print_json({{"status", "unchanged"}, {"revision", revision}});
+}
+
+}  // namespace zanmere

@@ -1,0 +1,90 @@
+#include <fmt/core.h>
+
+#include "cli/commands.h"
+#include "io/identity.h"
+#include "io/public_files.h"
+
+namespace zanmere {
+namespace {
+
+void create_keys(const Path& directory) {
+  const Identity identity = create_identity(directory);
+  fmt::print("created {} with the public signing key {}\n", directory.string(),
+             format_hex(identity.signing_key.public_key));
+}
+
+struct ExportArguments {
+  Path identity_directory;
+  Path output_file;
+  std::string name;
+  std::string outside;
+  std::string control;
+};
+
+void export_administrator(const ExportArguments& arguments) {
+  write_administrator_file(arguments.output_file,
+                           read_identity(arguments.identity_directory).signing_key.public_key);
+}
+
+void export_replica(const ExportArguments& arguments) {
+  write_replica_file(arguments.output_file,
+                     {read_identity(arguments.identity_directory).signing_key.public_key,
+                      parse_endpoint(arguments.control)});
+}
+
+void export_router(const ExportArguments& arguments) {
+  validate_name(arguments.name);
+  const Identity identity = read_identity(arguments.identity_directory);
+  RouterDescriptor router{.name = arguments.name,
+                          .signing_key = identity.signing_key.public_key,
+                          .exchange_key = identity.exchange_keys.back().public_key,
+                          .outside = parse_endpoint(arguments.outside)};
+  if (!arguments.control.empty()) router.control = parse_endpoint(arguments.control);
+  write_router_file(arguments.output_file, router);
+}
+
+auto define_export(CLI::App& group, const std::string& role, const std::string& description,
+                   void (*write_public_file)(const ExportArguments&)) {
+  auto binding = add_command<ExportArguments>(group, role, description, write_public_file);
+  auto [command, arguments] = binding;
+  command.add_option("DIR", arguments.identity_directory, "The identity directory")->required();
+  command.add_option("FILE", arguments.output_file, "The public file to write")->required();
+  return binding;
+}
+
+void define_replica_export(CLI::App& group) {
+  auto [command, arguments] =
+      define_export(group, "replica", "For `alliance init` and `replica replace`", export_replica);
+  command.add_option("--control", arguments.control, "TCP endpoint at which others reach it")
+      ->type_name("ADDRESS:PORT")
+      ->required();
+}
+
+void define_router_export(CLI::App& group) {
+  auto [command, arguments] =
+      define_export(group, "router", "For `member add` and `router add`", export_router);
+  command.add_option("--name", arguments.name, "Name of the router, unique in its alliances")
+      ->required();
+  command
+      .add_option("--outside", arguments.outside, "UDP endpoint at which other routers reach it")
+      ->type_name("ADDRESS:PORT")
+      ->required();
+  command.add_option("--control", arguments.control, "TCP endpoint of a border's witness service")
+      ->type_name("ADDRESS:PORT");
+}
+
+}  // namespace
+
+void add_identity_commands(CLI::App& app) {
+  CLI::App& group = add_group(app, "identity", "Create private keys and export public files");
+  auto [command, directory] = add_command<Path>(
+      group, "create", "Create the private keys of one node or person", create_keys);
+  command.add_option("DIR", directory, "The new identity directory")->required();
+
+  CLI::App& exports = add_group(group, "export", "Write the public file of an identity");
+  define_export(exports, "admin", "For `alliance init` and `admin add`", export_administrator);
+  define_replica_export(exports);
+  define_router_export(exports);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,141 @@
+#include "cli/command_line.h"
+#include "cli/difference.h"
+#include "cli/member_reports.h"
+#include "cli/registry_group.h"
+#include "io/public_files.h"
+#include "net/error.h"
+#include "registry/enrolment.h"
+
+namespace zanmere {
+namespace {
+
+struct AddArguments {
+  std::string name;
+  std::vector<std::string> prefixes;
+  std::vector<Path> router_files;
+  Path child_file;
+};
+
+Change make_admission(const AddArguments& arguments) {
+  validate_name(arguments.name);
+  const auto prefixes = convert_arguments(arguments.prefixes, parse_prefix);
+  const auto routers = convert_arguments(arguments.router_files, read_router_file);
+  if (arguments.child_file.empty()) return AddParticipant{arguments.name, prefixes, routers};
+  return make_child_admission(arguments.name, read_alliance_file(arguments.child_file), routers,
+                              prefixes);
+}
+
+void define_add(const RegistryGroup& group) {
+  auto [command, arguments] =
+      group.add_change<AddArguments>("add", "Add a member or a child alliance", make_admission);
+  command.add_option("NAME", arguments.name, "Name of the new participant")->required();
+  add_list_option(command, "--prefix", arguments.prefixes, "Address space to delegate")
+      ->type_name("PREFIX");
+  add_list_option(command, "--router", arguments.router_files,
+                  "Public file of a member router, or of a child's border")
+      ->type_name("FILE");
+  command.add_option("--child", arguments.child_file, "Public file of the child alliance")
+      ->type_name("FILE");
+}
+
+void define_remove(const RegistryGroup& group) {
+  auto [command, change] = group.add_change<RemoveParticipant>(
+      "remove", "Remove a participant; its addresses stay protected");
+  command.add_option("NAME", change.name, "Name of the participant")->required();
+}
+
+void list_members(const RegistrySession& session, bool is_verbose) {
+  const Ledger ledger = session.read_ledger().ledger;
+  if (session.uses_json()) return print_members_json(ledger, is_verbose);
+  print_members_table(ledger, is_verbose);
+}
+
+void define_list(const RegistryGroup& group) {
+  auto [command, is_verbose] = group.add_query<bool>("list", "List the participants", list_members);
+  command.add_flag("--verbose", is_verbose,
+                   "Show every prefix; with --json, also routers, public keys and salts");
+}
+
+struct ApplyArguments {
+  Path members_file;
+  std::string alliance;
+  bool is_dry_run = false;
+  bool allows_withdrawals = false;
+};
+
+std::vector<MemberRecord> read_alliance_members(const Path& path, const std::string& alliance) {
+  std::vector<MemberRecord> members = read_members_file(path);
+  const MemberRecord first = members.front();
+  std::erase_if(members, [&](const MemberRecord& member) { return member.alliance != alliance; });
+  if (members.empty()) {
+    throw InputError("{}:{}: this row is for alliance {} and none is for {}; see --alliance",
+                     path.string(), first.line, first.alliance, alliance);
+  }
+  return members;
+}
+
+void refuse_withdrawals(const Path& path, const Difference& difference) {
+  for (const MemberDifference& member : difference) {
+    const bool is_removal = member.action == MemberAction::kRemove;
+    if (!is_removal && member.withdrawn.empty()) continue;
+    throw InputError(
+        "{} lacks {}member {}. Nothing has changed: check the difference with --dry-run, and "
+        "withdraw what the file lacks with --prune",
+        path.string(), is_removal ? "" : to_string(member.withdrawn.front()) + " of ", member.name);
+  }
+}
+
+void apply_members(const RegistrySession& session, const ApplyArguments& arguments) {
+  const std::string alliance = parse_alliance_path(
+      arguments.alliance.empty() ? session.get_descriptor().name : arguments.alliance);
+  const auto members = read_alliance_members(arguments.members_file, alliance);
+  const AllianceState state = session.read_ledger().ledger.state;
+  const Difference difference = compare_members(state, members);
+  if (arguments.is_dry_run) return print_difference(difference, session.uses_json());
+  if (!arguments.allows_withdrawals) refuse_withdrawals(arguments.members_file, difference);
+  apply_difference(session, difference, state.version.revision);
+}
+
+void define_apply(const RegistryGroup& group) {
+  auto [command, arguments] = group.add_update<ApplyArguments>(
+      "apply", "Make members and prefixes match a CSV file, in one revision", apply_members);
+  command.add_option("FILE", arguments.members_file, "CSV with columns alliance, member, prefix")
+      ->required();
+  command
+      .add_option("--alliance", arguments.alliance,
+                  "Use the rows of this alliance (default: the name in the descriptor)")
+      ->type_name("PATH");
+  command.add_flag("--dry-run", arguments.is_dry_run, "Print the difference and change nothing");
+  command.add_flag("--prune", arguments.allows_withdrawals,
+                   "Remove the members and prefixes that the file lacks");
+}
+
+struct RotateArguments {
+  std::optional<std::string> name;
+  bool includes_all = false;
+};
+
+Change make_seed_rotation(const RotateArguments& arguments) {
+  if (arguments.name.has_value() != arguments.includes_all) return RotateSeed{arguments.name};
+  throw CommandError(ExitStatus::kUsageError, "exactly one of NAME and --all is required");
+}
+
+void define_seed_rotation(const RegistryGroup& group) {
+  auto [command, arguments] = group.add_change<RotateArguments>(
+      "rotate", "Replace seeds without losing a packet", make_seed_rotation);
+  command.add_option("NAME", arguments.name, "Name of the participant");
+  command.add_flag("--all", arguments.includes_all, "Rotate the seed of every participant");
+}
+
+}  // namespace
+
+void add_member_commands(CLI::App& app, RegistryOptions& options) {
+  const RegistryGroup group(add_group(app, "member", "Add, remove and list participants"), options);
+  define_add(group);
+  define_remove(group);
+  define_list(group);
+  define_apply(group);
+  define_seed_rotation({add_group(app, "seed", "Replace the seeds of tag keys"), options});
+}
+
+}  // namespace zanmere

@@ -1,0 +1,106 @@
+#include "cli/registry_reports.h"
+
+#include <fmt/chrono.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/output.h"
+
+namespace zanmere {
+namespace {
+
+std::string_view get_replica_state(const std::optional<Message>& answer) {
+  if (!answer) return "unreachable";
+  if (std::holds_alternative<LedgerReply>(*answer)) return "leader";
+  const auto* redirect = std::get_if<Redirect>(&*answer);
+  if (!redirect) return "access-denied";
+  return redirect->leader ? "follower" : "unavailable";
+}
+
+Json format_replicas(const ReplicaSet& replicas,
+                     const std::vector<std::optional<Message>>& answers) {
+  Json records = Json::array();
+  for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
+    const std::optional<Message>& answer = answers.at(slot);
+    const auto* redirect = answer ? std::get_if<Redirect>(&*answer) : nullptr;
+    records.push_back({{"slot", slot},
+                       {"endpoint", to_string(replicas[slot].endpoint)},
+                       {"state", get_replica_state(answer)},
+                       {"detail", redirect ? Json(redirect->reason) : Json()}});
+  }
+  return records;
+}
+
+Json summarize_ledger(const Ledger& ledger) {
+  const AllianceState& state = ledger.state;
+  return {{"parent", state.parent ? Json(state.parent->name) : Json()},
+          {"incarnation", state.version.incarnation},
+          {"revision", state.version.revision},
+          {"confirmed_revision", ledger.confirmed_revision},
+          {"settled_revision", ledger.settled_revision},
+          {"participant_count", state.participants.size() - 1},
+          {"witness_count", state.list_witnesses().size()},
+          {"protected_range_count", state.protected_ranges.get_range_count()}};
+}
+
+std::string format_time(WallTime time) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+}
+
+}  // namespace
+
+void print_registry_status(const AllianceDescriptor& descriptor,
+                           const std::vector<std::optional<Message>>& answers, const Ledger* ledger,
+                           bool use_json) {
+  Json summary{{"alliance", descriptor.name}, {"alliance_id", format_hex(descriptor.id)}};
+  if (ledger) summary.update(summarize_ledger(*ledger));
+  const Json replicas = format_replicas(descriptor.replicas, answers);
+  if (use_json) {
+    summary["replicas"] = replicas;
+    return print_json(summary);
+  }
+  Table table;
+  for (const auto& [key, value] : summary.items()) table.push_back({key, format_cell(value)});
+  print_table(table);
+  fmt::print("\n");
+  print_table(tabulate_records(replicas));
+}
+
+void print_administrators(const AllianceState& state, bool use_json) {
+  Json records = Json::array();
+  for (const auto& [name, key, participant] : state.administrators) {
+    records.push_back({{"name", name},
+                       {"participant", participant ? Json(*participant) : Json()},
+                       {"key", format_hex(key)}});
+  }
+  print_records("administrators", std::move(records), state.version.revision, use_json);
+}
+
+void print_audit_log(const Ledger& ledger, Revision first_revision, bool use_json) {
+  Json records = Json::array();
+  for (const AuditEntry& entry : ledger.audit_log) {
+    if (entry.revision < first_revision) continue;
+    Json record{{"revision", entry.revision},
+                {"time", format_time(entry.time)},
+                {"actor", entry.actor},
+                {"change", entry.description}};
+    if (use_json) {
+      record["actor_key"] = format_hex(entry.actor_key);
+      record["idempotency_key"] = entry.idempotency_key;
+    }
+    records.push_back(std::move(record));
+  }
+  print_records("entries", std::move(records), ledger.state.version.revision, use_json);
+}
+
+void print_written_file(const Path& path, const AllianceState& state, bool use_json) {
+  const auto [incarnation, revision] = state.version;
+  if (use_json) {
+    return print_json(
+        {{"file", path.string()}, {"incarnation", incarnation}, {"revision", revision}});
+  }
+  fmt::print("wrote {}: alliance {}, incarnation {}, revision {}\n", path.string(), state.name,
+             incarnation, revision);
+}
+
+}  // namespace zanmere

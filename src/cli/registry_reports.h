@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "alliance/messages.h"
+#include "io/files.h"
+
+// The output of the commands that describe a registry itself.
+
+namespace zanmere {
+
+/// Prints each replica's answer to a `LedgerRequest`, by slot, and a summary of `ledger` unless it
+/// is null.
+void print_registry_status(const AllianceDescriptor& descriptor,
+                           const std::vector<std::optional<Message>>& answers, const Ledger* ledger,
+                           bool use_json);
+
+void print_administrators(const AllianceState& state, bool use_json);
+
+/// Prints the entries whose revision is at least `first_revision`, oldest first.
+void print_audit_log(const Ledger& ledger, Revision first_revision, bool use_json);
+
+/// Says that `path` has been written from `state`.
+void print_written_file(const Path& path, const AllianceState& state, bool use_json);
+
+}  // namespace zanmere

@@ -1,0 +1,103 @@
+#include "cli/registry_session.h"
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "cli/command_line.h"
+#include "cli/output.h"
+#include "io/clock.h"
+#include "io/identity.h"
+#include "io/public_files.h"
+#include "net/error.h"
+
+namespace zanmere {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{200};
+
+const Path& require_path(const Path& path, std::string_view option, std::string_view variable) {
+  if (!path.empty()) return path;
+  throw CommandError(
+      ExitStatus::kUsageError,
+      fmt::format("{} or the environment variable {} is required", option, variable));
+}
+
+std::string_view get_outcome_name(ChangeOutcome outcome) {
+  constexpr std::array kNames{"complete", "refused", "saved", "unknown"};
+  return kNames.at(static_cast<std::size_t>(outcome));
+}
+
+void require_completion(const ChangeResult& result, std::string_view idempotency_key) {
+  if (result.outcome == ChangeOutcome::kComplete) return;
+  if (result.outcome == ChangeOutcome::kRefused) throw InputError("refused: {}", result.detail);
+  const std::string summary =
+      result.outcome == ChangeOutcome::kSaved
+          ? fmt::format("the change is saved as revision {} but unconfirmed", result.revision)
+          : "the outcome of the change is unknown";
+  throw CommandError(ExitStatus::kIncomplete,
+                     fmt::format("{}: {}\nTo retry safely, repeat the command with "
+                                 "--idempotency-key {}",
+                                 summary, result.detail, idempotency_key));
+}
+
+[[noreturn]] void abandon_wait(std::string_view obstacle) {
+  throw CommandError(ExitStatus::kIncomplete,
+                     fmt::format("timed out: {}\nTo retry safely, repeat the command", obstacle));
+}
+
+}  // namespace
+
+RegistrySession::RegistrySession(const RegistryOptions& options)
+    : options_(options),
+      descriptor_(read_alliance_file(
+          require_path(options.descriptor_file, "--descriptor", "ZANMERE_DESCRIPTOR"))),
+      signing_key_(
+          read_identity(require_path(options.identity_directory, "--identity", "ZANMERE_IDENTITY"))
+              .signing_key),
+      client_(descriptor_, signing_key_),
+      deadline_(read_clocks().boot + std::chrono::duration_cast<Duration>(
+                                         std::chrono::duration<double>(options.timeout_seconds))) {}
+
+Duration RegistrySession::get_remaining_time() const {
+  return std::max(deadline_ - read_clocks().boot, Duration::zero());
+}
+
+LedgerReply RegistrySession::read_ledger(const LedgerRequest& request) const {
+  return client_.read_ledger(request, get_remaining_time());
+}
+
+ChangeResult RegistrySession::submit_request(const ChangeRequest& request) const {
+  return client_.submit_change(request, get_remaining_time(), [](const ChangeResult& progress) {
+    report_progress(fmt::format("saved as revision {}: {}", progress.revision, progress.detail));
+    return true;
+  });
+}
+
+void RegistrySession::submit_changes(std::vector<Change> changes) const {
+  const std::string key =
+      options_.idempotency_key.empty() ? generate_idempotency_key() : options_.idempotency_key;
+  const ChangeRequest request{key, std::move(changes)};
+  const ChangeResult result = submit_request(request);
+  if (uses_json()) {
+    print_json({{"status", get_outcome_name(result.outcome)},
+                {"revision", result.revision == 0 ? Json() : Json(result.revision)},
+                {"idempotency_key", key},
+                {"detail", result.detail}});
+  } else if (result.outcome == ChangeOutcome::kComplete) {
+    fmt::print("{}: complete at revision {}\n", describe_changes(request.changes), result.revision);
+  }
+  require_completion(result, key);
+}
+
+void RegistrySession::wait_for_ledger(const LedgerCondition& condition) const try {
+  for (std::string previous_obstacle;; std::this_thread::sleep_for(kPollInterval)) {
+    const std::string obstacle = condition(read_ledger().ledger);
+    if (obstacle.empty()) return;
+    if (get_remaining_time() < 2 * kPollInterval) abandon_wait(obstacle);
+    if (std::exchange(previous_obstacle, obstacle) != obstacle) report_progress(obstacle);
+  }
+} catch (const RegistryUnavailableError& error) {
+  abandon_wait(error.what());
+}
+
+}  // namespace zanmere

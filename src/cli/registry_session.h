@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "io/files.h"
+#include "registry/client.h"
+
+namespace zanmere {
+
+/// The options that administration commands have in common.
+struct RegistryOptions {
+  Path descriptor_file;
+  Path identity_directory;
+  double timeout_seconds = 30;
+  bool use_json = false;
+  /// Random if empty.
+  std::string idempotency_key;
+};
+
+/// One command's requests to one registry, under one deadline. Failures are exceptions that carry
+/// the command's exit status (see command_line.h).
+class RegistrySession {
+ public:
+  /// Returns what must still happen in `ledger`, or an empty string.
+  using LedgerCondition = std::function<std::string(const Ledger& ledger)>;
+
+  /// Reads the descriptor and the identity, and starts the timeout.
+  explicit RegistrySession(const RegistryOptions& options);
+
+  [[nodiscard]] const AllianceDescriptor& get_descriptor() const { return descriptor_; }
+  [[nodiscard]] const SigningKey& get_signing_key() const { return signing_key_; }
+  [[nodiscard]] bool uses_json() const { return options_.use_json; }
+  [[nodiscard]] Duration get_remaining_time() const;
+
+  [[nodiscard]] LedgerReply read_ledger(const LedgerRequest& request = {}) const;
+
+  /// Reports progress while the change is saved but not complete.
+  [[nodiscard]] ChangeResult submit_request(const ChangeRequest& request) const;
+
+  /// Submits `changes` as one revision and prints the result. Returns only if they are complete.
+  void submit_changes(std::vector<Change> changes) const;
+
+  /// Polls until `condition` is met. At the deadline, fails with `ExitStatus::kIncomplete`.
+  void wait_for_ledger(const LedgerCondition& condition) const;
+
+ private:
+  RegistryOptions options_;
+  AllianceDescriptor descriptor_;
+  SigningKey signing_key_;
+  RegistryClient client_;
+  BootTime deadline_;
+};
+
+}  // namespace zanmere

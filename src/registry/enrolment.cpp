@@ -1,0 +1,71 @@
+#include "registry/enrolment.h"
+
+#include "io/clock.h"
+#include "io/public_files.h"
+#include "io/random.h"
+#include "registry/consensus/sqlite_log_store.h"
+
+namespace zanmere {
+
+ReplicaSet read_replica_set(const std::vector<Path>& paths) {
+  if (paths.size() != kReplicaCount) {
+    throw InputError("a registry has {} replicas, not {}", kReplicaCount, paths.size());
+  }
+  ReplicaSet replicas;
+  for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
+    const ServerAddress& replica = replicas[slot] = read_replica_file(paths[slot]);
+    for (std::size_t other = 0; other < slot; ++other) {
+      if (replicas[other].key == replica.key || replicas[other].endpoint == replica.endpoint) {
+        throw InputError("{} has the same key or endpoint as {}", paths[slot].string(),
+                         paths[other].string());
+      }
+    }
+  }
+  return replicas;
+}
+
+AllianceDescriptor create_descriptor(const std::string& name, const ReplicaSet& replicas) {
+  return {.id = generate_random<AllianceId>(),
+          .name = name,
+          .version = {.incarnation = 1, .revision = 1},
+          .replicas = replicas};
+}
+
+AddParticipant make_child_admission(const std::string& name, const AllianceDescriptor& child,
+                                    std::vector<RouterDescriptor> borders,
+                                    std::vector<Prefix> prefixes) {
+  AddParticipant admission{name, std::move(prefixes), std::move(borders)};
+  for (const ServerAddress& replica : child.replicas) admission.replica_keys.push_back(replica.key);
+  return admission;
+}
+
+Ledger create_first_ledger(const AllianceDescriptor& descriptor, std::vector<Change> changes,
+                           const AllianceState* parent) {
+  return create_ledger({.descriptor = descriptor,
+                        .changes = std::move(changes),
+                        .entropy = generate_random<Secret>(),
+                        .time = read_clocks().wall,
+                        .parent = parent});
+}
+
+void seed_replica(const Path& data_directory, const Ledger& ledger) {
+  SqliteLogStore store(data_directory);
+  try {
+    create_group(store, encode_ledger(ledger));
+  } catch (const InputError& error) {
+    throw InputError("{}: {}", data_directory.string(), error.what());
+  }
+}
+
+void create_registry(const Ledger& ledger, const Path& data_directory, const Path& alliance_file) {
+  if (exists(alliance_file)) throw InputError("{} already exists", alliance_file.string());
+  write_alliance_file(alliance_file, ledger.state.get_descriptor());
+  try {
+    seed_replica(data_directory, ledger);
+  } catch (const std::exception&) {
+    remove(alliance_file);
+    throw;
+  }
+}
+
+}  // namespace zanmere

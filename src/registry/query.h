@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "alliance/messages.h"
+
+namespace zanmere {
+
+using MessagePredicate = bool (*)(const Message&);
+
+/// Sends `request` to all `servers` concurrently, once, and returns within `timeout`. The result
+/// has, per server, the first message for which `is_answer` holds, if one arrived.
+[[nodiscard]] std::vector<std::optional<Message>> query_servers(
+    std::span<const ServerAddress> servers, const SigningKey& key, const Message& request,
+    MessagePredicate is_answer, Duration timeout);
+
+}  // namespace zanmere

@@ -1,0 +1,22 @@
+#include "cli/output.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+namespace zanmere {
+namespace {
+
+TEST(OutputTest, AlignsRecordsAndEscapesControlCharacters) {
+  const Json records = Json::parse(R"([{"name": "a\nb", "ready": true, "revision": 12},
+                                       {"name": "as64500", "ready": false, "revision": null}])");
+  testing::internal::CaptureStdout();
+  print_table(tabulate_records(records));
+  EXPECT_EQ(testing::internal::GetCapturedStdout(),
+            "NAME     READY  REVISION\n"
+            "\"a\\nb\"   yes    12\n"
+            "as64500  no     -\n");
+}
+
+}  // namespace
+}  // namespace zanmere

@@ -1,0 +1,113 @@
+#include "registry/recovery.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "net/error.h"
+
+namespace zanmere {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+SigningKey make_key(std::uint8_t number) { return make_signing_key(Secret{number}); }
+
+/// Returns a state whose only replica and whose witnesses have the keys with the given numbers.
+AllianceState make_state(Revision revision, const std::vector<std::uint8_t>& witnesses = {},
+                         std::uint8_t replica = 1) {
+  AllianceState state{.id = {7}, .name = "north", .version = {1, revision}};
+  state.replicas.front().key = make_key(replica).public_key;
+  Participant edge{.name = std::string(kEdgeName), .kind = ParticipantKind::kEdge};
+  for (const std::uint8_t number : witnesses) {
+    edge.routers.push_back({.descriptor = {.name = fmt::format("w{}", number),
+                                           .signing_key = make_key(number).public_key,
+                                           .control = Endpoint{}}});
+  }
+  state.participants.push_back(edge);
+  return state;
+}
+
+class RecoveryTest : public testing::Test {
+ protected:
+  void add_state_file(const AllianceState& state, std::uint8_t signer = 1) {
+    sources.signed_states.push_back({"file", sign_state(state, make_key(signer))});
+  }
+
+  void start_witness(std::uint8_t number, const AllianceState& state) {
+    witness_states_[make_key(number).public_key] = sign_state(state, make_key(1));
+  }
+
+  RecoveredState recover_state() {
+    return find_newest_state(sources, [this](const std::vector<ServerAddress>& witnesses) {
+      std::vector<SignedStatePointer> states(witnesses.size());
+      std::ranges::transform(witnesses, states.begin(),
+                             [this](const auto& witness) { return witness_states_[witness.key]; });
+      return states;
+    });
+  }
+
+  void expect_refusal(const std::string& cause) {
+    EXPECT_THAT([this] { recover_state(); }, ThrowsMessage<InputError>(HasSubstr(cause)));
+  }
+
+  RecoverySources sources{.descriptor = make_state(1).get_descriptor()};
+
+ private:
+  std::map<PublicKey, SignedStatePointer> witness_states_;
+};
+
+TEST_F(RecoveryTest, TakesTheNewestOfBackupAndFiles) {
+  sources.backup = make_state(5);
+  add_state_file(make_state(4));
+  EXPECT_EQ(recover_state().state, make_state(5));
+  add_state_file(make_state(9));
+  add_state_file(make_state(6));
+  EXPECT_EQ(recover_state().state, make_state(9));
+}
+
+TEST_F(RecoveryTest, AsksTheWitnessesOfEachNewerState) {
+  sources.backup = make_state(2, {10});
+  start_witness(10, make_state(3, {11}));
+  start_witness(11, make_state(4, {11}));
+  const RecoveredState newest = recover_state();
+  EXPECT_EQ(newest.state.version.revision, 4);
+  EXPECT_EQ(newest.origin, "witness w11");
+  EXPECT_EQ(newest.risk, "");
+}
+
+TEST_F(RecoveryTest, ReportsARiskUnlessMoreThanHalfOfTheWitnessesAnswer) {
+  sources.backup = make_state(2, {10, 11, 12, 13});
+  start_witness(10, *sources.backup);
+  start_witness(11, *sources.backup);
+  EXPECT_EQ(recover_state().risk, "2 of 4 witnesses sent no state (w12, w13)");
+  start_witness(12, *sources.backup);
+  EXPECT_EQ(recover_state().risk, "");
+}
+
+TEST_F(RecoveryTest, ReportsARiskWithoutWitnessesOrWithANewerDescriptor) {
+  sources.backup = make_state(2);
+  EXPECT_THAT(recover_state().risk, HasSubstr("no witness"));
+  sources.descriptor.version.revision = 3;
+  EXPECT_THAT(recover_state().risk, HasSubstr("the descriptor is newer"));
+}
+
+TEST_F(RecoveryTest, TrustFollowsReplicaReplacement) {
+  add_state_file(make_state(5, {}, 2), 2);
+  expect_refusal("no trusted replica signed it");
+  add_state_file(make_state(4, {}, 2), 1);
+  EXPECT_EQ(recover_state().state.version.revision, 5);
+  add_state_file(make_state(6), 1);
+  expect_refusal("no trusted replica signed it");
+}
+
+TEST_F(RecoveryTest, RefusesMissingAndForeignStates) {
+  expect_refusal("needs a backup");
+  sources.backup = make_state(2);
+  sources.backup->id = {8};
+  expect_refusal("another alliance");
+}
+
+}  // namespace
+}  // namespace zanmere
