@@ -174,12 +174,14 @@ void parse_csv_table(const Path& path, std::string_view text,
   std::size_t line_number = 1;
   try {
     const Header header = find_header(lines, columns);
+    // Free text in an unrequested first column could also start with '#'.
+    const bool allows_comments = std::ranges::min(header.indexes) == 0;
     RecordParser parser(header.delimiter);
     std::vector<std::string_view> values;
     while (!lines.is_at_end()) {
       line_number = lines.get_next_line_number();
       const std::string_view line = lines.read_line();
-      if (line.starts_with('#')) continue;
+      if (allows_comments && line.starts_with('#')) continue;
       const Fields& fields = read_record(parser, line, lines);
       if (std::ranges::all_of(fields, &std::string::empty) || fields == header.fields) continue;
       if (lines.is_at_end() && !has_final_line_break && fields.size() < header.fields.size()) {

@@ -17,7 +17,8 @@ using CsvRowHandler =
 ///
 /// The header is the first line that names all `columns`, in any order and letter case. Its
 /// delimiter (comma, semicolon, tab or vertical bar) is the table's. Other columns, lines above the
-/// header, empty rows, repeated headers and lines that start with `#` are skipped.
+/// header, empty rows and repeated headers are skipped. If the first column is one of `columns`,
+/// so are lines that start with `#`.
 ///
 /// Throws `InputError` of the form "FILE:LINE: cause", also for one that `handle_row` throws.
 void parse_csv_table(const Path& path, std::string_view text,

@@ -40,6 +40,7 @@ TEST(MembersFileTest, ReadsFilesAsSpreadsheetsAndPeopleSaveThem) {
       {"Our \"members\",,\n,,\nalliance,member,prefix\n\n,,\n \n/t,a,10.0.0.0/8,,\n,,\n", 7},
       {"alliance,member,prefix\n# 19\" rack\nalliance,member,prefix\n/t,a,10.0.0.0/8\n", 4},
       {"alliance,note,member,prefix\n/t,\"one\n\n# two, \"\"three\"\"\",a,10.0.0.0/8\n", 2},
+      {"ticket,alliance,member,prefix\n#1,/t,a,10.0.0.0/8\n", 2},
       {"alliance,member,prefix,note\n/t,a,10.0.0.0/8\n", 2},
   };
   for (const auto& [text, line] : texts_and_lines) {
