@@ -4,15 +4,28 @@
 
 #include "cli/commands.h"
 #include "cli/registry_group.h"
+#include "net/error.h"
 
 namespace zanmere {
 namespace {
+
+/// CLI11 reports a mistyped command as a missing one, and lists no alternatives.
+std::string describe_usage_error(const CLI::App* app, const CLI::Error& error) {
+  const CLI::App* command = app;
+  while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  if (command->get_require_subcommand_min() == 0) return CLI::FailureMessage::simple(app, error);
+  const std::vector<std::string> unknown = command->remaining();
+  const std::string cause =
+      unknown.empty() ? error.what() : "Unknown command or option " + quote_text(unknown.front());
+  return fmt::format("{}\n\n{}", cause, app->help());
+}
 
 /// Throws `CLI::RuntimeError` after printing a usage error.
 void dispatch_command(const std::vector<std::string>& arguments) {
   CLI::App app("Source address validation for a federation of networks", "zanmere");
   app.set_version_flag("--version", "zanmere " ZANMERE_VERSION);
   app.require_subcommand(1);
+  app.failure_message(describe_usage_error);
 
   RegistryOptions registry_options;
   add_connection_options(app, registry_options);

@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "io/identity.h"
 #include "io/public_files.h"
+#include "net/error.h"
 
 namespace zanmere {
 namespace {
@@ -45,10 +46,15 @@ void export_router(const ExportArguments& arguments) {
 
 auto define_export(CLI::App& group, const std::string& role, const std::string& description,
                    void (*write_public_file)(const ExportArguments&)) {
-  auto binding = add_command<ExportArguments>(group, role, description, write_public_file);
+  auto binding = add_command<ExportArguments>(group, role, description, [=](const ExportArguments& arguments) {
+    if (exists(arguments.output_file)) {
+      throw InputError("{} already exists", arguments.output_file.string());
+    }
+    write_public_file(arguments);
+  });
   auto [command, arguments] = binding;
   command.add_option("DIR", arguments.identity_directory, "The identity directory")->required();
-  command.add_option("FILE", arguments.output_file, "The public file to write")->required();
+  command.add_option("FILE", arguments.output_file, "The public file to create")->required();
   return binding;
 }
 

@@ -1,0 +1,115 @@
+"""The repair procedures of docs/administration.md."""
+
+import shutil
+
+import pytest
+
+from support.administration import create_identity
+from support.traffic import Traffic
+from support.waiting import wait_until
+
+
+def read_replica_states(alliance, *arguments, **options):
+    status = alliance.read_json("registry", "status", *arguments, **options)
+    return [replica["state"] for replica in status["replicas"]]
+
+
+def destroy_data(alliance, *replicas):
+    alliance.lab.kill(*replicas)
+    for replica in replicas:
+        shutil.rmtree(replica.data_directory)
+
+
+def replace_identity(alliance, replica):
+    """Returns the public file of the replica's new identity."""
+    directory = alliance.get_identity_directory(replica)
+    shutil.rmtree(directory)
+    return create_identity(directory, "replica", "--control",
+                           alliance.read_config(replica)["control"])
+
+
+def assert_delegation_works(root, region):
+    """A new block needs both registries, their link and all their routers."""
+    root.run("prefix", "add", "north", "192.0.2.0/24", "--timeout", 90)
+    region.run("prefix", "add", "as64500", "192.0.2.0/24")
+    assert "192.0.2.0/24" in region.read_members()["as64500"]["owned"]
+
+
+def test_every_replica_is_replaced_in_turn_under_traffic(region, root):
+    lab = region.lab
+    with Traffic(lab.list_nodes("member")) as traffic:
+        for slot, replica in enumerate(region.list_nodes("replica")):
+            destroy_data(region, replica)
+            assert read_replica_states(region)[slot] == "unreachable"
+            region.run("replica", "replace", slot, replace_identity(region, replica))
+            region.run("alliance", "export", region.get_descriptor_file())
+            lab.start(replica)
+            lab.wait_until_ready(replica)
+        assert_delegation_works(root, region)
+        assert sorted(read_replica_states(region)) == ["follower", "follower", "leader"]
+    traffic.report.assert_delivered()
+
+
+def test_recovery_from_an_old_backup_revives_no_removed_member(region, root, tmp_path):
+    lab, replicas = region.lab, region.list_nodes("replica")
+    region.run("registry", "backup", tmp_path / "backup")
+    region.run("member", "remove", "as64501")
+    with Traffic([lab.get_node("as64500"), lab.get_node("as64502")]) as traffic:
+        destroy_data(region, *replicas)
+        assert read_replica_states(region, "--timeout", 1, expected_status=1) == ["unreachable"] * 3
+        result = region.read_json("registry", "recover", "--backup", tmp_path / "backup",
+                                  "--data-directory", replicas[0].data_directory,
+                                  "--output", tmp_path / "north.toml")
+        assert result["incarnation"] == 2
+        shutil.copy(tmp_path / "north.toml", region.get_descriptor_file())
+        lab.start(*replicas)
+        assert list(region.read_members()) == ["as64500"]
+        assert [entry["change"] for entry in region.read_audit_log()] == [
+            "alliance init", "registry recover"]
+        assert_delegation_works(root, region)
+    traffic.report.assert_delivered()
+
+
+def test_recovery_onto_new_replicas_from_a_state_file(region, root, tmp_path):
+    lab, replicas = region.lab, region.list_nodes("replica")
+    state_file = lab.get_node("as64500").data_directory / "upper.state"
+    wait_until(state_file.exists, "the router has stored its state")
+    destroy_data(region, *replicas)
+    region.run("registry", "recover", "--state", state_file,
+               *(f"--replica={replace_identity(region, replica)}" for replica in replicas),
+               "--data-directory", replicas[0].data_directory, "--output", tmp_path / "north.toml")
+    shutil.copy(tmp_path / "north.toml", region.get_descriptor_file())
+    lab.start(*replicas)
+    root.run("member", "update", "north", "--child", tmp_path / "north.toml")
+    for router in region.list_nodes("member") + region.list_nodes("border"):
+        lab.kill(router)
+        lab.start(router)
+    lab.wait_until_ready()
+    assert_delegation_works(root, region)
+
+
+@pytest.mark.asan
+def test_recovery_refuses_unsafe_input(region, root, tmp_path):
+    backup_file = tmp_path / "backup"
+    command = ["registry", "recover", "--backup", backup_file,
+               "--data-directory", tmp_path / "data", "--output", tmp_path / "north.toml"]
+    root.run("registry", "backup", backup_file)
+    region.assert_refused("another alliance", *command)
+    backup_file.write_bytes(backup_file.read_bytes().replace(b"north", b"forth"))
+    region.assert_refused("checksum", *command)
+    region.run("registry", "backup", backup_file)
+    region.assert_refused("still has a leader", *command)
+
+    region.lab.kill(*region.list_nodes("replica"), *region.list_nodes("border")[:2])
+    assert "2 of 3 witnesses" in region.run(*command, expected_status=1).stderr
+    assert not (tmp_path / "data").exists()
+    region.run(*command, "--force")
+
+
+def test_removed_alliance_detaches_and_assigns_its_own_space(region, root):
+    root.run("member", "remove", "north")
+    region.run("alliance", "detach")
+    assert region.read_json("registry", "status")["parent"] is None
+    with Traffic(region.list_nodes("member")) as traffic:
+        region.run("prefix", "add", "as64500", "192.0.2.0/24")
+    traffic.report.assert_delivered()
