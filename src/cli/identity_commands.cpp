@@ -46,12 +46,13 @@ void export_router(const ExportArguments& arguments) {
 
 auto define_export(CLI::App& group, const std::string& role, const std::string& description,
                    void (*write_public_file)(const ExportArguments&)) {
-  auto binding = add_command<ExportArguments>(group, role, description, [=](const ExportArguments& arguments) {
-    if (exists(arguments.output_file)) {
-      throw InputError("{} already exists", arguments.output_file.string());
-    }
-    write_public_file(arguments);
-  });
+  auto binding =
+      add_command<ExportArguments>(group, role, description, [=](const ExportArguments& arguments) {
+        if (exists(arguments.output_file)) {
+          throw InputError("{} already exists", arguments.output_file.string());
+        }
+        write_public_file(arguments);
+      });
   auto [command, arguments] = binding;
   command.add_option("DIR", arguments.identity_directory, "The identity directory")->required();
   command.add_option("FILE", arguments.output_file, "The public file to create")->required();
