@@ -49,7 +49,7 @@ void register_key(const RegistrySession& session, const PublicKey& key) {
   if (router.exchange_key == key) return;
   const ChangeResult result = session.submit_request(
       {format_hex(key), {UpdateRouter{.name = router.name, .exchange_key = key}}});
-  if (result.outcome != ChangeOutcome::kComplete) throw std::runtime_error(result.detail);
+  if (result.outcome != ChangeOutcome::kComplete) throw std::runtime_error(describe_result(result));
 }
 
 void wait_for_retirement(const RegistrySession& session, const PublicKey& key) {

@@ -29,15 +29,11 @@ std::string_view get_outcome_name(ChangeOutcome outcome) {
 
 void require_completion(const ChangeResult& result, std::string_view idempotency_key) {
   if (result.outcome == ChangeOutcome::kComplete) return;
-  if (result.outcome == ChangeOutcome::kRefused) throw InputError("refused: {}", result.detail);
-  const std::string summary =
-      result.outcome == ChangeOutcome::kSaved
-          ? fmt::format("the change is saved as revision {} but unconfirmed", result.revision)
-          : "the outcome of the change is unknown";
-  throw CommandError(ExitStatus::kIncomplete,
-                     fmt::format("{}: {}\nTo retry safely, repeat the command with "
-                                 "--idempotency-key {}",
-                                 summary, result.detail, idempotency_key));
+  if (result.outcome == ChangeOutcome::kRefused) throw InputError("{}", describe_result(result));
+  throw CommandError(
+      ExitStatus::kIncomplete,
+      fmt::format("{}\nTo retry safely, repeat the command with --idempotency-key {}",
+                  describe_result(result), idempotency_key));
 }
 
 [[noreturn]] void abandon_wait(std::string_view obstacle) {
@@ -46,6 +42,20 @@ void require_completion(const ChangeResult& result, std::string_view idempotency
 }
 
 }  // namespace
+
+std::string describe_result(const ChangeResult& result) {
+  switch (result.outcome) {
+    case ChangeOutcome::kComplete:
+      return fmt::format("complete at revision {}", result.revision);
+    case ChangeOutcome::kRefused:
+      return "refused: " + result.detail;
+    case ChangeOutcome::kSaved:
+      return fmt::format("saved as revision {} but unconfirmed: waiting for {}", result.revision,
+                         result.detail);
+    default:
+      return "the outcome of the change is unknown: " + result.detail;
+  }
+}
 
 RegistrySession::RegistrySession(const RegistryOptions& options)
     : options_(options),
@@ -68,7 +78,7 @@ LedgerReply RegistrySession::read_ledger(const LedgerRequest& request) const {
 
 ChangeResult RegistrySession::submit_request(const ChangeRequest& request) const {
   return client_.submit_change(request, get_remaining_time(), [](const ChangeResult& progress) {
-    report_progress(fmt::format("saved as revision {}: {}", progress.revision, progress.detail));
+    report_progress(describe_result(progress));
     return true;
   });
 }
@@ -84,7 +94,7 @@ void RegistrySession::submit_changes(std::vector<Change> changes) const {
                 {"idempotency_key", key},
                 {"detail", result.detail}});
   } else if (result.outcome == ChangeOutcome::kComplete) {
-    fmt::print("{}: complete at revision {}\n", describe_changes(request.changes), result.revision);
+    fmt::print("{}: {}\n", describe_changes(request.changes), describe_result(result));
   }
   require_completion(result, key);
 }

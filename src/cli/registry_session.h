@@ -19,6 +19,8 @@ struct RegistryOptions {
   std::string idempotency_key;
 };
 
+[[nodiscard]] std::string describe_result(const ChangeResult& result);
+
 /// One command's requests to one registry, under one deadline. Failures are exceptions that carry
 /// the command's exit status (see command_line.h).
 class RegistrySession {

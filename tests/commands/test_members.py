@@ -3,7 +3,6 @@
 import pytest
 
 from support.administration import create_identity, parse_retry_options
-from support.waiting import wait_until
 
 WITHOUT_SECOND_MEMBER = ("alliance,member,prefix\n"
                          "/north,as64500,10.1.0.0/16\n/north,as64500,2001:db8:1::/48\n")
