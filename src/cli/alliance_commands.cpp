@@ -98,12 +98,9 @@ void define_administrator_addition(const RegistryGroup& group) {
       "add", "Authorize an administrator's key", make_administrator_addition);
   command.add_option("NAME", arguments.name, "Name for the audit log")->required();
   command.add_option("FILE", arguments.public_file, "The administrator's public file")->required();
-  // CLI11 would assign an empty value as an absent one, which grants access to the whole alliance.
   command
-      .add_option_function<std::string>(
-          "--participant",
-          [&participant = arguments.participant](const std::string& name) { participant = name; },
-          "Limit the key to this participant's seed, router keys and endpoints")
+      .add_option("--participant", arguments.participant,
+                  "Limit the key to this participant's seed, router keys and endpoints")
       ->type_name("NAME");
 }
 

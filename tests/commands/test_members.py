@@ -46,7 +46,8 @@ def test_refused_command_changes_nothing(region):
         ("not a witness", "witness off as64500"),
     ]:
         region.assert_refused(cause, *command.split())
-    for arguments in [], [""], ["as64500", "--all"]:
+    region.assert_refused("no member", "seed", "rotate", "")
+    for arguments in [], ["as64500", "--all"]:
         region.run("seed", "rotate", *arguments, expected_status=2)
 
 
