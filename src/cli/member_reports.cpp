@@ -88,11 +88,7 @@ RangeSet compute_unowned_ranges(const Participant& participant) {
   return RangeSet(participant.prefixes) - participant.owned - participant.pending;
 }
 
-Json format_prefix_record(const Prefix& prefix, const Json& participant, std::string_view state) {
-  return {{"prefix", to_string(prefix)}, {"participant", participant}, {"state", state}};
-}
-
-void append_prefix_records(const Participant& participant, Json& records) {
+void append_prefix_rows(const Participant& participant, Table& table) {
   const RangeSet unowned = compute_unowned_ranges(participant);
   const auto get_state = [&](const Prefix& prefix) {
     if (participant.owned.contains(prefix)) return "owned";
@@ -100,11 +96,18 @@ void append_prefix_records(const Participant& participant, Json& records) {
     return unowned.contains(prefix) ? "not-owned" : "partial";
   };
   for (const Prefix& prefix : participant.prefixes) {
-    records.push_back(format_prefix_record(prefix, participant.name, get_state(prefix)));
+    table.push_back({to_string(prefix), participant.name, get_state(prefix)});
   }
   for (const Prefix& prefix : participant.exclusions) {
-    records.push_back(format_prefix_record(prefix, participant.name, "excluded"));
+    table.push_back({to_string(prefix), participant.name, "excluded"});
   }
+}
+
+/// Avoids a `Json` initializer list, which allocates a temporary array for each field.
+Json format_prefix_row(std::vector<std::string> row) {
+  return Json::object_t{{"prefix", std::move(row[0])},
+                        {"participant", row[1] == "-" ? Json() : Json(row[1])},
+                        {"state", row[2]}};
 }
 
 std::string_view get_router_state(const Router& router) {
@@ -144,15 +147,19 @@ void print_members_json(const Ledger& ledger, bool is_verbose) {
 }
 
 void print_prefixes(const AllianceState& state, const Participant* participant, bool use_json) {
-  Json records = Json::array();
+  Table table{{"PREFIX", "PARTICIPANT", "STATE"}};
   if (participant) {
-    append_prefix_records(*participant, records);
+    append_prefix_rows(*participant, table);
   } else {
-    for (const Participant& owner : state.participants) append_prefix_records(owner, records);
+    for (const Participant& owner : state.participants) append_prefix_rows(owner, table);
     for (const Prefix& prefix : state.orphaned.to_prefixes()) {
-      records.push_back(format_prefix_record(prefix, nullptr, "withdrawn"));
+      table.push_back({to_string(prefix), "-", "withdrawn"});
     }
   }
+  if (!use_json) return print_table(table);
+  Json records = Json::array();
+  for (auto& row : std::span(table).subspan(1))
+    records.push_back(format_prefix_row(std::move(row)));
   print_records("prefixes", std::move(records), state.version.revision, use_json);
 }
 

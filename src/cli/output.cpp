@@ -9,6 +9,7 @@
 namespace zanmere {
 
 void print_table(const Table& table) {
+  constexpr std::size_t kColumnGap = 2;
   if (table.empty()) return;
   std::vector<std::size_t> widths(table.front().size());
   for (const auto& row : table) {
@@ -19,7 +20,7 @@ void print_table(const Table& table) {
   for (const auto& row : table) {
     std::string line;
     for (std::size_t column = 0; column < widths.size(); ++column) {
-      line += fmt::format("{:{}}  ", row[column], widths[column]);
+      line.append(row[column]).append(widths[column] - row[column].size() + kColumnGap, ' ');
     }
     fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
   }

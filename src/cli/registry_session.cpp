@@ -14,6 +14,7 @@ namespace zanmere {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{200};
+constexpr std::chrono::seconds kMinReportInterval{1};
 
 const Path& require_path(const Path& path, std::string_view option, std::string_view variable) {
   if (!path.empty()) return path;
@@ -32,7 +33,7 @@ void require_completion(const ChangeResult& result, std::string_view idempotency
   if (result.outcome == ChangeOutcome::kRefused) throw InputError("{}", describe_result(result));
   throw CommandError(
       ExitStatus::kIncomplete,
-      fmt::format("{}\nTo retry safely, repeat the command with --idempotency-key {}",
+      fmt::format("unconfirmed: {}\nTo retry safely, repeat the command with --idempotency-key {}",
                   describe_result(result), idempotency_key));
 }
 
@@ -50,8 +51,7 @@ std::string describe_result(const ChangeResult& result) {
     case ChangeOutcome::kRefused:
       return "refused: " + result.detail;
     case ChangeOutcome::kSaved:
-      return fmt::format("saved as revision {} but unconfirmed: waiting for {}", result.revision,
-                         result.detail);
+      return fmt::format("saved as revision {}, waiting for {}", result.revision, result.detail);
     default:
       return "the outcome of the change is unknown: " + result.detail;
   }
@@ -77,8 +77,12 @@ LedgerReply RegistrySession::read_ledger(const LedgerRequest& request) const {
 }
 
 ChangeResult RegistrySession::submit_request(const ChangeRequest& request) const {
-  return client_.submit_change(request, get_remaining_time(), [](const ChangeResult& progress) {
-    report_progress(describe_result(progress));
+  BootTime next_report_time = BootTime::min();
+  return client_.submit_change(request, get_remaining_time(), [&](const ChangeResult& progress) {
+    if (const BootTime now = read_clocks().boot; now >= next_report_time) {
+      report_progress(describe_result(progress));
+      next_report_time = now + kMinReportInterval;
+    }
     return true;
   });
 }
