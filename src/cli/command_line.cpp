@@ -34,6 +34,7 @@ void dispatch_command(const std::vector<std::string>& arguments) {
 
   add_group(app, "router", "Run, inspect and administer routers");
   add_group(app, "replica", "Run and replace registry replicas");
+  add_node_commands(app);
   add_diagnosis_commands(app);
   add_router_administration_commands(app, registry_options);
   add_registry_commands(app, registry_options);

@@ -32,6 +32,7 @@ CLI::Option* add_list_option(CLI::App& command, const std::string& name, std::ve
 struct RegistryOptions;
 
 // Each command file defines one registration function, declared here.
+void add_node_commands(CLI::App& app);
 void add_diagnosis_commands(CLI::App& app);
 void add_identity_commands(CLI::App& app);
 void add_alliance_commands(CLI::App& app, RegistryOptions& options);
