@@ -73,6 +73,7 @@ struct Describer {
     return "alliance attach " + format_hex(change.parent.id);
   }
   std::string operator()(const DetachParent& /*change*/) const { return "alliance detach"; }
+  std::string operator()(const UpdateChild& change) const { return "member update " + change.name; }
 };
 
 }  // namespace

@@ -93,10 +93,16 @@ struct AttachParent {
 /// Makes the alliance a root again, after its parent has removed it.
 struct DetachParent {};
 
+/// Sets a child alliance's replica keys when the child cannot report them, as after its recovery.
+struct UpdateChild {
+  std::string name;
+  std::array<PublicKey, kReplicaCount> replica_keys{};
+};
+
 using Change =
     std::variant<AddParticipant, RemoveParticipant, UpdatePrefixes, ReleasePrefix, RotateSeed,
                  AddRouter, RevokeRouter, UpdateRouter, DeclareWitness, AddAdministrator,
-                 RevokeAdministrator, ReplaceReplica, AttachParent, DetachParent>;
+                 RevokeAdministrator, ReplaceReplica, AttachParent, DetachParent, UpdateChild>;
 
 /// Changes that are saved together in one revision, or refused together.
 struct ChangeRequest {

@@ -20,13 +20,6 @@ std::vector<Prefix> sort_prefixes(std::vector<Prefix> prefixes) {
   return prefixes;
 }
 
-std::vector<Prefix> subtract_prefixes(const std::vector<Prefix>& left,
-                                      const std::vector<Prefix>& right) {
-  std::vector<Prefix> result;
-  std::ranges::set_difference(left, right, std::back_inserter(result));
-  return result;
-}
-
 void insert_prefixes(std::vector<Prefix>& list, const std::vector<Prefix>& prefixes) {
   std::vector<Prefix> result;
   std::ranges::set_union(list, prefixes, std::back_inserter(result));
@@ -243,6 +236,14 @@ class Editor {
     if (!state_.parent) throw InputError("alliance {} has no parent", state_.name);
     state_.parent.reset();
     state_.delegation.reset();
+  }
+
+  void operator()(const UpdateChild& change) {
+    Participant& child = get_member(change.name);
+    if (child.kind != ParticipantKind::kAlliance) {
+      throw InputError("member {} is not an alliance", child.name);
+    }
+    child.replica_keys.assign(change.replica_keys.begin(), change.replica_keys.end());
   }
 
  private:

@@ -11,13 +11,6 @@
 namespace zanmere {
 namespace {
 
-std::vector<Prefix> subtract_prefixes(const std::vector<Prefix>& left,
-                                      const std::vector<Prefix>& right) {
-  std::vector<Prefix> result;
-  std::ranges::set_difference(left, right, std::back_inserter(result));
-  return result;
-}
-
 Json format_difference(const Difference& difference) {
   constexpr std::array kActionNames{"add", "update", "remove"};
   Json members = Json::array();

@@ -38,6 +38,27 @@ void define_add(const RegistryGroup& group) {
       ->type_name("FILE");
 }
 
+struct UpdateArguments {
+  std::string name;
+  Path child_file;
+};
+
+Change make_child_update(const UpdateArguments& arguments) {
+  UpdateChild change{arguments.name};
+  std::ranges::transform(read_alliance_file(arguments.child_file).replicas,
+                         change.replica_keys.begin(), &ServerAddress::key);
+  return change;
+}
+
+void define_update(const RegistryGroup& group) {
+  auto [command, arguments] = group.add_change<UpdateArguments>(
+      "update", "Trust the new replicas of a recovered child alliance", make_child_update);
+  command.add_option("NAME", arguments.name, "Name of the child alliance")->required();
+  command.add_option("--child", arguments.child_file, "The child's new public file")
+      ->type_name("FILE")
+      ->required();
+}
+
 void define_remove(const RegistryGroup& group) {
   auto [command, change] = group.add_change<RemoveParticipant>(
       "remove", "Remove a participant; its addresses stay protected");
@@ -132,6 +153,7 @@ void define_seed_rotation(const RegistryGroup& group) {
 void add_member_commands(CLI::App& app, RegistryOptions& options) {
   const RegistryGroup group(add_group(app, "member", "Add, remove and list participants"), options);
   define_add(group);
+  define_update(group);
   define_remove(group);
   define_list(group);
   define_apply(group);

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <optional>
@@ -65,6 +66,13 @@ Prefix make_prefix(const Address& address, unsigned length) {
                      length, to_string(prefix));
   }
   return prefix;
+}
+
+std::vector<Prefix> subtract_prefixes(const std::vector<Prefix>& left,
+                                      const std::vector<Prefix>& right) {
+  std::vector<Prefix> result;
+  std::ranges::set_difference(left, right, std::back_inserter(result));
+  return result;
 }
 
 Address parse_address(std::string_view text) {

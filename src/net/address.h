@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace zanmere {
 
@@ -49,6 +50,10 @@ void store_address(const Address& address, std::uint8_t* bytes) noexcept;
 
 /// Throws `InputError` if `length` exceeds the family's bit count or `address` has host bits set.
 [[nodiscard]] Prefix make_prefix(const Address& address, unsigned length);
+
+/// Returns the elements of `left` that are not elements of `right`. Both must be sorted.
+[[nodiscard]] std::vector<Prefix> subtract_prefixes(const std::vector<Prefix>& left,
+                                                    const std::vector<Prefix>& right);
 
 /// The parsers throw `InputError`. An IPv6 endpoint is written `[address]:port`.
 [[nodiscard]] Address parse_address(std::string_view text);
