@@ -35,14 +35,14 @@ struct PeerState {
     Counter sent_packet_count;
   };
 
-  /// Used by the prober only, which publishes its conclusions in the following fields.
+  alignas(kCacheLineSize) std::atomic<Health> health = Health::kSuspect;
+  /// By thread index: the workers, and then the prober.
+  std::deque<ThreadState> threads;
+  /// Used by the prober only, which publishes its conclusions in the atomic fields.
   LivenessSession session;
   std::atomic<std::optional<bool>> is_reachable;
   /// The peer's wall clock minus this router's, less the one-way delay.
   std::atomic<Duration> clock_offset;
-  alignas(kCacheLineSize) std::atomic<Health> health = Health::kSuspect;
-  /// By thread index: the workers, and then the prober.
-  std::deque<ThreadState> threads;
 };
 
 struct Peer {
