@@ -11,8 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Longer than any queue on the path.
-constexpr Duration kDrainTimeout = 100ms;
+constexpr Duration kDrainTimeout = 50ms;
 constexpr Duration kStartTimeout = 30s;
 constexpr Duration kMaxShortTrialDuration = 500ms;
 /// A search has time for this many short trials, less the gaps between them.

@@ -9,7 +9,11 @@ namespace {
 
 /// The extra cache line keeps small datagrams from all mapping to the same cache sets.
 constexpr std::size_t kReceiveSlotSize = (64 << 10) + 64;
-constexpr std::size_t kMaxGroSegmentCount = 128;
+/// A batch of single datagrams must be this large to have several packets for each of 50 next hops.
+constexpr std::size_t kMaxReceiveMessageCount = 512;
+/// A batch ends at this size, so that it stays in the level 2 cache.
+constexpr std::size_t kReceiveBatchSize = 256 << 10;
+constexpr std::size_t kExpectedDatagramCount = 8192;
 
 /// Small enough to stay in the level 2 cache.
 constexpr std::size_t kSendStorageSize = 256 << 10;
@@ -21,11 +25,11 @@ constexpr std::size_t kMaxGsoSegmentCount = 64;
 }  // namespace
 
 UdpReceiver::UdpReceiver()
-    : storage_(std::make_unique_for_overwrite<std::uint8_t[]>(kMessageCount * kReceiveSlotSize)) {
-  datagrams_.reserve(kMessageCount * kMaxGroSegmentCount);
-  for (std::size_t index = 0; index < kMessageCount; ++index) {
+    : storage_(std::make_unique_for_overwrite<std::uint8_t[]>(kMaxReceiveMessageCount *
+                                                              kReceiveSlotSize)) {
+  datagrams_.reserve(kExpectedDatagramCount);
+  for (std::size_t index = 0; index < kMessagesPerCall; ++index) {
     Slot& slot = slots_[index];
-    slot.buffer = {&storage_[index * kReceiveSlotSize], kReceiveSlotSize};
     messages_[index].msg_hdr = {.msg_iov = &slot.buffer,
                                 .msg_iovlen = 1,
                                 .msg_control = slot.control.data(),
@@ -35,8 +39,18 @@ UdpReceiver::UdpReceiver()
 
 std::span<const ByteView> UdpReceiver::receive_datagrams(int socket) {
   datagrams_.clear();
-  const int count = recvmmsg(socket, messages_.data(), kMessageCount, MSG_DONTWAIT, nullptr);
-  for (int index = 0; index < count; ++index) split_message(messages_[index]);
+  std::size_t batch_size = 0;
+  for (std::size_t index = 0; index < kMaxReceiveMessageCount && batch_size < kReceiveBatchSize;) {
+    for (Slot& slot : slots_)
+      slot.buffer = {&storage_[index++ * kReceiveSlotSize], kReceiveSlotSize};
+    const std::size_t count =
+        std::max(recvmmsg(socket, messages_.data(), messages_.size(), MSG_DONTWAIT, nullptr), 0);
+    for (mmsghdr& message : std::span(messages_).first(count)) {
+      batch_size += message.msg_len;
+      split_message(message);
+    }
+    if (count < messages_.size()) break;
+  }
   return datagrams_;
 }
 

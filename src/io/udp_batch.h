@@ -24,7 +24,7 @@ class UdpReceiver {
   [[nodiscard]] std::span<const ByteView> receive_datagrams(int socket);
 
  private:
-  static constexpr std::size_t kMessageCount = 32;
+  static constexpr std::size_t kMessagesPerCall = 16;
 
   struct Slot {
     iovec buffer;
@@ -34,8 +34,8 @@ class UdpReceiver {
   void split_message(mmsghdr& message);
 
   std::unique_ptr<std::uint8_t[]> storage_;
-  std::array<Slot, kMessageCount> slots_{};
-  std::array<mmsghdr, kMessageCount> messages_{};
+  std::array<Slot, kMessagesPerCall> slots_{};
+  std::array<mmsghdr, kMessagesPerCall> messages_{};
   std::vector<ByteView> datagrams_;
 };
 

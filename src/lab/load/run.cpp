@@ -56,8 +56,13 @@ void wait_until_drained(const LoadContext& context) {
   const bool has_all_counts = std::ranges::all_of(scenario.flows, [&](const TrafficFlow& flow) {
     return context.scenario.ports[flow.source_index].entry.has_value();
   });
-  const BootTime deadline = read_clocks().boot + options.drain_timeout;
+  BootTime deadline;
+  std::optional<std::uint64_t> received_count;
   do {
+    if (received_count != progress.received_count.load()) {
+      received_count = progress.received_count;
+      deadline = read_clocks().boot + options.drain_timeout;
+    }
     std::this_thread::sleep_for(kObservationInterval);
   } while (read_clocks().boot < deadline &&
            (!has_all_counts || progress.received_count < progress.sent_count));

@@ -29,7 +29,7 @@ struct LoadOptions {
   /// From this host.
   double flood_pps = 0;
   Duration duration = std::chrono::seconds(10);
-  /// A packet that has not arrived this long after the end is lost.
+  /// After the end, the missing packets are lost once none has arrived for this long.
   Duration drain_timeout = std::chrono::seconds(1);
   /// The default is at once.
   std::optional<WallTime> start_time;
