@@ -1,4 +1,5 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(zanmere-bench ${sources})
-target_include_directories(zanmere-bench PRIVATE ..)
-target_link_libraries(zanmere-bench zanmere_cli boost_iostreams)
+add_module(forwarding zanmere_cli boost_iostreams)
+target_include_directories(zanmere_forwarding PUBLIC ..)
+
+add_executable(zanmere-bench main.cpp)
+target_link_libraries(zanmere-bench zanmere_forwarding)

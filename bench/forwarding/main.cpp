@@ -24,6 +24,7 @@ struct Selection {
   std::optional<std::size_t> lane_count;
   bool use_gso = true;
   bool use_gro = true;
+  bool is_sink_polling = true;
 };
 
 void add_selection_options(CLI::App& command, Selection& selection) {
@@ -38,6 +39,7 @@ void add_selection_options(CLI::App& command, Selection& selection) {
   command.add_option("--lanes", selection.lane_count, "Source ports")->check(count_range);
   command.add_flag("!--no-gso", selection.use_gso, "The generator sends datagrams singly");
   command.add_flag("!--no-gro", selection.use_gro, "The sink receives datagrams singly");
+  command.add_flag("!--blocking-sink", selection.is_sink_polling, "The router wakes the sink");
 }
 
 /// Returns the variants of each selected workload.
@@ -52,6 +54,7 @@ std::vector<std::vector<Workload>> select_workloads(const Selection& selection) 
     workload.load.lane_count = selection.lane_count.value_or(workload.load.lane_count);
     workload.load.use_gso &= selection.use_gso;
     workload.load.use_gro &= selection.use_gro;
+    workload.load.is_sink_polling = selection.is_sink_polling;
     if (groups.empty() || groups.back().back().name != workload.name) groups.emplace_back();
     groups.back().push_back(workload);
   }

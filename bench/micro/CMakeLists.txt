@@ -5,3 +5,6 @@ target_link_libraries(mac_benchmark zanmere_tag benchmark::benchmark)
 
 add_executable(range_table_benchmark range_table_benchmark.cpp)
 target_link_libraries(range_table_benchmark zanmere_io benchmark::benchmark)
+
+add_executable(packet_path_benchmark packet_path_benchmark.cpp)
+target_link_libraries(packet_path_benchmark zanmere_forwarding benchmark::benchmark)

@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr double kMaxRatePps = 1e9;
+constexpr double kMinPollingRatePps = 100'000;
 constexpr double kMaxDurationSeconds = 86'400;
 constexpr std::size_t kMaxFlowCount = 1 << 22;
 constexpr Duration kProgressInterval = 5s;
@@ -42,6 +43,7 @@ LoadOptions make_load_options(const LoadCommandOptions& options) {
   if (options.start_unix_time) load.start_time = WallTime(*options.start_unix_time * 1s);
   load.sizes = kSizeMixes.at(options.sizes);
   load.use_gso = load.use_gro = options.use_offload;
+  load.is_sink_polling = load.rate_pps >= kMinPollingRatePps;
   const auto count_threads = [&](double rate_pps, bool has_equal_sizes) {
     const double thread_rate_pps = options.use_offload && has_equal_sizes ? 1'500'000 : 100'000;
     return options.thread_count.value_or(

@@ -19,8 +19,9 @@ constexpr std::size_t kExpectedDatagramCount = 8192;
 constexpr std::size_t kSendStorageSize = 256 << 10;
 constexpr std::size_t kMaxSendMessageCount = 64;
 constexpr int kMaxSendAttemptCount = 3;
+constexpr std::size_t kMaxSegmentCount = 128;
 /// The limit of Linux before 6.9.
-constexpr std::size_t kMaxGsoSegmentCount = 64;
+constexpr std::size_t kPortableSegmentCount = 64;
 
 }  // namespace
 
@@ -70,7 +71,7 @@ void UdpReceiver::split_message(mmsghdr& message) {
 }
 
 UdpSender::UdpSender(const Address& source, bool use_gso)
-    : use_gso_(use_gso),
+    : max_segment_count_(use_gso ? kMaxSegmentCount : 1),
       storage_(std::make_unique_for_overwrite<std::uint8_t[]>(kSendStorageSize)) {
   sockets_[static_cast<std::size_t>(source.family)] = open_sending_socket(source);
   messages_.reserve(kMaxSendMessageCount);
@@ -78,9 +79,9 @@ UdpSender::UdpSender(const Address& source, bool use_gso)
 }
 
 bool UdpSender::can_extend_message(const Endpoint& destination, std::size_t size) const {
-  if (!use_gso_ || messages_.empty()) return false;
+  if (messages_.empty()) return false;
   const Message& last = messages_.back();
-  return size <= last.segment_size && last.segment_count < kMaxGsoSegmentCount &&
+  return size <= last.segment_size && last.segment_count < max_segment_count_ &&
          last.bytes.iov_len == std::size_t{last.segment_size} * last.segment_count &&
          last.bytes.iov_len + size <= kMaxDatagramSize && last.destination == destination;
 }
@@ -134,6 +135,7 @@ void UdpSender::flush() {
       sent_count = sendmmsg(socket, &headers_[index], headers_.size() - index, 0);
     }
     if (sent_count < 0) {
+      if (errno == EINVAL) max_segment_count_ = std::min(max_segment_count_, kPortableSegmentCount);
       send_segments_singly(socket, messages_[index++]);
     } else {
       index += sent_count;

@@ -72,7 +72,7 @@ class UdpSender final : public DatagramWriter {
   [[nodiscard]] static msghdr make_header(Message& message);
   void send_segments_singly(int socket, const Message& message);
 
-  bool use_gso_;
+  std::size_t max_segment_count_;
   std::array<FileDescriptor, 2> sockets_;
   std::unique_ptr<std::uint8_t[]> storage_;
   std::size_t used_size_ = 0;

@@ -38,6 +38,9 @@ struct LoadOptions {
   std::size_t lane_count = 64;
   bool use_gso = true;
   bool use_gro = true;
+  /// The sink polls on a timer, which adds up to 0.1 ms of latency. Otherwise it blocks, and over
+  /// loopback the router pays for waking it, as it would not for a next hop on another host.
+  bool is_sink_polling = true;
   /// Determines the contents of the packets, so that those of another run are not accepted.
   std::uint64_t seed = 0;
   ThreadPlacement generator;

@@ -2,6 +2,8 @@
 
 #include <sys/epoll.h>
 
+#include <thread>
+
 #include "io/clock.h"
 #include "io/files.h"
 #include "io/udp_batch.h"
@@ -11,6 +13,7 @@ namespace zanmere {
 namespace {
 
 constexpr int kStopCheckIntervalMs = 5;
+constexpr std::chrono::microseconds kPollInterval{30};
 /// With few exits, each gets several sockets, so that its senders reach different threads.
 constexpr std::size_t kSocketsPerThread = 8;
 
@@ -44,7 +47,7 @@ class Sink {
     UdpReceiver receiver;
     while (!stop_token.stop_requested()) {
       epoll_event event{};
-      if (epoll_wait(epoll_.get(), &event, 1, kStopCheckIntervalMs) <= 0) continue;
+      if (!wait_for_event(event)) continue;
       const auto& [descriptor, destination_index] = sockets_[event.data.u64];
       const std::span datagrams = receiver.receive_datagrams(descriptor.get());
       check_packets(encapsulator->extract_packets(destination_index, datagrams), destination_index,
@@ -60,6 +63,13 @@ class Sink {
   }
 
  private:
+  bool wait_for_event(epoll_event& event) const {
+    const bool is_polling = context_.options.is_sink_polling;
+    if (epoll_wait(epoll_.get(), &event, 1, is_polling ? 0 : kStopCheckIntervalMs) > 0) return true;
+    if (is_polling) std::this_thread::sleep_for(kPollInterval);
+    return false;
+  }
+
   void arm_socket(int operation, std::size_t index) {
     epoll_event event{EPOLLIN | EPOLLONESHOT, {.u64 = index}};
     check_system_call(epoll_ctl(epoll_.get(), operation, sockets_[index].descriptor.get(), &event),
