@@ -8,7 +8,6 @@
 
 #include "net/bytes.h"
 #include "net/datagram_writer.h"
-#include "net/ip_packet.h"
 
 // A kernel traversal costs as much as 100 tags, and GSO shares one only among datagrams of one size
 // and destination. These classes arrange a batch into such runs and keep each flow in order. They
@@ -70,33 +69,6 @@ template <typename Sealer>
 void write_bundles(std::span<const ByteView> packets, const Endpoint& destination,
                    std::size_t header_size, std::size_t bundle_size, DatagramWriter& writer,
                    const Sealer& seal) {
-  if (bundle_size != 0 && (kExperiment == 's' || kExperiment == 'p')) {
-    // One packet per datagram, sorted into runs of one size class like bare packets.
-    const auto get_size = [&](ByteView packet) {
-      const std::size_t size = header_size + packet.size();
-      return kExperiment == 's' ? size
-                                : std::max(size, std::min((size + 127) / 128 * 128, bundle_size));
-    };
-    static thread_local PacketQueues runs;
-    static thread_local std::uint64_t next_run = 1, by_size[2048], by_flow[2048];
-    const std::uint64_t first_run = next_run;
-    for (const ByteView packet : packets) {
-      Address source, target;
-      std::uint64_t& size_run = by_size[get_size(packet) % 2048];
-      std::uint64_t& flow_run = by_flow[parse_flow(packet, source, target) % 2048];
-      if (size_run < std::max(flow_run, first_run)) size_run = next_run++;
-      flow_run = size_run;
-      runs.add_packet(size_run - first_run, packet);
-    }
-    return runs.drain_queues([&](std::uint32_t, std::span<const ByteView> run) {
-      for (const ByteView packet : run) {
-        const std::span datagram = writer.append_datagram(destination, get_size(packet));
-        std::memset(mempcpy(datagram.data() + header_size, packet.data(), packet.size()), 0,
-                    datagram.size() - header_size - packet.size());
-        seal(datagram);
-      }
-    });
-  }
   while (!packets.empty()) {
     std::size_t count = 1;
     std::size_t size = header_size + packets.front().size();

@@ -1,10 +1,8 @@
 #include "io/udp_batch.h"
 
-#include <liburing.h>
 #include <netinet/udp.h>
 
 #include <cstring>
-#include <map>
 
 namespace zanmere {
 namespace {
@@ -25,74 +23,6 @@ constexpr std::size_t kMaxSegmentCount = 128;
 /// The limit of Linux before 6.9.
 constexpr std::size_t kPortableSegmentCount = 64;
 
-/// Multishot recvmsg into a ring of provided buffers.
-struct ReceiveRing {
-  static constexpr std::size_t kSlotSize = kReceiveSlotSize + 128;
-  explicit ReceiveRing(std::size_t buffer_count) : count(buffer_count) {
-    io_uring_queue_init(1024, &ring, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN);
-    io_uring_buf_ring_init(buffers);
-    io_uring_buf_reg registration{reinterpret_cast<std::uintptr_t>(buffers), 512};
-    if (io_uring_register_buf_ring(&ring, &registration, 0) != 0) std::abort();
-    for (std::size_t index = 0; index < count; ++index) used.push_back(index);
-  }
-
-  void receive(int socket, std::vector<ByteView>& datagrams) {
-    for (std::size_t index = 0; index < used.size(); ++index) {
-      // liburing 2.3 misplaces the flexible array `bufs` in C++.
-      io_uring_buf& entry = reinterpret_cast<io_uring_buf*>(buffers)[(buffers->tail + index) % 512];
-      entry.addr = reinterpret_cast<std::uintptr_t>(storage + used[index] * kSlotSize);
-      entry.len = kSlotSize;
-      entry.bid = used[index];
-    }
-    io_uring_buf_ring_advance(buffers, used.size());
-    used.clear();
-    if (!std::exchange(is_armed, true)) {
-      io_uring_sqe* entry = io_uring_get_sqe(&ring);
-      io_uring_prep_recvmsg_multishot(entry, socket, &header, 0);
-      entry->flags |= IOSQE_BUFFER_SELECT;
-      entry->buf_group = 0;
-    }
-    io_uring_submit_and_get_events(&ring);
-    unsigned head = 0, seen = 0;
-    io_uring_cqe* event = nullptr;
-    io_uring_for_each_cqe(&ring, head, event) {
-      ++seen;
-      is_armed = event->flags & IORING_CQE_F_MORE;
-      if (event->res < 0) continue;
-      auto* result = reinterpret_cast<io_uring_recvmsg_out*>(
-          storage + used.emplace_back(event->flags >> IORING_CQE_BUFFER_SHIFT) * kSlotSize);
-      ByteView bytes(static_cast<std::uint8_t*>(io_uring_recvmsg_payload(result, &header)),
-                     result->payloadlen);
-      unsigned size = bytes.size();
-      if (cmsghdr* control = io_uring_recvmsg_cmsg_firsthdr(result, &header))
-        std::memcpy(&size, CMSG_DATA(control), sizeof size);
-      for (; bytes.size() > size; bytes = bytes.subspan(size))
-        datagrams.push_back(bytes.first(size));
-      datagrams.push_back(bytes);
-    }
-    io_uring_cq_advance(&ring, seen);
-  }
-
-  std::size_t count;
-  io_uring ring{};
-  io_uring_buf_ring* buffers = static_cast<io_uring_buf_ring*>(std::aligned_alloc(4096, 8192));
-  std::uint8_t* storage = static_cast<std::uint8_t*>(std::malloc(count * kSlotSize));
-  msghdr header{.msg_controllen = CMSG_SPACE(sizeof(int))};
-  std::vector<unsigned> used;
-  bool is_armed = false;
-};
-
-bool is_uring_worker() {
-  static thread_local const bool result = [] {
-    char name[16];
-    if (kExperiment != 'u') return false;
-    usleep(2000);  // Lets the creator name the thread.
-    pthread_getname_np(pthread_self(), name, sizeof name);
-    return name[0] == 'w';
-  }();
-  return result;
-}
-
 }  // namespace
 
 UdpReceiver::UdpReceiver()
@@ -110,16 +40,8 @@ UdpReceiver::UdpReceiver()
 
 std::span<const ByteView> UdpReceiver::receive_datagrams(int socket) {
   datagrams_.clear();
-  if (is_uring_worker()) {
-    static thread_local std::map<int, ReceiveRing> rings;
-    static const int buffer_count = std::atoi(std::getenv("ZANMERE_EXPERIMENT") + 5);
-    rings.try_emplace(socket, buffer_count).first->second.receive(socket, datagrams_);
-    return datagrams_;
-  }
   std::size_t batch_size = 0;
-  for (std::size_t index = 0;
-       kExperiment == 'b' ? index < 32
-                          : index < kMaxReceiveMessageCount && batch_size < kReceiveBatchSize;) {
+  for (std::size_t index = 0; index < kMaxReceiveMessageCount && batch_size < kReceiveBatchSize;) {
     for (Slot& slot : slots_)
       slot.buffer = {&storage_[index++ * kReceiveSlotSize], kReceiveSlotSize};
     const std::size_t count =
@@ -149,7 +71,7 @@ void UdpReceiver::split_message(mmsghdr& message) {
 }
 
 UdpSender::UdpSender(const Address& source, bool use_gso)
-    : max_segment_count_(use_gso ? (kExperiment == 'g' ? 64 : kMaxSegmentCount) : 1),
+    : max_segment_count_(use_gso ? kMaxSegmentCount : 1),
       storage_(std::make_unique_for_overwrite<std::uint8_t[]>(kSendStorageSize)) {
   sockets_[static_cast<std::size_t>(source.family)] = open_sending_socket(source);
   messages_.reserve(kMaxSendMessageCount);
@@ -206,16 +128,6 @@ void UdpSender::flush() {
   if (messages_.empty()) return;
   const int socket = get_socket(messages_[0].destination.address.family);
   for (Message& message : messages_) headers_.push_back({make_header(message)});
-  if (is_uring_worker()) {
-    static thread_local io_uring ring;
-    if (ring.ring_fd == 0)
-      io_uring_queue_init(128, &ring, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN);
-    for (mmsghdr& header : headers_)
-      io_uring_prep_sendmsg(io_uring_get_sqe(&ring), socket, &header.msg_hdr, 0);
-    io_uring_submit_and_wait(&ring, headers_.size());
-    io_uring_cq_advance(&ring, headers_.size());
-    headers_.clear();
-  }
   for (std::size_t index = 0; index < headers_.size();) {
     int sent_count = -1;
     // An ICMP error about an earlier datagram makes one unrelated call fail.

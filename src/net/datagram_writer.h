@@ -1,16 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <cstdlib>
 #include <span>
 
 #include "net/address.h"
 
 namespace zanmere {
-
-/// The alternative that ZANMERE_EXPERIMENT selects: single, padded, uring, gso64 or batch32.
-inline const char kExperiment =
-    std::getenv("ZANMERE_EXPERIMENT") ? *std::getenv("ZANMERE_EXPERIMENT") : 0;
 
 constexpr std::size_t kMaxDatagramSize = 65'507;
 
