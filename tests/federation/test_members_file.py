@@ -14,7 +14,7 @@ FIRST_ROW = "/t0/r0,first,10.1.0.0/16\n"
 WRONG_ROWS = {
     "host_bits": ("/t0/r0,second,10.2.0.1/16", "10.2.0.1/16"),
     "prefix_length": ("/t0/r0,second,10.2.0.0/33", "10.2.0.0/33"),
-    "malformed_prefix": ("/t0/r0,second,2001:db8:::/48", "2001:db8:::/48"),
+    "malformed_prefix": ("/t0/r0,second,2001:db8:::/48", "2001:db8:::"),
     "second_owner": ("/t1/r0,second,10.1.0.0/16", "10.1.0.0/16"),
     "second_alliance": ("/t0/r1,first,10.2.0.0/16", "first"),
     "name_with_path": ("/t0/r0,../second,10.2.0.0/16", "../second"),

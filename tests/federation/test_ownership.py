@@ -68,7 +68,8 @@ def create_probe_flows(reference, members):
     for address, (owner, *covering_owners) in owners.items():
         partners = [other for other, names in owners.items()
                     if other.version == address.version and names[0] != owner]
-        partner = generator.choice(partners)
+        # A member that alone has addresses of this IP version sends to itself.
+        partner = generator.choice(partners or [address])
         partner_owner = owners[partner][0]
         for name in set(covering_owners) - {owner}:
             yield Flow(f"{address} from covering {name}", members[name].inside,
