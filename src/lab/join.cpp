@@ -119,16 +119,19 @@ class Join {
                       node_.alliance, node_.prefixes);
   }
 
+  [[nodiscard]] RouterDescriptor read_descriptor() const {
+    return describe_node(node_, read_identity(staging_.get_identity_directory(node_)));
+  }
+
   [[nodiscard]] bool is_saved() const {
-    const PublicKey key = describe_node(staging_, node_).signing_key;
+    const PublicKey key = read_descriptor().signing_key;
     return registries_.read_state(node_.alliance).find_router(key).has_value();
   }
 
   void add_member(bool is_retry) const try {
-    registries_.submit_changes(
-        node_.alliance,
-        {AddParticipant{node_.name, node_.prefixes, {describe_node(staging_, node_)}}},
-        ChangeOutcome::kSaved);
+    registries_.submit_changes(node_.alliance,
+                               {AddParticipant{node_.name, node_.prefixes, {read_descriptor()}}},
+                               ChangeOutcome::kSaved);
   } catch (const InputError&) {
     // The request of the earlier attempt may have been saved meanwhile.
     if (!is_retry || !is_saved()) throw;

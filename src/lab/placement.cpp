@@ -2,9 +2,6 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ip/udp.hpp>
 #include <random>
 #include <set>
 #include <sstream>
@@ -12,6 +9,7 @@
 #include "alliance/state.h"
 #include "io/csv_table.h"
 #include "io/random.h"
+#include "io/udp_socket.h"
 
 namespace zanmere {
 namespace {
@@ -46,21 +44,15 @@ void assign_clock_offsets(std::vector<LabNode>& nodes, NodeKind kind, const LabS
   }
 }
 
-template <typename Protocol>
-bool is_bound(boost::asio::io_context& context, const Endpoint& endpoint) {
-  const typename Protocol::endpoint address(
-      boost::asio::ip::make_address(to_string(endpoint.address)), endpoint.port);
-  boost::system::error_code error;
-  typename Protocol::socket(context, address.protocol()).bind(address, error);
-  return error == boost::asio::error::address_in_use;
+bool is_bound(const Endpoint& endpoint, int socket_type) {
+  const SocketAddress address = make_socket_address(endpoint);
+  const FileDescriptor probe(socket(address.generic.sa_family, socket_type, 0));
+  return bind(probe.get(), &address.generic, sizeof address) != 0 && errno == EADDRINUSE;
 }
 
 bool is_any_port_bound(Endpoint endpoint) {
-  boost::asio::io_context context;
   for (unsigned offset = 0; offset < kPortsPerNode; ++offset, ++endpoint.port) {
-    if (is_bound<boost::asio::ip::tcp>(context, endpoint) ||
-        is_bound<boost::asio::ip::udp>(context, endpoint))
-      return true;
+    if (is_bound(endpoint, SOCK_STREAM) || is_bound(endpoint, SOCK_DGRAM)) return true;
   }
   return false;
 }

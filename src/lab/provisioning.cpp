@@ -1,6 +1,5 @@
 #include "lab/provisioning.h"
 
-#include "io/identity.h"
 #include "io/public_files.h"
 #include "lab/member_namespace.h"
 #include "lab/parallel.h"
@@ -52,15 +51,11 @@ void write_config(const Lab& lab, const LabNode& node, Durability durability) {
 
 /// Returns the alliances with their replicas, borders and members.
 NewAlliances provision_nodes(const Lab& staging, std::span<const LabNode> nodes) {
-  std::vector<RouterDescriptor> descriptors(nodes.size());
-  run_in_parallel(nodes.size(), [&](std::size_t index) {
-    provision_node(staging, nodes[index], Durability::kBuffered);
-    descriptors[index] = describe_node(staging, nodes[index]);
-  });
   NewAlliances alliances;
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    const LabNode& node = nodes[index];
-    const RouterDescriptor& descriptor = descriptors[index];
+  // More threads would only contend for the locks of OpenSSL's key encoder.
+  for (const LabNode& node : nodes) {
+    const RouterDescriptor descriptor =
+        describe_node(node, provision_node(staging, node, Durability::kBuffered));
     NewAlliance& alliance = alliances[node.alliance];
     switch (node.kind) {
       case NodeKind::kReplica:
@@ -89,13 +84,13 @@ Lab locate_staging(const Path& directory, const LabSettings& settings, std::stri
   return {directory / fmt::format("{}.zanmere-staging", name), {.settings = settings}};
 }
 
-void provision_node(const Lab& staging, const LabNode& node, Durability durability) {
-  create_identity(staging.get_identity_directory(node), durability);
+Identity provision_node(const Lab& staging, const LabNode& node, Durability durability) {
+  Identity identity = create_identity(staging.get_identity_directory(node), durability);
   write_config(staging, node, durability);
+  return identity;
 }
 
-RouterDescriptor describe_node(const Lab& lab, const LabNode& node) {
-  const Identity identity = read_identity(lab.get_identity_directory(node));
+RouterDescriptor describe_node(const LabNode& node, const Identity& identity) {
   RouterDescriptor descriptor{.name = node.name,
                               .signing_key = identity.signing_key.public_key,
                               .exchange_key = identity.exchange_keys.back().public_key,

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "alliance/state.h"
+#include "io/identity.h"
 #include "lab/manifest.h"
 #include "lab/topology.h"
 
@@ -18,10 +19,10 @@ namespace zanmere {
                                  std::string_view name = {});
 
 /// Writes the identity and the configuration of `node`.
-void provision_node(const Lab& staging, const LabNode& node, Durability durability);
+Identity provision_node(const Lab& staging, const LabNode& node, Durability durability);
 
-/// Returns the public keys and endpoints of a provisioned node.
-[[nodiscard]] RouterDescriptor describe_node(const Lab& lab, const LabNode& node);
+/// Returns the public keys and endpoints of `node`.
+[[nodiscard]] RouterDescriptor describe_node(const LabNode& node, const Identity& identity);
 
 /// Provisions `nodes`, which are those of `topology`, and writes the public file and first ledger
 /// of each alliance. The uppermost alliance starts without a parent.
