@@ -42,6 +42,7 @@ void dispatch_command(const std::vector<std::string>& arguments) {
   add_alliance_commands(app, registry_options);
   add_member_commands(app, registry_options);
   add_prefix_commands(app, registry_options);
+  add_lab_commands(app);
 
   try {
     app.parse(std::vector(arguments.rbegin(), arguments.rend()));

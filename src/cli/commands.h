@@ -40,5 +40,7 @@ void add_member_commands(CLI::App& app, RegistryOptions& options);
 void add_prefix_commands(CLI::App& app, RegistryOptions& options);
 void add_router_administration_commands(CLI::App& app, RegistryOptions& options);
 void add_registry_commands(CLI::App& app, RegistryOptions& options);
+void add_lab_commands(CLI::App& app);
+void add_load_command(CLI::App& lab);
 
 }  // namespace zanmere

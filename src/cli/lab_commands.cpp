@@ -1,0 +1,243 @@
+#include <fmt/core.h>
+
+#include <set>
+
+#include "cli/command_line.h"
+#include "cli/lab_reports.h"
+#include "cli/output.h"
+#include "cli/registry_group.h"
+#include "lab/attachment.h"
+#include "lab/creation.h"
+#include "lab/directory_lock.h"
+#include "lab/join.h"
+#include "lab/placement.h"
+#include "lab/processes.h"
+#include "lab/registries.h"
+#include "lab/status.h"
+
+namespace zanmere {
+namespace {
+
+constexpr std::string_view kProgram = "/proc/self/exe";
+constexpr double kStartTimeoutSeconds = 180;
+
+/// Each command uses some of the fields.
+struct LabArguments {
+  Path directory;
+  std::optional<std::string> shape;
+  std::optional<Path> members_file;
+  std::optional<Path> hosts_file;
+  LabSettings settings;
+  std::string name;
+  std::string alliance;
+  std::vector<std::string> prefixes;
+  bool include_all_hosts = false;
+  RegistryOptions options;
+
+  [[nodiscard]] Duration get_timeout() const {
+    return std::chrono::duration_cast<Duration>(
+        std::chrono::duration<double>(options.timeout_seconds));
+  }
+};
+
+/// Adds a command whose first argument is the lab directory.
+std::pair<CLI::App&, LabArguments&> add_lab_command(
+    CLI::App& group, const std::string& name, const std::string& description,
+    const std::function<void(const LabArguments&)>& run) {
+  auto result =
+      add_command<LabArguments>(group, name, description, [run](const LabArguments& arguments) {
+        try {
+          run(arguments);
+        } catch (const IncompleteError& error) {
+          throw CommandError(
+              ExitStatus::kIncomplete,
+              fmt::format("timed out: {}\nTo retry safely, repeat the command", error.what()));
+        }
+      });
+  result.first.add_option("DIR", result.second.directory, "The lab's directory")->required();
+  return result;
+}
+
+void add_specification_options(CLI::App& command, LabArguments& arguments) {
+  CLI::Option* shape =
+      command
+          .add_option("--shape", arguments.shape,
+                      "T top-level alliances, R regions in each and M members in each")
+          ->type_name("TxRxM");
+  command
+      .add_option("--members", arguments.members_file,
+                  "CSV file with the columns alliance, member and prefix")
+      ->type_name("FILE")
+      ->excludes(shape);
+  const auto add_setting = [&](const char* name, auto& value, const char* description) {
+    return command.add_option(name, value, description)->type_name("N")->capture_default_str();
+  };
+  LabSettings& settings = arguments.settings;
+  add_setting("--borders", settings.border_count, "Border routers per alliance")
+      ->check(CLI::Range(1, 16));
+  add_setting("--workers", settings.worker_count, "Packet workers per router")
+      ->check(CLI::Range(1, 64));
+  add_setting("--skew-ms", settings.skew_ms, "Spread clock offsets from -N/2 to +N/2")
+      ->check(CLI::Range(0, 3'600'000));
+  add_setting("--seed", settings.seed, "Decides which node gets which clock offset");
+  add_setting("--first-port", settings.first_port, "Lowest port to use")
+      ->check(CLI::Range(1024, 32'767));
+}
+
+LabSpecification read_specification(const LabArguments& arguments) {
+  if (arguments.shape) return {generate_topology(*arguments.shape), arguments.settings};
+  if (arguments.members_file) return {read_topology(*arguments.members_file), arguments.settings};
+  throw CommandError(ExitStatus::kUsageError, "--shape or --members is required to create a lab");
+}
+
+void run_create(const LabArguments& arguments) {
+  const LabSpecification specification = read_specification(arguments);
+  const std::string directory = arguments.directory;
+  if (arguments.hosts_file) {
+    create_distributed_lab(directory, specification, read_hosts_file(*arguments.hosts_file));
+    fmt::print("Copy {}/ADDRESS to each host, and start it there with `zanmere lab up`\n",
+               directory);
+  } else {
+    create_lab(directory, specification);
+    fmt::print("Start the lab with `zanmere lab up {}`\n", directory);
+  }
+}
+
+void define_create(CLI::App& group) {
+  auto [command, arguments] = add_lab_command(
+      group, "create", "Write a lab, for one host or several, and start nothing", run_create);
+  add_specification_options(command, arguments);
+  command
+      .add_option("--hosts", arguments.hosts_file,
+                  "One IP address per line; writes DIR/ADDRESS for each")
+      ->type_name("FILE");
+}
+
+void run_up(const LabArguments& arguments) {
+  const bool is_resumption =
+      !arguments.shape && !arguments.members_file && arguments.settings == LabSettings();
+  Lab lab = is_resumption ? locate_lab(arguments.directory)
+                          : create_lab(arguments.directory, read_specification(arguments));
+  {
+    const FileDescriptor lock = lock_lab(lab);
+    start_nodes(lab, lab.list_local_nodes(), kProgram);
+  }
+  const std::vector<LabNode> nodes = lab.list_local_nodes();
+  wait_until_ready(lab, nodes, arguments.get_timeout(), report_progress);
+  fmt::print("{} is up: {} nodes on {}\n", arguments.directory.string(), nodes.size(),
+             to_string(lab.manifest.local_host));
+}
+
+void define_up(CLI::App& group) {
+  auto [command, arguments] = add_lab_command(
+      group, "up", "Create or resume a lab, and wait until every node is ready", run_up);
+  add_specification_options(command, arguments);
+  arguments.options.timeout_seconds = kStartTimeoutSeconds;
+  add_timeout_option(command, arguments.options);
+}
+
+void run_status(const LabArguments& arguments) {
+  const Lab lab = read_lab(arguments.directory);
+  print_lab_status(lab, arguments.include_all_hosts ? lab.manifest.nodes : lab.list_local_nodes(),
+                   arguments.options.use_json);
+}
+
+void define_status(CLI::App& group) {
+  auto [command, arguments] = add_lab_command(group, "status", "Show every node", run_status);
+  command.add_flag("--json", arguments.options.use_json, "Print the result as JSON");
+  command.add_flag("--all-hosts", arguments.include_all_hosts, "Include the nodes of other hosts");
+}
+
+void run_start(const LabArguments& arguments) {
+  Lab lab = locate_lab(arguments.directory);
+  const FileDescriptor lock = lock_lab(lab);
+  restart_node(lab, lab.get_local_node(arguments.name), kProgram);
+}
+
+void define_start(CLI::App& group) {
+  auto [command, arguments] = add_lab_command(
+      group, "start", "Start a dead node, without waiting for readiness", run_start);
+  command.add_option("NODE", arguments.name, "Name of the node")->required();
+}
+
+void run_join(const LabArguments& arguments) {
+  std::set<Prefix> prefixes;
+  for (const std::string& text : arguments.prefixes) prefixes.insert(parse_prefix(text));
+  const MemberRecord member{.alliance = parse_alliance_path(arguments.alliance),
+                            .name = arguments.name,
+                            .prefixes = {prefixes.begin(), prefixes.end()}};
+  fmt::print("Added {}\n", describe_member(join_member(arguments.directory, member, kProgram,
+                                                       arguments.get_timeout())));
+}
+
+void define_join(CLI::App& group) {
+  auto [command, arguments] =
+      add_lab_command(group, "join", "Add a member and start its router", run_join);
+  command.add_option("MEMBER", arguments.name, "Name of the member")->required();
+  command.add_option("--alliance", arguments.alliance, "Such as /t0/r1")
+      ->type_name("PATH")
+      ->required();
+  add_list_option(command, "--prefix", arguments.prefixes,
+                  "A prefix to delegate and register (default: free address space)")
+      ->type_name("PREFIX");
+  add_timeout_option(command, arguments.options);
+}
+
+void run_attach(const LabArguments& arguments) {
+  const std::string alliance = parse_alliance_path(arguments.alliance);
+  if (arguments.members_file) {
+    create_alliance(arguments.directory, alliance, *arguments.members_file, kProgram,
+                    arguments.get_timeout());
+  }
+  attach_alliance(arguments.directory, alliance, arguments.get_timeout());
+  fmt::print("Attached alliance {}\n", alliance);
+}
+
+void define_attach(CLI::App& group) {
+  auto [command, arguments] = add_lab_command(
+      group, "attach", "Attach a new or removed alliance to the running federation", run_attach);
+  command.add_option("PATH", arguments.alliance, "The alliance, such as /t0/r2")->required();
+  command
+      .add_option("--members", arguments.members_file,
+                  "First create the alliance from this CSV file")
+      ->type_name("FILE");
+  add_timeout_option(command, arguments.options);
+}
+
+void define_admin(CLI::App& group) {
+  const auto run_admin = [&group](const LabArguments& arguments) {
+    const Lab lab = locate_lab(arguments.directory);
+    const std::string alliance = parse_alliance_path(arguments.alliance);
+    lab.require_alliance(alliance);
+    run_administration_command(lab.get_alliance_file(alliance), lab.get_administrator_directory(),
+                               group.get_subcommand("admin")->remaining());
+  };
+  auto [command, arguments] =
+      add_lab_command(group, "admin", "Run an administration command in one alliance", run_admin);
+  command.add_option("PATH", arguments.alliance, "The alliance, followed by the command")
+      ->required();
+  command.prefix_command()->footer("Example: zanmere lab admin DIR /t0/r1 member list --json");
+}
+
+void run_down(const LabArguments& arguments) {
+  Lab lab = locate_lab(arguments.directory);
+  const FileDescriptor lock = lock_lab(lab);
+  stop_nodes(lab, lab.list_local_nodes());
+}
+
+}  // namespace
+
+void add_lab_commands(CLI::App& app) {
+  CLI::App& group = add_group(app, "lab", "Run a federation of real processes for tests");
+  define_up(group);
+  define_create(group);
+  define_status(group);
+  define_start(group);
+  define_join(group);
+  define_attach(group);
+  define_admin(group);
+  add_load_command(group);
+  add_lab_command(group, "down", "Stop every process of the lab and keep its data", run_down);
+}
+
+}  // namespace zanmere
