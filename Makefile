@@ -8,7 +8,7 @@ TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) '*' 3 / 4 + 2)
 HEAVY_TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) / 8 + 1)
 PYTEST := $(PYTHON) -m pytest
 
-.PHONY: build build-sanitized build-tsan setup setup-test lint bench clean
+.PHONY: build build-sanitized build-tsan setup setup-test lint demo bench bench-scale clean
 .PHONY: test test-unit test-release test-asan test-tsan test-long
 .NOTPARALLEL:
 
@@ -55,6 +55,13 @@ test-tsan: build-tsan setup-test
 # These tests assert loss limits at high rates, so each needs idle cores.
 test-long: build setup-test
 	$(PYTEST) -n $(HEAVY_TEST_PROCESS_COUNT) -m long -rP
+
+LAB ?= --shape 5x12x50
+bench-scale: build
+	$(PYTHON) -m bench.scale --output build/bench-scale.json $(if $(CHURN),--churn $(CHURN)) $(LAB)
+
+demo: build
+	@$(PYTHON) -u -m scripts.demo
 
 clean:
 	rm -rf build

@@ -1,0 +1,33 @@
+"""Address space for joins that neither routing tables nor generated labs use."""
+
+import ipaddress
+from pathlib import PurePosixPath
+
+from scripts.lab_client import CommandError, Lab, wait_until
+
+BLOCKS = zip(ipaddress.ip_network("100.64.0.0/10").subnets(new_prefix=18),
+             ipaddress.ip_network("fc00::/16").subnets(new_prefix=32))
+PORTABLE_PREFIXES = ipaddress.ip_network("198.18.0.0/15").subnets(new_prefix=24)
+
+
+def allocate_portable_prefix() -> str:
+    """Returns a prefix that no alliance has, and that touches no earlier result."""
+    next(PORTABLE_PREFIXES)
+    return str(next(PORTABLE_PREFIXES))
+
+
+def try_adding_prefixes(lab: Lab, alliance: PurePosixPath, prefixes: tuple[object, ...]) -> bool:
+    try:
+        lab.administer(str(alliance.parent), "prefix", "add", alliance.name, *prefixes)
+    except CommandError as error:
+        if "not yet settled" not in str(error):
+            raise
+        return False
+    return True
+
+
+def delegate_block(lab: Lab, alliance: str) -> None:
+    """Gives `alliance` room for 64 joins."""
+    path, block = PurePosixPath(alliance), next(BLOCKS)
+    for level in [*reversed(path.parents), path][1:]:
+        wait_until(lambda: try_adding_prefixes(lab, level, block), f"{level} has the block")
