@@ -1,0 +1,92 @@
+#include "io/udp_batch.h"
+
+#include <gtest/gtest.h>
+
+#include "support/loopback.h"
+
+namespace zanmere {
+namespace {
+
+class UdpBatchTest : public testing::Test {
+ protected:
+  /// Returns a receiving socket on a free loopback port, and stores that port in `endpoint`.
+  static FileDescriptor open_socket(Endpoint& endpoint) {
+    FileDescriptor result = std::move(open_receiving_sockets(endpoint, 1, true).front());
+    SocketAddress address{};
+    socklen_t size = sizeof address;
+    check_system_call(getsockname(result.get(), &address.generic, &size), "getsockname");
+    endpoint.port = ntohs(address.ipv4.sin_port);
+    return result;
+  }
+
+  void append_datagrams(std::size_t count, std::size_t size) {
+    for (std::size_t index = 0; index < count; ++index) {
+      const Bytes& datagram = expected.emplace_back(size, expected.size());
+      std::ranges::copy(datagram, sender.append_datagram(destination, size).begin());
+    }
+  }
+
+  void expect_delivery() {
+    sender.flush();
+    UdpReceiver receiver;
+    std::vector<Bytes> received;
+    wait_until([&] {
+      for (const ByteView datagram : receiver.receive_datagrams(socket.get())) {
+        received.emplace_back(datagram.begin(), datagram.end());
+      }
+      return received.size() >= expected.size();
+    });
+    EXPECT_EQ(received, expected);
+  }
+
+  Endpoint destination{parse_address("127.0.0.1")};
+  FileDescriptor socket = open_socket(destination);
+  UdpSender sender{destination.address, true};
+  std::vector<Bytes> expected;
+};
+
+TEST_F(UdpBatchTest, KeepsBoundariesOfMixedSizes) {
+  for (const std::size_t size : {576, 64, 1400, 1399, 20}) append_datagrams(3, size);
+  append_datagrams(300, 64);
+  expect_delivery();
+}
+
+TEST_F(UdpBatchTest, ReceivesLargestGroBatchAndDatagram) {
+  append_datagrams(50, kMaxDatagramSize / 50);
+  append_datagrams(1, kMaxDatagramSize);
+  expect_delivery();
+}
+
+TEST_F(UdpBatchTest, LosesNothingIfGsoIsRefused) {
+  // Without checksums, the kernel refuses GSO with EINVAL.
+  const int is_enabled = 1;
+  ASSERT_EQ(setsockopt(sender.get_socket(Family::kIpv4), SOL_SOCKET, SO_NO_CHECK, &is_enabled,
+                       sizeof is_enabled),
+            0);
+  append_datagrams(40, 1000);
+  append_datagrams(1, 500);
+  expect_delivery();
+}
+
+TEST_F(UdpBatchTest, UnreachablePeerCostsOtherPeersNothing) {
+  Endpoint closed_endpoint{destination.address};
+  open_socket(closed_endpoint);
+  for (int round = 0; round < 20; ++round) {
+    sender.append_datagram(closed_endpoint, 1).front() = 0;
+    append_datagrams(2, 64);
+  }
+  expect_delivery();
+  EXPECT_EQ(read_unreachable_endpoint(sender.get_socket(Family::kIpv4)), closed_endpoint);
+}
+
+TEST_F(UdpBatchTest, ReportsKernelDrops) {
+  const int buffer_size = 4096;
+  ASSERT_EQ(setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &buffer_size, sizeof buffer_size), 0);
+  EXPECT_EQ(read_drop_count(socket.get()), 0);
+  append_datagrams(500, 1400);
+  sender.flush();
+  EXPECT_TRUE(wait_until([&] { return read_drop_count(socket.get()) > 0; }));
+}
+
+}  // namespace
+}  // namespace zanmere
