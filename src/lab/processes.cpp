@@ -76,8 +76,10 @@ void execute_node(std::span<const FileDescriptor> files, const char* const* argu
   }
 }
 
-/// Returns once the process holds the node's lock, which `posix_spawn` could not take.
-void spawn_node(const Lab& lab, const LabNode& node, const Path& program) {
+/// Forks, because `posix_spawn` could not take the node's lock. A child that fails writes its
+/// `errno` to `error_writer`.
+void fork_node(const Lab& lab, const LabNode& node, const Path& program,
+               const FileDescriptor& error_writer) {
   if (has_namespace(lab, node)) create_namespace(lab, node);
   const Path program_file = canonical(program);
   const Path config_file = lab.get_config_file(node);
@@ -89,18 +91,24 @@ void spawn_node(const Lab& lab, const LabNode& node, const Path& program) {
                          open_file(lab.get_log_file(node), kLogFlags),
                          open_file(lab.get_log_file(node), kLogFlags),
                          open_file(get_lock_file(lab, node), O_WRONLY | O_CREAT)};
+  if (check_system_call(fork(), "fork") != 0) return;
+  execute_node(files, arguments.data());
+  const int error = errno;
+  std::ignore = write(error_writer.get(), &error, sizeof error);
+  _exit(EXIT_FAILURE);
+}
+
+/// Returns once every process holds its node's lock. It waits once for all children, because on a
+/// busy machine each wait lasts until the scheduler has run the child.
+void spawn_nodes(const Lab& lab, std::span<const LabNode> nodes, const Path& program) {
   std::array<int, 2> error_pipe{};
   check_system_call(pipe2(error_pipe.data(), O_CLOEXEC), "pipe2");
   const FileDescriptor error_reader(error_pipe[0]);
-  int error = 0;
-  if (const FileDescriptor error_writer(error_pipe[1]); check_system_call(fork(), "fork") == 0) {
-    execute_node(files, arguments.data());
-    error = errno;
-    std::ignore = write(error_writer.get(), &error, sizeof error);
-    _exit(EXIT_FAILURE);
+  for (const FileDescriptor error_writer(error_pipe[1]); const LabNode& node : nodes) {
+    fork_node(lab, node, program, error_writer);
   }
-  if (read(error_reader.get(), &error, sizeof error) > 0) {
-    throw std::system_error(error, std::generic_category(), "cannot start node " + node.name);
+  if (int error = 0; read(error_reader.get(), &error, sizeof error) > 0) {
+    throw std::system_error(error, std::generic_category(), "cannot run " + program.string());
   }
 }
 
@@ -122,7 +130,7 @@ void start_nodes(const Lab& lab, std::span<const LabNode> nodes, const Path& pro
                        [&](const LabNode& node) { return !find_process(lab, node); });
   check_resources(lab, dead_nodes);
   std::ranges::stable_sort(dead_nodes, {}, &LabNode::kind);
-  for (const LabNode& node : dead_nodes) spawn_node(lab, node, program);
+  spawn_nodes(lab, dead_nodes, program);
 }
 
 void restart_node(const Lab& lab, const LabNode& node, const Path& program) {
@@ -130,7 +138,7 @@ void restart_node(const Lab& lab, const LabNode& node, const Path& program) {
   if (process && !wait_for_exit(*process, read_clocks().boot + kRestartTimeout)) {
     throw InputError("node {} is already running", node.name);
   }
-  spawn_node(lab, node, program);
+  spawn_nodes(lab, {&node, 1}, program);
 }
 
 void stop_nodes(const Lab& lab, std::span<const LabNode> nodes) {
