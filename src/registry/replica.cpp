@@ -117,7 +117,9 @@ BootTime Replica::poll(Instant now) {
 void Replica::update_roles() {
   const Ledger& ledger = context_.ledger;
   if (std::exchange(roles_version_, ledger.state.version) == ledger.state.version) return;
-  mesh_.adopt_descriptor(ledger.state.get_descriptor());
+  // A new replica's first snapshot can predate its appointment, and must not retire it.
+  was_listed_ |= ledger.state.replicas[slot_].key == own_key_;
+  if (was_listed_) mesh_.adopt_descriptor(ledger.state.get_descriptor());
   // Inside the restart gate only the snapshot is applied, so it must name the current replicas.
   if (std::exchange(has_new_replica_, false)) consensus_.request_snapshot();
   context_.roles = list_client_roles(ledger.state);

@@ -73,6 +73,8 @@ class Replica final : public ControlNode, private ConsensusHost {
   ClientTable<Session> clients_;
   Version roles_version_;
   bool has_new_replica_ = false;
+  /// Whether any ledger of this process has listed `own_key_`.
+  bool was_listed_ = false;
   std::uint64_t term_ = 0;
 };
 

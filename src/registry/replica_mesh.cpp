@@ -35,6 +35,10 @@ void ReplicaMesh::adopt_descriptor(const AllianceDescriptor& descriptor) {
     close_connection(peers_[slot].incoming);
     peers_[slot] = {};
     consensus_.forget_replica(slot);
+    // The third replica must have left the old one too before it answers the restart gate.
+    for (const Peer& peer : peers_) {
+      if (peer.outgoing) send_hello(*peer.outgoing);
+    }
   }
 }
 
