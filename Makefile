@@ -8,8 +8,8 @@ TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) '*' 3 / 4 + 2)
 HEAVY_TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) / 8 + 1)
 PYTEST := $(PYTHON) -m pytest
 
-.PHONY: build build-sanitized build-tsan setup setup-test lint demo bench bench-scale clean
-.PHONY: test test-unit test-release test-asan test-tsan test-long
+.PHONY: build build-sanitized build-tsan setup setup-test lint demo fuzz bench bench-scale clean
+.PHONY: test test-unit test-simulation test-release test-asan test-tsan test-long
 .NOTPARALLEL:
 
 build: setup
@@ -34,7 +34,7 @@ setup-test:
 lint: build setup-test
 	scripts/lint.sh
 
-test: lint test-unit test-release test-asan test-tsan
+test: lint test-unit test-simulation test-release test-asan test-tsan
 
 test-unit: build-sanitized
 	ctest --test-dir build/asan --output-on-failure -j $(CORE_COUNT)
@@ -42,6 +42,10 @@ test-unit: build-sanitized
 bench: build
 	build/bin/zanmere-bench workloads --output build/bench.json $(if $(filter 1,$(QUICK)),--quick) \
 		$(if $(WORKLOAD),--workload "$(WORKLOAD)") $(if $(DATA),--data "$(DATA)")
+
+test-simulation: build
+	cmake --build build --target simulation
+	ctest --test-dir build --output-on-failure -j $(CORE_COUNT) -R simulation
 
 test-release: build setup-test
 	$(PYTEST) -n $(TEST_PROCESS_COUNT) -m 'not long'
@@ -62,6 +66,14 @@ bench-scale: build
 
 demo: build
 	@$(PYTHON) -u -m scripts.demo
+
+# Runs all fuzzers in parallel. An input that causes a failure is saved in build/fuzz/bin.
+FUZZ_SECONDS ?= 600
+fuzz: setup
+	@scripts/install-packages.sh scripts/packages-fuzz.txt
+	CXX=clang++ cmake -S . -B build/fuzz -G Ninja -DSANITIZE=address,undefined,fuzzer-no-link \
+	  -DFUZZ_SECONDS=$(FUZZ_SECONDS)
+	cmake --build build/fuzz --target fuzz
 
 clean:
 	rm -rf build

@@ -12,3 +12,6 @@ foreach(module ${MODULES})
     add_test(NAME ${module} COMMAND ${module}_test)
   endif()
 endforeach()
+
+add_subdirectory(simulation)
+add_subdirectory(fuzz)

@@ -1,0 +1,52 @@
+// The TOML files of nodes and organisations.
+
+#include <map>
+
+#include "fuzz/fuzzer.h"
+#include "io/public_files.h"
+#include "registry/replica_config.h"
+#include "router/router_config.h"
+
+namespace zanmere::fuzz {
+
+std::vector<Bytes> make_seeds() {
+  const Endpoint endpoint = parse_endpoint("192.0.2.1:4000");
+  const NodeConfig node{"/identity", "/data", "/alliance.toml", endpoint};
+  std::vector<Bytes> seeds;
+  const auto add_seed = [&](auto write_value, const auto& value) {
+    const Path& path = write_input_file({});
+    write_value(path, value, Durability::kBuffered);
+    seeds.push_back(encode_texts({read_file(path)})[0]);
+  };
+  add_seed(write_replica_config, ReplicaConfig{node, endpoint});
+  add_seed(write_router_config,
+           RouterConfig{node, BorderConfig{"/parent.toml", endpoint}, {.outside = endpoint}});
+  add_seed(write_router_config,
+           RouterConfig{.node = node,
+                        .data_plane = {.outside = endpoint,
+                                       .member = MemberEndpoints{endpoint, endpoint, endpoint}},
+                        .options = {{parse_prefix("192.0.2.0/24")}}});
+  ReplicaSet replicas;
+  for (std::uint8_t number = 1; ServerAddress & replica : replicas)
+    replica = {{number}, {endpoint.address, number++}};
+  add_seed(write_alliance_file, AllianceDescriptor{{1}, "alliance", {1, 1}, replicas});
+  add_seed(write_router_file, RouterDescriptor{"router", {1}, {2}, endpoint, endpoint});
+  add_seed(write_replica_file, replicas[0]);
+  add_seed(write_administrator_file, PublicKey{1});
+  return seeds;
+}
+
+void run_input(ByteView input) {
+  static const std::map<std::string_view, std::function<void(const Path&)>> readers{
+      {kReplicaConfigFormat, read_replica_config},
+      {kRouterConfigFormat, read_router_config},
+      {"zanmere-alliance/1", read_alliance_file},
+      {"zanmere-router/1", read_router_file},
+      {"zanmere-replica/1", read_replica_file},
+      {"zanmere-administrator/1", read_administrator_file}};
+  const Path& path = write_input_file(input);
+  if (const auto reader = readers.find(read_toml_format(path)); reader != readers.end())
+    reader->second(path);
+}
+
+}  // namespace zanmere::fuzz

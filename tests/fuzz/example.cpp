@@ -1,0 +1,53 @@
+#include "fuzz/example.h"
+
+namespace zanmere::fuzz {
+
+std::vector<Bytes> Example::make_messages() const {
+  const AllianceState& state = root.get_state();
+  const std::string& name = child.descriptor.name;
+  const Prefix prefix = state.participants[1].prefixes[0];
+  const Endpoint endpoint = border.get_address().endpoint;
+  const RouterDescriptor router{"new", {1}, {2}, parse_endpoint("192.0.2.2:1"), endpoint};
+  const Change changes[] = {
+      AddParticipant{"new", {simulation::make_block_prefix(1)}, {router}, {{3}, {4}, {5}}},
+      RemoveParticipant{name},
+      UpdatePrefixes{name, PrefixAction::kRemove, {prefix}},
+      ReleasePrefix{prefix},
+      RotateSeed{name},
+      AddRouter{name, router},
+      RevokeRouter{border.name},
+      UpdateRouter{border.name, PublicKey{6}, endpoint, endpoint, false},
+      DeclareWitness{border.name},
+      AddAdministrator{{"new", {7}, name}},
+      RevokeAdministrator{"new"},
+      ReplaceReplica{1, {{8}, endpoint}},
+      AttachParent{child.descriptor},
+      DetachParent{},
+  };
+  const Message messages[] = {
+      Watch{state.id},
+      make_update(*sign_state(state, root.replicas[0]->key), nullptr),
+      Confirmation{1},
+      Acknowledgement{state.version, 1},
+      LeaseRequest{1},
+      LeaseReply{1, {}, state.version},
+      Revocation{state.version},
+      ChildReport{state.version, state.version, state.participants[1].replica_keys,
+                  RangeSet(prefix)},
+      ReplicaHello{root.descriptor},
+      ConsensusMessage{},
+      Redirect{state.replicas[0]},
+      AccessDenied{},
+      ChangeReply{},
+      LedgerRequest{true},
+      LedgerReply{},
+  };
+  std::vector<Bytes> encodings;
+  for (const Message& message : messages) encodings.push_back(encode_message(message));
+  for (const Change& change : changes) {
+    encodings.push_back(encode_message(ChangeRequest{std::to_string(change.index()), {change}}));
+  }
+  return encodings;
+}
+
+}  // namespace zanmere::fuzz

@@ -1,0 +1,19 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+# Objects precede libraries in a link, so those of fast_keys.cpp replace the real functions.
+add_library(simulation_core OBJECT EXCLUDE_FROM_ALL ${sources})
+target_include_directories(simulation_core PUBLIC ..)
+target_link_libraries(simulation_core zanmere_registry)
+
+add_executable(simulation EXCLUDE_FROM_ALL main.cpp)
+target_link_libraries(simulation simulation_core)
+add_dependencies(unit_tests simulation)
+
+# Several tests, so that CTest runs them in parallel. A schedule is far slower under sanitizers.
+set(schedule_count 50)
+if(SANITIZE)
+  set(schedule_count 1)
+endif()
+foreach(seed RANGE 0 750 50)
+  add_test(NAME simulation_${seed} COMMAND simulation --seed ${seed} --count ${schedule_count})
+endforeach()

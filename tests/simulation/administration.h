@@ -1,0 +1,55 @@
+#pragma once
+
+#include "simulation/federation.h"
+
+namespace zanmere::simulation {
+
+/// Makes random changes as operators would, and checks the registries' replies against P3.
+class Administration {
+ public:
+  explicit Administration(Federation& federation)
+      : federation_(federation), scheduler_(federation.scheduler) {}
+
+  void start_random_operation();
+  /// Checks that a linearizable read has every saved request exactly once, and no refused one.
+  void check_read(Alliance& alliance);
+  /// Stops removed borders and declares them switched off, in case a confirmation waits for them.
+  void switch_off_removed_routers();
+
+ private:
+  using Continuation = std::function<void()>;
+
+  /// Calls `continuation` once the change has `status` or a later one.
+  void submit_change(Alliance& alliance, const Change& change, Continuation continuation = {},
+                     ChangeStatus status = ChangeStatus::kComplete);
+  void record_outcome(const Alliance& alliance, const std::string& key, const ChangeReply& reply);
+
+  /// Delegates `prefix` at each level from the root down to `alliance`.
+  void delegate_prefix(Alliance& alliance, const Prefix& prefix, const Continuation& continuation);
+  void add_prefix(Alliance& alliance, const std::string& participant, const Prefix& prefix,
+                  const Continuation& continuation = {});
+  /// Withdraws a prefix, and then releases it or gives it to a participant of any alliance.
+  void move_prefix(Alliance& alliance, const Participant& participant);
+  void toggle_exclusion(Alliance& alliance, const Participant& participant);
+  void join_member(Alliance& alliance);
+  void remove_participant(Alliance& alliance, const Participant& participant);
+  void add_router(Alliance& alliance, const Participant& participant);
+  void revoke_router(RouterHost& router);
+  void rotate_key(RouterHost& router);
+  void switch_off_witness(RouterHost& router);
+  void replace_replica(Alliance& alliance);
+  /// Waits until the replacement `host` is ready, and then updates `alliance`.
+  void finish_replacement(Alliance& alliance, std::size_t slot, ReplicaHost& host);
+
+  [[nodiscard]] Prefix draw_prefix();
+  /// Returns a participant other than the edge, or null.
+  [[nodiscard]] const Participant* draw_participant(const Alliance& alliance);
+  [[nodiscard]] Alliance& get_child(const Participant& participant) const;
+
+  Federation& federation_;
+  Scheduler& scheduler_;
+  /// By idempotency key: the revision of each saved request, and zero for a refused one.
+  std::map<const Alliance*, std::map<std::string, Revision>> outcomes_;
+};
+
+}  // namespace zanmere::simulation

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "alliance/messages.h"
+#include "simulation/host.h"
+
+namespace zanmere::simulation {
+
+/// An administrator. It repeats each request at random replicas until it has a final reply, so
+/// requests are duplicated and overtake each other.
+class ClientHost final : public Host, private ControlNode {
+ public:
+  /// Takes a `ChangeReply` or `LedgerReply` and returns whether it is final.
+  using ReplyHandler = std::function<bool(const Message&)>;
+
+  /// `replicas` is a reference to the alliance's current replicas.
+  ClientHost(Network& network, std::string host_name, const ReplicaSet& replicas)
+      : Host(network, std::move(host_name)), replicas_(replicas) {}
+
+  void send_request(const Message& request, ReplyHandler handle_reply);
+  [[nodiscard]] bool is_idle() const { return calls_.empty(); }
+
+ private:
+  struct Call {
+    Bytes request;
+    ReplyHandler handle_reply;
+    ConnectionId connection{};
+    BootTime retry_time;
+  };
+
+  ControlNode& create_node() override { return *this; }
+  void handle_accept(ConnectionId, const PublicKey&, Instant) override {}
+  void handle_message(ConnectionId connection, ByteView bytes, Instant now) override;
+  void handle_close(ConnectionId connection, Instant now) override;
+  BootTime poll(Instant now) override;
+
+  const ReplicaSet& replicas_;
+  std::list<Call> calls_;
+};
+
+}  // namespace zanmere::simulation

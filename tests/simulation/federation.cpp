@@ -1,0 +1,87 @@
+#include "simulation/federation.h"
+
+#include <bit>
+
+#include "simulation/invariants.h"
+
+namespace zanmere::simulation {
+
+Prefix make_block_prefix(unsigned block, unsigned block_count) {
+  const Address address{Family::kIpv4, 0x0A000000 + (block - block % block_count) * 256};
+  return make_prefix(address, 24 - std::countr_zero(block_count));
+}
+
+Federation::Federation(Scheduler& federation_scheduler)
+    : scheduler(federation_scheduler), network(scheduler) {
+  populate_alliance(alliances.emplace_back(network, "root", nullptr), {}, 0, kBlockCount);
+}
+
+RouterHost& Federation::create_member_router(Alliance& alliance, const std::string& member) {
+  return create_router(member, alliance, nullptr);
+}
+
+RouterHost& Federation::create_border(Alliance& alliance) {
+  return create_router(alliance.descriptor.name, *alliance.parent, &alliance);
+}
+
+RouterHost& Federation::create_router(const std::string& participant, Alliance& upper,
+                                      Alliance* lower) {
+  return routers.emplace_back(network, generate_name(participant + ".router"), participant, upper,
+                              lower,
+                              [this](const RouterHost& router) { check_router(*this, router); });
+}
+
+std::string Federation::generate_name(std::string_view kind) {
+  return fmt::format("{}{}", kind, ++name_count_);
+}
+
+RouterHost& Federation::get_router(const Endpoint& endpoint) const {
+  return dynamic_cast<RouterHost&>(network.get_host(endpoint));
+}
+
+void Federation::populate_alliance(Alliance& alliance, std::vector<Change> changes,
+                                   unsigned first_block, unsigned block_count) {
+  const unsigned share = block_count / 4;
+  alliance.has_members = alliance.parent != nullptr && (share == 1 || scheduler.draw_boolean(50));
+  const unsigned participant_count = alliance.parent == nullptr ? 2 : 1 + scheduler.draw_number(2);
+  std::vector<std::function<void()>> child_initializers;
+  for (unsigned index = 0; index < participant_count; ++index) {
+    const unsigned block = first_block + 2 * index * share;
+    AddParticipant participant{generate_name(alliance.has_members ? "member" : "alliance"),
+                               {make_block_prefix(block, share)}};
+    if (alliance.has_members) {
+      participant.routers = {create_member_router(alliance, participant.name).get_descriptor()};
+    } else {
+      Alliance* child = &alliances.emplace_back(network, participant.name, &alliance);
+      for (const auto& replica : child->descriptor.replicas)
+        participant.replica_keys.push_back(replica.key);
+      std::vector<Change> edge;
+      for (auto count = 1 + scheduler.draw_number(3); count > 0; --count) {
+        participant.routers.push_back(create_border(*child).get_descriptor());
+        edge.emplace_back(AddRouter{std::string(kEdgeName), participant.routers.back()});
+      }
+      child_initializers.emplace_back([=, this] { populate_alliance(*child, edge, block, share); });
+    }
+    changes.emplace_back(participant);
+  }
+  create_registry(alliance, std::move(changes));
+  for (const auto& initialize_child : child_initializers) initialize_child();
+}
+
+void Federation::create_registry(Alliance& alliance, std::vector<Change> changes) {
+  changes.emplace_back(AddAdministrator{{"admin", alliance.administrator.key.public_key}});
+  const Ledger ledger = create_ledger(
+      {.descriptor = alliance.descriptor,
+       .changes = std::move(changes),
+       .entropy = scheduler.draw_secret(),
+       .parent = alliance.parent == nullptr ? nullptr : &alliance.parent->get_state()});
+  alliance.history.record_state(ledger.state);
+  alliance.descriptor = ledger.state.get_descriptor();
+  for (ReplicaHost* replica : alliance.replicas) {
+    replica->descriptor = alliance.descriptor;
+    create_group(replica->store, encode_ledger(ledger));
+    replica->backup = replica->store.log;
+  }
+}
+
+}  // namespace zanmere::simulation

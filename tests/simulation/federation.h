@@ -1,0 +1,42 @@
+#pragma once
+
+#include "simulation/router_host.h"
+
+namespace zanmere::simulation {
+
+/// Every prefix of a schedule lies in 10.0.0.0/18 and consists of /24 blocks, so that random
+/// prefixes often nest and collide.
+constexpr unsigned kBlockCount = 64;
+
+/// Returns the aligned prefix of `block_count` blocks, a power of two, that contains `block`.
+[[nodiscard]] Prefix make_block_prefix(unsigned block, unsigned block_count = 1);
+
+/// A federation of random shape, with two or three levels. Its hosts start disabled.
+class Federation {
+ public:
+  explicit Federation(Scheduler& federation_scheduler);
+
+  /// Both return a router that is neither registered nor started.
+  RouterHost& create_member_router(Alliance& alliance, const std::string& member);
+  RouterHost& create_border(Alliance& alliance);
+  [[nodiscard]] std::string generate_name(std::string_view kind);
+  [[nodiscard]] RouterHost& get_router(const Endpoint& endpoint) const;
+
+  Scheduler& scheduler;
+  Network network;
+  /// Parents precede their children.
+  std::deque<Alliance> alliances;
+  std::deque<RouterHost> routers;
+
+ private:
+  /// Creates the registry of `alliance` with `changes`, and all that is below it. The participants
+  /// get the first and third quarter of `block_count` blocks from `first_block`.
+  void populate_alliance(Alliance& alliance, std::vector<Change> changes, unsigned first_block,
+                         unsigned block_count);
+  void create_registry(Alliance& alliance, std::vector<Change> changes);
+  RouterHost& create_router(const std::string& participant, Alliance& upper, Alliance* lower);
+
+  unsigned name_count_ = 0;
+};
+
+}  // namespace zanmere::simulation

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <string>
+#include <utility>
+
+#include "simulation/network.h"
+
+namespace zanmere::simulation {
+
+/// A machine with its own clocks and identity, on which one process runs a `ControlNode`.
+class Host : public Transport {
+ public:
+  Host(Network& network, std::string host_name);
+  Host(const Host&) = delete;
+  Host& operator=(const Host&) = delete;
+
+  /// Does nothing if the process is running or the host is disabled.
+  void start_process();
+  void stop_process();
+  void set_paused(bool is_paused);
+  /// Starts the process, or stops it until the host is enabled again. A new host is disabled.
+  void set_enabled(bool is_enabled);
+  [[nodiscard]] bool is_running() const { return node_ != nullptr; }
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
+
+  [[nodiscard]] ServerAddress get_address() const { return {key.public_key, endpoint_}; }
+  [[nodiscard]] Instant read_clock() const;
+  /// Returns the node for the delivery of one event, and schedules the poll that follows it.
+  ControlNode& wake_node();
+
+  ConnectionId connect(const ServerAddress& server) final;
+  void send(ConnectionId connection, Bytes message) final;
+  void admit(ConnectionId connection) final { network_.admit_connection(connection); }
+  void close(ConnectionId connection) final { network_.close_connection(connection); }
+
+  Scheduler& scheduler;
+  const std::string name;
+  SigningKey key;
+  /// The error of the wall clock beyond its permitted skew.
+  Duration clock_step{};
+
+  static constexpr Duration kMaxClockSkew = 400ms;
+
+ private:
+  virtual ControlNode& create_node() = 0;
+  /// Called after each poll, to check what the node has done.
+  virtual void inspect_node() {}
+
+  void schedule_poll(Duration delay);
+  void poll_node();
+
+  Network& network_;
+  Endpoint endpoint_;
+  Instant clock_origin_;
+  ControlNode* node_ = nullptr;
+  bool is_enabled_ = false;
+  bool is_paused_ = false;
+  Duration poll_time_ = Duration::max();
+};
+
+}  // namespace zanmere::simulation

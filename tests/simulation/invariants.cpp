@@ -1,0 +1,106 @@
+#include "simulation/invariants.h"
+
+#include "net/search.h"
+
+namespace zanmere::simulation {
+namespace {
+
+void check_lease(const RouterHost& router, const RouterSide& side) {
+  const Revision revision = side.get_state().version.revision;
+  const auto confirmation_time = side.alliance->history.get_confirmation_time(revision + 1);
+  require_that(
+      !confirmation_time || router.get_lease_end_time() <= *confirmation_time + kLeaseDuration,
+      "P4: {} has renewed revision {} of {} after the confirmation of a later one", router.name,
+      revision, side.get_state().name);
+}
+
+/// What a member owns at one router is protected at the other, and no other member owns it there.
+void check_ownership(const RouterHost& router, const AllianceState& state,
+                     const RouterHost& other_router, const AllianceState& other_state) {
+  for (const Participant& member : state.participants) {
+    if (member.kind != ParticipantKind::kMember) continue;
+    require_that((member.owned - other_state.protected_ranges).empty(),
+                 "P1: at {}, {} owns addresses that revision {} of {} at {} does not protect",
+                 router.name, member.name, other_state.version.revision, other_state.name,
+                 other_router.name);
+    for (const Participant& other : other_state.participants) {
+      require_that(other.kind != ParticipantKind::kMember || other.name == member.name ||
+                       (other.owned & member.owned).empty(),
+                   "P1: an address belongs to {} at {} and to {} at {}", member.name, router.name,
+                   other.name, other_router.name);
+    }
+  }
+}
+
+/// A seed becomes active, and so is used for sending, only when every leased router has it.
+void check_seeds(const RouterHost& router, const AllianceState& state,
+                 const RouterHost& other_router, const AllianceState& other_state) {
+  if (state.id != other_state.id || state.version <= other_state.version) return;
+  const auto location = state.find_router(router.key.public_key);
+  if (!location || !location->router->is_settled()) return;
+  if (!state.find_router(other_router.key.public_key)) return;
+  const auto other_location = other_state.find_router(router.key.public_key);
+  require_that(other_location && find_by(other_location->router->seeds, &Seed::salt,
+                                         location->router->get_sending_seed().salt) != nullptr,
+               "P2: {} sends with a seed that {} does not have yet", router.name,
+               other_router.name);
+}
+
+void check_registry_convergence(const Alliance& alliance) {
+  const AllianceState& state = alliance.get_state();
+  require_that(alliance.administrator.is_idle(), "a request to {} is not complete", state.name);
+  require_that(state.quarantines.empty(), "a quarantine of {} has not ended", state.name);
+  for (const ReplicaHost* host : alliance.replicas) {
+    const std::string reason = host->get_replica().get_status().unready_reason;
+    require_that(reason.empty(), "{} is not ready: {}", host->name, reason);
+    require_that(host->get_replica().get_ledger().settled_revision == state.version.revision,
+                 "revision {} is not settled at {}", state.version.revision, host->name);
+  }
+  if (alliance.parent == nullptr) return;
+  const AllianceState& parent = alliance.parent->get_state();
+  require_that(state.protected_ranges == parent.protected_ranges &&
+                   state.delegation->ranges == parent.find_participant(state.name)->owned,
+               "{} lacks the newest grant of {}", state.name, parent.name);
+}
+
+void check_router_convergence(const RouterHost& router) {
+  require_that(router.has_lease(), "{} has no lease", router.name);
+  for (const RouterSide& side : router.get_sides()) {
+    const AllianceState& state = side.alliance->get_state();
+    require_that(side.get_state().version == state.version, "{} lacks the newest state of {}",
+                 router.name, state.name);
+    const Router& entry = *state.find_router(router.key.public_key)->router;
+    require_that(entry.is_settled() && entry.seeds.size() == 1, "a seed change of {} has not ended",
+                 router.name);
+  }
+}
+
+}  // namespace
+
+void check_router(const Federation& federation, const RouterHost& router) {
+  if (!router.has_lease()) return;
+  for (const RouterSide& side : router.get_sides()) {
+    check_lease(router, side);
+    for (const RouterHost& other : federation.routers) {
+      // Every other router stops accepting a removed one before its addresses or seeds move on.
+      if (!other.has_lease() || !router.is_registered() || !other.is_registered()) continue;
+      for (const RouterSide& other_side : other.get_sides()) {
+        for (const auto check_pair : {check_ownership, check_seeds}) {
+          check_pair(router, side.get_state(), other, other_side.get_state());
+          check_pair(other, other_side.get_state(), router, side.get_state());
+        }
+      }
+    }
+  }
+}
+
+void check_convergence(const Federation& federation) {
+  for (const Alliance& alliance : federation.alliances) {
+    if (alliance.is_federated()) check_registry_convergence(alliance);
+  }
+  for (const RouterHost& router : federation.routers) {
+    if (router.is_registered()) check_router_convergence(router);
+  }
+}
+
+}  // namespace zanmere::simulation

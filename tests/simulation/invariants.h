@@ -1,0 +1,16 @@
+#pragma once
+
+#include "simulation/federation.h"
+
+// Both functions throw `Violation`.
+
+namespace zanmere::simulation {
+
+/// Checks `router` against its registries and all other routers. Time alone only ends leases, so
+/// calling it whenever a router's state or lease changes checks every moment of a schedule.
+void check_router(const Federation& federation, const RouterHost& router);
+
+/// Checks that every change is complete and has reached every node.
+void check_convergence(const Federation& federation);
+
+}  // namespace zanmere::simulation

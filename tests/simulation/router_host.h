@@ -1,0 +1,76 @@
+#pragma once
+
+#include "alliance/router_agent.h"
+#include "forward/forwarder.h"
+#include "simulation/alliance.h"
+
+namespace zanmere::simulation {
+
+struct RouterSide {
+  Side side = Side::kUpper;
+  Alliance* alliance = nullptr;
+  /// The descriptor in the host's configuration, which is written at its first start.
+  std::optional<AllianceDescriptor> descriptor;
+  /// What the disk has held, oldest first. The last is the installed state.
+  std::vector<SignedStatePointer> states{nullptr};
+
+  /// Requires that the router has a lease.
+  [[nodiscard]] const AllianceState& get_state() const { return states.back()->state; }
+};
+
+struct Datagram {
+  Endpoint destination;
+  Bytes bytes;
+};
+
+/// Where member routers send validated packets, and packets for non-members.
+constexpr Endpoint kDeliverEndpoint{.port = 1};
+constexpr Endpoint kUpstreamEndpoint{.port = 2};
+
+/// A router process. It starts with its current disk, an older one or an empty one.
+class RouterHost final : public Host, private Enforcer {
+ public:
+  /// Called whenever the router's state or lease changes.
+  using Observer = std::function<void(const RouterHost&)>;
+
+  /// `lower` is null for a member router.
+  RouterHost(Network& network, std::string host_name, std::string participant_name, Alliance& upper,
+             Alliance* lower, Observer observer);
+
+  /// Makes a new key the router's newest, and returns its public half.
+  PublicKey generate_exchange_key();
+
+  /// Returns what the packet path sends for one packet. A rogue router ignores its lease.
+  std::optional<Datagram> forward_datagram(Port port, ByteView bytes, bool is_rogue = false);
+
+  [[nodiscard]] RouterDescriptor get_descriptor() const;
+  /// The upper side is the first.
+  [[nodiscard]] const std::vector<RouterSide>& get_sides() const { return sides_; }
+  [[nodiscard]] bool is_border() const { return sides_.size() == 2; }
+  /// Returns whether all of its alliances list the router and are part of the federation.
+  [[nodiscard]] bool is_registered() const;
+  [[nodiscard]] bool has_lease() const;
+  /// Returns the lease deadline in true time. Requires `has_lease()`.
+  [[nodiscard]] Duration get_lease_end_time() const;
+
+  /// The member or alliance that the router represents on its upper side.
+  const std::string participant;
+  bool is_revoked = false;
+  /// When an administrator was told that the router's removal is complete.
+  std::optional<Duration> removal_time;
+
+ private:
+  ControlNode& create_node() override;
+  void install_state(Side side, const SignedStatePointer& state) override;
+  void set_authorization(const Authorization& authorization) override;
+
+  Observer observer_;
+  std::vector<RouterSide> sides_;
+  TableInputs table_inputs_;
+  Snapshot snapshot_;
+  ForwardingCounters counters_;
+  Forwarder forwarder_{{.deliver = kDeliverEndpoint, .upstream = kUpstreamEndpoint}, counters_};
+  std::optional<RouterAgent> agent_;
+};
+
+}  // namespace zanmere::simulation

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "simulation/federation.h"
+
+namespace zanmere::simulation {
+
+/// Sends packets through the routers' packet paths, and throws `Violation` for a wrong delivery.
+/// A packet crosses all its hops in one instant, so it is judged against one moment's states.
+class Traffic {
+ public:
+  explicit Traffic(Federation& federation)
+      : federation_(federation), scheduler_(federation.scheduler) {}
+
+  /// Sends a genuine, spoofed or untagged packet. Its datagrams are later replayed.
+  void send_random_packet();
+  /// Checks that every member reaches every other.
+  void check_connectivity();
+
+ private:
+  /// Returns the routers that have forwarded the packet, or none if it was not delivered.
+  std::vector<const RouterHost*> send_packet(RouterHost& sender, ByteView packet, bool is_rogue);
+  void send_bare_packet(RouterHost& receiver, const Address& source, ByteView packet);
+  void send_late_packet(RouterHost& sender, ByteView packet);
+  /// Requires that the receiver of `datagram` drops it after `delay`.
+  void expect_drop(const Datagram& datagram, Duration delay, std::string_view description);
+  /// Requires that no router with a lease has `source` as the address of a member other than
+  /// `sender`.
+  void check_source(const Address& source, std::string_view sender,
+                    const RouterHost& receiver) const;
+
+  [[nodiscard]] std::vector<RouterHost*> list_member_routers() const;
+  /// Returns an address that `router` takes for its own.
+  [[nodiscard]] std::optional<Address> draw_own_address(const RouterHost& router);
+
+  Federation& federation_;
+  Scheduler& scheduler_;
+};
+
+}  // namespace zanmere::simulation
