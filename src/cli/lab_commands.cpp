@@ -81,7 +81,7 @@ void add_specification_options(CLI::App& command, LabArguments& arguments) {
       ->check(CLI::Range(0, 3'600'000));
   add_setting("--seed", settings.seed, "Decides which node gets which clock offset");
   add_setting("--first-port", settings.first_port, "Lowest port to use")
-      ->check(CLI::Range(1024, 32'767));
+      ->check(CLI::Range(1024, 65'535));
 }
 
 LabSpecification read_specification(const LabArguments& arguments) {

@@ -14,8 +14,7 @@
 namespace zanmere {
 namespace {
 
-/// The start of Linux's default range.
-constexpr unsigned kFirstEphemeralPort = 32'768;
+constexpr unsigned kPortCount = 65'536;
 /// Leaves room in a node's name for its kind and index.
 constexpr std::size_t kMaxNameStemLength = 48;
 
@@ -118,11 +117,24 @@ void assign_hosts(std::span<LabNode> nodes, const std::vector<Address>& hosts) {
   }
 }
 
-void assign_ports(std::span<LabNode> nodes, const Manifest& manifest) {
+PortRange read_ephemeral_ports() {
+  PortRange ports{};
+  std::istringstream(read_file("/proc/sys/net/ipv4/ip_local_port_range")) >> ports.first >>
+      ports.last;
+  return ports;
+}
+
+void assign_ports(std::span<LabNode> nodes, const Manifest& manifest, PortRange ephemeral_ports) {
   std::set<Endpoint> assigned;
   for (const auto* list : {&manifest.nodes, &manifest.reserved_nodes}) {
     for (const LabNode& node : *list) assigned.insert(node.first_endpoint);
   }
+  const auto is_usable = [&](const Endpoint& endpoint) {
+    return (endpoint.port + kPortsPerNode <= ephemeral_ports.first ||
+            endpoint.port > ephemeral_ports.last) &&
+           !assigned.contains(endpoint) &&
+           !(endpoint.address == manifest.local_host && is_any_port_bound(endpoint));
+  };
   std::map<Address, unsigned> next_ports;
   for (LabNode& node : nodes) {
     Endpoint& endpoint = node.first_endpoint;
@@ -130,14 +142,14 @@ void assign_ports(std::span<LabNode> nodes, const Manifest& manifest) {
         next_ports.try_emplace(endpoint.address, manifest.settings.first_port).first->second;
     do {
       endpoint.port = std::exchange(next_port, next_port + kPortsPerNode);
-      if (next_port > kFirstEphemeralPort) {
+      if (next_port > kPortCount) {
         throw InputError(
-            "each node needs {} ports, and one host has too few from first_port={} to {}; lower "
+            "each node needs {} ports from first_port={} outside the ephemeral range {}-{}; lower "
             "--first-port or use more hosts",
-            kPortsPerNode, manifest.settings.first_port, kFirstEphemeralPort - 1);
+            kPortsPerNode, manifest.settings.first_port, ephemeral_ports.first,
+            ephemeral_ports.last);
       }
-    } while (assigned.contains(endpoint) ||
-             (endpoint.address == manifest.local_host && is_any_port_bound(endpoint)));
+    } while (!is_usable(endpoint));
   }
 }
 

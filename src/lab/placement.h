@@ -22,9 +22,15 @@ namespace zanmere {
 /// that alliance over its group. The nodes of the root are spread over all hosts.
 void assign_hosts(std::span<LabNode> nodes, const std::vector<Address>& hosts);
 
+using PortRange = Range<std::uint16_t>;
+
+/// Returns the ports that this machine's kernel gives to unbound sockets.
+[[nodiscard]] PortRange read_ephemeral_ports();
+
 /// Gives each of `nodes` ports on its host that no node of `manifest` has and, on the local host,
 /// that no socket is bound to. Throws `InputError` if a host has too few.
-void assign_ports(std::span<LabNode> nodes, const Manifest& manifest);
+void assign_ports(std::span<LabNode> nodes, const Manifest& manifest,
+                  PortRange ephemeral_ports = read_ephemeral_ports());
 
 /// Reads one IP address per line. Empty lines and comments from `#` are skipped.
 /// Throws `InputError` with `FILE:LINE`.

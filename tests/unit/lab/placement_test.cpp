@@ -66,16 +66,17 @@ TEST(PlacementTest, KeepsEachTopLevelAllianceInItsSiteAndSeparatesRedundantNodes
   EXPECT_EQ(root_sites.size(), kReplicaCount);
 }
 
-TEST(PlacementTest, SkipsReservedPortsAndStaysBelowTheEphemeralRange) {
+TEST(PlacementTest, SkipsReservedAndEphemeralPorts) {
   const Address host = make_hosts(1).front();
-  const Manifest manifest{.settings = {.first_port = 32'753},
-                          .reserved_nodes = {{.first_endpoint = {host, 32'758}}}};
+  const Manifest manifest{.settings = {.first_port = 2000},
+                          .reserved_nodes = {{.first_endpoint = {host, 2000}}}};
+  constexpr PortRange kEphemeralPorts{2014, 65'525};
   std::vector<LabNode> nodes(3, {.first_endpoint = {host}});
-  assign_ports(std::span(nodes).first(2), manifest);
+  assign_ports(std::span(nodes).first(2), manifest, kEphemeralPorts);
 
-  EXPECT_EQ(nodes[0].first_endpoint.port, 32'753);
-  EXPECT_EQ(nodes[1].get_endpoint(NodePort::kUpstream).port, 32'767);
-  EXPECT_INPUT_ERROR(assign_ports(nodes, manifest), "first_port=32753");
+  EXPECT_EQ(nodes[0].first_endpoint.port, 2005);
+  EXPECT_EQ(nodes[1].first_endpoint.port, 65'530);
+  EXPECT_INPUT_ERROR(assign_ports(nodes, manifest, kEphemeralPorts), "first_port=2000");
 }
 
 TEST(PlacementTest, ReadsAHostsFileAndLocatesErrors) {
