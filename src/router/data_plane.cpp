@@ -60,11 +60,14 @@ class DataPlane::Implementation {
 
   [[nodiscard]] bool is_drained() const { return read_clocks().boot >= drain_end_time_; }
 
+  [[nodiscard]] std::string get_unready_reason() const {
+    return std::string(prober_.get_unready_reason(get_snapshot(), read_clocks()));
+  }
+
   [[nodiscard]] DataPlaneStatus get_status() const {
     const Snapshot& snapshot = snapshots_.get_snapshot();
-    DataPlaneStatus status{
-        .unready_reason = std::string(prober_.get_unready_reason(snapshot, read_clocks())),
-        .failover_count = prober_.get_failover_count()};
+    DataPlaneStatus status{.unready_reason = get_unready_reason(),
+                           .failover_count = prober_.get_failover_count()};
     for (const ForwardingCounters& counters : counters_) {
       status.forwarded_count += counters.forwarded_count.get_value();
       for (std::size_t index = 0; index < kDropLabels.size(); ++index) {
@@ -150,6 +153,8 @@ void DataPlane::set_options(const DataPlaneOptions& options) {
 void DataPlane::start_drain() { implementation_->start_drain(); }
 
 bool DataPlane::is_drained() const { return implementation_->is_drained(); }
+
+std::string DataPlane::get_unready_reason() const { return implementation_->get_unready_reason(); }
 
 DataPlaneStatus DataPlane::get_status() const { return implementation_->get_status(); }
 

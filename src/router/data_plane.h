@@ -93,6 +93,8 @@ class DataPlane {
   /// Returns whether stopping now loses no packet that a sibling could carry. Bounded in time.
   [[nodiscard]] bool is_drained() const;
 
+  /// Returns `get_status().unready_reason` without visiting the sockets and counters.
+  [[nodiscard]] std::string get_unready_reason() const;
   [[nodiscard]] DataPlaneStatus get_status() const;
   [[nodiscard]] std::vector<DropSample> get_drop_samples() const;
   [[nodiscard]] Explanation explain_packet(const Address& source, const Address& destination) const;

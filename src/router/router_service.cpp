@@ -68,7 +68,7 @@ class RouterService final : public Service {
   }
 
   [[nodiscard]] std::string get_unready_reason() const override {
-    return data_plane_.get_status().unready_reason;
+    return data_plane_.get_unready_reason();
   }
 
   void collect_metrics(Metrics& metrics) const override {
