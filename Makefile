@@ -2,13 +2,14 @@
 PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 LIBRAFT := build/libraries/usr/include/raft.h
+PROMTOOL := build/tools/usr/bin/promtool
 
 # Process-level tests mostly wait, so even a small machine runs several at once.
 TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) '*' 3 / 4 + 2)
 HEAVY_TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) / 8 + 1)
 PYTEST := $(PYTHON) -m pytest
 
-.PHONY: build build-sanitized build-tsan setup setup-test lint demo fuzz bench bench-scale clean
+.PHONY: build build-sanitized build-tsan setup setup-test lint demo fuzz bench bench-scale package clean
 .PHONY: test test-unit test-simulation test-release test-asan test-tsan test-long
 .NOTPARALLEL:
 
@@ -29,7 +30,10 @@ setup:
 	@test -f $(LIBRAFT) || scripts/unpack-libraries.sh build/libraries
 
 setup-test:
-	@scripts/install-packages.sh scripts/packages-test.txt
+	@scripts/install-packages.sh scripts/packages-test.txt scripts/packages-deb.txt
+# Installing the package that has promtool would also start a Prometheus server.
+	@test -f $(PROMTOOL) || (mkdir -p build/tools && cd build/tools && apt-get download -qq prometheus \
+		&& dpkg -x prometheus_*.deb .)
 
 lint: build setup-test
 	scripts/lint.sh
@@ -74,6 +78,10 @@ fuzz: setup
 	CXX=clang++ cmake -S . -B build/fuzz -G Ninja -DSANITIZE=address,undefined,fuzzer-no-link \
 	  -DFUZZ_SECONDS=$(FUZZ_SECONDS)
 	cmake --build build/fuzz --target fuzz
+
+package: build
+	@scripts/install-packages.sh scripts/packages-deb.txt
+	packaging/build-package.sh build/bin/zanmere build
 
 clean:
 	rm -rf build

@@ -1,0 +1,36 @@
+#!/usr/bin/env bash
+# Usage: build-package.sh PROGRAM OUTPUT_DIRECTORY
+# Packages an existing release build as OUTPUT_DIRECTORY/zanmere_VERSION_ARCH.deb.
+set -euo pipefail
+
+program=$(realpath "$1")
+staging_directory=$(realpath "$2")/package
+repository=$(realpath "$(dirname "$0")/..")
+version=$("$program" --version | cut -d ' ' -f 2)
+
+# Prints, as Markdown, the help of every command that starts with the given words.
+print_commands() {
+  local help subcommands
+  help=$("$program" "$@" --help)
+  subcommands=$(sed -n '/^Subcommands:/,/^$/s/^  \([a-z][a-z-]*\).*/\1/p' <<< "$help")
+  [ -n "$subcommands" ] || printf '\n## %s\n\n```\n%s\n```\n' "$*" "$(fold -s -w 72 <<< "$help")"
+  for subcommand in $subcommands; do print_commands "$@" "$subcommand"; done
+}
+
+# Usage: write_manual_page NAME SECTION < MARKDOWN
+write_manual_page() {
+  lowdown -s -t man --out-no-smarty -m "title=${1^^}" -m "section=$2" -m "date=$(date -I)" \
+    -m "source=Zanmere $version" -o "$1.$2"
+}
+
+rm -rf "$staging_directory"
+cp -r "$repository/packaging" "$staging_directory"
+cd "$staging_directory"
+cp -r "$repository/docs" .
+cp "$program" zanmere
+sed -i "s/@VERSION@/$version/; s/@DATE@/$(date -R)/" debian/changelog
+{ cat man/zanmere.md; print_commands; } | write_manual_page zanmere 1
+{ cat man/zanmere-config.md; sed '1d; s/^##/#/' docs/configuration.md; } |
+  write_manual_page zanmere-config 5
+{ cat man/zanmere-gateway.md; ./zanmere-gateway --help; } | write_manual_page zanmere-gateway 8
+dpkg-buildpackage --build=binary --no-sign

@@ -1,0 +1,84 @@
+# Alert rules for routers and replicas that Prometheus scrapes as the job "zanmere".
+groups:
+  - name: zanmere
+    rules:
+      - alert: ZanmereNodeDown
+        expr: up{job="zanmere"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node does not answer scrapes.
+      - alert: ZanmereNodeNotReady
+        expr: zanmere_ready == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node is not ready. /readyz says why.
+      - alert: ZanmereLeaseExpiring
+        expr: zanmere_lease_remaining_seconds < 6
+        labels: {severity: critical}
+        annotations:
+          summary: The router has missed two renewals, and drops member traffic once its lease ends.
+      - alert: ZanmereRegistryUnavailable
+        expr: zanmere_lease_from_witnesses == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Only witnesses renew the lease. Do not restart borders until the registry is back.
+      - alert: ZanmereWitnessNotAttesting
+        expr: zanmere_witness_attesting{side="lower"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The border cannot renew leases during a registry outage.
+      - alert: ZanmereClockOffsetHigh
+        expr: zanmere_peer_max_clock_offset_seconds > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A peer's clock is near the 1.5 s tolerance. `router status` names the peer.
+      - alert: ZanmerePeerDown
+        expr: zanmere_peers_down > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A peer does not answer probes. `router status` names it.
+      - alert: ZanmereRouterOverloaded
+        expr: rate(zanmere_socket_dropped_datagrams_total[2m]) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: The kernel drops datagrams before the router reads them. Raise worker_count.
+      - alert: ZanmereDropRateHigh
+        expr: rate(zanmere_dropped_packets_total[2m]) > 10000
+        for: 3m
+        labels: {severity: info}
+        annotations:
+          summary: The router drops over 10,000 packets per second. `router drops` has samples.
+      - alert: ZanmereRegistryWithoutLeader
+        expr: max by (alliance) (zanmere_replica_has_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The registry cannot save changes or grant leases.
+      - alert: ZanmereChangeUnconfirmed
+        expr: zanmere_replica_confirmed_revision < zanmere_state_revision offset 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A saved change has waited two minutes for witnesses.
+      - alert: ZanmereReplicaStorageFailed
+        expr: zanmere_replica_storage_failed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The replica cannot write its log. Check its disk.
+      - alert: ZanmereStateCacheWriteFailed
+        expr: zanmere_state_cache_write_failed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The router forwards, but might not recover from a restart during a registry outage.
+      - alert: ZanmereReloadFailed
+        expr: zanmere_config_reload_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The node refused its configuration file and runs the previous one. The log says why.
