@@ -1,52 +1,40 @@
-#!/usr/bin/python3
 """Measures how many milliseconds of a border's traffic are lost when it is killed or stopped."""
 
 import argparse
-import json
 import os
-import signal
 import statistics
-import subprocess
-import tempfile
 import time
-from pathlib import Path
-from typing import Any
+from signal import Signals
 
-PROGRAM = Path(__file__).parent.parent / "build/bin/zanmere"
-FAILBACK_DURATION_S = 1.5
+from scripts.lab_client import Lab, Node, open_temporary_lab, wait_until
 
-
-def run_lab_command(*arguments: str) -> bytes:
-    return subprocess.check_output([PROGRAM, "lab", *arguments])
+# Exceeds the failback delay.
+PHASE_DURATION_S = 1.2
 
 
-def list_borders(directory: str, alliance: str) -> list[Any]:
-    nodes = json.loads(run_lab_command("status", directory, "--json"))["nodes"]
-    return [node for node in nodes if node["kind"] == "border" and node["alliance"] == alliance]
+def fetch_borders(lab: Lab, alliance: str) -> list[Node]:
+    return [node for node in lab.fetch_nodes().values()
+            if node["kind"] == "border" and node["alliance"] == alliance]
 
 
-def measure_failure(directory: str, alliance: str, rate: int,
-                    fault: signal.Signals) -> tuple[float, int]:
+def measure_failure(lab: Lab, alliance: str, rate: int, fault: Signals) -> tuple[float, int]:
     """Fails the busiest border. Returns the milliseconds lost and the packets reordered."""
-    initial_counts = [border["forwarded_count"] for border in list_borders(directory, alliance)]
-    load = subprocess.Popen([PROGRAM, "lab", "load", directory, "--from", "/t0", "--to", "/t1",
-                             "--rate", str(rate), "--duration", "2.5", "--json"],
-                            stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-    time.sleep(1.5)
-    borders = list_borders(directory, alliance)
-    counts = [border["forwarded_count"] - count for border, count in zip(borders, initial_counts)]
-    busiest = borders[counts.index(max(counts))]
-    os.kill(busiest["pid"], fault)
-    report = json.loads(load.communicate()[0])
+    initial_counts = [border["forwarded_count"] for border in fetch_borders(lab, alliance)]
+    with lab.generate_load("--from", "/t0", "--to", "/t1", "--rate", rate) as report:
+        time.sleep(PHASE_DURATION_S)
+        borders = fetch_borders(lab, alliance)
+        counts = [node["forwarded_count"] - count for node, count in zip(borders, initial_counts)]
+        busiest = borders[counts.index(max(counts))]
+        os.kill(busiest["pid"], fault)
+        time.sleep(PHASE_DURATION_S)
 
-    if fault == signal.SIGKILL:
-        run_lab_command("start", directory, busiest["name"])
+    if fault == Signals.SIGKILL:
+        lab.run("start", busiest["name"])
     else:
-        os.kill(busiest["pid"], signal.SIGCONT)
-    while not all(border["ready"] for border in list_borders(directory, alliance)):
-        time.sleep(0.1)
-    time.sleep(FAILBACK_DURATION_S)
-    border_rate = rate * max(counts) / sum(counts)
+        os.kill(busiest["pid"], Signals.SIGCONT)
+    wait_until(lambda: lab.fetch_nodes()[busiest["name"]]["ready"], "the border is ready")
+    time.sleep(PHASE_DURATION_S)
+    border_rate = report["offered_pps"] * max(counts) / sum(counts)
     return 1000 * report["lost_count"] / border_rate, report["reordered_count"]
 
 
@@ -57,19 +45,15 @@ def main() -> None:
     parser.add_argument("--rates", type=int, nargs="+", default=[5_000, 50_000])
     parser.add_argument("--repeats", type=int, default=5)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
-        try:
-            run_lab_command("up", directory, "--shape", f"2x1x{options.members}")
-            for rate in options.rates:
-                for fault in signal.SIGKILL, signal.SIGSTOP:
-                    losses, reordered_counts = zip(*(
-                        measure_failure(directory, options.alliance, rate, fault)
-                        for _ in range(options.repeats)))
-                    print(f"rate={rate} fault={fault.name} "
-                          f"median_ms={statistics.median(losses):.1f} worst_ms={max(losses):.1f} "
-                          f"worst_reordered_count={max(reordered_counts)}", flush=True)
-        finally:
-            run_lab_command("down", directory)
+    with open_temporary_lab() as lab:
+        lab.run("up", "--shape", f"2x1x{options.members}")
+        for rate in options.rates:
+            for fault in Signals.SIGKILL, Signals.SIGSTOP:
+                losses, reordered_counts = zip(*(measure_failure(lab, options.alliance, rate, fault)
+                                                 for _ in range(options.repeats)))
+                print(f"rate={rate} fault={fault.name} median_ms={statistics.median(losses):.1f} "
+                      f"worst_ms={max(losses):.1f} worst_reordered_count={max(reordered_counts)}",
+                      flush=True)
 
 
 if __name__ == "__main__":

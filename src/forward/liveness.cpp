@@ -20,6 +20,9 @@ constexpr std::int64_t kPacketsPerSiblingHeartbeat = 4;
 /// The same for the failure of a path, which the siblings do not see.
 constexpr std::int64_t kPacketsPerRequestedHeartbeat = 256;
 constexpr Duration kMaxActiveProbeInterval = 500ms;
+constexpr Duration kMaxSiblingProbeInterval = 1s;
+/// Limits the reports about a sibling that falls silent repeatedly.
+constexpr Duration kMinReportInterval = 20ms;
 
 /// One lost heartbeat is tolerated.
 Duration compute_detection_time(Duration interval) { return 2 * interval + kDeadlineSlack; }
@@ -29,6 +32,7 @@ Duration compute_detection_time(Duration interval) { return 2 * interval + kDead
 void LivenessSession::handle_message(const ProbeMessage& message, BootTime now) {
   if (message.request_id != 0) {
     unanswered_request_id_ = message.request_id;
+    peer_request_time_ = now;
     heartbeat_time_ = {};
     if (role_ != SessionRole::kSibling) start_heartbeats(message.requested_interval_ms * 1ms, now);
   }
@@ -39,6 +43,7 @@ void LivenessSession::handle_message(const ProbeMessage& message, BootTime now) 
                   ? BootTime::max()
                   : now + compute_detection_time(message.promised_interval_ms * 1ms);
   can_extend_deadline_ = true;
+  report_interval_ = kMinReportInterval;
   has_been_heard_ = true;
 
   if (message.is_ready == 0) {
@@ -58,10 +63,12 @@ void LivenessSession::sample_traffic(std::uint64_t total_packet_count, BootTime 
       total_packet_count - std::exchange(sampled_packet_count_, total_packet_count);
   const std::int64_t packets_per_heartbeat =
       role_ == SessionRole::kSibling ? kPacketsPerSiblingHeartbeat : kPacketsPerRequestedHeartbeat;
+  const Duration min_interval =
+      role_ == SessionRole::kPoller ? kMaxActiveProbeInterval : kMinHeartbeatInterval;
   interval_ = packet_count == 0
                   ? kIdleProbeInterval
                   : std::clamp<Duration>(elapsed * packets_per_heartbeat / packet_count,
-                                         kMinHeartbeatInterval, kMaxActiveProbeInterval);
+                                         min_interval, kMaxActiveProbeInterval);
 }
 
 void LivenessSession::handle_hint(BootTime now) {
@@ -80,21 +87,34 @@ void LivenessSession::handle_stall(BootTime now) {
   }
 }
 
+BootTime LivenessSession::get_next_report_time() const {
+  const bool has_failed =
+      role_ == SessionRole::kSibling && has_been_ready_ && health_ == Health::kSuspect;
+  return has_failed ? report_time_ + report_interval_ : BootTime::max();
+}
+
 bool LivenessSession::take_failure_report(BootTime now) {
-  const bool is_due = role_ == SessionRole::kSibling && has_been_ready_ &&
-                      health_ == Health::kSuspect && now >= next_report_time_;
-  if (is_due) next_report_time_ = now + kRenewalInterval;
-  return is_due;
+  if (now < get_next_report_time()) return false;
+  report_time_ = now;
+  report_interval_ = kRenewalInterval;
+  return true;
 }
 
 BootTime LivenessSession::get_next_request_time() const {
   if (role_ == SessionRole::kResponder) return BootTime::max();
-  const Duration limit = health_ == Health::kLive ? kIdleProbeInterval : kRecoveryProbeInterval;
-  return request_time_ + std::clamp<Duration>(interval_, kRenewalInterval, limit);
+  if (is_request_expedited_ || interval_ < kRenewalInterval)
+    return request_time_ + kRenewalInterval;
+  if (health_ != Health::kLive) return request_time_ + kRecoveryProbeInterval;
+  if (role_ == SessionRole::kSibling) {
+    return request_time_ + std::min(interval_, kMaxSiblingProbeInterval);
+  }
+  if (interval_ < kIdleProbeInterval) return request_time_ + interval_;
+  // Without traffic it is enough that one end polls.
+  return std::max(request_time_ + interval_, peer_request_time_ + interval_ * 3 / 2);
 }
 
 BootTime LivenessSession::get_next_poll_time() const {
-  return std::min({deadline_, heartbeat_time_, get_next_request_time()});
+  return std::min({deadline_, heartbeat_time_, get_next_request_time(), get_next_report_time()});
 }
 
 std::optional<ProbeMessage> LivenessSession::poll(bool is_ready, BootTime now) {
@@ -116,6 +136,7 @@ std::optional<ProbeMessage> LivenessSession::poll(bool is_ready, BootTime now) {
 void LivenessSession::add_request(ProbeMessage& message, BootTime now) {
   request_id_ = request_id_ % UINT8_MAX + 1;
   request_time_ = now;
+  is_request_expedited_ = false;
   message.request_id = request_id_;
   const std::uint8_t interval_ms = interval_ < kRenewalInterval ? interval_ / 1ms : 0;
   if (role_ == SessionRole::kSibling) {

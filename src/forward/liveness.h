@@ -18,7 +18,7 @@ enum class Health : std::uint8_t {
 };
 
 constexpr std::chrono::milliseconds kMinHeartbeatInterval{2};
-constexpr std::chrono::seconds kIdleProbeInterval{2};
+constexpr std::chrono::seconds kIdleProbeInterval{10};
 /// How often the traffic is sampled, and the request for faster heartbeats than this renewed.
 constexpr std::chrono::milliseconds kRenewalInterval{100};
 constexpr std::chrono::seconds kFailbackDelay{1};
@@ -40,6 +40,7 @@ struct ProbeMessage {
 
 enum class SessionRole : std::uint8_t {
   kResponder,  ///< Only answers.
+  kPoller,     ///< Polls slowly, because no other router could take over from the peer.
   kMonitor,    ///< Asks for heartbeats at a rate that follows the traffic to the peer.
   kSibling,    ///< Sends heartbeats unasked, at a rate that follows this router's traffic.
 };
@@ -58,13 +59,15 @@ class LivenessSession {
   void handle_backlog(BootTime now);
   /// Extends the deadline, once: what delayed this thread may have delayed the peer's probes too.
   void handle_stall(BootTime now);
+  /// Makes the next request due at once.
+  void expedite_request() noexcept { is_request_expedited_ = true; }
   void set_role(SessionRole role) noexcept { role_ = role; }
 
   /// Applies expired deadlines and returns the message to send, if one is due or `is_ready` has
   /// changed. The caller must have passed every message received before `now` to `handle_message`.
   [[nodiscard]] std::optional<ProbeMessage> poll(bool is_ready, BootTime now);
   [[nodiscard]] BootTime get_next_poll_time() const;
-  /// Returns true once per `kRenewalInterval` while a sibling that has been ready is suspect.
+  /// Returns true at a limited rate while a sibling that has been ready is suspect.
   [[nodiscard]] bool take_failure_report(BootTime now);
 
   [[nodiscard]] Health get_health() const noexcept { return health_; }
@@ -73,6 +76,7 @@ class LivenessSession {
 
  private:
   [[nodiscard]] BootTime get_next_request_time() const;
+  [[nodiscard]] BootTime get_next_report_time() const;
   void add_request(ProbeMessage& message, BootTime now);
   void start_heartbeats(std::chrono::milliseconds interval, BootTime now);
   void add_heartbeat(ProbeMessage& message, BootTime now);
@@ -84,7 +88,8 @@ class LivenessSession {
   BootTime failback_time_;
   BootTime deadline_ = BootTime::max();
   bool can_extend_deadline_ = true;
-  BootTime next_report_time_;
+  BootTime report_time_;
+  Duration report_interval_{};
   Duration round_trip_time_ = kRenewalInterval;
 
   Duration interval_ = kIdleProbeInterval;
@@ -92,6 +97,8 @@ class LivenessSession {
   std::uint64_t sampled_packet_count_ = 0;
   std::uint8_t request_id_ = 0;
   BootTime request_time_;
+  BootTime peer_request_time_;
+  bool is_request_expedited_ = false;
 
   bool has_announced_readiness_ = false;
   std::uint8_t unanswered_request_id_ = 0;

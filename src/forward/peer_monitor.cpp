@@ -1,6 +1,16 @@
 #include "forward/peer_monitor.h"
 
 namespace zanmere {
+namespace {
+
+SessionRole select_role(const ForwardingTable& table, const Peer& peer) {
+  if (peer.is_sibling()) return SessionRole::kSibling;
+  if (table.has_alternative(peer)) return SessionRole::kMonitor;
+  // A border's readiness depends on its next hops.
+  return table.is_border() ? SessionRole::kPoller : SessionRole::kResponder;
+}
+
+}  // namespace
 
 std::optional<DropReason> PeerMonitor::accept_probe(const Snapshot& snapshot, ByteView datagram,
                                                     Instant now) const {
@@ -31,7 +41,7 @@ void PeerMonitor::sample_traffic(const ForwardingTable& table, std::uint64_t for
   for (const Peer& peer : table.get_peers()) {
     if (peer.is_sibling()) {
       peer.state->session.sample_traffic(forwarded_count, now);
-    } else if (table.has_alternative(peer)) {
+    } else {
       std::uint64_t sent_count = 0;
       for (const auto& thread : peer.state->threads) {
         sent_count += thread.sent_packet_count.get_value();
@@ -47,17 +57,15 @@ BootTime PeerMonitor::poll_sessions(const ForwardingTable& table, bool is_ready,
   next_poll_time_ = BootTime::max();
   for (const Peer& peer : table.get_peers()) {
     LivenessSession& session = peer.state->session;
-    session.set_role(peer.is_sibling()                                  ? SessionRole::kSibling
-                     : table.is_border() || table.has_alternative(peer) ? SessionRole::kMonitor
-                                                                        : SessionRole::kResponder);
+    session.set_role(select_role(table, peer));
     if (was_stalled) session.handle_stall(now.boot);
     if (const auto message = session.poll(is_ready, now.boot)) {
       write_probe(peer, *message, now.wall, writer);
     }
-    if (is_ready && session.take_failure_report(now.boot)) {
+    if (session.take_failure_report(now.boot) && is_ready) {
       report_failure(table, peer, now.wall, writer);
     }
-    publish_health(table, peer);
+    publish_health(table, peer, now.boot);
     next_poll_time_ = std::min(next_poll_time_, session.get_next_poll_time());
   }
   return next_poll_time_;
@@ -85,7 +93,7 @@ void PeerMonitor::write_probe(const Peer& peer, const ProbeMessage& message, Wal
                                                            datagram);
 }
 
-void PeerMonitor::publish_health(const ForwardingTable& table, const Peer& peer) {
+void PeerMonitor::publish_health(const ForwardingTable& table, const Peer& peer, BootTime now) {
   PeerState& state = *peer.state;
   state.is_reachable.store(state.session.is_reachable(), std::memory_order_relaxed);
   const Health health = state.session.get_health();
@@ -94,6 +102,12 @@ void PeerMonitor::publish_health(const ForwardingTable& table, const Peer& peer)
   const bool has_failed =
       state.health.exchange(health) == Health::kLive && health != Health::kUnready;
   if (has_failed && table.has_alternative(peer)) failover_count_.add(1);
+  if (health != Health::kDead) return;
+  // The fault may be this router's own link, which idle sessions would be slow to notice.
+  for (const Peer& other : table.get_peers()) {
+    if (other.side == peer.side) other.state->session.expedite_request();
+  }
+  next_poll_time_ = std::min(next_poll_time_, now);
 }
 
 }  // namespace zanmere

@@ -34,7 +34,7 @@ class PeerMonitor {
                       DatagramWriter& writer) const;
   void write_probe(const Peer& peer, const ProbeMessage& message, WallTime now,
                    DatagramWriter& writer) const;
-  void publish_health(const ForwardingTable& table, const Peer& peer);
+  void publish_health(const ForwardingTable& table, const Peer& peer, BootTime now);
 
   std::size_t thread_index_;
   BootTime next_poll_time_ = BootTime::max();

@@ -40,10 +40,16 @@ class DataPlane::Implementation {
         prober_({config_, sockets_, workers_, snapshots_, counters_, traffic_signal_}) {}
 
   void update_snapshot(const std::function<void(Snapshot&)>& edit) {
-    Snapshot snapshot = snapshots_.get_snapshot();
+    const Snapshot previous = snapshots_.get_snapshot();
+    Snapshot snapshot = previous;
     edit(snapshot);
     snapshots_.publish_snapshot(snapshot);
-    traffic_signal_.notifier.notify();
+    // A routine lease renewal leaves the prober asleep.
+    const Instant now = read_clocks();
+    if (snapshot.table != previous.table ||
+        Rules(snapshot, now).get_unready_reason() != Rules(previous, now).get_unready_reason()) {
+      traffic_signal_.notifier.notify();
+    }
   }
 
   void update_table(const std::function<void(TableInputs&)>& edit) {

@@ -119,7 +119,11 @@ TEST_F(PeerMonitorTest, DrainMovesFlowsAtOnce) {
 
 TEST_F(PeerMonitorTest, PathFailureAffectsOnlyItsSender) {
   unheard_id = 4 + 1;
-  run_for(3s);
+  for (std::uint16_t port = 0; port < 150; ++port) {
+    TestRouter& alice = nodes.at(kAlice).router;
+    alice.forward_datagrams(Port::kInside, {make_packet("10.1.1.1", "10.2.0.1", port)});
+    run_for(10ms);
+  }
   EXPECT_EQ(list_next_hops(kAlice), (NextHops{5, 6}));
   EXPECT_EQ(list_next_hops(kRemoteBorder), (NextHops{4, 5, 6}));
 }
@@ -135,12 +139,13 @@ TEST_F(PeerMonitorTest, SchedulingDelaysCauseNoFailover) {
 }
 
 TEST_F(PeerMonitorTest, HeartbeatsStopWithTraffic) {
-  constexpr std::uint64_t kMonitoringSessionCount = 3 * 3 + 3 * 5;
+  // One for each border and each of 3 other routers, and 10 for each ordered pair of siblings.
+  constexpr std::uint64_t kRequestCount = 3 * 3 + 6 * 10;
   packets_per_step = 0;
-  run_for(1s);
+  run_for(3 * kIdleProbeInterval);
   probe_count = 0;
   run_for(kIdleProbeInterval);
-  EXPECT_LE(probe_count, 2 * kMonitoringSessionCount);
+  EXPECT_LE(probe_count, 2 * kRequestCount);
   EXPECT_EQ(nodes.at(kAlice).monitor.get_failover_count(), 0);
 }
 
