@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <set>
 
@@ -14,6 +15,7 @@
 #include "lab/processes.h"
 #include "lab/registries.h"
 #include "lab/status.h"
+#include "net/error.h"
 
 namespace zanmere {
 namespace {
@@ -82,6 +84,8 @@ void add_specification_options(CLI::App& command, LabArguments& arguments) {
   add_setting("--seed", settings.seed, "Decides which node gets which clock offset");
   add_setting("--first-port", settings.first_port, "Lowest port to use")
       ->check(CLI::Range(1024, 65'535));
+  command.add_flag("--tun", settings.use_tun,
+                   "Give each member a network namespace behind a TUN device (needs root)");
 }
 
 LabSpecification read_specification(const LabArguments& arguments) {
@@ -114,6 +118,7 @@ void define_create(CLI::App& group) {
 }
 
 void run_up(const LabArguments& arguments) {
+  if (arguments.settings.use_tun && geteuid() != 0) throw InputError("--tun needs root");
   const bool is_resumption =
       !arguments.shape && !arguments.members_file && arguments.settings == LabSettings();
   Lab lab = is_resumption ? locate_lab(arguments.directory)

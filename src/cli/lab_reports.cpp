@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/output.h"
+#include "lab/member_namespace.h"
 #include "lab/status.h"
 
 namespace zanmere {
@@ -43,6 +44,12 @@ Json make_node_json(const Lab& lab, const NodeReport& report) {
     fields["inside"] = get_endpoint(NodePort::kInside);
     fields["deliver"] = get_endpoint(NodePort::kDeliver);
     fields["upstream"] = get_endpoint(NodePort::kUpstream);
+  }
+  if (has_namespace(lab, node)) {
+    fields["namespace"] = get_namespace_name(node);
+    for (const Address& address : select_host_addresses(lab, node)) {
+      fields["host_addresses"].push_back(to_string(address));
+    }
   }
   return fields;
 }

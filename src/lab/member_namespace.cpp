@@ -8,6 +8,7 @@
 
 #include "io/tun_queue.h"
 #include "net/range_set.h"
+#include "net/search.h"
 
 namespace zanmere {
 namespace {
@@ -67,7 +68,9 @@ std::string get_namespace_name(const LabNode& member) {
 
 std::vector<Address> select_host_addresses(const Lab& lab, const LabNode& member) {
   std::vector<Address> addresses;
-  for (const Prefix& prefix : member.prefixes) {
+  // Those of the manifest, so that the addresses do not change with later delegations.
+  const auto& prefixes = find_by(lab.manifest.nodes, &LabNode::name, member.name)->prefixes;
+  for (const Prefix& prefix : prefixes) {
     if (!addresses.empty() && addresses.back().family == prefix.address.family) continue;
     const std::vector<Prefix> owned = find_owned_addresses(lab, member, prefix).to_prefixes();
     if (owned.empty()) continue;

@@ -35,6 +35,27 @@ TEST_F(ConfigTest, MemberSurvivesWriting) {
   EXPECT_TRUE(loaded.options.deliver_bare_without_lease);
 }
 
+TEST_F(ConfigTest, DevicesSurviveWriting) {
+  router.data_plane.member = {.deliver = TunDevice{"inside", "site"},
+                              .upstream = TunDevice{"upstream", "site"}};
+  write_router_config(path, router);
+
+  EXPECT_EQ(read_router_config(path).data_plane, router.data_plane);
+}
+
+TEST_F(ConfigTest, RejectsInvalidDevices) {
+  const std::pair<const char*, const char*> test_cases[] = {
+      {"upstream_device = 'tun0'", "upstream_device: must differ from inside_device"},
+      {"upstream_device = 'sixteen-letters0'", "has more than 15 characters"},
+      {"deliver = '192.0.2.1:4'", "deliver: conflicts with inside_device"}};
+  for (const auto& [line, expected_message] : test_cases) {
+    write_router_config(path, router);
+    write_file(path, read_file(path) + "[member]\ninside_device = 'tun0'\n" + line);
+
+    EXPECT_INPUT_ERROR(read_router_config(path), expected_message);
+  }
+}
+
 TEST_F(ConfigTest, BorderSurvivesWriting) {
   router.border = {root / "parent.toml", make_endpoint(3)};
   write_router_config(path, router);
