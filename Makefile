@@ -68,6 +68,11 @@ LAB ?= --shape 5x12x50
 bench-scale: build
 	$(PYTHON) -m bench.scale --output build/bench-scale.json $(if $(CHURN),--churn $(CHURN)) $(LAB)
 
+.PHONY: bench-tun
+bench-tun: build
+	@scripts/install-packages.sh scripts/packages-bench-tun.txt
+	bench/tun-throughput.sh
+
 demo: build
 	@$(PYTHON) -u -m scripts.demo
 
