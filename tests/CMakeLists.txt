@@ -2,7 +2,7 @@ find_package(GTest REQUIRED)
 add_custom_target(unit_tests)
 
 # One GoogleTest program per module, from the sources in unit/MODULE.
-foreach(module ${MODULES})
+foreach(module ${MODULES} forwarding)
   file(GLOB sources CONFIGURE_DEPENDS unit/${module}/*.cpp)
   if(sources)
     add_executable(${module}_test EXCLUDE_FROM_ALL ${sources})

@@ -19,6 +19,8 @@ constexpr std::size_t kExpectedDatagramCount = 8192;
 constexpr std::size_t kSendStorageSize = 256 << 10;
 constexpr std::size_t kMaxSendMessageCount = 64;
 constexpr int kMaxSendAttemptCount = 3;
+/// The kernel segments a batch in software if, with its headers, it reaches 64 KiB.
+constexpr std::size_t kMaxGsoSize = 65'400;
 constexpr std::size_t kMaxSegmentCount = 128;
 /// The limit of Linux before 6.9.
 constexpr std::size_t kPortableSegmentCount = 64;
@@ -83,7 +85,7 @@ bool UdpSender::can_extend_message(const Endpoint& destination, std::size_t size
   const Message& last = messages_.back();
   return size <= last.segment_size && last.segment_count < max_segment_count_ &&
          last.bytes.iov_len == std::size_t{last.segment_size} * last.segment_count &&
-         last.bytes.iov_len + size <= kMaxDatagramSize && last.destination == destination;
+         last.bytes.iov_len + size <= kMaxGsoSize && last.destination == destination;
 }
 
 std::span<std::uint8_t> UdpSender::append_datagram(const Endpoint& destination, std::size_t size) {
