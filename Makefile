@@ -43,9 +43,16 @@ test: lint test-unit test-simulation test-release test-asan test-tsan
 test-unit: build-sanitized
 	ctest --test-dir build/asan --output-on-failure -j $(CORE_COUNT)
 
+.PHONY: bench-report
+BENCH_OPTIONS = $(if $(filter 1,$(QUICK)),--quick) $(if $(DATA),--data "$(DATA)")
+
+bench-report: build
+	@scripts/install-packages.sh scripts/packages-bench.txt
+	$(PYTHON) -m bench.report --output build/bench-report.json $(BENCH_OPTIONS)
+
 bench: build
-	build/bin/zanmere-bench workloads --output build/bench.json $(if $(filter 1,$(QUICK)),--quick) \
-		$(if $(WORKLOAD),--workload "$(WORKLOAD)") $(if $(DATA),--data "$(DATA)")
+	build/bin/zanmere-bench workloads --output build/bench.json $(BENCH_OPTIONS) \
+		$(if $(WORKLOAD),--workload "$(WORKLOAD)")
 
 test-simulation: build
 	cmake --build build --target simulation

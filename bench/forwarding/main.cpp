@@ -101,21 +101,20 @@ void run_workloads(const WorkloadsOptions& options) {
 
 struct TrialOptions {
   Selection selection;
-  std::vector<double> rates_pps;
+  double rate_pps = 0;
   double duration_seconds = 2;
   bool is_untagged = false;
 };
 
-void run_trials(const TrialOptions& options) {
+void run_trial(const TrialOptions& options) {
   const Campaign campaign = make_campaign(options.selection);
   const RoleTestbed role_testbed(
       select_workloads(options.selection).front().front(), campaign.roles.front(),
       options.is_untagged ? Device::kUntagged : Device::kRouter, campaign.plan, campaign.seed);
   const Testbed& testbed = role_testbed.get_testbed();
   testbed.wait_until_forwarding();
-  for (const double rate_pps : options.rates_pps) {
-    testbed.run_trial(rate_pps, std::chrono::round<Duration>(options.duration_seconds * 1s));
-  }
+  const auto duration = std::chrono::round<Duration>(options.duration_seconds * 1s);
+  print_json(describe_trial(testbed.run_trial(options.rate_pps, duration)));
 }
 
 struct TunnelOptions {
@@ -138,11 +137,7 @@ void run_tunnel(const TunnelOptions& options) {
   pin_processes(options.processes,
                 assign_cpus(list_available_cpus(), kTunnelCpuCount, testbed.options));
   testbed.wait_until_forwarding();
-  const RateResult result = testbed.measure_rate(options.is_quick ? 10s : 120s);
-  print_json({{"pps", std::llround(result.trial.offered_pps)},
-              {"cpu_cores", result.trial.cpu_cores},
-              {"p99_us", result.trial.p99_latency / 1us},
-              {"validity", get_validity(result)}});
+  print_json(describe_trial(testbed.measure_rate(options.is_quick ? 10s : 120s).trial));
 }
 
 void add_commands(CLI::App& app) {
@@ -153,10 +148,10 @@ void add_commands(CLI::App& app) {
   workloads.add_option("--output", workloads_options.output_file, "JSON file to write");
 
   auto [trial, trial_options] = add_command<TrialOptions>(
-      app, "trial", "Offer fixed rates to the first selected workload and role", run_trials);
+      app, "trial", "Offer a fixed rate to the first selected workload and role", run_trial);
   add_selection_options(trial, trial_options.selection);
-  trial.add_option("--rate", trial_options.rates_pps, "Packets per second")->required();
-  trial.add_option("--duration", trial_options.duration_seconds, "Seconds per rate");
+  trial.add_option("--rate", trial_options.rate_pps, "Packets per second")->required();
+  trial.add_option("--duration", trial_options.duration_seconds, "Seconds");
   trial.add_flag("--untagged", trial_options.is_untagged, "Load the untagged baseline");
 
   auto [tunnel, tunnel_options] = add_command<TunnelOptions>(

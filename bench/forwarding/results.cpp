@@ -24,6 +24,15 @@ std::string get_validity(const RateResult& result) {
   return result.bottleneck == Bottleneck::kNone ? "valid" : to_string(result.bottleneck);
 }
 
+Json describe_trial(const Trial& trial) {
+  return {{"offered_pps", std::llround(trial.offered_pps)},
+          {"delivered_pps", std::llround(trial.get_delivered_pps())},
+          {"loss_ratio", trial.loss_ratio},
+          {"cpu_cores", trial.cpu_cores},
+          {"p99_us", trial.p99_latency / 1us},
+          {"violation_count", trial.violation_count}};
+}
+
 Json describe_measurements(std::span<const Measurement> measurements) {
   Json rows = Json::array();
   for (const auto& [workload, role, worker_count, tagged, untagged] : measurements) {

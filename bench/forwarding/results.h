@@ -7,6 +7,8 @@
 
 namespace zanmere {
 
+[[nodiscard]] Json describe_trial(const Trial& trial);
+
 /// Returns the contents of `bench.json`.
 [[nodiscard]] Json describe_measurements(std::span<const Measurement> measurements);
 [[nodiscard]] Table tabulate_measurements(std::span<const Measurement> measurements);

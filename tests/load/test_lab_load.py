@@ -41,5 +41,5 @@ def test_reports_the_loss_of_a_dead_member(lab):
 def test_benchmark_testbed_forwards(role, device):
     command = [BINARY.with_name("zanmere-bench"), "trial", "--workload=fanout", f"--role={role}",
                "--rate=1000", "--duration=0.2", *device]
-    result = subprocess.run(command, capture_output=True, text=True)
-    assert result.returncode == 0 and " 0 wrong, 0 reordered" in result.stderr, result.stderr
+    trial = json.loads(subprocess.check_output(command))
+    assert trial["delivered_pps"] > 0 and trial["violation_count"] == 0
