@@ -25,19 +25,19 @@ std::vector<int> assign_cpus(std::span<const int> cpus, std::size_t device_cpu_c
   const auto device_cpus = cpus.last(std::clamp<std::size_t>(cpus.size() / 2, 1, device_cpu_count));
   if (cpus.size() > 1) cpus = cpus.first(cpus.size() - device_cpus.size());
 
-  std::vector placements{&options.sink, &options.generator};
-  if (options.flood_pps > 0) placements.insert(placements.begin(), &options.flood);
   std::size_t used_count = 0;
-  for (std::size_t index = 0; index < placements.size(); ++index) {
-    const std::size_t share =
-        (cpus.size() - std::min(used_count, cpus.size())) / (placements.size() - index);
-    // A generator that tags, or a sink that verifies, does about as much work as the device.
-    ThreadPlacement placement{std::clamp<std::size_t>(share, 1, 2 * device_cpus.size() + 1)};
+  const auto place_threads = [&](std::size_t cpu_count, std::size_t max_per_device_cpu) {
+    ThreadPlacement placement{
+        std::clamp<std::size_t>(cpu_count, 1, max_per_device_cpu * device_cpus.size())};
     while (placement.cpus.size() < placement.thread_count) {
       placement.cpus.push_back(cpus[used_count++ % cpus.size()]);
     }
-    *placements[index] = placement;
-  }
+    return placement;
+  };
+  // Over loopback the sender pays for most of the kernel's work, so the generator gets the most.
+  options.sink = place_threads(cpus.size() / 3, 2);
+  if (options.flood_pps > 0) options.flood = place_threads(cpus.size() / 4, 1);
+  options.generator = place_threads(cpus.size() - std::min(used_count, cpus.size()), 4);
   return {device_cpus.begin(), device_cpus.end()};
 }
 

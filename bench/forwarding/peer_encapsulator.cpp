@@ -50,6 +50,8 @@ void PeerEncapsulator::write_packets(std::span<const NetworkPorts> ports, std::s
       if (has_tags_) channel.seal_datagram(link, DatagramType::kData, queue_index, now, datagram);
     };
     write_bundles(queue, link.endpoint, has_tags_ ? kTagHeaderSize : 0, bundle_size_, writer, seal);
+    // A GSO batch never mixes the datagrams of two peers.
+    writer.flush();
   });
 }
 

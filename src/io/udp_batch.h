@@ -50,7 +50,7 @@ class UdpSender final : public DatagramWriter {
                                                         std::size_t size) override;
 
   /// Sends the appended datagrams without blocking. One that fails does not delay the others.
-  void flush();
+  void flush() override;
 
   /// Opens the socket if necessary. Returns -1 if the host lacks `family`.
   [[nodiscard]] int get_socket(Family family);

@@ -19,6 +19,9 @@ class DatagramWriter {
   /// are the cheapest to send.
   [[nodiscard]] virtual std::span<std::uint8_t> append_datagram(const Endpoint& destination,
                                                                 std::size_t size) = 0;
+
+  /// Sends the appended datagrams, so that they share no GSO batch with later ones.
+  virtual void flush() {}
 };
 
 }  // namespace zanmere

@@ -4,6 +4,18 @@
 
 namespace zanmere {
 
+void DeliveryChecker::check_packets(std::span<const ByteView> packets,
+                                    std::uint32_t destination_index, Duration receive_time,
+                                    LoadStatistics& statistics) {
+  for (const ByteView packet : packets) {
+    const std::uint32_t flow_index = codec_.find_flow_index(packet).value_or(0);
+    codec_.prefetch_flow(flow_index);
+    __builtin_prefetch(&flows_[flow_index], 1);
+  }
+  for (const ByteView packet : packets)
+    check_packet(packet, destination_index, receive_time, statistics);
+}
+
 void DeliveryChecker::check_packet(ByteView packet, std::uint32_t destination_index,
                                    Duration receive_time, LoadStatistics& statistics) {
   const std::optional<TestPacketStamp> stamp = codec_.verify_packet(packet);

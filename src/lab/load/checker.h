@@ -16,10 +16,10 @@ class DeliveryChecker {
   explicit DeliveryChecker(const TestPacketCodec& codec)
       : codec_(codec), flows_(codec.get_flow_count()) {}
 
-  /// Counts `packet`, which network `destination_index` received at `receive_time` after the start
+  /// Counts `packets`, which network `destination_index` received at `receive_time` after the start
   /// of the run. Threads may call it concurrently, each with its own `statistics`.
-  void check_packet(ByteView packet, std::uint32_t destination_index, Duration receive_time,
-                    LoadStatistics& statistics);
+  void check_packets(std::span<const ByteView> packets, std::uint32_t destination_index,
+                     Duration receive_time, LoadStatistics& statistics);
 
  private:
   enum class Arrival : std::uint8_t { kInOrder, kLate, kDuplicate };
@@ -37,6 +37,9 @@ class DeliveryChecker {
     std::uint32_t next_sequence_ = 0;
     std::vector<bool> is_missing_;
   };
+
+  void check_packet(ByteView packet, std::uint32_t destination_index, Duration receive_time,
+                    LoadStatistics& statistics);
 
   const TestPacketCodec& codec_;
   std::vector<SequenceTracker> flows_;

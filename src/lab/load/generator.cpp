@@ -84,6 +84,7 @@ class Generator final : public LoadTask {
     for (std::uint64_t& draw : std::span(draws).first(packet_count)) {
       draw = draw_packet_size(context_.options.sizes, random_) << 32;
       draw |= lane.flow_indexes[lane.flow_distribution(random_)];
+      context_.codec.prefetch_flow(draw);
     }
     if (context_.options.use_gso) {
       boost::sort::pdqsort_branchless(

@@ -81,9 +81,7 @@ class Sink {
     const Duration receive_time = read_clocks().boot - context_.progress.start_time.load();
     const DeliveryCounts& counts = statistics.destinations[destination_index];
     const std::uint64_t previous_count = counts.received_count;
-    for (const ByteView packet : packets) {
-      checker_.check_packet(packet, destination_index, receive_time, statistics);
-    }
+    checker_.check_packets(packets, destination_index, receive_time, statistics);
     context_.progress.received_count += counts.received_count - previous_count;
   }
 

@@ -34,6 +34,10 @@ constexpr std::size_t get_udp_offset(Family family) {
   return family == Family::kIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
 }
 
+const std::uint8_t* get_udp_header(ByteView packet) {
+  return packet.data() + get_udp_offset(packet[0] >> 4 == 4 ? Family::kIpv4 : Family::kIpv6);
+}
+
 std::uint16_t finish_checksum(std::uint32_t sum) {
   sum = (sum & 0xffff) + (sum >> 16);
   return ~(sum + (sum >> 16));
@@ -100,16 +104,21 @@ void TestPacketCodec::write_packet(const TestPacketStamp& stamp,
   std::memcpy(packet.data() + kMinTestPacketSize, tail.data(), tail.size());
 }
 
-std::optional<TestPacketStamp> TestPacketCodec::verify_packet(ByteView packet) const noexcept {
+std::optional<std::uint32_t> TestPacketCodec::find_flow_index(ByteView packet) const noexcept {
   if (packet.size() < kMinTestPacketSize || packet.size() > kMaxTestPacketSize) return std::nullopt;
-  const std::uint8_t* udp =
-      packet.data() + get_udp_offset(packet[0] >> 4 == 4 ? Family::kIpv4 : Family::kIpv6);
+  const std::uint32_t flow_index = load_big_u32(get_udp_header(packet)) - kFirstPortPair;
+  return flow_index < templates_.size() ? std::optional(flow_index) : std::nullopt;
+}
+
+std::optional<TestPacketStamp> TestPacketCodec::verify_packet(ByteView packet) const noexcept {
+  const std::optional<std::uint32_t> flow_index = find_flow_index(packet);
+  if (!flow_index) return std::nullopt;
+  const std::uint8_t* udp = get_udp_header(packet);
   const std::uint64_t kind_and_time = load_big_u64(udp + kKindAndTimeOffset);
-  const TestPacketStamp stamp{.flow_index = load_big_u32(udp) - kFirstPortPair,
+  const TestPacketStamp stamp{.flow_index = *flow_index,
                               .sequence = load_big_u32(udp + kSequenceOffset),
                               .send_time = Duration(kind_and_time % (1ULL << kTimeBitCount)),
                               .kind = static_cast<TestPacketKind>(kind_and_time >> kTimeBitCount)};
-  if (stamp.flow_index >= templates_.size()) return std::nullopt;
 
   std::array<std::uint8_t, kMinTestPacketSize> head;
   const ByteView tail = write_head(stamp, packet.size(), head.data());

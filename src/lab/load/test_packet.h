@@ -43,6 +43,12 @@ class TestPacketCodec {
   /// Returns the stamp, or `std::nullopt` unless `write_packet` produces exactly `packet` from it.
   [[nodiscard]] std::optional<TestPacketStamp> verify_packet(ByteView packet) const noexcept;
 
+  /// Returns the index of the flow that `packet` claims to belong to, if that flow exists.
+  [[nodiscard]] std::optional<std::uint32_t> find_flow_index(ByteView packet) const noexcept;
+
+  void prefetch_flow(std::uint32_t flow_index) const noexcept {
+    __builtin_prefetch(&templates_[flow_index]);
+  }
   [[nodiscard]] std::size_t get_flow_count() const noexcept { return templates_.size(); }
   [[nodiscard]] std::uint32_t get_destination_index(std::uint32_t flow_index) const noexcept {
     return templates_[flow_index].destination_index;

@@ -18,7 +18,7 @@ class DeliveryCheckerTest : public testing::Test {
   }
 
   void deliver_packet(ByteView packet, std::uint32_t destination_index = kDestinationIndex) {
-    checker.check_packet(packet, destination_index, 3s, statistics);
+    checker.check_packets({&packet, 1}, destination_index, 3s, statistics);
   }
 
   [[nodiscard]] std::uint64_t count_received() const {
