@@ -1,6 +1,7 @@
 #include "forward/output_queues.h"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "net/ip_packet.h"
 
@@ -21,22 +22,27 @@ void write_bare_packets(std::span<const ByteView> packets, const Endpoint& desti
 }
 
 void BareQueue::add_packet(ByteView packet, std::uint32_t flow_hash) {
-  std::uint64_t& size_run = last_run_by_size_[packet.size() % kBucketCount];
-  std::uint64_t& flow_run = last_run_by_flow_[flow_hash % kBucketCount];
-  if (size_run < std::max(flow_run, first_run_)) size_run = next_run_++;
-  flow_run = size_run;
-  runs_.add_packet(size_run - first_run_, packet);
+  std::uint64_t& last_rank = last_rank_by_flow_[flow_hash % kFlowBucketCount];
+  const std::uint64_t min_rank = std::max(last_rank, first_rank_);
+  const std::uint64_t size_class = kSizeClassCount - std::min(packet.size(), kSizeClassCount);
+  last_rank = min_rank + (size_class - min_rank) % kSizeClassCount;
+  sort_keys_.push_back((last_rank - first_rank_) << kIndexBitCount | packets_.size());
+  packets_.push_back(packet);
 }
 
 void BareQueue::write_packets(const BareOutput& output, DatagramWriter& writer) {
-  runs_.drain_queues([&](std::uint32_t /*run_index*/, std::span<const ByteView> packets) {
-    if (const auto* destination = std::get_if<Endpoint>(&output)) {
-      write_bare_packets(packets, *destination, writer);
-    } else {
-      std::get<PacketSink>(output)(packets);
+  if (packets_.empty()) return;
+  if (const auto* destination = std::get_if<Endpoint>(&output)) {
+    boost::sort::pdqsort_branchless(sort_keys_.begin(), sort_keys_.end());
+    for (const std::uint64_t key : sort_keys_) {
+      write_bare_packets({&packets_[key % (1 << kIndexBitCount)], 1}, *destination, writer);
     }
-  });
-  first_run_ = next_run_;
+  } else {
+    std::get<PacketSink>(output)(packets_);
+  }
+  first_rank_ += packets_.size() * kSizeClassCount;
+  packets_.clear();
+  sort_keys_.clear();
 }
 
 }  // namespace zanmere

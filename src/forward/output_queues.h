@@ -95,7 +95,9 @@ void write_bare_packets(std::span<const ByteView> packets, const Endpoint& desti
 using PacketSink = std::function<void(std::span<const ByteView>)>;
 using BareOutput = std::variant<Endpoint, PacketSink>;
 
-/// Sorts bare packets for one destination, which cannot be padded, into runs of equal size.
+/// Sorts bare packets for one destination, which cannot be padded, into rounds of descending size.
+/// Equal sizes then form runs, and each run can end with a shorter packet. A packet that is larger
+/// than the previous one of its flow waits for the next round.
 class BareQueue {
  public:
   void add_packet(ByteView packet, std::uint32_t flow_hash);
@@ -103,15 +105,19 @@ class BareQueue {
   void write_packets(const BareOutput& output, DatagramWriter& writer);
 
  private:
+  /// Packets of this size or more do not fit the usual MTU, so GSO would not join them.
+  static constexpr std::uint64_t kSizeClassCount = 2048;
   /// Collisions only shorten the runs.
-  static constexpr std::size_t kBucketCount = 2048;
+  static constexpr std::size_t kFlowBucketCount = 2048;
+  static constexpr unsigned kIndexBitCount = 24;
 
-  PacketQueues runs_;
-  /// Runs are numbered from 1 across batches, so the tables need no clearing.
-  std::uint64_t first_run_ = 1;
-  std::uint64_t next_run_ = 1;
-  std::array<std::uint64_t, kBucketCount> last_run_by_size_{};
-  std::array<std::uint64_t, kBucketCount> last_run_by_flow_{};
+  std::vector<ByteView> packets_;
+  /// Each is a rank, less `first_rank_`, above an index into `packets_`. A rank is a round times
+  /// `kSizeClassCount`, plus a number that grows as the size falls.
+  std::vector<std::uint64_t> sort_keys_;
+  /// Ranks keep growing across batches, so that the table of flows needs no clearing.
+  std::uint64_t first_rank_ = 0;
+  std::array<std::uint64_t, kFlowBucketCount> last_rank_by_flow_{};
 };
 
 }  // namespace zanmere

@@ -60,7 +60,7 @@ TEST(BareQueueTest, GroupsEqualSizesOfDifferentFlows) {
     queue.add_packet({contents.data(), 1 + flow % 2}, flow);
   RecordingWriter writer;
   queue.write_packets(Endpoint(), writer);
-  EXPECT_THAT(writer.sizes, ElementsAre(1, 1, 2, 2));
+  EXPECT_THAT(writer.sizes, ElementsAre(2, 2, 1, 1));
 }
 
 RC_GTEST_PROP(BareQueueTest, KeepsEachFlowInOrder, (const std::vector<Bytes>& batches)) {
