@@ -18,9 +18,10 @@ print_commands() {
 }
 
 # Usage: write_manual_page NAME SECTION < MARKDOWN
+# The request .na turns off justification, which fails in narrow table cells.
 write_manual_page() {
   lowdown -s -t man --out-no-smarty -m "title=${1^^}" -m "section=$2" -m "date=$(date -I)" \
-    -m "source=Zanmere $version" -o "$1.$2"
+    -m "source=Zanmere $version" | sed '/^\.TH/a .na' > "$1.$2"
 }
 
 rm -rf "$staging_directory"

@@ -130,7 +130,7 @@ void save_drop_samples(const DiagnosisOptions& options) {
 
 /// Call it after adding the command's other positional arguments.
 void add_config_option(CLI::App& command, DiagnosisOptions& options) {
-  command.add_option("CONFIG,--config", options.config_file, "The running router's configuration")
+  command.add_option("CONFIG", options.config_file, "The running router's configuration")
       ->envname("ZANMERE_CONFIG")
       ->required();
 }
