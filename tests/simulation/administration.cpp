@@ -24,6 +24,7 @@ void Administration::start_random_operation() {
       [&] { rotate_key(router); },
       [&] { switch_off_witness(router); },
       [&] { replace_replica(alliance); },
+      [&] { scheduler_.draw_boolean(50) ? attach_alliance(alliance) : recover_registry(alliance); },
   };
   scheduler_.draw_element(operations)();
 }
@@ -145,6 +146,24 @@ void Administration::join_member(Alliance& alliance) {
   });
 }
 
+void Administration::attach_alliance(Alliance& parent) {
+  const bool can_have_children = parent.parent == nullptr || parent.parent->parent == nullptr;
+  if (parent.has_members || !can_have_children) return;
+  const std::size_t host_count = federation_.network.get_hosts().size();
+  Alliance& child = federation_.alliances.emplace_back(
+      federation_.network, federation_.generate_name("alliance"), &parent);
+  child.is_attaching = true;
+  submit_change(parent, federation_.create_borders(child));
+  federation_.create_registry(child, {}, nullptr);
+  for (Host* host : std::span(federation_.network.get_hosts()).subspan(host_count))
+    host->set_enabled(true);
+  submit_change(child, AttachParent{parent.descriptor}, [this, &child] {
+    child.is_attaching = false;
+    child.has_members = true;
+    join_member(child);
+  });
+}
+
 void Administration::remove_participant(Alliance& alliance, const Participant& participant) {
   if (participant.kind == ParticipantKind::kAlliance) {
     if (scheduler_.draw_boolean(85)) return;
@@ -200,6 +219,27 @@ void Administration::switch_off_witness(RouterHost& router) {
         });
       },
       ChangeStatus::kRefused);
+}
+
+void Administration::recover_registry(Alliance& alliance) {
+  if (!alliance.begin_disk_fault(*alliance.replicas[0]) ||
+      alliance.get_state().replicas != alliance.descriptor.replicas)
+    return;
+  scheduler_.count_event("recoveries");
+  scheduler_.trace_event("{} is recovered", alliance.descriptor.name);
+  const Ledger ledger = recover_ledger(alliance.history.get_newest_ledger(), alliance.get_state(),
+                                       alliance.descriptor.replicas, {});
+  alliance.history.record_state(ledger.state);
+  alliance.descriptor = ledger.state.get_descriptor();
+  MemoryLogStore store;
+  create_group(store, encode_ledger(ledger));
+  for (ReplicaHost* replica : alliance.replicas) {
+    replica->stop_process();
+    replica->descriptor = alliance.descriptor;
+    replica->backup = replica->store.log = store.log;
+    scheduler_.call_after(scheduler_.draw_duration(0s, 5s),
+                          [replica] { replica->start_process(); });
+  }
 }
 
 void Administration::replace_replica(Alliance& alliance) {

@@ -32,11 +32,14 @@ class Administration {
   void move_prefix(Alliance& alliance, const Participant& participant);
   void toggle_exclusion(Alliance& alliance, const Participant& participant);
   void join_member(Alliance& alliance);
+  void attach_alliance(Alliance& parent);
   void remove_participant(Alliance& alliance, const Participant& participant);
   void add_router(Alliance& alliance, const Participant& participant);
   void revoke_router(RouterHost& router);
   void rotate_key(RouterHost& router);
   void switch_off_witness(RouterHost& router);
+  /// Starts a new incarnation from the newest ledger, while the routers keep running.
+  void recover_registry(Alliance& alliance);
   void replace_replica(Alliance& alliance);
   /// Waits until the replacement `host` is ready, and then updates `alliance`.
   void finish_replacement(Alliance& alliance, std::size_t slot, ReplicaHost& host);

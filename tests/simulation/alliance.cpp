@@ -10,7 +10,7 @@ ControlNode& ReplicaHost::create_node() {
 void ReplicaHost::inspect_node() {
   if (scheduler.is_tracing()) trace_status();
   const Ledger& ledger = replica_->get_ledger();
-  history_.record_confirmation(ledger.confirmed_revision, scheduler.get_time());
+  history_.record_ledger(ledger, scheduler.get_time());
   if (std::exchange(recorded_version_, ledger.state.version) == ledger.state.version) return;
   scheduler.trace_event("{} applies revision {} (confirmed {}, settled {})", name,
                         recorded_version_.revision, ledger.confirmed_revision,
@@ -39,7 +39,7 @@ Alliance::Alliance(Network& network, const std::string& name, Alliance* parent_a
 }
 
 bool Alliance::is_federated() const {
-  return !is_removed && (parent == nullptr || parent->is_federated());
+  return !is_attaching && !is_removed && (parent == nullptr || parent->is_federated());
 }
 
 bool Alliance::begin_disk_fault(const ReplicaHost& replica) {

@@ -38,7 +38,7 @@ struct Alliance {
   Alliance(Network& network, const std::string& name, Alliance* parent_alliance);
 
   [[nodiscard]] const AllianceState& get_state() const { return history.get_newest_state(); }
-  /// Returns false once the removal of this alliance or one above it has been requested.
+  /// Returns whether this alliance and all above it are attached, and no removal is requested.
   [[nodiscard]] bool is_federated() const;
 
   /// Makes the disk of `replica` the faulty one, unless another is still faulty. A disk is repaired
@@ -54,6 +54,7 @@ struct Alliance {
   std::deque<ReplicaHost> replica_hosts;
   std::array<ReplicaHost*, kReplicaCount> replicas{};
   bool has_members = false;
+  bool is_attaching = false;
   bool is_removed = false;
 
  private:

@@ -13,7 +13,7 @@ Prefix make_block_prefix(unsigned block, unsigned block_count) {
 
 Federation::Federation(Scheduler& federation_scheduler)
     : scheduler(federation_scheduler), network(scheduler) {
-  populate_alliance(alliances.emplace_back(network, "root", nullptr), {}, 0, kBlockCount);
+  populate_alliance(alliances.emplace_back(network, "root", nullptr), 0, kBlockCount);
 }
 
 RouterHost& Federation::create_member_router(Alliance& alliance, const std::string& member) {
@@ -39,43 +39,54 @@ RouterHost& Federation::get_router(const Endpoint& endpoint) const {
   return dynamic_cast<RouterHost&>(network.get_host(endpoint));
 }
 
-void Federation::populate_alliance(Alliance& alliance, std::vector<Change> changes,
-                                   unsigned first_block, unsigned block_count) {
+void Federation::populate_alliance(Alliance& alliance, unsigned first_block, unsigned block_count) {
   const unsigned share = block_count / 4;
   alliance.has_members = alliance.parent != nullptr && (share == 1 || scheduler.draw_boolean(50));
   const unsigned participant_count = alliance.parent == nullptr ? 2 : 1 + scheduler.draw_number(2);
-  std::vector<std::function<void()>> child_initializers;
+  std::vector<Change> changes;
+  std::vector<std::pair<Alliance*, unsigned>> children;
   for (unsigned index = 0; index < participant_count; ++index) {
     const unsigned block = first_block + 2 * index * share;
-    AddParticipant participant{generate_name(alliance.has_members ? "member" : "alliance"),
-                               {make_block_prefix(block, share)}};
+    AddParticipant participant;
     if (alliance.has_members) {
+      participant.name = generate_name("member");
       participant.routers = {create_member_router(alliance, participant.name).get_descriptor()};
     } else {
-      Alliance* child = &alliances.emplace_back(network, participant.name, &alliance);
-      for (const auto& replica : child->descriptor.replicas)
-        participant.replica_keys.push_back(replica.key);
-      std::vector<Change> edge;
-      for (auto count = 1 + scheduler.draw_number(3); count > 0; --count) {
-        participant.routers.push_back(create_border(*child).get_descriptor());
-        edge.emplace_back(AddRouter{std::string(kEdgeName), participant.routers.back()});
-      }
-      child_initializers.emplace_back([=, this] { populate_alliance(*child, edge, block, share); });
+      Alliance& child = alliances.emplace_back(network, generate_name("alliance"), &alliance);
+      participant = create_borders(child);
+      children.emplace_back(&child, block);
     }
+    participant.prefixes = {make_block_prefix(block, share)};
     changes.emplace_back(participant);
   }
-  create_registry(alliance, std::move(changes));
-  for (const auto& initialize_child : child_initializers) initialize_child();
+  create_registry(alliance, std::move(changes), alliance.parent);
+  for (const auto& [child, block] : children) populate_alliance(*child, block, share);
 }
 
-void Federation::create_registry(Alliance& alliance, std::vector<Change> changes) {
+AddParticipant Federation::create_borders(Alliance& child) {
+  AddParticipant participant{child.descriptor.name};
+  for (const auto& replica : child.descriptor.replicas)
+    participant.replica_keys.push_back(replica.key);
+  for (auto count = 1 + scheduler.draw_number(3); count > 0; --count) {
+    participant.routers.push_back(create_border(child).get_descriptor());
+  }
+  return participant;
+}
+
+void Federation::create_registry(Alliance& alliance, std::vector<Change> changes,
+                                 const Alliance* parent) {
+  for (const RouterHost& router : routers) {
+    if (router.participant != alliance.descriptor.name) continue;
+    changes.emplace_back(AddRouter{std::string(kEdgeName), router.get_descriptor()});
+  }
   changes.emplace_back(AddAdministrator{{"admin", alliance.administrator.key.public_key}});
-  const Ledger ledger = create_ledger(
-      {.descriptor = alliance.descriptor,
-       .changes = std::move(changes),
-       .entropy = scheduler.draw_secret(),
-       .parent = alliance.parent == nullptr ? nullptr : &alliance.parent->get_state()});
+  const Ledger ledger =
+      create_ledger({.descriptor = alliance.descriptor,
+                     .changes = std::move(changes),
+                     .entropy = scheduler.draw_secret(),
+                     .parent = parent == nullptr ? nullptr : &parent->get_state()});
   alliance.history.record_state(ledger.state);
+  alliance.history.record_ledger(ledger, scheduler.get_time());
   alliance.descriptor = ledger.state.get_descriptor();
   for (ReplicaHost* replica : alliance.replicas) {
     replica->descriptor = alliance.descriptor;

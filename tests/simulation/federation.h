@@ -19,6 +19,10 @@ class Federation {
   /// Both return a router that is neither registered nor started.
   RouterHost& create_member_router(Alliance& alliance, const std::string& member);
   RouterHost& create_border(Alliance& alliance);
+  /// Returns the change that adds `child` to its parent, with new borders and no prefix.
+  AddParticipant create_borders(Alliance& child);
+  /// `changes` need not add the borders or the administrator. `parent` may be null.
+  void create_registry(Alliance& alliance, std::vector<Change> changes, const Alliance* parent);
   [[nodiscard]] std::string generate_name(std::string_view kind);
   [[nodiscard]] RouterHost& get_router(const Endpoint& endpoint) const;
 
@@ -29,11 +33,9 @@ class Federation {
   std::deque<RouterHost> routers;
 
  private:
-  /// Creates the registry of `alliance` with `changes`, and all that is below it. The participants
-  /// get the first and third quarter of `block_count` blocks from `first_block`.
-  void populate_alliance(Alliance& alliance, std::vector<Change> changes, unsigned first_block,
-                         unsigned block_count);
-  void create_registry(Alliance& alliance, std::vector<Change> changes);
+  /// Creates the registry of `alliance` and all that is below it. The participants get the first
+  /// and third quarter of `block_count` blocks from `first_block`.
+  void populate_alliance(Alliance& alliance, unsigned first_block, unsigned block_count);
   RouterHost& create_router(const std::string& participant, Alliance& upper, Alliance* lower);
 
   unsigned name_count_ = 0;

@@ -10,16 +10,16 @@ class History {
  public:
   /// Throws `Violation` if another node has had a different state with the same version.
   void record_state(const AllianceState& state);
-  void record_confirmation(Revision revision, Duration time) {
-    confirmation_times_.emplace(revision, get_confirmation_time(revision).value_or(time));
-  }
+  void record_ledger(const Ledger& ledger, Duration time);
 
   [[nodiscard]] const AllianceState& get_newest_state() const { return states_.rbegin()->second; }
-  [[nodiscard]] std::optional<Duration> get_confirmation_time(Revision revision) const;
+  [[nodiscard]] std::optional<Duration> get_confirmation_time(Version version) const;
+  [[nodiscard]] const Ledger& get_newest_ledger() const { return newest_ledger_; }
 
  private:
   std::map<Version, AllianceState> states_;
-  std::map<Revision, Duration> confirmation_times_;
+  std::map<Version, Duration> confirmation_times_;
+  Ledger newest_ledger_;
 };
 
 }  // namespace zanmere::simulation

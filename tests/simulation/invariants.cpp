@@ -6,8 +6,9 @@ namespace zanmere::simulation {
 namespace {
 
 void check_lease(const RouterHost& router, const RouterSide& side) {
-  const Revision revision = side.get_state().version.revision;
-  const auto confirmation_time = side.alliance->history.get_confirmation_time(revision + 1);
+  const auto [incarnation, revision] = side.get_state().version;
+  const auto confirmation_time =
+      side.alliance->history.get_confirmation_time({incarnation, revision + 1});
   require_that(
       !confirmation_time || router.get_lease_end_time() <= *confirmation_time + kLeaseDuration,
       "P4: {} has renewed revision {} of {} after the confirmation of a later one", router.name,
@@ -96,6 +97,8 @@ void check_router(const Federation& federation, const RouterHost& router) {
 
 void check_convergence(const Federation& federation) {
   for (const Alliance& alliance : federation.alliances) {
+    require_that(!alliance.is_attaching || alliance.is_removed || !alliance.parent->is_federated(),
+                 "{} is not attached", alliance.descriptor.name);
     if (alliance.is_federated()) check_registry_convergence(alliance);
   }
   for (const RouterHost& router : federation.routers) {
