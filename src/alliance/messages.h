@@ -64,6 +64,7 @@ struct ChildReport {
 };
 
 /// First message from one replica to another, repeated when the replica set changes.
+/// A follower also sends it to a child registry that may not have the state yet.
 struct ReplicaHello {
   AllianceDescriptor descriptor;
 };

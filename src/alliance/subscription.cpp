@@ -107,6 +107,10 @@ void Subscription::dispatch_message(Server& server, Session& session, const Mess
     send_acknowledgement(session.connection, confirmation->revision);
     // Only a leader confirms, so this also announces the winner of an election.
     if (!session.is_leader) session.next_request_time = now;
+  } else if (const auto* hello = std::get_if<ReplicaHello>(&message)) {
+    if (hello->descriptor.id != descriptor_.id) throw InputError("it serves another alliance");
+    if (hello->descriptor.version > descriptor_.version) descriptor_ = hello->descriptor;
+    are_servers_current_ = false;
   } else if (std::holds_alternative<Redirect>(message)) {
     session.is_leader = false;
   } else if (const auto* revocation = std::get_if<Revocation>(&message)) {

@@ -67,6 +67,9 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
   if (role != ClientRole::kChildReplica ||
       ledger.children.contains(ledger.state.find_child(client_key)->id)) {
     send_state(connection, session);
+  } else if (session.lease && !context_.is_leader) {
+    // The child must report to the leader first, which may be a replacement that it does not know.
+    context_.send_message(connection, ReplicaHello{ledger.state.get_descriptor()});
   }
 
   // Routers acknowledge every confirmation. Other watchers need one, to find the leader.
