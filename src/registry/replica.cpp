@@ -99,8 +99,7 @@ BootTime Replica::poll(Instant now) {
   consensus_.poll(now.boot);
   update_roles();
   update_leadership();
-  deadline =
-      std::min({deadline, parent_.poll(now.boot), watches_.propose_progress(term_, now.boot)});
+  deadline = std::min({deadline, parent_.poll(now.boot), watches_.poll(term_, now.boot)});
   clients_.serve_clients(now.boot, [&](ConnectionId connection, Client& client) {
     return serve_client(connection, client, now);
   });

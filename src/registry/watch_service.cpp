@@ -4,6 +4,9 @@
 
 namespace zanmere {
 
+/// Renewals share one linearizable read per interval, whatever the size of the alliance.
+constexpr std::chrono::milliseconds kRenewalRoundInterval{250};
+
 void WatchService::handle_message(const PublicKey& client_key, WatchSession& session,
                                   const Message& message) {
   if (const auto* watch = std::get_if<Watch>(&message)) {
@@ -14,7 +17,14 @@ void WatchService::handle_message(const PublicKey& client_key, WatchSession& ses
     session.feed.record_acknowledgement(acknowledgement->version, acknowledgement->digest);
     record_acknowledgement(client_key, *acknowledgement);
   } else if (const auto* request = std::get_if<LeaseRequest>(&message)) {
-    session.lease = {request->nonce, context_.is_leader ? context_.consensus.request_read() : 0};
+    session.lease = {request->nonce};
+    if (!context_.is_leader) {
+      session.lease->read_id = 0;
+    } else if (session.can_defer_lease) {
+      has_deferred_leases_ = true;
+    } else {
+      session.lease->read_id = context_.consensus.request_read();
+    }
   } else if (const auto* report = std::get_if<ChildReport>(&message)) {
     handle_report(client_key, *report);
   } else {
@@ -82,12 +92,24 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
     session.feed.is_awaiting_acknowledgement = true;
   }
 
-  if (session.lease && session.lease->read_id <= context_.completed_read_id) {
+  if (session.lease && !session.lease->read_id) session.lease->read_id = round_read_id_;
+  if (session.lease && session.lease->read_id.value_or(UINT64_MAX) <= context_.completed_read_id) {
     LeaseReply reply{session.lease->nonce, now.wall};
     if (session.lease->read_id != 0) reply.version = ledger.state.version;
     context_.send_message(connection, reply);
     session.lease.reset();
+    session.can_defer_lease = role == ClientRole::kRouter && reply.version;
   }
+}
+
+BootTime WatchService::poll(std::uint64_t term, BootTime now) {
+  round_read_id_.reset();
+  if (now >= next_round_time_ && std::exchange(has_deferred_leases_, false) && context_.is_leader) {
+    round_read_id_ = context_.consensus.request_read();
+    next_round_time_ = now + kRenewalRoundInterval;
+  }
+  return std::min(propose_progress(term, now),
+                  has_deferred_leases_ ? next_round_time_ : BootTime::max());
 }
 
 BootTime WatchService::propose_progress(std::uint64_t term, BootTime now) {

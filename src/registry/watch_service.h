@@ -11,13 +11,15 @@ namespace zanmere {
 struct WatchSession {
   struct PendingLease {
     std::uint64_t nonce;
-    /// 0 if no read was started or the replica has stopped leading since.
-    std::uint64_t read_id;
+    /// 0 if the replica does not lead. Absent while the request waits for the next renewal round.
+    std::optional<std::uint64_t> read_id;
   };
 
   StateFeed feed;
   std::optional<PendingLease> lease;
   std::optional<Revision> sent_confirmation;
+  /// A router that has been granted a lease on this connection can wait for its renewals.
+  bool can_defer_lease = false;
 };
 
 /// Serves routers and child registries: sends them states, grants leases, and records the
@@ -35,10 +37,12 @@ class WatchService {
   /// Sends what is due to an authorized client.
   void serve_session(ConnectionId connection, const PublicKey& client_key, ClientRole role,
                      WatchSession& session, Instant now);
-  /// Proposes the progress that is due, and returns the time of the next timeout.
-  BootTime propose_progress(std::uint64_t term, BootTime now);
+  /// Starts the proposals and reads that are due, and returns the time of the next timeout. The
+  /// caller then serves every session, before it handles another message.
+  BootTime poll(std::uint64_t term, BootTime now);
 
  private:
+  BootTime propose_progress(std::uint64_t term, BootTime now);
   void handle_report(const PublicKey& client_key, const ChildReport& report);
   void send_state(ConnectionId connection, WatchSession& session);
 
@@ -48,6 +52,10 @@ class WatchService {
   ProgressTracker tracker_;
   /// The last proposal and its term, in which it cannot be lost.
   std::pair<std::uint64_t, RecordProgress> proposal_;
+  bool has_deferred_leases_ = false;
+  BootTime next_round_time_ = BootTime::min();
+  /// The read that the last `poll` started for the deferred leases.
+  std::optional<std::uint64_t> round_read_id_;
 };
 
 }  // namespace zanmere

@@ -13,4 +13,7 @@ void check_router(const Federation& federation, const RouterHost& router);
 /// Checks that every change is complete and has reached every node.
 void check_convergence(const Federation& federation);
 
+/// Checks that no router relies on witnesses, which would hide a registry that fails to renew.
+void check_registry_leases(const Federation& federation);
+
 }  // namespace zanmere::simulation

@@ -58,6 +58,12 @@ void run_schedule(Scheduler& scheduler) {
   administration.switch_off_removed_routers();
   for (Alliance& alliance : federation.alliances) administration.check_read(alliance);
   wait_until_passing(scheduler, kConvergenceTimeout, [&] { check_convergence(federation); });
+  // Retransmissions from the lossy phase can still delay a renewal.
+  scheduler.run_for(kLeaseDuration);
+  for (Duration time{}; time < 3 * kLeaseRenewalInterval; time += 1s) {
+    scheduler.run_for(1s);
+    check_registry_leases(federation);
+  }
 
   RouterHost& router = scheduler.draw_element(federation.routers);
   router.stop_process();

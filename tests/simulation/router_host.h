@@ -50,6 +50,8 @@ class RouterHost final : public Host, private Enforcer {
   /// Returns whether all of its alliances list the router and are part of the federation.
   [[nodiscard]] bool is_registered() const;
   [[nodiscard]] bool has_lease() const;
+  /// Requires a running process.
+  [[nodiscard]] std::vector<AttachmentStatus> get_status() const { return agent_->get_status(); }
   /// Returns the lease deadline in true time. Requires `has_lease()`.
   [[nodiscard]] Duration get_lease_end_time() const;
 
