@@ -39,9 +39,18 @@ The largest gap between a small alliance and one with 3,000 members and 420,737 
 | JSON initializer lists, `fmt` padding | 1,565 ms | 1,302 ms |
 | Rows of strings, padding by `append`, objects built directly | 439 ms | 1,071 ms |
 
+One later run on this alliance, at a load average above 200 on 20 CPUs, went through repeated
+elections, and `member add` exited 3 after 30 s. The run at a load average of 150 completed.
+
+## Declaring a connected witness switched off
+
+Refusing `witness off` for a witness that is connected to the leader looked like a useful guard. It
+was not built: a host that has lost power looks connected until its connection times out, which is when
+the declaration is needed, and the dangerous case, a running witness that is cut off, looks absent.
+
 ## Tests that fail without their check
 
-These checks were disabled together in one build, and each listed test failed.
+Each listed test failed in a build without its check. A build disabled several checks at once.
 
 | Disabled check | Failing test |
 |---|---|
