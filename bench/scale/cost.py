@@ -12,7 +12,8 @@ from pathlib import Path
 from typing import Any
 
 from bench.scale.address_space import allocate_portable_prefix, delegate_block
-from bench.scale.sampling import Sample, fetch_samples, get_role, read_installations, read_usage
+from bench.scale.sampling import (Sample, fetch_sample, fetch_samples, get_role,
+                                  read_installations, read_usage)
 from scripts.lab_client import Lab, Node, wait_until
 
 Figures = dict[str, Any]
@@ -95,7 +96,7 @@ def measure_changes(lab: Lab, nodes: list[Node], roles: dict[str, Figures],
                                          300, "--prefix", allocate_portable_prefix())}
     figures = {name: measure_reach(nodes, roles, change) for name, change in changes.items()}
     # Each change concerns the pairs of one member router, in an alliance of the same size.
-    pair_count = lab.fetch_nodes()["portable"]["peer_count"]
+    pair_count = fetch_sample(lab.fetch_nodes()["portable"]).metrics["peers"]
     return {name: reach | {"pairs": pair_count} for name, reach in figures.items()}
 
 

@@ -3,7 +3,7 @@
 import http.client
 import re
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
@@ -53,8 +53,8 @@ def fetch_sample(node: Node) -> Sample:
 
 
 def fetch_samples(nodes: list[Node]) -> list[Sample]:
-    with ThreadPoolExecutor(8) as executor:
-        return list(executor.map(fetch_sample, nodes))
+    with ProcessPoolExecutor(4) as executor:
+        return list(executor.map(fetch_sample, nodes, chunksize=64))
 
 
 def read_usage(node: Node) -> Usage:
