@@ -1,6 +1,8 @@
 """Address space for joins that neither routing tables nor generated labs use."""
 
+import functools
 import ipaddress
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import PurePosixPath
 
 from scripts.lab_client import CommandError, Lab, wait_until
@@ -26,8 +28,13 @@ def try_adding_prefixes(lab: Lab, alliance: PurePosixPath, prefixes: tuple[objec
     return True
 
 
-def delegate_block(lab: Lab, alliance: str) -> None:
-    """Gives `alliance` room for 64 joins."""
-    path, block = PurePosixPath(alliance), next(BLOCKS)
+def delegate_block(lab: Lab, alliance: str, block: tuple[object, ...]) -> None:
+    path = PurePosixPath(alliance)
     for level in [*reversed(path.parents), path][1:]:
         wait_until(lambda: try_adding_prefixes(lab, level, block), f"{level} has the block")
+
+
+def delegate_blocks(lab: Lab, alliances: list[str]) -> None:
+    """Gives each of `alliances` room for 64 joins."""
+    with ThreadPoolExecutor(len(alliances)) as executor:
+        list(executor.map(functools.partial(delegate_block, lab), alliances, BLOCKS))

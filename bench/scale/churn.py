@@ -8,7 +8,7 @@ from collections import defaultdict
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
-from bench.scale.address_space import allocate_portable_prefix, delegate_block
+from bench.scale.address_space import allocate_portable_prefix, delegate_blocks
 from bench.scale.cost import Figures
 from scripts.lab_client import Lab
 
@@ -29,8 +29,7 @@ class Churn:
         nodes = lab.fetch_nodes().values()
         self._alliances = {node["alliance"] for node in nodes}
         self._regions = sorted({node["alliance"] for node in nodes if node["kind"] == "member"})
-        for region in self._regions:
-            delegate_block(lab, region)
+        delegate_blocks(lab, self._regions)
         self._expected_generations = self._read_generations()
         self._initial_participants = list(self._expected_generations)
         self._joins: list[tuple[str, str, Future[str]]] = []

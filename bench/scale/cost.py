@@ -11,7 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from bench.scale.address_space import allocate_portable_prefix, delegate_block
+from bench.scale.address_space import allocate_portable_prefix, delegate_blocks
 from bench.scale.sampling import (Sample, fetch_sample, fetch_samples, get_role,
                                   read_installations, read_usage)
 from scripts.lab_client import Lab, Node, wait_until
@@ -160,8 +160,7 @@ def measure_running_lab(lab: Lab) -> dict[str, dict[str, Figures]]:
 
     candidates = sorted({member["alliance"] for member in members if member["pid"]})
     alliances = random.sample(candidates, min(len(candidates), LATENCY_ALLIANCE_COUNT))
-    for alliance in alliances:
-        delegate_block(lab, alliance)
+    delegate_blocks(lab, alliances)
     time.sleep(SETTLEMENT_DURATION_S)
     local_routers = [node for node in nodes if node["pid"] and node["kind"] != "replica"]
     return {"lab": {"total": totals},
