@@ -1,6 +1,7 @@
 #include "lab/processes.h"
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <poll.h>
 #include <unistd.h>
 
@@ -101,6 +102,8 @@ void fork_node(const Lab& lab, const LabNode& node, const Path& program,
 /// Returns once every process holds its node's lock. It waits once for all children, because on a
 /// busy machine each wait lasts until the scheduler has run the child.
 void spawn_nodes(const Lab& lab, std::span<const LabNode> nodes, const Path& program) {
+  // `fork` copies the page tables, also those of the memory that creating the ledgers has freed.
+  malloc_trim(0);
   std::array<int, 2> error_pipe{};
   check_system_call(pipe2(error_pipe.data(), O_CLOEXEC), "pipe2");
   const FileDescriptor error_reader(error_pipe[0]);

@@ -20,11 +20,11 @@ constexpr double kBytesPerMebibyte = 1 << 20;
 constexpr double kCoresPerNode = 0.001;
 constexpr double kMemoryBytesPerNode = 3 << 20;
 constexpr double kMemoryBytesPerPeer = 8 << 10;
-constexpr double kMemoryBytesPerPrefix = 24;
+constexpr double kMemoryBytesPerPrefix = 12;
 constexpr double kDiskBytesPerNode = 64 << 10;
 constexpr double kDiskBytesPerPeer = 256;
-constexpr double kDiskBytesPerPrefix = 4;
-constexpr double kControlThreadsPerNode = 2;
+constexpr double kDiskBytesPerPrefix = 3;
+constexpr double kControlThreadsPerNode = 3;
 
 /// Returns the number that follows `label` in a file of the kernel.
 double read_kernel_value(const Path& path, std::string_view label = {}) {
