@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import time
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,29 @@ import pytest
 from support.firewall import Firewall
 from support.lab import Lab
 from support.namespaces import enter_private_namespaces
+from support.report import AvailabilityError
+
+# The timestamp tolerance less the largest skew of a lab.
+MAX_CLOCK_STEP_S = 0.7
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item):
+    item.clock_offset_s = time.time() - time.monotonic()
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    """Reports packet loss as inconclusive if the machine's own clock stepped during the test.
+
+    That happens when a virtual machine is suspended, and obliges every router to drop.
+    """
+    report = (yield).get_result()
+    if call.excinfo and call.excinfo.errisinstance(AvailabilityError):
+        step_s = time.time() - time.monotonic() - item.clock_offset_s
+        if abs(step_s) > MAX_CLOCK_STEP_S:
+            report.outcome = "skipped"
+            report.longrepr = (*item.location[:2], f"the machine's clock stepped: {step_s=:.1f}")
 
 
 @pytest.fixture(scope="session", autouse=True)

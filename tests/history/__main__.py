@@ -15,9 +15,8 @@ from support.report import MAX_EXAMPLE_COUNT
 
 def run_record(arguments):
     workload = Workload(arguments.seed, arguments.duration, arguments.rate, arguments.start_at)
-    with Lab(arguments.lab) as lab:
-        history = record_history(lab, workload, has_clients=not arguments.no_clients)
-        arguments.output.write_bytes(pickle.dumps(history))
+    history = record_history(Lab(arguments.lab), workload, has_clients=not arguments.no_clients)
+    arguments.output.write_bytes(pickle.dumps(history))
     return 0
 
 
@@ -39,7 +38,7 @@ def parse_arguments():
 
     record = commands.add_parser("record", help="record this host's part of a new, running lab")
     record.set_defaults(run=run_record)
-    record.add_argument("lab", type=Path, help="lab directory; the lab is stopped afterwards")
+    record.add_argument("lab", type=Path, help="lab directory")
     record.add_argument("output", type=Path, help="file for the record")
     record.add_argument("--duration", type=float, default=1800, help="seconds (default: 1800)")
     record.add_argument("--rate", type=int, default=30_000, help="packets per second and member")

@@ -9,7 +9,7 @@ from history.recording import Workload, record_history
 from history.registry_check import check_registry
 from history.verdict import check_history
 from support.flows import Flow
-from support.report import Delivery, Report, SendLog
+from support.report import AvailabilityError, Delivery, Report, SendLog
 
 
 @pytest.mark.timeout(3600)
@@ -25,7 +25,9 @@ def test_random_faults_break_no_promise(lab, require_loop_devices, workload, fai
     (lab.directory / "history").write_bytes(pickle.dumps(history))
     violations, summary = check_history(history, failover_allowance_s)
     print(summary)
-    assert not any(violations.values()), {key: items[:3] for key, items in violations.items()}
+    examples = {promise: items[:3] for promise, items in violations.items() if items}
+    if examples:
+        raise (AvailabilityError if list(examples) == ["P2"] else AssertionError)(str(examples))
 
 
 @pytest.mark.parametrize("kind, status, read_generations, is_valid", [

@@ -30,7 +30,7 @@ class Node:
     def __init__(self, fields):
         for key, value in fields.items():
             setattr(self, key, parse_endpoint(value) if key in ENDPOINT_FIELDS and value else value)
-        self.data_directory = Path(self.data_directory)
+        self.data_directory = self.data_directory and Path(self.data_directory)
 
     def __repr__(self):
         return self.name

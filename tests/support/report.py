@@ -10,6 +10,10 @@ from support.flows import Flow
 MAX_EXAMPLE_COUNT = 8
 
 
+class AvailabilityError(AssertionError):
+    """Packets were lost, but nothing wrong was delivered."""
+
+
 @dataclass
 class SendLog:
     """When each sequence number was sent. A round sends the same numbers on every flow."""
@@ -109,9 +113,10 @@ class Report:
         assert sent_count > 0, f"no packet was sent between {start_time=} and {end_time=}"
         losses = [loss for loss in self._list_losses(flows)
                   if loss.count_packets(start_time, end_time)]
-        assert lost_count <= max_loss_ratio * sent_count, (
-            f"{lost_count=} of {sent_count=} exceeds {max_loss_ratio=} between {start_time=} and "
-            f"{end_time=}; {len(losses)} gaps, such as {losses[:MAX_EXAMPLE_COUNT]}")
+        if lost_count > max_loss_ratio * sent_count:
+            raise AvailabilityError(
+                f"{lost_count=} of {sent_count=} exceeds {max_loss_ratio=} between {start_time=} "
+                f"and {end_time=}; {len(losses)} gaps, such as {losses[:MAX_EXAMPLE_COUNT]}")
 
     def _list_losses(self, flows):
         return [loss for loss in self.losses if flows is None or loss.flow in flows]
