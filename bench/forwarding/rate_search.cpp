@@ -7,12 +7,12 @@
 namespace zanmere {
 namespace {
 
-constexpr double kInitialRatePps = 250'000;
-constexpr double kRampFactor = 2;
+constexpr double kInitialRatePps = 200'000;
+constexpr double kRampFactor = 3;
 /// A device that loses more than this is saturated. A smaller loss can be a stall of the machine.
-constexpr double kSaturatedLossRatio = 0.25;
-/// The first step down is 3% and each further one is 1.5 times as large, up to 25%.
-constexpr double kFirstStep = 0.03;
+constexpr double kSaturatedLossRatio = 0.2;
+/// The first step down is 5% and each further one is 1.5 times as large, up to 25%.
+constexpr double kFirstStep = 0.05;
 constexpr double kStepGrowth = 1.5;
 constexpr double kMaxStep = 0.25;
 /// The median latency, as a share of the trial's duration, that 2% of overload causes.
@@ -40,7 +40,7 @@ RateResult descend_rate(const TrialRunner& run_trial, double rate_pps, Bottlenec
 }  // namespace
 
 double Trial::get_delivered_pps() const {
-  return offered_pps * (1 - loss_ratio) * duration / (duration + median_latency);
+  return offered_pps * (1 - loss_ratio) * duration / (duration + p99_latency);
 }
 
 bool Trial::has_passed() const {

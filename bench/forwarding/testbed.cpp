@@ -15,7 +15,7 @@ constexpr Duration kDrainTimeout = 50ms;
 constexpr Duration kStartTimeout = 30s;
 constexpr Duration kMaxShortTrialDuration = 500ms;
 /// A search has time for this many short trials, less the gaps between them.
-constexpr int kShortTrialCount = 14;
+constexpr int kShortTrialCount = 18;
 
 Duration read_total_cpu_time(std::span<const pid_t> processes) {
   Duration sum{};

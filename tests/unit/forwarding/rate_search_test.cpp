@@ -21,6 +21,7 @@ TrialRunner make_model(double device_pps, double generator_pps) {
         .offered_pps = offered_pps,
         .loss_ratio = 1.0 * (backlog - queued) / (duration + backlog),
         .median_latency = std::min(backlog / 2, queued),
+        .p99_latency = queued,
         .bottleneck = rate_pps > generator_pps ? Bottleneck::kGenerator : Bottleneck::kNone};
   };
 }
