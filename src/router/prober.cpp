@@ -2,8 +2,6 @@
 
 #include <poll.h>
 #include <pthread.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
 
 #include "io/clock.h"
 
@@ -26,23 +24,6 @@ void handle_socket_errors(const ForwardingTable& table, int socket, BootTime now
       if (peer.link.endpoint == endpoint) peer.state->session.handle_hint(now);
     }
   }
-}
-
-// From Linux 6.12 on, a thread with a short time slice preempts busy threads when it wakes. This
-// needs no privilege, and older kernels ignore it.
-void request_short_time_slice() {
-  // `struct sched_attr` of sched_setattr(2), which glibc does not declare.
-  const struct {
-    std::uint32_t size = sizeof(*this);
-    std::uint32_t policy = SCHED_OTHER;
-    std::uint64_t flags = 0;
-    std::int32_t nice = getpriority(PRIO_PROCESS, 0);
-    std::uint32_t priority = 0;
-    std::uint64_t runtime_ns = 100'000;
-    std::uint64_t deadline_ns = 0;
-    std::uint64_t period_ns = 0;
-  } attributes;
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 void wait_for_events(std::span<pollfd> descriptors, BootTime deadline) {
@@ -69,7 +50,6 @@ std::string_view Prober::get_unready_reason(const Snapshot& snapshot, Instant no
 }
 
 void Prober::run_loop(const std::stop_token& stop_token) {
-  request_short_time_slice();
   const Notifier& notifier = context_.traffic_signal.notifier;
   const std::stop_callback wake_for_stop(stop_token, [&] { notifier.notify(); });
   std::vector<pollfd> descriptors{{notifier.get_descriptor(), POLLIN},
