@@ -92,3 +92,18 @@ def test_router_runs_without_a_usable_data_directory_and_recovers(lab, member):
 
     wait_until((member.data_directory / "upper.state").exists, "the state is stored")
     assert wait_until(lambda: lab.get_node(member).prefixes, "diagnosis works") == member.prefixes
+
+
+def test_router_loads_a_missing_exchange_key_once_it_is_restored(lab, member, tmp_path):
+    directory = lab.get_config_path(member).parent / "identity"
+    lab.kill(member)
+    run_zanmere("identity", "create", tmp_path / "other")
+    (directory / "exchange-1.pem").rename(tmp_path / "registered.pem")
+    (tmp_path / "other/exchange-1.pem").rename(directory / "exchange-2.pem")
+    lab.start(member)
+    wait_until(lambda: lab.get_node(member).prefixes, "the router has its state")
+    wait_until(lambda: "key" in member.fetch_page("/readyz")[1], "the missing key is reported")
+
+    (tmp_path / "registered.pem").rename(directory / "exchange-1.pem")
+
+    lab.wait_until_ready(member)

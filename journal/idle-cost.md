@@ -1,0 +1,35 @@
+# Idle cost of a node
+
+## Problem
+
+3,400 processes must fit on one machine: an idle member router gets 4 MiB of proportional set size
+(PSS) and 0.05% of a core.
+
+## Measurements
+
+`lab up --shape 1x2x50`, means over 15 s from `/proc/PID/smaps_rollup` and `schedstat`. One run each,
+on a machine whose other load differed between them.
+
+| Role | PSS before, after (KiB) | Core before | Core after |
+|---|---|---|---|
+| Member router | 2,392, 2,270 | 0.054% | 0.013% |
+| Border | 2,727, 2,692 | 0.38% | 0.089% |
+| Replica | 2,760, 2,641 | 0.65% | 0.42% |
+
+CPU time follows wake-ups, at 150 µs or more each. The guess that TLS lease renewals dominate was
+wrong: the prober woke 43 times in 15 s and the control thread 13 times. Probing an idle pair from one
+end every 10 s, and not waking the prober for a lease renewal, left 2 and 10. The readiness check also
+stopped reading socket statistics, which saves three system calls per control event; its gain was not
+measured alone. The replica's wake-ups did not change, so its difference is the noise of the machine.
+
+Memory is nearly all private: 1.2 MiB of heap, about half of it OpenSSL's tables, and 0.6 MiB of
+relocated library data, 404 KiB of it libcrypto's. Static linking at a fixed address would share the
+latter, but gives up address randomization and Debian's security updates, so it was not tried.
+
+A router answers `/readyz` 32 ms after it is spawned (median of 11, worst 40 ms). `zanmere --version`
+takes 16 ms. Readiness follows after 3 s, which the replay rule requires.
+
+## Rejected: sd_notify
+
+Linking libsystemd raised the private memory of an empty program from 108 to 244 KiB, or 450 MiB over
+3,400 processes. Readiness depends on other hosts and has `/readyz`, so the units use `Type=exec`.
