@@ -45,6 +45,17 @@ std::optional<Datagram> RouterHost::forward_datagram(Port port, ByteView bytes, 
   return writer.datagram;
 }
 
+std::optional<Datagram> RouterHost::forge_datagram(ByteView packet) {
+  if (!is_running() || snapshot_.table->get_peers().empty()) return std::nullopt;
+  const Peer& peer = scheduler.draw_element(snapshot_.table->get_peers());
+  if (!peer.link.sending_seed_index) return std::nullopt;
+  Bytes bytes(kTagHeaderSize + packet.size());
+  std::ranges::copy(packet, bytes.begin() + kTagHeaderSize);
+  peer.state->threads[0].channel.seal_datagram(peer.link, DatagramType::kData, 0, read_clock().wall,
+                                               bytes);
+  return Datagram{peer.link.endpoint, bytes};
+}
+
 RouterDescriptor RouterHost::get_descriptor() const {
   const Endpoint endpoint = get_address().endpoint;
   return {name, key.public_key, table_inputs_.exchange_keys.back().public_key, endpoint,

@@ -42,6 +42,8 @@ class RouterHost final : public Host, private Enforcer {
 
   /// Returns what the packet path sends for one packet. A rogue router ignores its lease.
   std::optional<Datagram> forward_datagram(Port port, ByteView bytes, bool is_rogue = false);
+  /// Tags `packet` for a random peer with a valid key, whatever its addresses are.
+  std::optional<Datagram> forge_datagram(ByteView packet);
 
   [[nodiscard]] RouterDescriptor get_descriptor() const;
   /// The upper side is the first.

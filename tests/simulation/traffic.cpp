@@ -28,7 +28,10 @@ void Traffic::send_random_packet() {
   send_bare_packet(receiver, *source, packet);
   send_late_packet(sender, packet);
 
-  const auto path = send_packet(sender, packet, /*is_rogue=*/true);
+  const auto path = follow_datagram(
+      sender, scheduler_.draw_boolean(30)
+                  ? sender.forge_datagram(packet)
+                  : sender.forward_datagram(Port::kInside, packet, /*is_rogue=*/true));
   scheduler_.count_event(path.empty() ? "packets dropped" : "packets delivered");
   if (path.size() < 2 || !path.back()->is_registered()) return;
   check_source(*source, sender.participant, *path.back());
@@ -49,19 +52,18 @@ void Traffic::check_connectivity() {
   for (RouterHost* sender : routers) {
     const Address source = *draw_own_address(*sender);
     for (const RouterHost* receiver : routers) {
-      const auto path = send_packet(*sender, make_packet(source, *draw_own_address(*receiver)),
-                                    /*is_rogue=*/false);
+      const Bytes packet = make_packet(source, *draw_own_address(*receiver));
+      const auto path = follow_datagram(*sender, sender->forward_datagram(Port::kInside, packet));
       require_that(!path.empty() && path.back()->participant == receiver->participant,
                    "P2: a packet from {} does not reach {}", sender->name, receiver->participant);
     }
   }
 }
 
-std::vector<const RouterHost*> Traffic::send_packet(RouterHost& sender, ByteView packet,
-                                                    bool is_rogue) {
+std::vector<const RouterHost*> Traffic::follow_datagram(const RouterHost& sender,
+                                                        std::optional<Datagram> datagram) {
   constexpr std::size_t kMaxHopCount = 6;
   std::vector<const RouterHost*> path{&sender};
-  auto datagram = sender.forward_datagram(Port::kInside, packet, is_rogue);
   while (datagram && datagram->destination != kUpstreamEndpoint) {
     if (datagram->destination == kDeliverEndpoint) return path;
     require_that(path.size() < kMaxHopCount, "a packet from {} is in a loop", sender.name);

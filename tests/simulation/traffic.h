@@ -18,7 +18,8 @@ class Traffic {
 
  private:
   /// Returns the routers that have forwarded the packet, or none if it was not delivered.
-  std::vector<const RouterHost*> send_packet(RouterHost& sender, ByteView packet, bool is_rogue);
+  std::vector<const RouterHost*> follow_datagram(const RouterHost& sender,
+                                                 std::optional<Datagram> datagram);
   void send_bare_packet(RouterHost& receiver, const Address& source, ByteView packet);
   void send_late_packet(RouterHost& sender, ByteView packet);
   /// Requires that the receiver of `datagram` drops it after `delay`.
