@@ -34,6 +34,8 @@ with reports removed and one heartbeat per packet.
 - **Polling from both ends every 2 s**, and waking for each lease renewal, cost an idle member's
   prober 2.9 ms in 10 s and a border's 19 ms. Now one end polls every 10 s. To keep a border quick
   to notice that it is cut off, one dead peer makes it poll all others on that side.
+- **Sampling traffic every 100 ms and polling every 500 ms** woke the prober of a member that sends
+  7 packets/s 17 times a second. With both at 1 s it wakes 4 times, and 0.3 times when idle.
 - Extending deadlines after every stall would blind a router that is always late, so a stall
   extends a deadline once.
 

@@ -19,8 +19,7 @@ constexpr Duration kRequestLifetime = 3 * kRenewalInterval;
 constexpr std::int64_t kPacketsPerSiblingHeartbeat = 4;
 /// The same for the failure of a path, which the siblings do not see.
 constexpr std::int64_t kPacketsPerRequestedHeartbeat = 256;
-constexpr Duration kMaxActiveProbeInterval = 500ms;
-constexpr Duration kMaxSiblingProbeInterval = 1s;
+constexpr Duration kMaxActiveProbeInterval = 1s;
 /// Limits the reports about a sibling that falls silent repeatedly.
 constexpr Duration kMinReportInterval = 20ms;
 
@@ -58,7 +57,7 @@ void LivenessSession::handle_message(const ProbeMessage& message, BootTime now) 
 
 void LivenessSession::sample_traffic(std::uint64_t total_packet_count, BootTime now) {
   const Duration elapsed =
-      std::min<Duration>(now - std::exchange(sample_time_, now), kRenewalInterval);
+      std::min<Duration>(now - std::exchange(sample_time_, now), kMemberSampleInterval);
   const std::int64_t packet_count =
       total_packet_count - std::exchange(sampled_packet_count_, total_packet_count);
   const std::int64_t packets_per_heartbeat =
@@ -106,10 +105,12 @@ BootTime LivenessSession::get_next_request_time() const {
     return request_time_ + kRenewalInterval;
   if (health_ != Health::kLive) return request_time_ + kRecoveryProbeInterval;
   if (role_ == SessionRole::kSibling) {
-    return request_time_ + std::min(interval_, kMaxSiblingProbeInterval);
+    return request_time_ + std::min(interval_, kMaxActiveProbeInterval);
   }
-  if (interval_ < kIdleProbeInterval) return request_time_ + interval_;
-  // Without traffic it is enough that one end polls.
+  if (role_ == SessionRole::kMonitor && interval_ < kIdleProbeInterval) {
+    return request_time_ + interval_;
+  }
+  // Without flows to move, it is enough that one end polls.
   return std::max(request_time_ + interval_, peer_request_time_ + interval_ * 3 / 2);
 }
 

@@ -19,8 +19,11 @@ enum class Health : std::uint8_t {
 
 constexpr std::chrono::milliseconds kMinHeartbeatInterval{2};
 constexpr std::chrono::seconds kIdleProbeInterval{10};
-/// How often the traffic is sampled, and the request for faster heartbeats than this renewed.
+/// How often a border samples its traffic, and a request for faster heartbeats than this is
+/// renewed.
 constexpr std::chrono::milliseconds kRenewalInterval{100};
+/// Member routers are far more numerous, so they wake less often.
+constexpr std::chrono::milliseconds kMemberSampleInterval{1000};
 constexpr std::chrono::seconds kFailbackDelay{1};
 
 /// The payload of a probe datagram, as on the wire (docs/protocol.md).

@@ -20,6 +20,8 @@ std::optional<DropReason> PeerMonitor::accept_probe(const Snapshot& snapshot, By
   if (header.type != DatagramType::kProbe) return DropReason::kWrongQueue;
   const auto [sender, drop_reason] =
       Rules(snapshot, now).authenticate_datagram(header, datagram, thread_index_);
+  // Every start rejects some probes, which must not look like lost traffic.
+  if (drop_reason == DropReason::kBeforeRestart) return std::nullopt;
   if (sender == nullptr) return drop_reason;
 
   std::memcpy(&message, &datagram[kTagHeaderSize], sizeof message);

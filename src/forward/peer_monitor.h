@@ -17,7 +17,7 @@ class PeerMonitor {
   [[nodiscard]] std::optional<DropReason> accept_probe(const Snapshot& snapshot, ByteView datagram,
                                                        Instant now) const;
 
-  /// Adapts the heartbeat rates. Call it every `kRenewalInterval` while there is traffic.
+  /// Adapts the heartbeat rates. Call it periodically while there is traffic.
   static void sample_traffic(const ForwardingTable& table, std::uint64_t forwarded_count,
                              BootTime now);
 

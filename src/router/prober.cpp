@@ -101,7 +101,8 @@ void Prober::sample_traffic(const ForwardingTable& table, BootTime now) {
   for (const auto& counters : context_.counters)
     forwarded_count += counters.forwarded_count.get_value();
   PeerMonitor::sample_traffic(table, forwarded_count, now);
-  next_sample_time_ = is_traffic_awaited.exchange(true) ? BootTime::max() : now + kRenewalInterval;
+  const Duration interval = table.is_border() ? kRenewalInterval : kMemberSampleInterval;
+  next_sample_time_ = is_traffic_awaited.exchange(true) ? BootTime::max() : now + interval;
 }
 
 }  // namespace zanmere
