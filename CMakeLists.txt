@@ -16,6 +16,10 @@ add_link_options(-fuse-ld=mold -Wl,--as-needed)
 if(SANITIZE)
   add_compile_options(-O1 -fsanitize=${SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer
                       -D_GLIBCXX_ASSERTIONS)
+  if(SANITIZE STREQUAL "thread")
+    # Asio uses fences, which ThreadSanitizer does not model and GCC warns about.
+    add_compile_options(-Wno-tsan)
+  endif()
   add_link_options(-fsanitize=${SANITIZE})
 else()
   add_compile_options(-O2 -fstack-protector-strong -D_FORTIFY_SOURCE=2)
