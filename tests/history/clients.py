@@ -101,7 +101,9 @@ class MembershipChanger(BackgroundTask):
             Membership(join, removal, router_sender.flows, keyed_sender.flows))
 
     def _create_senders(self, member):
-        pairs = [pair for other in self._members for pair in ((member, other), (other, member))]
+        pairs = [(member, other) for other in self._members]
+        # Only members on this host have a pid. A full-size packet may not reach another's port.
+        pairs += [(other, member) for other in self._members if other.pid]
         peer = Peer(self._lab, member)
         distant = next(other for other in self._members if other.alliance != self._alliance)
         routes = [(neighbour, neighbour) for neighbour in self._neighbours]
