@@ -50,8 +50,18 @@ corrupts instead of aborting. Each workaround was removed once to see a test fai
 Random faults missed three of seven, so the directed tests are not redundant. The unchanged code
 passed 30,000 random schedules of 400 steps.
 
+## Cost
+
+Nine idle replicas of a `1x1x1` lab used 0.021 cores over 30 s on a loaded machine, which
+extrapolates to 0.45 for 198. The largest had 2.4 MiB of proportional set size, and a data directory
+took 40 KiB.
+
 ## Mistakes
 
+- The first gate only discarded the report of a replaced peer. The simulation found a schedule in
+  which both other replicas learnt of a replacement, restarted and worked with the old replica again.
+  The new one then inherited its match index and never got a snapshot; by the same path its slot
+  could have voted twice. A replica now passes the gate again when a peer changes.
 - The first version compacted the log without telling libraft. Two directed tests and the first
   random schedule failed.
 - Three workarounds at first survived their removal in the directed tests. Two tests were too weak,

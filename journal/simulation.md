@@ -1,0 +1,57 @@
+# Deterministic simulation and fuzzing
+
+## Problem
+
+The promises depend on rare interleavings of faults and changes across several registries. A test
+with real processes reaches a few per minute and cannot repeat them.
+
+## Choices
+
+- **Connections behave like TCP**, because the production logic may rely on order. Loss is delay or a
+  reset, and duplication comes from clients that repeat requests. The consensus unit test reorders
+  and duplicates single messages.
+- **Invariants are checked when a router's state or lease changes.** Time alone only ends leases, so
+  that covers every moment.
+- **Public-key operations are replaced at link time**, so production code has no test branch. A
+  schedule of at least 95 simulated seconds takes about 0.12 s of one core.
+- **Addresses come from 64 blocks**, so random prefixes nest and collide.
+
+## Checks removed on purpose
+
+Failing schedules out of 200:
+
+| Change to the production code | Failures |
+|---|---|
+| One witness confirms a change | 8 |
+| One attestation renews a lease | 83 |
+| A restarted witness attests before its first read | 8 |
+| Settlement waits half a lease | 28 |
+| Moved addresses skip quarantine | 106 |
+| Settlement ignores child alliances | 63 |
+| A new seed is active at once | 198 |
+| The restart gate ignores the best log | 27 |
+| Tagged packets need no lease | 86 |
+| The source need not belong to the sender | 196 |
+| Timestamps from before a restart are accepted | 16 |
+| The clock is not compared with the majority | 4 |
+| A read skips its round trip | 0 |
+
+The source check at first gave 0 too: the sender's own router dropped the spoofed packets. The
+simulation now tags them directly. Reads without a round trip go unnoticed, probably because a
+cut-off leader steps down before its successor is elected. The consensus unit tests cover reads.
+
+## Faults found
+
+| Fault | Found by |
+|---|---|
+| A replacement replica inherited its predecessor's match index (see `consensus.md`) | 1 of 6,400 schedules |
+| A new replica whose first snapshot predated its appointment retired itself at its next start | 1 of 800 |
+| A new child never attached if the parent's leader was a replacement that it did not know | 2 of 2,400 |
+| Decoding a 6.3 MB request of empty changes took 1.4 GiB, and nested array headers reserved 1.9 GiB for 4 MB. Both are now refused; the worst accepted input tried takes 75 MiB for 6.4 MB | Constructed inputs |
+
+Three deadlocks were limits of the design, and the simulated operator now avoids them:
+
+- The old replica is stopped and another restarts before the replacement has joined.
+- Only the new replica knows of its appointment, because the others have lost or not applied it and
+  their configurations were not updated.
+- A removed witness cannot find a leader that was appointed later, so it must be declared switched off.
