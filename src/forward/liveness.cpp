@@ -20,8 +20,8 @@ constexpr std::int64_t kPacketsPerSiblingHeartbeat = 4;
 /// The same for the failure of a path, which the siblings do not see.
 constexpr std::int64_t kPacketsPerRequestedHeartbeat = 256;
 constexpr Duration kMaxActiveProbeInterval = 1s;
-/// Limits the reports about a sibling that falls silent repeatedly.
-constexpr Duration kMinReportInterval = 20ms;
+/// The interval between reports about one sibling doubles from this value until it is heard again.
+constexpr Duration kMinReportInterval = 10ms;
 
 /// One lost heartbeat is tolerated.
 Duration compute_detection_time(Duration interval) { return 2 * interval + kDeadlineSlack; }
@@ -70,14 +70,8 @@ void LivenessSession::sample_traffic(std::uint64_t total_packet_count, BootTime 
                                          min_interval, kMaxActiveProbeInterval);
 }
 
-void LivenessSession::handle_hint(BootTime now) {
-  if (health_ <= Health::kSuspect) return;
-  deadline_ = now;
-  can_extend_deadline_ = false;
-}
-
 void LivenessSession::handle_backlog(BootTime now) {
-  if (can_extend_deadline_) deadline_ = std::max(deadline_, now + kDeadlineExtension);
+  deadline_ = std::max(deadline_, now + kDeadlineExtension);
 }
 
 void LivenessSession::handle_stall(BootTime now) {
@@ -95,7 +89,7 @@ BootTime LivenessSession::get_next_report_time() const {
 bool LivenessSession::take_failure_report(BootTime now) {
   if (now < get_next_report_time()) return false;
   report_time_ = now;
-  report_interval_ = kRenewalInterval;
+  report_interval_ *= 2;
   return true;
 }
 
@@ -119,6 +113,7 @@ BootTime LivenessSession::get_next_poll_time() const {
 }
 
 std::optional<ProbeMessage> LivenessSession::poll(bool is_ready, BootTime now) {
+  if (std::exchange(has_hint_, false) && health_ > Health::kSuspect) deadline_ = now;
   const bool is_overdue = now >= deadline_;
   if (is_overdue) {
     health_ = health_ > Health::kSuspect ? Health::kSuspect : Health::kDead;

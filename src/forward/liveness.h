@@ -56,8 +56,8 @@ class LivenessSession {
 
   /// Adapts the heartbeat interval to the growth of `total_packet_count`.
   void sample_traffic(std::uint64_t total_packet_count, BootTime now);
-  /// Suspects the peer and probes it at once, after a socket error or a failure report.
-  void handle_hint(BootTime now);
+  /// Makes the next `poll` suspect and probe the peer, after a socket error or a failure report.
+  void handle_hint() noexcept { has_hint_ = true; }
   /// Extends the deadline, because the peer's probe may be among those not yet read.
   void handle_backlog(BootTime now);
   /// Extends the deadline, once: what delayed this thread may have delayed the peer's probes too.
@@ -90,6 +90,7 @@ class LivenessSession {
   Health health_ = Health::kSuspect;
   BootTime failback_time_;
   BootTime deadline_ = BootTime::max();
+  bool has_hint_ = false;
   bool can_extend_deadline_ = true;
   BootTime report_time_;
   Duration report_interval_{};

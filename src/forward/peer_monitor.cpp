@@ -33,7 +33,7 @@ std::optional<DropReason> PeerMonitor::accept_probe(const Snapshot& snapshot, By
   const Peer* failed =
       snapshot.table->find_peer(sender->side, RouterId{message.failed_router_id.value()});
   if (failed != nullptr && failed->label == sender->label) {
-    failed->state->session.handle_hint(now.boot);
+    failed->state->session.handle_hint();
   }
   return std::nullopt;
 }

@@ -16,12 +16,12 @@ constexpr Duration kWorkerTimeout = 250ms;
 constexpr Duration kMaxReceiveDuration = 500us;
 constexpr int kMaxSocketErrorCount = 32;
 
-void handle_socket_errors(const ForwardingTable& table, int socket, BootTime now) {
+void handle_socket_errors(const ForwardingTable& table, int socket) {
   for (int count = 0; count < kMaxSocketErrorCount; ++count) {
     const std::optional<Endpoint> endpoint = read_unreachable_endpoint(socket);
     if (!endpoint) return;
     for (const Peer& peer : table.get_peers()) {
-      if (peer.link.endpoint == endpoint) peer.state->session.handle_hint(now);
+      if (peer.link.endpoint == endpoint) peer.state->session.handle_hint();
     }
   }
 }
@@ -65,7 +65,7 @@ void Prober::run_loop(const std::stop_token& stop_token) {
       const Instant now = read_clocks();
       receive_probes(snapshot, now.boot + kMaxReceiveDuration);
       for (const auto& [socket, events, results] : descriptors) {
-        if ((results & POLLERR) != 0) handle_socket_errors(*snapshot.table, socket, now.boot);
+        if ((results & POLLERR) != 0) handle_socket_errors(*snapshot.table, socket);
       }
       sample_traffic(*snapshot.table, now.boot);
       const bool is_ready = get_unready_reason(snapshot, now).empty();

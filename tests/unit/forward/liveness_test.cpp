@@ -37,8 +37,14 @@ TEST_F(LivenessSessionTest, BacklogPostponesTimeoutButNotHint) {
   session.handle_backlog(now += 10ms);
   session.handle_backlog(now += 10ms);
   EXPECT_EQ(poll_health(), Health::kLive);
-  session.handle_hint(now);
+  session.handle_hint();
   session.handle_backlog(now);
+  EXPECT_EQ(poll_health(), Health::kSuspect);
+}
+
+TEST_F(LivenessSessionTest, LastHeartbeatInFlightDoesNotCancelHint) {
+  session.handle_hint();
+  session.handle_message({.is_ready = 1}, now);
   EXPECT_EQ(poll_health(), Health::kSuspect);
 }
 
