@@ -4,6 +4,7 @@
 #include <string_view>
 
 // The log of a router or replica: one line per event on standard error. Thread-safe.
+// While its reader is stalled, lines are dropped and counted, so that lease renewals continue.
 
 namespace zanmere {
 
