@@ -15,6 +15,12 @@ int set_option(int socket, int level, int name, int value) {
   return setsockopt(socket, level, name, &value, sizeof value);
 }
 
+int attach_program(int socket, int option, std::span<const sock_filter> program) {
+  const sock_fprog filter{static_cast<std::uint16_t>(program.size()),
+                          const_cast<sock_filter*>(program.data())};
+  return setsockopt(socket, SOL_SOCKET, option, &filter, sizeof filter);
+}
+
 void enlarge_buffer(int socket, int privileged_option, int option) {
   if (set_option(socket, SOL_SOCKET, privileged_option, kBufferSize) == 0) return;
   check_system_call(set_option(socket, SOL_SOCKET, option, kBufferSize), "socket buffer size");
@@ -50,6 +56,9 @@ FileDescriptor open_sending_socket(const Address& address) {
                         ? set_option(socket.get(), SOL_IP, IP_RECVERR, 1)
                         : set_option(socket.get(), SOL_IPV6, IPV6_RECVERR, 1),
                     "IP_RECVERR");
+  // Unread datagrams would fill the receive buffer, which the queue of ICMP errors shares.
+  const sock_filter drop_all[] = {BPF_STMT(BPF_RET, 0)};
+  check_system_call(attach_program(socket.get(), SO_ATTACH_FILTER, drop_all), "SO_ATTACH_FILTER");
   return socket;
 }
 
@@ -67,17 +76,21 @@ std::vector<FileDescriptor> open_receiving_sockets(const Endpoint& endpoint,
 }
 
 void attach_steering_program(int socket, std::span<const sock_filter> program) {
-  const sock_fprog filter{static_cast<std::uint16_t>(program.size()),
-                          const_cast<sock_filter*>(program.data())};
-  check_system_call(
-      setsockopt(socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &filter, sizeof filter),
-      "SO_ATTACH_REUSEPORT_CBPF");
+  check_system_call(attach_program(socket, SO_ATTACH_REUSEPORT_CBPF, program),
+                    "SO_ATTACH_REUSEPORT_CBPF");
 }
 
 std::optional<Endpoint> read_unreachable_endpoint(int socket) {
   SocketAddress address{};
   msghdr header{&address, sizeof address};
-  if (recvmsg(socket, &header, MSG_ERRQUEUE) < 0) return std::nullopt;
+  if (recvmsg(socket, &header, MSG_ERRQUEUE) < 0) {
+    // The kernel sets SO_ERROR even if the queue has no entry, and reports POLLERR until it is
+    // read.
+    int error = 0;
+    socklen_t size = sizeof error;
+    getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
+    return std::nullopt;
+  }
   if (address.generic.sa_family == AF_INET) {
     return {{{Family::kIpv4, ntohl(address.ipv4.sin_addr.s_addr)}, ntohs(address.ipv4.sin_port)}};
   }

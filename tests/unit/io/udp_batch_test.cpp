@@ -1,21 +1,26 @@
 #include "io/udp_batch.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 
 #include "support/loopback.h"
 
 namespace zanmere {
 namespace {
 
+std::uint16_t get_port(int socket) {
+  SocketAddress address{};
+  socklen_t size = sizeof address;
+  check_system_call(getsockname(socket, &address.generic, &size), "getsockname");
+  return ntohs(address.ipv4.sin_port);
+}
+
 class UdpBatchTest : public testing::Test {
  protected:
   /// Returns a receiving socket on a free loopback port, and stores that port in `endpoint`.
   static FileDescriptor open_socket(Endpoint& endpoint) {
     FileDescriptor result = std::move(open_receiving_sockets(endpoint, 1, true).front());
-    SocketAddress address{};
-    socklen_t size = sizeof address;
-    check_system_call(getsockname(result.get(), &address.generic, &size), "getsockname");
-    endpoint.port = ntohs(address.ipv4.sin_port);
+    endpoint.port = get_port(result.get());
     return result;
   }
 
@@ -77,6 +82,21 @@ TEST_F(UdpBatchTest, UnreachablePeerCostsOtherPeersNothing) {
   }
   expect_delivery();
   EXPECT_EQ(read_unreachable_endpoint(sender.get_socket(Family::kIpv4)), closed_endpoint);
+}
+
+TEST_F(UdpBatchTest, DatagramsToSendingPortDisplaceNoIcmpError) {
+  pollfd descriptor{sender.get_socket(Family::kIpv4)};
+  const Endpoint sending_endpoint{destination.address, get_port(descriptor.fd)};
+  Endpoint closed_endpoint{destination.address};
+  open_socket(closed_endpoint);
+  for (int count = 0; count < 5000; ++count)
+    sender.append_datagram(sending_endpoint, 1).front() = 0;
+  sender.append_datagram(closed_endpoint, 1).front() = 0;
+  sender.flush();
+  ASSERT_TRUE(wait_until([&] { return poll(&descriptor, 1, 0) == 1; }));
+  EXPECT_EQ(read_unreachable_endpoint(descriptor.fd), closed_endpoint);
+  EXPECT_EQ(read_unreachable_endpoint(descriptor.fd), std::nullopt);
+  EXPECT_EQ(poll(&descriptor, 1, 0), 0);
 }
 
 TEST_F(UdpBatchTest, ReportsKernelDrops) {
