@@ -48,6 +48,10 @@ std::map<PublicKey, ClientRole> list_client_roles(const AllianceState& state) {
 std::string authorize_request(const AllianceState& state, const PublicKey& key,
                               const ChangeRequest& request) {
   validate_name(request.idempotency_key);
+  if (request.changes.size() > kMaxChangeCount) {
+    throw InputError("{} changes in one request exceed the limit of {}", request.changes.size(),
+                     kMaxChangeCount);
+  }
   if (const Administrator* administrator = state.find_administrator(key)) {
     if (!administrator->participant) return administrator->name;
     return authorize_participant(administrator->name,

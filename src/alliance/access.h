@@ -7,6 +7,10 @@
 
 namespace zanmere {
 
+/// A larger request could exceed the decoder's memory budget as a log entry, which no replica could
+/// then apply.
+constexpr std::size_t kMaxChangeCount = 30'000;
+
 /// What a signing key is to an alliance.
 enum class ClientRole : std::uint8_t {
   kAdministrator,

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "alliance/access.h"
+#include "net/error.h"
 #include "unit/alliance/ledger_fixture.h"
 
 namespace zanmere {
@@ -33,6 +35,14 @@ TEST_F(RequestTest, RouterChangesOnlyItsOwnMember) {
       UpdatePrefixes{"a", PrefixAction::kAdd, {parse_prefix("11.1.0.0/16")}}};
   for (const Change& change : changes)
     EXPECT_TRUE(alliance.submit_change(change, "a").refusal) << describe_changes({change});
+}
+
+TEST_F(RequestTest, EveryAuthorizedRequestFitsDecodingBudgetOfLog) {
+  ChangeRequest request{"key", std::vector<Change>(kMaxChangeCount, UpdateRouter{})};
+  EXPECT_EQ(authorize_request(alliance.ledger.state, get_key("admin"), request), "admin");
+  EXPECT_NO_THROW(alliance.submit_request(request));
+  request.changes.emplace_back();
+  EXPECT_THROW(authorize_request(alliance.ledger.state, get_key("admin"), request), InputError);
 }
 
 TEST_F(RequestTest, LastAdministratorCannotBeRevoked) {
