@@ -34,7 +34,7 @@ def main() -> None:
     arguments.output.write_text(json.dumps(tables, indent=2) + "\n")
     for title, table in tables.items():
         rows = [{title: name} | figures for name, figures in table.items()]
-        print(tabulate(rows, headers="keys", floatfmt=".4g"), end="\n\n")
+        print(tabulate(rows, headers="keys", floatfmt=".6g"), end="\n\n")
     if arguments.churn and not tables["promises"]["total"]["kept"]:
         sys.exit("A promise was broken.")
 
