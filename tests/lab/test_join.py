@@ -2,6 +2,7 @@
 
 import ipaddress
 import itertools
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -92,6 +93,22 @@ def test_unreachable_alliance_delays_only_new_address_space(federation):
 
     federation.resume(*replicas)
     federation.join("portable", "/t0/r0", *PORTABLE_PREFIXES)
+    assert_mesh_delivers(federation.list_nodes("member"))
+
+
+def test_killed_join_keeps_its_reservation_until_it_is_repeated(federation):
+    replicas = federation.list_nodes("replica", "/t1/r0")
+    federation.pause(*replicas)
+    with pytest.raises(subprocess.TimeoutExpired):
+        run_join(federation, "new", "/t0/r0", *(f"--prefix={item}" for item in PORTABLE_PREFIXES),
+                 timeout=10)
+    federation.resume(*replicas)
+
+    for name in ("new", "other"):
+        result = run_join(federation, name, "/t1/r0", "--prefix", PORTABLE_PREFIXES[0],
+                          expected_status=1)
+        assert "unfinished" in result.stderr
+    federation.join("new", "/t0/r0", *PORTABLE_PREFIXES)
     assert_mesh_delivers(federation.list_nodes("member"))
 
 
