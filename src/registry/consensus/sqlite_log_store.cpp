@@ -3,6 +3,7 @@
 #include <sqlite3.h>
 
 #include "alliance/codec.h"
+#include "io/files.h"
 #include "tag/keys.h"
 
 namespace zanmere {
@@ -111,9 +112,11 @@ Value read_record(sqlite3* database, std::int64_t key) {
 }
 
 sqlite3* open_database(const std::filesystem::path& data_directory) {
-  std::error_code error;
-  std::filesystem::create_directories(data_directory, error);
-  if (error) throw StorageError(fmt::format("{}: {}", data_directory.string(), error.message()));
+  try {
+    create_private_directory(data_directory);
+  } catch (const std::system_error& error) {
+    throw StorageError(fmt::format("{}: {}", data_directory.string(), error.code().message()));
+  }
   const std::filesystem::path path = data_directory / "log.sqlite";
   sqlite3* database = nullptr;
   if (const int result = sqlite3_open(path.c_str(), &database); result != SQLITE_OK) {

@@ -39,6 +39,10 @@ class SqliteLogStoreTest : public testing::Test {
   std::optional<SqliteLogStore> store;
 };
 
+TEST_F(SqliteLogStoreTest, CreatesPrivateDirectory) {
+  EXPECT_EQ(status(directory).permissions(), std::filesystem::perms::owner_all);
+}
+
 TEST_F(SqliteLogStoreTest, NewStoreIsEmpty) {
   EXPECT_EQ(SqliteLogStore(directory / "new").load_log(), StoredLog());
 }
