@@ -24,6 +24,10 @@ std::string authorize_participant(const std::string& actor, const Participant* p
           "permission denied: {} may change only its own member's seed, keys and endpoints", actor);
     }
   }
+  // A full audit log of longer descriptions would make snapshots exceed `kMaxMessageSize`.
+  if (request.changes.size() > 1) {
+    throw InputError("permission denied: {} may make only one change per request", actor);
+  }
   return actor;
 }
 

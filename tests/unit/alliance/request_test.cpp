@@ -37,6 +37,12 @@ TEST_F(RequestTest, RouterChangesOnlyItsOwnMember) {
     EXPECT_TRUE(alliance.submit_change(change, "a").refusal) << describe_changes({change});
 }
 
+TEST_F(RequestTest, OnlyAllianceAdministratorCombinesChanges) {
+  const ChangeRequest request{"key", {RotateSeed{"a"}, UpdateRouter{"a", get_key("a")}}};
+  EXPECT_TRUE(alliance.submit_request(request, "a").refusal);
+  EXPECT_FALSE(alliance.submit_request(request).refusal);
+}
+
 TEST_F(RequestTest, EveryAuthorizedRequestFitsDecodingBudgetOfLog) {
   ChangeRequest request{"key", std::vector<Change>(kMaxChangeCount, UpdateRouter{})};
   EXPECT_EQ(authorize_request(alliance.ledger.state, get_key("admin"), request), "admin");
