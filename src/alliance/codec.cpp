@@ -15,12 +15,13 @@ constexpr std::size_t kMemoryPerInputByte = 12;
 constexpr std::size_t kBaseMemoryBudget = std::size_t{16} << 20;
 
 struct ElementCounter : msgpack::null_visitor {
+  std::size_t max_element_count;
   std::size_t element_count = 0;
   std::size_t depth = 0;
 
   bool start_array(std::uint32_t size) {
     element_count += size;
-    return ++depth <= kMaxDepth;
+    return ++depth <= kMaxDepth && element_count <= max_element_count;
   }
   bool end_array() {
     --depth;
@@ -100,7 +101,8 @@ void Unpacker::charge_memory(std::size_t size) {
   memory_budget_ -= size;
 }
 
-msgpack::object_handle Unpacker::parse_document(std::uint8_t format_version) {
+msgpack::object_handle Unpacker::parse_document(std::uint8_t format_version,
+                                                std::size_t max_element_count) {
   if (bytes_.empty()) throw InputError("the encoded value is empty");
   if (bytes_[0] != format_version) {
     throw InputError("format version {} is not the supported version {}", bytes_[0],
@@ -108,7 +110,7 @@ msgpack::object_handle Unpacker::parse_document(std::uint8_t format_version) {
   }
   // `unpack` allocates arrays by their declared sizes, so a first pass checks and counts them.
   const std::string_view text = as_text(bytes_.subspan(1));
-  ElementCounter counter;
+  ElementCounter counter{{}, max_element_count};
   std::size_t offset = 0;
   if (!msgpack::parse(text.data(), text.size(), offset, counter) || offset != text.size()) {
     throw InputError("malformed MessagePack at byte {}", offset + 1);

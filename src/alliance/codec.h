@@ -48,7 +48,8 @@ class Unpacker {
  public:
   explicit Unpacker(ByteView bytes);
 
-  [[nodiscard]] msgpack::object_handle parse_document(std::uint8_t format_version);
+  [[nodiscard]] msgpack::object_handle parse_document(std::uint8_t format_version,
+                                                      std::size_t max_element_count);
   template <typename Value>
   void unpack_value(const Object& object, Value& value);
   static void unpack_value(const Object& object, Address& address);
@@ -154,13 +155,15 @@ template <typename Value>
   return std::move(output.bytes);
 }
 
-/// The inverse of `encode_value`. Throws `InputError` for another version or malformed bytes.
+/// The inverse of `encode_value`. Throws `InputError` for another version, malformed bytes or
+/// arrays with more than `max_element_count` elements in total.
 template <typename Value>
-[[nodiscard]] Value decode_value(std::uint8_t format_version, ByteView bytes) {
+[[nodiscard]] Value decode_value(std::uint8_t format_version, ByteView bytes,
+                                 std::size_t max_element_count = SIZE_MAX) {
   try {
     Value value{};
     codec::Unpacker unpacker(bytes);
-    unpacker.unpack_value(unpacker.parse_document(format_version).get(), value);
+    unpacker.unpack_value(unpacker.parse_document(format_version, max_element_count).get(), value);
     return value;
   } catch (const msgpack::type_error&) {
     throw InputError("an encoded field has the wrong type or size");

@@ -15,8 +15,8 @@ Bytes encode_message(const Message& message) {
   return encode_value(kMessageFormatVersion, message);
 }
 
-Message decode_message(ByteView bytes) {
-  return decode_value<Message>(kMessageFormatVersion, bytes);
+Message decode_message(ByteView bytes, std::size_t max_element_count) {
+  return decode_value<Message>(kMessageFormatVersion, bytes, max_element_count);
 }
 
 Bytes encode_command(const Command& command) {

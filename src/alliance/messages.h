@@ -126,6 +126,6 @@ using Message =
 
 /// The versioned wire form of a message. Decoding throws `InputError`.
 [[nodiscard]] Bytes encode_message(const Message& message);
-[[nodiscard]] Message decode_message(ByteView bytes);
+[[nodiscard]] Message decode_message(ByteView bytes, std::size_t max_element_count = SIZE_MAX);
 
 }  // namespace zanmere

@@ -8,6 +8,8 @@ namespace zanmere {
 
 /// A border is a witness in up to two alliances, and a restarted client leaves stale connections.
 constexpr std::ptrdiff_t kMaxConnectionsPerKey = 4;
+/// No message to a witness has a list. Decoding a member's long one would delay lease renewals.
+constexpr std::size_t kMaxElementCount = 256;
 
 RouterAgent::RouterAgent(const PublicKey& signing_key,
                          const std::vector<AttachmentConfig>& attachments, Transport& transport,
@@ -35,7 +37,7 @@ void RouterAgent::handle_message(ConnectionId connection, ByteView message, Inst
   if (client == nullptr) return;
   client->last_activity_time = now.boot;
   try {
-    serve_as_witness(connection, *client, decode_message(message), now);
+    serve_as_witness(connection, *client, decode_message(message, kMaxElementCount), now);
   } catch (const InputError&) {
     clients_.close(connection);
   }

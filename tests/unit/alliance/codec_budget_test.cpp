@@ -26,6 +26,12 @@ TEST(CodecBudgetTest, RefusesManyLargeStructuresOfOneByteEach) {
               ThrowsMessage<InputError>(HasSubstr("too many elements")));
 }
 
+TEST(CodecBudgetTest, AppliesElementLimitOfCaller) {
+  const Bytes bytes = encode_value(1, std::vector<int>(100));
+  EXPECT_EQ(decode_value<std::vector<int>>(1, bytes, 100).size(), 100);
+  EXPECT_THROW(std::ignore = decode_value<std::vector<int>>(1, bytes, 99), InputError);
+}
+
 TEST(CodecBudgetTest, RefusesArrayThatIsOnlyDeclared) {
   const Bytes bytes{1, 0xDD, 0xFF, 0xFF, 0xFF, 0xFF};
   EXPECT_THAT([&] { return decode_value<std::vector<int>>(1, bytes); },
