@@ -24,13 +24,21 @@ with reports removed and one heartbeat per packet.
 | 1 | 2 | 19.8 / 22.7 | 51.8 / 54.2 | 5.1%, 0.55% |
 | 2 | 4 | 5.4 / 6.6 | 8.2 / 27.8 | 3.0%, 0.33% |
 
+The figures need free cores. With about five runnable threads per core, medians ranged from 4 to
+20 ms, and the 60 s loss test at 30,000 packets/s failed in 5 of 10 runs (227 to 1,000 packets lost,
+where about 169 are allowed). In the four whose records were read, the sender itself ran in bursts.
+
 ## Failures and wrong guesses
 
 - **A 100 µs scheduler slice for the prober** (1aea725, since removed) should have prevented false
   suspicions. With four busy loops on the lab's four cores, a border counted 0 and 0.2 failovers in
   10 s with it, and 0 twice without. At a load of 8 per core it counted 15 with and 17 without.
 - **One report per sibling per 100 ms** was meant to prevent storms. One trial lost 99.9 ms, which
-  fits a real failure just after a false suspicion. A new silence is now reported after 20 ms.
+  fits a real failure just after a false suspicion. A new silence is now reported after 10 ms, and
+  repeated at doubling intervals.
+- **A report only moved the deadline**, so the failed router's last heartbeat cancelled it if the
+  report arrived first. Kills that cost 2 to 3 round trips over long links led to this; they have not
+  been measured again since the fix.
 - **Polling from both ends every 2 s**, and waking for each lease renewal, cost an idle member's
   prober 2.9 ms in 10 s and a border's 19 ms. Now one end polls every 10 s. To keep a border quick
   to notice that it is cut off, one dead peer makes it poll all others on that side.
