@@ -17,7 +17,7 @@ from support.waiting import sleep_until
 READ_INTERVAL_S = 0.5
 ROTATION_INTERVAL_S = 2
 # Time for the traffic processes to start.
-START_DELAY_S = 5
+START_DELAY_S = 10
 # The first removals happen this long after the start.
 FAULT_DELAY_S = MEMBERSHIP_DEADLINE_S
 
