@@ -24,7 +24,7 @@ void append_bounded(std::deque<Element>& elements, Element element, std::size_t 
 
 void record_departures(Ledger& ledger, const AllianceState& next) {
   const auto roles = list_client_roles(next);
-  std::erase_if(ledger.revoked_keys, [&](const PublicKey& key) { return roles.contains(key); });
+  std::erase_if(ledger.revoked_keys, [&](const auto& entry) { return roles.contains(entry.key); });
   for (const Participant& participant : ledger.state.participants) {
     if (!std::ranges::binary_search(next.participants, participant.id, {}, &Participant::id)) {
       ledger.removals.push_back({next.version.revision, participant});
@@ -32,7 +32,8 @@ void record_departures(Ledger& ledger, const AllianceState& next) {
     }
     for (const Router& router : participant.routers) {
       const PublicKey& key = router.descriptor.signing_key;
-      if (!roles.contains(key)) append_bounded(ledger.revoked_keys, key, kMaxRevokedKeyCount);
+      if (roles.contains(key)) continue;
+      append_bounded(ledger.revoked_keys, {key, participant.id}, kMaxRevokedKeyCount);
     }
   }
 }

@@ -60,6 +60,7 @@ void validate_state(const AllianceState& state) {
     for (const Router& router : participant.routers) {
       const RouterDescriptor& descriptor = router.descriptor;
       insert_key(descriptor.signing_key, descriptor.name);
+      if (descriptor.outside.port == 0) throw InputError("router {} has port 0", descriptor.name);
       if (const auto [entry, is_new] = router_names.emplace(descriptor.name, participant.name);
           !is_new) {
         throw InputError("router {} already exists", descriptor.name);

@@ -33,7 +33,7 @@ struct Authorization {
   BootTime lease_deadline = BootTime::min();
   /// The `Instant::get_wall_offset` on which most replicas and witnesses agree, once known.
   std::optional<Duration> reference_wall_offset;
-  /// The registry on the upper side has said that this router is no longer registered.
+  /// The registry on the upper side has said that this router's participant is removed.
   bool is_removed = false;
 
   bool operator==(const Authorization&) const = default;

@@ -62,6 +62,11 @@ struct Removal {
   Participant participant;
 };
 
+struct RevokedKey {
+  PublicKey key{};
+  ParticipantId participant{};
+};
+
 /// A grant from the parent that is not yet settled in this alliance and all below it.
 struct UnsettledGrant {
   Version parent_version;
@@ -82,7 +87,7 @@ struct Ledger {
   std::vector<WitnessSet> witness_sets;
   std::vector<Removal> removals;
   /// Signing keys of recently removed routers, which are told of their removal and nothing else.
-  std::deque<PublicKey> revoked_keys;
+  std::deque<RevokedKey> revoked_keys;
   /// Has an entry for each child that has attached.
   std::map<ParticipantId, ChildProgress> children;
   std::vector<UnsettledGrant> unsettled_grants;

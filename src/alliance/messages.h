@@ -50,6 +50,8 @@ struct LeaseReply {
 /// Leader to router: the router is not part of `version`.
 struct Revocation {
   Version version;
+  /// False if only this router was revoked, and its participant remains.
+  bool is_participant_removed = false;
 };
 
 /// Child registry to parent.

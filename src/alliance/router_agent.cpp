@@ -94,9 +94,10 @@ void RouterAgent::update_authorization(Instant now) {
   for (Attachment& attachment : attachments_) {
     const AttachmentStatus status = attachment.get_status();
     authorization.lease_deadline = std::min(authorization.lease_deadline, status.lease_deadline);
-    if (status.side == Side::kUpper) authorization.is_removed = status.is_removed;
-    std::ranges::copy(attachment.get_subscription().list_clock_offsets(),
-                      std::back_inserter(offsets));
+    const Subscription& subscription = attachment.get_subscription();
+    authorization.is_removed |=
+        status.side == Side::kUpper && subscription.is_participant_removed();
+    std::ranges::copy(subscription.list_clock_offsets(), std::back_inserter(offsets));
   }
   if (const auto offset = find_majority_offset(std::move(offsets), now.get_wall_offset())) {
     authorization.reference_wall_offset = offset;

@@ -145,7 +145,7 @@ void Subscription::handle_lease_reply(Server& server, Session& session, const Le
 void Subscription::handle_revocation(ConnectionId connection, const Revocation& revocation) {
   // A deposed leader may not know that the router has been added again.
   if (revocation.version < publisher_.get_certificate().version) return;
-  is_revoked_ = true;
+  revocation_ = revocation;
   read_time_.reset();
   for (Server& server : servers_) {
     if (server.session) server.session->pending_evidence.reset();
@@ -164,14 +164,14 @@ void Subscription::apply_evidence() {
       server.session->attestation_time = evidence.time;
     } else if (evidence.version.incarnation == descriptor_.version.incarnation) {
       read_time_ = std::max(read_time_, std::optional(evidence.time));
-      is_revoked_ = false;
+      revocation_.reset();
       last_error_.clear();
     }
   }
 }
 
 std::optional<BootTime> Subscription::get_attestation_time(BootTime now) const {
-  if (!get_state() || is_revoked_) return std::nullopt;
+  if (!get_state() || is_revoked()) return std::nullopt;
   const auto witnesses = get_state()->state.list_witnesses();
   std::vector<BootTime> times;
   for (const Router* witness : witnesses) {
@@ -255,7 +255,7 @@ void Subscription::close_session(Server& server) {
 
 void Subscription::fail_session(Server& server, std::string_view cause, BootTime now) {
   close_session(server);
-  server.retry_delay = is_revoked_
+  server.retry_delay = is_revoked()
                            ? kLeaseRenewalInterval
                            : std::clamp(2 * server.retry_delay, kMinRetryDelay, kMaxRetryDelay);
   server.retry_time = now + add_jitter(server.retry_delay, random_);

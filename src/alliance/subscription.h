@@ -43,7 +43,10 @@ class Subscription {
   [[nodiscard]] StatePublisher& get_publisher() { return publisher_; }
   [[nodiscard]] std::optional<ConnectionId> get_leader_connection() const;
   [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
-  [[nodiscard]] bool is_revoked() const { return is_revoked_; }
+  [[nodiscard]] bool is_revoked() const { return revocation_.has_value(); }
+  [[nodiscard]] bool is_participant_removed() const {
+    return revocation_ && revocation_->is_participant_removed;
+  }
 
   /// Returns when the last linearizable read whose result is applied was requested.
   [[nodiscard]] std::optional<BootTime> get_read_time() const { return read_time_; }
@@ -109,7 +112,7 @@ class Subscription {
   bool are_servers_current_ = false;
   std::uint64_t last_nonce_;
   std::optional<BootTime> read_time_;
-  bool is_revoked_ = false;
+  std::optional<Revocation> revocation_;
   std::string last_error_;
 };
 

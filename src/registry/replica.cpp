@@ -39,7 +39,7 @@ void Replica::handle_accept(ConnectionId connection, const PublicKey& key, Insta
   if (!get_retirement_reason().empty()) return context_.transport.close(connection);
   if (mesh_.handle_accept(connection, key)) return;
   const auto role = context_.find_role(key);
-  if (!role && !is_revoked(key)) {
+  if (!role && !find_revocation(key)) {
     context_.send_message(connection, AccessDenied{context_.is_leader});
     return context_.transport.close(connection);
   }
@@ -156,15 +156,19 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
   }
   if (client.is_revocation_sent) return true;
   // The connection of a revoked router stays open for its acknowledgement.
-  client.is_revocation_sent = is_revoked(client.key);
-  if (client.is_revocation_sent)
-    context_.send_message(connection, Revocation{context_.ledger.state.version});
+  const auto revocation = find_revocation(client.key);
+  client.is_revocation_sent = revocation.has_value();
+  if (revocation) context_.send_message(connection, *revocation);
   context_.send_message(connection, AccessDenied{context_.is_leader});
   return client.is_revocation_sent;
 }
 
-bool Replica::is_revoked(const PublicKey& key) const {
-  return context_.is_leader && std::ranges::count(context_.ledger.revoked_keys, key) > 0;
+std::optional<Revocation> Replica::find_revocation(const PublicKey& key) const {
+  const AllianceState& state = context_.ledger.state;
+  const RevokedKey* revoked = find_by(context_.ledger.revoked_keys, &RevokedKey::key, key);
+  if (!context_.is_leader || revoked == nullptr) return std::nullopt;
+  return Revocation{state.version,
+                    find_by(state.participants, &Participant::id, revoked->participant) == nullptr};
 }
 
 std::map<PublicKey, Version> Replica::list_watchers() const {

@@ -54,7 +54,7 @@ class Replica final : public ControlNode, private ConsensusHost {
   /// Returns why this replica must take no further part in its group, or an empty string.
   [[nodiscard]] std::string get_retirement_reason() const;
   [[nodiscard]] std::string get_unready_reason() const;
-  [[nodiscard]] bool is_revoked(const PublicKey& key) const;
+  [[nodiscard]] std::optional<Revocation> find_revocation(const PublicKey& key) const;
   [[nodiscard]] std::map<PublicKey, Version> list_watchers() const;
   void dispatch_message(ConnectionId connection, Client& client, ByteView bytes, Instant now);
   void update_roles();

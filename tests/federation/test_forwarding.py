@@ -8,6 +8,7 @@ import pytest
 from support.flows import Flow, build_template
 from support.promises import PERIOD_S
 from support.traffic import Traffic
+from support.waiting import wait_until
 
 NON_MEMBER_ADDRESSES = [ipaddress.ip_address("192.0.2.1"), ipaddress.ip_address("3fff::1")]
 
@@ -42,5 +43,24 @@ def test_members_exchange_bare_packets_with_non_members(lab):
 
     with Traffic([member, neighbour], flows) as traffic:
         time.sleep(2)
+
+    traffic.report.assert_delivered()
+
+
+@pytest.mark.parametrize("command, is_delivered",
+                         [("member remove", True), ("router revoke", False)])
+def test_only_a_removed_members_router_delivers_bare_without_a_lease(lab, command, is_delivered):
+    lab.up("--shape", "1x1x2")
+    member, _ = lab.list_nodes("member")
+    lab.admin(member.alliance, *command.split(), member.name)
+    wait_until(lambda: not member.is_ready(), "the router learns that it is not registered")
+    template = build_template(NON_MEMBER_ADDRESSES[0], member.get_address())
+    flows = [Flow("inbound", member.outside, template, member.name if is_delivered else None),
+             Flow("outbound", member.inside,
+                  build_template(member.get_address(), NON_MEMBER_ADDRESSES[0]),
+                  f"{member}.upstream")]
+
+    with Traffic([member], flows) as traffic:
+        time.sleep(1)
 
     traffic.report.assert_delivered()
