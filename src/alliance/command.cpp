@@ -38,11 +38,12 @@ void record_departures(Ledger& ledger, const AllianceState& next) {
   }
 }
 
-void record_witnesses(Ledger& ledger, const AllianceState& next) {
+void record_witnesses(Ledger& ledger, AllianceState& next) {
   WitnessSet set = make_witness_set(next);
   if (ledger.witness_sets.back().witnesses != set.witnesses) {
     ledger.witness_sets.push_back(std::move(set));
   }
+  next.earlier_witness_sets.assign(ledger.witness_sets.begin(), ledger.witness_sets.end() - 1);
 }
 
 /// Makes `next` the current state and returns the previous one.

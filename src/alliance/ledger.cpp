@@ -86,7 +86,16 @@ Ledger recover_ledger(Ledger backup, const AllianceState& newest_state, const Re
   }
   if (state.delegation)
     ledger.unsettled_grants.push_back({state.delegation->version, state.version.revision});
+  ledger.witness_sets = state.earlier_witness_sets;
+  for (WitnessSet& set : ledger.witness_sets) {
+    for (Witness& witness : set.witnesses) {
+      const auto location = state.find_router(witness.key);
+      if (location) witness.is_switched_off = location->router->is_switched_off;
+    }
+  }
   ledger.witness_sets.push_back(make_witness_set(state));
+  // The current set may have served any earlier revision, so every confirmation needs it.
+  ledger.witness_sets.back().first_revision = 0;
   ledger.audit_log.push_back(make_operator_entry(state, time, "registry recover"));
   return ledger;
 }

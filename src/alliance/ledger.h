@@ -40,20 +40,6 @@ struct Refusal {
   std::string cause;
 };
 
-struct Witness {
-  std::string name;
-  PublicKey key{};
-  bool is_switched_off = false;
-
-  bool operator==(const Witness&) const = default;
-};
-
-/// The witnesses of every revision from `first_revision` until the next set begins.
-struct WitnessSet {
-  Revision first_revision = 0;
-  std::vector<Witness> witnesses;
-};
-
 [[nodiscard]] WitnessSet make_witness_set(const AllianceState& state);
 
 /// A participant whose removal is saved but not confirmed.

@@ -174,6 +174,22 @@ struct Quarantine {
   bool operator==(const Quarantine&) const = default;
 };
 
+struct Witness {
+  std::string name;
+  PublicKey key{};
+  bool is_switched_off = false;
+
+  bool operator==(const Witness&) const = default;
+};
+
+/// The witnesses of every revision from `first_revision` until the next set begins.
+struct WitnessSet {
+  Revision first_revision = 0;
+  std::vector<Witness> witnesses;
+
+  bool operator==(const WitnessSet&) const = default;
+};
+
 /// A router and its participant. Both point into one `AllianceState`.
 struct RouterLocation {
   const Participant* participant;
@@ -197,6 +213,8 @@ struct AllianceState {
   /// Withdrawn addresses, which stay protected and do not fall back to a covering prefix.
   RangeSet orphaned;
   std::vector<Quarantine> quarantines;
+  /// The earlier witness sets that were unconfirmed when this revision was made, for a recovery.
+  std::vector<WitnessSet> earlier_witness_sets;
 
   bool operator==(const AllianceState&) const = default;
 

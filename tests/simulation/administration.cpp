@@ -91,7 +91,11 @@ void Administration::delegate_prefix(Alliance& alliance, const Prefix& prefix,
   if (alliance.parent == nullptr) return continuation();
   add_prefix(*alliance.parent, alliance.descriptor.name, prefix, [=, this] {
     // The grant takes a moment to reach the child's registry.
-    scheduler_.call_after(scheduler_.draw_duration(0s, 1s), continuation);
+    ++waiting_count_;
+    scheduler_.call_after(scheduler_.draw_duration(0s, 1s), [=, this] {
+      --waiting_count_;
+      continuation();
+    });
   });
 }
 

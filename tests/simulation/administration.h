@@ -15,6 +15,8 @@ class Administration {
   void check_read(Alliance& alliance);
   /// Stops removed borders and declares them switched off, in case a confirmation waits for them.
   void switch_off_removed_routers();
+  /// Returns whether an operation is between two of its requests.
+  [[nodiscard]] bool is_waiting() const { return waiting_count_ > 0; }
 
  private:
   using Continuation = std::function<void()>;
@@ -51,6 +53,7 @@ class Administration {
 
   Federation& federation_;
   Scheduler& scheduler_;
+  unsigned waiting_count_ = 0;
   /// By idempotency key: the revision of each saved request, and zero for a refused one.
   std::map<const Alliance*, std::map<std::string, Revision>> outcomes_;
 };

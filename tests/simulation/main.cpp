@@ -57,7 +57,10 @@ void run_schedule(Scheduler& scheduler) {
   federation.network.loss_percent = 0;
   administration.switch_off_removed_routers();
   for (Alliance& alliance : federation.alliances) administration.check_read(alliance);
-  wait_until_passing(scheduler, kConvergenceTimeout, [&] { check_convergence(federation); });
+  wait_until_passing(scheduler, kConvergenceTimeout, [&] {
+    require_that(!administration.is_waiting(), "an operation has not ended");
+    check_convergence(federation);
+  });
   // Retransmissions from the lossy phase can still delay a renewal.
   scheduler.run_for(kLeaseDuration);
   for (Duration time{}; time < 3 * kLeaseRenewalInterval; time += 1s) {
