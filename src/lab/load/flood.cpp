@@ -17,7 +17,9 @@ constexpr std::size_t kRunLength = 64;
 class Flooder final : public LoadTask {
  public:
   Flooder(const LoadContext& context, std::size_t thread_index)
-      : context_(context), sender_({}, context.options.use_gso), next_sequence_(thread_index) {
+      : context_(context),
+        sender_({}, context.options.use_gso),
+        next_sequence_(thread_index * context.scenario.host_count + context.scenario.host_index) {
     for (const FloodTarget& target : context.scenario.flood_targets) {
       if (!target.link.sending_seed_index) continue;
       channels_.emplace_back(&target, generate_random<std::uint64_t>());
@@ -63,7 +65,7 @@ class Flooder final : public LoadTask {
     Bytes datagram(kTagHeaderSize + kMinTestPacketSize);
     context_.codec.write_packet({target.flow_index, next_sequence_, {}, kind},
                                 std::span(datagram).subspan(kTagHeaderSize));
-    next_sequence_ += context_.options.flood.thread_count;
+    next_sequence_ += context_.options.flood.thread_count * context_.scenario.host_count;
     channel.seal_datagram(target.link, DatagramType::kData, target.flow_index, read_clocks().wall,
                           datagram);
     return datagram;
@@ -73,7 +75,7 @@ class Flooder final : public LoadTask {
   UdpSender sender_;
   std::vector<std::pair<const FloodTarget*, Channel>> channels_;
   std::vector<std::pair<Endpoint, Bytes>> datagrams_;
-  /// The threads interleave their sequence numbers.
+  /// The threads of all hosts interleave their numbers, because a sink counts a repeat as a replay.
   std::uint32_t next_sequence_;
   Duration refresh_time_{};
   std::uint64_t sent_count_ = 0;

@@ -122,6 +122,10 @@ LabScenario make_lab_scenario(const Lab& lab, const TrafficSelection& selection,
     networks.push_back(network);
   }
   result.scenario.flows = generate_flows(networks, selection.flow_count, seed);
+  std::set<Address> hosts;
+  for (const LabNode& node : lab.manifest.nodes) hosts.insert(node.first_endpoint.address);
+  result.scenario.host_index = std::distance(hosts.begin(), hosts.find(lab.manifest.local_host));
+  result.scenario.host_count = hosts.size();
   result.scenario.flood_targets = FloodPlanner(lab).list_targets(members, result.scenario.flows);
   return result;
 }

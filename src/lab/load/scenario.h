@@ -88,6 +88,9 @@ struct LoadScenario {
   /// By network index.
   std::vector<NetworkPorts> ports;
   std::vector<FloodTarget> flood_targets;
+  /// This host's position among those that run the scenario.
+  std::size_t host_index = 0;
+  std::size_t host_count = 1;
   std::function<std::unique_ptr<Encapsulator>()> make_encapsulator = [] {
     return std::make_unique<Encapsulator>();
   };
