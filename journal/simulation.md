@@ -47,7 +47,15 @@ cut-off leader steps down before its successor is elected. The consensus unit te
 | A replacement replica inherited its predecessor's match index (see `consensus.md`) | 1 of 6,400 schedules |
 | A new replica whose first snapshot predated its appointment retired itself at its next start | 1 of 800 |
 | A new child never attached if the parent's leader was a replacement that it did not know | 2 of 2,400 |
+| A recovery forgot the unconfirmed witness sets, so a cut-off witness renewed an old revision after a confirmation (P4) | 30 of 105,000 |
 | Decoding a 6.3 MB request of empty changes took 1.4 GiB, and nested array headers reserved 1.9 GiB for 4 MB. Both are now refused; the worst accepted input tried takes 75 MiB for 6.4 MB | Constructed inputs |
+
+Three more of those 105,000 schedules failed because the simulation declared convergence between two
+requests of one join. All 33 pass after the two fixes. The run had 3.9 million saved changes, 1.2
+million crashes and 503,000 wiped or restored disks.
+
+Each fuzzer has run for at least 10 minutes of one core without a finding. `replica` is the weakest,
+at 16 inputs per second on a loaded machine, because each input starts a registry.
 
 Three deadlocks were limits of the design, and the simulated operator now avoids them:
 
