@@ -46,3 +46,12 @@ has one.
 - On six machines, the host that ran the clients died sending 1,500-byte packets to another host's
   `inside` port, and its record was lost. The other five records (320 s, 11 border faults) showed 127
   of 2,972,840 packets lost and no violation of P2 or P5; they cannot show P1, P3 or P4.
+  After the fix, two network namespaces with a 1,500-byte link ran 200 s without a violation.
+- The only 30-minute run so far shared its cores with builds (load average 80 to 260 on 32 cores), and
+  the machine was suspended three times. It had 509 node faults, 95 million spoofed packets, 316
+  removals and 8,767 reads, with no violation of P1, P3 or P5 and no late removal. It failed P2: 592,298
+  of 156 million packets were lost, at the suspensions and in six minutes in which the senders too
+  stalled for seconds. The cause of each loss was not established, so P2 needs a run on idle cores.
+- The checker blamed its own delays on the product. It reported three late joins for which it had sent
+  no packet in the first 20 s, and a late recovery that it noticed 5 s after the router had logged it.
+  It now measures to the last packet that was dropped, and to the last probe that failed.

@@ -58,6 +58,18 @@ def plan_rounds(nodes, seed, start_time, end_time):
         start_time = repair_time + RECOVERY_DEADLINE_S + 2
 
 
+def measure_ready_time(node):
+    """Waits until `node` is ready, and returns the last time at which it was seen not to be."""
+    probe_times = [time.time()]
+
+    def probe_node():
+        probe_times.append(time.time())
+        return node.is_ready()
+
+    wait_until(probe_node, f"{node} is ready")
+    return probe_times[-2]
+
+
 class Injector(contextlib.ExitStack):
     """Injects the faults of `local_nodes`. Needs root for firewall rules and loop devices."""
 
@@ -89,8 +101,7 @@ class Injector(contextlib.ExitStack):
         with getattr(self, f"_{fault.kind}")(node):
             sleep_until(fault.end_time)
             end_time = time.time()
-        wait_until(node.is_ready, f"{node} is ready after {fault}")
-        return Fault(fault.kind, fault.nodes, fault.start_time, end_time, time.time())
+        return Fault(fault.kind, fault.nodes, fault.start_time, end_time, measure_ready_time(node))
 
     @contextlib.contextmanager
     def _kill(self, node, damage_disk=lambda node: None, signal_number=signal.SIGKILL):

@@ -74,7 +74,7 @@ class TrafficCheck:
         return self.report.get_last_delivery_time(flows) - membership.removal.end_time
 
     def measure_join_delay(self, membership):
-        """Returns when the last flow started to pass, among those that no fault prevented."""
+        """Returns for how long a flow was still dropped, among those that no fault prevented."""
         join = membership.join
         faults = self._list_faults(join.end_time, join.end_time + MEMBERSHIP_DEADLINE_S)
         if any(len(fault.nodes) > 1 and fault.nodes[0].alliance == join.alliance
@@ -83,8 +83,9 @@ class TrafficCheck:
         members = [fault.nodes[0] for fault in faults if fault.nodes[0].kind == "member"]
         flows = [flow for flow in membership.router_flows if not any(
             flow.receiver == member.name or flow.target == member.inside for member in members)]
-        return max((self.report.get_first_delivery_time(flow) - join.end_time for flow in flows),
-                   default=0)
+        return max((loss.log.get_send_time(loss.end_sequence - 1) - join.end_time
+                    for loss in self.report.losses
+                    if loss.start_sequence == 0 and loss.flow in flows), default=0)
 
     def _list_faults(self, start_time, end_time):
         return [fault for fault in self._history.faults if fault.start_time < end_time

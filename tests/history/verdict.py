@@ -8,13 +8,14 @@ from history.traffic_check import TrafficCheck
 
 def summarize_history(history, traffic):
     router_faults = [fault for fault in history.faults if fault.nodes[0].kind != "replica"]
+    worst_window = max(traffic.list_windows(),
+                       key=lambda window: window.lost_count / max(1, window.sent_count))
     return {
         "genuine_count": traffic.sent_counts.total(),
         "lost_count": traffic.lost_counts.total(),
         "spoofed_count": sum(log.sequence_count * (len(log.flows) - len(log.list_genuine_flows()))
                              for log in traffic.report.logs),
-        "worst_window": max(traffic.list_windows(),
-                            key=lambda window: window.lost_count / window.sent_count)._asdict(),
+        "worst_window": worst_window._asdict(),
         "read_count": len(history.reads),
         "change_counts": Counter(f"{item.kind} status={item.status}" for item in history.changes),
         "fault_counts": Counter(f"{item.nodes[0].kind} {item.kind}" for item in history.faults),

@@ -93,10 +93,6 @@ class Report:
         """Counts the lost packets among those that `count_sent` counts."""
         return sum(loss.count_packets(start_time, end_time) for loss in self._list_losses(flows))
 
-    def get_first_delivery_time(self, flow):
-        deliveries = self.deliveries.get(flow.template, [])
-        return min((delivery.start_time for delivery in deliveries), default=math.inf)
-
     def get_last_delivery_time(self, flows):
         return max((delivery.end_time for flow in flows
                     for delivery in self.deliveries.get(flow.template, [])), default=-math.inf)
