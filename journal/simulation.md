@@ -52,7 +52,8 @@ cut-off leader steps down before its successor is elected. The consensus unit te
 
 Three more of those 105,000 schedules failed because the simulation declared convergence between two
 requests of one join. All 33 pass after the two fixes. The run had 3.9 million saved changes, 1.2
-million crashes and 503,000 wiped or restored disks.
+million crashes and 503,000 wiped or restored disks. A second run, of 120,000 schedules that include
+those 33, had no failure.
 
 Each fuzzer has run for at least 10 minutes of one core without a finding. `replica` is the weakest,
 at 16 inputs per second on a loaded machine, because each input starts a registry.
