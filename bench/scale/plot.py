@@ -13,7 +13,7 @@ PANELS = [("Peers of a member router", "idle", "member", "peers"),
           ("Control messages per join", "change", "join", "messages"),
           ("State of a member router (KiB)", "idle", "member", "state_kib"),
           ("Memory of a member router (MiB)", "idle", "member", "pss_mib"),
-          ("Bytes per member for a portable join", "change", "portable join", "bytes_per_member")]
+          ("Ranges in the protected set", "lab", "total", "protected_ranges")]
 LAYOUTS = ("hierarchy", "flat")
 
 
