@@ -44,7 +44,7 @@ double Trial::get_delivered_pps() const {
 }
 
 bool Trial::has_passed() const {
-  return loss_ratio < kMaxLossRatio && violation_count == 0 &&
+  return !is_aborted && loss_ratio < kMaxLossRatio && violation_count == 0 &&
          median_latency < duration * kMaxQueueShare;
 }
 

@@ -24,6 +24,8 @@ struct Trial {
   std::uint64_t spoofed_count = 0;
   /// Spoofed, corrupt, misdelivered, duplicate and reordered packets.
   std::uint64_t violation_count = 0;
+  /// The trial ended before its requested duration.
+  bool is_aborted = false;
 
   /// Includes the time in which the device emptied its queues.
   [[nodiscard]] double get_delivered_pps() const;

@@ -19,7 +19,8 @@ struct Testbed {
   /// The processes whose CPU time counts.
   std::vector<pid_t> processes;
 
-  /// Logs the trial to standard error. A long trial ends as soon as it cannot pass.
+  /// Logs the trial to standard error. A long trial is aborted once its lost and queued packets
+  /// have exceeded its loss budget for a whole second.
   Trial run_trial(double rate_pps, Duration duration) const;
 
   /// Finds the rate with short trials, and confirms it if `time_limit` allows a long one.

@@ -44,11 +44,12 @@ def format_rates(series: Series) -> str:
               "Cores", "p99 ms", "Trial s", "Runs"]]
     for (name, worker_count, role), runs in series.items():
         tagged, untagged = compute_median(runs, "tagged_pps"), compute_median(runs, "untagged_pps")
+        core_count = compute_median(runs, "cpu_cores")
         lines.append([
             name, str(worker_count), role, format_rate(runs, "tagged"),
             format_rate(runs, "untagged"), f"{tagged / untagged:.2f}",
-            f"{worker_count * (1e9 / tagged - 1e9 / untagged):.0f}",
-            f"{compute_median(runs, 'cpu_cores'):.2f}",
+            f"{max(worker_count, round(core_count)) * (1e9 / tagged - 1e9 / untagged):.0f}",
+            f"{core_count:.2f}",
             f"{compute_median(runs, 'p99_us') / 1000:.1f}",
             f"{min(run['trial_seconds'] for run in runs):.2g}", str(len(runs))])
     return format_table(lines)

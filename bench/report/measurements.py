@@ -22,6 +22,7 @@ Figures = dict[str, float]
 
 # Departures from `imix`. They get short trials only.
 VARIANTS = {
+    "1 border": "--role border",
     "2 borders": "--role border --borders 2",
     "4 borders": "--role border --borders 4",
     "one flow": "--role egress --flows 1",
@@ -80,11 +81,16 @@ def measure_longest_path() -> Figures:
 
 def measure_overload() -> Figures:
     selection = ["--workload", "imix", "--role", "border"]
-    capacity_pps = run_workloads([*selection, "--quick"])[0]["tagged_pps"]
-    trial = json.loads(subprocess.check_output(
-        [BENCHMARK, "trial", *selection, "--rate", str(2 * capacity_pps), "--duration", "3"]))
-    return {"Border at twice its rate: forwarded, % of that rate":
-            100 * trial["delivered_pps"] / capacity_pps}
+
+    def offer_twice(rate_pps: float) -> float:
+        output = subprocess.check_output([BENCHMARK, "trial", *selection, f"--rate={2 * rate_pps}"])
+        return float(json.loads(output)["delivered_pps"])
+
+    # Saturation can exceed the lossless rate, and only twice the higher one is a real overload.
+    lossless_pps = run_workloads([*selection, "--quick"])[0]["tagged_pps"]
+    capacity_pps = max(lossless_pps, offer_twice(lossless_pps))
+    return {"Border at twice its capacity: forwarded, % of capacity":
+            100 * offer_twice(capacity_pps) / capacity_pps}
 
 
 def measure_tunnel() -> Figures:

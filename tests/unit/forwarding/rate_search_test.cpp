@@ -44,6 +44,14 @@ TEST(FindRateTest, MarksARateThatTheGeneratorLimited) {
   EXPECT_EQ(result.trial.duration, kLongTrialDuration);
 }
 
+TEST(ConfirmRateTest, DoesNotAcceptAnAbortedTrial) {
+  const auto run_trial = [](double rate_pps, Duration duration) {
+    return Trial{.duration = duration, .offered_pps = rate_pps, .is_aborted = rate_pps > 9e5};
+  };
+  EXPECT_LE(confirm_rate(run_trial, {{.offered_pps = 1e6}}, BootTime::max()).trial.offered_pps,
+            9e5);
+}
+
 TEST(FindRateTest, ReportsAWrongDeliveryInsteadOfSteppingPastIt) {
   const auto run_trial = [](double rate_pps, Duration duration) {
     return Trial{.duration = duration, .offered_pps = rate_pps, .violation_count = rate_pps > 1e6};
