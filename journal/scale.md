@@ -10,7 +10,7 @@ networks (3,393 processes), one run each.
 | Creating keys | 8.9 s, with 90 s of CPU, 88% of it in the read-write locks of OpenSSL | One thread, and no reading back | 3.7 s, with 4.3 s of CPU |
 | Starting processes | 56 s on a busy machine: each `fork` waited for its child's `exec` | One error pipe, read once | All of `lab up` in 13 s, but on a quiet machine, so the gain is not isolated |
 | Forking with 420,000 prefixes | 114 s in the kernel, at a load average of 200 | `malloc_trim` first | Not measured |
-| Idle CPU | 4.8 of 32 cores: replicas 1.7, borders 1.6, members 1.5. A regional replica handled 75 messages/s. | Slower idle probes; lease renewals served in rounds | 35 messages/s. 1.5 cores, but of 8, where a wake-up is cheaper. The changes were not measured apart. |
+| Idle CPU | 4.8 of 32 cores: replicas 1.7, borders 1.6, members 1.5. A regional replica handled 75 messages/s. | Slower idle probes; lease renewals served in rounds | 35 messages/s and 1.1 of 32 cores. The changes were not measured apart. |
 | A new prefix | Each router receives about 360 bytes but rebuilds everything | None | See below |
 
 Parallel key generation was a wrong guess. So was a fixed ephemeral port range: on a machine whose
