@@ -9,8 +9,9 @@ TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) '*' 3 / 4 + 2)
 HEAVY_TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) / 8 + 1)
 PYTEST := $(PYTHON) -m pytest
 
-.PHONY: build build-sanitized build-tsan setup setup-test lint demo fuzz bench bench-scale package clean
-.PHONY: test test-unit test-simulation test-release test-asan test-tsan test-long
+.PHONY: build build-sanitized build-tsan setup setup-test demo package lint test test-unit
+.PHONY: test-simulation test-release test-asan test-tsan test-long fuzz bench bench-report
+.PHONY: bench-scale bench-tun clean
 .NOTPARALLEL:
 
 build: setup
@@ -35,6 +36,13 @@ setup-test:
 	@test -f $(PROMTOOL) || (mkdir -p build/tools && cd build/tools && apt-get download -qq prometheus \
 		&& dpkg -x prometheus_*.deb .)
 
+demo: build
+	@$(PYTHON) -u -m scripts.demo
+
+package: build
+	@scripts/install-packages.sh scripts/packages-deb.txt
+	packaging/build-package.sh build/bin/zanmere build
+
 lint: build setup-test
 	scripts/lint.sh
 
@@ -42,17 +50,6 @@ test: lint test-unit test-simulation test-release test-asan test-tsan
 
 test-unit: build-sanitized
 	ctest --test-dir build/asan --output-on-failure -j $(CORE_COUNT)
-
-.PHONY: bench-report
-BENCH_OPTIONS = $(if $(filter 1,$(QUICK)),--quick) $(if $(DATA),--data "$(DATA)")
-
-bench-report: build
-	@scripts/install-packages.sh scripts/packages-bench.txt
-	$(PYTHON) -m bench.report --output build/bench-report.json $(BENCH_OPTIONS)
-
-bench: build
-	build/bin/zanmere-bench workloads --output build/bench.json $(BENCH_OPTIONS) \
-		$(if $(WORKLOAD),--workload "$(WORKLOAD)")
 
 test-simulation: build
 	cmake --build build --target simulation
@@ -71,18 +68,6 @@ test-tsan: build-tsan setup-test
 test-long: build setup-test
 	$(PYTEST) -n $(HEAVY_TEST_PROCESS_COUNT) -m long -rP
 
-LAB ?= --shape 5x12x50
-bench-scale: build
-	$(PYTHON) -m bench.scale --output build/bench-scale.json $(if $(CHURN),--churn $(CHURN)) $(LAB)
-
-.PHONY: bench-tun
-bench-tun: build
-	@scripts/install-packages.sh scripts/packages-bench-tun.txt
-	bench/tun-throughput.sh
-
-demo: build
-	@$(PYTHON) -u -m scripts.demo
-
 # Runs all fuzzers in parallel. An input that causes a failure is saved in build/fuzz/bin.
 FUZZ_SECONDS ?= 600
 fuzz: setup
@@ -91,9 +76,23 @@ fuzz: setup
 	  -DFUZZ_SECONDS=$(FUZZ_SECONDS)
 	cmake --build build/fuzz --target fuzz
 
-package: build
-	@scripts/install-packages.sh scripts/packages-deb.txt
-	packaging/build-package.sh build/bin/zanmere build
+BENCH_OPTIONS = $(if $(filter 1,$(QUICK)),--quick) $(if $(DATA),--data "$(DATA)")
+
+bench-report: build
+	@scripts/install-packages.sh scripts/packages-bench.txt
+	$(PYTHON) -m bench.report --output build/bench-report.json $(BENCH_OPTIONS)
+
+bench: build
+	build/bin/zanmere-bench workloads --output build/bench.json $(BENCH_OPTIONS) \
+		$(if $(WORKLOAD),--workload "$(WORKLOAD)")
+
+LAB ?= --shape 5x12x50
+bench-scale: build
+	$(PYTHON) -m bench.scale --output build/bench-scale.json $(if $(CHURN),--churn $(CHURN)) $(LAB)
+
+bench-tun: build
+	@scripts/install-packages.sh scripts/packages-bench-tun.txt
+	bench/tun-throughput.sh
 
 clean:
 	rm -rf build

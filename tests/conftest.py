@@ -17,6 +17,12 @@ from support.report import AvailabilityError
 MAX_CLOCK_STEP_S = 0.7
 
 
+def pytest_collection_modifyitems(items):
+    """Starts the slowest directories first, so that the others run beside them."""
+    ranks = {"history": 0, "federation": 1, "failures": 2}
+    items.sort(key=lambda item: ranks.get(item.path.parent.name, len(ranks)))
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item):
     item.clock_offset_s = time.time() - time.monotonic()
