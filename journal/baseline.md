@@ -22,7 +22,9 @@ That commit's sink took one trial's queue for corrupt packets of the next. This 
 ## Since then
 
 `imix` has not measurably changed. At 56e5018, on another machine of the same kind and with real
-prefixes, the rates that hold for 22 s are about a tenth below these short-trial rates
-(`docs/performance.md`), and the worst run was 2.26 Mpps. `plain` reads 0.14 to 0.15 (worst 0.135),
+prefixes, the rates that hold for 22 s are about a tenth below these short-trial rates, and the
+worst run was 2.26 Mpps. At 9baf234, with the corrected rate search and the three roles running
+concurrently, they are 18 to 27% below, and the worst run was 1.79 Mpps (`docs/performance.md`).
+`plain` reads 0.14 to 0.15 (worst 0.135),
 probably because the sink now polls. The gains are on `small` and `fanout`, and `datagram-format.md`
 and `packet-io.md` give each by itself.

@@ -8,7 +8,7 @@
 | Waking a blocked sink took 12% (`imix`) to 40% (`plain`) of the router's profile. | The sink polls. The report keeps the blocking case. |
 | The generator joined two peers' datagrams in one GSO batch, which reaches one worker. | It flushes after each peer. |
 | Bisection turns one stall into a halved result. | The search saturates the device and steps down. |
-| A long trial that was aborted with a standing queue showed no loss after draining, and passed: 3 of 9 tagged `imix` results, at up to 3.2 Mpps. | An aborted trial fails. Those three results were discarded. Up to two published untagged rates have the same flaw, which can only lower the ratio. |
+| A long trial that was aborted with a standing queue showed no loss after draining, and passed: 3 of 9 tagged `imix` results, at up to 3.2 Mpps. | An aborted trial fails. The `imix` rows were measured again at 9baf234. |
 
 Flows have Zipf exponent 0.8. At 1, the largest of 65,536 flows has 8.6% of the packets, and since a
 flow stays on one worker, no router could get more than 5 times one worker's rate from 8.
