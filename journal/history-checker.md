@@ -55,3 +55,6 @@ has one.
 - The checker blamed its own delays on the product. It reported three late joins for which it had sent
   no packet in the first 20 s, and a late recovery that it noticed 5 s after the router had logged it.
   It now measures to the last packet that was dropped, and to the last probe that failed.
+- A 22-minute run gave no verdict. The read that fetches a new member's seeds reached no replica within
+  the default 30 s, and the record was discarded. Injected outages last up to 35 s, so that read now
+  waits 90 s. The run has not been repeated.

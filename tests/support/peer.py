@@ -19,7 +19,8 @@ class Peer:
     """Acts as `node` in `alliance`, with the seeds that the registry has now. It never updates."""
 
     def __init__(self, lab, node, alliance=None, clock_offset_s=0):
-        state = lab.read_registry(alliance or node.alliance, "--verbose")
+        # The timeout outlasts the longest registry outage that a test injects.
+        state = lab.read_registry(alliance or node.alliance, "--verbose", "--timeout", "90")
         self.node = node
         self._seeds = {router["name"]: protocol.select_sending_seed(router)
                        for participant in [state["edge"], *state["members"]]
