@@ -19,7 +19,7 @@ class UntaggedForwarder {
                     const RangeTable& labels)
       : config_(config), neighbors_(neighbors), labels_(labels), deliver_queue_(config.deliver) {}
 
-  void operator()(Instant /*now*/, Port /*port*/, std::span<const ByteView> datagrams,
+  bool operator()(Instant /*now*/, Port /*port*/, std::span<const ByteView> datagrams,
                   DatagramWriter& writer) {
     for (const ByteView datagram : datagrams) {
       visit_packets(datagram, [&](ByteView packet) { accept_packet(packet); });
@@ -31,6 +31,7 @@ class UntaggedForwarder {
                     writer);
     });
     deliver_queue_.write_packets(writer);
+    return false;
   }
 
  private:

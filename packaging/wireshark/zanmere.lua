@@ -24,12 +24,13 @@ local fields = {
   tag = ProtoField.bytes("zanmere.tag", "Tag"),
   padding = ProtoField.bytes("zanmere.padding", "Padding"),
   remainder = ProtoField.bytes("zanmere.remainder", "Truncated or malformed packet"),
-  ready = ProtoField.bool("zanmere.probe.ready", "Ready"),
+  readiness = ProtoField.uint8("zanmere.probe.readiness", "Readiness", base.DEC,
+                               {[0] = "unready", "ready", "late"}),
   request = ProtoField.uint8("zanmere.probe.request", "Request"),
   answer = ProtoField.uint8("zanmere.probe.answer", "Answer"),
   requested_interval = ProtoField.uint8("zanmere.probe.requested_ms", "Requested interval (ms)"),
   promised_interval = ProtoField.uint8("zanmere.probe.promised_ms", "Promised interval (ms)"),
-  failed_router = ProtoField.uint32("zanmere.probe.failed_router", "Failed router"),
+  sibling = ProtoField.uint32("zanmere.probe.sibling", "Sibling"),
   cookie = ProtoField.bytes("zanmere.probe.cookie", "Cookie"),
 }
 protocol.fields = fields
@@ -51,12 +52,12 @@ local function add_header(tree, buffer)
 end
 
 local function add_probe(tree, payload)
-  tree:add(fields.ready, payload(0, 1))
+  tree:add(fields.readiness, payload(0, 1))
   tree:add(fields.request, payload(1, 1))
   tree:add(fields.answer, payload(2, 1))
   tree:add(fields.requested_interval, payload(3, 1))
   tree:add(fields.promised_interval, payload(4, 1))
-  tree:add(fields.failed_router, payload(5, 4))
+  tree:add(fields.sibling, payload(5, 4))
   tree:add(fields.cookie, payload(9, 4))
 end
 

@@ -24,6 +24,7 @@ enum class DropReason : std::uint8_t {
   kReplay,            ///< The datagram may have been accepted before.
   kSourceNotOwned,    ///< The sending participant does not own the source address.
   kNoRoute,           ///< The destination has no reachable owner on the router's other side.
+  kQueueTimeout,      ///< The packet waited in the router for more than the tolerance.
   kSendFailed,        ///< The kernel refused the datagram.
 };
 
@@ -31,7 +32,7 @@ enum class DropReason : std::uint8_t {
 constexpr auto kDropLabels = std::to_array<std::string_view>(
     {"malformed", "no_lease", "clock_invalid", "missing_tag", "wrong_queue", "expired_timestamp",
      "future_timestamp", "before_restart", "unknown_peer", "unknown_seed", "tag_mismatch",
-     "stream_limit", "replay", "source_not_owned", "no_route", "send_failed"});
+     "stream_limit", "replay", "source_not_owned", "no_route", "queue_timeout", "send_failed"});
 static_assert(kDropLabels.size() == static_cast<std::size_t>(DropReason::kSendFailed) + 1);
 
 }  // namespace zanmere

@@ -10,19 +10,23 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kDeadlineExtension = 2ms;
+/// The late deadline has a third of the allowance, up to this.
+constexpr Duration kMaxLateAllowance = 3ms;
 constexpr std::chrono::duration<double> kAllowanceHalfLife = 10s;
 
 }  // namespace
 
-void FailureDetector::handle_probe(bool is_ready, BootTime now) {
+void FailureDetector::handle_probe(Readiness readiness, BootTime now) {
   if (now > due_time_) lateness_ = std::max(lateness_, now - due_time_);
-  due_time_ = deadline_ = BootTime::max();
-  can_extend_deadline_ = true;
-  if (!is_ready) {
+  due_time_ = BootTime::max();
+  late_deadline_ = failure_deadline_ = {};
+  has_missed_late_deadline_ = false;
+  if (readiness == Readiness::kUnready) {
     if (health_ > Health::kSuspect) outage_start_time_ = now;
     health_ = Health::kUnready;
     return;
   }
+  handle_report(readiness, now);
   if (!failback_time_) {
     failback_time_ = now;
   } else if (health_ < Health::kRecovering) {
@@ -33,43 +37,67 @@ void FailureDetector::handle_probe(bool is_ready, BootTime now) {
   health_ = now >= failback_time_ ? Health::kLive : Health::kRecovering;
 }
 
+void FailureDetector::handle_report(Readiness readiness, BootTime now) {
+  has_failure_hint_ |= readiness == Readiness::kUnready;
+  late_report_expiry_.reset();
+  if (readiness == Readiness::kLate) late_report_expiry_ = now + kMaxJitterAllowance;
+}
+
 void FailureDetector::expect_probe(BootTime due_time) {
   if (due_time >= due_time_) return;
   due_time_ = due_time;
-  deadline_ = std::min(deadline_, due_time + compute_allowance(due_time));
+  const Duration allowance = compute_allowance(due_time);
+  late_deadline_.time = due_time + std::min(allowance / 3, kMaxLateAllowance);
+  failure_deadline_.time = std::min(failure_deadline_.time, due_time + allowance);
 }
 
 void FailureDetector::handle_backlog(BootTime now) {
   lateness_ = {};
-  deadline_ = std::max(deadline_, now + kDeadlineExtension);
+  for (Deadline* deadline : {&late_deadline_, &failure_deadline_}) {
+    deadline->time = std::max(deadline->time, now + kDeadlineExtension);
+  }
 }
 
 void FailureDetector::handle_stall(BootTime now) {
   lateness_ = {};
-  if (deadline_ < now + kDeadlineExtension && std::exchange(can_extend_deadline_, false)) {
-    deadline_ = now + kDeadlineExtension;
+  const BootTime extended_time = now + kDeadlineExtension;
+  for (Deadline* deadline : {&late_deadline_, &failure_deadline_}) {
+    if (deadline->time < extended_time && std::exchange(deadline->can_be_extended, false)) {
+      deadline->time = extended_time;
+    }
   }
 }
 
-bool FailureDetector::poll(Duration max_allowance, BootTime now) {
+bool FailureDetector::poll(BootTime now) {
   if (const Duration lateness = std::exchange(lateness_, {}); lateness > 0s) {
     const Duration allowance = compute_allowance(now);
     // One long stall at most doubles the allowance, so only repeated ones slow the detection much.
-    peak_allowance_ =
-        std::min(std::clamp(lateness * 3 / 2, allowance, 2 * allowance), max_allowance);
+    peak_allowance_ = std::min<Duration>(std::clamp(lateness * 3 / 2, allowance, 2 * allowance),
+                                         kMaxJitterAllowance);
     peak_time_ = now;
   }
+  has_missed_late_deadline_ |= now >= late_deadline_.time;
+  if (now >= late_report_expiry_) late_report_expiry_.reset();
   const bool is_hint_new = std::exchange(has_failure_hint_, false) && health_ > Health::kSuspect;
-  if (now < deadline_ && !is_hint_new) return false;
+  if (now < failure_deadline_.time && !is_hint_new) return false;
   if (health_ > Health::kSuspect) {
     health_ = Health::kSuspect;
     outage_start_time_ = now;
-    deadline_ = now + kSuspicionDuration;
+    failure_deadline_.time = now + kSuspicionDuration;
   } else {
     health_ = Health::kDead;
-    due_time_ = deadline_ = BootTime::max();
+    due_time_ = failure_deadline_.time = BootTime::max();
   }
   return true;
+}
+
+BootTime FailureDetector::get_next_poll_time() const noexcept {
+  return std::min({has_missed_late_deadline_ ? BootTime::max() : late_deadline_.time,
+                   late_report_expiry_.value_or(BootTime::max()), failure_deadline_.time});
+}
+
+bool FailureDetector::is_late() const noexcept {
+  return health_ > Health::kSuspect && (has_missed_late_deadline_ || late_report_expiry_);
 }
 
 Duration FailureDetector::compute_allowance(BootTime time) const {

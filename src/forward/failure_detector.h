@@ -16,6 +16,13 @@ enum class Health : std::uint8_t {
   kLive,
 };
 
+/// What a probe asks senders to do with a router's traffic. The values are those on the wire.
+enum class Readiness : std::uint8_t {
+  kUnready,  ///< Move it.
+  kReady,    ///< Send it.
+  kLate,     ///< Hold it, until it is known whether the router has failed or only stalled.
+};
+
 constexpr std::chrono::seconds kFailbackDelay{1};
 /// Follows an outage shorter than `kSuspicionDuration`. Until failback the siblings carry more
 /// traffic, so a long delay after every stall would raise the loss when one of them fails.
@@ -25,39 +32,51 @@ constexpr std::chrono::milliseconds kSuspicionDuration{300};
 constexpr std::chrono::milliseconds kMinJitterAllowance{3};
 constexpr std::chrono::milliseconds kMaxJitterAllowance{100};
 
-/// Derives one peer's health from the arrival times of its probes. The deadline is the time by
-/// which a probe is due, plus an allowance that follows the measured jitter (journal/failover.md).
+/// Derives one peer's health from the arrival times of its probes (journal/failover.md).
+///
+/// A peer is late at most 3 ms after its probe was due, which bounds the loss. It is suspect after
+/// an allowance that follows the measured jitter, which avoids needless failovers.
 class FailureDetector {
  public:
-  /// Cancels the deadline.
-  void handle_probe(bool is_ready, BootTime now);
-  /// Sets the deadline, unless a probe is due earlier.
+  /// Cancels the deadlines.
+  void handle_probe(Readiness readiness, BootTime now);
+  /// Handles what a sibling of the peer reports about it.
+  void handle_report(Readiness readiness, BootTime now);
+  /// Sets the deadlines, unless a probe is due earlier.
   void expect_probe(BootTime due_time);
-  /// Makes the next `poll` suspect the peer, after a socket error or a failure report.
+  /// Makes the next `poll` suspect the peer, as after a socket error.
   void handle_failure_hint() noexcept { has_failure_hint_ = true; }
-  /// Extends the deadline, because the peer's probe may be among those not yet read.
+  /// Extends the deadlines, because the peer's probe may be among those not yet read.
   void handle_backlog(BootTime now);
-  /// Extends the deadline, once: what delayed this thread may have delayed the peer's probes too.
+  /// Extends each deadline once: what delayed this thread may have delayed the peer's probes too.
   void handle_stall(BootTime now);
 
   /// Returns whether the peer's health has just fallen. The caller must have passed every probe
   /// received before `now` to `handle_probe`.
-  [[nodiscard]] bool poll(Duration max_allowance, BootTime now);
+  [[nodiscard]] bool poll(BootTime now);
 
-  [[nodiscard]] BootTime get_deadline() const noexcept { return deadline_; }
+  [[nodiscard]] BootTime get_next_poll_time() const noexcept;
+  [[nodiscard]] bool is_late() const noexcept;
   [[nodiscard]] Health get_health() const noexcept { return health_; }
   [[nodiscard]] bool has_been_ready() const noexcept { return failback_time_.has_value(); }
 
  private:
+  struct Deadline {
+    BootTime time = BootTime::max();
+    bool can_be_extended = true;
+  };
+
   [[nodiscard]] Duration compute_allowance(BootTime time) const;
 
   Health health_ = Health::kSuspect;
   BootTime outage_start_time_;
   std::optional<BootTime> failback_time_;
   BootTime due_time_ = BootTime::max();
-  BootTime deadline_ = BootTime::max();
+  Deadline late_deadline_;
+  Deadline failure_deadline_;
+  bool has_missed_late_deadline_ = false;
+  std::optional<BootTime> late_report_expiry_;
   bool has_failure_hint_ = false;
-  bool can_extend_deadline_ = true;
   /// The longest delay of a probe beyond `due_time_` since the last `poll`.
   Duration lateness_{};
   /// The allowance when it was last raised. It decays from there.

@@ -27,6 +27,7 @@ std::size_t measure_group(std::span<const ByteView> datagrams) {
                                                    Port port, std::span<const ByteView> datagrams,
                                                    DatagramWriter& writer) {
   const Batch batch{*snapshot.table, Rules(snapshot, now), port, now};
+  if (has_held_packets()) release_held_packets(batch, writer);
   while (!datagrams.empty()) {
     const ByteView first = datagrams.front();
     std::size_t count = 1;
@@ -41,7 +42,11 @@ std::size_t measure_group(std::span<const ByteView> datagrams) {
     datagrams = datagrams.subspan(count);
   }
   route_pending_packets(batch);
-  write_tagged_packets(batch.table, now.wall, writer);
+  tagged_queues_.drain_queues([&](std::uint32_t peer_index, auto packets) {
+    const Peer& peer = batch.table.get_peers()[peer_index];
+    if (hold_queues_.hold_packets(peer, packets, now.boot)) return;
+    write_tagged_packets(peer, packets, now.wall, writer);
+  });
   deliver_queue_.write_packets(writer);
   upstream_queue_.write_packets(writer);
 }
@@ -100,9 +105,7 @@ void Forwarder::route_packet(const Batch& batch, const PendingPacket& packet, Ra
     return drop_bytes(batch, DropReason::kMalformed, packet.bytes);
   }
   if (verdict.action == Action::kTag) {
-    const auto peer_index = batch.table.select_next_hop(destination, packet.flow_hash);
-    if (!peer_index) return drop_bytes(batch, DropReason::kNoRoute, packet.bytes);
-    tagged_queues_.add_item(*peer_index, {packet.bytes, packet.flow_hash});
+    if (!queue_tagged_packet(batch, packet.bytes, packet.flow_hash, destination)) return;
   } else {
     BareQueue& queue = verdict.action == Action::kDeliver ? deliver_queue_ : upstream_queue_;
     queue.add_packet(packet.bytes, packet.flow_hash);
@@ -110,20 +113,48 @@ void Forwarder::route_packet(const Batch& batch, const PendingPacket& packet, Ra
   counters_.forwarded_count.add(1);
 }
 
-void Forwarder::write_tagged_packets(const ForwardingTable& table, WallTime now,
-                                     DatagramWriter& writer) {
-  tagged_queues_.drain_queues([&](std::uint32_t peer_index, auto packets) {
-    const Peer& peer = table.get_peers()[peer_index];
-    PeerState::ThreadState& state = peer.state->threads[config_.worker_index];
-    const auto seal = [&](std::span<const DatagramBuffer> datagrams) {
-      state.channel.seal_datagrams(peer.link, DatagramType::kData, config_.worker_index, now,
-                                   datagrams);
-    };
-    write_bundles(packets, peer.link.endpoint, kTagHeaderSize,
-                  compute_bundle_size(config_.bundle_mtu, peer.link.endpoint), writer,
-                  std::cref(seal));
-    state.sent_packet_count.add(packets.size());
-  });
+bool Forwarder::queue_tagged_packet(const Batch& batch, ByteView packet, std::uint32_t flow_hash,
+                                    RangeLabel destination, const Peer* avoided) {
+  const auto peer_index = batch.table.select_next_hop(destination, flow_hash, avoided);
+  if (!peer_index) {
+    drop_bytes(batch, DropReason::kNoRoute, packet);
+    return false;
+  }
+  tagged_queues_.add_item(*peer_index, {packet, flow_hash});
+  return true;
+}
+
+void Forwarder::write_tagged_packets(const Peer& peer, std::span<const QueuedPacket> packets,
+                                     WallTime now, DatagramWriter& writer) const {
+  PeerState::ThreadState& state = peer.state->threads[config_.worker_index];
+  const auto seal = [&](std::span<const DatagramBuffer> datagrams) {
+    state.channel.seal_datagrams(peer.link, DatagramType::kData, config_.worker_index, now,
+                                 datagrams);
+  };
+  write_bundles(packets, peer.link.endpoint, kTagHeaderSize,
+                compute_bundle_size(config_.bundle_mtu, peer.link.endpoint), writer,
+                std::cref(seal));
+  state.sent_packet_count.add(packets.size());
+}
+
+[[gnu::noinline]] void Forwarder::release_held_packets(const Batch& batch, DatagramWriter& writer) {
+  const auto send_packets = [&](const Peer* peer, ByteView packets, BootTime start_time) {
+    std::optional<DropReason> drop_reason = batch.rules.get_tag_drop_reason();
+    // After a pause of this process, their source may have been removed since it was validated.
+    if (batch.time.boot > start_time + kTimestampTolerance) drop_reason = DropReason::kQueueTimeout;
+    const Peer* avoided = peer != nullptr && peer->state->is_late ? peer : nullptr;
+    visit_packets(packets, [&](ByteView packet) {
+      if (drop_reason || peer == nullptr) {
+        return drop_bytes(batch, drop_reason.value_or(DropReason::kNoRoute), packet);
+      }
+      const std::uint32_t flow_hash = parse_flow(packet, addresses_[0], addresses_[1]);
+      queue_tagged_packet(batch, packet, flow_hash, peer->label, avoided);
+    });
+    tagged_queues_.drain_queues([&](std::uint32_t peer_index, auto queue) {
+      write_tagged_packets(batch.table.get_peers()[peer_index], queue, batch.time.wall, writer);
+    });
+  };
+  hold_queues_.release_packets(batch.table, batch.time.boot, std::cref(send_packets));
 }
 
 void Forwarder::drop_bytes(const Batch& batch, DropReason reason, ByteView bytes) {

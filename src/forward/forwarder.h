@@ -3,6 +3,7 @@
 #include <array>
 
 #include "forward/drop_sampler.h"
+#include "forward/hold_queues.h"
 #include "forward/output_queues.h"
 #include "forward/rules.h"
 
@@ -47,6 +48,10 @@ class Forwarder {
   void forward_datagrams(const ForwardingSnapshot& snapshot, Instant now, Port port,
                          std::span<const ByteView> datagrams, DatagramWriter& writer);
 
+  /// Returns whether packets wait for a late peer. Any later batch, even an empty one, can send
+  /// them.
+  [[nodiscard]] bool has_held_packets() const noexcept { return !hold_queues_.is_empty(); }
+
  private:
   struct Batch {
     const ForwardingTable& table;
@@ -68,7 +73,12 @@ class Forwarder {
   void route_pending_packets(const Batch& batch);
   void route_packet(const Batch& batch, const PendingPacket& packet, RangeLabel source,
                     RangeLabel destination);
-  void write_tagged_packets(const ForwardingTable& table, WallTime now, DatagramWriter& writer);
+  /// Returns false if it drops the packet, because `destination` has no next hop.
+  bool queue_tagged_packet(const Batch& batch, ByteView packet, std::uint32_t flow_hash,
+                           RangeLabel destination, const Peer* avoided = nullptr);
+  void write_tagged_packets(const Peer& peer, std::span<const QueuedPacket> packets, WallTime now,
+                            DatagramWriter& writer) const;
+  void release_held_packets(const Batch& batch, DatagramWriter& writer);
   void drop_bytes(const Batch& batch, DropReason reason, ByteView bytes);
 
   ForwarderConfig config_;
@@ -79,6 +89,7 @@ class Forwarder {
   std::array<Address, 2 * kGroupSize> addresses_;
   /// By peer index.
   BatchQueues<QueuedPacket> tagged_queues_;
+  HoldQueues hold_queues_;
   BareQueue deliver_queue_;
   BareQueue upstream_queue_;
 };

@@ -37,6 +37,8 @@ struct PeerState {
   };
 
   alignas(kCacheLineSize) std::atomic<Health> health = Health::kSuspect;
+  /// Makes the workers hold their packets for the peer.
+  std::atomic<bool> is_late = false;
   /// By thread index: the workers, and then the prober.
   std::deque<ThreadState> threads;
   /// Used by the prober only, which publishes its conclusions in the atomic fields.
@@ -104,9 +106,10 @@ class ForwardingTable {
   }
 
   /// Returns the index of the peer that carries a flow to the owner of `label`: by rendezvous
-  /// hashing, one of its routers with the best health, however bad that is.
+  /// hashing, one of its routers with the best health, however bad that is. `avoided` counts as
+  /// suspect.
   [[nodiscard]] std::optional<std::uint32_t> select_next_hop(
-      RangeLabel label, std::uint32_t flow_hash) const noexcept;
+      RangeLabel label, std::uint32_t flow_hash, const Peer* avoided = nullptr) const noexcept;
 
  private:
   void add_alliance(Side side, const TableInputs& inputs, const ForwardingTable* previous);
@@ -127,7 +130,7 @@ class ForwardingTable {
 
 // Inline, because GCC returns this type through the stack, which stalls every packet.
 inline std::optional<std::uint32_t> ForwardingTable::select_next_hop(
-    RangeLabel label, std::uint32_t flow_hash) const noexcept {
+    RangeLabel label, std::uint32_t flow_hash, const Peer* avoided) const noexcept {
   const std::vector<std::uint32_t>& candidates = get_owner(label).peer_indexes;
   if (candidates.empty()) return std::nullopt;
   if (candidates.size() == 1) return candidates.front();
@@ -135,8 +138,9 @@ inline std::optional<std::uint32_t> ForwardingTable::select_next_hop(
   std::uint64_t best_score = 0;
   for (const std::uint32_t index : candidates) {
     const Peer& peer = peers_[index];
+    const Health max_health = &peer == avoided ? Health::kSuspect : peer.max_health;
     const auto health = static_cast<std::uint64_t>(
-        std::min(peer.state->health.load(std::memory_order_relaxed), peer.max_health));
+        std::min(peer.state->health.load(std::memory_order_relaxed), max_health));
     const std::uint32_t hash =
         mix_bits(flow_hash ^
                  boost::endian::load_big_u64(peer.location.router->descriptor.signing_key.data()));

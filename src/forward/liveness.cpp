@@ -32,7 +32,7 @@ void LivenessSession::handle_message(const ProbeMessage& message, BootTime now) 
   if (request_id_ != 0 && message.answered_request_id == request_id_) {
     round_trip_time_ = now - request_time_;
   }
-  detector_.handle_probe(message.is_ready != 0, now);
+  detector_.handle_probe(message.readiness, now);
   if (message.promised_interval_ms != 0) {
     detector_.expect_probe(now + compute_timeout(message.promised_interval_ms * 1ms));
   }
@@ -56,15 +56,23 @@ void LivenessSession::sample_traffic(std::uint64_t total_packet_count, BootTime 
                                          min_interval, kMaxActiveProbeInterval);
 }
 
-BootTime LivenessSession::get_next_report_time() const {
-  const bool has_failed = role_ == SessionRole::kSibling && detector_.has_been_ready() &&
-                          detector_.get_health() == Health::kSuspect;
-  return has_failed ? report_time_ + report_interval_ : BootTime::max();
+Readiness LivenessSession::get_report() const {
+  if (role_ != SessionRole::kSibling || !detector_.has_been_ready()) return Readiness::kReady;
+  if (detector_.get_health() == Health::kSuspect) return Readiness::kUnready;
+  return detector_.is_late() ? Readiness::kLate : Readiness::kReady;
 }
 
-void LivenessSession::record_report(BootTime now) {
-  report_time_ = now;
-  report_interval_ *= 2;
+BootTime LivenessSession::get_next_report_time() const {
+  const Readiness report = get_report();
+  if (last_report_ == Readiness::kLate && report != last_report_) return report_time_;
+  return report == Readiness::kReady ? BootTime::max() : report_time_ + report_interval_;
+}
+
+Readiness LivenessSession::take_report(BootTime now) {
+  const Readiness report = get_report();
+  if (report != Readiness::kReady) report_time_ = now;
+  if (report == std::exchange(last_report_, report)) report_interval_ *= 2;
+  return report;
 }
 
 BootTime LivenessSession::get_next_request_time() const {
@@ -82,19 +90,18 @@ BootTime LivenessSession::get_next_request_time() const {
 }
 
 BootTime LivenessSession::get_next_poll_time() const {
-  return std::min(
-      {detector_.get_deadline(), heartbeat_time_, get_next_request_time(), latest_request_time_});
+  return std::min({detector_.get_next_poll_time(), heartbeat_time_, get_next_request_time(),
+                   latest_request_time_});
 }
 
-std::optional<ProbeMessage> LivenessSession::poll(bool is_ready, Duration max_allowance,
-                                                  BootTime now) {
-  const bool is_overdue = detector_.poll(max_allowance, now);
+std::optional<ProbeMessage> LivenessSession::poll(Readiness readiness, BootTime now) {
+  const bool is_overdue = detector_.poll(now);
   const bool is_request_due =
       is_overdue || now >= std::min(get_next_request_time(), latest_request_time_);
-  const bool has_readiness_changed = has_been_heard_ && has_announced_readiness_ != is_ready;
+  const bool has_readiness_changed = has_been_heard_ && announced_readiness_ != readiness;
   if (!is_request_due && !has_readiness_changed && now < heartbeat_time_) return std::nullopt;
-  has_announced_readiness_ = is_ready;
-  ProbeMessage message{.is_ready = is_ready};
+  announced_readiness_ = readiness;
+  ProbeMessage message{.readiness = readiness};
   if (is_request_due) add_request(message, now);
   add_heartbeat(message, now);
   return message;

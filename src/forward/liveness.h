@@ -17,12 +17,10 @@ constexpr std::chrono::milliseconds kMinRecoveryProbeInterval{200};
 constexpr std::chrono::milliseconds kHeartbeatRenewalInterval{100};
 /// Member routers are far more numerous, so they wake less often.
 constexpr std::chrono::milliseconds kMemberSampleInterval{1000};
-/// With it, a sibling's failure is reported within 14 ms, of the 18 ms that P2 allows.
-constexpr std::chrono::milliseconds kDefaultMaxSiblingJitter{10};
 
 /// The payload of a probe datagram, as on the wire (docs/protocol.md).
 struct ProbeMessage {
-  std::uint8_t is_ready = 0;
+  Readiness readiness = Readiness::kUnready;
   /// Not 0 in a request, which the receiver answers at once.
   std::uint8_t request_id = 0;
   /// Not 0 in the answer to that request.
@@ -31,8 +29,8 @@ struct ProbeMessage {
   std::uint8_t requested_interval_ms = 0;
   /// The time until the sender's next heartbeat, or 0 if it promises none.
   std::uint8_t promised_interval_ms = 0;
-  /// If not 0, the message only reports that this sibling of the sender has fallen silent.
-  boost::endian::big_uint32_t failed_router_id = 0;
+  /// If not 0, the message only reports the `readiness` of this sibling of the sender.
+  boost::endian::big_uint32_t sibling_id = 0;
   /// The `ProbeCookie` of the pair seed that tags the datagram.
   boost::endian::big_uint32_t cookie = 0;
 };
@@ -60,20 +58,22 @@ class LivenessSession {
   }
   void set_role(SessionRole role) noexcept { role_ = role; }
 
-  /// Applies expired deadlines and returns the message to send, if one is due or `is_ready` has
+  /// Applies expired deadlines and returns the message to send, if one is due or `readiness` has
   /// changed. The caller must have passed every message received before `now` to `handle_message`.
-  [[nodiscard]] std::optional<ProbeMessage> poll(bool is_ready, Duration max_allowance,
-                                                 BootTime now);
+  [[nodiscard]] std::optional<ProbeMessage> poll(Readiness readiness, BootTime now);
   [[nodiscard]] BootTime get_next_poll_time() const;
-  /// Reports are due at a limited rate while a sibling that has been ready is suspect.
+  /// Reports are due at a limited rate while a sibling that has been ready is late or suspect. One
+  /// is due at once when a sibling that was reported as late is so no longer.
   [[nodiscard]] BootTime get_next_report_time() const;
-  void record_report(BootTime now);
+  /// Returns what to report, and schedules the next report.
+  [[nodiscard]] Readiness take_report(BootTime now);
 
   [[nodiscard]] FailureDetector& get_detector() noexcept { return detector_; }
   /// Returns whether the peer has been heard and is not dead, or nothing while that is unknown.
   [[nodiscard]] std::optional<bool> is_reachable() const;
 
  private:
+  [[nodiscard]] Readiness get_report() const;
   [[nodiscard]] BootTime get_next_request_time() const;
   void add_request(ProbeMessage& message, BootTime now);
   void start_heartbeats(std::chrono::milliseconds interval, BootTime now);
@@ -84,6 +84,7 @@ class LivenessSession {
   bool has_been_heard_ = false;
 
   // The reports of the peer's failure to other routers.
+  Readiness last_report_ = Readiness::kReady;
   BootTime report_time_;
   Duration report_interval_{};
 
@@ -104,7 +105,7 @@ class LivenessSession {
   // What this router must send to the peer.
   std::uint8_t unanswered_request_id_ = 0;
   BootTime peer_request_time_;
-  bool has_announced_readiness_ = false;
+  Readiness announced_readiness_ = Readiness::kUnready;
   std::chrono::milliseconds heartbeat_interval_{};
   BootTime heartbeat_time_ = BootTime::max();
   BootTime last_heartbeat_time_;

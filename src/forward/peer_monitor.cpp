@@ -29,14 +29,14 @@ std::optional<DropReason> PeerMonitor::accept_probe(const ForwardingSnapshot& sn
   last_probe_time_ = now.boot;
   std::memcpy(&message, &datagram[kTagHeaderSize], sizeof message);
   sender->state->clock_offset = header.get_timestamp() - now.wall;
-  if (message.failed_router_id == 0) {
+  if (message.sibling_id == 0) {
     sender->state->session.handle_message(message, now.boot);
     return std::nullopt;
   }
-  const Peer* failed =
-      snapshot.table->find_peer(sender->side, RouterId{message.failed_router_id.value()});
-  if (failed != nullptr && failed->label == sender->label) {
-    failed->state->session.get_detector().handle_failure_hint();
+  const Peer* sibling =
+      snapshot.table->find_peer(sender->side, RouterId{message.sibling_id.value()});
+  if (sibling != nullptr && sibling->label == sender->label) {
+    sibling->state->session.get_detector().handle_report(message.readiness, now.boot);
   }
   return std::nullopt;
 }
@@ -60,41 +60,45 @@ BootTime PeerMonitor::poll_sessions(const ForwardingTable& table, bool is_ready,
                                     DatagramWriter& writer) {
   const bool was_stalled = now.boot - kMinHeartbeatInterval > next_poll_time_;
   next_poll_time_ = BootTime::max();
-  is_ready &= reception_ != Reception::kFailed;
-  bool has_live_sibling = false;
+  const Readiness readiness = !is_ready || reception_ == Reception::kFailed ? Readiness::kUnready
+                              : reception_ == Reception::kLate              ? Readiness::kLate
+                                                                            : Readiness::kReady;
+  // What `reception_` becomes, unless it is known to work.
+  Reception reception = Reception::kFailed;
   for (const Peer& peer : table.get_peers()) {
     LivenessSession& session = peer.state->session;
     session.set_role(select_role(table, peer));
     if (was_stalled) session.get_detector().handle_stall(now.boot);
-    const Duration max_allowance = peer.is_sibling() ? max_sibling_jitter_ : kMaxJitterAllowance;
-    if (const auto message = session.poll(is_ready, max_allowance, now.boot)) {
+    if (const auto message = session.poll(readiness, now.boot)) {
       write_probe(peer, *message, now.wall, writer);
     }
     publish_health(table, peer, now.boot);
-    has_live_sibling |= peer.is_sibling() && peer.state->health > Health::kSuspect;
+    if (peer.is_sibling() && peer.state->health > Health::kSuspect) {
+      reception =
+          std::min(reception, peer.state->is_late ? Reception::kLate : Reception::kUnconfirmed);
+    }
     next_poll_time_ = std::min(next_poll_time_, session.get_next_poll_time());
     if (!is_ready || reception_ != Reception::kWorking) continue;
-    if (now.boot >= session.get_next_report_time()) {
-      report_failure(table, peer, now.wall, writer);
-      session.record_report(now.boot);
-    }
+    if (now.boot >= session.get_next_report_time()) report_sibling(table, peer, now, writer);
     next_poll_time_ = std::min(next_poll_time_, session.get_next_report_time());
   }
-  if (reception_ == Reception::kUnconfirmed && !has_live_sibling) {
-    reception_ = Reception::kFailed;
+  if (reception == Reception::kLate) check_reception(table, now.boot);
+  if (reception_ != Reception::kWorking && reception > reception_) {
+    reception_ = reception;
     next_poll_time_ = now.boot;
   }
   return next_poll_time_;
 }
 
-void PeerMonitor::report_failure(const ForwardingTable& table, const Peer& sibling, WallTime now,
+void PeerMonitor::report_sibling(const ForwardingTable& table, const Peer& sibling, Instant now,
                                  DatagramWriter& writer) const {
+  ProbeMessage report{.readiness = sibling.state->session.take_report(now.boot)};
   for (const auto& [side, state] : table.get_states()) {
-    const auto failed = state->state.find_router(sibling.location.router->descriptor.signing_key);
-    if (!failed) continue;
-    const ProbeMessage report{.failed_router_id = static_cast<std::uint32_t>(failed->router->id)};
+    const auto location = state->state.find_router(sibling.location.router->descriptor.signing_key);
+    if (!location) continue;
+    report.sibling_id = static_cast<std::uint32_t>(location->router->id);
     for (const Peer& peer : table.get_peers()) {
-      if (peer.side == side && !peer.is_sibling()) write_probe(peer, report, now, writer);
+      if (peer.side == side && !peer.is_sibling()) write_probe(peer, report, now.wall, writer);
     }
   }
 }
@@ -114,18 +118,28 @@ void PeerMonitor::publish_health(const ForwardingTable& table, const Peer& peer,
   PeerState& state = *peer.state;
   state.is_reachable.store(state.session.is_reachable(), std::memory_order_relaxed);
   const Health health = state.session.get_detector().get_health();
+  const bool is_late =
+      state.session.get_detector().is_late() && (peer.is_sibling() || table.has_alternative(peer));
   // Workers read this cache line for every packet, so only changes are stored.
-  if (state.health == health) return;
+  if (state.health == health && state.is_late == is_late) return;
+  // In this order, a worker that releases its held packets sees the failure.
   const bool has_failed =
       state.health.exchange(health) > Health::kSuspect && health == Health::kSuspect;
+  state.is_late = is_late;
   if (has_failed && table.has_alternative(peer)) failover_count_.add(1);
-  if (has_failed && peer.is_sibling() && reception_ == Reception::kWorking &&
-      now > last_probe_time_ + kMinJitterAllowance) {
-    reception_ = Reception::kUnconfirmed;
-    expedite_requests(table, {}, now);
-  }
+  if ((has_failed || is_late) && peer.is_sibling()) check_reception(table, now);
   // The fault may be this router's own link, which idle sessions would be slow to notice.
   if (health == Health::kDead) expedite_requests(table, kHeartbeatRenewalInterval, now);
+}
+
+void PeerMonitor::check_reception(const ForwardingTable& table, BootTime now) {
+  if (reception_ != Reception::kWorking) return;
+  if (const BootTime deadline = last_probe_time_ + kMinJitterAllowance; now < deadline) {
+    next_poll_time_ = std::min(next_poll_time_, deadline);
+    return;
+  }
+  reception_ = Reception::kUnconfirmed;
+  expedite_requests(table, {}, now);
 }
 
 void PeerMonitor::expedite_requests(const ForwardingTable& table, Duration delay, BootTime now) {

@@ -12,9 +12,7 @@ namespace zanmere {
 class PeerMonitor {
  public:
   /// All methods but `get_failover_count` are for the thread with `thread_index`.
-  explicit PeerMonitor(std::size_t thread_index,
-                       Duration max_sibling_jitter = kDefaultMaxSiblingJitter)
-      : thread_index_(thread_index), max_sibling_jitter_(max_sibling_jitter) {}
+  explicit PeerMonitor(std::size_t thread_index) : thread_index_(thread_index) {}
 
   /// Authenticates a datagram and passes it to its session. Returns the reason if its rejection is
   /// to be counted.
@@ -38,18 +36,20 @@ class PeerMonitor {
   enum class Reception : std::uint8_t {
     kWorking,
     kUnconfirmed,  ///< Nothing arrived while a sibling's probe was late. Reports are withheld.
-    kFailed,       ///< No sibling is live either. The router announces that it is not ready.
+    kLate,         ///< Every live sibling is late. The router announces that it is late itself.
+    kFailed,       ///< No sibling is live. The router announces that it is not ready.
   };
 
-  void report_failure(const ForwardingTable& table, const Peer& sibling, WallTime now,
+  void report_sibling(const ForwardingTable& table, const Peer& sibling, Instant now,
                       DatagramWriter& writer) const;
   void write_probe(const Peer& peer, ProbeMessage message, WallTime now,
                    DatagramWriter& writer) const;
+  /// Asks every peer for an answer, if no probe has arrived recently.
+  void check_reception(const ForwardingTable& table, BootTime now);
   void expedite_requests(const ForwardingTable& table, Duration delay, BootTime now);
   void publish_health(const ForwardingTable& table, const Peer& peer, BootTime now);
 
   std::size_t thread_index_;
-  Duration max_sibling_jitter_;
   BootTime next_poll_time_ = BootTime::max();
   Reception reception_ = Reception::kWorking;
   BootTime last_probe_time_;

@@ -62,7 +62,8 @@ std::span<const ByteView> UdpReceiver::receive_datagrams(int socket, std::size_t
       split_message(bytes, messages_[index].msg_hdr);
       batch_size += std::max(bytes.size(), kMinMessageSize);
     }
-    if (count < messages_.size()) break;
+    is_batch_full_ = count == messages_.size();
+    if (!is_batch_full_) break;
   }
   return datagrams_;
 }

@@ -22,6 +22,9 @@ class UdpReceiver {
   [[nodiscard]] std::span<const ByteView> receive_datagrams(int socket,
                                                             std::size_t next_hop_count = 1);
 
+  /// Returns whether the last batch ended at its size limit, so that more datagrams may wait.
+  [[nodiscard]] bool is_batch_full() const noexcept { return is_batch_full_; }
+
  private:
   static constexpr std::size_t kMessagesPerCall = 16;
 
@@ -39,6 +42,7 @@ class UdpReceiver {
   std::array<Slot, kMessagesPerCall> slots_{};
   std::array<mmsghdr, kMessagesPerCall> messages_{};
   std::vector<ByteView> datagrams_;
+  bool is_batch_full_ = false;
 };
 
 }  // namespace zanmere

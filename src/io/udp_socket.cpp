@@ -2,10 +2,13 @@
 
 #include <linux/errqueue.h>
 #include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <netinet/udp.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <cstring>
+#include <tuple>
 
 namespace zanmere {
 namespace {
@@ -103,6 +106,16 @@ std::optional<Endpoint> read_unreachable_endpoint(int socket) {
   }
   return {
       {load_address(Family::kIpv6, address.ipv6.sin6_addr.s6_addr), ntohs(address.ipv6.sin6_port)}};
+}
+
+// The first SIOCGSTAMPNS request enables them.
+void enable_arrival_times(int socket) { std::ignore = read_queue_delay(socket); }
+
+Duration read_queue_delay(int socket) {
+  timespec time{};
+  if (ioctl(socket, SIOCGSTAMPNS, &time) != 0) return {};
+  const WallTime arrival_time(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+  return std::max(std::chrono::system_clock::now() - arrival_time, Duration::zero());
 }
 
 std::uint32_t read_drop_count(int socket) {

@@ -9,6 +9,7 @@
 
 #include "io/file_descriptor.h"
 #include "net/address.h"
+#include "net/time.h"
 
 // Functions that return sockets throw `std::system_error`, naming the endpoint.
 
@@ -40,6 +41,12 @@ void enable_error_queue(int socket, Family family);
 
 /// Removes the next queued error, if any. Returns its destination unless it is about the path MTU.
 [[nodiscard]] std::optional<Endpoint> read_unreachable_endpoint(int socket);
+
+/// Makes the kernel record arrival times for `read_queue_delay`, without control messages.
+void enable_arrival_times(int socket);
+
+/// Returns how long ago the last datagram that was read had arrived, or 0 if none was read.
+[[nodiscard]] Duration read_queue_delay(int socket);
 
 /// Returns the datagrams and GRO batches that the kernel dropped from a full queue, modulo 2^32.
 [[nodiscard]] std::uint32_t read_drop_count(int socket);

@@ -110,6 +110,7 @@ class DataPlane::Implementation {
           forwarder.forward_datagrams(snapshot, now, port, datagrams, writer);
         });
         traffic_signal_.report_traffic();
+        return forwarder.has_held_packets();
       };
       workers.emplace_back(config_, sockets_, index, counters_[index], handle_batch);
     }

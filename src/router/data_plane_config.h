@@ -4,7 +4,6 @@
 #include <variant>
 #include <vector>
 
-#include "forward/liveness.h"
 #include "io/tun_queue.h"
 #include "net/address.h"
 #include "tag/keys.h"
@@ -35,9 +34,6 @@ struct DataPlaneConfig {
   /// Limit on the outer IP packet that padding and bundling may produce.
   std::size_t path_mtu = 1500;
   bool use_offload = true;
-  /// Limits the jitter allowance for siblings' heartbeats. Raise it on hosts that often stall, if
-  /// packet order matters more than P2: a hang then loses as much more (journal/failover.md).
-  std::chrono::milliseconds max_sibling_jitter = kDefaultMaxSiblingJitter;
 
   [[nodiscard]] std::size_t get_bundle_mtu() const noexcept { return use_offload ? path_mtu : 0; }
   bool operator==(const DataPlaneConfig&) const = default;

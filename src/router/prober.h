@@ -58,7 +58,7 @@ class Prober {
   BootTime next_sample_time_;
   BootTime next_other_batch_time_;
   ProbeAdmission admission_;
-  PeerMonitor monitor_{thread_index_, context_.config.max_sibling_jitter};
+  PeerMonitor monitor_{thread_index_};
   std::jthread thread_;
 };
 

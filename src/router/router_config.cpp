@@ -29,9 +29,6 @@ void read_packet_settings(const TomlReader& root, DataPlaneConfig& config) {
       root.get_integer("worker_count", 1, kMaxConfiguredWorkerCount, config.worker_count);
   config.path_mtu = root.get_integer("path_mtu", kMinPathMtu, kMaxPathMtu, config.path_mtu);
   config.use_offload = root.get_boolean("use_offload", config.use_offload);
-  config.max_sibling_jitter = std::chrono::milliseconds(
-      root.get_integer("max_sibling_jitter_ms", kMinJitterAllowance.count(),
-                       kMaxJitterAllowance.count(), config.max_sibling_jitter.count()));
 }
 
 std::string parse_device_name(const std::string& name) {
@@ -144,7 +141,6 @@ void write_router_config(const Path& path, const RouterConfig& config, Durabilit
   writer.add_integer("worker_count", data_plane.worker_count);
   writer.add_integer("path_mtu", data_plane.path_mtu);
   writer.add_boolean("use_offload", data_plane.use_offload);
-  writer.add_integer("max_sibling_jitter_ms", data_plane.max_sibling_jitter.count());
   if (data_plane.member) write_member_table(writer, *data_plane.member, config.options);
   if (config.border) write_border_table(writer, *config.border);
   writer.write_file(durability);

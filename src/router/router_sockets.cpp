@@ -13,6 +13,7 @@ RouterSockets::RouterSockets(const DataPlaneConfig& config)
   if (config.member->inside) {
     inside =
         open_receiving_sockets(*config.member->inside, config.worker_count, config.use_offload);
+    for (const FileDescriptor& socket : inside) enable_arrival_times(socket.get());
   }
   for (const auto& [port, target] : {std::pair(Port::kInside, config.member->deliver),
                                      std::pair(Port::kOutside, config.member->upstream)}) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <thread>
 
+#include "forward/backlog_pacer.h"
 #include "forward/forwarder.h"
 #include "io/notifier.h"
 #include "io/udp_receiver.h"
@@ -11,8 +12,9 @@
 
 namespace zanmere {
 
-/// Handles a batch of datagrams that arrived before `now`.
-using BatchHandler = std::function<void(Instant now, Port port, std::span<const ByteView> datagrams,
+/// Handles a batch of datagrams that arrived before `now`. It returns true to be called again
+/// within about 1 ms, with an empty batch if nothing arrives.
+using BatchHandler = std::function<bool(Instant now, Port port, std::span<const ByteView> datagrams,
                                         DatagramWriter& writer)>;
 
 /// A thread that receives batches, passes them to a handler and sends its output. It sleeps while
@@ -28,15 +30,20 @@ class Worker {
 
  private:
   void run_loop(const std::stop_token& stop_token);
-  /// Returns false if there are no `datagrams`.
-  bool process_batch(Port port, std::span<const ByteView> datagrams);
+  /// Returns false if the socket is empty.
+  bool process_socket(Port port);
+  void process_batch(Port port, std::span<const ByteView> datagrams, Instant now);
 
-  /// By `Port`.
-  std::vector<int> sockets_;
+  /// By `Port`. A negative descriptor, which `poll` ignores, stands for no inside socket.
+  std::array<int, 2> sockets_;
+  /// Those of each socket's previous batch.
+  std::array<std::size_t, 2> next_hop_counts_{};
+  BacklogPacer inside_pacer_;
   std::vector<std::pair<Port, TunQueue*>> device_queues_;
   bool use_offload_;
   ForwardingCounters& counters_;
   BatchHandler handler_;
+  bool is_handler_waiting_ = false;
   UdpReceiver receiver_;
   UdpSender sender_;
   std::uint64_t counted_failure_count_ = 0;

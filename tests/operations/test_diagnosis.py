@@ -127,7 +127,7 @@ def test_tshark_decodes_the_datagrams_of_running_routers(require_namespaces, lab
         return [line.split("\t") for line in output.splitlines()]
 
     with Traffic([member, remote]):
-        probes = capture_fields(0x11, "zanmere.probe.ready", "zanmere.probe.cookie")
+        probes = capture_fields(0x11, "zanmere.probe.readiness", "zanmere.probe.cookie")
         datagrams = capture_fields(0x10, "frame.protocols")
 
     assert {cookie for _, cookie in probes} <= cookies and "1" in dict(probes)

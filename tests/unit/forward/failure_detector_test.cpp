@@ -13,12 +13,12 @@ struct FailureDetectorTest : testing::Test {
   FailureDetectorTest() { receive_probe(); }
 
   void receive_probe() {
-    detector.handle_probe(true, now);
+    detector.handle_probe(Readiness::kReady, now);
     detector.expect_probe(now + kTimeout);
   }
 
   Health poll_health() {
-    std::ignore = detector.poll(max_allowance, now);
+    std::ignore = detector.poll(now);
     return detector.get_health();
   }
 
@@ -34,24 +34,27 @@ struct FailureDetectorTest : testing::Test {
 
   std::int64_t measure_allowance_ms() {
     receive_probe();
-    return round<std::chrono::milliseconds>(detector.get_deadline() - now - kTimeout).count();
+    FailureDetector copy = detector;
+    std::ignore = copy.poll(copy.get_next_poll_time());
+    return round<std::chrono::milliseconds>(copy.get_next_poll_time() - now - kTimeout).count();
   }
 
   void wait_without_deadline(Duration duration) {
-    detector.handle_probe(true, now);
+    detector.handle_probe(Readiness::kReady, now);
     now += duration;
   }
 
   BootTime now{1h};
-  Duration max_allowance = kMaxJitterAllowance;
   FailureDetector detector;
 };
 
 TEST_F(FailureDetectorTest, SuspectsAfterTimeoutAndMinimumAllowance) {
   now += 7ms - 1ns;
   EXPECT_EQ(poll_health(), Health::kLive);
+  EXPECT_TRUE(detector.is_late());
   now += 1ns;
   EXPECT_EQ(poll_health(), Health::kSuspect);
+  EXPECT_FALSE(detector.is_late());
 }
 
 TEST_F(FailureDetectorTest, AllowanceDoublesUntilItCoversTheLatenessAndDecays) {
@@ -67,17 +70,34 @@ TEST_F(FailureDetectorTest, AllowanceDoublesUntilItCoversTheLatenessAndDecays) {
   EXPECT_EQ(measure_allowance_ms(), 3);
 }
 
-TEST_F(FailureDetectorTest, AllowanceStopsAtItsMaximum) {
-  max_allowance = 10ms;
-  for (int count = 0; count < 5; ++count) EXPECT_EQ(receive_late_probe(20ms), Health::kSuspect);
-  EXPECT_EQ(measure_allowance_ms(), 10);
+TEST_F(FailureDetectorTest, PeerIsLateAfter7MillisecondsAtTheLargestAllowance) {
+  for (int count = 0; count < 8; ++count) EXPECT_EQ(receive_late_probe(200ms), Health::kSuspect);
+  EXPECT_EQ(measure_allowance_ms(), 100);
+  EXPECT_EQ(detector.get_next_poll_time(), now + 7ms);
+}
+
+TEST_F(FailureDetectorTest, OwnStallDoesNotEndLateness) {
+  now += 6ms;
+  poll_health();
+  detector.handle_stall(now += 10ms);
+  poll_health();
+  EXPECT_TRUE(detector.is_late());
+}
+
+TEST_F(FailureDetectorTest, LateReportExpires) {
+  wait_without_deadline(1s);
+  detector.handle_report(Readiness::kLate, now);
+  EXPECT_TRUE(detector.is_late());
+  EXPECT_EQ(detector.get_next_poll_time(), now += kMaxJitterAllowance);
+  EXPECT_EQ(poll_health(), Health::kLive);
+  EXPECT_FALSE(detector.is_late());
 }
 
 TEST_F(FailureDetectorTest, FailbackAfterAShortOutageTakes100Milliseconds) {
   EXPECT_EQ(receive_late_probe(20ms), Health::kSuspect);
-  detector.handle_probe(true, now += 99ms);
+  detector.handle_probe(Readiness::kReady, now += 99ms);
   EXPECT_EQ(poll_health(), Health::kRecovering);
-  detector.handle_probe(true, now += 1ms);
+  detector.handle_probe(Readiness::kReady, now += 1ms);
   EXPECT_EQ(poll_health(), Health::kLive);
 }
 

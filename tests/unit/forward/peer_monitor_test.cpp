@@ -51,13 +51,19 @@ class PeerMonitorTest : public testing::Test {
     }
   }
 
-  /// Stalls the first border 20 times.
-  void repeat_stall(Duration duration) {
+  void repeat_stall(Duration duration, std::uint8_t number = kBorders[0]) {
     for (int count = 0; count < 20; ++count) {
-      nodes.at(kBorders[0]).is_running = false;
+      nodes.at(number).is_running = false;
       run_for(duration);
-      nodes.at(kBorders[0]).is_running = true;
+      nodes.at(number).is_running = true;
       run_for(100ms);
+    }
+  }
+
+  void expect_first_border_unused_after(Duration delay) {
+    run_for(delay);
+    for (const Duration end = elapsed + 1s; elapsed < end; run_for(kStep)) {
+      ASSERT_EQ(list_next_hops(kAlice), (NextHops{5, 6}));
     }
   }
 
@@ -73,15 +79,15 @@ class PeerMonitorTest : public testing::Test {
     node.monitor.poll_sessions(*snapshot.table, node.is_ready, now, network);
   }
 
-  /// Returns the borders over which the router with `number` spreads its flows.
+  /// Returns the borders to which the router with `number` sends packets without holding them.
   NextHops list_next_hops(std::uint8_t number) {
     const ForwardingTable& table = *nodes.at(number).router.snapshot.table;
     const RangeLabel label =
         table.get_labels().find_label(parse_address(number == kAlice ? "10.2.0.1" : "10.1.1.1"));
     NextHops next_hops;
     for (std::uint32_t flow_hash = 0; flow_hash < 100; ++flow_hash) {
-      next_hops.insert(
-          table.get_peers()[*table.select_next_hop(label, flow_hash)].link.endpoint.port);
+      const Peer& peer = table.get_peers()[*table.select_next_hop(label, flow_hash)];
+      if (!peer.state->is_late) next_hops.insert(peer.link.endpoint.port);
     }
     return next_hops;
   }
@@ -120,7 +126,7 @@ TEST(LivenessSessionTest, ProbesOfASilentPeerBackOffUntilTheRouterHasTraffic) {
   session.set_role(SessionRole::kMonitor);
   int probe_count = 0;
   for (BootTime now(1s); now < BootTime(60s); now += 10ms)
-    probe_count += session.poll(/*is_ready=*/true, kMaxJitterAllowance, now) ? 1 : 0;
+    probe_count += session.poll(Readiness::kReady, now) ? 1 : 0;
   EXPECT_LE(probe_count, 25);
   session.sample_traffic(0, BootTime(60s));
   EXPECT_LE(session.get_next_poll_time(), BootTime(60s) + kMinRecoveryProbeInterval);
@@ -185,8 +191,41 @@ TEST_F(PeerMonitorTest, FailoverMeetsP2AfterRepeatedLongStalls) {
   run_for(2 * kFailbackDelay);
   EXPECT_EQ(list_next_hops(kAlice), (NextHops{4, 5, 6}));
   nodes.at(4).is_running = false;
-  run_for(16ms);
+  expect_first_border_unused_after(8ms);
+}
+
+TEST_F(PeerMonitorTest, ReceptionFailureMeetsP2AfterRepeatedLongStallsOfTheSiblings) {
+  repeat_stall(50ms, kBorders[1]);
+  repeat_stall(50ms, kBorders[2]);
+  nodes.at(4).is_receiving = false;
+  expect_first_border_unused_after(9ms);
+}
+
+TEST_F(PeerMonitorTest, ReceptionFailureIsNoticedWhileTheSiblingsAreAlreadyLate) {
+  repeat_stall(50ms, kBorders[1]);
+  repeat_stall(50ms, kBorders[2]);
+  nodes.at(5).is_running = nodes.at(6).is_running = false;
+  // Each change makes Alice send a probe.
+  for (int count = 0; count < 10; ++count) {
+    nodes.at(kAlice).is_ready ^= true;
+    run_for(1ms);
+  }
+  nodes.at(5).is_running = nodes.at(6).is_running = true;
+  nodes.at(4).is_receiving = false;
+  run_for(6ms);
+  EXPECT_FALSE(list_next_hops(kAlice).contains(4));
+}
+
+TEST_F(PeerMonitorTest, StallWithinTheAllowanceHoldsTrafficAndMovesNoFlow) {
+  repeat_stall(50ms);
+  const std::uint64_t failover_count = nodes.at(kAlice).monitor.get_failover_count();
+  nodes.at(4).is_running = false;
+  run_for(50ms);
   EXPECT_EQ(list_next_hops(kAlice), (NextHops{5, 6}));
+  nodes.at(4).is_running = true;
+  run_for(3 * kStep);
+  EXPECT_EQ(list_next_hops(kAlice), (NextHops{4, 5, 6}));
+  EXPECT_EQ(nodes.at(kAlice).monitor.get_failover_count(), failover_count);
 }
 
 TEST_F(PeerMonitorTest, ProbesToAStartingRouterAreNotCountedAsDrops) {
