@@ -44,8 +44,11 @@ std::size_t measure_group(std::span<const ByteView> datagrams) {
   route_pending_packets(batch);
   tagged_queues_.drain_queues([&](std::uint32_t peer_index, auto packets) {
     const Peer& peer = batch.table.get_peers()[peer_index];
-    if (hold_queues_.hold_packets(peer, packets, now.boot)) return;
-    write_tagged_packets(peer, packets, now.wall, writer);
+    if (hold_queues_.hold_packets(peer, packets, now.boot)) {
+      counters_.held_count.add(packets.size());
+    } else {
+      write_tagged_packets(peer, packets, now.wall, writer);
+    }
   });
   deliver_queue_.write_packets(writer);
   upstream_queue_.write_packets(writer);

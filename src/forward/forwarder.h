@@ -13,6 +13,7 @@ enum class Port : std::uint8_t { kOutside, kInside };
 
 struct alignas(kCacheLineSize) ForwardingCounters {
   Counter forwarded_count;
+  Counter held_count;
   std::array<Counter, kDropLabels.size()> drop_counts;
   DropSampler drop_sampler;
 

@@ -76,6 +76,7 @@ class DataPlane::Implementation {
                            .failover_count = prober_.get_failover_count()};
     for (const ForwardingCounters& counters : counters_) {
       status.forwarded_count += counters.forwarded_count.get_value();
+      status.held_count += counters.held_count.get_value();
       for (std::size_t index = 0; index < kDropLabels.size(); ++index) {
         status.drop_counts[std::string(kDropLabels[index])] +=
             counters.drop_counts[index].get_value();

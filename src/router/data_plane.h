@@ -34,6 +34,8 @@ struct DataPlaneStatus {
   /// Datagrams that the kernel dropped from full receive queues.
   std::uint64_t socket_drop_count = 0;
   std::uint64_t failover_count = 0;
+  /// Packets that waited for a late next hop.
+  std::uint64_t held_count = 0;
   std::vector<PeerStatus> peers;
 };
 

@@ -58,6 +58,7 @@ TEST_F(HoldQueuesTest, PacketsOfAFailedBorderGoToASibling) {
 TEST_F(HoldQueuesTest, OtherPeersAreNotDelayed) {
   EXPECT_EQ(alice.get_outcome(Port::kInside, make_packet("10.1.1.1", "10.1.2.1")), "tag");
   EXPECT_TRUE(alice.forwarder.has_held_packets());
+  EXPECT_EQ(alice.counters.held_count.get_value(), 1);
 }
 
 TEST_F(HoldQueuesTest, PacketsPastEitherLimitGoToASibling) {
