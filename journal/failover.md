@@ -48,7 +48,7 @@ Each estimator was replayed on those recordings, and on one from an 8-core machi
 TCP's estimator forgets a stall within a few heartbeats. The limit per sample keeps one long pause
 from slowing detection for half a minute.
 
-No detector can tell a 30 ms stall from a hang in 18 ms, so on such machines order and P2 conflict.
+No detector can tell a 30 ms stall from a hang in 18 ms, so on such machines order and P2 seemed to conflict.
 The real lab, with the factor 2, for 60 s without a fault and then with six hangs:
 
 | Limit for siblings | Reordered | Failovers per top-level border | Median loss per hang |
@@ -57,12 +57,38 @@ The real lab, with the factor 2, for 60 s without a fault and then with six hang
 | **10 ms** (two runs) | 1.3%, 1.3% | 6,300, 6,400 | 54 ms, 31 ms |
 | 100 ms | 0.01% | 50 | 87 ms |
 
-P2 is a promise, so the default is 10 ms and `max_sibling_jitter_ms` selects the other design. Path
-heartbeats are not on P2's critical path, and always adapt up to 100 ms. At 5,000 packets/s the same
-machines were not saturated: 267 of 300,000 packets were reordered before the change, and 15 after.
+P2 is a promise, so the limit was first 10 ms, with a setting for the other design. That reports a
+failure after up to 14 ms, which left too little for the hosts' own stalls: on twelve machines, the
+[history checker](history-checker.md) saw one of 74 border faults exceed P2.
 
-Not built: holding a suspect peer's packets in the sender until the allowance ends. That would keep
-both order and P2, but needs a buffer and a timer in every worker.
+## Holding packets
+
+The conflict exists only if a sender has two choices, to send or to move. A third is to wait. A peer is
+now late after 5 to 7 ms, and senders keep its packets until it is heard or the allowance ends. The early
+deadline bounds the loss and the adaptive one decides the failover, so the limit and its setting are gone.
+
+In a `2x1x3` lab on 4 cores at 60,000 packets/s, a random regional border was stopped for 0 to 30 ms every
+150 ms. Each row has 20 s of that, and then ten hangs. The first three rows are `7be5c4d`.
+
+| Design | Reordered, of 1.2 million | p99 latency | Loss per hang, median / worst |
+|---|---|---|---|
+| Move after at most 3 ms of allowance | 3,084 | 10 ms | 6.1 / 35.6 ms |
+| After at most 10 ms | 2,722 | 14 ms | 11.0 / 25.8 ms |
+| After at most 100 ms | 163 | 18 ms | 30.5 / 48.0 ms |
+| **Hold, and move after at most 100 ms** | 63 | 17 ms | 7.8 / 14.2 ms |
+
+Without the injected stalls, a hang lost 5.2 / 8.3 ms with holding and 6.3 / 13.6 ms with the 10 ms limit.
+
+The price is latency, and more reports: each late heartbeat makes two siblings send two probes to every
+peer. The fear was that this would sustain itself on a saturated host. With 112 routers on 2 cores at
+20,000 and 50,000 packets/s, five pairs of runs used 1.2 to 1.6 cores with holding and 1.2 to 1.5 without.
+The p99 latency was 1.7 to 17.8 ms against 2.6 to 6.6 ms, and the median loss per hang 4.6 to 8.0 ms
+against 7.1 to 12.4 ms.
+
+Two alternatives were not built. A fixed hold of 50 ms needs no estimator, but would end every real
+failure with a burst far larger than a quiet host's buffers ever see. The adaptive hold lasts at most 1.5
+times a stall that has already occurred. Retransmitting the last milliseconds to a sibling would lose
+nothing even on long links, but delivers packets twice, and copies every packet.
 
 ## Overloaded hosts
 
@@ -118,4 +144,5 @@ Replacing the steering program takes 0.15 ms for 32 cookies and 0.8 ms for 512.
 Without the reports, three tests of `peer_monitor_test.cpp` fail. Without the extension after a
 stall, `SchedulingDelaysCauseNoFailover` fails. Without admitted cookies,
 `test_probe_flood_does_not_delay_failover` fails; its first version flooded only the siblings, and
-passed.
+passed. Unit tests also fail without each of these: the late report, its retraction, a router's
+announcement of its own lateness, and the checks of the lease and of the age of held packets.

@@ -36,6 +36,18 @@ partition, where a retry costs nothing.
 The interval now grows by a quarter per probe, and any traffic resets it, so failback under traffic is
 unchanged. An overload of routers that all carry traffic still has this factor; it was not measured.
 
+## A resumed member's backlog
+
+A member router that resumed after a pause forwarded its whole inside queue at once, up to 64 MiB. On a
+link shared with borders, that cost other members' packets ([history-checker.md](history-checker.md)).
+A backlog of 0.6 s left in 50 ms.
+
+Dropping by age alone leaves a burst, or with a short age turns scheduling delay into loss. A rate limit
+needs the link's speed, which the router does not know. But the link did carry the rate at which the queue
+filled, so the worker now reads a backlog at twice that rate. It takes arrival times from `SIOCGSTAMPNS`,
+once per full batch; `SO_TIMESTAMPNS` would add a control message to every datagram. Batches older than
+1.5 s are dropped, because fresh packets would otherwise wait behind them for seconds.
+
 ## What remains
 
 A leader steps down after 1 s without its followers, and each of its routers then connects to two
