@@ -41,6 +41,8 @@ class Fault:
     start_time: float
     end_time: float
     ready_time: float = math.inf
+    # The fault took effect at most this long after `start_time`.
+    injection_duration_s: float = 0
 
     def is_border_failure(self):
         return self.nodes[0].kind == "border" and self.kind != "terminate"
@@ -76,6 +78,8 @@ class History:
     reads: list = field(default_factory=list)
     faults: list = field(default_factory=list)
     memberships: list = field(default_factory=list)
+    # The alliance of each permanent member, by name.
+    member_alliances: dict = field(default_factory=dict)
     # The `SendLog` of each permanent member, by name.
     member_logs: dict = field(default_factory=dict)
     # The same for its packets from and to non-members.

@@ -70,6 +70,7 @@ def record_member_traffic(lab, record_directory, nodes, member, workload):
         non_member_sender = Sender(bare_flows, NON_MEMBER_PACKET_RATE)
         flood = CopiedTagFlood(Peer(lab, member), routes, workload.packet_rate * FLOOD_SHARE)
         history.recordings.append(recorder.deliveries)
+        history.member_alliances[member.name] = member.alliance
         history.member_logs[member.name] = sender.log
         history.non_member_logs[member.name] = non_member_sender.log
         history.other_logs.append(flood.log)

@@ -21,7 +21,17 @@ from support.waiting import sleep_until, wait_until
 # In datagrams. The longer one is about a second: still valid, and can span a router's restart.
 REPLAY_DISTANCES = [32, 192]
 MEMBERSHIP_DURATION_S = MEMBERSHIP_DEADLINE_S + 1
+# One join in this many is followed past the repair of its faults. If all were, every removal would
+# come at the same offset from a repair.
+EXTENDED_JOIN_INTERVAL = 3
 MAX_CONCURRENT_COUNT = 16
+
+
+def compute_removal_time(join, faults):
+    """Returns a time after the deadline of `join`, even if each of `faults` postpones it."""
+    repair_times = [fault.end_time for fault in faults
+                    if fault.overlaps(join.end_time, join.end_time + MEMBERSHIP_DEADLINE_S)]
+    return max(repair_times, default=join.end_time) + MEMBERSHIP_DURATION_S
 
 
 class MembershipRecorder(NamedTuple):
@@ -37,14 +47,14 @@ class MembershipRecorder(NamedTuple):
     neighbours: list
     end_time: float
 
-    def record_membership(self, join):
+    def record_membership(self, join, min_removal_time):
         with record_part(self.record_directory) as history:
             member = self.lab.get_node(join.member)
             router_sender, keyed_sender, forging_sender = senders = self._create_senders(member)
             with Recorder([member]) as recorder, router_sender, keyed_sender, forging_sender:
                 history.other_logs += [sender.log for sender in senders]
                 history.recordings.append(recorder.deliveries)
-                time.sleep(MEMBERSHIP_DURATION_S)
+                sleep_until(max(min_removal_time, time.time() + MEMBERSHIP_DURATION_S))
                 removal = record_change(history, "remove", join.alliance, join.member,
                                         lambda: self._remove_member(member))
                 sleep_until(min(self.end_time, removal.end_time + MEMBERSHIP_DEADLINE_S + PERIOD_S))
@@ -78,9 +88,9 @@ class MembershipRecorder(NamedTuple):
 class MembershipChanger(BackgroundTask):
     """Adds a member to `alliance` in each period, and passes it to a `MembershipRecorder`."""
 
-    def __init__(self, lab, history, alliance, recorder):
+    def __init__(self, lab, history, alliance, recorder, planned_faults):
         self._lab, self._history, self._alliance = lab, history, alliance
-        self._recorder = recorder
+        self._recorder, self._planned_faults = recorder, planned_faults
 
     def _run(self):
         prefix = "temporary" + self._alliance.replace("/", "-")
@@ -89,16 +99,18 @@ class MembershipChanger(BackgroundTask):
         processes = ProcessPoolExecutor(MAX_CONCURRENT_COUNT, multiprocessing.get_context("spawn"))
         with processes, ThreadPoolExecutor(MAX_CONCURRENT_COUNT) as threads:
             for index in itertools.count():
-                threads.submit(self._add_member, processes, f"{prefix}-{index}")
+                faults = self._planned_faults if index % EXTENDED_JOIN_INTERVAL == 0 else []
+                threads.submit(self._add_member, processes, f"{prefix}-{index}", faults)
                 if self._stop_event.wait(PERIOD_S) or time.time() > last_join_time:
                     break
 
-    def _add_member(self, processes, name):
+    def _add_member(self, processes, name, faults):
         def run_join():
             return self._lab.run("join", name, "--alliance", self._alliance, expected_status=None)
 
         with record_errors(self._history):
             join = record_change(self._history, "join", self._alliance, name, run_join)
             if join.status == COMPLETE:
-                processes.submit(self._recorder.record_membership, join).result()
+                processes.submit(self._recorder.record_membership, join,
+                                 compute_removal_time(join, faults)).result()
                 self._lab.kill(name)

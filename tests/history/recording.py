@@ -36,7 +36,7 @@ class Workload(NamedTuple):
         return self.start_time + self.duration_s
 
 
-def create_clients(lab, history, record_directory, nodes, end_time):
+def create_clients(lab, history, record_directory, nodes, rounds, end_time):
     members = [node for node in nodes if node.kind == "member"]
     for alliance in {node.alliance for node in nodes}:
         yield Reader(lab, history, alliance, READ_INTERVAL_S)
@@ -44,7 +44,7 @@ def create_clients(lab, history, record_directory, nodes, end_time):
         if neighbours := [member for member in members
                           if member.alliance == alliance and member.name != rotator.participant]:
             recorder = MembershipRecorder(lab, record_directory, members, neighbours, end_time)
-            yield MembershipChanger(lab, history, alliance, recorder)
+            yield MembershipChanger(lab, history, alliance, recorder, sum(rounds, []))
 
 
 @contextlib.contextmanager
@@ -81,16 +81,18 @@ def record_history(lab, workload, record_directory, has_clients=True):
     with record_part(record_directory) as history, Injector(lab, local_nodes) as injector:
         injector.prepare_nodes()
         workload = workload._replace(start_time=workload.start_time or time.time() + START_DELAY_S)
+        rounds = list(plan_rounds(nodes, workload.seed, workload.start_time + FAULT_DELAY_S,
+                                  workload.end_time))
         tasks = [CounterSampler(record_directory, node) for node in local_nodes
                  if node.kind != "replica"]
         if has_clients:
-            tasks += create_clients(lab, history, record_directory, nodes, workload.end_time)
+            tasks += create_clients(lab, history, record_directory, nodes, rounds,
+                                    workload.end_time)
         assert time.time() < workload.start_time, f"the preparation outlasted {workload=}"
         with run_traffic(lab, record_directory, nodes, lab.list_nodes("member"), workload):
             sleep_until(workload.start_time)
             with run_tasks(tasks):
-                for faults in plan_rounds(nodes, workload.seed, workload.start_time + FAULT_DELAY_S,
-                                          workload.end_time):
+                for faults in rounds:
                     injector.inject_round(faults, record_directory)
                 sleep_until(workload.end_time)
             if has_clients:

@@ -3,24 +3,26 @@
 from collections import defaultdict
 
 from history.events import COMPLETE
-from history.loss import LossCounter, list_down_seconds
+from history.loss import FAILOVER_MARGIN_S, LossCounter, list_down_seconds
 from support.promises import (LOSS_WINDOW_S, MAX_LOSS_RATIO, MEMBERSHIP_DEADLINE_S,
                               RECOVERY_DEADLINE_S)
 from support.report import Report
 
 
 def check_windows(counter, failover_allowance_s=0):
-    """P2 covers one border failure per window. Of several, the one with the most loss counts.
-
-    That failure may lose `failover_allowance_s` of all traffic beyond the limit.
-    """
+    """The costliest failover may lose `failover_allowance_s` of all traffic beyond P2's limit."""
     for window in counter.list_windows():
         packet_rate = window.sent_count / min(LOSS_WINDOW_S, len(counter.sent_counts))
-        *other_counts, largest_count = sorted([0, *window.failure_lost_counts])
+        largest_count = max(window.failover_lost_counts, default=0)
         limit = (MAX_LOSS_RATIO * window.sent_count
                  + min(largest_count, failover_allowance_s * packet_rate))
-        if window.lost_count - sum(other_counts) >= limit:
+        if window.count_lost_with_one_failover() >= limit:
             yield f"{window} exceeds {limit=:.0f}"
+
+
+def is_endpoint_fault(fault, flow):
+    node = fault.nodes[0]
+    return node.kind == "member" and (flow.receiver == node.name or flow.target == node.inside)
 
 
 class TrafficCheck:
@@ -33,9 +35,11 @@ class TrafficCheck:
                               *history.other_logs], dict(deliveries))
         self._history = history
         self.member_loss, self.non_member_loss = (
-            LossCounter(logs, self.report.losses, history.faults)
+            LossCounter(logs, self.report.losses, history)
             for logs in (history.member_logs, history.non_member_logs))
-        self._initial_losses = [loss for loss in self.report.losses if loss.start_sequence == 0]
+        self._losses_by_flow = defaultdict(list)
+        for loss in self.report.losses:
+            self._losses_by_flow[loss.flow].append(loss)
 
     def check_deliveries(self):
         """P1: nothing spoofed, forged, expired, replayed, corrupt or misdirected is delivered."""
@@ -71,31 +75,44 @@ class TrafficCheck:
         return self.report.get_last_delivery_time(flows) - membership.removal.end_time
 
     def measure_join_delay(self, membership):
-        """Returns for how long a flow was still dropped before the removal.
-
-        The delay starts at the join, or at the repair of a fault that prevented the flow: one of
-        its other member, or of the whole registry, from which a new router needs its first lease.
-        """
-        join = membership.join
-        faults = [fault for fault in self._history.faults
-                  if fault.overlaps(join.end_time, join.end_time + MEMBERSHIP_DEADLINE_S)]
-
-        def is_prevented(flow, fault):
-            node = fault.nodes[0]
-            if node.kind == "member":
-                return flow.receiver == node.name or flow.target == node.inside
-            return len(fault.nodes) > 1 and node.alliance == join.alliance
-
-        def find_start_time(flow):
-            return max((fault.end_time for fault in faults if is_prevented(flow, fault)),
-                       default=join.end_time)
-
-        def find_end_time(loss):
-            return min(loss.log.get_send_time(loss.end_sequence - 1), membership.removal.start_time)
-
-        return max((find_end_time(loss) - find_start_time(loss.flow)
-                    for loss in self._initial_losses if loss.flow in membership.router_flows),
+        """Returns for how long a flow was still dropped before the removal."""
+        return max((min(drop_time, membership.removal.start_time)
+                    - self._find_join_time(membership.join, flow)
+                    for flow in membership.router_flows
+                    for drop_time in self._list_outage_end_times(flow, membership.removal)),
                    default=0)
+
+    def is_join_tested(self, membership):
+        """Returns whether every flow passed, or was sent until its deadline."""
+        return all(self.report.deliveries.get(flow.template) or membership.removal.start_time
+                   > self._find_join_time(membership.join, flow) + MEMBERSHIP_DEADLINE_S
+                   for flow in membership.router_flows)
+
+    def _find_join_time(self, join, flow):
+        """Returns the time of `join`, or of the repair of a fault that prevented `flow`.
+
+        That is a fault of the flow's other member, or of the whole registry, from which a new
+        router needs its first lease.
+        """
+        return max((fault.end_time for fault in self._history.faults
+                    if fault.overlaps(join.end_time, join.end_time + MEMBERSHIP_DEADLINE_S)
+                    and (is_endpoint_fault(fault, flow)
+                         or len(fault.nodes) > 1 and fault.nodes[0].alliance == join.alliance)),
+                   default=join.end_time)
+
+    def _list_outage_end_times(self, flow, removal):
+        """An outage is the initial loss, or one that no failover or endpoint fault explains."""
+        down_seconds = {second for fault in self._history.faults if is_endpoint_fault(fault, flow)
+                        for second in list_down_seconds(fault)}
+        for loss in self._losses_by_flow[flow]:
+            times = list(map(loss.log.get_send_time, range(loss.start_sequence, loss.end_sequence)))
+            if loss.start_sequence == 0:
+                yield times[-1]
+                continue
+            times = [time for time in times
+                     if time < removal.start_time and int(time) not in down_seconds]
+            if times and times[-1] - times[0] > 2 * FAILOVER_MARGIN_S:
+                yield times[-1]
 
     def count_reordered(self):
         """Counts permanent members' packets that arrived after a later one of their flow."""

@@ -4,7 +4,6 @@ import statistics
 from collections import Counter, defaultdict
 
 from history.events import COMPLETE
-from history.loss import Window
 from history.registry_check import check_registry
 from history.traffic_check import TrafficCheck, check_windows
 from support.promises import MAX_LOSS_RATIO, MEMBERSHIP_DEADLINE_S
@@ -37,11 +36,15 @@ def summarize_history(history, traffic):
         "reordered_count": traffic.count_reordered(),
         "spoofed_count": sum(log.sequence_count * (len(log.flows) - len(log.list_genuine_flows()))
                              for log in traffic.report.logs),
-        "worst_window": max(windows, key=Window.compute_loss_ratio)._asdict(),
+        "max_loss_ratio": max(window.count_lost_with_one_failover() / max(1, window.sent_count)
+                              for window in windows),
+        "max_loss_ratio_with_all_failures": max(window.lost_count / max(1, window.sent_count)
+                                                for window in windows),
         "window_count": len(windows),
         "window_count_above_limit_with_all_failures": sum(
-            window.compute_loss_ratio() >= MAX_LOSS_RATIO for window in windows),
+            window.lost_count >= MAX_LOSS_RATIO * window.sent_count for window in windows),
         "border_fault_loss_ms": summarize_border_faults(history, traffic.member_loss),
+        "tested_join_count": sum(map(traffic.is_join_tested, history.memberships)),
         "tested_removal_count": count_tested_removals(history),
         "read_count": len(history.reads),
         "change_counts": Counter(f"{item.kind} status={item.status}" for item in history.changes),
@@ -65,6 +68,8 @@ def check_coverage(history, traffic):
     # The run ends before the deadline of its last removals, which are up to half of a short run's.
     if (tested_count := count_tested_removals(history)) < len(history.memberships) / 3:
         yield f"the checker's senders reached only {tested_count} removals' deadlines in time"
+    if sum(map(traffic.is_join_tested, history.memberships)) < len(history.memberships) / 3:
+        yield "most new members were removed before each of their flows passed or was overdue"
     if not any(flow.template in traffic.report.deliveries
                for membership in history.memberships for flow in membership.keyed_log.flows):
         yield "routers accepted none of the checker's correct tags, so its forgeries test nothing"
