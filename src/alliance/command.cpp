@@ -160,7 +160,7 @@ bool are_valid_replica_keys(const AllianceState& state, const Participant& child
   for (const PublicKey& key : child.replica_keys) roles.erase(key);
   return keys.size() == kReplicaCount && std::ranges::all_of(keys, [&](const PublicKey& key) {
            return roles.emplace(key, ClientRole::kChildReplica).second &&
-                  find_by(state.replicas, &ServerAddress::key, key) == nullptr;
+                  !find_replica_slot(state.replicas, key);
          });
 }
 

@@ -8,7 +8,6 @@
 
 #include "alliance/codec.h"
 #include "alliance/transport.h"
-#include "net/search.h"
 
 namespace zanmere {
 namespace {
@@ -204,7 +203,7 @@ SignedStatePointer apply_update(const StateUpdate& update, const SignedState* ba
                                 const AllianceDescriptor& trusted) {
   const StateCertificate& certificate = update.certificate;
   if (certificate.alliance != trusted.id ||
-      find_by(trusted.replicas, &ServerAddress::key, certificate.signer) == nullptr) {
+      !find_replica_slot(trusted.replicas, certificate.signer)) {
     throw InputError("revision {} is not signed by a known replica of alliance {}",
                      certificate.version.revision, trusted.name);
   }

@@ -8,6 +8,12 @@
 
 namespace zanmere {
 
+std::optional<std::size_t> find_replica_slot(const ReplicaSet& replicas, const PublicKey& key) {
+  const ServerAddress* replica = find_by(replicas, &ServerAddress::key, key);
+  if (replica == nullptr) return std::nullopt;
+  return replica - replicas.data();
+}
+
 const Seed& Router::get_sending_seed() const noexcept {
   const Seed* active_seed = find_by(seeds, &Seed::phase, SeedPhase::kActive);
   return active_seed != nullptr ? *active_seed : seeds.front();

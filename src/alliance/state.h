@@ -54,6 +54,10 @@ struct ServerAddress {
 
 using ReplicaSet = std::array<ServerAddress, kReplicaCount>;
 
+/// Returns the index of the replica whose signing key is `key`.
+[[nodiscard]] std::optional<std::size_t> find_replica_slot(const ReplicaSet& replicas,
+                                                           const PublicKey& key);
+
 /// The public facts needed to reach and trust a registry, as of `version`. A node uses the replicas
 /// of its descriptor or of its state, whichever is newer.
 struct AllianceDescriptor {

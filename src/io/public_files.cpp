@@ -2,7 +2,6 @@
 
 #include "io/members_file.h"
 #include "io/toml.h"
-#include "net/search.h"
 
 namespace zanmere {
 namespace {
@@ -50,12 +49,10 @@ ReplicaSet read_replicas(const TomlReader& root) {
   }
   ReplicaSet replicas;
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
-    const ServerAddress replica = read_server(tables[slot]);
-    const std::span earlier_replicas(replicas.data(), slot);
-    if (find_by(earlier_replicas, &ServerAddress::key, replica.key) != nullptr) {
+    replicas[slot] = read_server(tables[slot]);
+    if (find_replica_slot(replicas, replicas[slot].key) != slot) {
       tables[slot].reject_value("signing_key", "another replica has the same key");
     }
-    replicas[slot] = replica;
   }
   return replicas;
 }

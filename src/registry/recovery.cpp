@@ -35,7 +35,7 @@ RecoveredState select_newest_state(const RecoverySources& sources) {
   std::ranges::stable_sort(candidates, {}, get_version);
   for (const auto& [origin, state] : candidates) {
     consider_state(origin, state->state,
-                   find_by(trusted.replicas, &ServerAddress::key, state->certificate.signer));
+                   find_replica_slot(trusted.replicas, state->certificate.signer).has_value());
   }
 
   if (!candidates.empty() && get_version(candidates.back()) > newest.state.version) {

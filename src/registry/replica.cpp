@@ -10,13 +10,13 @@ namespace {
 
 constexpr KeyLimits kAdministratorKeyLimits{.max_connection_count = 512};
 
-std::size_t find_slot(const AllianceDescriptor& descriptor, const PublicKey& key) {
-  const ServerAddress* replica = find_by(descriptor.replicas, &ServerAddress::key, key);
-  if (replica == nullptr) {
+std::size_t get_own_slot(const AllianceDescriptor& descriptor, const PublicKey& key) {
+  const auto slot = find_replica_slot(descriptor.replicas, key);
+  if (!slot) {
     throw InputError("the descriptor of alliance {} lists no replica with key {}", descriptor.name,
                      format_hex(key));
   }
-  return replica - descriptor.replicas.data();
+  return *slot;
 }
 
 }  // namespace
@@ -24,7 +24,7 @@ std::size_t find_slot(const AllianceDescriptor& descriptor, const PublicKey& key
 Replica::Replica(const AllianceDescriptor& descriptor, const SigningKey& key, LogStore& store,
                  Transport& transport, const Secret& random_seed)
     : own_key_(key.public_key),
-      slot_(find_slot(descriptor, own_key_)),
+      slot_(get_own_slot(descriptor, own_key_)),
       consensus_(slot_, store, *this, boost::endian::load_big_u64(&random_seed[0])),
       context_{transport, consensus_},
       mesh_(descriptor, slot_, transport, consensus_),

@@ -41,9 +41,9 @@ void ReplicaMesh::adopt_descriptor(const AllianceDescriptor& descriptor) {
 }
 
 bool ReplicaMesh::handle_accept(ConnectionId connection, const PublicKey& key) {
-  const ServerAddress* replica = find_by(descriptor_.replicas, &ServerAddress::key, key);
-  if (replica == nullptr || replica == &descriptor_.replicas[own_slot_]) return false;
-  Peer& peer = peers_[replica - descriptor_.replicas.data()];
+  const auto slot = find_replica_slot(descriptor_.replicas, key);
+  if (!slot || slot == own_slot_) return false;
+  Peer& peer = peers_[*slot];
   close_connection(peer.incoming);
   peer.incoming = connection;
   peer.incarnation = 0;

@@ -5,7 +5,6 @@
 #include "io/public_files.h"
 #include "io/random.h"
 #include "io/service.h"
-#include "net/search.h"
 #include "registry/consensus/sqlite_log_store.h"
 #include "registry/replica.h"
 #include "registry/replica_config.h"
@@ -15,7 +14,7 @@ namespace {
 
 AllianceDescriptor read_own_alliance(const NodeConfig& config, const Identity& identity) {
   AllianceDescriptor alliance = read_alliance_file(config.alliance_file);
-  if (find_by(alliance.replicas, &ServerAddress::key, identity.signing_key.public_key) == nullptr) {
+  if (!find_replica_slot(alliance.replicas, identity.signing_key.public_key)) {
     throw InputError("{}: no replica has the signing key in {}", config.alliance_file.string(),
                      config.identity_directory.string());
   }
