@@ -199,14 +199,8 @@ StateUpdate make_update(const SignedState& target, const SignedState* base) {
   return update;
 }
 
-SignedStatePointer apply_update(const StateUpdate& update, const SignedState* base,
-                                const AllianceDescriptor& trusted) {
+SignedStatePointer decode_update(const StateUpdate& update, const SignedState* base) {
   const StateCertificate& certificate = update.certificate;
-  if (certificate.alliance != trusted.id ||
-      !find_replica_slot(trusted.replicas, certificate.signer)) {
-    throw InputError("revision {} is not signed by a known replica of alliance {}",
-                     certificate.version.revision, trusted.name);
-  }
   verify_certificate(certificate);
   const SignedState& source = get_state_or_empty(update.base_digest ? base : nullptr);
   if (update.base_digest && update.base_digest != source.certificate.digest) {
@@ -222,6 +216,17 @@ SignedStatePointer apply_update(const StateUpdate& update, const SignedState* ba
         kStateFormatVersion, decompress_encoding(update.chunk_payload, old_chunks));
   }
   return assemble_state(certificate, std::move(encoding), parts, source, new_chunks);
+}
+
+SignedStatePointer apply_update(const StateUpdate& update, const SignedState* base,
+                                const AllianceDescriptor& trusted) {
+  const StateCertificate& certificate = update.certificate;
+  if (certificate.alliance != trusted.id ||
+      !find_replica_slot(trusted.replicas, certificate.signer)) {
+    throw InputError("revision {} is not signed by a known replica of alliance {}",
+                     certificate.version.revision, trusted.name);
+  }
+  return decode_update(update, base);
 }
 
 Bytes encode_state_file(const SignedState& state, const SignedState* stored) {

@@ -56,8 +56,12 @@ struct StateUpdate {
 /// Returns the delta from `base` to `target`, or the whole of `target` if `base` is null.
 [[nodiscard]] StateUpdate make_update(const SignedState& target, const SignedState* base);
 
-/// Verifies and applies `update`. Throws `InputError` unless one of `trusted.replicas` signed it
-/// for `trusted.id`, it is whole or based on `base`, and the result has the signed digest.
+/// Returns the state in `update`. Throws `InputError` unless its signature is intact, it is whole
+/// or based on `base`, and the result has the signed digest. Does not decide whether the signer is
+/// trusted.
+[[nodiscard]] SignedStatePointer decode_update(const StateUpdate& update, const SignedState* base);
+
+/// Like `decode_update`, but also throws unless one of `trusted.replicas` signed for `trusted.id`.
 [[nodiscard]] SignedStatePointer apply_update(const StateUpdate& update, const SignedState* base,
                                               const AllianceDescriptor& trusted);
 

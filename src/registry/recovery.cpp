@@ -88,13 +88,6 @@ std::string assess_risk(const AllianceState& state, const AllianceDescriptor& de
                      fmt::join(silent_names, ", "));
 }
 
-/// Checks the digest and the signature, and leaves the decision about the signer to the caller.
-SignedStatePointer decode_whole_update(const StateUpdate& update) {
-  AllianceDescriptor claimed{.id = update.certificate.alliance};
-  claimed.replicas.front().key = update.certificate.signer;
-  return apply_update(update, nullptr, claimed);
-}
-
 }  // namespace
 
 RecoveredState find_newest_state(RecoverySources sources, const WitnessQuery& query_witnesses) {
@@ -127,7 +120,8 @@ std::vector<SignedStatePointer> fetch_witness_states(const std::vector<ServerAdd
   };
   std::vector<SignedStatePointer> states;
   for (const auto& answer : query_servers(witnesses, key, Watch{alliance}, is_update, timeout)) {
-    states.push_back(answer ? decode_whole_update(std::get<StateUpdate>(*answer)) : nullptr);
+    states.push_back(answer ? decode_update(std::get<StateUpdate>(*answer), /*base=*/nullptr)
+                            : nullptr);
   }
   return states;
 }
