@@ -1,5 +1,7 @@
 #include "alliance/ledger.h"
 
+#include <boost/pfr/tuple_size.hpp>
+
 #include "alliance/editor.h"
 #include "alliance/ownership.h"
 #include "alliance/seed_lifecycle.h"
@@ -41,6 +43,21 @@ WitnessSet make_witness_set(const AllianceState& state) {
     set.witnesses.push_back({router->descriptor.name, router->descriptor.signing_key});
   }
   return set;
+}
+
+Ledger copy_without_requests(const Ledger& ledger) {
+  static_assert(boost::pfr::tuple_size_v<Ledger> == 13, "copy each new field of Ledger here");
+  return {.state = ledger.state,
+          .confirmed_revision = ledger.confirmed_revision,
+          .settled_revision = ledger.settled_revision,
+          .witness_sets = ledger.witness_sets,
+          .removals = ledger.removals,
+          .revoked_keys = ledger.revoked_keys,
+          .children = ledger.children,
+          .unsettled_grants = ledger.unsettled_grants,
+          .settled_grant = ledger.settled_grant,
+          .revocation_revision = ledger.revocation_revision,
+          .oldest_leased_revision = ledger.oldest_leased_revision};
 }
 
 Ledger create_ledger(const AllianceSpecification& specification) {

@@ -89,6 +89,9 @@ struct Ledger {
   Revision oldest_leased_revision = 0;
 };
 
+/// Returns `ledger` without `audit_log` and `refusals`, which can be far larger than the rest.
+[[nodiscard]] Ledger copy_without_requests(const Ledger& ledger);
+
 /// The contents of a new alliance.
 struct AllianceSpecification {
   /// `version` is ignored: a new alliance starts at incarnation 1, revision 1.

@@ -143,15 +143,8 @@ ChangeReply RequestService::make_change_reply(const RequestOutcome& outcome) con
 }
 
 LedgerReply RequestService::make_ledger_reply(const LedgerRequest& request) const {
-  Ledger& ledger = context_.ledger;
-  // The audit log can be far larger than the rest, so it is set aside instead of being copied.
-  std::deque<AuditEntry> omitted_log;
-  if (!request.include_audit_log) omitted_log.swap(ledger.audit_log);
-  LedgerReply reply{ledger};
-  if (!request.include_audit_log) {
-    omitted_log.swap(ledger.audit_log);
-    reply.ledger.refusals.clear();
-  }
+  const Ledger& ledger = context_.ledger;
+  LedgerReply reply{request.include_audit_log ? ledger : copy_without_requests(ledger)};
   if (request.address_scope)
     reply.ledger.state = restrict_state(std::move(reply.ledger.state), *request.address_scope);
   const auto watchers = list_watchers_();
