@@ -26,14 +26,4 @@ std::string Metrics::format_text() const {
   return prometheus::TextSerializer().Serialize(families_);
 }
 
-void add_state_metrics(Metrics& metrics, const AllianceState& state,
-                       const Metrics::Labels& labels) {
-  metrics.add_sample("zanmere_state_incarnation", "Incarnation of the alliance state in use.",
-                     state.version.incarnation, labels);
-  metrics.add_sample("zanmere_state_revision", "Revision of the alliance state in use.",
-                     state.version.revision, labels);
-  metrics.add_sample("zanmere_protected_ranges", "Address ranges in the protected set.",
-                     state.protected_ranges.get_range_count(), labels);
-}
-
 }  // namespace zanmere

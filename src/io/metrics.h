@@ -6,8 +6,6 @@
 #include <string_view>
 #include <vector>
 
-#include "alliance/state.h"
-
 namespace zanmere {
 
 /// The samples of one scrape. Nothing is kept between scrapes, so metrics cost an idle node
@@ -25,8 +23,5 @@ class Metrics {
  private:
   std::vector<prometheus::MetricFamily> families_;
 };
-
-/// Adds the version and size of the state that a node uses.
-void add_state_metrics(Metrics& metrics, const AllianceState& state, const Metrics::Labels& labels);
 
 }  // namespace zanmere

@@ -2,6 +2,7 @@
 
 #include "io/clock.h"
 #include "io/log.h"
+#include "io/node_metrics.h"
 #include "io/public_files.h"
 #include "io/random.h"
 #include "io/service.h"
@@ -60,7 +61,7 @@ class ReplicaService final : public Service {
     const auto add_sample = [&](std::string_view name, std::string_view help, double value) {
       metrics.add_sample(name, help, value, labels);
     };
-    add_state_metrics(metrics, ledger.state, labels);
+    add_alliance_state_metrics(metrics, ledger.state, labels);
     add_sample(kLeaderMetric, "Whether the replica leads its registry.", consensus.is_leader);
     add_sample("zanmere_replica_has_leader", "Whether the replica knows a leader.",
                consensus.leader_slot.has_value());

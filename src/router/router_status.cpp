@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "io/node_metrics.h"
 #include "io/service.h"
 #include "net/search.h"
 
@@ -67,7 +68,7 @@ void add_attachment_metrics(Metrics& metrics, const AttachmentStatus& attachment
   metrics.add_sample("zanmere_router_removed", "Whether the registry has removed the router.",
                      attachment.is_removed, labels);
   if (!attachment.state) return;
-  add_state_metrics(metrics, attachment.state->state, labels);
+  add_alliance_state_metrics(metrics, attachment.state->state, labels);
   metrics.add_sample("zanmere_state_size_bytes", "Encoded size of the alliance state in use.",
                      attachment.state->get_size(), labels);
 }
