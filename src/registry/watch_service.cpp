@@ -6,6 +6,8 @@ namespace zanmere {
 
 /// Renewals share one linearizable read per interval, whatever the size of the alliance.
 constexpr std::chrono::milliseconds kRenewalRoundInterval{250};
+/// Bounds the log entries that one child causes. An excess report is delayed, not dropped.
+constexpr RateLimit kReportRate{.burst_count = 1024, .interval = std::chrono::milliseconds(20)};
 
 void WatchService::handle_message(const PublicKey& client_key, WatchSession& session,
                                   const Message& message) {
@@ -28,7 +30,9 @@ void WatchService::handle_message(const PublicKey& client_key, WatchSession& ses
       session.lease->read_id = context_.consensus.request_read();
     }
   } else if (const auto* report = std::get_if<ChildReport>(&message)) {
-    handle_report(client_key, *report);
+    if (context_.ledger.state.find_child(client_key) == nullptr)
+      throw InputError("only a child registry may report");
+    pending_reports_[client_key] = *report;
   } else {
     throw InputError("unexpected message type {}", message.index());
   }
@@ -42,15 +46,6 @@ void WatchService::record_acknowledgement(const PublicKey& client_key,
   position.applied_revision = std::max(position.applied_revision, revision);
   position.confirmed_revision =
       std::max(position.confirmed_revision, std::min(revision, acknowledgement.confirmed_revision));
-}
-
-void WatchService::handle_report(const PublicKey& client_key, const ChildReport& report) {
-  const Ledger& ledger = context_.ledger;
-  const Participant* child = ledger.state.find_child(client_key);
-  if (child == nullptr) throw InputError("only a child registry may report");
-  if (!context_.is_leader) return;
-  if (const auto command = accept_report(ledger, {child->id, report}))
-    context_.propose_command(*command);
 }
 
 void WatchService::handle_leadership_loss(ConnectionId connection, WatchSession& session) {
@@ -106,8 +101,34 @@ BootTime WatchService::poll(std::uint64_t term, BootTime now) {
     round_read_id_ = context_.consensus.request_read();
     next_round_time_ = now + kRenewalRoundInterval;
   }
-  return std::min(propose_progress(term, now),
-                  has_deferred_leases_ ? next_round_time_ : BootTime::max());
+  return std::min({propose_reports(now), propose_progress(term, now),
+                   has_deferred_leases_ ? next_round_time_ : BootTime::max()});
+}
+
+BootTime WatchService::propose_reports(BootTime now) {
+  if (!context_.is_leader) pending_reports_.clear();
+  std::erase_if(pending_reports_,
+                [&](const auto& entry) { return propose_report(entry.first, entry.second, now); });
+  return pending_reports_.empty() ? BootTime::max() : now + kReportRate.interval;
+}
+
+bool WatchService::propose_report(const PublicKey& client_key, const ChildReport& report,
+                                  BootTime now) {
+  const Participant* child = context_.ledger.state.find_child(client_key);
+  if (child == nullptr) return true;
+  const auto command = accept_report(context_.ledger, {child->id, report});
+  if (!command) return true;
+  // The first report of each grant's settlement is exempt: this registry sets the rate of grants.
+  const Revision grant = command->report.settled_grant.revision;
+  if (grant > exempted_grants_[child->id] && grant <= child->grant_revision &&
+      command->report.replica_keys == child->replica_keys &&
+      command->report.exclusions == child->reported_exclusions) {
+    exempted_grants_[child->id] = grant;
+  } else if (!report_limiter_.take_token(child->id, kReportRate, now)) {
+    return false;
+  }
+  context_.propose_command(*command);
+  return true;
 }
 
 BootTime WatchService::propose_progress(std::uint64_t term, BootTime now) {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "alliance/progress_tracker.h"
+#include "alliance/rate_limiter.h"
 #include "alliance/state_publisher.h"
 #include "registry/replica_context.h"
 
@@ -43,7 +45,9 @@ class WatchService {
 
  private:
   BootTime propose_progress(std::uint64_t term, BootTime now);
-  void handle_report(const PublicKey& client_key, const ChildReport& report);
+  BootTime propose_reports(BootTime now);
+  /// Returns false if `report` must wait for the rate limit.
+  bool propose_report(const PublicKey& client_key, const ChildReport& report, BootTime now);
   void publish_state();
 
   ReplicaContext& context_;
@@ -52,6 +56,12 @@ class WatchService {
   ProgressTracker tracker_;
   /// The last proposal and its term, in which it cannot be lost.
   std::pair<std::uint64_t, RecordProgress> proposal_;
+  /// The last report of each child replica, until it is proposed. A report supersedes earlier ones.
+  std::map<PublicKey, ChildReport> pending_reports_;
+  /// By child, because a report can replace the child's keys.
+  RateLimiter<ParticipantId> report_limiter_;
+  /// The newest grant of each child whose report has bypassed `report_limiter_`.
+  std::map<ParticipantId, Revision> exempted_grants_;
   bool has_deferred_leases_ = false;
   BootTime next_round_time_ = BootTime::min();
   /// The read that the last `poll` started for the deferred leases.

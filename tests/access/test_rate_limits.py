@@ -1,4 +1,4 @@
-"""A member with valid keys can neither flush the audit log nor keep a server busy."""
+"""A participant with valid keys can neither flush the audit log nor keep a server busy."""
 
 import contextlib
 import time
@@ -6,7 +6,8 @@ import time
 import pytest
 
 from support.administration import Alliance
-from support.control import ControlConnection, Message
+from support.control import ControlConnection, Message, encode_public_key
+from support.waiting import wait_until
 
 REGION = "/t0/r0"
 BURST_COUNT = 64
@@ -14,6 +15,8 @@ MAX_CONNECTION_COUNT = 8
 MAX_ADMINISTRATOR_CONNECTION_COUNT = 512
 READS_PER_SECOND = 2
 CONNECTIONS_PER_SECOND = 10
+REPORT_BURST_COUNT = 1024
+REPORTS_PER_SECOND = 50
 
 
 @pytest.fixture
@@ -75,6 +78,43 @@ def test_reads_and_connections_are_limited_per_key(lab, members):
     for endpoint in endpoints:
         assert_rate_limit(lambda: fetch_state(endpoint, key), CONNECTIONS_PER_SECOND)
         assert fetch_state(endpoint, lab.read_key(members[1]))
+
+
+def test_reports_of_a_child_are_limited_and_the_last_is_recorded(lab, members):
+    leader = lab.wait_for_leader("/t0")
+    endpoint = leader.find_control_endpoint()
+    replicas = lab.list_nodes("replica", REGION)
+    keys = list(map(lab.read_key, replicas))
+    public_keys = list(map(encode_public_key, keys))
+    lab.kill(*replicas)
+    last_revision = 4 * REPORT_BURST_COUNT
+
+    def fetch_commit_index():
+        return leader.fetch_metrics()['zanmere_replica_commit_index{alliance="/t0"}']
+
+    def is_last_report_recorded():
+        with ControlConnection(endpoint, lab.read_administrator_key()) as link:
+            link.send(Message.LEDGER_REQUEST, False)
+            _, ((_, _, _, _, _, _, children, *_), _) = link.receive_reply(Message.LEDGER_REPLY)
+        [(_, (_, settled_grant))] = children
+        return settled_grant == last_revision
+
+    start_time, start_index = time.monotonic(), fetch_commit_index()
+    with contextlib.ExitStack() as stack:
+        links = [stack.enter_context(ControlConnection(endpoint, key)) for key in keys]
+        for link in links:
+            link.send_watch(lab.read_alliance_id("/t0"))
+        for revision in range(1, last_revision + 1):
+            link = links[revision % len(links)]
+            link.send(Message.CHILD_REPORT, [1, revision], [1, revision], public_keys)
+            # The reply shows that the leader has handled the report before the next supersedes it.
+            link.send(Message.LEASE_REQUEST, revision)
+            assert link.receive_reply(Message.LEASE_REPLY)[0] == Message.LEASE_REPLY
+    wait_until(is_last_report_recorded, "the parent records the last report")
+
+    entry_count = fetch_commit_index() - start_index
+    max_count = REPORT_BURST_COUNT + REPORTS_PER_SECOND * (time.monotonic() - start_time)
+    assert REPORT_BURST_COUNT <= entry_count <= max_count
 
 
 def test_excess_connection_ends_the_oldest_of_its_key(lab, members):
