@@ -1,4 +1,5 @@
 #include "cli/commands.h"
+#include "cli/node_reload.h"
 #include "registry/replica_config.h"
 #include "registry/replica_service.h"
 #include "router/router_config.h"
@@ -7,13 +8,38 @@
 namespace zanmere {
 namespace {
 
-void check_config(const Path& file) {
+NodeConfig read_checked_config(const Path& file) {
   if (read_toml_format(file) == kReplicaConfigFormat) {
     check_replica_config(file);
-  } else {
-    check_router_config(file);
+    return read_replica_config(file).node;
   }
+  check_router_config(file);
+  return read_router_config(file).node;
+}
+
+void check_config(const Path& file) {
+  read_checked_config(file);
   fmt::print("{}: valid\n", file.string());
+}
+
+struct ReloadArguments {
+  Path file;
+  pid_t process_id = 0;
+};
+
+void reload_config(const ReloadArguments& arguments) {
+  reload_node(arguments.process_id, read_checked_config(arguments.file).metrics);
+  fmt::print("{}: reloaded\n", arguments.file.string());
+}
+
+void define_reload(CLI::App& group) {
+  auto [command, arguments] = add_command<ReloadArguments>(
+      group, "reload", "Make a running node read its configuration again, and fail if it refuses",
+      reload_config);
+  command.add_option("CONFIG", arguments.file, "The node's configuration file")->required();
+  command.add_option("PID", arguments.process_id, "The node's process identifier")
+      ->check(CLI::PositiveNumber)
+      ->required();
 }
 
 void add_config_command(CLI::App& group, const std::string& name, const std::string& description,
@@ -31,9 +57,11 @@ void add_node_commands(CLI::App& app) {
   add_config_command(*app.get_subcommand("replica"), "run",
                      "Run a registry replica; SIGHUP reloads it, and SIGTERM stops it",
                      run_replica);
-  add_config_command(add_group(app, "config", "Check configuration files"), "check",
+  CLI::App& config = add_group(app, "config", "Check and reload configuration files");
+  add_config_command(config, "check",
                      "Check a router's or replica's configuration and the files that it names",
                      check_config);
+  define_reload(config);
 }
 
 }  // namespace zanmere

@@ -28,6 +28,7 @@ class Process {
   }
 
   void reload_config() {
+    ++reload_count_;
     try {
       service_->reload_config();
       has_reload_failed_ = false;
@@ -74,7 +75,8 @@ class Process {
   std::string format_metrics() {
     Metrics metrics;
     metrics.add_sample(kReadyMetric, "Whether /readyz succeeds.", check_readiness().empty());
-    metrics.add_sample("zanmere_config_reload_failed", "Whether the last reload was refused.",
+    metrics.add_sample(kReloadCountMetric, "Reloads, applied or refused.", reload_count_);
+    metrics.add_sample(kReloadFailedMetric, "Whether the last reload was refused.",
                        has_reload_failed_);
     add_transport_metrics(metrics, transport_->get_statistics());
     service_->collect_metrics(metrics);
@@ -89,6 +91,7 @@ class Process {
   HttpServer http_server_;
   std::unique_ptr<Service> service_;
   TransitionLog readiness_log_;
+  std::uint64_t reload_count_ = 0;
   bool has_reload_failed_ = false;
 };
 

@@ -12,6 +12,8 @@
 namespace zanmere {
 
 constexpr std::string_view kReadyMetric = "zanmere_ready";
+constexpr std::string_view kReloadCountMetric = "zanmere_config_reloads_total";
+constexpr std::string_view kReloadFailedMetric = "zanmere_config_reload_failed";
 
 /// The part of a process that is particular to a router or to a replica.
 class Service {

@@ -18,6 +18,8 @@ void read_sample(std::string_view line, NodeStatus& status) {
   double value = 0;
   std::from_chars(line.data() + (line.rfind(' ') + 1), line.data() + line.size(), value);
   if (name == kReadyMetric) status.is_ready = value != 0;
+  if (name == kReloadCountMetric) status.reload_count = value;
+  if (name == kReloadFailedMetric) status.has_reload_failed = value != 0;
   if (name == kLeaderMetric) status.is_leader = value != 0;
   if (name == kPeerMetric) status.peer_count = value;
   if (name == kForwardedMetric) status.forwarded_count = value;

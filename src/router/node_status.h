@@ -20,6 +20,8 @@ struct NodeQuery {
 /// A summary of a running router or replica. Fields of the other kind keep their defaults.
 struct NodeStatus {
   bool is_ready = false;
+  std::uint64_t reload_count = 0;
+  bool has_reload_failed = false;
   bool is_leader = false;
   std::uint64_t peer_count = 0;
   std::uint64_t forwarded_count = 0;

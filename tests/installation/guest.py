@@ -103,7 +103,7 @@ def test_reload_applies_all_or_nothing():
     GATEWAY_CONFIG.write_text("unknown_key = 1\n" + valid)
     assert subprocess.run(["systemctl", "reload", GATEWAY_UNIT]).returncode != 0
     GATEWAY_CONFIG.write_text("worker_count = 2\n" + valid)
-    run_shell(f"systemctl reload {GATEWAY_UNIT}")
+    assert subprocess.run(["systemctl", "reload", GATEWAY_UNIT]).returncode != 0
     wait_for_status(GATEWAY_UNIT, "ready; the last reload was refused")
     assert run_shell(explain_command) == explanation
 

@@ -73,6 +73,25 @@ def test_replica_survives_a_refused_reload(lab, member):
     assert not (replica.data_directory.parent / "other").exists()
 
 
+@pytest.mark.parametrize("kind", ["member", "replica"])
+def test_config_reload_exits_with_the_result_of_the_running_node(lab, member, kind):
+    node = lab.list_nodes(kind)[0]
+    path = lab.get_config_path(node)
+    text = path.read_text()
+    unused_metrics = 'metrics = "{}:{}"'.format(*member.deliver)
+
+    for new_text, expected_status, expected_message in [
+        (text.replace('"data"', '"other"'), 1, "kept its old configuration"),
+        (text, 0, "reloaded"),
+        (f"workers = 2\n{text}", 1, f'{path}:1: "workers": unknown key'),
+        (re.sub("metrics = .*", unused_metrics, text), 1, "no node answers"),
+    ]:
+        path.write_text(new_text)
+        result = run_zanmere("config", "reload", path, node.pid, expected_status=expected_status)
+        assert expected_message in result.stdout + result.stderr
+    assert node.fetch_metrics()["zanmere_config_reloads_total"] == 2
+
+
 def test_second_process_of_a_router_fails_without_disturbing_the_first(lab, member):
     path = lab.get_config_path(member)
 

@@ -1,7 +1,6 @@
 """The Debian package, unpacked outside the checkout and checked with Debian's own tools."""
 
 import re
-import shutil
 import tomllib
 
 import pytest
@@ -34,8 +33,6 @@ def test_lintian_has_no_error_or_warning(package):
 
 
 def test_systemd_accepts_the_units_and_rates_them_as_sandboxed(root):
-    (root / "bin").mkdir()
-    shutil.copy("/bin/kill", root / "bin")
     (root / "lib/systemd/system/sysinit.target").write_text("[Unit]\n")
 
     run_tool("systemd-analyze", "verify", f"--root={root}", "--man=no", "--recursive-errors=no",

@@ -1,0 +1,45 @@
+#include "cli/node_reload.h"
+
+#include <csignal>
+#include <thread>
+
+#include "cli/command_line.h"
+#include "io/clock.h"
+#include "io/file_descriptor.h"
+#include "net/error.h"
+#include "router/node_status.h"
+
+namespace zanmere {
+
+constexpr std::chrono::seconds kReloadTimeout{10};
+constexpr std::chrono::milliseconds kReloadPollInterval{10};
+
+void reload_node(pid_t process_id, const Endpoint& metrics) {
+  const auto fetch_status = [&] {
+    return fetch_node_statuses({{metrics}}, kReloadTimeout).front();
+  };
+  const std::optional<NodeStatus> old_status = fetch_status();
+  if (!old_status) {
+    throw InputError("no node answers at metrics={}; changing that key needs a restart",
+                     to_string(metrics));
+  }
+  check_system_call(kill(process_id, SIGHUP), "cannot send SIGHUP to PID");
+  const BootTime deadline = read_clocks().boot + kReloadTimeout;
+  while (read_clocks().boot < deadline) {
+    const std::optional<NodeStatus> status = fetch_status();
+    if (status && status->reload_count > old_status->reload_count) {
+      if (!status->has_reload_failed) return;
+      throw InputError(
+          "the node kept its old configuration: a changed key needs a restart. Its log lists the "
+          "keys that are reloadable");
+    }
+    std::this_thread::sleep_for(kReloadPollInterval);
+  }
+  throw CommandError(
+      ExitStatus::kIncomplete,
+      fmt::format(
+          "process {} got SIGHUP, but the node at metrics={} reported no reload within {} s",
+          process_id, to_string(metrics), kReloadTimeout.count()));
+}
+
+}  // namespace zanmere
