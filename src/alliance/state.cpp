@@ -14,6 +14,17 @@ std::optional<std::size_t> find_replica_slot(const ReplicaSet& replicas, const P
   return replica - replicas.data();
 }
 
+std::optional<ReplicaConflict> find_replica_conflict(const ReplicaSet& replicas) {
+  for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
+    for (std::size_t earlier_slot = 0; earlier_slot < slot; ++earlier_slot) {
+      const ServerAddress& earlier = replicas[earlier_slot];
+      if (earlier.key == replicas[slot].key || earlier.endpoint == replicas[slot].endpoint)
+        return ReplicaConflict{earlier_slot, slot};
+    }
+  }
+  return std::nullopt;
+}
+
 const Seed& Router::get_sending_seed() const noexcept {
   const Seed* active_seed = find_by(seeds, &Seed::phase, SeedPhase::kActive);
   return active_seed != nullptr ? *active_seed : seeds.front();

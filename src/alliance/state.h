@@ -58,6 +58,14 @@ using ReplicaSet = std::array<ServerAddress, kReplicaCount>;
 [[nodiscard]] std::optional<std::size_t> find_replica_slot(const ReplicaSet& replicas,
                                                            const PublicKey& key);
 
+struct ReplicaConflict {
+  std::size_t earlier_slot;
+  std::size_t slot;
+};
+
+/// Returns the first two replicas that have the same key or the same endpoint.
+[[nodiscard]] std::optional<ReplicaConflict> find_replica_conflict(const ReplicaSet& replicas);
+
 /// The public facts needed to reach and trust a registry, as of `version`. A node uses the replicas
 /// of its descriptor or of its state, whichever is newer.
 struct AllianceDescriptor {

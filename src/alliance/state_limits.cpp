@@ -47,12 +47,12 @@ void validate_state(const AllianceState& state) {
       throw InputError("{} and {} cannot have the same signing key", entry->second, holder);
     }
   };
-  for (const ServerAddress& replica : state.replicas) {
-    insert_key(replica.key, "a replica");
-    if (std::ranges::count(state.replicas, replica.endpoint, &ServerAddress::endpoint) > 1)
-      throw InputError("two replicas cannot have the same endpoint {}",
-                       to_string(replica.endpoint));
+  if (const auto conflict = find_replica_conflict(state.replicas)) {
+    throw InputError(
+        "the replicas in slots {} and {} cannot have the same key or the same endpoint",
+        conflict->earlier_slot, conflict->slot);
   }
+  for (const ServerAddress& replica : state.replicas) insert_key(replica.key, "a replica");
   for (const auto& administrator : state.administrators)
     insert_key(administrator.key, administrator.name);
   for (const Participant& participant : state.participants) {

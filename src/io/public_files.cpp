@@ -1,5 +1,7 @@
 #include "io/public_files.h"
 
+#include <algorithm>
+
 #include "io/members_file.h"
 #include "io/toml.h"
 
@@ -48,11 +50,10 @@ ReplicaSet read_replicas(const TomlReader& root) {
                       fmt::format("expected {} replicas, not {}", kReplicaCount, tables.size()));
   }
   ReplicaSet replicas;
-  for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
-    replicas[slot] = read_server(tables[slot]);
-    if (find_replica_slot(replicas, replicas[slot].key) != slot) {
-      tables[slot].reject_value("signing_key", "another replica has the same key");
-    }
+  std::ranges::transform(tables, replicas.begin(), read_server);
+  if (const auto conflict = find_replica_conflict(replicas)) {
+    tables[conflict->slot].reject_value("signing_key",
+                                        "another replica has the same key or endpoint");
   }
   return replicas;
 }

@@ -1,5 +1,7 @@
 #include "registry/enrolment.h"
 
+#include <algorithm>
+
 #include "io/clock.h"
 #include "io/public_files.h"
 #include "io/random.h"
@@ -12,14 +14,10 @@ ReplicaSet read_replica_set(const std::vector<Path>& paths) {
     throw InputError("a registry has {} replicas, not {}", kReplicaCount, paths.size());
   }
   ReplicaSet replicas;
-  for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
-    const ServerAddress& replica = replicas[slot] = read_replica_file(paths[slot]);
-    for (std::size_t other = 0; other < slot; ++other) {
-      if (replicas[other].key == replica.key || replicas[other].endpoint == replica.endpoint) {
-        throw InputError("{} has the same key or endpoint as {}", paths[slot].string(),
-                         paths[other].string());
-      }
-    }
+  std::ranges::transform(paths, replicas.begin(), read_replica_file);
+  if (const auto conflict = find_replica_conflict(replicas)) {
+    throw InputError("{} has the same key or endpoint as {}", paths[conflict->slot].string(),
+                     paths[conflict->earlier_slot].string());
   }
   return replicas;
 }

@@ -11,8 +11,10 @@ class PublicFilesTest : public testing::Test {
   TemporaryDirectory directory;
   Path path = directory.get_path() / "public.toml";
   Endpoint endpoint = parse_endpoint("[2001:db8::1]:7400");
-  AllianceDescriptor alliance{
-      {9}, "/t0/r1", {2, 77}, {{{{1}, endpoint}, {{2}, endpoint}, {{3}, endpoint}}}};
+  ReplicaSet replicas{{{{1}, endpoint},
+                       {{2}, parse_endpoint("[2001:db8::2]:7400")},
+                       {{3}, parse_endpoint("[2001:db8::3]:7400")}}};
+  AllianceDescriptor alliance{{9}, "/t0/r1", {2, 77}, replicas};
 };
 
 TEST_F(PublicFilesTest, EachKindSurvivesWriting) {
@@ -43,6 +45,13 @@ TEST_F(PublicFilesTest, RejectsOneKeyInTwoSlots) {
   write_alliance_file(path, alliance);
 
   EXPECT_INPUT_ERROR(read_alliance_file(path), "public.toml:16: signing_key: another replica");
+}
+
+TEST_F(PublicFilesTest, RejectsOneEndpointInTwoSlots) {
+  alliance.replicas[2].endpoint = alliance.replicas[1].endpoint;
+  write_alliance_file(path, alliance);
+
+  EXPECT_INPUT_ERROR(read_alliance_file(path), "another replica has the same key or endpoint");
 }
 
 TEST_F(PublicFilesTest, RejectsInvalidNames) {
