@@ -37,6 +37,8 @@ void add_packet_metrics(Metrics& metrics, const DataPlaneStatus& status) {
                      status.socket_drop_count);
   metrics.add_sample("zanmere_failovers_total", "Times that flows were moved away from a peer.",
                      status.failover_count);
+  metrics.add_sample("zanmere_held_packets_total", "Packets that waited for a late next hop.",
+                     status.held_count);
 }
 
 void add_peer_metrics(Metrics& metrics, const std::vector<PeerStatus>& peers) {
