@@ -16,17 +16,16 @@ constexpr std::chrono::duration<double> kAllowanceHalfLife = 10s;
 
 }  // namespace
 
-void FailureDetector::handle_probe(Readiness readiness, BootTime now) {
+void FailureDetector::handle_probe(bool is_ready, BootTime now) {
   if (now > due_time_) lateness_ = std::max(lateness_, now - due_time_);
   due_time_ = BootTime::max();
   late_deadline_ = failure_deadline_ = {};
   has_missed_late_deadline_ = false;
-  if (readiness == Readiness::kUnready) {
+  if (!is_ready) {
     if (health_ > Health::kSuspect) outage_start_time_ = now;
     health_ = Health::kUnready;
     return;
   }
-  handle_report(readiness, now);
   if (!failback_time_) {
     failback_time_ = now;
   } else if (health_ < Health::kRecovering) {
@@ -37,10 +36,8 @@ void FailureDetector::handle_probe(Readiness readiness, BootTime now) {
   health_ = now >= failback_time_ ? Health::kLive : Health::kRecovering;
 }
 
-void FailureDetector::handle_report(Readiness readiness, BootTime now) {
-  has_failure_hint_ |= readiness == Readiness::kUnready;
-  late_report_expiry_.reset();
-  if (readiness == Readiness::kLate) late_report_expiry_ = now + kMaxJitterAllowance;
+void FailureDetector::set_late_hint(bool is_late, BootTime now) {
+  late_hint_expiry_ = is_late ? std::optional(now + kMaxJitterAllowance) : std::nullopt;
 }
 
 void FailureDetector::expect_probe(BootTime due_time) {
@@ -77,7 +74,7 @@ bool FailureDetector::poll(BootTime now) {
     peak_time_ = now;
   }
   has_missed_late_deadline_ |= now >= late_deadline_.time;
-  if (now >= late_report_expiry_) late_report_expiry_.reset();
+  if (now >= late_hint_expiry_) late_hint_expiry_.reset();
   const bool is_hint_new = std::exchange(has_failure_hint_, false) && health_ > Health::kSuspect;
   if (now < failure_deadline_.time && !is_hint_new) return false;
   if (health_ > Health::kSuspect) {
@@ -93,11 +90,11 @@ bool FailureDetector::poll(BootTime now) {
 
 BootTime FailureDetector::get_next_poll_time() const noexcept {
   return std::min({has_missed_late_deadline_ ? BootTime::max() : late_deadline_.time,
-                   late_report_expiry_.value_or(BootTime::max()), failure_deadline_.time});
+                   late_hint_expiry_.value_or(BootTime::max()), failure_deadline_.time});
 }
 
 bool FailureDetector::is_late() const noexcept {
-  return health_ > Health::kSuspect && (has_missed_late_deadline_ || late_report_expiry_);
+  return health_ > Health::kSuspect && (has_missed_late_deadline_ || late_hint_expiry_);
 }
 
 Duration FailureDetector::compute_allowance(BootTime time) const {

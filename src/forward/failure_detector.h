@@ -16,13 +16,6 @@ enum class Health : std::uint8_t {
   kLive,
 };
 
-/// What a probe asks senders to do with a router's traffic. The values are those on the wire.
-enum class Readiness : std::uint8_t {
-  kUnready,  ///< Move it.
-  kReady,    ///< Send it.
-  kLate,     ///< Hold it, until it is known whether the router has failed or only stalled.
-};
-
 constexpr std::chrono::seconds kFailbackDelay{1};
 /// Follows an outage shorter than `kSuspicionDuration`. Until failback the siblings carry more
 /// traffic, so a long delay after every stall would raise the loss when one of them fails.
@@ -39,12 +32,12 @@ constexpr std::chrono::milliseconds kMaxJitterAllowance{100};
 class FailureDetector {
  public:
   /// Cancels the deadlines.
-  void handle_probe(Readiness readiness, BootTime now);
-  /// Handles what a sibling of the peer reports about it.
-  void handle_report(Readiness readiness, BootTime now);
+  void handle_probe(bool is_ready, BootTime now);
+  /// Applies what the peer or its sibling reports. The hint expires after `kMaxJitterAllowance`.
+  void set_late_hint(bool is_late, BootTime now);
   /// Sets the deadlines, unless a probe is due earlier.
   void expect_probe(BootTime due_time);
-  /// Makes the next `poll` suspect the peer, as after a socket error.
+  /// Makes the next `poll` suspect the peer, after a socket error or a failure report.
   void handle_failure_hint() noexcept { has_failure_hint_ = true; }
   /// Extends the deadlines, because the peer's probe may be among those not yet read.
   void handle_backlog(BootTime now);
@@ -75,7 +68,7 @@ class FailureDetector {
   Deadline late_deadline_;
   Deadline failure_deadline_;
   bool has_missed_late_deadline_ = false;
-  std::optional<BootTime> late_report_expiry_;
+  std::optional<BootTime> late_hint_expiry_;
   bool has_failure_hint_ = false;
   /// The longest delay of a probe beyond `due_time_` since the last `poll`.
   Duration lateness_{};

@@ -42,14 +42,7 @@ std::size_t measure_group(std::span<const ByteView> datagrams) {
     datagrams = datagrams.subspan(count);
   }
   route_pending_packets(batch);
-  tagged_queues_.drain_queues([&](std::uint32_t peer_index, auto packets) {
-    const Peer& peer = batch.table.get_peers()[peer_index];
-    if (hold_queues_.hold_packets(peer, packets, now.boot)) {
-      counters_.held_count.add(packets.size());
-    } else {
-      write_tagged_packets(peer, packets, now.wall, writer);
-    }
-  });
+  write_tagged_packets(batch, /*may_hold=*/true, writer);
   deliver_queue_.write_packets(writer);
   upstream_queue_.write_packets(writer);
 }
@@ -127,17 +120,22 @@ bool Forwarder::queue_tagged_packet(const Batch& batch, ByteView packet, std::ui
   return true;
 }
 
-void Forwarder::write_tagged_packets(const Peer& peer, std::span<const QueuedPacket> packets,
-                                     WallTime now, DatagramWriter& writer) const {
-  PeerState::ThreadState& state = peer.state->threads[config_.worker_index];
-  const auto seal = [&](std::span<const DatagramBuffer> datagrams) {
-    state.channel.seal_datagrams(peer.link, DatagramType::kData, config_.worker_index, now,
-                                 datagrams);
-  };
-  write_bundles(packets, peer.link.endpoint, kTagHeaderSize,
-                compute_bundle_size(config_.bundle_mtu, peer.link.endpoint), writer,
-                std::cref(seal));
-  state.sent_packet_count.add(packets.size());
+void Forwarder::write_tagged_packets(const Batch& batch, bool may_hold, DatagramWriter& writer) {
+  tagged_queues_.drain_queues([&](std::uint32_t peer_index, auto packets) {
+    const Peer& peer = batch.table.get_peers()[peer_index];
+    if (may_hold && hold_queues_.hold_packets(peer, packets, batch.time.boot)) {
+      return counters_.held_count.add(packets.size());
+    }
+    PeerState::ThreadState& state = peer.state->threads[config_.worker_index];
+    const auto seal = [&](std::span<const DatagramBuffer> datagrams) {
+      state.channel.seal_datagrams(peer.link, DatagramType::kData, config_.worker_index,
+                                   batch.time.wall, datagrams);
+    };
+    write_bundles(packets, peer.link.endpoint, kTagHeaderSize,
+                  compute_bundle_size(config_.bundle_mtu, peer.link.endpoint), writer,
+                  std::cref(seal));
+    state.sent_packet_count.add(packets.size());
+  });
 }
 
 [[gnu::noinline]] void Forwarder::release_held_packets(const Batch& batch, DatagramWriter& writer) {
@@ -145,17 +143,16 @@ void Forwarder::write_tagged_packets(const Peer& peer, std::span<const QueuedPac
     std::optional<DropReason> drop_reason = batch.rules.get_tag_drop_reason();
     // After a pause of this process, their source may have been removed since it was validated.
     if (batch.time.boot > start_time + kTimestampTolerance) drop_reason = DropReason::kQueueTimeout;
-    const Peer* avoided = peer != nullptr && peer->state->is_late ? peer : nullptr;
+    const bool has_exceeded_limit = peer != nullptr && peer->state->is_late;
     visit_packets(packets, [&](ByteView packet) {
       if (drop_reason || peer == nullptr) {
         return drop_bytes(batch, drop_reason.value_or(DropReason::kNoRoute), packet);
       }
       const std::uint32_t flow_hash = parse_flow(packet, addresses_[0], addresses_[1]);
-      queue_tagged_packet(batch, packet, flow_hash, peer->label, avoided);
+      queue_tagged_packet(batch, packet, flow_hash, peer->label,
+                          has_exceeded_limit ? peer : nullptr);
     });
-    tagged_queues_.drain_queues([&](std::uint32_t peer_index, auto queue) {
-      write_tagged_packets(batch.table.get_peers()[peer_index], queue, batch.time.wall, writer);
-    });
+    write_tagged_packets(batch, /*may_hold=*/!has_exceeded_limit, writer);
   };
   hold_queues_.release_packets(batch.table, batch.time.boot, std::cref(send_packets));
 }

@@ -77,8 +77,7 @@ class Forwarder {
   /// Returns false if it drops the packet, because `destination` has no next hop.
   bool queue_tagged_packet(const Batch& batch, ByteView packet, std::uint32_t flow_hash,
                            RangeLabel destination, const Peer* avoided = nullptr);
-  void write_tagged_packets(const Peer& peer, std::span<const QueuedPacket> packets, WallTime now,
-                            DatagramWriter& writer) const;
+  void write_tagged_packets(const Batch& batch, bool may_hold, DatagramWriter& writer);
   void release_held_packets(const Batch& batch, DatagramWriter& writer);
   void drop_bytes(const Batch& batch, DropReason reason, ByteView bytes);
 

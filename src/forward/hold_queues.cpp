@@ -25,14 +25,17 @@ bool HoldQueues::hold_packets(const Peer& peer, std::span<const QueuedPacket> pa
 
 void HoldQueues::release_packets(const ForwardingTable& table, BootTime now,
                                  const Consumer& consume) {
-  for (auto& [side, router_id, start_time, packets] : queues_) {
+  // `consume` may add queues, which invalidates iterators.
+  for (std::size_t index = queues_.size(); index-- > 0;) {
+    auto& [side, router_id, start_time, packets] = queues_[index];
     if (packets.empty()) continue;
     const Peer* peer = table.find_peer(side, router_id);
     const bool is_within_limits = size_ < kMaxSize && now < start_time + kMaxJitterAllowance;
     if (peer != nullptr && peer->state->is_late && is_within_limits) continue;
-    consume(peer, packets, start_time);
     size_ -= packets.size();
-    packets.clear();
+    released_packets_.clear();
+    released_packets_.swap(packets);
+    consume(peer, released_packets_, start_time);
   }
 }
 

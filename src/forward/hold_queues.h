@@ -14,7 +14,7 @@ class HoldQueues {
   static constexpr std::size_t kMaxSize = 4 << 20;
 
   /// Takes concatenated `packets`, of which the first was held at `start_time`. `peer` is null if
-  /// the table no longer has it.
+  /// the table no longer has it. It may call `hold_packets`.
   using Consumer = std::function<void(const Peer* peer, ByteView packets, BootTime start_time)>;
 
   /// Copies `packets` and returns true, if `peer` is late or earlier packets for it are held.
@@ -37,6 +37,7 @@ class HoldQueues {
 
   std::vector<Queue> queues_;
   std::size_t size_ = 0;
+  Bytes released_packets_;
 };
 
 }  // namespace zanmere

@@ -32,7 +32,10 @@ void LivenessSession::handle_message(const ProbeMessage& message, BootTime now) 
   if (request_id_ != 0 && message.answered_request_id == request_id_) {
     round_trip_time_ = now - request_time_;
   }
-  detector_.handle_probe(message.readiness, now);
+  detector_.handle_probe(message.readiness != Readiness::kUnready, now);
+  // Late siblings can make a router announce its own lateness, which must not feed back.
+  if (role_ != SessionRole::kSibling)
+    detector_.set_late_hint(message.readiness == Readiness::kLate, now);
   if (message.promised_interval_ms != 0) {
     detector_.expect_probe(now + compute_timeout(message.promised_interval_ms * 1ms));
   }

@@ -18,6 +18,13 @@ constexpr std::chrono::milliseconds kHeartbeatRenewalInterval{100};
 /// Member routers are far more numerous, so they wake less often.
 constexpr std::chrono::milliseconds kMemberSampleInterval{1000};
 
+/// What a probe asks senders to do with a router's traffic. The values are those on the wire.
+enum class Readiness : std::uint8_t {
+  kUnready,  ///< Move it.
+  kReady,    ///< Send it.
+  kLate,     ///< Hold it, until it is known whether the router has failed or only stalled.
+};
+
 /// The payload of a probe datagram, as on the wire (docs/protocol.md).
 struct ProbeMessage {
   Readiness readiness = Readiness::kUnready;

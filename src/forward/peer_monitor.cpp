@@ -36,7 +36,9 @@ std::optional<DropReason> PeerMonitor::accept_probe(const ForwardingSnapshot& sn
   const Peer* sibling =
       snapshot.table->find_peer(sender->side, RouterId{message.sibling_id.value()});
   if (sibling != nullptr && sibling->label == sender->label) {
-    sibling->state->session.get_detector().handle_report(message.readiness, now.boot);
+    FailureDetector& detector = sibling->state->session.get_detector();
+    detector.set_late_hint(message.readiness == Readiness::kLate, now.boot);
+    if (message.readiness == Readiness::kUnready) detector.handle_failure_hint();
   }
   return std::nullopt;
 }

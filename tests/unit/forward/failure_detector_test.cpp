@@ -13,7 +13,7 @@ struct FailureDetectorTest : testing::Test {
   FailureDetectorTest() { receive_probe(); }
 
   void receive_probe() {
-    detector.handle_probe(Readiness::kReady, now);
+    detector.handle_probe(true, now);
     detector.expect_probe(now + kTimeout);
   }
 
@@ -40,7 +40,7 @@ struct FailureDetectorTest : testing::Test {
   }
 
   void wait_without_deadline(Duration duration) {
-    detector.handle_probe(Readiness::kReady, now);
+    detector.handle_probe(true, now);
     now += duration;
   }
 
@@ -84,9 +84,9 @@ TEST_F(FailureDetectorTest, OwnStallDoesNotEndLateness) {
   EXPECT_TRUE(detector.is_late());
 }
 
-TEST_F(FailureDetectorTest, LateReportExpires) {
+TEST_F(FailureDetectorTest, LateHintExpires) {
   wait_without_deadline(1s);
-  detector.handle_report(Readiness::kLate, now);
+  detector.set_late_hint(true, now);
   EXPECT_TRUE(detector.is_late());
   EXPECT_EQ(detector.get_next_poll_time(), now += kMaxJitterAllowance);
   EXPECT_EQ(poll_health(), Health::kLive);
@@ -95,9 +95,9 @@ TEST_F(FailureDetectorTest, LateReportExpires) {
 
 TEST_F(FailureDetectorTest, FailbackAfterAShortOutageTakes100Milliseconds) {
   EXPECT_EQ(receive_late_probe(20ms), Health::kSuspect);
-  detector.handle_probe(Readiness::kReady, now += 99ms);
+  detector.handle_probe(true, now += 99ms);
   EXPECT_EQ(poll_health(), Health::kRecovering);
-  detector.handle_probe(Readiness::kReady, now += 1ms);
+  detector.handle_probe(true, now += 1ms);
   EXPECT_EQ(poll_health(), Health::kLive);
 }
 

@@ -55,6 +55,18 @@ TEST_F(HoldQueuesTest, PacketsOfAFailedBorderGoToASibling) {
   EXPECT_NE(forward_empty_batch().at(0).destination.port, border_port);
 }
 
+TEST_F(HoldQueuesTest, PacketsOfAFailedBorderWaitForALateSibling) {
+  for (const Peer& peer : alice.snapshot.table->get_peers()) {
+    peer.state->health = Health::kLive;
+    peer.state->is_late = true;
+  }
+  border.health = Health::kSuspect;
+  border.is_late = false;
+  EXPECT_TRUE(forward_empty_batch().empty());
+  for (const Peer& peer : alice.snapshot.table->get_peers()) peer.state->is_late = false;
+  EXPECT_NE(forward_empty_batch().at(0).destination.port, border_port);
+}
+
 TEST_F(HoldQueuesTest, OtherPeersAreNotDelayed) {
   EXPECT_EQ(alice.get_outcome(Port::kInside, make_packet("10.1.1.1", "10.1.2.1")), "tag");
   EXPECT_TRUE(alice.forwarder.has_held_packets());

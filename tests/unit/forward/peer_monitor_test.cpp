@@ -132,6 +132,15 @@ TEST(LivenessSessionTest, ProbesOfASilentPeerBackOffUntilTheRouterHasTraffic) {
   EXPECT_LE(session.get_next_poll_time(), BootTime(60s) + kMinRecoveryProbeInterval);
 }
 
+TEST(LivenessSessionTest, OnlySendersHeedAnAnnouncementOfLateness) {
+  for (const SessionRole role : {SessionRole::kMonitor, SessionRole::kSibling}) {
+    LivenessSession session;
+    session.set_role(role);
+    session.handle_message({.readiness = Readiness::kLate}, BootTime(1s));
+    EXPECT_EQ(session.get_detector().is_late(), role == SessionRole::kMonitor);
+  }
+}
+
 TEST_F(PeerMonitorTest, FailbackIsDelayed) {
   nodes.at(4).is_running = false;
   run_for(1s);
