@@ -52,3 +52,23 @@ connection. Each now has a token bucket or, for the last, happens once per versi
 | Change rate | Per key, or per participant | Per participant: 16 routers would otherwise fill the audit log in 4 days instead of 69. |
 
 The tests in `tests/access/test_rate_limits.py` each failed in a build without their limit.
+
+## Reports of a child registry
+
+Each report that claimed progress became a log entry of the parent: a test client with a child's keys
+caused 4,095 entries with 4,096 reports. The first guess was that a plain rate limit could sit far above an
+honest child's rate. It cannot: that rate follows the parent's changes, which are unlimited for an
+administrator, and all three replicas report.
+
+The table shows `prefix add` of new blocks at the root of a `1x1x2` lab on 8 cores: 600 by one client, then
+4,000 by eight. The times are medians of the last quarter, and each figure is one run.
+
+| Design | One client: changes/s, ms | Eight clients |
+|---|---|---|
+| No limit, two runs | 21, 46; 22, 46 | 89, 87; 99, 82 |
+| 1,024 at once, then 50 per second | 19, 57 | 71, 100 |
+| The same, but the first report that settles each grant is exempt (chosen) | 24, 43 | 93, 90 |
+
+The exemption is bounded by the parent's own revisions, and does not cover a report that changes keys or
+exclusions. An excess report waits and is superseded by the next. Dropping it was not tried, because the
+child repeats a report only after 3 s.

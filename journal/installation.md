@@ -25,8 +25,11 @@ showed that a node works inside the sandbox, or that the maintainer scripts do.
 
 `READY=1` means started, not ready to forward. A router runs before an administrator registers it, and a
 replica waits for the other two, so the second meaning would make the enrolment guide's starts time out.
-`STATUS=` carries readiness. systemd 252 has no `Type=notify-reload`, so a reload that only the running
-node can refuse shows in `STATUS=` and not in the exit status.
+`STATUS=` carries readiness. systemd 252 has no `Type=notify-reload`, and with `config check` followed by
+`kill -HUP`, a reload that only the running node could refuse exited 0. `config reload` therefore sends the
+signal and waits until `zanmere_config_reloads_total` grows. Reading only the failure gauge could return
+the previous reload's result. A reload request over HTTP was rejected because that endpoint has no
+authentication.
 
 ## Users' files
 
