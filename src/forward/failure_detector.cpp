@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration kDeadlineExtension = 2ms;
 /// The late deadline has a third of the allowance, up to this.
 constexpr Duration kMaxLateAllowance = 3ms;
+/// Added to the allowance before a peer is suspect, so that even a first short stall moves no flow.
+constexpr Duration kFailureMargin = 10ms;
 constexpr std::chrono::duration<double> kAllowanceHalfLife = 10s;
 
 }  // namespace
@@ -37,7 +39,7 @@ void FailureDetector::handle_probe(bool is_ready, BootTime now) {
 }
 
 void FailureDetector::set_late_hint(bool is_late, BootTime now) {
-  late_hint_expiry_ = is_late ? std::optional(now + kMaxJitterAllowance) : std::nullopt;
+  late_hint_expiry_ = is_late ? std::optional(now + kSuspicionDuration) : std::nullopt;
 }
 
 void FailureDetector::expect_probe(BootTime due_time) {
@@ -45,7 +47,7 @@ void FailureDetector::expect_probe(BootTime due_time) {
   due_time_ = due_time;
   const Duration allowance = compute_allowance(due_time);
   late_deadline_.time = due_time + std::min(allowance / 3, kMaxLateAllowance);
-  failure_deadline_.time = std::min(failure_deadline_.time, due_time + allowance);
+  failure_deadline_.time = std::min(failure_deadline_.time, due_time + allowance + kFailureMargin);
 }
 
 void FailureDetector::handle_backlog(BootTime now) {

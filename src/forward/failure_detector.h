@@ -33,7 +33,7 @@ class FailureDetector {
  public:
   /// Cancels the deadlines.
   void handle_probe(bool is_ready, BootTime now);
-  /// Applies what the peer or its sibling reports. The hint expires after `kMaxJitterAllowance`.
+  /// Applies what the peer or its sibling reports. The hint expires after `kSuspicionDuration`.
   void set_late_hint(bool is_late, BootTime now);
   /// Sets the deadlines, unless a probe is due earlier.
   void expect_probe(BootTime due_time);

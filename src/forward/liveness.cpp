@@ -27,7 +27,7 @@ void LivenessSession::handle_message(const ProbeMessage& message, BootTime now) 
     unanswered_request_id_ = message.request_id;
     peer_request_time_ = now;
     heartbeat_time_ = {};
-    if (role_ != SessionRole::kSibling) start_heartbeats(message.requested_interval_ms * 1ms, now);
+    requested_interval_ms_ = message.requested_interval_ms;
   }
   if (request_id_ != 0 && message.answered_request_id == request_id_) {
     round_trip_time_ = now - request_time_;
@@ -115,12 +115,7 @@ void LivenessSession::add_request(ProbeMessage& message, BootTime now) {
   request_time_ = now;
   latest_request_time_ = BootTime::max();
   message.request_id = request_id_;
-  const std::uint8_t interval_ms = interval_ < kHeartbeatRenewalInterval ? interval_ / 1ms : 0;
-  if (role_ == SessionRole::kSibling) {
-    start_heartbeats(interval_ms * 1ms, now);
-  } else {
-    message.requested_interval_ms = interval_ms;
-  }
+  if (interval_ < kHeartbeatRenewalInterval) message.requested_interval_ms = interval_ / 1ms;
   const Health health = detector_.get_health();
   recovery_interval_ = health == Health::kLive
                            ? kMinRecoveryProbeInterval
@@ -132,18 +127,18 @@ void LivenessSession::add_request(ProbeMessage& message, BootTime now) {
   detector_.expect_probe(now + 2 * round_trip_time_ + timeout);
 }
 
-void LivenessSession::start_heartbeats(std::chrono::milliseconds interval, BootTime now) {
-  heartbeat_interval_ = interval;
-  last_heartbeat_time_ = now + kRequestLifetime;
-}
-
 void LivenessSession::add_heartbeat(ProbeMessage& message, BootTime now) {
   message.answered_request_id = std::exchange(unanswered_request_id_, 0);
   heartbeat_time_ = BootTime::max();
-  if (heartbeat_interval_ == 0ms || now >= last_heartbeat_time_) return;
-  message.promised_interval_ms = heartbeat_interval_.count();
+  std::chrono::milliseconds interval = kHeartbeatRenewalInterval;
+  if (role_ == SessionRole::kSibling) interval = floor<std::chrono::milliseconds>(interval_);
+  if (requested_interval_ms_ != 0 && now < peer_request_time_ + kRequestLifetime) {
+    interval = std::min(interval, requested_interval_ms_ * 1ms);
+  }
+  if (interval >= kHeartbeatRenewalInterval) return;
+  message.promised_interval_ms = interval.count();
   // Aligned times let one wake-up serve many peers.
-  heartbeat_time_ = now - now.time_since_epoch() % heartbeat_interval_ + heartbeat_interval_;
+  heartbeat_time_ = now - now.time_since_epoch() % interval + interval;
 }
 
 std::optional<bool> LivenessSession::is_reachable() const {

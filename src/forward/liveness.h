@@ -48,7 +48,7 @@ enum class SessionRole : std::uint8_t {
   kResponder,  ///< Only answers.
   kPoller,     ///< Polls slowly, because no other router could take over from the peer.
   kMonitor,    ///< Asks for heartbeats at a rate that follows the traffic to the peer.
-  kSibling,    ///< Sends heartbeats unasked, at a rate that follows this router's traffic.
+  kSibling,    ///< Sends and asks for heartbeats at a rate that follows this router's traffic.
 };
 
 /// Both directions of the liveness protocol with one peer. A failure shows as missing heartbeats,
@@ -83,7 +83,6 @@ class LivenessSession {
   [[nodiscard]] Readiness get_report() const;
   [[nodiscard]] BootTime get_next_request_time() const;
   void add_request(ProbeMessage& message, BootTime now);
-  void start_heartbeats(std::chrono::milliseconds interval, BootTime now);
   void add_heartbeat(ProbeMessage& message, BootTime now);
 
   SessionRole role_ = SessionRole::kResponder;
@@ -113,9 +112,8 @@ class LivenessSession {
   std::uint8_t unanswered_request_id_ = 0;
   BootTime peer_request_time_;
   Readiness announced_readiness_ = Readiness::kUnready;
-  std::chrono::milliseconds heartbeat_interval_{};
+  std::uint8_t requested_interval_ms_ = 0;
   BootTime heartbeat_time_ = BootTime::max();
-  BootTime last_heartbeat_time_;
 };
 
 }  // namespace zanmere

@@ -3,6 +3,9 @@
 namespace zanmere {
 namespace {
 
+/// Leaves time for an answer to the requests that check this router's reception.
+constexpr std::chrono::milliseconds kReceptionTimeout{15};
+
 SessionRole select_role(const ForwardingTable& table, const Peer& peer) {
   if (peer.is_sibling()) return SessionRole::kSibling;
   if (table.has_alternative(peer)) return SessionRole::kMonitor;
@@ -63,10 +66,9 @@ BootTime PeerMonitor::poll_sessions(const ForwardingTable& table, bool is_ready,
   const bool was_stalled = now.boot - kMinHeartbeatInterval > next_poll_time_;
   next_poll_time_ = BootTime::max();
   const Readiness readiness = !is_ready || reception_ == Reception::kFailed ? Readiness::kUnready
-                              : reception_ == Reception::kLate              ? Readiness::kLate
+                              : reception_ == Reception::kUnconfirmed       ? Readiness::kLate
                                                                             : Readiness::kReady;
-  // What `reception_` becomes, unless it is known to work.
-  Reception reception = Reception::kFailed;
+  bool has_live_sibling = false;
   for (const Peer& peer : table.get_peers()) {
     LivenessSession& session = peer.state->session;
     session.set_role(select_role(table, peer));
@@ -75,19 +77,17 @@ BootTime PeerMonitor::poll_sessions(const ForwardingTable& table, bool is_ready,
       write_probe(peer, *message, now.wall, writer);
     }
     publish_health(table, peer, now.boot);
-    if (peer.is_sibling() && peer.state->health > Health::kSuspect) {
-      reception =
-          std::min(reception, peer.state->is_late ? Reception::kLate : Reception::kUnconfirmed);
-    }
+    has_live_sibling |= peer.is_sibling() && peer.state->health > Health::kSuspect;
+    if (peer.is_sibling() && peer.state->is_late) check_reception(table, now.boot);
     next_poll_time_ = std::min(next_poll_time_, session.get_next_poll_time());
     if (!is_ready || reception_ != Reception::kWorking) continue;
     if (now.boot >= session.get_next_report_time()) report_sibling(table, peer, now, writer);
     next_poll_time_ = std::min(next_poll_time_, session.get_next_report_time());
   }
-  if (reception == Reception::kLate) check_reception(table, now.boot);
-  if (reception_ != Reception::kWorking && reception > reception_) {
-    reception_ = reception;
-    next_poll_time_ = now.boot;
+  if (reception_ == Reception::kUnconfirmed && !has_live_sibling) {
+    const BootTime deadline = last_probe_time_ + kReceptionTimeout;
+    if (now.boot >= deadline) reception_ = Reception::kFailed;
+    next_poll_time_ = std::min(next_poll_time_, std::max(deadline, now.boot));
   }
   return next_poll_time_;
 }
@@ -129,7 +129,7 @@ void PeerMonitor::publish_health(const ForwardingTable& table, const Peer& peer,
       state.health.exchange(health) > Health::kSuspect && health == Health::kSuspect;
   state.is_late = is_late;
   if (has_failed && table.has_alternative(peer)) failover_count_.add(1);
-  if ((has_failed || is_late) && peer.is_sibling()) check_reception(table, now);
+  if (has_failed && peer.is_sibling()) check_reception(table, now);
   // The fault may be this router's own link, which idle sessions would be slow to notice.
   if (health == Health::kDead) expedite_requests(table, kHeartbeatRenewalInterval, now);
 }

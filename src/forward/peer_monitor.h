@@ -32,12 +32,12 @@ class PeerMonitor {
   [[nodiscard]] std::uint64_t get_failover_count() const { return failover_count_.get_value(); }
 
  private:
-  /// A sibling's silence may instead be a failure of this router's own reception.
+  /// A sibling's silence may instead be a failure of this router's own reception, so reports
+  /// are sent only while that works.
   enum class Reception : std::uint8_t {
     kWorking,
-    kUnconfirmed,  ///< Nothing arrived while a sibling's probe was late. Reports are withheld.
-    kLate,         ///< Every live sibling is late. The router announces that it is late itself.
-    kFailed,       ///< No sibling is live. The router announces that it is not ready.
+    kUnconfirmed,  ///< Nothing arrives and a sibling is late. The router announces that it is late.
+    kFailed,       ///< No sibling is live either. The router announces that it is not ready.
   };
 
   void report_sibling(const ForwardingTable& table, const Peer& sibling, Instant now,

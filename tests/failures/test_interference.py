@@ -13,7 +13,7 @@ from support.traffic import Traffic
 from support.waiting import wait_until
 
 REGION = "/t0/r0"
-# Two for each of three borders, which raise its jitter allowance to the maximum.
+# Two for each of three borders, while their jitter allowances grow.
 MAX_FALSE_FAILOVER_COUNT = 6
 
 

@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 struct FailureDetectorTest : testing::Test {
   static constexpr Duration kTimeout = 4ms;
+  static constexpr Duration kMargin = 10ms;
 
   FailureDetectorTest() { receive_probe(); }
 
@@ -36,7 +37,8 @@ struct FailureDetectorTest : testing::Test {
     receive_probe();
     FailureDetector copy = detector;
     std::ignore = copy.poll(copy.get_next_poll_time());
-    return round<std::chrono::milliseconds>(copy.get_next_poll_time() - now - kTimeout).count();
+    return round<std::chrono::milliseconds>(copy.get_next_poll_time() - now - kTimeout - kMargin)
+        .count();
   }
 
   void wait_without_deadline(Duration duration) {
@@ -49,7 +51,7 @@ struct FailureDetectorTest : testing::Test {
 };
 
 TEST_F(FailureDetectorTest, SuspectsAfterTimeoutAndMinimumAllowance) {
-  now += 7ms - 1ns;
+  now += 7ms + kMargin - 1ns;
   EXPECT_EQ(poll_health(), Health::kLive);
   EXPECT_TRUE(detector.is_late());
   now += 1ns;
@@ -59,13 +61,13 @@ TEST_F(FailureDetectorTest, SuspectsAfterTimeoutAndMinimumAllowance) {
 
 TEST_F(FailureDetectorTest, AllowanceDoublesUntilItCoversTheLatenessAndDecays) {
   for (const int expected_ms : {6, 12, 24}) {
-    EXPECT_EQ(receive_late_probe(20ms), Health::kSuspect);
+    EXPECT_EQ(receive_late_probe(24ms), Health::kSuspect);
     EXPECT_EQ(measure_allowance_ms(), expected_ms);
   }
-  EXPECT_EQ(receive_late_probe(20ms), Health::kRecovering);
-  EXPECT_EQ(measure_allowance_ms(), 30);
+  EXPECT_EQ(receive_late_probe(24ms), Health::kRecovering);
+  EXPECT_EQ(measure_allowance_ms(), 36);
   wait_without_deadline(10s);
-  EXPECT_EQ(measure_allowance_ms(), 15);
+  EXPECT_EQ(measure_allowance_ms(), 18);
   wait_without_deadline(30s);
   EXPECT_EQ(measure_allowance_ms(), 3);
 }
@@ -88,7 +90,7 @@ TEST_F(FailureDetectorTest, LateHintExpires) {
   wait_without_deadline(1s);
   detector.set_late_hint(true, now);
   EXPECT_TRUE(detector.is_late());
-  EXPECT_EQ(detector.get_next_poll_time(), now += kMaxJitterAllowance);
+  EXPECT_EQ(detector.get_next_poll_time(), now += kSuspicionDuration);
   EXPECT_EQ(poll_health(), Health::kLive);
   EXPECT_FALSE(detector.is_late());
 }
@@ -110,7 +112,7 @@ TEST_F(FailureDetectorTest, OwnStallIsNoJitter) {
 }
 
 TEST_F(FailureDetectorTest, RealFailureIsNoJitter) {
-  now += 7ms;
+  now += 7ms + kMargin;
   poll_health();
   now += kSuspicionDuration;
   EXPECT_EQ(poll_health(), Health::kDead);
@@ -120,7 +122,7 @@ TEST_F(FailureDetectorTest, RealFailureIsNoJitter) {
 }
 
 TEST_F(FailureDetectorTest, StallExtendsDeadlineOnce) {
-  detector.handle_stall(now += 10ms);
+  detector.handle_stall(now += 20ms);
   EXPECT_EQ(poll_health(), Health::kLive);
   detector.handle_stall(now += 10ms);
   EXPECT_EQ(poll_health(), Health::kSuspect);

@@ -24,6 +24,8 @@ class PeerMonitorTest : public testing::Test {
     bool is_running = true;
     bool is_ready = true;
     bool is_receiving = true;
+    bool has_traffic = true;
+    std::uint64_t forwarded_count = 0;
     std::vector<Bytes> received;
   };
 
@@ -36,9 +38,9 @@ class PeerMonitorTest : public testing::Test {
 
   void run_for(Duration duration) {
     for (const Duration end = elapsed + duration; elapsed < end; elapsed += kStep) {
-      forwarded_count += packets_per_step;
       MemoryWriter network;
       for (auto& [number, node] : nodes) {
+        node.forwarded_count += node.has_traffic ? 1 : 0;
         if (node.is_running) run_node(node, network);
       }
       probe_count += network.datagrams.size();
@@ -74,7 +76,7 @@ class PeerMonitorTest : public testing::Test {
       EXPECT_EQ(node.monitor.accept_probe(snapshot, datagram, now), std::nullopt);
     }
     if (elapsed % kHeartbeatRenewalInterval == 0s) {
-      PeerMonitor::sample_traffic(*snapshot.table, forwarded_count, now.boot);
+      PeerMonitor::sample_traffic(*snapshot.table, node.forwarded_count, now.boot);
     }
     node.monitor.poll_sessions(*snapshot.table, node.is_ready, now, network);
   }
@@ -94,8 +96,6 @@ class PeerMonitorTest : public testing::Test {
 
   std::map<int, Node> nodes;
   Duration elapsed = 5s;
-  std::uint64_t packets_per_step = 1;
-  std::uint64_t forwarded_count = 0;
   std::uint64_t probe_count = 0;
   /// Alice receives nothing from the router with this identifier.
   std::uint32_t unheard_id = 0;
@@ -162,6 +162,19 @@ TEST_F(PeerMonitorTest, LastBorderIsNeverAbandoned) {
   EXPECT_EQ(list_next_hops(kAlice), NextHops{6});
 }
 
+TEST_F(PeerMonitorTest, LastBorderStaysReadyWhileItChecksItsReception) {
+  const Peer& last = *nodes.at(kAlice).router.snapshot.table->find_peer(Side::kUpper, RouterId{7});
+  run_for(20ms);
+  nodes.at(4).is_running = nodes.at(5).is_running = false;
+  run_for(4ms);
+  for (const Peer& peer : nodes.at(6).router.snapshot.table->get_peers()) {
+    if (peer.is_sibling()) peer.state->session.get_detector().handle_failure_hint();
+  }
+  run_for(20ms);
+  EXPECT_EQ(last.state->health, Health::kLive);
+  EXPECT_EQ(list_next_hops(kAlice), NextHops{6});
+}
+
 TEST_F(PeerMonitorTest, DrainMovesFlowsAtOnce) {
   nodes.at(5).is_ready = false;
   run_for(2 * kStep);
@@ -189,9 +202,9 @@ TEST_F(PeerMonitorTest, SchedulingDelaysCauseNoFailover) {
   EXPECT_EQ(nodes.at(kAlice).monitor.get_failover_count(), 0);
 }
 
-TEST_F(PeerMonitorTest, RepeatedShortStallsStopCausingFailovers) {
-  repeat_stall(8ms);
-  EXPECT_LE(nodes.at(kAlice).monitor.get_failover_count(), 2);
+TEST_F(PeerMonitorTest, ShortStallsCauseNoFailover) {
+  repeat_stall(13ms);
+  EXPECT_EQ(nodes.at(kAlice).monitor.get_failover_count(), 0);
   EXPECT_EQ(list_next_hops(kAlice), (NextHops{4, 5, 6}));
 }
 
@@ -208,6 +221,30 @@ TEST_F(PeerMonitorTest, ReceptionFailureMeetsP2AfterRepeatedLongStallsOfTheSibli
   repeat_stall(50ms, kBorders[2]);
   nodes.at(4).is_receiving = false;
   expect_first_border_unused_after(9ms);
+}
+
+TEST_F(PeerMonitorTest, ReceptionFailureMeetsP2WhileTheSiblingsAreIdle) {
+  nodes.at(5).has_traffic = nodes.at(6).has_traffic = false;
+  run_for(1020ms);
+  nodes.at(4).is_receiving = false;
+  expect_first_border_unused_after(7ms);
+}
+
+TEST_F(PeerMonitorTest, BorderThatFailsBeforeItsFirstTrafficSampleMeetsP2) {
+  nodes.at(4).has_traffic = false;
+  run_for(1020ms);
+  nodes.at(4).is_running = false;
+  expect_first_border_unused_after(7ms);
+}
+
+TEST_F(PeerMonitorTest, ReceptionFailureMeetsP2AtTheLargestAllowance) {
+  repeat_stall(150ms, kBorders[1]);
+  repeat_stall(150ms, kBorders[2]);
+  nodes.at(4).is_receiving = false;
+  run_for(8ms);
+  for (const Duration end = elapsed + 1s; elapsed < end; run_for(kStep)) {
+    ASSERT_FALSE(list_next_hops(kAlice).contains(4));
+  }
 }
 
 TEST_F(PeerMonitorTest, ReceptionFailureIsNoticedWhileTheSiblingsAreAlreadyLate) {
@@ -247,7 +284,7 @@ TEST_F(PeerMonitorTest, ProbesToAStartingRouterAreNotCountedAsDrops) {
 TEST_F(PeerMonitorTest, HeartbeatsStopWithTraffic) {
   // One for each border and each of 3 other routers, and 10 for each ordered pair of siblings.
   constexpr std::uint64_t kRequestCount = 3 * 3 + 6 * 10;
-  packets_per_step = 0;
+  for (auto& [number, node] : nodes) node.has_traffic = false;
   run_for(3 * kIdleProbeInterval);
   probe_count = 0;
   run_for(kIdleProbeInterval);
