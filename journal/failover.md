@@ -86,9 +86,22 @@ The p99 latency was 1.7 to 17.8 ms against 2.6 to 6.6 ms, and the median loss pe
 against 7.1 to 12.4 ms.
 
 Two alternatives were not built. A fixed hold of 50 ms needs no estimator, but would end every real
-failure with a burst far larger than a quiet host's buffers ever see. The adaptive hold lasts at most 1.5
-times a stall that has already occurred. Retransmitting the last milliseconds to a sibling would lose
+failure with a burst far larger than a quiet host's buffers ever see. The adaptive hold follows the stalls
+that have already occurred. Retransmitting the last milliseconds to a sibling would lose
 nothing even on long links, but delivers packets twice, and copies every packet.
+
+On six machines, that first version still lost 22 to 28 ms in one of 36 faults, a border that could not
+receive. Such a border notices only by its siblings' heartbeats, and those followed the siblings' own
+traffic, which a false failover had probably just taken away. In another fault the border carried 93% of
+the flows, because both siblings were waiting for failback. Three changes followed:
+
+- Siblings exchange heartbeats at the busier one's rate. That also covers a border that fails before its
+  first traffic sample after failback.
+- A router that hears nothing announces its lateness when the first sibling is late, not the last.
+- Suspicion takes 10 ms more than the allowance. That now costs no packet, and avoids most false failovers.
+
+With them, the experiment above reordered no packet and lost 9.0 / 14.2 ms per hang, or 4.0 / 6.0 ms
+without stalls.
 
 ## Overloaded hosts
 

@@ -166,7 +166,7 @@ TEST_F(PeerMonitorTest, LastBorderStaysReadyWhileItChecksItsReception) {
   const Peer& last = *nodes.at(kAlice).router.snapshot.table->find_peer(Side::kUpper, RouterId{7});
   run_for(20ms);
   nodes.at(4).is_running = nodes.at(5).is_running = false;
-  run_for(4ms);
+  run_for(2ms);  // Socket errors arrive before the siblings are late.
   for (const Peer& peer : nodes.at(6).router.snapshot.table->get_peers()) {
     if (peer.is_sibling()) peer.state->session.get_detector().handle_failure_hint();
   }
