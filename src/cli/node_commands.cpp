@@ -38,7 +38,7 @@ void define_reload(CLI::App& group) {
       reload_config);
   command.add_option("CONFIG", arguments.file, "The node's configuration file")->required();
   command.add_option("PID", arguments.process_id, "The node's process identifier")
-      ->check(CLI::PositiveNumber)
+      ->check(CLI::Range(1, std::numeric_limits<pid_t>::max()))
       ->required();
 }
 
