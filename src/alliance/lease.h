@@ -44,6 +44,12 @@ struct Authorization {
   [[nodiscard]] bool is_clock_valid(Instant now) const noexcept {
     return reference_wall_offset && are_clocks_close(now.get_wall_offset(), *reference_wall_offset);
   }
+
+  /// Returns `now`, with the reference's wall time if the local one is known to be invalid.
+  [[nodiscard]] Instant correct_clock(Instant now) const noexcept {
+    if (!reference_wall_offset || is_clock_valid(now)) return now;
+    return {now.boot, WallTime(now.boot.time_since_epoch() + *reference_wall_offset)};
+  }
 };
 
 }  // namespace zanmere

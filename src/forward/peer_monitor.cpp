@@ -17,6 +17,7 @@ SessionRole select_role(const ForwardingTable& table, const Peer& peer) {
 
 std::optional<DropReason> PeerMonitor::accept_probe(const ForwardingSnapshot& snapshot,
                                                     ByteView datagram, Instant now) {
+  now = snapshot.authorization.correct_clock(now);
   ProbeMessage message;
   if (datagram.size() < kTagHeaderSize + sizeof message) return DropReason::kMalformed;
   const TagHeader header = load_tag_header(datagram);
@@ -61,8 +62,10 @@ void PeerMonitor::sample_traffic(const ForwardingTable& table, std::uint64_t for
   }
 }
 
-BootTime PeerMonitor::poll_sessions(const ForwardingTable& table, bool is_ready, Instant now,
+BootTime PeerMonitor::poll_sessions(const ForwardingSnapshot& snapshot, bool is_ready, Instant now,
                                     DatagramWriter& writer) {
+  const ForwardingTable& table = *snapshot.table;
+  now = snapshot.authorization.correct_clock(now);
   const bool was_stalled = now.boot - kMinHeartbeatInterval > next_poll_time_;
   next_poll_time_ = BootTime::max();
   const Readiness readiness = !is_ready || reception_ == Reception::kFailed ? Readiness::kUnready

@@ -9,6 +9,7 @@ namespace zanmere {
 ///
 /// A busy router sends fast heartbeats to its siblings, and they report its silence to every peer.
 /// So a failure is detected in milliseconds even by peers that send too little to watch it closely.
+/// Probes use the corrected clock, so that peers hear a router withdraw when its own clock steps.
 class PeerMonitor {
  public:
   /// All methods but `get_failover_count` are for the thread with `thread_index`.
@@ -25,7 +26,7 @@ class PeerMonitor {
 
   /// Writes the probes that are due, and returns when to poll again. The caller must have passed
   /// every probe received before `now` to `accept_probe`.
-  BootTime poll_sessions(const ForwardingTable& table, bool is_ready, Instant now,
+  BootTime poll_sessions(const ForwardingSnapshot& snapshot, bool is_ready, Instant now,
                          DatagramWriter& writer);
 
   /// Returns how often flows have moved away from a router that failed.

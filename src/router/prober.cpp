@@ -73,8 +73,8 @@ void Prober::run_loop(const std::stop_token& stop_token) {
       }
       sample_traffic(*snapshot.table, now.boot);
       const bool is_ready = get_unready_reason(snapshot, now).empty();
-      next_poll_time = std::min(monitor_.poll_sessions(*snapshot.table, is_ready, now, sender_),
-                                next_sample_time_);
+      next_poll_time =
+          std::min(monitor_.poll_sessions(snapshot, is_ready, now, sender_), next_sample_time_);
       const bool is_other_queue_paused = now.boot < next_other_batch_time_;
       descriptors[1].events = is_other_queue_paused ? 0 : POLLIN;
       if (is_other_queue_paused) next_poll_time = std::min(next_poll_time, next_other_batch_time_);

@@ -25,6 +25,7 @@ class PeerMonitorTest : public testing::Test {
     bool is_ready = true;
     bool is_receiving = true;
     bool has_traffic = true;
+    Duration clock_error{};
     std::uint64_t forwarded_count = 0;
     std::vector<Bytes> received;
   };
@@ -70,7 +71,7 @@ class PeerMonitorTest : public testing::Test {
   }
 
   void run_node(Node& node, DatagramWriter& network) const {
-    const Instant now = make_instant(elapsed);
+    const Instant now = make_instant(elapsed, node.clock_error);
     const ForwardingSnapshot& snapshot = node.router.snapshot;
     for (const Bytes& datagram : std::exchange(node.received, {})) {
       EXPECT_EQ(node.monitor.accept_probe(snapshot, datagram, now), std::nullopt);
@@ -78,7 +79,7 @@ class PeerMonitorTest : public testing::Test {
     if (elapsed % kHeartbeatRenewalInterval == 0s) {
       PeerMonitor::sample_traffic(*snapshot.table, node.forwarded_count, now.boot);
     }
-    node.monitor.poll_sessions(*snapshot.table, node.is_ready, now, network);
+    node.monitor.poll_sessions(snapshot, node.is_ready, now, network);
   }
 
   /// Returns the borders to which the router with `number` sends packets without holding them.
@@ -179,6 +180,19 @@ TEST_F(PeerMonitorTest, DrainMovesFlowsAtOnce) {
   nodes.at(5).is_ready = false;
   run_for(2 * kStep);
   EXPECT_EQ(list_next_hops(kAlice), (NextHops{4, 6}));
+}
+
+TEST_F(PeerMonitorTest, ClockStepMovesFlowsAtOnce) {
+  for (const Duration clock_error : {1min, -1min}) {
+    nodes.at(5).clock_error = clock_error;
+    nodes.at(5).is_ready = false;
+    run_for(2 * kStep);
+    EXPECT_EQ(list_next_hops(kAlice), (NextHops{4, 6}));
+    nodes.at(5).clock_error = {};
+    nodes.at(5).is_ready = true;
+    run_for(2 * kFailbackDelay);
+    EXPECT_EQ(list_next_hops(kAlice), (NextHops{4, 5, 6}));
+  }
 }
 
 TEST_F(PeerMonitorTest, PathFailureAffectsOnlyItsSender) {
