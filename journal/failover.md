@@ -135,6 +135,8 @@ Replacing the steering program takes 0.15 ms for 32 cookies and 0.8 ms for 512.
 - **A border that could send but not receive** lost 200 to 350 ms, which the history checker found.
   It went on announcing readiness, and reported both siblings, which moved their flows to it too. A
   router now reports only after it has heard some peer, and withdraws while it hears none.
+- **A border whose clock stepped** announced its withdrawal with the stepped time, which peers rejected.
+  It cost as much as a hang. Probes now use the reference time while the router's own is invalid.
 - **A failback delay of 1 s after every suspicion** unbalanced the borders. On six machines, the rate of
   a border in the 1.2 s before its failure ranged from 660 to 12,100 packets/s, where its share was
   about 6,500. With 100 ms after a short outage it ranged from 5,400 to 8,500, and the worst
