@@ -60,7 +60,7 @@ void run_input(ByteView input) {
       PeerMonitor monitor(1);
       MemoryWriter writer;
       std::ignore = monitor.accept_probe(router.snapshot, datagram, router.now);
-      monitor.poll_sessions(*router.snapshot.table, true, router.now, writer);
+      monitor.poll_sessions(router.snapshot, true, router.now, writer);
     } else {
       router.forward_datagrams((selector & kToInsidePort) != 0 ? Port::kInside : Port::kOutside,
                                {datagram});
