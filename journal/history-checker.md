@@ -25,23 +25,44 @@ fsync. Each replica gets a loop-mounted file system, which is shut down without 
 **A record is a directory of parts.** One pickle at the end was lost to one timeout. Each fault,
 membership and traffic process now writes its own file, and an exception becomes a finding.
 
-**Each border failure has to fit P2 by itself.** Rounds are 13 to 47 s apart, so a window has up to five
-border failures, and P2 covers one. The first rule allowed 0.01% per failure, which let a slow failover
-borrow from fast ones. One failure a minute would halve the coverage. Now a window counts its costliest
-failure and all loss outside failures. The summary also counts the windows that the plain sum takes over
-the limit, and the manual publishes that.
+**Each failover has to fit P2 by itself.** Rounds are 13 to 47 s apart, so a window has up to five border
+failures. The first rule allowed 0.01% per failure, which let a slow failover borrow from fast ones. One
+failure a minute would halve the coverage. Now a window counts its costliest failover and all other loss.
+
+That follows the failover budget, which gives a minute's whole 0.01% to one failure. It is weaker than the
+words of P2, which hold for any 60 s. So the summary also has the plain sum, the manual publishes it, and
+the README states the limit.
+
+## An audit of the checker
+
+| Defect | Change |
+|---|---|
+| All loss from before a lesser border failure until 10 s after its repair was excused: up to 47 s, also if only the end reached into the window | Only the seconds around the failure are |
+| That included flows that never cross the border, and non-member traffic | Only flows that enter or leave its alliance are |
+| `a94c461` gave a second of two failures to one of them. It was right that the second must not be excused twice, but the order of the record's files chose the owner, and one failure's loss could be split. | Failovers that overlap are not excused |
+| A member that joined during an outage was removed before its deadline: 26 of 351 joins were untested | Every third join is followed past the repair, and tested joins are counted. Following all would put every removal at the same offset from a repair. |
+| A new member's flow that passed once was never checked again | A later gap of over 1 s counts |
+
+The record of `95b9e38` on twelve machines has the same verdict under these rules, but its slowest join
+took 14.3 s and not the published 3.6 s. A border without control connections does not learn of a join,
+and drops that member's flows until its lease ends.
+
+Still unchecked: a member's addresses are spoofed only from its join on, reordering is counted but has no
+limit, and latency is not measured.
 
 ## The checker fails on broken builds
 
-Each row is 300 s with seed 2 at 2,000 packets/s per member, on `9969af3`. The four ran at once on a
-busy machine, so the P2 violations of the three broken builds are left out.
+Each row is 300 s with seed 2 at 2,000 packets/s per member. The four ran at once on 8 shared cores, so the
+P2 violations of the three broken builds are left out.
 
-| Build | Violations |
-|---|---|
-| Unchanged | None |
-| The tag comparison always succeeds | P1: 149,533 |
-| A router holds its lease for 150 s | P4: 2 members accepted up to 26 s after their removal |
-| `PRAGMA synchronous = OFF` | P3: 2,109. P4: 21. |
+| Build | Violations on `9969af3` | On `787b2de`, after the audit |
+|---|---|---|
+| Unchanged | None | P2: one failover lost 39 packets against a limit of 35 |
+| The tag comparison always succeeds | P1: 149,533 | P1: 159,914 |
+| A router holds its lease for 150 s | P4: 2, up to 26 s after a removal | P4: 5, up to 30 s |
+| `PRAGMA synchronous = OFF` | P3: 2,109. P4: 21. | P3: 1,702. P4: 22. |
+
+Those 39 packets were a single round of each of two senders. Alone on those cores, `94909c1` had no violation.
 
 The lease is the weakest of the three: only a removal in the first 15 s of a member's 35 s partition
 exposes it, and 30 minutes have about 15 such partitions.
@@ -60,8 +81,20 @@ P2 allows 6.
 | `533fa10` | 6 | 15 | 10,000 | 2,376 of 28 M | 120 | 1 |
 | `e09a090`, `1x2x3`, 2 workers, 800 ms skew | 1 | 25 | 180,000 | 22,280 of 738 M | 0 | 0 |
 | `e6742dc` | 12 | 15 | 15,000 | 2,638 of 42 M | 0 | 0 |
+| `95b9e38` | 1 | 30 | 180,000 | 0.0040% of 876 M | 0 | 0 |
+| `95b9e38` | 12 | 30 | 15,000 | 6,205 of 82 M | 4 | 0 |
+| `787b2de` | 1 | 30 | 180,000 | 22,016 of 747 M | 0 | 0 |
+| `787b2de` | 12 | 30 | 15,000 | 4,879 of 82 M | 0 | 0 |
+| `787b2de` | 6 | 30 | 15,000 | 8,907 of 82 M | 120 | 0 |
+| `94909c1` | 1 | 30 | 180,000 | 21,702 of 725 M | 0 | 0 |
+| `94909c1` | 12 | 30 | 15,000 | 4,806 of 82 M | 0 | 0 |
+| `94909c1` | 6 | 30 | 15,000 | 3,833 of 82 M | 0 | 0 |
 
-The final runs are in `docs/promises.md`. The violations had these causes:
+The last three are those of `docs/promises.md`. Their margin is small: on twelve machines, a border that was
+paused while its host stalled for 15 ms used 93% of a window's limit.
+
+Runs of `dee1b41` and `cd47a53` were stopped unchecked when the next commit replaced them. The violations
+had these causes:
 
 - **A border that sends but does not receive** kept announcing itself ready for 300 ms, and cost 45 to
   240 ms. No test had that fault. Since `2e027a9` it withdraws when it hears nobody, and costs 2 to 4 ms.
@@ -69,20 +102,51 @@ The final runs are in `docs/promises.md`. The violations had these causes:
   `send_failed` while a member's router was down. Since `dd9583a` only the prober's socket queues errors.
 - **A resumed member fills a shared link.** After a pause its router forwards its whole receive queue at
   once. On six machines each member shared a software tunnel with two borders, and bystanders lost up to
-  13 ms. The tunnel's drop counter grew on exactly the two hosts of those members. Dropping packets by
-  their age in the queue was considered and not built: a 1 s pause still makes a burst, and a shorter age
-  would turn scheduling delay into loss. On twelve machines, where no member shares a border's link, the
-  same seed at a higher rate broke nothing. The manual states the limit.
+  13 ms. The tunnel's drop counter grew on exactly the two hosts of those members. Since `dee1b41` the
+  backlog is paced.
 - **A throttled host.** The 3-core host that also ran the clients stalled for 13 ms in every 100 ms. One
   failover beside such a stall cost 7 ms. Another, of a border on that host before the liveness changes,
   cost 11 ms with no recorded stall, and its cause was not established.
+- **Slow detection under jitter** (`95b9e38`). A top-level border lost its outgoing datagrams, and its flows
+  moved after 13 to 23 ms: 276 packets, against limits of 268 to 274. Those windows counted 2.7 of 3.9
+  million packets, because members were down in them, while the failure hit the full rate. So the limit is
+  often 4.2 ms and not 6. The next section has the experiments.
+- **A stepped clock** (`787b2de`, 60 windows). The border dropped at once, but its announcement had the
+  wrong timestamp, so peers found it only by its silence. It carried half of the flows and lost 281
+  packets. Since `94909c1` probes use the corrected clock. Twelve steps then cost a median of 0.5 ms and
+  at most 1.0, against 1.8 and 3.4.
+- **The network** (`787b2de`, 60 windows). One host's incoming traffic was partly lost for 0.4 s: 3,875
+  packets, also of flows that cross no border. No drop counter of a socket or tunnel grew. The sum of the
+  hosts' sent minus received datagrams rose by about 3,700, and was level for the rest of the run.
 
-The final run on twelve machines failed P2 in 4 of 1,742 windows, all through one failure. A top-level
-border lost its outgoing datagrams, and its flows moved after 13 to 23 ms: 276 packets, against limits
-of 268 to 274. Those windows counted 2.7 of 3.9 million packets, because members were down in them, while
-the failure hit the full rate. The hosts stall for 5 to 10 ms, which can raise the jitter allowance
-between siblings to its 10 ms; the allowance in force was not recorded. The run was not repeated. The plain
-sum of all failures exceeded the limit in 484 windows there, and in 42 on one machine.
+## Failover designs on separate machines
+
+A script replaced the fault plan, under the checker's load of 15,000 packets/s per member. Each of the 12
+borders was paused, lost its incoming datagrams and lost its outgoing ones, 8 s apart. Each row is one run
+of 36 faults and 20 million packets. The hosts' stalls varied widely between runs.
+
+| Design | Machines | Loss per fault, median / worst | Reordered | Failovers counted |
+|---|---|---|---|---|
+| Move after at most 10 ms of allowance (`7be5c4d`) | 6 | 2.1 / 8.3 ms | 0.072% | 3,154 |
+| | 12 | 1.8 / 7.6 ms | 0.78% | 14,128 |
+| After at most 3 ms | 6 | 1.5 / 2.7 ms | 0.15% | 12,731 |
+| | 12 | 1.5 / 6.8 ms | 1.0% | 35,445 |
+| Hold packets (`dee1b41`) | 6 | 1.7 / 6.1 ms | 0.048% | 2,440 |
+| | 12 | 1.5 / 4.3 ms | 0.044% | 2,015 |
+| Hold, with equal heartbeat rates and later suspicion (`787b2de`) | 6 others | 1.4 / 3.8 ms | 0.026% | 451 |
+| | 12 | 1.4 / 4.8 ms | 0.012% | 294 |
+
+The 3.8 ms leaves out 2,094 packets that the network lost in the second after one failover, with the same
+signs as above. With them it is 34 ms.
+
+The guess that the allowance caused the worst cases was half right. A lower one does shorten the median.
+But the three faults above 6.5 ms lasted only 5 to 16 ms, and hit a border that carried 83% to 93% of the
+flows, probably after false failovers of its siblings. The worst case of the last design was a border that
+could not receive, while two border hosts stalled for 5 to 11 ms in every 100 ms. In a window with a member
+down, it would have exceeded P2.
+
+The same script paused each member for 8, 3 and 1 s on six machines. With `7be5c4d` the other members lost
+2,628 packets, up to 24 ms per pause and none after 1 s. With `dee1b41` and `787b2de` they lost none.
 
 ## What went wrong
 
@@ -107,6 +171,9 @@ sum of all failures exceeded the limit in 484 windows there, and in 42 on one ma
   the default 30 s, and the record was discarded. Injected outages last up to 35 s, so that read now
   waits 90 s.
 - The second trial of the broken lease found no late removal. The senders of all temporary members were
-  threads of one process, and fell minutes behind. In two of the runs above, only 56 of 296 and 50 of 299
-  removals had been tested just after their deadline, so that table says little about removals. Each
-  temporary member now has a process, and the checker counts the tested removals. The final runs have that.
+  threads of one process, and fell minutes behind. In two of the early runs, only 56 of 296 and 50 of 299
+  removals had been tested just after their deadline, so those runs say little about removals. Each
+  temporary member now has a process, and the checker counts the tested removals.
+- One experiment lost 28% of its packets as `unknown_seed`. It had reused the previous lab's keys and ports,
+  and its first routers fetched that lab's state from replicas that had not stopped yet. Every run now has
+  new keys.
