@@ -49,6 +49,31 @@ The header now names the receiver's alliance. Before, a border whose two allianc
 same identifier computed a second MAC for each such datagram. The benchmark's identifiers happen not
 to collide, so it never showed.
 
+## The cost of holding packets and pacing a backlog
+
+Commit dee1b41 lets workers hold packets for a late peer, and makes a member's inside socket record
+arrival times. Median and range of 4 alternating quick runs on a quiet host, with two searches per run
+for `plain`:
+
+| Measurement | Before (7be5c4d) | After (6599aed) |
+|---|---|---|
+| `imix` ingress, Mpps | 3.18 (2.75 to 3.47) | 3.36 (2.93 to 3.52) |
+| `imix` border | 2.99 (2.93 to 3.39) | 3.32 (2.26 to 3.60) |
+| `imix` egress | 2.90 (2.53 to 3.15) | 2.95 (2.46 to 3.48) |
+| `plain` ingress, 1 worker | 0.189 (0.156 to 0.203) | 0.165 (0.148 to 0.185) |
+| Tag, replace and verify with bundles, ns | 60, 66, 63 | 60, 68, 64 |
+| The same without bundles | 76, 107, 84 | 81, 107, 88 |
+
+Only verifying without bundles has disjoint ranges, 82 to 85 ns against 87 to 92; the published runs of
+cd47a53 then gave 83. We suspected that the arrival times cost `plain` 13%. Fourteen saturated 1 s trials
+of each version, in the order ABBA, did not confirm that: 0.157 Mpps (0.149 to 0.186) before and 0.165
+(0.142 to 0.196) after. Both drifted together by a quarter within a minute, so runs that alternate
+every 40 s cannot resolve such a difference.
+
+The medians of six 22 s `imix` runs went from 2.90, 2.37 and 2.49 Mpps (ingress, border, egress) to
+2.89, 2.67 and 2.45. The baseline's rose by 7 to 17%, which moved egress from 77 to 106 ns added, past
+its target. These two series did not alternate, so they do not separate the code from the host.
+
 ## Wrong guesses and rejected options
 
 - We expected the out-of-order window to overlap the cache misses of a level-by-level search. Only
