@@ -72,7 +72,9 @@ every 40 s cannot resolve such a difference.
 
 The medians of six 22 s `imix` runs went from 2.90, 2.37 and 2.49 Mpps (ingress, border, egress) to
 2.89, 2.67 and 2.45. The baseline's rose by 7 to 17%, which moved egress from 77 to 106 ns added, past
-its target. These two series did not alternate, so they do not separate the code from the host.
+its target. These two series did not alternate, so they do not separate the code from the host. Thirty
+saturated 1 s trials of each version, in the order ABBA, do: egress delivered 3.32 Mpps (2.68 to 4.17) on
+7be5c4d and 3.31 (2.75 to 4.06) on 94909c1.
 
 ## Wrong guesses and rejected options
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks the format and runs the linters. Arguments restrict clang-tidy to the given source files.
+# Checks the format and runs the linters. Arguments restrict clang-tidy to the given .cpp files.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

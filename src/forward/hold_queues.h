@@ -14,7 +14,7 @@ class HoldQueues {
   static constexpr std::size_t kMaxSize = 4 << 20;
 
   /// Takes concatenated `packets`, of which the first was held at `start_time`. `peer` is null if
-  /// the table no longer has it. It may call `hold_packets`.
+  /// the table no longer has it. The consumer may call `hold_packets`.
   using Consumer = std::function<void(const Peer* peer, ByteView packets, BootTime start_time)>;
 
   /// Copies `packets` and returns true, if `peer` is late or earlier packets for it are held.
