@@ -46,7 +46,8 @@ function(add_module name)
 endfunction()
 
 # A module depends only on modules that precede it.
-set(MODULES net tag alliance forward io registry router lab cli)
+set(MODULES base net tag alliance ledger control path forward platform config service packet_io
+            registry router lab cli)
 foreach(module ${MODULES})
   add_subdirectory(src/${module})
 endforeach()

@@ -9,9 +9,9 @@
 #include <set>
 #include <unordered_map>
 
-#include "io/csv_table.h"
+#include "base/error.h"
+#include "config/csv_table.h"
 #include "lab/load/traffic.h"
-#include "net/error.h"
 
 namespace zanmere {
 namespace {

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "io/files.h"
 #include "net/range_set.h"
+#include "platform/files.h"
 
 namespace zanmere {
 

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "io/files.h"
 #include "lab/load/forked_process.h"
+#include "platform/files.h"
 
 namespace zanmere {
 

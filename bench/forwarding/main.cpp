@@ -5,7 +5,7 @@
 #include "cli/commands.h"
 #include "forwarding/cpu_layout.h"
 #include "forwarding/results.h"
-#include "io/random.h"
+#include "platform/random.h"
 
 namespace zanmere {
 namespace {

@@ -1,9 +1,9 @@
 #include "forwarding/peer_encapsulator.h"
 
-#include "io/clock.h"
-#include "io/random.h"
+#include "base/search.h"
 #include "net/ip_packet.h"
-#include "net/search.h"
+#include "platform/clock.h"
+#include "platform/random.h"
 #include "router/worker.h"
 
 namespace zanmere {

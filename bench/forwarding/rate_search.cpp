@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "io/clock.h"
+#include "platform/clock.h"
 
 namespace zanmere {
 namespace {

@@ -5,7 +5,7 @@
 #include "forwarding/cpu_layout.h"
 #include "forwarding/peer_encapsulator.h"
 #include "forwarding/untagged_router.h"
-#include "io/clock.h"
+#include "platform/clock.h"
 
 namespace zanmere {
 namespace {

@@ -1,6 +1,6 @@
 #include "forwarding/role_topology.h"
 
-#include "io/random.h"
+#include "platform/random.h"
 
 namespace zanmere {
 namespace {

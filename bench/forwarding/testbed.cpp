@@ -2,9 +2,9 @@
 
 #include <fmt/core.h>
 
-#include "io/clock.h"
-#include "io/random.h"
 #include "lab/load/forked_process.h"
+#include "platform/clock.h"
+#include "platform/random.h"
 
 namespace zanmere {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "io/clock.h"
+#include "platform/clock.h"
 
 namespace zanmere {
 namespace {

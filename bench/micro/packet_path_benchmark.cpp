@@ -5,8 +5,8 @@
 
 #include "forward/forwarder.h"
 #include "forwarding/peer_encapsulator.h"
-#include "io/clock.h"
-#include "io/random.h"
+#include "platform/clock.h"
+#include "platform/random.h"
 
 namespace zanmere {
 namespace {

@@ -7,8 +7,8 @@
 #include <map>
 #include <random>
 
-#include "io/members_file.h"
-#include "net/error.h"
+#include "base/error.h"
+#include "config/members_file.h"
 #include "support/range_tables.h"
 
 namespace zanmere {

@@ -14,10 +14,10 @@
 #include <type_traits>
 #include <variant>
 
-#include "net/bytes.h"
-#include "net/error.h"
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/time.h"
 #include "net/range_set.h"
-#include "net/time.h"
 
 // Maps plain structures to MessagePack. A structure is an array of its fields, and a variant is an
 // array of its index and value. A decoder ignores surplus trailing fields and leaves missing ones

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "net/time.h"
+#include "base/time.h"
 #include "tag/constants.h"
 
 namespace zanmere {

@@ -7,7 +7,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "alliance/codec.h"
-#include "alliance/transport.h"
+#include "alliance/state_limits.h"
 
 namespace zanmere {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cctype>
 
-#include "net/error.h"
-#include "net/search.h"
+#include "base/error.h"
+#include "base/search.h"
 
 namespace zanmere {
 

@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "alliance/transport.h"
-#include "net/error.h"
+#include "base/error.h"
 
 namespace zanmere {
 namespace {

@@ -6,6 +6,10 @@
 
 namespace zanmere {
 
+/// Limits on one encoded message, before and after `Transport::admit`.
+constexpr std::size_t kMaxUnadmittedMessageSize = std::size_t{4} << 10;
+constexpr std::size_t kMaxMessageSize = std::size_t{64} << 20;
+
 void check_limit(std::size_t count, std::size_t limit, std::string_view description);
 
 /// Requires distinct keys, names and endpoints, an administrator, and counts within their limits.

@@ -1,7 +1,7 @@
+#include "base/error.h"
 #include "cli/registry_group.h"
 #include "cli/registry_reports.h"
-#include "io/public_files.h"
-#include "net/error.h"
+#include "config/public_files.h"
 #include "registry/enrolment.h"
 
 namespace zanmere {

@@ -2,9 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "base/error.h"
 #include "cli/commands.h"
 #include "cli/registry_group.h"
-#include "net/error.h"
 
 namespace zanmere {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "io/http_client.h"
+#include "platform/http_client.h"
 #include "router/diagnosis.h"
 #include "router/router_config.h"
 

@@ -5,7 +5,7 @@
 
 #include "alliance/change.h"
 #include "cli/registry_session.h"
-#include "io/members_file.h"
+#include "config/members_file.h"
 
 // Commands that make the registry match a file: `member apply` and `prefix import`.
 

@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
+#include "base/error.h"
 #include "cli/commands.h"
-#include "io/identity.h"
-#include "io/public_files.h"
-#include "net/error.h"
+#include "config/identity.h"
+#include "config/public_files.h"
 
 namespace zanmere {
 namespace {

@@ -3,11 +3,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/search.h"
 #include "cli/command_line.h"
 #include "cli/output.h"
 #include "cli/registry_session.h"
-#include "io/identity.h"
-#include "net/search.h"
+#include "config/identity.h"
 #include "router/router_config.h"
 
 namespace zanmere {

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "alliance/editor.h"
+#include "base/error.h"
 #include "cli/command_line.h"
 #include "cli/lab_reports.h"
 #include "cli/output.h"
@@ -16,7 +16,7 @@
 #include "lab/processes.h"
 #include "lab/registries.h"
 #include "lab/status.h"
-#include "net/error.h"
+#include "ledger/editor.h"
 #include "router/router_config.h"
 
 namespace zanmere {

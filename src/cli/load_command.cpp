@@ -5,9 +5,9 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "io/random.h"
 #include "lab/load/lab_scenario.h"
 #include "lab/load/run.h"
+#include "platform/random.h"
 
 namespace zanmere {
 namespace {

@@ -1,9 +1,9 @@
+#include "base/error.h"
 #include "cli/command_line.h"
 #include "cli/difference.h"
 #include "cli/member_reports.h"
 #include "cli/registry_group.h"
-#include "io/public_files.h"
-#include "net/error.h"
+#include "config/public_files.h"
 #include "registry/enrolment.h"
 
 namespace zanmere {

@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/search.h"
 #include "cli/output.h"
-#include "net/search.h"
 
 namespace zanmere {
 namespace {

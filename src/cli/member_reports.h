@@ -1,6 +1,6 @@
 #pragma once
 
-#include "alliance/messages.h"
+#include "control/messages.h"
 
 // The output of `member list`, `prefix list` and `router list`.
 

@@ -3,10 +3,10 @@
 #include <csignal>
 #include <thread>
 
+#include "base/error.h"
 #include "cli/command_line.h"
-#include "io/clock.h"
-#include "io/file_descriptor.h"
-#include "net/error.h"
+#include "platform/clock.h"
+#include "platform/file_descriptor.h"
 #include "router/node_status.h"
 
 namespace zanmere {

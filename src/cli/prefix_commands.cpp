@@ -1,12 +1,12 @@
 #include <set>
 
+#include "base/error.h"
+#include "base/search.h"
 #include "cli/command_line.h"
 #include "cli/difference.h"
 #include "cli/member_reports.h"
 #include "cli/registry_group.h"
-#include "io/rpki_export.h"
-#include "net/error.h"
-#include "net/search.h"
+#include "config/rpki_export.h"
 
 namespace zanmere {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/registry_group.h"
 
-#include "net/error.h"
+#include "base/error.h"
 
 namespace zanmere {
 namespace {

@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
-#include "alliance/messages.h"
-#include "io/files.h"
+#include "control/messages.h"
+#include "platform/files.h"
 
 // The output of the commands that describe a registry itself.
 

@@ -3,12 +3,12 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/error.h"
 #include "cli/command_line.h"
 #include "cli/output.h"
-#include "io/clock.h"
-#include "io/identity.h"
-#include "io/public_files.h"
-#include "net/error.h"
+#include "config/identity.h"
+#include "config/public_files.h"
+#include "platform/clock.h"
 
 namespace zanmere {
 namespace {

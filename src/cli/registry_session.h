@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "io/files.h"
+#include "platform/files.h"
 #include "registry/client.h"
 
 namespace zanmere {

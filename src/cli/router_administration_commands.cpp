@@ -2,7 +2,7 @@
 #include "cli/key_rotation.h"
 #include "cli/member_reports.h"
 #include "cli/registry_group.h"
-#include "io/public_files.h"
+#include "config/public_files.h"
 
 namespace zanmere {
 namespace {

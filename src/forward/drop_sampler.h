@@ -4,9 +4,9 @@
 #include <mutex>
 #include <vector>
 
+#include "base/bytes.h"
+#include "base/time.h"
 #include "forward/drop_reason.h"
-#include "net/bytes.h"
-#include "net/time.h"
 
 namespace zanmere {
 

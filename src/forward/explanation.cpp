@@ -2,9 +2,9 @@
 
 #include <set>
 
+#include "base/error.h"
+#include "base/search.h"
 #include "forward/rules.h"
-#include "net/error.h"
-#include "net/search.h"
 
 namespace zanmere {
 namespace {

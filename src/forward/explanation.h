@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "net/address.h"
-#include "net/time.h"
 
 namespace zanmere {
 

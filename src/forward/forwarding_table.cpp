@@ -1,6 +1,6 @@
 #include "forward/forwarding_table.h"
 
-#include "net/search.h"
+#include "base/search.h"
 
 namespace zanmere {
 namespace {

@@ -11,9 +11,9 @@
 #include "alliance/signed_state.h"
 #include "forward/channel.h"
 #include "forward/counter.h"
-#include "forward/liveness.h"
 #include "net/ip_packet.h"
 #include "net/range_table.h"
+#include "path/liveness.h"
 
 namespace zanmere {
 

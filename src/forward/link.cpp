@@ -1,6 +1,6 @@
 #include "forward/link.h"
 
-#include "net/search.h"
+#include "base/search.h"
 
 namespace zanmere {
 namespace {

@@ -5,8 +5,8 @@
 #include <variant>
 #include <vector>
 
+#include "base/bytes.h"
 #include "forward/batch_queues.h"
-#include "net/bytes.h"
 #include "net/datagram_writer.h"
 
 // A kernel traversal costs as much as 100 tags, and GSO shares one only among datagrams of one size

@@ -1,14 +1,14 @@
 #include "lab/attachment.h"
 
-#include "io/identity.h"
+#include "base/error.h"
+#include "base/search.h"
+#include "config/identity.h"
 #include "lab/delegation.h"
 #include "lab/directory_lock.h"
 #include "lab/placement.h"
 #include "lab/processes.h"
 #include "lab/provisioning.h"
 #include "lab/resources.h"
-#include "net/error.h"
-#include "net/search.h"
 #include "registry/enrolment.h"
 
 namespace zanmere {

@@ -2,8 +2,8 @@
 
 #include <string>
 
+#include "base/time.h"
 #include "lab/manifest.h"
-#include "net/time.h"
 
 // Both functions throw `InputError` for a refusal and `IncompleteError` after `timeout`.
 

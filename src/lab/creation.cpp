@@ -1,7 +1,7 @@
 #include "lab/creation.h"
 
 #include "alliance/codec.h"
-#include "io/identity.h"
+#include "config/identity.h"
 #include "lab/directory_lock.h"
 #include "lab/placement.h"
 #include "lab/provisioning.h"

@@ -4,8 +4,8 @@
 #include <set>
 #include <thread>
 
+#include "base/error.h"
 #include "lab/topology.h"
-#include "net/error.h"
 
 namespace zanmere {
 namespace {

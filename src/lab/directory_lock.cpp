@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include "net/error.h"
+#include "base/error.h"
 
 namespace zanmere {
 

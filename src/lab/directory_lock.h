@@ -1,7 +1,7 @@
 #pragma once
 
-#include "io/file_descriptor.h"
 #include "lab/manifest.h"
+#include "platform/file_descriptor.h"
 
 namespace zanmere {
 

@@ -1,12 +1,12 @@
 #include "lab/join.h"
 
+#include "base/error.h"
+#include "base/search.h"
 #include "lab/delegation.h"
 #include "lab/directory_lock.h"
 #include "lab/placement.h"
 #include "lab/processes.h"
 #include "lab/provisioning.h"
-#include "net/error.h"
-#include "net/search.h"
 
 namespace zanmere {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "base/time.h"
 #include "lab/manifest.h"
 #include "lab/topology.h"
-#include "net/time.h"
 
 namespace zanmere {
 

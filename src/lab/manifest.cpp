@@ -4,7 +4,7 @@
 #include <array>
 
 #include "alliance/codec.h"
-#include "net/search.h"
+#include "base/search.h"
 
 namespace zanmere {
 namespace {

@@ -5,8 +5,8 @@
 #include <string_view>
 #include <vector>
 
-#include "io/files.h"
 #include "net/address.h"
+#include "platform/files.h"
 #include "tag/keys.h"
 
 // The inventory of a lab. Append new fields only (see alliance/codec.h).

@@ -6,9 +6,9 @@
 
 #include <algorithm>
 
-#include "io/tun_queue.h"
+#include "base/search.h"
 #include "net/range_set.h"
-#include "net/search.h"
+#include "packet_io/tun/tun_queue.h"
 
 namespace zanmere {
 namespace {

@@ -7,8 +7,8 @@
 #include <sstream>
 
 #include "alliance/state.h"
-#include "io/random.h"
-#include "io/udp_socket.h"
+#include "packet_io/udp/udp_socket.h"
+#include "platform/random.h"
 
 namespace zanmere {
 namespace {

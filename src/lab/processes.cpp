@@ -13,11 +13,11 @@ extern "C" {  // The header of glibc 2.36 lacks this declaration.
 #include <sys/pidfd.h>
 }
 
-#include "io/clock.h"
-#include "io/file_descriptor.h"
+#include "base/error.h"
 #include "lab/member_namespace.h"
 #include "lab/resources.h"
-#include "net/error.h"
+#include "platform/clock.h"
+#include "platform/file_descriptor.h"
 
 namespace zanmere {
 namespace {

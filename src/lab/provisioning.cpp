@@ -1,6 +1,6 @@
 #include "lab/provisioning.h"
 
-#include "io/public_files.h"
+#include "config/public_files.h"
 #include "lab/member_namespace.h"
 #include "lab/parallel.h"
 #include "registry/enrolment.h"

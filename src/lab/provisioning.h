@@ -5,7 +5,7 @@
 #include <string>
 
 #include "alliance/state.h"
-#include "io/identity.h"
+#include "config/identity.h"
 #include "lab/manifest.h"
 #include "lab/topology.h"
 

@@ -1,10 +1,10 @@
 #include "lab/registries.h"
 
-#include "io/clock.h"
-#include "io/identity.h"
-#include "io/public_files.h"
+#include "base/error.h"
+#include "config/identity.h"
+#include "config/public_files.h"
 #include "lab/topology.h"
-#include "net/error.h"
+#include "platform/clock.h"
 
 namespace zanmere {
 

@@ -9,7 +9,7 @@
 #include <cmath>
 #include <map>
 
-#include "net/error.h"
+#include "base/error.h"
 
 namespace zanmere {
 namespace {

@@ -5,14 +5,14 @@
 #include <set>
 #include <thread>
 
-#include "io/clock.h"
-#include "io/http_client.h"
+#include "base/error.h"
+#include "base/search.h"
 #include "lab/parallel.h"
 #include "lab/processes.h"
 #include "lab/registries.h"
 #include "lab/topology.h"
-#include "net/error.h"
-#include "net/search.h"
+#include "platform/clock.h"
+#include "platform/http_client.h"
 #include "router/state_cache.h"
 
 namespace zanmere {

@@ -6,7 +6,7 @@
 #include <optional>
 #include <regex>
 
-#include "net/error.h"
+#include "base/error.h"
 
 namespace zanmere {
 namespace {

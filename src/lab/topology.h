@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "io/members_file.h"
+#include "config/members_file.h"
 #include "net/range_set.h"
 
 namespace zanmere {

@@ -1,1 +1,1 @@
-add_module(net Boost::headers fmt::fmt)
+add_module(net zanmere_base)

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <array>
 
-#include "net/decimal.h"
-#include "net/error.h"
+#include "base/decimal.h"
+#include "base/error.h"
 
 namespace zanmere {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "net/bytes.h"
+#include "base/bytes.h"
 
 // The Internet checksum (RFC 1071) is the complement of these sums, which are in host byte order.
 

@@ -4,8 +4,8 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "base/bytes.h"
 #include "net/address.h"
-#include "net/bytes.h"
 
 // Inline, because each function runs once per packet.
 

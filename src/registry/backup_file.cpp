@@ -1,6 +1,6 @@
 #include "registry/backup_file.h"
 
-#include "net/error.h"
+#include "base/error.h"
 
 namespace zanmere {
 

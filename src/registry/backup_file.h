@@ -1,7 +1,7 @@
 #pragma once
 
-#include "alliance/ledger.h"
-#include "io/files.h"
+#include "ledger/ledger.h"
+#include "platform/files.h"
 
 // A backup is a SHA-256 digest followed by the versioned ledger that it covers. It holds no secret.
 

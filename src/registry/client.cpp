@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "io/random.h"
-#include "io/tls_transport.h"
-#include "net/search.h"
+#include "base/search.h"
+#include "platform/random.h"
+#include "platform/tls_transport.h"
 
 namespace zanmere {
 namespace {

@@ -4,7 +4,7 @@
 #include <stdexcept>
 #include <string>
 
-#include "alliance/messages.h"
+#include "control/messages.h"
 
 namespace zanmere {
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "io/clock.h"
-#include "io/public_files.h"
-#include "io/random.h"
+#include "config/public_files.h"
+#include "platform/clock.h"
+#include "platform/random.h"
 #include "registry/consensus/sqlite_log_store.h"
 
 namespace zanmere {

@@ -3,8 +3,8 @@
 #include <string>
 #include <vector>
 
-#include "alliance/ledger.h"
-#include "io/files.h"
+#include "ledger/ledger.h"
+#include "platform/files.h"
 
 // The offline steps that bring an alliance into being, for operators and the lab alike.
 

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "alliance/lease.h"
-#include "alliance/ownership.h"
+#include "ledger/ownership.h"
 
 namespace zanmere {
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "alliance/subscription.h"
+#include "control/subscription.h"
 #include "registry/replica_context.h"
 
 namespace zanmere {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "io/tls_transport.h"
+#include "platform/tls_transport.h"
 
 namespace zanmere {
 namespace {

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "alliance/messages.h"
+#include "control/messages.h"
 
 namespace zanmere {
 

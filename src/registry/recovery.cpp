@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <map>
 
-#include "alliance/editor.h"
-#include "net/error.h"
-#include "net/search.h"
+#include "base/error.h"
+#include "base/search.h"
+#include "ledger/editor.h"
 #include "registry/query.h"
 
 namespace zanmere {

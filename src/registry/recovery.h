@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "alliance/ledger.h"
 #include "alliance/signed_state.h"
+#include "ledger/ledger.h"
 
 namespace zanmere {
 

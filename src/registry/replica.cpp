@@ -2,8 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "net/error.h"
-#include "net/search.h"
+#include "base/error.h"
+#include "base/search.h"
 
 namespace zanmere {
 namespace {

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string>
 
-#include "alliance/client_table.h"
+#include "control/client_table.h"
 #include "registry/replica_mesh.h"
 #include "registry/request_service.h"
 #include "registry/watch_service.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/node_config.h"
+#include "config/node_config.h"
 
 namespace zanmere {
 

@@ -4,9 +4,10 @@
 #include <optional>
 
 #include "alliance/access.h"
-#include "alliance/command.h"
-#include "alliance/progress.h"
-#include "alliance/transport.h"
+#include "control/messages.h"
+#include "control/transport.h"
+#include "ledger/command.h"
+#include "ledger/progress.h"
 #include "registry/consensus/consensus.h"
 
 namespace zanmere {

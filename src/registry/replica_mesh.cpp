@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "net/error.h"
-#include "net/search.h"
+#include "base/error.h"
+#include "base/search.h"
 
 namespace zanmere {
 namespace {

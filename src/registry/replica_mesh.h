@@ -3,8 +3,8 @@
 #include <array>
 #include <optional>
 
-#include "alliance/messages.h"
-#include "alliance/transport.h"
+#include "control/messages.h"
+#include "control/transport.h"
 #include "registry/consensus/consensus.h"
 
 namespace zanmere {

@@ -1,14 +1,14 @@
 #include "registry/replica_service.h"
 
-#include "io/clock.h"
-#include "io/log.h"
-#include "io/node_metrics.h"
-#include "io/public_files.h"
-#include "io/random.h"
-#include "io/service.h"
+#include "config/public_files.h"
+#include "platform/clock.h"
+#include "platform/log.h"
+#include "platform/random.h"
 #include "registry/consensus/sqlite_log_store.h"
 #include "registry/replica.h"
 #include "registry/replica_config.h"
+#include "service/node_metrics.h"
+#include "service/service.h"
 
 namespace zanmere {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "alliance/ownership.h"
-#include "net/error.h"
+#include "base/error.h"
+#include "ledger/ownership.h"
 
 namespace zanmere {
 namespace {

@@ -1,6 +1,6 @@
 #include "registry/watch_service.h"
 
-#include "net/error.h"
+#include "base/error.h"
 
 namespace zanmere {
 

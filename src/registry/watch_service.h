@@ -3,9 +3,9 @@
 #include <map>
 #include <optional>
 
-#include "alliance/progress_tracker.h"
-#include "alliance/rate_limiter.h"
-#include "alliance/state_publisher.h"
+#include "base/rate_limiter.h"
+#include "control/state_publisher.h"
+#include "ledger/progress_tracker.h"
 #include "registry/replica_context.h"
 
 namespace zanmere {

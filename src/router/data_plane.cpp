@@ -1,7 +1,7 @@
 #include "router/data_plane.h"
 
-#include "io/clock.h"
-#include "io/random.h"
+#include "platform/clock.h"
+#include "platform/random.h"
 #include "router/prober.h"
 
 namespace zanmere {

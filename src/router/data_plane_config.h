@@ -4,8 +4,8 @@
 #include <variant>
 #include <vector>
 
-#include "io/tun_queue.h"
 #include "net/address.h"
+#include "packet_io/tun/tun_queue.h"
 #include "tag/keys.h"
 
 namespace zanmere {

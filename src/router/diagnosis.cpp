@@ -6,7 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "io/pcapng.h"
+#include "platform/pcapng.h"
 
 namespace zanmere {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <string_view>
 
-#include "io/files.h"
-#include "io/http.h"
+#include "platform/files.h"
+#include "platform/http.h"
 #include "router/router_status.h"
 
 // A router answers diagnostic HTTP requests on a Unix socket that only its own user can open.

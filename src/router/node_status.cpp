@@ -3,11 +3,11 @@
 #include <charconv>
 #include <sstream>
 
-#include "io/http_client.h"
-#include "io/service.h"
+#include "platform/http_client.h"
 #include "registry/replica_service.h"
 #include "router/diagnosis.h"
 #include "router/router_status.h"
+#include "service/service.h"
 
 namespace zanmere {
 namespace {

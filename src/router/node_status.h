@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "alliance/state.h"
-#include "io/files.h"
-#include "net/time.h"
+#include "base/time.h"
+#include "platform/files.h"
 
 namespace zanmere {
 

@@ -3,8 +3,8 @@
 #include <poll.h>
 #include <pthread.h>
 
-#include "io/clock.h"
-#include "io/log.h"
+#include "platform/clock.h"
+#include "platform/log.h"
 
 namespace zanmere {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "io/node_config.h"
+#include "config/node_config.h"
 #include "router/data_plane_config.h"
 
 namespace zanmere {

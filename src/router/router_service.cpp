@@ -1,14 +1,14 @@
 #include "router/router_service.h"
 
-#include "io/clock.h"
-#include "io/http_server.h"
-#include "io/public_files.h"
-#include "io/random.h"
-#include "io/service.h"
+#include "config/public_files.h"
+#include "platform/clock.h"
+#include "platform/http_server.h"
+#include "platform/random.h"
 #include "router/diagnosis.h"
 #include "router/router_config.h"
 #include "router/router_status.h"
 #include "router/state_installer.h"
+#include "service/service.h"
 
 namespace zanmere {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/files.h"
+#include "platform/files.h"
 
 namespace zanmere {
 

@@ -1,6 +1,6 @@
 #include "router/router_sockets.h"
 
-#include "io/udp_socket.h"
+#include "packet_io/udp/udp_socket.h"
 #include "router/steering.h"
 
 namespace zanmere {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "io/node_metrics.h"
-#include "io/service.h"
-#include "net/search.h"
+#include "base/search.h"
+#include "service/node_metrics.h"
+#include "service/service.h"
 
 namespace zanmere {
 namespace {

@@ -3,8 +3,8 @@
 #include <string>
 #include <vector>
 
-#include "alliance/router_agent.h"
-#include "io/metrics.h"
+#include "control/router_agent.h"
+#include "platform/metrics.h"
 #include "router/data_plane.h"
 
 namespace zanmere {

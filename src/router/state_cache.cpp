@@ -3,8 +3,8 @@
 #include <fstream>
 #include <functional>
 
-#include "io/log.h"
-#include "net/error.h"
+#include "base/error.h"
+#include "platform/log.h"
 
 namespace zanmere {
 

@@ -7,8 +7,8 @@
 
 #include "alliance/lease.h"
 #include "alliance/signed_state.h"
-#include "io/files.h"
-#include "net/time.h"
+#include "base/time.h"
+#include "platform/files.h"
 
 namespace zanmere {
 

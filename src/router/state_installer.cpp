@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "net/search.h"
+#include "base/search.h"
 
 namespace zanmere {
 

@@ -2,10 +2,10 @@
 
 #include <map>
 
-#include "alliance/router_agent.h"
-#include "io/identity.h"
-#include "io/log.h"
-#include "io/node_config.h"
+#include "config/identity.h"
+#include "config/node_config.h"
+#include "control/router_agent.h"
+#include "platform/log.h"
 #include "router/data_plane.h"
 #include "router/state_cache.h"
 

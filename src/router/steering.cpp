@@ -1,8 +1,8 @@
 #include "router/steering.h"
 
-#include "forward/liveness.h"
-#include "io/udp_socket.h"
 #include "net/ip_packet.h"
+#include "packet_io/udp/udp_socket.h"
+#include "path/liveness.h"
 
 namespace zanmere {
 

@@ -3,11 +3,11 @@
 #include <functional>
 #include <thread>
 
-#include "forward/backlog_pacer.h"
 #include "forward/forwarder.h"
-#include "io/notifier.h"
-#include "io/udp_receiver.h"
-#include "io/udp_sender.h"
+#include "packet_io/udp/udp_receiver.h"
+#include "packet_io/udp/udp_sender.h"
+#include "path/backlog_pacer.h"
+#include "platform/notifier.h"
 #include "router/router_sockets.h"
 
 namespace zanmere {

@@ -3,7 +3,7 @@
 #include <boost/endian/arithmetic.hpp>
 #include <cstring>
 
-#include "net/time.h"
+#include "base/time.h"
 #include "tag/mac.h"
 
 namespace zanmere {

@@ -4,7 +4,7 @@
 #include <openssl/evp.h>
 #include <openssl/sha.h>
 
-#include "net/error.h"
+#include "base/error.h"
 #include "tag/openssl.h"
 
 namespace zanmere {

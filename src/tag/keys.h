@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "net/bytes.h"
+#include "base/bytes.h"
 
 namespace zanmere {
 

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <span>
 
-#include "net/bytes.h"
+#include "base/bytes.h"
 
 namespace zanmere {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "net/error.h"
+#include "base/error.h"
 #include "tag/mac_backend.h"
 #include "tag/openssl.h"
 

@@ -6,7 +6,7 @@
 #include <boost/endian/conversion.hpp>
 #include <string>
 
-#include "net/error.h"
+#include "base/error.h"
 
 namespace zanmere {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "net/time.h"
+#include "base/time.h"
 #include "tag/constants.h"
 #include "tag/keys.h"
 #include "tag/mac.h"

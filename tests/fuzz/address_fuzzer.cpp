@@ -1,8 +1,8 @@
 // Addresses, prefixes and endpoints. The first byte selects the parser.
 
+#include "base/error.h"
 #include "fuzz/fuzzer.h"
 #include "net/address.h"
-#include "net/error.h"
 
 namespace zanmere::fuzz {
 

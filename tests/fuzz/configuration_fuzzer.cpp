@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "config/public_files.h"
 #include "fuzz/fuzzer.h"
-#include "io/public_files.h"
 #include "registry/replica_config.h"
 #include "router/router_config.h"
 

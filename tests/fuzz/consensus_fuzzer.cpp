@@ -1,7 +1,7 @@
 // Messages from both peers to a live replica, which can become follower, candidate and leader.
 
+#include "base/error.h"
 #include "fuzz/fuzzer.h"
-#include "net/error.h"
 #include "registry/consensus/consensus.h"
 #include "registry/consensus/peer_messages.h"
 #include "support/memory_log_store.h"

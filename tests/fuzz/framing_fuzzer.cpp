@@ -4,7 +4,7 @@
 #include <csignal>
 
 #include "fuzz/fuzzer.h"
-#include "io/tls_context.h"
+#include "platform/tls_context.h"
 #include "support/scripted_node.h"
 
 namespace zanmere::fuzz {

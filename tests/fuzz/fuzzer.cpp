@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "net/error.h"
+#include "base/error.h"
 
 namespace zanmere::fuzz {
 namespace {

@@ -3,8 +3,8 @@
 #include <initializer_list>
 #include <vector>
 
-#include "io/files.h"
-#include "net/bytes.h"
+#include "base/bytes.h"
+#include "platform/files.h"
 
 namespace zanmere::fuzz {
 

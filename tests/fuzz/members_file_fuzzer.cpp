@@ -1,6 +1,6 @@
+#include "base/error.h"
+#include "config/members_file.h"
 #include "fuzz/fuzzer.h"
-#include "io/members_file.h"
-#include "net/error.h"
 
 namespace zanmere::fuzz {
 

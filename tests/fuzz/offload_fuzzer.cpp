@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "fuzz/fuzzer.h"
-#include "net/error.h"
-#include "net/offload.h"
-#include "unit/net/offload_support.h"
+#include "packet_io/tun/offload.h"
+#include "unit/packet_io/offload_support.h"
 
 namespace zanmere::fuzz {
 namespace {

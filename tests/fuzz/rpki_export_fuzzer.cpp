@@ -1,5 +1,5 @@
+#include "config/rpki_export.h"
 #include "fuzz/fuzzer.h"
-#include "io/rpki_export.h"
 
 namespace zanmere::fuzz {
 

@@ -1,8 +1,8 @@
 // What nodes store: log entries, and the snapshots, backups and state files that a recovery reads.
 
+#include "base/error.h"
 #include "fuzz/example.h"
 #include "fuzz/fuzzer.h"
-#include "net/error.h"
 #include "registry/backup_file.h"
 
 namespace zanmere::fuzz {

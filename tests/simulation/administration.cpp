@@ -1,6 +1,6 @@
 #include "simulation/administration.h"
 
-#include "net/search.h"
+#include "base/search.h"
 
 namespace zanmere::simulation {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "alliance/messages.h"
+#include "control/messages.h"
 #include "simulation/host.h"
 
 namespace zanmere::simulation {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "alliance/ledger.h"
+#include "ledger/ledger.h"
 #include "simulation/scheduler.h"
 
 namespace zanmere::simulation {

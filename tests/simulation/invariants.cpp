@@ -1,6 +1,6 @@
 #include "simulation/invariants.h"
 
-#include "net/search.h"
+#include "base/search.h"
 
 namespace zanmere::simulation {
 namespace {

@@ -4,7 +4,7 @@
 #include <list>
 #include <set>
 
-#include "alliance/transport.h"
+#include "control/transport.h"
 #include "simulation/scheduler.h"
 
 namespace zanmere::simulation {

@@ -1,6 +1,6 @@
 #include "simulation/router_host.h"
 
-#include "net/search.h"
+#include "base/search.h"
 #include "support/memory_writer.h"
 
 namespace zanmere::simulation {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "alliance/router_agent.h"
+#include "control/router_agent.h"
 #include "forward/forwarder.h"
 #include "simulation/alliance.h"
 

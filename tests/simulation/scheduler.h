@@ -8,7 +8,7 @@
 #include <stdexcept>
 #include <string_view>
 
-#include "net/time.h"
+#include "base/time.h"
 
 namespace zanmere::simulation {
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "net/error.h"
+#include "base/error.h"
 
 /// Expects `expression` to throw an `InputError` whose message contains `text`.
 #define EXPECT_INPUT_ERROR(expression, text)          \

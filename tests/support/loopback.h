@@ -8,9 +8,9 @@
 #include <future>
 #include <thread>
 
-#include "io/event_loop.h"
+#include "base/error.h"
 #include "net/address.h"
-#include "net/error.h"
+#include "platform/event_loop.h"
 
 namespace zanmere {
 

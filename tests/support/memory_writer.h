@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "net/bytes.h"
+#include "base/bytes.h"
 #include "net/datagram_writer.h"
 
 namespace zanmere {

@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "io/random.h"
-#include "io/tls_transport.h"
+#include "platform/random.h"
+#include "platform/tls_transport.h"
 #include "support/loopback.h"
 
 namespace zanmere {

@@ -3,7 +3,7 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "net/error.h"
+#include "base/error.h"
 
 namespace zanmere {
 

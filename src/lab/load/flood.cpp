@@ -1,10 +1,10 @@
 #include "lab/load/flood.h"
 
 #include "forward/channel.h"
-#include "io/clock.h"
-#include "io/random.h"
-#include "io/udp_sender.h"
 #include "lab/load/generator.h"
+#include "packet_io/udp/udp_sender.h"
+#include "platform/clock.h"
+#include "platform/random.h"
 
 namespace zanmere {
 namespace {

@@ -5,9 +5,9 @@
 #include <functional>
 #include <span>
 
-#include "io/file_descriptor.h"
-#include "net/bytes.h"
-#include "net/time.h"
+#include "base/bytes.h"
+#include "base/time.h"
+#include "platform/file_descriptor.h"
 
 namespace zanmere {
 

@@ -7,8 +7,8 @@
 #include <numeric>
 #include <thread>
 
-#include "io/clock.h"
-#include "io/udp_sender.h"
+#include "packet_io/udp/udp_sender.h"
+#include "platform/clock.h"
 
 namespace zanmere {
 namespace {

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <set>
 
-#include "io/identity.h"
+#include "base/error.h"
+#include "base/search.h"
+#include "config/identity.h"
 #include "lab/registries.h"
 #include "lab/topology.h"
-#include "net/error.h"
-#include "net/search.h"
 
 namespace zanmere {
 namespace {

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "net/time.h"
+#include "base/time.h"
 
 namespace zanmere {
 

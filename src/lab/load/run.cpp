@@ -4,12 +4,12 @@
 #include <thread>
 
 #include "alliance/codec.h"
-#include "io/clock.h"
+#include "base/error.h"
 #include "lab/load/flood.h"
 #include "lab/load/forked_process.h"
 #include "lab/load/generator.h"
 #include "lab/load/sink.h"
-#include "net/error.h"
+#include "platform/clock.h"
 
 namespace zanmere {
 namespace {

@@ -4,11 +4,11 @@
 
 #include <thread>
 
-#include "io/clock.h"
-#include "io/files.h"
-#include "io/udp_receiver.h"
-#include "io/udp_socket.h"
 #include "lab/load/checker.h"
+#include "packet_io/udp/udp_receiver.h"
+#include "packet_io/udp/udp_socket.h"
+#include "platform/clock.h"
+#include "platform/files.h"
 
 namespace zanmere {
 namespace {

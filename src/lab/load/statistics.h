@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "net/time.h"
+#include "base/time.h"
 
 namespace zanmere {
 

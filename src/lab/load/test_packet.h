@@ -6,9 +6,9 @@
 #include <span>
 #include <vector>
 
+#include "base/bytes.h"
+#include "base/time.h"
 #include "lab/load/traffic.h"
-#include "net/bytes.h"
-#include "net/time.h"
 
 namespace zanmere {
 

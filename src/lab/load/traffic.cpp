@@ -5,7 +5,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "net/error.h"
+#include "base/error.h"
 
 namespace zanmere {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bitset>
 
-#include "net/error.h"
+#include "base/error.h"
 #include "registry/consensus/raft_engine.h"
 #include "registry/consensus/restart_gate.h"
 

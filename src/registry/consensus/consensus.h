@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
-#include "net/bytes.h"
-#include "net/time.h"
+#include "base/bytes.h"
+#include "base/time.h"
 
 namespace zanmere {
 

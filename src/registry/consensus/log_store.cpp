@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "net/error.h"
+#include "base/error.h"
 
 namespace zanmere {
 

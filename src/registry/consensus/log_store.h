@@ -7,7 +7,7 @@
 #include <stdexcept>
 #include <vector>
 
-#include "net/bytes.h"
+#include "base/bytes.h"
 
 namespace zanmere {
 

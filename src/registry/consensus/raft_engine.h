@@ -3,7 +3,7 @@
 #include <utility>
 #include <vector>
 
-#include "net/time.h"
+#include "base/time.h"
 #include "registry/consensus/buffered_log.h"
 #include "registry/consensus/group.h"
 #include "registry/consensus/libraft.h"

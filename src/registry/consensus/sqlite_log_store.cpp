@@ -3,7 +3,7 @@
 #include <sqlite3.h>
 
 #include "alliance/codec.h"
-#include "io/files.h"
+#include "platform/files.h"
 #include "tag/keys.h"
 
 namespace zanmere {

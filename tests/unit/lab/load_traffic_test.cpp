@@ -3,9 +3,9 @@
 #include <map>
 #include <set>
 
+#include "base/error.h"
 #include "lab/load/pacer.h"
 #include "lab/load/traffic.h"
-#include "net/error.h"
 
 namespace zanmere {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "net/error.h"
+#include "base/error.h"
 
 namespace zanmere {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "net/error.h"
+#include "base/error.h"
 
 namespace zanmere {
 namespace {

@@ -6,7 +6,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "net/error.h"
+#include "base/error.h"
 #include "support/temporary_directory.h"
 
 namespace zanmere {

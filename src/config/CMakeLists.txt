@@ -1,0 +1,2 @@
+find_package(tomlplusplus REQUIRED)
+add_module(config zanmere_platform csv tomlplusplus::tomlplusplus)

@@ -1,0 +1,199 @@
+#include "config/csv_table.h"
+
+#include <csv.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <optional>
+
+#include "base/error.h"
+
+namespace zanmere {
+namespace {
+
+constexpr std::string_view kDelimiters = ",;\t|";
+constexpr std::size_t kMaxHeaderLine = 100;
+constexpr std::size_t kMaxLineSize = std::size_t{1} << 20;
+
+using Fields = std::vector<std::string>;
+
+/// Splits text at LF, CR or CRLF.
+class LineReader {
+ public:
+  explicit LineReader(std::string_view text) : text_(text) {}
+
+  [[nodiscard]] bool is_at_end() const { return text_.empty(); }
+  [[nodiscard]] std::size_t get_next_line_number() const { return next_line_number_; }
+
+  std::string_view read_line() {
+    const auto end =
+        std::ranges::find_if(text_, [](char byte) { return byte == '\n' || byte == '\r'; });
+    const std::string_view line(text_.begin(), end);
+    if (line.find('\0') != std::string_view::npos) {
+      throw InputError("the file is not UTF-8 text; save it as CSV in UTF-8");
+    }
+    if (line.size() > kMaxLineSize) throw InputError("the line exceeds {} bytes", kMaxLineSize);
+    text_.remove_prefix(line.size());
+    if (!text_.empty()) text_.remove_prefix(text_.starts_with("\r\n") ? 2 : 1);
+    ++next_line_number_;
+    return line;
+  }
+
+ private:
+  std::string_view text_;
+  std::size_t next_line_number_ = 1;
+};
+
+/// Feeds libcsv line by line, because it does not count lines itself.
+class RecordParser {
+ public:
+  enum class Status : std::uint8_t { kComplete, kInsideQuotes, kMalformed };
+
+  explicit RecordParser(char delimiter) {
+    csv_init(&parser_, CSV_STRICT | CSV_REPALL_NL);
+    csv_set_delim(&parser_, delimiter);
+  }
+  RecordParser(const RecordParser&) = delete;
+  RecordParser& operator=(const RecordParser&) = delete;
+  ~RecordParser() { csv_free(&parser_); }
+
+  Status parse_line(std::string_view line) {
+    if (status_ == Status::kComplete) fields_.clear();
+    status_ = Status::kInsideQuotes;
+    if (!parse_text(line) || !parse_text("\n")) status_ = Status::kMalformed;
+    return status_;
+  }
+
+  /// Returns the fields of the last complete record, without surrounding white space.
+  [[nodiscard]] const Fields& get_fields() const { return fields_; }
+
+ private:
+  bool parse_text(std::string_view text) {
+    return csv_parse(&parser_, text.data(), text.size(), add_field, end_record, this) ==
+           text.size();
+  }
+
+  static void add_field(void* data, std::size_t size, void* self) {
+    constexpr std::string_view kWhiteSpace = " \t\n";
+    std::string_view field(static_cast<const char*>(data), size);
+    field.remove_prefix(std::min(field.find_first_not_of(kWhiteSpace), size));
+    field = field.substr(0, field.find_last_not_of(kWhiteSpace) + 1);
+    static_cast<RecordParser*>(self)->fields_.emplace_back(field);
+  }
+
+  static void end_record(int /*terminator*/, void* self) {
+    static_cast<RecordParser*>(self)->status_ = Status::kComplete;
+  }
+
+  csv_parser parser_{};
+  Status status_ = Status::kComplete;
+  Fields fields_;
+};
+
+struct Header {
+  char delimiter;
+  Fields fields;
+  /// The index in `fields` of each requested column.
+  std::vector<std::size_t> indexes;
+};
+
+/// Makes "IP Prefix" and "ip_prefix" equal.
+std::string normalize_column_name(std::string_view name) {
+  std::string result;
+  for (const unsigned char byte : name) {
+    if (std::isalnum(byte)) result += static_cast<char>(std::tolower(byte));
+  }
+  return result;
+}
+
+std::optional<Header> match_header(std::string_view line, char delimiter,
+                                   const std::vector<std::string_view>& columns) {
+  RecordParser parser(delimiter);
+  if (parser.parse_line(line) != RecordParser::Status::kComplete) return std::nullopt;
+  Header header{delimiter, parser.get_fields()};
+  for (const std::string_view column : columns) {
+    const std::string name = normalize_column_name(column);
+    const auto match = std::ranges::find(header.fields, name, normalize_column_name);
+    if (match == header.fields.end()) return std::nullopt;
+    if (std::ranges::count(header.fields, name, normalize_column_name) > 1) {
+      throw InputError("the header has more than one column \"{}\"", column);
+    }
+    header.indexes.push_back(match - header.fields.begin());
+  }
+  return header;
+}
+
+Header find_header(LineReader& lines, const std::vector<std::string_view>& columns) {
+  if (lines.is_at_end()) throw InputError("the file is empty");
+  while (!lines.is_at_end() && lines.get_next_line_number() <= kMaxHeaderLine) {
+    const std::string_view line = lines.read_line();
+    for (const char delimiter : kDelimiters) {
+      if (auto header = match_header(line, delimiter, columns)) return std::move(*header);
+    }
+  }
+  throw InputError("expected a header with the columns \"{}\" in the first {} lines",
+                   fmt::join(columns, "\", \""), kMaxHeaderLine);
+}
+
+/// Parses the record that starts with `first_line`. A quoted field can continue in `lines`.
+const Fields& read_record(RecordParser& parser, std::string_view first_line, LineReader& lines) {
+  auto status = parser.parse_line(first_line);
+  while (status == RecordParser::Status::kInsideQuotes && !lines.is_at_end()) {
+    status = parser.parse_line(lines.read_line());
+  }
+  if (status != RecordParser::Status::kComplete) {
+    throw InputError("a quotation mark is misplaced or not closed");
+  }
+  return parser.get_fields();
+}
+
+void select_values(const Fields& fields, const Header& header,
+                   std::vector<std::string_view>& values) {
+  for (std::size_t index = header.fields.size(); index < fields.size(); ++index) {
+    if (fields[index].empty()) continue;
+    throw InputError("{} is in column {}, but the header has {} columns", quote_text(fields[index]),
+                     index + 1, header.fields.size());
+  }
+  values.clear();
+  for (const std::size_t index : header.indexes) {
+    if (index >= fields.size() || fields[index].empty()) {
+      throw InputError("column {} has no value", quote_text(header.fields[index]));
+    }
+    values.emplace_back(fields[index]);
+  }
+}
+
+}  // namespace
+
+void parse_csv_table(const Path& path, std::string_view text,
+                     const std::vector<std::string_view>& columns,
+                     const CsvRowHandler& handle_row) {
+  const bool has_final_line_break = text.ends_with('\n') || text.ends_with('\r');
+  LineReader lines(text);
+  std::size_t line_number = 1;
+  try {
+    const Header header = find_header(lines, columns);
+    // Free text in an unrequested first column could also start with '#'.
+    const bool allows_comments = std::ranges::min(header.indexes) == 0;
+    RecordParser parser(header.delimiter);
+    std::vector<std::string_view> values;
+    while (!lines.is_at_end()) {
+      line_number = lines.get_next_line_number();
+      const std::string_view line = lines.read_line();
+      if (allows_comments && line.starts_with('#')) continue;
+      const Fields& fields = read_record(parser, line, lines);
+      if (std::ranges::all_of(fields, &std::string::empty) || fields == header.fields) continue;
+      if (lines.is_at_end() && !has_final_line_break && fields.size() < header.fields.size()) {
+        throw InputError("the file is truncated: it ends in column {} of {}", fields.size(),
+                         header.fields.size());
+      }
+      select_values(fields, header, values);
+      handle_row(values, line_number);
+    }
+  } catch (const InputError& error) {
+    throw InputError("{}:{}: {}", path.string(), line_number, error.what());
+  }
+}
+
+}  // namespace zanmere

@@ -1,0 +1,1 @@
+add_module(control zanmere_ledger)

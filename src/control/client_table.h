@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "alliance/lease.h"
+#include "control/transport.h"
+
+namespace zanmere {
+
+/// The accepted connections of a control server, each with a `Session`. It closes those that fall
+/// silent.
+template <typename Session>
+class ClientTable {
+ public:
+  struct Client : Session {
+    PublicKey key{};
+    BootTime last_activity_time;
+  };
+
+  explicit ClientTable(Transport& transport) : transport_(transport) {}
+
+  Client& insert(ConnectionId connection, const PublicKey& key, BootTime now) {
+    return clients_[connection] = {{}, key, now};
+  }
+
+  [[nodiscard]] Client* find(ConnectionId connection) {
+    const auto entry = clients_.find(connection);
+    return entry == clients_.end() ? nullptr : &entry->second;
+  }
+
+  void close(ConnectionId connection) {
+    transport_.close(connection);
+    clients_.erase(connection);
+  }
+
+  /// Calls `serve(connection, client)` for each client. Closes those for which it returns false,
+  /// and those that have been idle for one lease.
+  template <typename Serve>
+  void serve_clients(BootTime now, Serve serve) {
+    for (auto entry = clients_.begin(); entry != clients_.end();) {
+      auto& [connection, client] = *entry++;
+      if (!serve(connection, client) || now > client.last_activity_time + kLeaseDuration)
+        close(connection);
+    }
+  }
+
+  [[nodiscard]] auto begin() { return clients_.begin(); }
+  [[nodiscard]] auto end() { return clients_.end(); }
+  [[nodiscard]] auto begin() const { return clients_.begin(); }
+  [[nodiscard]] auto end() const { return clients_.end(); }
+
+ private:
+  Transport& transport_;
+  std::map<ConnectionId, Client> clients_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,17 @@
+#include "control/messages.h"
+
+#include "alliance/codec.h"
+
+namespace zanmere {
+
+constexpr std::uint8_t kMessageFormatVersion = 1;
+
+Bytes encode_message(const Message& message) {
+  return encode_value(kMessageFormatVersion, message);
+}
+
+Message decode_message(ByteView bytes, std::size_t max_element_count) {
+  return decode_value<Message>(kMessageFormatVersion, bytes, max_element_count);
+}
+
+}  // namespace zanmere

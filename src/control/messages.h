@@ -1,0 +1,127 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "alliance/change.h"
+#include "alliance/signed_state.h"
+#include "ledger/command.h"
+#include "ledger/ledger.h"
+
+// The control protocol. Append new fields and alternatives only (see codec.h).
+
+namespace zanmere {
+
+/// First message of a router or child registry to a replica or witness, and a witness's answer to
+/// it. Whichever side has the newer state then sends `StateUpdate`s.
+struct Watch {
+  AllianceId alliance{};
+  /// The sender's state; zero if it has none.
+  Version version;
+  Digest digest{};
+};
+
+/// Leader to router: every revision up to `revision` is confirmed.
+struct Confirmation {
+  Revision revision = 0;
+};
+
+/// Answers `StateUpdate`, `Confirmation` and `Revocation`: the sender uses nothing older than
+/// `version`, and has seen the confirmation of `confirmed_revision` on this connection.
+struct Acknowledgement {
+  Version version;
+  Revision confirmed_revision = 0;
+  Digest digest{};
+};
+
+struct LeaseRequest {
+  std::uint64_t nonce = 0;
+};
+
+struct LeaseReply {
+  std::uint64_t nonce = 0;
+  WallTime time;
+  /// From the leader, the result of a linearizable read. From a witness, the revision that it
+  /// attests. Absent if the server can do neither and only reports its time.
+  std::optional<Version> version;
+};
+
+/// Leader to router: the router is not part of `version`.
+struct Revocation {
+  Version version;
+  /// False if only this router was revoked, and its participant remains.
+  bool is_participant_removed = false;
+};
+
+/// First message from one replica to another, repeated when the replica set changes.
+/// A follower also sends it to a child registry that may not have the state yet.
+struct ReplicaHello {
+  AllianceDescriptor descriptor;
+};
+
+struct ConsensusMessage {
+  Bytes payload;
+};
+
+/// Answers a `ChangeRequest` or `LedgerRequest` at a replica that does not lead, or no longer does.
+/// The change may still be saved: repeat it with the same idempotency key. A replica that stops
+/// leading also sends it to its watchers.
+struct Redirect {
+  /// The leader, if known. It may be a replacement that the client's descriptor lacks.
+  std::optional<ServerAddress> leader;
+  /// Why this replica cannot serve, such as the restart gate, a storage error or a rate limit.
+  std::string reason;
+};
+
+/// The server does not know the client's key. A replica that lags can be wrong about that.
+struct AccessDenied {
+  bool is_leader = false;
+};
+
+enum class ChangeStatus : std::uint8_t {
+  kRefused,   ///< Final. Nothing changed; `detail` is the cause.
+  kSaved,     ///< `detail` says what completion waits for. More replies follow.
+  kComplete,  ///< Final.
+  /// Final. This copy of the request exceeds the rate limit in `detail`. Another may be saved.
+  kThrottled,
+};
+
+struct ChangeReply {
+  ChangeStatus status = ChangeStatus::kRefused;
+  Revision revision = 0;
+  std::string detail;
+
+  bool operator==(const ChangeReply&) const = default;
+};
+
+/// Asks for a linearizable read. A connection has one `LedgerRequest` or `ChangeRequest` at a time.
+struct LedgerRequest {
+  /// Honoured for administrators of the whole alliance only.
+  bool include_audit_log = false;
+  /// If present, the reply's state has only these addresses (see `restrict_state`).
+  std::optional<RangeSet> address_scope;
+};
+
+struct RouterProgress {
+  std::string name;
+  Version version;
+};
+
+struct LedgerReply {
+  Ledger ledger;
+  /// The routers that are connected to the leader, with the state that each enforces.
+  std::vector<RouterProgress> routers;
+};
+
+using Message =
+    std::variant<Watch, StateUpdate, Confirmation, Acknowledgement, LeaseRequest, LeaseReply,
+                 Revocation, ChildReport, ReplicaHello, ConsensusMessage, Redirect, AccessDenied,
+                 ChangeRequest, ChangeReply, LedgerRequest, LedgerReply>;
+
+/// The versioned wire form of a message. Decoding throws `InputError`.
+[[nodiscard]] Bytes encode_message(const Message& message);
+[[nodiscard]] Message decode_message(ByteView bytes, std::size_t max_element_count = SIZE_MAX);
+
+}  // namespace zanmere

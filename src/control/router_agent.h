@@ -1,0 +1,46 @@
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "control/attachment.h"
+#include "control/client_table.h"
+
+namespace zanmere {
+
+/// A router's control logic: it follows the states of its one or two alliances, renews their
+/// leases, checks the wall clock and serves as a witness.
+class RouterAgent final : public ControlNode {
+ public:
+  /// Installs the stored states. `transport` and `enforcer` must outlive the agent.
+  RouterAgent(const PublicKey& signing_key, const std::vector<AttachmentConfig>& attachments,
+              Transport& transport, Enforcer& enforcer, std::uint64_t random_seed);
+
+  void handle_accept(ConnectionId connection, const PublicKey& key, Instant now) override;
+  void handle_message(ConnectionId connection, ByteView message, Instant now) override;
+  void handle_close(ConnectionId connection, Instant now) override;
+  BootTime poll(Instant now) override;
+
+  [[nodiscard]] std::vector<AttachmentStatus> get_status() const;
+
+ private:
+  struct WitnessSession {
+    /// Null until the client has sent `Watch`.
+    Attachment* attachment = nullptr;
+    StateFeed feed;
+  };
+  using WitnessClients = ClientTable<WitnessSession>;
+
+  void serve_as_witness(ConnectionId connection, WitnessClients::Client& client,
+                        const Message& message, Instant now);
+  void deny_access(ConnectionId connection);
+  void update_authorization(Instant now);
+
+  Transport& transport_;
+  Enforcer& enforcer_;
+  std::list<Attachment> attachments_;
+  WitnessClients clients_;
+  Authorization authorization_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,58 @@
+#include "control/state_publisher.h"
+
+#include "control/messages.h"
+
+namespace zanmere {
+
+constexpr std::size_t kHistoryLength = 16;
+
+void StateFeed::record_position(Version peer_version, const Digest& peer_digest) {
+  if (version > peer_version) return;
+  version = peer_version;
+  digest = peer_digest;
+}
+
+void StateFeed::record_acknowledgement(Version peer_version, const Digest& peer_digest) {
+  record_position(peer_version, peer_digest);
+  is_awaiting_acknowledgement = false;
+}
+
+StateCertificate StatePublisher::get_certificate() const {
+  return state_ ? state_->certificate : StateCertificate{};
+}
+
+void StatePublisher::set_state(SignedStatePointer state, bool keeps_history) {
+  if (keeps_history) history_.push_back(state);
+  if (history_.size() > kHistoryLength) history_.pop_front();
+  state_ = std::move(state);
+  updates_.clear();
+}
+
+const SignedState* StatePublisher::find_base(const StateFeed& feed) const {
+  const auto is_base = [&](const SignedStatePointer& state) {
+    return state && state->certificate.digest == feed.digest &&
+           state->certificate.version > feed.used_base_version;
+  };
+  if (is_base(feed.base)) return feed.base.get();
+  const auto match = std::ranges::find_if(history_, is_base);
+  return match != history_.end() ? match->get() : nullptr;
+}
+
+void StatePublisher::send_update(ConnectionId connection, StateFeed& feed) {
+  if (!state_ || !feed.version || feed.is_awaiting_acknowledgement) return;
+  if (std::max(*feed.version, feed.whole_state_version) < state_->certificate.version) {
+    const SignedState* base = find_base(feed);
+    Bytes& update = updates_[base != nullptr ? std::optional(feed.digest) : std::nullopt];
+    if (update.empty()) update = encode_message(make_update(*state_, base));
+    transport_.send(connection, update);
+    if (base != nullptr) {
+      feed.used_base_version = base->certificate.version;
+    } else {
+      feed.whole_state_version = state_->certificate.version;
+    }
+    feed.is_awaiting_acknowledgement = true;
+  }
+  feed.base = state_;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,329 @@
+#include "control/subscription.h"
+
+#include <algorithm>
+
+#include "alliance/lease.h"
+#include "base/error.h"
+#include "base/search.h"
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A leader that takes longer may have been replaced, and a slower reply is no use as a clock.
+constexpr Duration kSlowReplyTime = 1s;
+/// A client that waits for a reply repeats its `Watch` at this interval, so that the transport
+/// tests the path and the server does not close the connection as idle.
+constexpr Duration kKeepAliveInterval = 6s;
+/// How long a connection that is no longer needed stays open, without requests. Otherwise each slow
+/// reply of an overloaded leader would cost new handshakes with every other server. It is less than
+/// the lease after which a server closes a silent connection.
+constexpr Duration kLingerTime = 10s;
+constexpr Duration kMinRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 1s;
+
+/// Returns between 90% and 100% of `duration`, so that routers do not act in step.
+Duration add_jitter(Duration duration, std::minstd_rand& random) {
+  return duration - Duration(random() % (duration.count() / 10));
+}
+
+}  // namespace
+
+Subscription::Subscription(const PublicKey& own_key, AllianceDescriptor descriptor,
+                           Transport& transport, StateHandler state_handler,
+                           std::uint64_t random_seed)
+    : own_key_(own_key),
+      descriptor_(std::move(descriptor)),
+      transport_(transport),
+      state_handler_(std::move(state_handler)),
+      random_(random_seed),
+      publisher_(transport),
+      last_nonce_(random_seed) {}
+
+void Subscription::adopt_state(const SignedStatePointer& state) {
+  const StateCertificate& certificate = state->certificate;
+  if (certificate.alliance != descriptor_.id ||
+      certificate.version <= publisher_.get_certificate().version)
+    return;
+  state_handler_(state);
+  const std::optional<RouterLocation> own = state->state.find_router(own_key_);
+  publisher_.set_state(state, /*keeps_history=*/own && own->router->descriptor.control);
+  if (certificate.version >= descriptor_.version) descriptor_ = state->state.get_descriptor();
+  are_servers_current_ = false;
+}
+
+void Subscription::exchange_state(ConnectionId connection, StateFeed& feed,
+                                  const Message& message) {
+  if (const auto* watch = std::get_if<Watch>(&message)) {
+    feed.record_position(watch->version, watch->digest);
+  } else if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
+    feed.record_acknowledgement(acknowledgement->version, acknowledgement->digest);
+  } else if (const auto* update = std::get_if<StateUpdate>(&message)) {
+    // Another peer may have been faster. The acknowledgement then tells this one the actual base.
+    const StateCertificate current = publisher_.get_certificate();
+    if (update->certificate.version > current.version &&
+        update->base_digest.value_or(current.digest) == current.digest) {
+      adopt_state(apply_update(*update, get_state().get(), descriptor_));
+    }
+    feed.record_position(update->certificate.version, update->certificate.digest);
+    send_acknowledgement(connection, 0);
+  } else {
+    throw InputError("unexpected message type {}", message.index());
+  }
+}
+
+void Subscription::send_watch(ConnectionId connection) {
+  const StateCertificate current = publisher_.get_certificate();
+  transport_.send(connection,
+                  encode_message(Watch{descriptor_.id, current.version, current.digest}));
+}
+
+void Subscription::send_acknowledgement(ConnectionId connection, Revision confirmed_revision) {
+  const StateCertificate current = publisher_.get_certificate();
+  transport_.send(connection, encode_message(Acknowledgement{current.version, confirmed_revision,
+                                                             current.digest}));
+}
+
+bool Subscription::handle_message(ConnectionId connection, ByteView bytes, BootTime now) {
+  Server* server = find_server(connection);
+  if (server == nullptr) return false;
+  try {
+    dispatch_message(*server, *server->session, decode_message(bytes), now);
+  } catch (const InputError& error) {
+    fail_session(*server, error.what(), now);
+  }
+  return true;
+}
+
+bool Subscription::handle_close(ConnectionId connection, BootTime now) {
+  Server* server = find_server(connection);
+  if (server != nullptr) fail_session(*server, "the connection failed", now);
+  return server != nullptr;
+}
+
+void Subscription::dispatch_message(Server& server, Session& session, const Message& message,
+                                    BootTime now) {
+  if (const auto* reply = std::get_if<LeaseReply>(&message))
+    return handle_lease_reply(server, session, *reply, now);
+  if (std::holds_alternative<AccessDenied>(message))
+    throw InputError("this node's key is not registered");
+  if (server.is_witness) return exchange_state(session.connection, session.feed, message);
+
+  if (const auto* confirmation = std::get_if<Confirmation>(&message)) {
+    send_acknowledgement(session.connection, confirmation->revision);
+    // Only a leader confirms, so this also announces the winner of an election.
+    if (!session.is_leader) session.next_request_time = now;
+  } else if (const auto* hello = std::get_if<ReplicaHello>(&message)) {
+    if (hello->descriptor.id != descriptor_.id) throw InputError("it serves another alliance");
+    if (hello->descriptor.version > descriptor_.version) descriptor_ = hello->descriptor;
+    are_servers_current_ = false;
+  } else if (std::holds_alternative<Redirect>(message)) {
+    session.is_leader = false;
+  } else if (const auto* revocation = std::get_if<Revocation>(&message)) {
+    handle_revocation(session.connection, *revocation);
+    throw InputError("this router has been removed");
+  } else {
+    exchange_state(session.connection, session.feed, message);
+  }
+}
+
+void Subscription::handle_lease_reply(Server& server, Session& session, const LeaseReply& reply,
+                                      BootTime now) {
+  if (!session.request || session.request->nonce != reply.nonce)
+    throw InputError("a lease reply has an unknown nonce");
+  const BootTime request_time = session.request->time;
+  session.request.reset();
+  server.retry_delay = {};
+  const Duration round_trip_time = now - request_time;
+  if (round_trip_time <= kSlowReplyTime) {
+    session.clock_offset = Instant{now - round_trip_time / 2, reply.time}.get_wall_offset();
+  } else if (!session.clock_offset) {
+    session.next_request_time = now;
+  }
+  if (reply.version) session.pending_evidence = {*reply.version, request_time};
+  session.is_leader = reply.version && !server.is_witness;
+  if (!session.is_leader) return;
+  for (Server& other : servers_) {
+    if (other.session && &other != &server) other.session->is_leader = false;
+  }
+}
+
+void Subscription::handle_revocation(ConnectionId connection, const Revocation& revocation) {
+  // A deposed leader may not know that the router has been added again.
+  if (revocation.version < publisher_.get_certificate().version) return;
+  revocation_ = revocation;
+  read_time_.reset();
+  for (Server& server : servers_) {
+    if (server.session) server.session->pending_evidence.reset();
+  }
+  transport_.send(connection, encode_message(Acknowledgement{revocation.version}));
+}
+
+void Subscription::apply_evidence() {
+  const Version version = publisher_.get_certificate().version;
+  for (Server& server : servers_) {
+    if (!server.session || !server.session->pending_evidence) continue;
+    const Evidence evidence = *server.session->pending_evidence;
+    if (evidence.version > version) continue;
+    server.session->pending_evidence.reset();
+    if (server.is_witness) {
+      server.session->attestation_time = evidence.time;
+    } else if (evidence.version.incarnation == descriptor_.version.incarnation) {
+      read_time_ = std::max(read_time_, std::optional(evidence.time));
+      revocation_.reset();
+      last_error_.clear();
+    }
+  }
+}
+
+std::optional<BootTime> Subscription::get_attestation_time(BootTime now) const {
+  if (!get_state() || is_revoked()) return std::nullopt;
+  const auto witnesses = get_state()->state.list_witnesses();
+  std::vector<BootTime> times;
+  for (const Router* witness : witnesses) {
+    const PublicKey& key = witness->descriptor.signing_key;
+    if (key == own_key_ && read_time_) times.push_back(now);
+    const Server* server = find_by(
+        servers_, [](const Server& entry) { return entry.address.key; }, key);
+    if (server != nullptr && server->session && server->session->attestation_time) {
+      times.push_back(*server->session->attestation_time);
+    }
+  }
+  if (2 * times.size() <= witnesses.size()) return std::nullopt;
+  std::ranges::sort(times, std::greater{});
+  return times[witnesses.size() / 2];
+}
+
+BootTime Subscription::poll(BootTime now, bool needs_every_server) {
+  if (!are_servers_current_) update_servers();
+  apply_evidence();
+  const Session* leader = find_leader();
+  const bool is_leader_responsive =
+      leader != nullptr && (!leader->request || now < leader->request->time + kSlowReplyTime);
+  BootTime deadline = BootTime::max();
+  for (Server& server : servers_) {
+    const bool is_leader = server.session && server.session->is_leader;
+    if (needs_every_server || is_leader || (!server.is_witness && !is_leader_responsive)) {
+      server.linger_deadline = now + kLingerTime;
+      deadline = std::min(deadline, poll_server(server, now));
+    } else if (now >= server.linger_deadline) {
+      close_session(server);
+    }
+  }
+  return deadline;
+}
+
+BootTime Subscription::poll_server(Server& server, BootTime now) {
+  if (!server.session) {
+    if (now < server.retry_time) return server.retry_time;
+    server.session = Session{transport_.connect(server.address)};
+    send_watch(server.session->connection);
+  }
+  Session& session = *server.session;
+  if (server.is_witness) publisher_.send_update(session.connection, session.feed);
+  if (!session.request) {
+    if (now < session.next_request_time) return session.next_request_time;
+    session.request = {++last_nonce_, now, now + kKeepAliveInterval};
+    session.next_request_time = now + add_jitter(kLeaseRenewalInterval, random_);
+    transport_.send(session.connection, encode_message(LeaseRequest{last_nonce_}));
+  }
+  Request& request = *session.request;
+  if (now < request.time + kSlowReplyTime) return request.time + kSlowReplyTime;
+  if (now < request.keep_alive_time) return request.keep_alive_time;
+  if (now >= request.time + kUnresponsiveTimeout) {
+    fail_session(server, "a lease request timed out", now);
+    return now;
+  }
+  record_error(server, "a lease request is unanswered");
+  session.is_leader = false;
+  session.clock_offset.reset();
+  send_watch(session.connection);
+  request.keep_alive_time = now + kKeepAliveInterval;
+  return request.keep_alive_time;
+}
+
+void Subscription::update_servers() {
+  std::vector<Server> servers;
+  for (const ServerAddress& replica : descriptor_.replicas) servers.push_back({replica});
+  if (get_state()) {
+    for (const Router* witness : get_state()->state.list_witnesses()) {
+      const RouterDescriptor& router = witness->descriptor;
+      if (router.signing_key != own_key_)
+        servers.push_back({{router.signing_key, *router.control}, true});
+    }
+  }
+  for (Server& previous : servers_) {
+    if (Server* server = find_by(servers, &Server::address, previous.address)) {
+      *server = std::move(previous);
+    } else {
+      close_session(previous);
+    }
+  }
+  servers_ = std::move(servers);
+  are_servers_current_ = true;
+}
+
+void Subscription::close_session(Server& server) {
+  if (server.session) transport_.close(server.session->connection);
+  server.session.reset();
+}
+
+void Subscription::fail_session(Server& server, std::string_view cause, BootTime now) {
+  close_session(server);
+  server.retry_delay = is_revoked()
+                           ? kLeaseRenewalInterval
+                           : std::clamp(2 * server.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  server.retry_time = now + add_jitter(server.retry_delay, random_);
+  record_error(server, cause);
+}
+
+void Subscription::record_error(const Server& server, std::string_view cause) {
+  last_error_ = fmt::format("{} {}: {}", server.is_witness ? "witness" : "replica",
+                            to_string(server.address.endpoint), cause);
+}
+
+void Subscription::request_read() {
+  for (Server& server : servers_) {
+    if (server.session) server.session->next_request_time = BootTime::min();
+  }
+}
+
+void Subscription::close_connections() {
+  for (Server& server : servers_) close_session(server);
+}
+
+Subscription::Server* Subscription::find_server(ConnectionId connection) {
+  for (Server& server : servers_) {
+    if (server.session && server.session->connection == connection) return &server;
+  }
+  return nullptr;
+}
+
+const Subscription::Session* Subscription::find_leader() const {
+  for (const Server& server : servers_) {
+    if (server.session && server.session->is_leader) return &*server.session;
+  }
+  return nullptr;
+}
+
+std::optional<ConnectionId> Subscription::get_leader_connection() const {
+  const Session* leader = find_leader();
+  return leader != nullptr ? std::optional(leader->connection) : std::nullopt;
+}
+
+std::optional<Duration> Subscription::get_leader_clock_offset() const {
+  const Session* leader = find_leader();
+  return leader != nullptr ? leader->clock_offset : std::nullopt;
+}
+
+std::vector<Duration> Subscription::list_clock_offsets() const {
+  std::vector<Duration> offsets;
+  for (const Server& server : servers_) {
+    if (server.session && server.session->clock_offset)
+      offsets.push_back(*server.session->clock_offset);
+  }
+  return offsets;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "control/messages.h"
+#include "control/state_publisher.h"
+
+namespace zanmere {
+
+/// Follows one alliance's state and collects evidence that it is current. It keeps one connection,
+/// to the leader. While that fails it connects to every replica, and on request to the witnesses.
+class Subscription {
+ public:
+  /// Called with each newer state before it is acknowledged.
+  using StateHandler = std::function<void(const SignedStatePointer&)>;
+
+  Subscription(const PublicKey& own_key, AllianceDescriptor descriptor, Transport& transport,
+               StateHandler state_handler, std::uint64_t random_seed);
+
+  /// Adopts an authentic state if it belongs to this alliance and is newer than the current one.
+  void adopt_state(const SignedStatePointer& state);
+  /// Handles `Watch`, `StateUpdate` or `Acknowledgement` from a peer on any connection.
+  /// Throws `InputError` for another message or an invalid one.
+  void exchange_state(ConnectionId connection, StateFeed& feed, const Message& message);
+  void send_watch(ConnectionId connection);
+
+  /// These two return false if the subscription does not own `connection`.
+  bool handle_message(ConnectionId connection, ByteView bytes, BootTime now);
+  bool handle_close(ConnectionId connection, BootTime now);
+
+  /// `needs_every_server` keeps connections to all replicas and witnesses.
+  BootTime poll(BootTime now, bool needs_every_server);
+  /// Makes the next `poll` start a linearizable read.
+  void request_read();
+  void close_connections();
+
+  [[nodiscard]] const AllianceDescriptor& get_descriptor() const { return descriptor_; }
+  [[nodiscard]] const SignedStatePointer& get_state() const { return publisher_.get_state(); }
+  [[nodiscard]] StatePublisher& get_publisher() { return publisher_; }
+  [[nodiscard]] std::optional<ConnectionId> get_leader_connection() const;
+  [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
+  [[nodiscard]] bool is_revoked() const { return revocation_.has_value(); }
+  [[nodiscard]] bool is_participant_removed() const {
+    return revocation_ && revocation_->is_participant_removed;
+  }
+
+  /// Returns when the last linearizable read whose result is applied was requested.
+  [[nodiscard]] std::optional<BootTime> get_read_time() const { return read_time_; }
+  /// Returns the latest time at which more than half of the current state's witnesses had nothing
+  /// newer than that state.
+  [[nodiscard]] std::optional<BootTime> get_attestation_time(BootTime now) const;
+
+  /// Return the wall time of connected servers minus the local boot time.
+  [[nodiscard]] std::vector<Duration> list_clock_offsets() const;
+  [[nodiscard]] std::optional<Duration> get_leader_clock_offset() const;
+
+ private:
+  struct Request {
+    std::uint64_t nonce;
+    BootTime time;
+    BootTime keep_alive_time;
+  };
+
+  /// A server had nothing newer than `version` at some moment after `time`.
+  struct Evidence {
+    Version version;
+    BootTime time;
+  };
+
+  struct Session {
+    ConnectionId connection;
+    StateFeed feed;
+    std::optional<Request> request;
+    BootTime next_request_time = BootTime::min();
+    /// Counts once its version is applied.
+    std::optional<Evidence> pending_evidence;
+    std::optional<BootTime> attestation_time;
+    std::optional<Duration> clock_offset;
+    bool is_leader = false;
+  };
+
+  struct Server {
+    ServerAddress address;
+    bool is_witness = false;
+    std::optional<Session> session;
+    BootTime retry_time = BootTime::min();
+    Duration retry_delay{};
+    BootTime linger_deadline = BootTime::min();
+  };
+
+  [[nodiscard]] Server* find_server(ConnectionId connection);
+  [[nodiscard]] const Session* find_leader() const;
+  void update_servers();
+  void close_session(Server& server);
+  void fail_session(Server& server, std::string_view cause, BootTime now);
+  void record_error(const Server& server, std::string_view cause);
+  void dispatch_message(Server& server, Session& session, const Message& message, BootTime now);
+  void handle_lease_reply(Server& server, Session& session, const LeaseReply& reply, BootTime now);
+  void handle_revocation(ConnectionId connection, const Revocation& revocation);
+  void send_acknowledgement(ConnectionId connection, Revision confirmed_revision);
+  void apply_evidence();
+  BootTime poll_server(Server& server, BootTime now);
+
+  PublicKey own_key_;
+  AllianceDescriptor descriptor_;
+  Transport& transport_;
+  StateHandler state_handler_;
+  std::minstd_rand random_;
+  StatePublisher publisher_;
+  std::vector<Server> servers_;
+  bool are_servers_current_ = false;
+  std::uint64_t last_nonce_;
+  std::optional<BootTime> read_time_;
+  std::optional<Revocation> revocation_;
+  std::string last_error_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,1 @@
+add_module(ledger zanmere_alliance)

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "ledger/editor.h"
+
+// The entries of a registry's replicated log. Append new fields and alternatives only.
+
+namespace zanmere {
+
+struct SubmitRequest {
+  PublicKey actor_key{};
+  ChangeRequest request;
+  ChangeContext context;
+};
+
+struct SeedReference {
+  RouterId router{};
+  Salt salt{};
+
+  bool operator==(const SeedReference&) const = default;
+};
+
+/// What the leader has concluded from acknowledgements and timeouts.
+struct RecordProgress {
+  Revision confirmed_revision = 0;
+  Revision settled_revision = 0;
+  std::vector<SeedReference> expired_seeds;
+  Revision oldest_leased_revision = 0;
+
+  bool operator==(const RecordProgress&) const = default;
+};
+
+/// Child registry to parent.
+struct ChildReport {
+  Version child_version;
+  /// The newest grant that is settled in the child and in every alliance below it.
+  Version settled_grant;
+  std::vector<PublicKey> replica_keys;
+  RangeSet exclusions;
+
+  bool operator==(const ChildReport&) const = default;
+};
+
+struct RecordReport {
+  ParticipantId child{};
+  ChildReport report;
+};
+
+/// Moves the delegation and the protected set from the parent's grant `base` to `version`.
+struct ApplyGrant {
+  AllianceDescriptor parent;
+  /// Zero for the first grant, whose deltas are relative to empty sets.
+  Version base;
+  Version version;
+  RangeSetDelta protected_ranges;
+  RangeSetDelta ranges;
+  RangeSetDelta assignable;
+};
+
+using Command = std::variant<SubmitRequest, RecordProgress, RecordReport, ApplyGrant>;
+
+/// The result of a `SubmitRequest`.
+struct RequestOutcome {
+  Digest request_digest{};
+  /// The cause, if the request was refused.
+  std::optional<std::string> refusal;
+  Revision revision = 0;
+  Completion completion = Completion::kSaved;
+};
+
+/// Identifies a request and its repetitions.
+[[nodiscard]] Digest compute_request_digest(const PublicKey& actor_key,
+                                            const ChangeRequest& request);
+
+/// Returns what `ledger` would record of a child's report, or `std::nullopt` if the report is old,
+/// has invalid keys or has nothing new. Exclusions beyond the limits are replaced by the last
+/// accepted ones, so that their addresses stay protected and the child's progress still counts.
+[[nodiscard]] std::optional<RecordReport> accept_report(const Ledger& ledger, RecordReport command);
+
+/// Returns the command that brings `state` up to what `parent` grants its participant `child`.
+[[nodiscard]] ApplyGrant make_grant(const AllianceState& state, const AllianceState& parent,
+                                    const Participant& child);
+
+/// Applies a committed command and all that follows from it. Deterministic. An obsolete or
+/// repeated command changes nothing.
+std::optional<RequestOutcome> apply_command(Ledger& ledger, const Command& command);
+
+/// The versioned form of a command in the log. Decoding throws `InputError`.
+[[nodiscard]] Bytes encode_command(const Command& command);
+[[nodiscard]] Command decode_command(ByteView bytes);
+
+}  // namespace zanmere

@@ -1,0 +1,328 @@
+#include "ledger/editor.h"
+
+#include <algorithm>
+
+#include "alliance/state_limits.h"
+#include "base/error.h"
+#include "base/search.h"
+#include "ledger/ownership.h"
+#include "ledger/seed_lifecycle.h"
+
+namespace zanmere {
+namespace {
+
+constexpr std::size_t kMaxParticipantCount = 10'000;
+
+PrefixList sort_prefixes(std::vector<Prefix> prefixes) {
+  std::ranges::sort(prefixes);
+  prefixes.erase(std::unique(prefixes.begin(), prefixes.end()), prefixes.end());
+  return PrefixList(prefixes);
+}
+
+void erase_prefixes(PrefixList& list, const PrefixList& prefixes, const std::string& list_name) {
+  const PrefixList missing = prefixes.subtract_elements(list);
+  if (!missing.empty())
+    throw InputError("{} is not among the {}", to_string(*missing.begin()), list_name);
+  list = list.subtract_elements(prefixes);
+}
+
+/// Returns those `candidates` that the prefixes of `member` do not cover.
+PrefixList select_uncovered(const Participant& member, const PrefixList& candidates) {
+  const RangeSet registered(RangeSet(candidates).select_overlapping(member.prefixes));
+  PrefixList::Builder uncovered;
+  for (const Prefix& candidate : candidates) {
+    if (!registered.contains(candidate)) uncovered.append_element(candidate);
+  }
+  return uncovered.finish_list();
+}
+
+/// Makes one change of each type to the next revision.
+class Editor {
+ public:
+  Editor(const Ledger& ledger, const ChangeContext& context, AllianceState& state)
+      : ledger_(ledger), context_(context), state_(state) {}
+
+  void operator()(const AddParticipant& change) {
+    validate_name(change.name);
+    check_limit(state_.participants.size(), kMaxParticipantCount, "participants");
+    if (state_.find_participant(change.name) != nullptr) {
+      throw InputError("member {} already exists in alliance {}", change.name, state_.name);
+    }
+    for (const Removal& removal : ledger_.removals) {
+      if (removal.participant.name == change.name) {
+        throw InputError("the removal of member {} is not yet confirmed", change.name);
+      }
+    }
+    const bool is_member = change.replica_keys.empty();
+    if (!is_member && change.replica_keys.size() != kReplicaCount) {
+      throw InputError("alliance {} must have {} replicas", change.name, kReplicaCount);
+    }
+    state_.participants.push_back(
+        {.id = ParticipantId{++state_.last_identifier},
+         .name = change.name,
+         .kind = is_member ? ParticipantKind::kMember : ParticipantKind::kAlliance,
+         .replica_keys = change.replica_keys});
+    for (const RouterDescriptor& router : change.routers)
+      add_router(state_.participants.back(), router);
+    add_prefixes(state_.participants.back(), sort_prefixes(change.prefixes));
+  }
+
+  void operator()(const RemoveParticipant& change) {
+    const ParticipantId id = get_member(change.name).id;
+    std::erase_if(state_.participants, [&](const auto& entry) { return entry.id == id; });
+    std::erase_if(state_.administrators,
+                  [&](const auto& entry) { return entry.participant == change.name; });
+  }
+
+  void operator()(const UpdatePrefixes& change) {
+    Participant& member = get_member(change.participant);
+    const auto prefixes = sort_prefixes(change.prefixes);
+    switch (change.action) {
+      case PrefixAction::kAdd:
+        return add_prefixes(member, prefixes);
+      case PrefixAction::kRemove:
+        return remove_prefixes(member, prefixes);
+      case PrefixAction::kExclude:
+        return add_exclusions(member, prefixes);
+      case PrefixAction::kInclude:
+        return erase_prefixes(member.exclusions, prefixes, "exclusions of " + member.name);
+    }
+    throw InputError("unknown prefix action {}", static_cast<int>(change.action));
+  }
+
+  void operator()(const ReleasePrefix& change) {
+    const RangeSet ranges(change.prefix);
+    if ((state_.orphaned & ranges).empty()) {
+      throw InputError("{} has no withdrawn address in alliance {}; remove the prefix there first",
+                       to_string(change.prefix), state_.name);
+    }
+    const auto covers_prefix = [&](const Participant& participant) {
+      return RangeSet(participant.prefixes).contains(change.prefix);
+    };
+    if (state_.delegation && std::ranges::none_of(state_.participants, covers_prefix)) {
+      throw InputError(
+          "no prefix in alliance {} covers {}, and only the root can stop protecting it",
+          state_.name, to_string(change.prefix));
+    }
+    state_.orphaned = state_.orphaned - ranges;
+  }
+
+  void operator()(const RotateSeed& change) {
+    if (change.participant) return rotate_seed(get_participant(*change.participant));
+    for (Participant& participant : state_.participants) rotate_seed(participant);
+  }
+
+  void operator()(const AddRouter& change) {
+    add_router(get_participant(change.participant), change.router);
+  }
+
+  void operator()(const RevokeRouter& change) {
+    const auto [participant, router] = get_router(change.name);
+    participant->routers.erase(participant->routers.begin() +
+                               (router - participant->routers.data()));
+  }
+
+  void operator()(const UpdateRouter& change) {
+    const auto [participant, router] = get_router(change.name);
+    if (change.outside) router->descriptor.outside = *change.outside;
+    if (change.control) router->descriptor.control = change.control;
+    if (change.exchange_key) {
+      router->descriptor.exchange_key = *change.exchange_key;
+      add_seed(*router, state_.version.revision, context_.entropy);
+    }
+    if (change.is_drained) {
+      router->is_drained = *change.is_drained;
+      if (router->is_drained) validate_drain(*participant, *router);
+    }
+  }
+
+  void operator()(const DeclareWitness& change) {
+    // A witness of an unconfirmed revision may already have left the state.
+    const bool is_listed = std::ranges::any_of(ledger_.witness_sets, [&](const WitnessSet& set) {
+      return find_by(set.witnesses, &Witness::name, change.name) != nullptr;
+    });
+    Router* router = find_router(change.name).second;
+    if (!is_listed && (router == nullptr || !router->is_switched_off)) {
+      throw InputError("{} is not a witness of alliance {}", quote_text(change.name), state_.name);
+    }
+    if (router != nullptr) router->is_switched_off = change.is_switched_off;
+  }
+
+  void operator()(const AddAdministrator& change) {
+    const Administrator& administrator = change.administrator;
+    validate_name(administrator.name);
+    if (find_by(state_.administrators, &Administrator::name, administrator.name) != nullptr) {
+      throw InputError("administrator {} already exists", administrator.name);
+    }
+    if (administrator.participant) get_member(*administrator.participant);
+    state_.administrators.push_back(administrator);
+  }
+
+  void operator()(const RevokeAdministrator& change) {
+    if (std::erase_if(state_.administrators,
+                      [&](const auto& entry) { return entry.name == change.name; }) == 0) {
+      throw InputError("alliance {} has no administrator {}", state_.name, quote_text(change.name));
+    }
+  }
+
+  void operator()(const ReplaceReplica& change) {
+    if (change.slot >= kReplicaCount) {
+      throw InputError("slot {} must be less than {}", change.slot, kReplicaCount);
+    }
+    if (state_.replicas != ledger_.state.replicas)
+      throw InputError("replace one replica at a time");
+    state_.replicas[change.slot] = change.address;
+  }
+
+  void operator()(const AttachParent& change) {
+    if (change.parent.id == state_.id ||
+        state_.find_child(change.parent.replicas[0].key) != nullptr) {
+      throw InputError("alliance {} cannot be attached to itself or to its child", state_.name);
+    }
+    if (state_.parent && state_.parent->id != change.parent.id) {
+      throw InputError("alliance {} is attached to {}; detach it first", state_.name,
+                       state_.parent->name);
+    }
+    state_.parent = change.parent;
+  }
+
+  void operator()(const DetachParent& /*change*/) {
+    if (!state_.parent) throw InputError("alliance {} has no parent", state_.name);
+    state_.parent.reset();
+    state_.delegation.reset();
+  }
+
+  void operator()(const UpdateChild& change) {
+    Participant& child = get_member(change.name);
+    if (child.kind != ParticipantKind::kAlliance) {
+      throw InputError("member {} is not an alliance", child.name);
+    }
+    child.replica_keys.assign(change.replica_keys.begin(), change.replica_keys.end());
+  }
+
+ private:
+  Participant& get_participant(const std::string& name) {
+    Participant* participant = find_by(state_.participants, &Participant::name, name);
+    if (participant == nullptr)
+      throw InputError("alliance {} has no member {}", state_.name, quote_text(name));
+    return *participant;
+  }
+
+  /// Returns a participant other than the edge.
+  Participant& get_member(const std::string& name) {
+    validate_name(name);
+    return get_participant(name);
+  }
+
+  std::pair<Participant*, Router*> find_router(const std::string& name) {
+    for (Participant& participant : state_.participants) {
+      for (Router& router : participant.routers) {
+        if (router.descriptor.name == name) return {&participant, &router};
+      }
+    }
+    return {};
+  }
+
+  std::pair<Participant*, Router*> get_router(const std::string& name) {
+    const auto location = find_router(name);
+    if (location.second == nullptr)
+      throw InputError("alliance {} has no router {}", state_.name, quote_text(name));
+    return location;
+  }
+
+  void add_router(Participant& participant, const RouterDescriptor& descriptor) {
+    validate_name(descriptor.name);
+    participant.routers.push_back({RouterId{++state_.last_identifier}, descriptor});
+    add_seed(participant.routers.back(), state_.version.revision, context_.entropy);
+  }
+
+  void rotate_seed(Participant& participant) {
+    ++participant.seed_generation;
+    for (Router& router : participant.routers)
+      add_seed(router, state_.version.revision, context_.entropy);
+  }
+
+  void add_prefixes(Participant& participant, const PrefixList& prefixes) {
+    const PrefixList added = prefixes.subtract_elements(participant.prefixes);
+    if (state_.delegation && !added.empty()) validate_delegated(added, *state_.delegation);
+    participant.prefixes = participant.prefixes.add_elements(added);
+  }
+
+  void validate_delegated(const PrefixList& prefixes, const Delegation& delegation) const {
+    for (const Prefix& prefix : prefixes) {
+      if (!delegation.assignable.contains(prefix)) {
+        throw InputError(
+            "prefix {} is not delegated to alliance {}, or its delegation is not yet settled",
+            to_string(prefix), state_.name);
+      }
+    }
+    // Routing tables have prefixes that other networks' more-specific ones cover completely. They
+    // are accepted in a new alliance's initial table, and beside a prefix that has an effect.
+    const bool is_initial = ledger_.state.version.revision == 0;
+    const RangeSet ranges(prefixes);
+    if (!is_initial && (ranges & state_.protected_ranges) - delegation.ranges == ranges) {
+      throw InputError("every address of prefix {} belongs to another alliance",
+                       to_string(*prefixes.begin()));
+    }
+  }
+
+  static void remove_prefixes(Participant& member, const PrefixList& prefixes) {
+    erase_prefixes(member.prefixes, prefixes, "prefixes of " + member.name);
+    member.exclusions =
+        member.exclusions.subtract_elements(select_uncovered(member, member.exclusions));
+  }
+
+  void add_exclusions(Participant& member, const PrefixList& prefixes) {
+    if (const PrefixList uncovered = select_uncovered(member, prefixes); !uncovered.empty()) {
+      throw InputError("{} is not inside a prefix of {}", to_string(*uncovered.begin()),
+                       member.name);
+    }
+    member.exclusions = member.exclusions.add_elements(prefixes);
+    check_limit(collect_exclusions(state_).get_range_count(), kMaxReportedExclusionCount,
+                "excluded ranges");
+  }
+
+  void validate_drain(const Participant& participant, const Router& router) const {
+    const auto is_in_service = [&](const Router* candidate) {
+      return !candidate->is_drained && !candidate->is_switched_off &&
+             std::ranges::count(context_.absent_witnesses, candidate->id) == 0;
+    };
+    if (std::ranges::none_of(participant.routers,
+                             [&](const Router& sibling) { return is_in_service(&sibling); })) {
+      throw InputError("router {} has no sibling in service to take its traffic",
+                       router.descriptor.name);
+    }
+    const auto witnesses = state_.list_witnesses();
+    const std::size_t remaining_count = std::ranges::count_if(witnesses, is_in_service);
+    if (std::ranges::count(witnesses, &router) > 0 && 2 * remaining_count <= witnesses.size()) {
+      throw InputError(
+          "draining router {} would leave {} of {} witnesses in service, too few to renew leases "
+          "during a registry outage",
+          router.descriptor.name, remaining_count, witnesses.size());
+    }
+  }
+
+  const Ledger& ledger_;
+  const ChangeContext& context_;
+  AllianceState& state_;
+};
+
+}  // namespace
+
+AllianceState begin_revision(const AllianceState& state) {
+  AllianceState next = state;
+  ++next.version.revision;
+  return next;
+}
+
+AllianceState edit_state(const Ledger& ledger, const std::vector<Change>& changes,
+                         const ChangeContext& context) {
+  if (changes.empty()) throw InputError("the request has no change");
+  AllianceState next = begin_revision(ledger.state);
+  Editor editor(ledger, context, next);
+  for (const Change& change : changes) std::visit(editor, change);
+  validate_state(next);
+  return next;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "ledger/ledger.h"
+
+namespace zanmere {
+
+/// What the leader adds to a request so that every replica computes the same result.
+struct ChangeContext {
+  WallTime time;
+  Secret entropy{};
+  /// The witnesses that are not connected to the leader.
+  std::vector<RouterId> absent_witnesses;
+};
+
+/// Returns a copy of `state` with the next revision number.
+[[nodiscard]] AllianceState begin_revision(const AllianceState& state);
+
+/// Returns the next revision of `ledger.state`, with `changes` made and ownership not yet updated.
+/// Throws `InputError` if one of them is invalid.
+[[nodiscard]] AllianceState edit_state(const Ledger& ledger, const std::vector<Change>& changes,
+                                       const ChangeContext& context);
+
+}  // namespace zanmere

@@ -1,0 +1,122 @@
+#include "ledger/ledger.h"
+
+#include <boost/pfr/tuple_size.hpp>
+
+#include "base/error.h"
+#include "ledger/editor.h"
+#include "ledger/ownership.h"
+#include "ledger/seed_lifecycle.h"
+
+namespace zanmere {
+namespace {
+
+/// Returns revision 0, from which the first revision is made.
+AllianceState make_empty_state(const AllianceSpecification& specification) {
+  const AllianceDescriptor& descriptor = specification.descriptor;
+  AllianceState state{descriptor.id, descriptor.name, {.incarnation = 1}, descriptor.replicas};
+  state.participants.push_back(
+      {ParticipantId{++state.last_identifier}, std::string(kEdgeName), ParticipantKind::kEdge});
+  if (specification.parent == nullptr) return state;
+  const Participant* child = specification.parent->find_child(descriptor.replicas[0].key);
+  if (child == nullptr) {
+    throw InputError("alliance {} is not a participant of {}", descriptor.name,
+                     specification.parent->name);
+  }
+  state.parent = specification.parent->get_descriptor();
+  state.protected_ranges = specification.parent->protected_ranges;
+  state.delegation = derive_delegation(*specification.parent, *child);
+  return state;
+}
+
+AuditEntry make_operator_entry(const AllianceState& state, WallTime time, std::string description) {
+  return {.revision = state.version.revision,
+          .time = time,
+          .actor = "@operator",
+          .description = std::move(description)};
+}
+
+}  // namespace
+
+WitnessSet make_witness_set(const AllianceState& state) {
+  WitnessSet set{state.version.revision};
+  for (const Router* router : state.list_witnesses()) {
+    set.witnesses.push_back({router->descriptor.name, router->descriptor.signing_key});
+  }
+  return set;
+}
+
+Ledger copy_without_requests(const Ledger& ledger) {
+  static_assert(boost::pfr::tuple_size_v<Ledger> == 13, "copy each new field of Ledger here");
+  return {.state = ledger.state,
+          .confirmed_revision = ledger.confirmed_revision,
+          .settled_revision = ledger.settled_revision,
+          .witness_sets = ledger.witness_sets,
+          .removals = ledger.removals,
+          .revoked_keys = ledger.revoked_keys,
+          .children = ledger.children,
+          .unsettled_grants = ledger.unsettled_grants,
+          .settled_grant = ledger.settled_grant,
+          .revocation_revision = ledger.revocation_revision,
+          .oldest_leased_revision = ledger.oldest_leased_revision};
+}
+
+Ledger create_ledger(const AllianceSpecification& specification) {
+  const Ledger empty{make_empty_state(specification)};
+  Ledger ledger{
+      edit_state(empty, specification.changes, {specification.time, specification.entropy})};
+  AllianceState& state = ledger.state;
+  update_ownership(empty.state, state);
+
+  const Revision revision = state.version.revision;
+  state.quarantines.clear();
+  for (Participant& participant : state.participants) {
+    participant.owned = participant.owned | std::exchange(participant.pending, {});
+    for (Router& router : participant.routers) activate_settled_seed(router, revision, revision);
+    if (participant.kind == ParticipantKind::kAlliance)
+      ledger.children[participant.id].settled_grant = revision;
+  }
+  ledger.confirmed_revision = ledger.settled_revision = revision;
+  if (state.delegation) ledger.settled_grant = state.delegation->version;
+  ledger.witness_sets.push_back(make_witness_set(state));
+  ledger.audit_log.push_back(make_operator_entry(state, specification.time, "alliance init"));
+  return ledger;
+}
+
+Ledger recover_ledger(Ledger backup, const AllianceState& newest_state, const ReplicaSet& replicas,
+                      WallTime time) {
+  if (backup.state.version != Version{} && backup.state.id != newest_state.id) {
+    throw InputError("the backup belongs to alliance {}, not to {}", format_hex(backup.state.id),
+                     format_hex(newest_state.id));
+  }
+  Ledger ledger{.state = begin_revision(backup.state.version > newest_state.version ? backup.state
+                                                                                    : newest_state),
+                .revoked_keys = std::move(backup.revoked_keys),
+                .audit_log = std::move(backup.audit_log)};
+  AllianceState& state = ledger.state;
+  ++state.version.incarnation;
+  state.replicas = replicas;
+
+  // Nothing is known to be confirmed or settled, here or below, and every child may be attached.
+  ledger.revocation_revision = state.version.revision;
+  for (Participant& participant : state.participants) {
+    if (participant.kind != ParticipantKind::kAlliance) continue;
+    participant.grant_revision = state.version.revision;
+    ledger.children[participant.id] = {};
+  }
+  if (state.delegation)
+    ledger.unsettled_grants.push_back({state.delegation->version, state.version.revision});
+  ledger.witness_sets = state.earlier_witness_sets;
+  for (WitnessSet& set : ledger.witness_sets) {
+    for (Witness& witness : set.witnesses) {
+      const auto location = state.find_router(witness.key);
+      if (location) witness.is_switched_off = location->router->is_switched_off;
+    }
+  }
+  ledger.witness_sets.push_back(make_witness_set(state));
+  // The current set may have served any earlier revision, so every confirmation needs it.
+  ledger.witness_sets.back().first_revision = 0;
+  ledger.audit_log.push_back(make_operator_entry(state, time, "registry recover"));
+  return ledger;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,139 @@
+#include "ledger/progress.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+namespace zanmere {
+namespace {
+
+using Names = std::set<std::string_view>;
+
+RouterPosition get_position(const RouterPositions& positions, const PublicKey& key) {
+  const auto entry = positions.find(key);
+  return entry == positions.end() ? RouterPosition{} : entry->second;
+}
+
+/// A witness that is switched off attests nothing, like one that has applied every revision.
+Revision get_witness_revision(const RouterPositions& positions, const Witness& witness) {
+  return witness.is_switched_off ? UINT64_MAX
+                                 : get_position(positions, witness.key).applied_revision;
+}
+
+Names list_unsettled_children(const Ledger& ledger, Revision revision,
+                              std::optional<ParticipantId> participant) {
+  Names names;
+  for (const Participant& child : ledger.state.participants) {
+    const auto progress = ledger.children.find(child.id);
+    if (progress != ledger.children.end() && participant.value_or(child.id) == child.id &&
+        progress->second.settled_grant < std::min(revision, child.grant_revision)) {
+      names.insert(child.name);
+    }
+  }
+  return names;
+}
+
+bool awaits_revoked_router(const Ledger& ledger, Revision revision) {
+  return ledger.oldest_leased_revision < std::min(revision, ledger.revocation_revision);
+}
+
+std::string format_names(const Names& names) {
+  constexpr std::size_t kMaxListedCount = 16;
+  if (names.size() <= kMaxListedCount) return fmt::format("{}", fmt::join(names, ", "));
+  return fmt::format("{} and {} more",
+                     fmt::join(names.begin(), std::next(names.begin(), kMaxListedCount), ", "),
+                     names.size() - kMaxListedCount);
+}
+
+std::string describe_confirmation(const Ledger& ledger, const RouterPositions& positions,
+                                  Revision revision) {
+  Names names;
+  for (const WitnessSet& set : ledger.witness_sets) {
+    for (const Witness& witness : set.witnesses) {
+      if (get_witness_revision(positions, witness) < revision) names.insert(witness.name);
+    }
+  }
+  if (names.empty()) return "the registry to record the confirmation";
+  return "confirmation by witnesses " + format_names(names);
+}
+
+std::string describe_settlement(const Ledger& ledger, const RouterPositions& positions,
+                                Revision revision, std::optional<ParticipantId> participant) {
+  if (awaits_revoked_router(ledger, revision)) return "the lease expiry of revoked routers";
+  if (ledger.settled_revision >= revision) {
+    return "settlement in and below alliances " +
+           format_names(list_unsettled_children(ledger, revision, participant));
+  }
+  Names names;
+  for (const Participant& owner : ledger.state.participants) {
+    for (const Router& router : owner.routers) {
+      if (get_position(positions, router.descriptor.signing_key).confirmed_revision < revision) {
+        names.insert(router.descriptor.name);
+      }
+    }
+  }
+  if (names.empty()) return "the registry to record the settlement";
+  return "acknowledgement or lease expiry of routers " + format_names(names);
+}
+
+}  // namespace
+
+Revision compute_confirmed_revision(const Ledger& ledger, const RouterPositions& positions) {
+  Revision confirmed = ledger.confirmed_revision;
+  Revision limit = ledger.state.version.revision;
+  for (const WitnessSet& set : ledger.witness_sets) {
+    // Revisions up to the first of this set depend on the earlier sets only.
+    if (&set != &ledger.witness_sets.front())
+      confirmed = std::max(confirmed, std::min(limit, set.first_revision));
+    std::vector<Revision> revisions;
+    revisions.reserve(set.witnesses.size());
+    for (const Witness& witness : set.witnesses)
+      revisions.push_back(get_witness_revision(positions, witness));
+    std::ranges::sort(revisions);
+    if (!revisions.empty()) limit = std::min(limit, revisions[revisions.size() / 2]);
+  }
+  return std::max(confirmed, limit);
+}
+
+Revision compute_settled_revision(const Ledger& ledger, const RouterPositions& positions) {
+  Revision settled = ledger.confirmed_revision;
+  for (const Participant& participant : ledger.state.participants) {
+    for (const Router& router : participant.routers) {
+      settled = std::min(settled,
+                         get_position(positions, router.descriptor.signing_key).confirmed_revision);
+      if (settled <= ledger.settled_revision) return ledger.settled_revision;
+    }
+  }
+  return settled;
+}
+
+bool is_settled_below(const Ledger& ledger, Revision revision,
+                      std::optional<ParticipantId> participant) {
+  return ledger.settled_revision >= revision && !awaits_revoked_router(ledger, revision) &&
+         list_unsettled_children(ledger, revision, participant).empty();
+}
+
+std::optional<std::string> describe_wait(const Ledger& ledger, const RouterPositions& positions,
+                                         Revision revision, Completion completion) {
+  const AllianceState& state = ledger.state;
+  if (completion == Completion::kSaved) return std::nullopt;
+  if (ledger.confirmed_revision < revision)
+    return describe_confirmation(ledger, positions, revision);
+  if (completion == Completion::kConfirmed) return std::nullopt;
+
+  for (const Quarantine& quarantine : state.quarantines) {
+    const auto is_waiting = [&](const Participant& participant) {
+      return !(participant.pending & quarantine.ranges).empty();
+    };
+    if (quarantine.revision <= revision && std::ranges::any_of(state.participants, is_waiting)) {
+      return describe_settlement(ledger, positions, quarantine.revision, quarantine.previous_owner);
+    }
+  }
+  if (completion == Completion::kAssigned || !state.parent || ledger.settled_grant != Version{})
+    return std::nullopt;
+  if (ledger.unsettled_grants.empty()) return "a delegation from alliance " + state.parent->name;
+  return describe_settlement(ledger, positions, ledger.unsettled_grants.front().revision, {});
+}
+
+}  // namespace zanmere

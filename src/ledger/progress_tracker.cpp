@@ -1,0 +1,83 @@
+#include "ledger/progress_tracker.h"
+
+#include <algorithm>
+
+#include "alliance/lease.h"
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// One lease on a router whose clock runs up to 1% slower than this one.
+constexpr Duration kSettlementTimeout = kLeaseDuration + 150ms;
+/// A superseded seed must be rejected within two rotation periods, even while a router is down.
+constexpr Duration kMaxSeedOverlap = 2 * kRotationPeriod - 2s;
+/// Exceeds every timeout that is measured from a history.
+constexpr Duration kHistoryLength = 2 * kRotationPeriod;
+
+}  // namespace
+
+void RevisionHistory::record_revision(Revision revision, BootTime now) {
+  if (entries_.empty() || entries_.back().revision < revision) entries_.push_back({revision, now});
+  while (entries_.size() > 1 && entries_[1].time + kHistoryLength < now) entries_.pop_front();
+}
+
+BootTime RevisionHistory::get_deadline(Revision revision, Duration delay) const {
+  const auto entry = std::ranges::lower_bound(entries_, revision, {}, &Entry::revision);
+  return entry == entries_.end() ? BootTime::max() : entry->time + delay;
+}
+
+Revision RevisionHistory::get_revision(BootTime time) const {
+  const auto entry = std::ranges::upper_bound(entries_, time, {}, &Entry::time);
+  return entry == entries_.begin() ? 0 : std::prev(entry)->revision;
+}
+
+void ProgressTracker::observe_ledger(const Ledger& ledger, BootTime now) {
+  confirmations_.record_revision(ledger.confirmed_revision, now);
+  settlements_.record_revision(ledger.settled_revision, now);
+}
+
+BootTime ProgressTracker::get_expiry_time(const Seed& seed, const Seed& replacement) const {
+  const BootTime lossless_time = settlements_.get_deadline(seed.revision, kTimestampTolerance);
+  // A router that is down delays settlement twice. The second wait is cut short, after one renewal
+  // interval for the routers that learn of the activation from witnesses.
+  const BootTime latest_time =
+      std::max(confirmations_.get_deadline(replacement.creation_revision, kMaxSeedOverlap),
+               confirmations_.get_deadline(seed.revision, kLeaseRenewalInterval));
+  return std::min(lossless_time, latest_time);
+}
+
+ProgressTracker::Result ProgressTracker::compute_progress(const Ledger& ledger,
+                                                          const RouterPositions& positions,
+                                                          BootTime now) const {
+  const Revision oldest_leased_revision = confirmations_.get_revision(now - kSettlementTimeout);
+  RecordProgress progress{
+      compute_confirmed_revision(ledger, positions),
+      std::max(compute_settled_revision(ledger, positions), oldest_leased_revision)};
+  const bool is_revocation_pending = ledger.oldest_leased_revision < ledger.revocation_revision;
+  if (is_revocation_pending && oldest_leased_revision > ledger.oldest_leased_revision) {
+    progress.oldest_leased_revision = oldest_leased_revision;
+  }
+  const Revision awaited_revision =
+      1 + (is_revocation_pending ? oldest_leased_revision : progress.settled_revision);
+  Result result{.next_deadline = confirmations_.get_deadline(awaited_revision, kSettlementTimeout)};
+  for (const Participant& participant : ledger.state.participants) {
+    for (const Router& router : participant.routers) {
+      const auto& seeds = router.seeds;
+      for (std::size_t index = 0; seeds[index].phase == SeedPhase::kRetiring; ++index) {
+        const BootTime expiry_time = get_expiry_time(seeds[index], seeds[index + 1]);
+        if (expiry_time <= now) {
+          progress.expired_seeds.push_back({router.id, seeds[index].salt});
+        } else {
+          result.next_deadline = std::min(result.next_deadline, expiry_time);
+        }
+      }
+    }
+  }
+  if (progress != RecordProgress{ledger.confirmed_revision, ledger.settled_revision})
+    result.command = std::move(progress);
+  return result;
+}
+
+}  // namespace zanmere

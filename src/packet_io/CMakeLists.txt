@@ -1,0 +1,1 @@
+add_module(packet_io zanmere_platform)

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <fstream>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "packet_io/tun/offload.h"
+#include "platform/file_descriptor.h"
+#include "platform/files.h"
+
+namespace zanmere {
+
+/// A persistent multi-queue TUN device. The administrator creates it, so that its routes stay in
+/// place, and drop all traffic, while no router runs.
+struct TunDevice {
+  std::string name;
+  /// A name from `ip netns`, or empty for the process's own network namespace.
+  std::string network_namespace;
+
+  bool operator==(const TunDevice&) const = default;
+};
+
+/// Returns the file through which iproute2 names a network namespace.
+[[nodiscard]] Path get_namespace_file(const std::string& name);
+
+/// The kernel's counters of a TUN device.
+class TunStatistics {
+ public:
+  explicit TunStatistics(const TunDevice& device);
+
+  /// Returns how many packets have found their queue full, or no queue attached, since the device
+  /// was created. An offloaded packet counts once.
+  [[nodiscard]] std::uint64_t read_drop_count() const;
+
+ private:
+  std::string device_name_;
+  /// /proc/net/dev of the device's namespace. Unlike netlink, it is readable in the sandbox.
+  mutable std::ifstream table_;
+};
+
+/// One queue of a TUN device, for one thread. It exchanges up to 64 KiB of a TCP stream per system
+/// call, but its caller sees only ordinary IP packets. No method blocks or allocates.
+class TunQueue {
+ public:
+  /// Throws `std::system_error`, also if the device does not exist.
+  TunQueue(const TunDevice& device, bool use_offload);
+
+  /// Once `receive_packets` has returned nothing, `poll` on this descriptor waits for more.
+  [[nodiscard]] int get_descriptor() const noexcept { return descriptor_.get(); }
+
+  /// Returns a batch of packets, valid until the next call.
+  /// Throws `std::system_error` if the device has been deleted.
+  [[nodiscard]] std::span<const ByteView> receive_packets();
+
+  /// Sends `packets` in order, and returns how many of them the kernel accepted.
+  std::size_t send_packets(std::span<const ByteView> packets) noexcept;
+
+ private:
+  /// Returns whether `segmenter_` has got another packet.
+  bool read_offloaded_packet();
+
+  FileDescriptor descriptor_;
+  /// The buffers are not initialized, so they take no memory until they are used.
+  std::unique_ptr<std::uint8_t[]> offloaded_packet_;
+  std::unique_ptr<std::uint8_t[]> batch_buffer_;
+  PacketSegmenter segmenter_;
+  std::vector<ByteView> batch_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,128 @@
+#include "packet_io/udp/udp_socket.h"
+
+#include <linux/errqueue.h>
+#include <linux/sock_diag.h>
+#include <linux/sockios.h>
+#include <netinet/udp.h>
+#include <sys/ioctl.h>
+
+#include <array>
+#include <cstring>
+#include <tuple>
+
+namespace zanmere {
+namespace {
+
+/// Holds 40 ms of IMIX at 2 Mpps. Without CAP_NET_ADMIN, `net.core.rmem_max` limits it.
+constexpr int kBufferSize = 32 << 20;
+
+int set_option(int socket, int level, int name, int value) {
+  return setsockopt(socket, level, name, &value, sizeof value);
+}
+
+int attach_program(int socket, int option, std::span<const sock_filter> program) {
+  const sock_fprog filter{static_cast<std::uint16_t>(program.size()),
+                          const_cast<sock_filter*>(program.data())};
+  return setsockopt(socket, SOL_SOCKET, option, &filter, sizeof filter);
+}
+
+void enlarge_buffer(int socket, int privileged_option, int option) {
+  if (set_option(socket, SOL_SOCKET, privileged_option, kBufferSize) == 0) return;
+  check_system_call(set_option(socket, SOL_SOCKET, option, kBufferSize), "socket buffer size");
+}
+
+FileDescriptor bind_socket(const Endpoint& endpoint, bool is_shared) {
+  const SocketAddress address = make_socket_address(endpoint);
+  const std::string context = "cannot bind UDP endpoint " + to_string(endpoint);
+  FileDescriptor result(check_system_call(
+      socket(address.generic.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+      context.c_str()));
+  check_system_call(set_option(result.get(), SOL_SOCKET, SO_REUSEPORT, is_shared), "SO_REUSEPORT");
+  check_system_call(bind(result.get(), &address.generic, sizeof address), context.c_str());
+  return result;
+}
+
+}  // namespace
+
+SocketAddress make_socket_address(const Endpoint& endpoint) noexcept {
+  SocketAddress result{.ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)}};
+  if (endpoint.address.family == Family::kIpv6) {
+    store_address(endpoint.address, result.ipv6.sin6_addr.s6_addr);
+  } else {
+    result.ipv4 = {AF_INET, htons(endpoint.port), {htonl(endpoint.address.value)}};
+  }
+  return result;
+}
+
+FileDescriptor open_sending_socket(const Address& address) {
+  FileDescriptor socket = bind_socket({address, 0}, false);
+  enlarge_buffer(socket.get(), SO_SNDBUFFORCE, SO_SNDBUF);
+  // Unread datagrams would fill the receive buffer, which the queue of ICMP errors shares.
+  const sock_filter drop_all[] = {BPF_STMT(BPF_RET, 0)};
+  check_system_call(attach_program(socket.get(), SO_ATTACH_FILTER, drop_all), "SO_ATTACH_FILTER");
+  return socket;
+}
+
+std::vector<FileDescriptor> open_receiving_sockets(const Endpoint& endpoint,
+                                                   std::size_t socket_count, bool use_gro) {
+  // A shared socket would silently join the group of another process.
+  bind_socket(endpoint, false);
+  std::vector<FileDescriptor> sockets;
+  while (sockets.size() < socket_count) {
+    const int socket = sockets.emplace_back(bind_socket(endpoint, socket_count > 1)).get();
+    enlarge_buffer(socket, SO_RCVBUFFORCE, SO_RCVBUF);
+    if (use_gro) check_system_call(set_option(socket, SOL_UDP, UDP_GRO, 1), "UDP_GRO");
+  }
+  return sockets;
+}
+
+void attach_steering_program(int socket, std::span<const sock_filter> program) {
+  check_system_call(attach_program(socket, SO_ATTACH_REUSEPORT_CBPF, program),
+                    "SO_ATTACH_REUSEPORT_CBPF");
+}
+
+void enable_error_queue(int socket, Family family) {
+  check_system_call(family == Family::kIpv4 ? set_option(socket, SOL_IP, IP_RECVERR, 1)
+                                            : set_option(socket, SOL_IPV6, IPV6_RECVERR, 1),
+                    "IP_RECVERR");
+}
+
+std::optional<Endpoint> read_unreachable_endpoint(int socket) {
+  SocketAddress address{};
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(sock_extended_err))> control{};
+  msghdr header{&address, sizeof address, nullptr, 0, control.data(), control.size()};
+  if (recvmsg(socket, &header, MSG_ERRQUEUE) < 0) {
+    // The kernel can set SO_ERROR without a queue entry, and reports POLLERR until it is read.
+    int error = 0;
+    socklen_t size = sizeof error;
+    getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
+    return std::nullopt;
+  }
+  sock_extended_err error{};
+  std::memcpy(&error, &control[CMSG_LEN(0)], sizeof error);
+  if (error.ee_errno == EMSGSIZE) return std::nullopt;
+  if (address.generic.sa_family == AF_INET) {
+    return {{{Family::kIpv4, ntohl(address.ipv4.sin_addr.s_addr)}, ntohs(address.ipv4.sin_port)}};
+  }
+  return {
+      {load_address(Family::kIpv6, address.ipv6.sin6_addr.s6_addr), ntohs(address.ipv6.sin6_port)}};
+}
+
+// The first SIOCGSTAMPNS request enables them.
+void enable_arrival_times(int socket) { std::ignore = read_queue_delay(socket); }
+
+Duration read_queue_delay(int socket) {
+  timespec time{};
+  if (ioctl(socket, SIOCGSTAMPNS, &time) != 0) return {};
+  const WallTime arrival_time(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+  return std::max(std::chrono::system_clock::now() - arrival_time, Duration::zero());
+}
+
+std::uint32_t read_drop_count(int socket) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof values;
+  check_system_call(getsockopt(socket, SOL_SOCKET, SO_MEMINFO, values.data(), &size), "SO_MEMINFO");
+  return values[SK_MEMINFO_DROPS];
+}
+
+}  // namespace zanmere

@@ -1,0 +1,1 @@
+add_module(path zanmere_tag)

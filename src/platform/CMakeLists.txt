@@ -1,0 +1,1 @@
+add_module(platform zanmere_control OpenSSL::SSL spdlog::spdlog prometheus-cpp-core)

@@ -1,0 +1,92 @@
+#include "platform/stream_socket.h"
+
+#include <dirent.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/post.hpp>
+
+#include "base/error.h"
+
+namespace zanmere {
+namespace {
+
+namespace asio = boost::asio;
+using SocketEndpoint = StreamSocket::endpoint_type;
+
+constexpr std::chrono::milliseconds kAcceptRetryDelay{100};
+
+/// Calls `use` with a socket address that is valid during the call. A Unix socket is named through
+/// a descriptor of its directory, because `sun_path` holds only 108 bytes.
+void resolve_address(const StreamAddress& address,
+                     const std::function<void(const SocketEndpoint&)>& use) {
+  if (const auto* endpoint = std::get_if<Endpoint>(&address)) {
+    use(asio::ip::tcp::endpoint(asio::ip::make_address(to_string(endpoint->address)),
+                                endpoint->port));
+    return;
+  }
+  const Path path = absolute(std::get<Path>(address));
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(opendir(path.parent_path().c_str()),
+                                                      closedir);
+  if (!directory) throw boost::system::system_error(errno, boost::system::system_category());
+  use(asio::local::stream_protocol::endpoint(
+      fmt::format("/proc/self/fd/{}/{}", dirfd(directory.get()), path.filename().string())));
+}
+
+Address get_ip_address(const SocketEndpoint& endpoint) {
+  const auto* bytes = reinterpret_cast<const std::uint8_t*>(endpoint.data());
+  switch (endpoint.protocol().family()) {
+    case AF_INET:
+      return load_address(Family::kIpv4, bytes + offsetof(sockaddr_in, sin_addr));
+    case AF_INET6:
+      return load_address(Family::kIpv6, bytes + offsetof(sockaddr_in6, sin6_addr));
+    default:
+      return {};
+  }
+}
+
+}  // namespace
+
+void connect_socket(StreamSocket& socket, const StreamAddress& address,
+                    std::function<void(SocketError)> handle_result) {
+  try {
+    resolve_address(address, [&](const SocketEndpoint& endpoint) {
+      socket.async_connect(endpoint, handle_result);
+    });
+  } catch (const boost::system::system_error& error) {
+    asio::post(socket.get_executor(), std::bind_front(std::move(handle_result), error.code()));
+  }
+}
+
+StreamListener::StreamListener(EventLoop& loop, const StreamAddress& address)
+    : loop_(loop), acceptor_(loop.get_context()) {
+  const Path* path = std::get_if<Path>(&address);
+  try {
+    if (path != nullptr) remove(*path);
+    resolve_address(address, [&](const SocketEndpoint& endpoint) {
+      acceptor_.open(endpoint.protocol());
+      acceptor_.set_option(asio::socket_base::reuse_address(true));
+      acceptor_.bind(endpoint);
+    });
+    using std::filesystem::perms;
+    if (path != nullptr) permissions(*path, perms::owner_read | perms::owner_write);
+    acceptor_.listen();
+  } catch (const boost::system::system_error& error) {
+    const std::string name = path != nullptr ? path->string() : to_string(get<Endpoint>(address));
+    throw std::system_error(error.code(), "cannot listen on " + name);
+  }
+}
+
+void StreamListener::accept_connection(AcceptHandler handle_accept) {
+  acceptor_.async_accept(client_endpoint_, [this, handle_accept = std::move(handle_accept)](
+                                               SocketError error, StreamSocket socket) {
+    if (error) {
+      loop_.call_after(kAcceptRetryDelay,
+                       [this, handle_accept] { accept_connection(handle_accept); });
+    } else {
+      handle_accept(std::move(socket), get_ip_address(client_endpoint_));
+    }
+  });
+}
+
+}  // namespace zanmere

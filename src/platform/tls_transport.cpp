@@ -1,0 +1,254 @@
+#include "platform/tls_transport.h"
+
+#include <csignal>
+#include <list>
+#include <map>
+
+#include "base/error.h"
+#include "platform/clock.h"
+#include "platform/tls_connection.h"
+
+namespace zanmere {
+namespace {
+
+/// Asio's timers stop during a suspension and the node's clock does not, so this bounds the delay.
+constexpr std::chrono::seconds kMaxPollInterval{5};
+
+struct Entry {
+  std::shared_ptr<TlsConnection> connection;
+  /// The key that a server must prove, or that a client has proved.
+  std::optional<PublicKey> key;
+  /// The source network of a client. Absent on an outgoing connection.
+  std::optional<Address> source;
+  bool is_admitted = false;
+  /// Whether the node knows the connection and has not closed it.
+  bool has_events = false;
+
+  [[nodiscard]] bool is_unadmitted() const { return !is_admitted && connection->is_open(); }
+};
+
+void count_message(TrafficCount& count, ByteView message) {
+  ++count.message_count;
+  count.byte_count += message.size();
+}
+
+class AsioTransport final : public TlsTransport, private TlsConnection::Observer {
+ public:
+  AsioTransport(EventLoop& loop, const SigningKey& key, const TransportLimits& limits)
+      : loop_(loop),
+        limits_(limits),
+        context_(make_tls_context(key)),
+        poll_timer_(loop.get_context()) {}
+
+  ~AsioTransport() override {
+    for (auto& [id, entry] : entries_) entry.connection->abort();
+  }
+
+  void listen(const Endpoint& endpoint) override {
+    listener_.emplace(loop_, endpoint);
+    accept_connections();
+  }
+
+  void start(ControlNode& node, EventLoop::Handler after_poll) override {
+    node_ = &node;
+    after_poll_ = std::move(after_poll);
+    schedule_poll();
+  }
+
+  [[nodiscard]] TransportStatistics get_statistics() const override {
+    TransportStatistics statistics = statistics_;
+    for (const auto& [id, entry] : entries_) {
+      ++(entry.is_admitted ? statistics.admitted_count : statistics.unadmitted_count);
+    }
+    return statistics;
+  }
+
+  ConnectionId connect(const ServerAddress& server) override {
+    auto& [id, entry] = add_entry(StreamSocket(loop_.get_context()),
+                                  {.key = server.key, .is_admitted = true, .has_events = true});
+    entry.connection->start_client(server.endpoint, limits_.handshake_timeout);
+    return id;
+  }
+
+  void send(ConnectionId id, Bytes message) override {
+    Entry* entry = find_active_entry(id);
+    if (entry == nullptr) return;
+    if (!is_within_buffer_limit(*entry, message.size())) return entry->connection->abort();
+    count_message(statistics_.sent, message);
+    entry->connection->send(message);
+  }
+
+  void admit(ConnectionId id, const KeyLimits& limits) override {
+    Entry* entry = find_active_entry(id);
+    if (entry == nullptr || entry->is_admitted) return;
+    if (!admissions_.take_token(*entry->key, limits.connection_rate, read_clocks().boot))
+      return entry->connection->abort();
+    limit_admitted_connections(*entry->key, limits.max_connection_count);
+    entry->is_admitted = true;
+    entry->connection->cancel_timeout();
+  }
+
+  void close(ConnectionId id) override {
+    Entry* entry = find_active_entry(id);
+    if (entry == nullptr) return;
+    entry->has_events = false;
+    entry->connection->set_timeout(limits_.close_timeout);
+    entry->connection->shut_down();
+  }
+
+ private:
+  using Entries = std::map<ConnectionId, Entry>;
+
+  Entries::value_type& add_entry(StreamSocket socket, Entry entry) {
+    const ConnectionId id{++connection_count_};
+    TlsConnection::Observer& observer = *this;
+    entry.connection = std::make_shared<TlsConnection>(id, std::move(socket), *context_, observer);
+    return *entries_.emplace(id, std::move(entry)).first;
+  }
+
+  Entry* find_active_entry(ConnectionId id) {
+    const auto match = entries_.find(id);
+    return match != entries_.end() && match->second.has_events ? &match->second : nullptr;
+  }
+
+  void accept_connections() {
+    listener_->accept_connection([this](StreamSocket socket, const Address& source) {
+      TlsConnection& connection =
+          *add_entry(std::move(socket), {.source = get_source_network(source)}).second.connection;
+      connection.set_timeout(limits_.admission_timeout);
+      connection.start_server();
+      limit_unadmitted_connections();
+      // Handshakes in progress go first, so that new arrivals do not evict them while they wait.
+      defer_handshake_step([this] { accept_connections(); });
+    });
+  }
+
+  void limit_unadmitted_connections() {
+    if (entries_.size() <= limits_.max_unadmitted_count) return;
+    std::vector<const Entry*> unadmitted;
+    std::map<Address, std::size_t> counts;
+    for (const auto& [id, entry] : entries_) {
+      if (!entry.is_unadmitted()) continue;
+      unadmitted.push_back(&entry);
+      ++counts[*entry.source];
+    }
+    if (unadmitted.size() <= limits_.max_unadmitted_count) return;
+    const auto get_source_count = [&](const Entry* entry) { return counts[*entry->source]; };
+    std::ranges::max(unadmitted, {}, get_source_count)->connection->abort();
+  }
+
+  void limit_admitted_connections(const PublicKey& key, std::size_t max_count) {
+    std::vector<TlsConnection*> connections;
+    for (const auto& [id, entry] : entries_) {
+      if (entry.source && entry.is_admitted && entry.key == key && entry.connection->is_open()) {
+        connections.push_back(entry.connection.get());
+      }
+    }
+    if (connections.size() >= max_count) connections.front()->abort();
+  }
+
+  [[nodiscard]] bool is_within_buffer_limit(const Entry& entry, std::size_t added_size) const {
+    // Small buffers are bounded by the connection counts, which spares the usual message a search.
+    constexpr std::size_t kUnaccountedSize = 64 << 10;
+    if (entry.connection->get_buffered_size() + added_size <= kUnaccountedSize) return true;
+    std::size_t total_size = added_size;
+    for (const auto& [id, other] : entries_) {
+      if (other.key == entry.key) total_size += other.connection->get_buffered_size();
+    }
+    return entry.is_admitted && total_size <= limits_.max_buffered_size_per_key;
+  }
+
+  void defer_handshake_step(EventLoop::Handler step) override {
+    handshake_steps_.push_back(std::move(step));
+    if (handshake_steps_.size() == 1) loop_.post([this] { run_handshake_step(); });
+  }
+
+  void run_handshake_step() {
+    handshake_steps_.front()();
+    handshake_steps_.pop_front();
+    if (!handshake_steps_.empty()) loop_.post([this] { run_handshake_step(); });
+  }
+
+  void handle_handshake(ConnectionId id, const PublicKey& peer_key) override {
+    Entry& entry = entries_.at(id);
+    if (entry.source) {
+      entry.key = peer_key;
+      entry.has_events = true;
+      node_->handle_accept(id, peer_key, read_clocks());
+      schedule_poll();
+    } else if (peer_key != entry.key) {
+      entry.connection->abort();
+    } else if (entry.has_events) {
+      entry.connection->cancel_timeout();
+    }
+  }
+
+  bool may_receive(ConnectionId id, std::size_t message_size) override {
+    const Entry& entry = entries_.at(id);
+    return message_size <= (entry.is_admitted ? kMaxMessageSize : kMaxUnadmittedMessageSize) &&
+           is_within_buffer_limit(entry, 0);
+  }
+
+  void handle_message(ConnectionId id, ByteView message) override {
+    count_message(statistics_.received, message);
+    try {
+      node_->handle_message(id, message, read_clocks());
+    } catch (const InputError&) {
+      entries_.at(id).connection->abort();
+    }
+    schedule_poll();
+  }
+
+  void handle_end(ConnectionId id) override {
+    const Entry entry = std::move(entries_.extract(id).mapped());
+    if (!entry.is_admitted) ++statistics_.refused_count;
+    if (!entry.has_events) return;
+    node_->handle_close(id, read_clocks());
+    schedule_poll();
+  }
+
+  void schedule_poll() {
+    if (!std::exchange(is_poll_scheduled_, true)) loop_.post([this] { poll_node(); });
+  }
+
+  void poll_node() {
+    is_poll_scheduled_ = false;
+    const BootTime deadline = node_->poll(read_clocks());
+    if (after_poll_) after_poll_();
+    const BootTime now = read_clocks().boot;
+    poll_timer_.expires_after(std::clamp<BootTime>(deadline, now, now + kMaxPollInterval) - now);
+    poll_timer_.async_wait([this](SocketError error) {
+      if (!error) schedule_poll();
+    });
+  }
+
+  EventLoop& loop_;
+  TransportLimits limits_;
+  TlsContext context_;
+  ControlNode* node_ = nullptr;
+  EventLoop::Handler after_poll_;
+  TransportStatistics statistics_;
+  std::optional<StreamListener> listener_;
+  /// Identifiers increase, so the oldest connection is first.
+  Entries entries_;
+  RateLimiter<PublicKey> admissions_;
+  std::uint64_t connection_count_ = 0;
+  std::list<EventLoop::Handler> handshake_steps_;
+  boost::asio::steady_timer poll_timer_;
+  bool is_poll_scheduled_ = false;
+};
+
+}  // namespace
+
+Address get_source_network(const Address& source) {
+  const Uint128 network = source.value >> 64 << 64;
+  return network == 0 ? source : Address{Family::kIpv6, network};
+}
+
+std::unique_ptr<TlsTransport> make_tls_transport(EventLoop& loop, const SigningKey& key,
+                                                 const TransportLimits& limits) {
+  std::signal(SIGPIPE, SIG_IGN);
+  return std::make_unique<AsioTransport>(loop, key, limits);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,1 @@
+add_module(service zanmere_config systemd)

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include "ledger/command.h"
+#include "ledger/ownership.h"
+
+namespace zanmere {
+
+inline SigningKey make_named_key(const std::string& name) {
+  return make_signing_key(compute_digest(as_bytes(name)));
+}
+
+inline PublicKey get_key(const std::string& name) { return make_named_key(name).public_key; }
+
+inline RouterDescriptor make_router(const std::string& name, bool is_border) {
+  const PublicKey key = get_key(name);
+  const Endpoint endpoint{load_address(Family::kIpv6, key.data()), 1};
+  return {name, key, key, endpoint, is_border ? std::optional(endpoint) : std::nullopt};
+}
+
+inline AddParticipant add_member(const std::string& name, const char* prefix) {
+  return {name, {parse_prefix(prefix)}, {make_router(name, false)}};
+}
+
+inline std::vector<PublicKey> list_replica_keys(const std::string& name) {
+  return {get_key(name + "-0"), get_key(name + "-1"), get_key(name + "-2")};
+}
+
+inline AddParticipant add_child(const std::string& name, const char* prefix) {
+  return {name, {parse_prefix(prefix)}, {}, list_replica_keys(name)};
+}
+
+/// A ledger to which a test applies commands directly.
+struct TestAlliance {
+  Ledger ledger;
+  int request_count = 0;
+
+  TestAlliance(const std::string& name, std::vector<Change> changes,
+               const TestAlliance* parent = nullptr) {
+    const auto keys = list_replica_keys(name);
+    const ReplicaSet replicas{
+        {{keys[0], {.port = 1}}, {keys[1], {.port = 2}}, {keys[2], {.port = 3}}}};
+    changes.emplace_back(AddAdministrator{{"admin", get_key("admin")}});
+    ledger = create_ledger({.descriptor = {{keys[0][0], keys[0][1]}, name, {}, replicas},
+                            .changes = std::move(changes),
+                            .parent = parent != nullptr ? &parent->ledger.state : nullptr});
+  }
+
+  RequestOutcome submit_request(const ChangeRequest& request, const std::string& actor = "admin") {
+    return *apply_command(ledger,
+                          decode_command(encode_command(SubmitRequest{get_key(actor), request})));
+  }
+
+  RequestOutcome submit_change(const Change& change, const std::string& actor = "admin") {
+    return submit_request({fmt::format("request-{}", ++request_count), {change}}, actor);
+  }
+
+  void settle_revision() {
+    const Revision revision = ledger.state.version.revision;
+    apply_command(ledger, RecordProgress{revision, revision});
+  }
+
+  /// Applies the parent's grant, settles it and reports that to the parent.
+  void synchronize_with(TestAlliance& parent) {
+    const Participant& child = *parent.ledger.state.find_participant(ledger.state.name);
+    apply_command(ledger, make_grant(ledger.state, parent.ledger.state, child));
+    settle_revision();
+    apply_command(parent.ledger,
+                  RecordReport{child.id,
+                               {ledger.state.version, ledger.settled_grant, child.replica_keys,
+                                collect_exclusions(ledger.state)}});
+  }
+
+  /// Returns the owner's name, "protected" or "unprotected".
+  [[nodiscard]] std::string get_owner(const char* text) const {
+    const Address address = parse_address(text);
+    for (const Participant& participant : ledger.state.participants) {
+      if (participant.owned.contains(address)) return participant.name;
+    }
+    return ledger.state.protected_ranges.contains(address) ? "protected" : "unprotected";
+  }
+};
+
+}  // namespace zanmere

@@ -1,0 +1,172 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "alliance/state_limits.h"
+#include "support/input_error.h"
+#include "unit/ledger/ledger_fixture.h"
+
+namespace zanmere {
+namespace {
+
+/// Returns `count` single addresses of `block`, no two of which are adjacent.
+std::vector<Prefix> list_isolated_addresses(const char* block, std::size_t count) {
+  std::vector<Prefix> prefixes;
+  for (Address address = parse_prefix(block).address; prefixes.size() < count; address.value += 2)
+    prefixes.push_back(make_prefix(address, get_bit_count(address.family)));
+  return prefixes;
+}
+
+TEST(OwnershipTest, NestedRangeMovesOnlyAfterWithdrawalIsSettled) {
+  TestAlliance root("root", {add_member("a", "10.0.0.0/8")});
+  EXPECT_EQ(root.submit_change(add_member("b", "10.1.0.0/16")).completion, Completion::kAssigned);
+  EXPECT_EQ(root.get_owner("10.1.0.1"), "protected");
+  root.settle_revision();
+  EXPECT_EQ(root.get_owner("10.1.0.1"), "b");
+  EXPECT_EQ(root.get_owner("10.2.0.1"), "a");
+}
+
+TEST(OwnershipTest, RemovedRangesStayWithoutOwnerUntilReleased) {
+  TestAlliance root("root", {add_member("a", "10.0.0.0/8"), add_member("b", "10.1.0.0/16"),
+                             add_member("c", "11.0.0.0/8")});
+  root.submit_request({"removal", {RemoveParticipant{"b"}, RemoveParticipant{"c"}}});
+  root.settle_revision();
+  EXPECT_EQ(root.get_owner("10.1.0.1"), "protected");
+  EXPECT_EQ(root.get_owner("11.0.0.1"), "protected");
+  root.submit_change(ReleasePrefix{parse_prefix("10.0.0.0/7")});
+  EXPECT_EQ(root.get_owner("10.1.0.1"), "a");
+  EXPECT_EQ(root.get_owner("11.0.0.1"), "unprotected");
+}
+
+TEST(OwnershipTest, EqualPrefixIsRefusedWithoutChange) {
+  TestAlliance root("root", {add_member("a", "10.0.0.0/8")});
+  const AllianceState expected = root.ledger.state;
+  EXPECT_EQ(root.submit_change(add_member("b", "10.0.0.0/8")).refusal,
+            "prefix 10.0.0.0/8 cannot belong to both a and b");
+  EXPECT_EQ(root.ledger.state, expected);
+}
+
+TEST(OwnershipTest, StateThatRoutersCouldNotReceiveIsRefused) {
+  const TestAlliance root("root", {add_member("a", "10.0.0.0/8")});
+  AllianceState next = root.ledger.state;
+  next.participants.back().prefixes = PrefixList(list_isolated_addresses("2001:db8::/32", 1'000));
+  next.participants.resize(1'900, next.participants.back());
+  EXPECT_NO_THROW(validate_growth(root.ledger.state, next));
+  next.participants.resize(2'000, next.participants.back());
+  EXPECT_INPUT_ERROR(validate_growth(root.ledger.state, next), "exceed the limit of 33554432");
+  EXPECT_NO_THROW(validate_growth(next, next));
+}
+
+class DelegationTest : public testing::Test {
+ protected:
+  TestAlliance root{"root", {add_child("east", "10.0.0.0/8"), add_child("west", "11.0.0.0/8")}};
+  TestAlliance east{"east", {add_member("a", "10.0.0.0/8")}, &root};
+  TestAlliance west{"west", {}, &root};
+
+  void synchronize_children() {
+    east.synchronize_with(root);
+    west.synchronize_with(root);
+  }
+};
+
+TEST_F(DelegationTest, NewBlockIsAssignableOnlyOnceSettledInEveryAlliance) {
+  root.submit_change(UpdatePrefixes{"east", PrefixAction::kAdd, {parse_prefix("12.0.0.0/8")}});
+  root.settle_revision();
+  east.synchronize_with(root);
+  east.synchronize_with(root);
+  EXPECT_TRUE(east.submit_change(add_member("b", "12.0.0.0/8")).refusal);
+  west.synchronize_with(root);
+  east.synchronize_with(root);
+  EXPECT_FALSE(east.submit_change(add_member("b", "12.0.0.0/8")).refusal);
+  EXPECT_EQ(east.get_owner("12.0.0.1"), "b");
+  EXPECT_EQ(west.get_owner("12.0.0.1"), "protected");
+}
+
+TEST_F(DelegationTest, NestedPrefixWaitsForTheCoveringAlliance) {
+  root.submit_change(UpdatePrefixes{"west", PrefixAction::kAdd, {parse_prefix("10.1.0.0/16")}});
+  root.settle_revision();
+  EXPECT_EQ(root.get_owner("10.1.0.1"), "protected");
+  east.synchronize_with(root);
+  EXPECT_EQ(root.get_owner("10.1.0.1"), "west");
+  EXPECT_EQ(east.get_owner("10.1.0.1"), "protected");
+  EXPECT_TRUE(east.submit_change(add_member("b", "10.1.0.0/16")).refusal);
+}
+
+TEST_F(DelegationTest, ExclusionEndsProtectionEverywhereAndOutlivesItsMember) {
+  east.submit_change(UpdatePrefixes{"a", PrefixAction::kExclude, {parse_prefix("10.1.0.0/16")}});
+  synchronize_children();
+  EXPECT_EQ(west.get_owner("10.1.0.1"), "protected");
+  root.settle_revision();
+  synchronize_children();
+  synchronize_children();
+  EXPECT_EQ(west.get_owner("10.1.0.1"), "unprotected");
+  east.submit_change(RemoveParticipant{"a"});
+  synchronize_children();
+  EXPECT_EQ(west.get_owner("10.1.0.1"), "unprotected");
+  EXPECT_EQ(west.get_owner("10.2.0.1"), "protected");
+}
+
+TEST_F(DelegationTest, ExclusionsBeyondTheLimitAreRefusedAndNotAcceptedFromAChild) {
+  const auto excess = list_isolated_addresses("10.0.0.0/8", kMaxReportedExclusionCount + 1);
+  EXPECT_EQ(east.submit_change(UpdatePrefixes{"a", PrefixAction::kExclude, excess}).refusal,
+            "65537 excluded ranges exceed the limit of 65536");
+  const Participant child = *root.ledger.state.find_participant("east");
+  const RecordReport command{child.id, {{1, 2}, {1, 2}, child.replica_keys, RangeSet(excess)}};
+  apply_command(root.ledger, command);
+  EXPECT_EQ(root.get_owner("10.0.0.0"), "east");
+  EXPECT_EQ(root.ledger.children.at(child.id).settled_grant, 2);
+  EXPECT_FALSE(accept_report(root.ledger, command));
+}
+
+TEST_F(DelegationTest, ReportWithInvalidKeysIsNotProposed) {
+  const ParticipantId child = root.ledger.state.find_participant("east")->id;
+  EXPECT_FALSE(accept_report(root.ledger, {child, {{1, 2}, {1, 2}, list_replica_keys("west")}}));
+  EXPECT_TRUE(accept_report(root.ledger, {child, {{1, 2}, {1, 2}, list_replica_keys("new")}}));
+}
+
+Change generate_change(const AllianceState& state, std::mt19937& random) {
+  const unsigned host_bit_count = 20 + random() % 6;
+  const std::uint32_t address = (8 << 24) + random() % (6 << 24);
+  const Prefix prefix = make_prefix({Family::kIpv4, address >> host_bit_count << host_bit_count},
+                                    32 - host_bit_count);
+  const Participant& participant = state.participants[random() % state.participants.size()];
+  const auto choice = random() % 8;
+  if (choice < 2) return AddParticipant{fmt::format("m{}", random()), {prefix}};
+  if (choice == 2) return ReleasePrefix{prefix};
+  if (choice == 3 && participant.kind == ParticipantKind::kMember)
+    return RemoveParticipant{participant.name};
+  UpdatePrefixes update{participant.name, static_cast<PrefixAction>(choice % 4), {prefix}};
+  if (update.action == PrefixAction::kInclude) update.prefixes = participant.exclusions.to_vector();
+  if (update.action == PrefixAction::kRemove && !participant.prefixes.empty())
+    update.prefixes = {*participant.prefixes.begin()};
+  return update;
+}
+
+TEST_F(DelegationTest, IncrementalOwnershipAgreesWithAComputationForAllAddresses) {
+  const RangeSet all_addresses(parse_prefix("0.0.0.0/0"));
+  std::mt19937 random(1);
+  int saved_count = 0;
+  for (int step = 0; step < 600; ++step) {
+    SCOPED_TRACE(step);
+    TestAlliance& alliance = random() % 2 == 0 ? root : east;
+    const Ledger previous = alliance.ledger;
+    // The commands since the last check have left nothing to derive.
+    AllianceState repeated = previous.state;
+    update_ownership_within(previous.state, repeated, all_addresses);
+    ASSERT_EQ(repeated, previous.state);
+
+    const Change change = generate_change(previous.state, random);
+    if (!alliance.submit_change(change).refusal) {
+      AllianceState expected = edit_state(previous, {change}, {});
+      update_ownership_within(previous.state, expected, all_addresses);
+      ASSERT_EQ(alliance.ledger.state, expected);
+      ++saved_count;
+    }
+    if (random() % 3 == 0) alliance.settle_revision();
+    if (random() % 3 == 0) synchronize_children();
+  }
+  EXPECT_GT(saved_count, 200);
+}
+
+}  // namespace
+}  // namespace zanmere

@@ -1,0 +1,120 @@
+#include <gtest/gtest.h>
+
+#include "alliance/lease.h"
+#include "ledger/progress_tracker.h"
+#include "unit/ledger/ledger_fixture.h"
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+
+AddRouter add_border(const std::string& name) {
+  return {std::string(kEdgeName), make_router(name, true)};
+}
+
+class ProgressTest : public testing::Test {
+ protected:
+  TestAlliance alliance{
+      "root",
+      {add_border("w0"), add_border("w1"), add_border("w2"), add_member("a", "10.0.0.0/8")}};
+  Ledger& ledger = alliance.ledger;
+  RouterPositions positions;
+  ProgressTracker tracker;
+
+  void acknowledge_revision(std::initializer_list<const char*> names) {
+    for (const char* name : names)
+      positions[get_key(name)] = {ledger.state.version.revision, ledger.confirmed_revision};
+  }
+
+  void record_progress(Duration time = {}) {
+    tracker.observe_ledger(ledger, BootTime(time));
+    if (const auto command = tracker.compute_progress(ledger, positions, BootTime(time)).command)
+      apply_command(ledger, *command);
+    tracker.observe_ledger(ledger, BootTime(time));
+  }
+
+  [[nodiscard]] const Router& get_member_router() const {
+    return ledger.state.find_participant("a")->routers[0];
+  }
+};
+
+TEST_F(ProgressTest, RemovalIsConfirmedByHalfOfTheWitnesses) {
+  const auto outcome = alliance.submit_change(RemoveParticipant{"a"});
+  acknowledge_revision({"w0"});
+  record_progress();
+  EXPECT_EQ(describe_wait(ledger, positions, outcome.revision, outcome.completion),
+            "confirmation by witnesses w1, w2");
+  EXPECT_EQ(ledger.removals.size(), 1U);
+  acknowledge_revision({"w2"});
+  record_progress();
+  EXPECT_FALSE(describe_wait(ledger, positions, outcome.revision, outcome.completion));
+  EXPECT_TRUE(ledger.removals.empty());
+}
+
+TEST_F(ProgressTest, NewWitnessesCannotConfirmForEarlierOnes) {
+  alliance.submit_request({"addition", {add_border("w3"), add_border("w4"), add_border("w5")}});
+  alliance.submit_change(RemoveParticipant{"a"});
+  acknowledge_revision({"w2", "w3", "w4", "w5"});
+  EXPECT_EQ(compute_confirmed_revision(ledger, positions), 1U);
+  acknowledge_revision({"w1"});
+  EXPECT_EQ(compute_confirmed_revision(ledger, positions), 3U);
+}
+
+TEST_F(ProgressTest, RecoveryKeepsUnconfirmedWitnessSets) {
+  alliance.submit_request({"addition", {add_border("w3"), add_border("w4"), add_border("w5")}});
+  ledger = recover_ledger({}, ledger.state, ledger.state.replicas, {});
+  acknowledge_revision({"w2", "w3", "w4", "w5"});
+  EXPECT_EQ(compute_confirmed_revision(ledger, positions), 0U);
+  acknowledge_revision({"w1"});
+  EXPECT_EQ(compute_confirmed_revision(ledger, positions), ledger.state.version.revision);
+}
+
+TEST_F(ProgressTest, AddressesMoveOnlyAfterTheLeaseOfARevokedRouter) {
+  alliance.submit_change(RevokeRouter{"w2"});
+  const auto outcome = alliance.submit_change(add_member("b", "10.1.0.0/16"));
+  for (const auto time : {0s, 0s, 15s}) {
+    acknowledge_revision({"w0", "w1", "a", "b"});
+    record_progress(time);
+  }
+  EXPECT_EQ(alliance.get_owner("10.1.0.1"), "protected");
+  EXPECT_EQ(describe_wait(ledger, positions, outcome.revision, outcome.completion),
+            "the lease expiry of revoked routers");
+  record_progress(16s);
+  EXPECT_EQ(alliance.get_owner("10.1.0.1"), "b");
+}
+
+TEST_F(ProgressTest, SilentRouterDelaysNewSeedByOneLeaseAndOldSeedExpiresWithinTwoPeriods) {
+  const Salt old_salt = get_member_router().get_sending_seed().salt;
+  alliance.submit_change(RotateSeed{"a"});
+  for (const auto time : {0s, 15s}) {
+    acknowledge_revision({"w0", "w1", "a"});
+    record_progress(time);
+    EXPECT_EQ(get_member_router().get_sending_seed().salt, old_salt);
+  }
+  record_progress(16s);
+  EXPECT_NE(get_member_router().get_sending_seed().salt, old_salt);
+  acknowledge_revision({"w0", "w1", "a"});
+  record_progress(16s);
+  EXPECT_EQ(get_member_router().seeds.size(), 2U);
+  record_progress(19s);
+  EXPECT_EQ(get_member_router().seeds.size(), 1U);
+}
+
+TEST_F(ProgressTest, ContinuousRotationKeepsSeedsBounded) {
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_FALSE(alliance.submit_change(RotateSeed{"a"}).refusal);
+    if (index % 7 == 0) alliance.settle_revision();
+    ASSERT_LE(get_member_router().seeds.size(), kMaxSeedCount);
+  }
+}
+
+TEST(ClockVoteTest, OneWrongClockIsNeverTheReference) {
+  EXPECT_EQ(find_majority_offset({800ms}, 0s), 800ms);
+  EXPECT_EQ(find_majority_offset({60s}, 0s), std::nullopt);
+  EXPECT_EQ(find_majority_offset({60s, 1s}, 0s), 1s);
+  EXPECT_EQ(find_majority_offset({0s, 0s}, -60s), 0s);
+}
+
+}  // namespace
+}  // namespace zanmere

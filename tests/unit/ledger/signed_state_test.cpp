@@ -1,0 +1,108 @@
+#include "alliance/signed_state.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/error.h"
+#include "base/search.h"
+#include "support/input_error.h"
+#include "unit/ledger/ledger_fixture.h"
+
+namespace zanmere {
+namespace {
+
+class SignedStateTest : public testing::Test {
+ protected:
+  TestAlliance alliance{"root", {add_member("a", "10.0.0.0/8")}};
+  const AllianceDescriptor descriptor = alliance.ledger.state.get_descriptor();
+
+  [[nodiscard]] SignedStatePointer sign_current_state(const std::string& signer = "root-0") const {
+    return sign_state(alliance.ledger.state, make_named_key(signer));
+  }
+};
+
+/// Two consecutive revisions of a state with 12,000 prefixes.
+class LargeStateTest : public SignedStateTest {
+ protected:
+  LargeStateTest() {
+    std::mt19937 random(1);
+    UpdatePrefixes update{"a"};
+    for (int index = 0; index < 12'000; ++index)
+      update.prefixes.push_back(make_prefix({Family::kIpv4, random() & 0xffffff00}, 24));
+    alliance.submit_change(update);
+    alliance.settle_revision();
+    base = sign_current_state();
+    alliance.submit_change(add_member("b", "192.0.2.0/24"));
+    target = sign_state(alliance.ledger.state, make_named_key("root-0"), base.get());
+  }
+
+  SignedStatePointer base;
+  SignedStatePointer target;
+};
+
+std::ptrdiff_t count_unshared_chunks(const SignedState& state, const SignedState& previous) {
+  return std::ranges::count_if(state.chunks, [&](const StateChunk& chunk) {
+    return find_by(previous.chunks, &StateChunk::elements, chunk.elements) == nullptr;
+  });
+}
+
+TEST_F(LargeStateTest, JoinIsSmallDeltaAndReplacesFewChunks) {
+  const StateUpdate delta = make_update(*target, base.get());
+  EXPECT_LT(delta.payload.size() + delta.chunk_payload.size(), 1'000U);
+  const auto received_base = apply_update(make_update(*base, nullptr), nullptr, descriptor);
+  const auto received = apply_update(delta, received_base.get(), descriptor);
+  EXPECT_EQ(received->state, alliance.ledger.state);
+  EXPECT_GT(received->chunks.size(), 100);
+  EXPECT_EQ(count_unshared_chunks(*received, *received_base), 1);
+  EXPECT_LE(count_unshared_chunks(*target, *base), 2);
+  EXPECT_THROW(std::ignore = apply_update(delta, nullptr, descriptor), InputError);
+}
+
+TEST_F(LargeStateTest, ReplicaThatRestoredASnapshotSignsTheSameDigest) {
+  alliance.ledger = decode_ledger(encode_ledger(alliance.ledger));
+  EXPECT_EQ(sign_current_state("root-1")->certificate.digest, target->certificate.digest);
+}
+
+TEST_F(LargeStateTest, RefusesChunksOfAnotherRevision) {
+  StateUpdate update = make_update(*target, nullptr);
+  update.chunk_payload = make_update(*base, nullptr).chunk_payload;
+  EXPECT_INPUT_ERROR(apply_update(update, nullptr, descriptor), "missing or damaged");
+}
+
+TEST_F(LargeStateTest, StateFileYieldsItsLastCompleteRecord) {
+  Bytes file = encode_state_file(*base);
+  const Bytes record = encode_state_file(*target, base.get());
+  EXPECT_LT(record.size(), file.size() / 10);
+  file.insert(file.end(), record.begin(), record.end());
+  EXPECT_EQ(decode_state_file(file)->state, target->state);
+  EXPECT_EQ(decode_state_file(ByteView(file).first(file.size() - 1))->state, base->state);
+  file.back() ^= 1;
+  EXPECT_THROW(std::ignore = decode_state_file(file), InputError);
+}
+
+TEST_F(SignedStateTest, RefusesForgedStates) {
+  EXPECT_THROW(std::ignore = apply_update(make_update(*sign_current_state("a"), nullptr), nullptr,
+                                          descriptor),
+               InputError);
+  const StateCertificate old_certificate = sign_current_state()->certificate;
+  alliance.ledger.state.protected_ranges = {};
+  StateUpdate update = make_update(*sign_current_state(), nullptr);
+  update.certificate.signature = old_certificate.signature;
+  EXPECT_THROW(std::ignore = apply_update(update, nullptr, descriptor), InputError);
+  update.certificate = old_certificate;
+  EXPECT_THROW(std::ignore = apply_update(update, nullptr, descriptor), InputError);
+}
+
+TEST_F(SignedStateTest, DetectsEveryCorruptByteOfStateFile) {
+  Bytes file = encode_state_file(*sign_current_state());
+  EXPECT_EQ(decode_state_file(file)->state, alliance.ledger.state);
+  for (std::uint8_t& byte : file) {
+    byte ^= 1;
+    EXPECT_THROW(std::ignore = decode_state_file(file), InputError);
+    byte ^= 1;
+  }
+}
+
+}  // namespace
+}  // namespace zanmere
