@@ -90,6 +90,7 @@ bool Rules::has_reachable_peer(Side side) const {
 
 std::string_view Rules::get_unready_reason() const {
   if (snapshot_.authorization.is_removed) return "removed from the alliance";
+  if (!snapshot_.host_fault.empty()) return snapshot_.host_fault;
   if (tag_drop_reason_ == DropReason::kNoLease) return "no lease";
   if (tag_drop_reason_) return "the clock disagrees with the replicas and witnesses";
   if (!table_.get_unready_reason().empty()) return table_.get_unready_reason();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 
 #include "forward/forwarding_table.h"
 
@@ -15,6 +16,8 @@ struct ForwardingSnapshot {
   BootTime process_start_time;
   bool deliver_bare_without_lease = false;
   bool is_draining = false;
+  /// Why the host cannot carry the member's traffic; empty if it can.
+  std::string host_fault;
 };
 
 enum class Action : std::uint8_t { kDrop, kTag, kDeliver, kUpstream };

@@ -158,6 +158,12 @@ void DataPlane::set_options(const DataPlaneOptions& options) {
   });
 }
 
+void DataPlane::set_host_fault(std::string reason) {
+  if (reason == implementation_->get_snapshot().host_fault) return;
+  implementation_->update_snapshot(
+      [&](ForwardingSnapshot& snapshot) { snapshot.host_fault = std::move(reason); });
+}
+
 void DataPlane::start_drain() { implementation_->start_drain(); }
 
 bool DataPlane::is_drained() const { return implementation_->is_drained(); }

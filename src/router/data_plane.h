@@ -52,6 +52,8 @@ class DataPlane {
                      const std::vector<ExchangeKey>& keys);
   void set_authorization(const Authorization& authorization);
   void set_options(const DataPlaneOptions& options);
+  /// A non-empty `reason` makes the router unready. It keeps forwarding what still reaches it.
+  void set_host_fault(std::string reason);
 
   /// Tells peers to move their flows away, and keeps forwarding.
   void start_drain();
