@@ -3,8 +3,7 @@
 #include <set>
 
 #include "base/error.h"
-#include "base/search.h"
-#include "forward/rules.h"
+#include "forward/forwarding_snapshot.h"
 
 namespace zanmere {
 namespace {
@@ -24,7 +23,8 @@ std::string describe_owner(const ForwardingTable& table, RangeLabel label) {
     case kOwnLabel:
       return "this member";
     default:
-      const Participant& owner = *table.get_owner(label).participant;
+      const Participant& owner =
+          *table.get_addresses().get_owners()[label - kFirstOwnerLabel].participant;
       return owner.kind == ParticipantKind::kEdge ? "another alliance" : owner.name;
   }
 }
@@ -44,7 +44,7 @@ std::string describe_drop(DropReason reason) {
   }
 }
 
-std::vector<NextHop> list_next_hops(const ForwardingTable& table, RangeLabel destination) {
+std::vector<NextHop> list_next_hops(const ForwardingTable& table, OwnerIndex destination) {
   std::set<std::uint32_t> seen_indexes;
   std::vector<NextHop> next_hops;
   for (std::uint32_t flow_hash = 0; flow_hash < kTrialFlowCount; ++flow_hash) {
@@ -58,7 +58,7 @@ std::vector<NextHop> list_next_hops(const ForwardingTable& table, RangeLabel des
 }
 
 ExplainedArrival explain_verdict(const std::string& arrival, Verdict verdict,
-                                 const ForwardingTable& table, RangeLabel destination) {
+                                 const ForwardingTable& table) {
   if (verdict.action == Action::kDeliver) {
     return {arrival, "deliver", {}, "the destination is this member's or its customer's"};
   }
@@ -66,9 +66,8 @@ ExplainedArrival explain_verdict(const std::string& arrival, Verdict verdict,
     return {arrival, "upstream", {}, "a packet from a customer or to a non-member leaves bare"};
   }
   if (verdict.action == Action::kTag) {
-    std::vector<NextHop> next_hops = list_next_hops(table, destination);
-    if (next_hops.empty())
-      return explain_verdict(arrival, DropReason::kNoRoute, table, destination);
+    std::vector<NextHop> next_hops = list_next_hops(table, verdict.next_owner);
+    if (next_hops.empty()) return explain_verdict(arrival, DropReason::kNoRoute, table);
     return {arrival,
             "tag",
             {},
@@ -79,12 +78,15 @@ ExplainedArrival explain_verdict(const std::string& arrival, Verdict verdict,
           describe_drop(verdict.drop_reason)};
 }
 
-Verdict classify_validly_tagged_packet(const Rules& rules, const ForwardingTable& table,
-                                       RangeLabel source, RangeLabel destination) {
-  if (const auto reason = rules.get_tag_drop_reason()) return *reason;
-  const Peer* sender = find_by(table.get_peers(), &Peer::label, source);
-  if (sender == nullptr) return DropReason::kSourceNotOwned;
-  return rules.classify_tagged_packet(*sender, source, destination);
+/// Returns an IP packet without payload.
+Bytes make_empty_packet(const Address& source, const Address& destination) {
+  const bool is_ipv4 = source.family == Family::kIpv4;
+  Bytes packet(is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize);
+  packet[0] = is_ipv4 ? 0x45 : 0x60;
+  if (is_ipv4) packet[3] = kIpv4HeaderSize;
+  store_address(source, &packet[is_ipv4 ? 12 : 8]);
+  store_address(destination, &packet[is_ipv4 ? 16 : 24]);
+  return packet;
 }
 
 }  // namespace
@@ -96,18 +98,18 @@ Explanation explain_packet(const ForwardingSnapshot& snapshot, Instant now, cons
                      to_string(destination));
   }
   const ForwardingTable& table = *snapshot.table;
-  const Rules rules(snapshot, now);
-  const RangeLabel source_label = table.get_labels().find_label(source);
-  const RangeLabel destination_label = table.get_labels().find_label(destination);
-  Explanation result{describe_owner(table, source_label), describe_owner(table, destination_label)};
+  const Rules rules = snapshot.make_rules(now);
+  const Bytes packet = make_empty_packet(source, destination);
+  const PacketLabels labels = table.get_addresses().find_labels(packet);
+  Explanation result{describe_owner(table, labels.source),
+                     describe_owner(table, labels.destination)};
   const auto add_arrival = [&](const std::string& arrival, Verdict verdict) {
-    result.arrivals.push_back(explain_verdict(arrival, verdict, table, destination_label));
+    result.arrivals.push_back(explain_verdict(arrival, verdict, table));
   };
-  if (!table.is_border())
-    add_arrival("inside", rules.classify_inside_packet(source_label, destination_label));
-  add_arrival("outside_bare", rules.classify_bare_packet(source_label, destination_label));
-  add_arrival("outside_tagged",
-              classify_validly_tagged_packet(rules, table, source_label, destination_label));
+  if (!table.is_border()) add_arrival("inside", rules.classify_inside_packet(packet, labels));
+  add_arrival("outside_bare", rules.classify_bare_packet(packet, labels));
+  // A sibling relays whatever the source's owner may send.
+  add_arrival("outside_tagged", rules.classify_tagged_packet(kOwnParticipant, packet, labels));
   return result;
 }
 

@@ -21,12 +21,19 @@ std::size_t measure_group(std::span<const ByteView> datagrams) {
   return count;
 }
 
+std::uint32_t hash_flow(ByteView packet) {
+  Address source;
+  Address destination;
+  return parse_flow(packet, source, destination);
+}
+
 }  // namespace
 
 [[gnu::flatten]] void Forwarder::forward_datagrams(const ForwardingSnapshot& snapshot, Instant now,
                                                    Port port, std::span<const ByteView> datagrams,
                                                    DatagramWriter& writer) {
-  const Batch batch{*snapshot.table, Rules(snapshot, now), port, now};
+  const Batch batch{*snapshot.table, snapshot.make_rules(now), HeaderChecker(snapshot, now), port,
+                    now};
   if (has_held_packets()) release_held_packets(batch, writer);
   while (!datagrams.empty()) {
     const ByteView first = datagrams.front();
@@ -49,10 +56,10 @@ std::size_t measure_group(std::span<const ByteView> datagrams) {
 
 void Forwarder::accept_tagged_datagrams(const Batch& batch, std::span<const ByteView> datagrams) {
   const TagHeader header = load_tag_header(datagrams.front());
-  const Rules::ClaimedSender claim =
+  const HeaderChecker::ClaimedSender claim =
       header.get_worker_index(config_.worker_count) == config_.worker_index
-          ? batch.rules.check_header(header)
-          : Rules::ClaimedSender{nullptr, DropReason::kWrongQueue};
+          ? batch.header_checker.check_header(header)
+          : HeaderChecker::ClaimedSender{nullptr, DropReason::kWrongQueue};
   if (claim.sender == nullptr) {
     for (const ByteView datagram : datagrams) drop_bytes(batch, claim.drop_reason, datagram);
     return;
@@ -73,44 +80,47 @@ void Forwarder::accept_tagged_datagrams(const Batch& batch, std::span<const Byte
 void Forwarder::accept_packet(const Batch& batch, ByteView packet, const Peer* sender) {
   const std::size_t index = pending_count_++;
   PendingPacket& pending = pending_packets_[index];
-  pending.bytes = packet;
+  pending_bytes_[index] = packet;
   pending.sender = sender;
-  pending.flow_hash = parse_flow(packet, addresses_[2 * index], addresses_[2 * index + 1]);
+  pending.flow_hash = hash_flow(packet);
   if (pending_count_ == kGroupSize) route_pending_packets(batch);
 }
 
 [[gnu::flatten, gnu::noinline]] void Forwarder::route_pending_packets(const Batch& batch) {
-  std::array<RangeLabel, 2 * kGroupSize> labels;
-  batch.table.get_labels().find_labels(std::span(addresses_).first(2 * pending_count_), labels);
+  std::array<PacketLabels, kGroupSize> labels;
+  batch.table.get_addresses().find_labels(std::span(pending_bytes_).first(pending_count_), labels);
   for (std::size_t index = 0; index < pending_count_; ++index) {
-    route_packet(batch, pending_packets_[index], labels[2 * index], labels[2 * index + 1]);
+    route_packet(batch, pending_bytes_[index], pending_packets_[index], labels[index]);
   }
   pending_count_ = 0;
 }
 
-void Forwarder::route_packet(const Batch& batch, const PendingPacket& packet, RangeLabel source,
-                             RangeLabel destination) {
+void Forwarder::route_packet(const Batch& batch, ByteView bytes, const PendingPacket& packet,
+                             PacketLabels labels) {
   const Rules& rules = batch.rules;
-  const Verdict verdict = batch.port == Port::kInside
-                              ? rules.classify_inside_packet(source, destination)
+  const Verdict verdict = batch.port == Port::kInside ? rules.classify_inside_packet(bytes, labels)
                           : packet.sender == nullptr
-                              ? rules.classify_bare_packet(source, destination)
-                              : rules.classify_tagged_packet(*packet.sender, source, destination);
-  if (verdict.action == Action::kDrop) return drop_bytes(batch, verdict.drop_reason, packet.bytes);
-  if (packet.bytes.size() > kMaxDatagramSize - kTagHeaderSize) {
-    return drop_bytes(batch, DropReason::kMalformed, packet.bytes);
+                              ? rules.classify_bare_packet(bytes, labels)
+                              : rules.classify_tagged_packet(packet.sender->owner, bytes, labels);
+  if (verdict.action == Action::kDrop) return drop_bytes(batch, verdict.drop_reason, bytes);
+  if (bytes.size() > kMaxDatagramSize - kTagHeaderSize) {
+    return drop_bytes(batch, DropReason::kMalformed, bytes);
   }
   if (verdict.action == Action::kTag) {
-    if (!queue_tagged_packet(batch, packet.bytes, packet.flow_hash, destination)) return;
+    if (!queue_tagged_packet(batch, bytes, packet.flow_hash, verdict.next_owner)) return;
   } else {
     BareQueue& queue = verdict.action == Action::kDeliver ? deliver_queue_ : upstream_queue_;
-    queue.add_packet(packet.bytes, packet.flow_hash);
+    queue.add_packet(bytes, packet.flow_hash);
+  }
+  if (verdict.would_drop) {
+    counters_.record_would_drop(verdict.drop_reason, batch.port == Port::kInside, batch.time,
+                                bytes);
   }
   counters_.forwarded_count.add(1);
 }
 
 bool Forwarder::queue_tagged_packet(const Batch& batch, ByteView packet, std::uint32_t flow_hash,
-                                    RangeLabel destination, const Peer* avoided) {
+                                    OwnerIndex destination, const Peer* avoided) {
   const auto peer_index = batch.table.select_next_hop(destination, flow_hash, avoided);
   if (!peer_index) {
     drop_bytes(batch, DropReason::kNoRoute, packet);
@@ -140,7 +150,7 @@ void Forwarder::write_tagged_packets(const Batch& batch, bool may_hold, Datagram
 
 [[gnu::noinline]] void Forwarder::release_held_packets(const Batch& batch, DatagramWriter& writer) {
   const auto send_packets = [&](const Peer* peer, ByteView packets, BootTime start_time) {
-    std::optional<DropReason> drop_reason = batch.rules.get_tag_drop_reason();
+    std::optional<DropReason> drop_reason = batch.header_checker.get_tag_drop_reason();
     // After a pause of this process, their source may have been removed since it was validated.
     if (batch.time.boot > start_time + kTimestampTolerance) drop_reason = DropReason::kQueueTimeout;
     const bool has_exceeded_limit = peer != nullptr && peer->state->is_late;
@@ -148,8 +158,8 @@ void Forwarder::write_tagged_packets(const Batch& batch, bool may_hold, Datagram
       if (drop_reason || peer == nullptr) {
         return drop_bytes(batch, drop_reason.value_or(DropReason::kNoRoute), packet);
       }
-      const std::uint32_t flow_hash = parse_flow(packet, addresses_[0], addresses_[1]);
-      queue_tagged_packet(batch, packet, flow_hash, peer->label,
+      const std::uint32_t flow_hash = hash_flow(packet);
+      queue_tagged_packet(batch, packet, flow_hash, peer->owner,
                           has_exceeded_limit ? peer : nullptr);
     });
     write_tagged_packets(batch, /*may_hold=*/!has_exceeded_limit, writer);
@@ -158,8 +168,7 @@ void Forwarder::write_tagged_packets(const Batch& batch, bool may_hold, Datagram
 }
 
 void Forwarder::drop_bytes(const Batch& batch, DropReason reason, ByteView bytes) {
-  counters_.count_drops(reason);
-  counters_.drop_sampler.offer_sample(reason, batch.port == Port::kInside, batch.time, bytes);
+  counters_.record_drop(reason, batch.port == Port::kInside, batch.time, bytes);
 }
 
 }  // namespace zanmere

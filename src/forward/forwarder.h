@@ -2,25 +2,14 @@
 
 #include <array>
 
-#include "forward/drop_sampler.h"
+#include "forward/forwarding_counters.h"
+#include "forward/forwarding_snapshot.h"
 #include "forward/hold_queues.h"
 #include "forward/output_queues.h"
-#include "forward/rules.h"
 
 namespace zanmere {
 
 enum class Port : std::uint8_t { kOutside, kInside };
-
-struct alignas(kCacheLineSize) ForwardingCounters {
-  Counter forwarded_count;
-  Counter held_count;
-  std::array<Counter, kDropLabels.size()> drop_counts;
-  DropSampler drop_sampler;
-
-  void count_drops(DropReason reason, std::uint64_t count = 1) noexcept {
-    drop_counts[static_cast<std::size_t>(reason)].add(count);
-  }
-};
 
 struct ForwarderConfig {
   std::uint32_t worker_index = 0;
@@ -57,12 +46,12 @@ class Forwarder {
   struct Batch {
     const ForwardingTable& table;
     Rules rules;
+    HeaderChecker header_checker;
     Port port;
     Instant time;
   };
 
   struct PendingPacket {
-    ByteView bytes;
     /// Null for a bare packet.
     const Peer* sender;
     std::uint32_t flow_hash;
@@ -72,11 +61,11 @@ class Forwarder {
   void accept_tagged_datagrams(const Batch& batch, std::span<const ByteView> datagrams);
   void accept_packet(const Batch& batch, ByteView packet, const Peer* sender);
   void route_pending_packets(const Batch& batch);
-  void route_packet(const Batch& batch, const PendingPacket& packet, RangeLabel source,
-                    RangeLabel destination);
+  void route_packet(const Batch& batch, ByteView bytes, const PendingPacket& packet,
+                    PacketLabels labels);
   /// Returns false if it drops the packet, because `destination` has no next hop.
   bool queue_tagged_packet(const Batch& batch, ByteView packet, std::uint32_t flow_hash,
-                           RangeLabel destination, const Peer* avoided = nullptr);
+                           OwnerIndex destination, const Peer* avoided = nullptr);
   void write_tagged_packets(const Batch& batch, bool may_hold, DatagramWriter& writer);
   void release_held_packets(const Batch& batch, DatagramWriter& writer);
   void drop_bytes(const Batch& batch, DropReason reason, ByteView bytes);
@@ -85,8 +74,7 @@ class Forwarder {
   ForwardingCounters& counters_;
   std::size_t pending_count_ = 0;
   std::array<PendingPacket, kGroupSize> pending_packets_{};
-  /// The source and the destination of each pending packet.
-  std::array<Address, 2 * kGroupSize> addresses_;
+  std::array<ByteView, kGroupSize> pending_bytes_;
   /// By peer index.
   BatchQueues<QueuedPacket> tagged_queues_;
   HoldQueues hold_queues_;

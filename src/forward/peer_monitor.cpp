@@ -22,7 +22,7 @@ std::optional<DropReason> PeerMonitor::accept_probe(const ForwardingSnapshot& sn
   if (datagram.size() < kTagHeaderSize + sizeof message) return DropReason::kMalformed;
   const TagHeader header = load_tag_header(datagram);
   if (header.type != DatagramType::kProbe) return DropReason::kWrongQueue;
-  const auto [sender, drop_reason] = Rules(snapshot, now).check_header(header);
+  const auto [sender, drop_reason] = HeaderChecker(snapshot, now).check_header(header);
   // Every start rejects some probes, which must not look like lost traffic.
   if (drop_reason == DropReason::kBeforeRestart) return std::nullopt;
   if (sender == nullptr) return drop_reason;
@@ -39,7 +39,7 @@ std::optional<DropReason> PeerMonitor::accept_probe(const ForwardingSnapshot& sn
   }
   const Peer* sibling =
       snapshot.table->find_peer(sender->side, RouterId{message.sibling_id.value()});
-  if (sibling != nullptr && sibling->label == sender->label) {
+  if (sibling != nullptr && sibling->owner == sender->owner) {
     FailureDetector& detector = sibling->state->session.get_detector();
     detector.set_late_hint(message.readiness == Readiness::kLate, now.boot);
     if (message.readiness == Readiness::kUnready) detector.handle_failure_hint();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "forward/rules.h"
+#include "forward/forwarding_snapshot.h"
 #include "net/datagram_writer.h"
 
 namespace zanmere {

@@ -1,77 +1,51 @@
 #pragma once
 
-#include <memory>
-#include <string>
-
-#include "forward/forwarding_table.h"
-
-// The forwarding rules and the conditions of readiness. They change no state.
+#include "forward/address_table.h"
+#include "forward/drop_reason.h"
 
 namespace zanmere {
 
-/// Everything that the packet path reads. The control thread replaces it as a whole.
-struct ForwardingSnapshot {
-  std::shared_ptr<const ForwardingTable> table;
-  Authorization authorization;
-  BootTime process_start_time;
-  bool deliver_bare_without_lease = false;
-  bool is_draining = false;
-  /// Why the host cannot carry the member's traffic; empty if it can.
-  std::string host_fault;
-};
-
 enum class Action : std::uint8_t { kDrop, kTag, kDeliver, kUpstream };
 
-struct Verdict {
-  Verdict(Action value) noexcept : action(value) {}
+struct alignas(8) Verdict {
+  Verdict(Action value, OwnerIndex owner = 0) noexcept : action(value), next_owner(owner) {}
   Verdict(DropReason reason) noexcept : drop_reason(reason) {}
 
   Action action = Action::kDrop;
-  /// Valid for `kDrop` only.
+  /// The packet passes only because an address is on trial.
+  bool would_drop = false;
+  /// Valid for `kDrop`, and if `would_drop` is set.
   DropReason drop_reason{};
+  /// Valid for `kTag` only: the participant to which the packet goes.
+  OwnerIndex next_owner = 0;
 
   bool operator==(const Verdict&) const = default;
 };
 
-/// The rules of one snapshot at one instant. Addresses are given by their labels.
+/// Returns why the router may neither send nor accept tagged datagrams at `now`.
+[[nodiscard]] std::optional<DropReason> find_tag_drop_reason(const Authorization& authorization,
+                                                             Instant now) noexcept;
+
+/// The forwarding rules of one table at one instant. They change no state. Each method takes a
+/// `packet` that `measure_packet` has accepted, and its `labels` from the same table.
 class Rules {
  public:
-  Rules(const ForwardingSnapshot& snapshot, Instant now) noexcept;
+  /// `table` must outlive the rules.
+  Rules(const AddressTable& table, const Authorization& authorization, Instant now) noexcept;
 
-  [[nodiscard]] Verdict classify_inside_packet(RangeLabel source,
-                                               RangeLabel destination) const noexcept;
-  [[nodiscard]] Verdict classify_bare_packet(RangeLabel source,
-                                             RangeLabel destination) const noexcept;
-  /// Requires that the packet came in a datagram with a valid tag of `sender`.
-  [[nodiscard]] Verdict classify_tagged_packet(const Peer& sender, RangeLabel source,
-                                               RangeLabel destination) const noexcept;
-
-  struct ClaimedSender {
-    /// Null if the datagram must be dropped, for `drop_reason`.
-    const Peer* sender = nullptr;
-    DropReason drop_reason{};
-  };
-
-  /// Checks the lease and the timestamp, and returns the peer whose channel must verify the tag.
-  [[nodiscard]] ClaimedSender check_header(const TagHeader& header) const noexcept;
-
-  [[nodiscard]] std::optional<DropReason> get_tag_drop_reason() const noexcept {
-    return tag_drop_reason_;
-  }
-  /// Returns why peers should not send through this router, or an empty string.
-  [[nodiscard]] std::string_view get_unready_reason() const;
+  [[nodiscard]] Verdict classify_inside_packet(ByteView packet, PacketLabels labels) const noexcept;
+  [[nodiscard]] Verdict classify_bare_packet(ByteView packet, PacketLabels labels) const noexcept;
+  /// Requires that the packet came in a datagram with a valid tag of a router of `sender`. That is
+  /// `kOwnParticipant` for a packet that a sibling has validated and relays.
+  [[nodiscard]] Verdict classify_tagged_packet(OwnerIndex sender, ByteView packet,
+                                               PacketLabels labels) const noexcept;
 
  private:
-  [[nodiscard]] bool has_reachable_peer(Side side) const;
+  [[nodiscard]] Side get_side(RangeLabel label) const noexcept;
 
-  const ForwardingSnapshot& snapshot_;
-  const ForwardingTable& table_;
-  Instant now_;
-  /// Why the router may neither send nor accept tagged datagrams.
+  const AddressTable& table_;
   std::optional<DropReason> tag_drop_reason_;
   bool may_deliver_bare_;
-  /// The newest timestamp that the previous process could have accepted.
-  WallTime restart_timestamp_;
 };
 
 }  // namespace zanmere

@@ -47,7 +47,7 @@ class DataPlane::Implementation {
     // A routine lease renewal leaves the prober asleep.
     const Instant now = read_clocks();
     if (snapshot.table != previous.table ||
-        Rules(snapshot, now).get_unready_reason() != Rules(previous, now).get_unready_reason()) {
+        snapshot.get_unready_reason(now) != previous.get_unready_reason(now)) {
       traffic_signal_.notifier.notify();
     }
   }
@@ -91,11 +91,7 @@ class DataPlane::Implementation {
     return status;
   }
 
-  [[nodiscard]] std::vector<DropSample> get_drop_samples() const {
-    std::vector<DropSample> samples;
-    for (const auto& counters : counters_) counters.drop_sampler.append_samples(samples);
-    return samples;
-  }
+  [[nodiscard]] std::span<const ForwardingCounters> get_counters() const { return counters_; }
 
   [[nodiscard]] const ForwardingSnapshot& get_snapshot() const { return snapshots_.get_snapshot(); }
 
@@ -151,11 +147,7 @@ void DataPlane::set_authorization(const Authorization& authorization) {
 }
 
 void DataPlane::set_options(const DataPlaneOptions& options) {
-  implementation_->update_table(
-      [&](TableInputs& inputs) { inputs.customer_ranges = RangeSet(options.customer_prefixes); });
-  implementation_->update_snapshot([&](ForwardingSnapshot& snapshot) {
-    snapshot.deliver_bare_without_lease = options.deliver_bare_without_lease;
-  });
+  implementation_->update_table([&](TableInputs& inputs) { inputs.rule_options = options.rules; });
 }
 
 void DataPlane::set_host_fault(std::string reason) {
@@ -172,13 +164,12 @@ std::string DataPlane::get_unready_reason() const { return implementation_->get_
 
 DataPlaneStatus DataPlane::get_status() const { return implementation_->get_status(); }
 
-std::vector<DropSample> DataPlane::get_drop_samples() const {
-  return implementation_->get_drop_samples();
+std::span<const ForwardingCounters> DataPlane::get_counters() const {
+  return implementation_->get_counters();
 }
 
-Explanation DataPlane::explain_packet(const Address& source, const Address& destination) const {
-  return zanmere::explain_packet(implementation_->get_snapshot(), read_clocks(), source,
-                                 destination);
+const ForwardingSnapshot& DataPlane::get_snapshot() const {
+  return implementation_->get_snapshot();
 }
 
 }  // namespace zanmere

@@ -9,11 +9,12 @@
 
 #include "alliance/lease.h"
 #include "alliance/signed_state.h"
-#include "forward/drop_sampler.h"
-#include "forward/explanation.h"
+#include "forward/forwarding_counters.h"
 #include "router/data_plane_config.h"
 
 namespace zanmere {
+
+struct ForwardingSnapshot;
 
 struct PeerStatus {
   Side side = Side::kUpper;
@@ -63,8 +64,10 @@ class DataPlane {
   /// Returns `get_status().unready_reason` without visiting the sockets and counters.
   [[nodiscard]] std::string get_unready_reason() const;
   [[nodiscard]] DataPlaneStatus get_status() const;
-  [[nodiscard]] std::vector<DropSample> get_drop_samples() const;
-  [[nodiscard]] Explanation explain_packet(const Address& source, const Address& destination) const;
+  /// Returns the counters of each thread.
+  [[nodiscard]] std::span<const ForwardingCounters> get_counters() const;
+  /// The result is valid until the next call of a method that is not `const`.
+  [[nodiscard]] const ForwardingSnapshot& get_snapshot() const;
 
  private:
   class Implementation;

@@ -2,8 +2,8 @@
 
 #include <optional>
 #include <variant>
-#include <vector>
 
+#include "forward/rule_options.h"
 #include "net/address.h"
 #include "packet_io/tun/tun_queue.h"
 #include "tag/keys.h"
@@ -41,9 +41,7 @@ struct DataPlaneConfig {
 
 /// Settings that a reload can change.
 struct DataPlaneOptions {
-  std::vector<Prefix> customer_prefixes;
-  /// Keeps delivering bare traffic by the last known protected set while there is no lease.
-  bool deliver_bare_without_lease = false;
+  RuleOptions rules;
 };
 
 }  // namespace zanmere

@@ -6,6 +6,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "forward/explanation.h"
+#include "platform/clock.h"
 #include "platform/pcapng.h"
 
 namespace zanmere {
@@ -58,7 +60,9 @@ CapturedPacket convert_sample(const DropSample& sample) {
   return packet;
 }
 
-std::string format_capture(const std::vector<DropSample>& samples) {
+std::string format_capture(std::span<const ForwardingCounters> threads) {
+  std::vector<DropSample> samples;
+  for (const ForwardingCounters& counters : threads) counters.drop_sampler.append_samples(samples);
   std::vector<CapturedPacket> packets(samples.size());
   std::ranges::transform(samples, packets.begin(), convert_sample);
   std::ranges::sort(packets, {}, &CapturedPacket::time);
@@ -73,13 +77,13 @@ HttpResponse answer_diagnosis_request(std::string_view target, const RouterStatu
     return {HttpStatus::kOk, format_status_json(status), "application/json"};
   }
   if (target == kDropsTarget) {
-    return {HttpStatus::kOk, format_capture(data_plane.get_drop_samples()), "application/x-pcapng"};
+    return {HttpStatus::kOk, format_capture(data_plane.get_counters()), "application/x-pcapng"};
   }
   if (target.starts_with(kExplainTarget)) {
     const Path addresses = target.substr(kExplainTarget.size());
-    const Explanation explanation =
-        data_plane.explain_packet(parse_address(addresses.parent_path().string()),
-                                  parse_address(addresses.filename().string()));
+    const Explanation explanation = explain_packet(data_plane.get_snapshot(), read_clocks(),
+                                                   parse_address(addresses.parent_path().string()),
+                                                   parse_address(addresses.filename().string()));
     return {HttpStatus::kOk, format_explanation(explanation), "application/json"};
   }
   if (target == kPrefixesTarget) {

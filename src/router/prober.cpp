@@ -49,7 +49,7 @@ std::string_view Prober::get_unready_reason(const ForwardingSnapshot& snapshot, 
   for (const Worker& worker : context_.workers) {
     if (worker.get_batch_start_time() < now.boot - kWorkerTimeout) return "a worker is hung";
   }
-  return Rules(snapshot, now).get_unready_reason();
+  return snapshot.get_unready_reason(now);
 }
 
 void Prober::run_loop(const std::stop_token& stop_token) {

@@ -87,8 +87,8 @@ void reject_loops(const TomlReader& table, const MemberEndpoints& member, const 
 void read_member_table(const TomlReader& table, RouterConfig& config) {
   config.data_plane.member = read_member_endpoints(table);
   reject_loops(table, *config.data_plane.member, config.data_plane.outside);
-  config.options.customer_prefixes = table.parse_strings("customer_prefixes", parse_prefix);
-  config.options.deliver_bare_without_lease =
+  config.options.rules.customer_prefixes = table.parse_strings("customer_prefixes", parse_prefix);
+  config.options.rules.deliver_bare_without_lease =
       table.get_boolean("deliver_bare_without_lease", false);
 }
 
@@ -98,10 +98,11 @@ void write_member_table(TomlWriter& writer, const MemberEndpoints& endpoints,
   if (endpoints.inside) writer.add_string("inside", to_string(*endpoints.inside));
   write_targets(writer, endpoints);
   std::vector<std::string> prefixes;
-  prefixes.reserve(options.customer_prefixes.size());
-  for (const Prefix& prefix : options.customer_prefixes) prefixes.push_back(to_string(prefix));
+  prefixes.reserve(options.rules.customer_prefixes.size());
+  for (const Prefix& prefix : options.rules.customer_prefixes)
+    prefixes.push_back(to_string(prefix));
   writer.add_strings("customer_prefixes", prefixes);
-  writer.add_boolean("deliver_bare_without_lease", options.deliver_bare_without_lease);
+  writer.add_boolean("deliver_bare_without_lease", options.rules.deliver_bare_without_lease);
 }
 
 BorderConfig read_border_table(const TomlReader& table) {

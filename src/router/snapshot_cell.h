@@ -5,7 +5,7 @@
 #include <thread>
 #include <vector>
 
-#include "forward/rules.h"
+#include "forward/forwarding_snapshot.h"
 
 namespace zanmere {
 

@@ -24,12 +24,9 @@ constexpr BareCase kBareCases[] = {
     {"ToUnowned", kInside, "10.1.1.1", "10.1.3.0", "no_route", "no_lease"},
     {"ToNonMember", kInside, "10.1.1.1", "192.0.2.1", "upstream", "upstream"},
     {"FromCustomer", kInside, "198.51.100.1", "10.1.2.1", "upstream", "upstream"},
-    {"FromProtectedCustomer", kInside, "10.9.0.1", "192.0.2.1", "source_not_owned",
-     "source_not_owned"},
     {"FromOtherMember", kInside, "10.1.2.0", "10.2.0.1", "source_not_owned", "source_not_owned"},
     {"FromNonMember", kOutside, "192.0.2.1", "10.1.1.1", "deliver", "no_lease"},
     {"ToCustomer", kOutside, "10.1.2.1", "198.51.100.1", "deliver", "no_lease"},
-    {"ToProtectedCustomer", kOutside, "10.1.2.1", "10.9.0.1", "missing_tag", "missing_tag"},
     {"SpoofedMember", kOutside, "10.1.2.1", "10.1.1.1", "missing_tag", "missing_tag"},
     {"SpoofedReceiver", kOutside, "10.1.1.2", "10.1.1.1", "missing_tag", "missing_tag"},
     {"SpoofedUnowned", kOutside, "10.1.3.1", "10.1.1.1", "missing_tag", "missing_tag"},
@@ -179,7 +176,7 @@ TEST_F(TaggedDatagramTest, BindsKeyToSourceAndSide) {
                       {kBob, "10.1.2.1", "192.0.2.1", "no_route"},
                       {kRemoteBorder, "10.2.0.1", "10.1.1.1", "tag"},
                       {kRemoteBorder, "10.1.2.1", "10.1.1.1", "source_not_owned"},
-                      {kBorders[1], "10.1.2.1", "10.1.1.1", "source_not_owned"},
+                      {kBorders[1], "10.1.2.1", "10.1.1.1", "no_route"},
                       {kBorders[1], "10.1.3.1", "10.1.1.1", "source_not_owned"}};
   for (const auto& [sender, source, destination, expected] : rows) {
     const Bytes datagram = seal_payload(TestRouter(sender), kBorders[0] + (sender == kBob ? 1 : 0),

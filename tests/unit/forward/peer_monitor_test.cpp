@@ -85,11 +85,11 @@ class PeerMonitorTest : public testing::Test {
   /// Returns the borders to which the router with `number` sends packets without holding them.
   NextHops list_next_hops(std::uint8_t number) {
     const ForwardingTable& table = *nodes.at(number).router.snapshot.table;
-    const RangeLabel label =
-        table.get_labels().find_label(parse_address(number == kAlice ? "10.2.0.1" : "10.1.1.1"));
+    // The borders are the region's edge, and the parent's participant after its edge.
+    const OwnerIndex owner = number == kAlice ? 0 : 1;
     NextHops next_hops;
     for (std::uint32_t flow_hash = 0; flow_hash < 100; ++flow_hash) {
-      const Peer& peer = table.get_peers()[*table.select_next_hop(label, flow_hash)];
+      const Peer& peer = table.get_peers()[*table.select_next_hop(owner, flow_hash)];
       if (!peer.state->is_late) next_hops.insert(peer.link.endpoint.port);
     }
     return next_hops;

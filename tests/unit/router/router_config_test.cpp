@@ -24,15 +24,15 @@ class ConfigTest : public testing::Test {
 
 TEST_F(ConfigTest, MemberSurvivesWriting) {
   router.data_plane.member = MemberEndpoints{make_endpoint(3), make_endpoint(4), make_endpoint(5)};
-  router.options = {{parse_prefix("2001:db8::/32"), parse_prefix("198.51.100.0/24")}, true};
+  router.options.rules = {{parse_prefix("2001:db8::/32"), parse_prefix("198.51.100.0/24")}, true};
   write_router_config(path, router);
 
   const RouterConfig loaded = read_router_config(path);
 
   EXPECT_EQ(loaded.node, node);
   EXPECT_EQ(loaded.data_plane, router.data_plane);
-  EXPECT_EQ(loaded.options.customer_prefixes, router.options.customer_prefixes);
-  EXPECT_TRUE(loaded.options.deliver_bare_without_lease);
+  EXPECT_EQ(loaded.options.rules.customer_prefixes, router.options.rules.customer_prefixes);
+  EXPECT_TRUE(loaded.options.rules.deliver_bare_without_lease);
 }
 
 TEST_F(ConfigTest, DevicesSurviveWriting) {

@@ -1,0 +1,63 @@
+#include "forward/forwarding_snapshot.h"
+
+namespace zanmere {
+namespace {
+
+/// After this time, every peer's clock has passed the restart timestamp.
+constexpr Duration kStartDelay = 2 * kTimestampTolerance;
+
+// Converting the start time with present offsets keeps it right if the clock was wrong at the
+// start. The reference keeps a clock that steps back, within the tolerance, from lowering it.
+WallTime compute_restart_timestamp(const ForwardingSnapshot& snapshot, Instant now) {
+  const Duration offset =
+      std::max(now.get_wall_offset(),
+               snapshot.authorization.reference_wall_offset.value_or(Duration::min()));
+  return WallTime(snapshot.process_start_time.time_since_epoch() + offset + kTimestampTolerance);
+}
+
+bool has_reachable_peer(const ForwardingTable& table, Side side) {
+  bool has_peers = false;
+  for (const Peer& peer : table.get_peers()) {
+    if (peer.side != side || peer.is_sibling()) continue;
+    if (peer.state->is_reachable.load() != false) return true;
+    has_peers = true;
+  }
+  return !has_peers;
+}
+
+}  // namespace
+
+std::string_view ForwardingSnapshot::get_unready_reason(Instant now) const {
+  const std::optional<DropReason> tag_drop_reason = find_tag_drop_reason(authorization, now);
+  if (authorization.is_removed) return "removed from the alliance";
+  if (!host_fault.empty()) return host_fault;
+  if (tag_drop_reason == DropReason::kNoLease) return "no lease";
+  if (tag_drop_reason) return "the clock disagrees with the replicas and witnesses";
+  if (!table->get_unready_reason().empty()) return table->get_unready_reason();
+  if (now.boot <= process_start_time + kStartDelay) return "started too recently";
+  if (is_draining) return "draining";
+  if (!table->is_border()) return {};
+  if (!has_reachable_peer(*table, Side::kLower)) return "no peer on the lower side answers";
+  if (!has_reachable_peer(*table, Side::kUpper)) return "no peer on the upper side answers";
+  return {};
+}
+
+HeaderChecker::HeaderChecker(const ForwardingSnapshot& snapshot, Instant now) noexcept
+    : table_(*snapshot.table),
+      now_(now),
+      tag_drop_reason_(find_tag_drop_reason(snapshot.authorization, now)),
+      restart_timestamp_(compute_restart_timestamp(snapshot, now)) {}
+
+HeaderChecker::ClaimedSender HeaderChecker::check_header(const TagHeader& header) const noexcept {
+  const WallTime timestamp = header.get_timestamp();
+  if (tag_drop_reason_ && header.type == DatagramType::kData) return {nullptr, *tag_drop_reason_};
+  if (timestamp < now_.wall - kTimestampTolerance) return {nullptr, DropReason::kExpiredTimestamp};
+  if (timestamp > now_.wall + kTimestampTolerance) return {nullptr, DropReason::kFutureTimestamp};
+  if (timestamp <= restart_timestamp_) return {nullptr, DropReason::kBeforeRestart};
+
+  const Peer* sender = table_.find_peer(header.is_for_edge != 0 ? Side::kLower : Side::kUpper,
+                                        RouterId{header.sender_id.value()});
+  return {sender, DropReason::kUnknownPeer};
+}
+
+}  // namespace zanmere
