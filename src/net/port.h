@@ -1,0 +1,121 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "base/time.h"
+#include "net/address.h"
+
+// The interface between a worker's packet path and the hardware or kernel. The forwarder decides
+// what is sent where, and a port owns the buffers and the outer headers.
+
+namespace zanmere {
+
+enum class Origin : std::uint8_t {
+  kInside,    ///< Bare IP packets from the member's own network.
+  kUpstream,  ///< Bare IP packets from other networks.
+  kOutside,   ///< Payloads of UDP datagrams for the router's `outside` endpoint.
+};
+
+/// One received packet or UDP payload, without link-layer padding. The worker may modify it.
+struct Frame {
+  std::uint8_t* data = nullptr;
+  std::uint32_t size = 0;
+  /// The DSCP and ECN bits of the outer header. Valid for `Origin::kOutside` only.
+  std::uint8_t traffic_class = 0;
+
+  [[nodiscard]] std::span<std::uint8_t> get_bytes() const noexcept { return {data, size}; }
+};
+
+struct FrameBatch {
+  Origin origin = Origin::kOutside;
+  std::span<const Frame> frames;
+};
+
+/// The index of a frame in the current batch. Output names a frame only if nothing else refers to
+/// its bytes, so the port may send that frame's own buffer.
+using FrameIndex = std::uint32_t;
+constexpr FrameIndex kNoFrame = UINT32_MAX;
+
+/// A UDP datagram for another router. It must be sent unfragmented, with Don't Fragment set.
+struct OutgoingDatagram {
+  const Endpoint* destination = nullptr;
+  /// The UDP payload. With a `frame_index`, the initial value is the address at which the payload
+  /// would contain that frame's packet without a copy. The port keeps that value or replaces it.
+  std::uint8_t* data = nullptr;
+  FrameIndex frame_index = kNoFrame;
+  std::uint16_t size = 0;
+  /// The port may raise `size` up to this value, and the caller then pads the payload.
+  std::uint16_t max_size = 0;
+  /// The total size and the number of the IP packets in the payload.
+  std::uint16_t packet_byte_count = 0;
+  std::uint16_t packet_count = 0;
+  /// Equal for the datagrams of one call with one destination and source port, and less than their
+  /// total count. Only such datagrams must stay in order.
+  std::uint16_t path_index = 0;
+  /// Selects the UDP source port and the IPv6 flow label. Modulo the receiver's worker count, it
+  /// equals the index of the receiving worker.
+  std::uint8_t source_port_index = 0;
+  std::uint8_t traffic_class = 0;
+};
+
+enum class Exit : std::uint8_t { kInside, kUpstream };
+
+struct BarePacket {
+  const std::uint8_t* data = nullptr;
+  std::uint32_t size = 0;
+  /// Only packets with equal hashes must stay in order.
+  std::uint32_t flow_hash = 0;
+  FrameIndex frame_index = kNoFrame;
+};
+
+/// One worker's access to the network. Only `wake` is thread-safe, and only `wait` blocks.
+class PacketPort {
+ public:
+  static constexpr std::size_t kMaxDatagramCount = 2048;
+
+  virtual ~PacketPort() = default;
+
+  /// Returns the next batch, which is valid until the next call. The port returns an empty batch
+  /// after each pass over its queues, even under overload, so that the worker's timers run.
+  ///
+  /// A tagged datagram must reach the worker that `select_worker` names. Acknowledgements should
+  /// not wait behind data.
+  [[nodiscard]] virtual FrameBatch receive_batch() = 0;
+
+  /// Follows each empty batch. Returns when input may be available, after `wake`, or at `deadline`.
+  /// A port that polls may return at once.
+  virtual void wait(BootTime now, BootTime deadline) = 0;
+  virtual void wake() = 0;
+
+  /// Sets `data` of at most `kMaxDatagramCount` datagrams. The caller fills them and then calls
+  /// `send_datagrams` with the same argument. A port without free buffers supplies scratch memory.
+  virtual void allocate_datagrams(std::span<OutgoingDatagram> datagrams) = 0;
+  /// Passes the datagrams to the kernel or device. The port does not count failures, because the
+  /// sender recovers from them as from any other loss.
+  virtual void send_datagrams(std::span<const OutgoingDatagram> datagrams) = 0;
+
+  /// Passes IP packets to the kernel or device, and returns how many it accepted.
+  virtual std::size_t send_packets(Exit exit, std::span<const BarePacket> packets) = 0;
+};
+
+struct PortStatistics {
+  /// Input that was dropped from full receive queues.
+  std::uint64_t overflow_count = 0;
+  /// Packets that the ports discarded because they had waited too long.
+  std::uint64_t timeout_count = 0;
+};
+
+/// The ports of all workers of one router.
+class PortGroup {
+ public:
+  virtual ~PortGroup() = default;
+
+  /// Called once, on the worker's own thread.
+  [[nodiscard]] virtual PacketPort& attach_worker(std::size_t worker_index) = 0;
+  /// For the control thread.
+  [[nodiscard]] virtual PortStatistics read_statistics() const = 0;
+};
+
+}  // namespace zanmere
