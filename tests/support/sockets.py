@@ -11,9 +11,9 @@ RECEIVE_BUFFER_SIZE = 32 << 20
 SO_RCVBUFFORCE = 33
 
 
-def bind_receiver(endpoint):
+def bind_receiver(endpoint, family=socket.AF_INET):
     """Returns a UDP socket, with a large buffer, whose `recv` raises after the default timeout."""
-    receiver = socket.socket(type=socket.SOCK_DGRAM)
+    receiver = socket.socket(family, socket.SOCK_DGRAM)
     receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_SIZE)
     with contextlib.suppress(PermissionError):
         receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, RECEIVE_BUFFER_SIZE)

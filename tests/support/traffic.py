@@ -90,10 +90,13 @@ class Recorder(BackgroundTask):
     def add_member(self, member):
         endpoints = {member.name: member.deliver, f"{member}.upstream": member.upstream}
         for name, endpoint in endpoints.items():
-            receiver = bind_receiver(endpoint)
-            receiver.setblocking(False)
-            receiver.setsockopt(socket.SOL_UDP, UDP_GRO, 1)
-            self._selector.register(receiver, selectors.EVENT_READ, name)
+            self.add_receiver(bind_receiver(endpoint), name)
+
+    def add_receiver(self, receiver, name):
+        """Takes ownership of the bound UDP socket `receiver`."""
+        receiver.setblocking(False)
+        receiver.setsockopt(socket.SOL_UDP, UDP_GRO, 1)
+        self._selector.register(receiver, selectors.EVENT_READ, name)
 
     def has_delivered(self, flow, min_sequence=0):
         deliveries = reversed(self.deliveries.get(flow.template, []))
@@ -131,7 +134,7 @@ class Traffic(contextlib.ExitStack):
     waits until each genuine one has been delivered.
     """
 
-    def __init__(self, members, flows=None, packet_rate=DEFAULT_PACKET_RATE):
+    def __init__(self, members, flows=None, packet_rate=DEFAULT_PACKET_RATE, sender_class=Sender):
         super().__init__()
         if flows is None:
             flows = create_mesh_flows(members)
@@ -140,7 +143,7 @@ class Traffic(contextlib.ExitStack):
         self.flows = flows
         self.recorder = Recorder(members)
         self.report = None
-        self._main_sender = Sender(flows, packet_rate)
+        self._main_sender = sender_class(flows, packet_rate)
         self._senders = []
 
     def __enter__(self):
