@@ -11,16 +11,30 @@
 
 namespace zanmere {
 
+/// How prefixes are registered.
+struct AdditionOptions {
+  /// New address space is announced, and a member's goes on trial once its router runs. Otherwise
+  /// every address that the participant gains is enforced.
+  bool is_trial = false;
+  /// Refuses a prefix that takes addresses from another participant.
+  bool refuses_takeover = false;
+  /// Refuses a prefix that is shorter than any real network's.
+  bool refuses_short_prefix = false;
+};
+
 /// Adds a member or, if `replica_keys` is not empty, a child alliance with its borders.
 struct AddParticipant {
   std::string name;
   std::vector<Prefix> prefixes;
   std::vector<RouterDescriptor> routers;
   std::vector<PublicKey> replica_keys;
+  AdditionOptions options;
 };
 
 struct RemoveParticipant {
   std::string name;
+  /// Its routers are told to pass traffic natively. Requires its addresses to be announced only.
+  bool has_left = false;
 };
 
 enum class PrefixAction : std::uint8_t {
@@ -34,6 +48,8 @@ struct UpdatePrefixes {
   std::string participant;
   PrefixAction action = PrefixAction::kAdd;
   std::vector<Prefix> prefixes;
+  /// For `kAdd`.
+  AdditionOptions options;
 };
 
 /// Returns withdrawn addresses to their covering prefix or, at the root, stops protecting them.

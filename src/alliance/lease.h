@@ -35,6 +35,8 @@ struct Authorization {
   std::optional<Duration> reference_wall_offset;
   /// The registry on the upper side has said that this router's participant is removed.
   bool is_removed = false;
+  /// That registry has also said that the participant has left, so its traffic is native.
+  bool has_left = false;
 
   bool operator==(const Authorization&) const = default;
 

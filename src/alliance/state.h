@@ -122,6 +122,9 @@ struct Router {
   bool is_switched_off = false;
   /// Oldest first. Usually 1, during a seed change 2, and at most `kMaxSeedCount`.
   std::vector<Seed> seeds;
+  /// The router has reported the setting `pass_until_enrolled`, so its addresses cannot be
+  /// enforced.
+  bool passes_until_enrolled = false;
 
   bool operator==(const Router&) const = default;
 
@@ -156,6 +159,25 @@ struct Participant {
   /// `kAlliance` only: the last revision that changed what the child derives from this state.
   Revision grant_revision = 0;
 
+  /// Addresses that it may use as a source, whoever owns them. Participants may overlap here. For
+  /// the edge: the addresses of this alliance that a network outside it may use.
+  RangeSet sendable;
+  /// The part of `sendable` that is in a transfer from or to this participant, which may be the
+  /// edge. It accepts packets to these addresses, whoever owns them.
+  RangeSet receivable;
+  /// The rights to send that an administrator has given to it.
+  RangeSet shared;
+  /// Prefixes that a transfer will move to `prefixes`.
+  PrefixList incoming_prefixes;
+  /// The part of `incoming_prefixes` that a member in or below this participant is ready to own.
+  RangeSet accepted;
+  /// Addresses that it has lost in a transfer that is not yet settled.
+  RangeSet outgoing;
+  /// `kAlliance` only: the addresses below the child that cannot be enforced yet.
+  RangeSet reported_unenforceable;
+  /// `kAlliance` only: the child's version of the newest `AddressRequest` that has been applied.
+  Version request_version;
+
   bool operator==(const Participant&) const = default;
 };
 
@@ -177,6 +199,15 @@ struct Delegation {
   /// Addresses that a new prefix may cover: `ranges` and the holes that nested prefixes of other
   /// alliances and exclusions leave in them.
   RangeSet assignable;
+  /// `Participant::sendable` and `Participant::receivable` of this alliance in the parent.
+  RangeSet sendable;
+  RangeSet receivable;
+  /// The part of `ranges` that a network outside this alliance may use as a source.
+  RangeSet edge_sendable;
+  /// This alliance's addresses for which a change above it is not yet in force everywhere.
+  RangeSet unsettled;
+  /// This alliance's version of the newest `AddressRequest` that the parent has applied.
+  Version request_version;
 
   bool operator==(const Delegation&) const = default;
 };
@@ -189,6 +220,59 @@ struct Quarantine {
   RangeSet ranges;
 
   bool operator==(const Quarantine&) const = default;
+};
+
+/// The life cycle of a protected address. Routers that are one stage apart lose no packet.
+enum class Stage : std::uint8_t {
+  kAnnounced,  ///< Its traffic is native, and tags are accepted.
+  kTrial,      ///< Its traffic is tagged, and untagged packets are delivered and counted.
+  kEnforced,   ///< Untagged packets between enforced addresses are dropped.
+};
+
+/// Returns "announced", "trial" or "enforced".
+[[nodiscard]] std::string_view to_string(Stage stage);
+
+/// The stage of each protected address.
+struct StageMap {
+  /// Announced or on trial.
+  RangeSet unenforced;
+  /// Announced. A subset of `unenforced`.
+  RangeSet untagged;
+
+  bool operator==(const StageMap&) const = default;
+};
+
+/// What an alliance asks of the alliances above it.
+enum class AddressAction : std::uint8_t {
+  kNone,            ///< Only to take note of its exclusions.
+  kAnnounce,        ///< To announce those addresses that are not protected yet.
+  kStartTrial,      ///< To put those addresses on trial that are announced.
+  kStopTagging,     ///< To make the addresses announced, from any stage.
+  kRelax,           ///< To put the addresses on trial, from any stage.
+  kEnforce,         ///< To enforce the addresses, from any stage.
+  kEndShares,       ///< To withdraw all rights to send, because the owner is gone.
+  kAcceptTransfer,  ///< To move prefixes whose transfer is prepared.
+};
+
+/// What ends a `Transition`.
+enum class TransitionEnd : std::uint8_t {
+  kSettlement,       ///< Its revision is settled here and below `participant`.
+  kDrain,            ///< That, and the packets of earlier revisions have arrived.
+  kRouterStart,      ///< That, and a router of `participant` accepts tags.
+  kAcknowledgement,  ///< The parent has applied `action`.
+};
+
+/// A change of some addresses that is not yet in force everywhere.
+struct Transition {
+  Version version;
+  TransitionEnd end = TransitionEnd::kSettlement;
+  RangeSet ranges;
+  /// Absent for every participant.
+  std::optional<ParticipantId> participant;
+  /// Performed here at the end of the transition or, for `kAcknowledgement`, by the parent.
+  AddressAction action = AddressAction::kNone;
+
+  bool operator==(const Transition&) const = default;
 };
 
 struct Witness {
@@ -222,7 +306,7 @@ struct AllianceState {
   std::uint32_t last_identifier = 0;
   /// Sorted by identifier. The first is the edge, which has no routers at the root.
   std::vector<Participant> participants;
-  /// The federation's address space.
+  /// The federation's address space, in every stage.
   RangeSet protected_ranges;
   std::optional<AllianceDescriptor> parent;
   /// Absent at the root, where the edge owns nothing.
@@ -232,6 +316,14 @@ struct AllianceState {
   std::vector<Quarantine> quarantines;
   /// The earlier witness sets that were unconfirmed when this revision was made, for a recovery.
   std::vector<WitnessSet> earlier_witness_sets;
+  /// The stages that routers apply. The root sets them for the whole federation.
+  StageMap stages;
+  /// At the root: the stages towards which `stages` moves, one settled step at a time.
+  StageMap target_stages;
+  std::vector<Transition> transitions;
+  /// The part of `orphaned` that was excluded when it was withdrawn. Absent until the first
+  /// revision derives it, as `orphaned - protected_ranges`.
+  std::optional<RangeSet> orphaned_exclusions;
 
   bool operator==(const AllianceState&) const = default;
 
@@ -255,12 +347,21 @@ struct AllianceState {
 void visit_address_lists(auto& state, const auto& visit) {
   const auto visit_each = [&](auto&... lists) { (visit(lists), ...); };
   visit_each(state.protected_ranges, state.orphaned);
-  if (state.delegation) visit_each(state.delegation->ranges, state.delegation->assignable);
+  if (auto& delegation = state.delegation) {
+    visit_each(delegation->ranges, delegation->assignable, delegation->sendable,
+               delegation->receivable, delegation->edge_sendable, delegation->unsettled);
+  }
   for (auto& quarantine : state.quarantines) visit(quarantine.ranges);
   for (auto& participant : state.participants) {
     visit_each(participant.prefixes, participant.exclusions, participant.owned, participant.pending,
-               participant.reported_exclusions);
+               participant.reported_exclusions, participant.sendable, participant.receivable,
+               participant.shared, participant.incoming_prefixes, participant.accepted,
+               participant.outgoing, participant.reported_unenforceable);
   }
+  visit_each(state.stages.unenforced, state.stages.untagged, state.target_stages.unenforced,
+             state.target_stages.untagged);
+  for (auto& transition : state.transitions) visit(transition.ranges);
+  if (state.orphaned_exclusions) visit(*state.orphaned_exclusions);
 }
 
 /// Throws `InputError` unless `name` matches `[A-Za-z0-9][A-Za-z0-9._-]*` and has at most 64 bytes.

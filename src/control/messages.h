@@ -53,6 +53,8 @@ struct Revocation {
   Version version;
   /// False if only this router was revoked, and its participant remains.
   bool is_participant_removed = false;
+  /// The participant has left, so the router passes its traffic natively.
+  bool has_left = false;
 };
 
 /// First message from one replica to another, repeated when the replica set changes.

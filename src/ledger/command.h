@@ -32,6 +32,15 @@ struct RecordProgress {
   bool operator==(const RecordProgress&) const = default;
 };
 
+/// An action that a child's revision `version` asks of the parent, which applies it once.
+struct AddressRequest {
+  Version version;
+  AddressAction action = AddressAction::kNone;
+  RangeSet ranges;
+
+  bool operator==(const AddressRequest&) const = default;
+};
+
 /// Child registry to parent.
 struct ChildReport {
   Version child_version;
@@ -39,6 +48,9 @@ struct ChildReport {
   Version settled_grant;
   std::vector<PublicKey> replica_keys;
   RangeSet exclusions;
+  RangeSet unenforceable;
+  /// The requests that no grant has acknowledged yet, oldest first.
+  std::vector<AddressRequest> requests;
 
   bool operator==(const ChildReport&) const = default;
 };
@@ -57,6 +69,13 @@ struct ApplyGrant {
   RangeSetDelta protected_ranges;
   RangeSetDelta ranges;
   RangeSetDelta assignable;
+  RangeSetDelta unenforced;
+  RangeSetDelta untagged;
+  RangeSetDelta sendable;
+  RangeSetDelta receivable;
+  RangeSetDelta edge_sendable;
+  RangeSetDelta unsettled;
+  Version request_version;
 };
 
 using Command = std::variant<SubmitRequest, RecordProgress, RecordReport, ApplyGrant>;

@@ -4,12 +4,18 @@
 
 namespace zanmere {
 
+enum class ParentStatus : std::uint8_t { kRemoved, kListed, kUnreachable };
+
 /// What the leader adds to a request so that every replica computes the same result.
 struct ChangeContext {
   WallTime time;
   Secret entropy{};
   /// The witnesses that are not connected to the leader.
   std::vector<RouterId> absent_witnesses;
+  /// For a request with new address space: the children in or below which a registry is silent.
+  std::vector<ParticipantId> unreachable_children;
+  /// For `DetachParent`: what the parent's leader says about this alliance.
+  ParentStatus parent_status = ParentStatus::kRemoved;
 };
 
 /// Returns a copy of `state` with the next revision number.

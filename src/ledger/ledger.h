@@ -51,6 +51,8 @@ struct Removal {
 struct RevokedKey {
   PublicKey key{};
   ParticipantId participant{};
+  /// See `RemoveParticipant::has_left`.
+  bool has_left = false;
 };
 
 /// A grant from the parent that is not yet settled in this alliance and all below it.
