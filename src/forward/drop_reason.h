@@ -24,15 +24,19 @@ enum class DropReason : std::uint8_t {
   kReplay,            ///< The datagram may have been accepted before.
   kSourceNotOwned,    ///< The sending participant does not own the source address.
   kNoRoute,           ///< The destination has no reachable owner on the router's other side.
+  kCongestion,        ///< The datagram had a congestion mark, and the packet does not support ECN.
+  kPeerUnreachable,   ///< No router of the next participant answered while the packet waited.
+  kUnacknowledged,    ///< The packet may not be resent again. It may have arrived nevertheless.
   kQueueTimeout,      ///< The packet waited in the router for more than the tolerance.
   kSendFailed,        ///< The kernel refused the datagram.
 };
 
 /// By reason. Alert rules match these labels, so renaming one is a breaking change.
 constexpr auto kDropLabels = std::to_array<std::string_view>(
-    {"malformed", "no_lease", "clock_invalid", "missing_tag", "wrong_queue", "expired_timestamp",
-     "future_timestamp", "before_restart", "unknown_peer", "unknown_seed", "tag_mismatch",
-     "stream_limit", "replay", "source_not_owned", "no_route", "queue_timeout", "send_failed"});
+    {"malformed",         "no_lease",         "clock_invalid",  "missing_tag",      "wrong_queue",
+     "expired_timestamp", "future_timestamp", "before_restart", "unknown_peer",     "unknown_seed",
+     "tag_mismatch",      "stream_limit",     "replay",         "source_not_owned", "no_route",
+     "congestion",        "peer_unreachable", "unacknowledged", "queue_timeout",    "send_failed"});
 static_assert(kDropLabels.size() == static_cast<std::size_t>(DropReason::kSendFailed) + 1);
 
 }  // namespace zanmere
