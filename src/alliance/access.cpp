@@ -49,13 +49,24 @@ std::map<PublicKey, ClientRole> list_client_roles(const AllianceState& state) {
   return roles;
 }
 
+std::size_t count_prefixes(const ChangeRequest& request) {
+  std::size_t prefix_count = 0;
+  const auto count_change = [&](const auto& change) {
+    if constexpr (requires { change.prefixes; }) prefix_count += change.prefixes.size();
+  };
+  for (const Change& change : request.changes) std::visit(count_change, change);
+  return prefix_count;
+}
+
+void validate_request(const ChangeRequest& request) {
+  validate_name(request.idempotency_key, "idempotency key");
+  check_limit(request.changes.size(), kMaxChangeCount, "changes in one request");
+  check_limit(count_prefixes(request), kMaxRequestPrefixCount, "prefixes in one request");
+}
+
 Actor authorize_request(const AllianceState& state, const PublicKey& key,
                         const ChangeRequest& request) {
-  validate_name(request.idempotency_key);
-  if (request.changes.size() > kMaxChangeCount) {
-    throw InputError("{} changes in one request exceed the limit of {}", request.changes.size(),
-                     kMaxChangeCount);
-  }
+  validate_request(request);
   if (const Administrator* administrator = state.find_administrator(key)) {
     if (!administrator->participant) return {administrator->name};
     return authorize_participant(administrator->name,

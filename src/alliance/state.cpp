@@ -82,7 +82,7 @@ std::vector<const Router*> AllianceState::list_witnesses() const {
   return witnesses;
 }
 
-void validate_name(std::string_view name) {
+void validate_name(std::string_view name, std::string_view subject) {
   constexpr std::size_t kMaxLength = 64;
   const auto is_alphanumeric = [](unsigned char character) { return std::isalnum(character) != 0; };
   const auto is_allowed = [&](char character) {
@@ -90,8 +90,8 @@ void validate_name(std::string_view name) {
   };
   if (name.empty() || name.size() > kMaxLength || !is_alphanumeric(name.front()) ||
       !std::ranges::all_of(name, is_allowed)) {
-    throw InputError("name {} must match [A-Za-z0-9][A-Za-z0-9._-]* and have at most {} characters",
-                     quote_text(name), kMaxLength);
+    throw InputError("{} {} must match [A-Za-z0-9][A-Za-z0-9._-]* and have at most {} characters",
+                     subject, quote_text(name), kMaxLength);
   }
 }
 

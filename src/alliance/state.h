@@ -365,7 +365,8 @@ void visit_address_lists(auto& state, const auto& visit) {
 }
 
 /// Throws `InputError` unless `name` matches `[A-Za-z0-9][A-Za-z0-9._-]*` and has at most 64 bytes.
-void validate_name(std::string_view name);
+/// The message calls it `subject`.
+void validate_name(std::string_view name, std::string_view subject = "name");
 
 /// Throws `InputError` if a decoded state lacks the edge, or a router its seeds or endpoints.
 void validate_structure(const AllianceState& state);

@@ -1,6 +1,7 @@
 #include "alliance/state_limits.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <map>
 
 #include "base/error.h"
@@ -8,7 +9,6 @@
 namespace zanmere {
 namespace {
 
-constexpr std::size_t kMaxPrefixCount = 750'000;
 /// A removal nearly doubles the size of a ledger until it is confirmed.
 constexpr std::size_t kMaxAddressSize = kMaxMessageSize / 2;
 
@@ -31,10 +31,42 @@ std::size_t measure_addresses(const PrefixList& prefixes) {
   return size;
 }
 
+/// The names of the participants, routers and administrators. Each kind has its own name space.
+std::array<std::vector<std::string_view>, 3> list_names(const AllianceState& state) {
+  std::array<std::vector<std::string_view>, 3> names;
+  auto& [participants, routers, administrators] = names;
+  for (const Participant& participant : state.participants) {
+    participants.emplace_back(participant.name);
+    for (const Router& router : participant.routers) routers.emplace_back(router.descriptor.name);
+  }
+  for (const Administrator& entry : state.administrators) administrators.emplace_back(entry.name);
+  return names;
+}
+
+void validate_name_case(const std::vector<std::string_view>& previous_names,
+                        const std::vector<std::string_view>& names) {
+  if (names == previous_names) return;
+  const auto is_new = [&](auto name) { return std::ranges::count(previous_names, name) == 0; };
+  std::map<std::string, std::string_view> spellings;
+  for (const std::string_view name : names) {
+    const auto other =
+        spellings.emplace(boost::to_lower_copy(std::string(name)), name).first->second;
+    if (other != name && (is_new(name) || is_new(other)))
+      throw InputError("the names {} and {} differ only in letter case", other, name);
+  }
+}
+
 }  // namespace
 
+void validate_new_names(const AllianceState& previous, const AllianceState& next) {
+  const auto previous_names = list_names(previous);
+  const auto names = list_names(next);
+  for (std::size_t kind = 0; kind < names.size(); ++kind)
+    validate_name_case(previous_names[kind], names[kind]);
+}
+
 void check_limit(std::size_t count, std::size_t limit, std::string_view description) {
-  if (count > limit) throw InputError("{} {} exceed the limit of {}", count, description, limit);
+  if (count > limit) throw LimitError("{} {} exceed the limit of {}", count, description, limit);
 }
 
 void validate_state(const AllianceState& state) {

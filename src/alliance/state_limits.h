@@ -1,6 +1,7 @@
 #pragma once
 
 #include "alliance/state.h"
+#include "base/error.h"
 
 // The conditions under which a registry saves a state. Each function throws `InputError`.
 
@@ -9,11 +10,22 @@ namespace zanmere {
 /// Limits on one encoded message, before and after `Transport::admit`.
 constexpr std::size_t kMaxUnadmittedMessageSize = std::size_t{4} << 10;
 constexpr std::size_t kMaxMessageSize = std::size_t{64} << 20;
+/// The limit on the prefixes and exclusions of one alliance.
+constexpr std::size_t kMaxPrefixCount = 750'000;
 
+class LimitError : public InputError {
+ public:
+  using InputError::InputError;
+};
+
+/// Throws `LimitError` if `count` exceeds `limit`.
 void check_limit(std::size_t count, std::size_t limit, std::string_view description);
 
 /// Requires distinct keys, names and endpoints, an administrator, and counts within their limits.
 void validate_state(const AllianceState& state);
+
+/// Refuses a name that is new in `next` and differs from another only in letter case.
+void validate_new_names(const AllianceState& previous, const AllianceState& next);
 
 /// If `next` has a new participant or prefix, requires that it fits into a control message with
 /// room for the states that follow from it here and in other alliances. Call it after

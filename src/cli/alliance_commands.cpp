@@ -71,6 +71,9 @@ void define_attach(const RegistryGroup& group) {
 }
 
 void export_descriptor(const RegistrySession& session, const Path& output_file) {
+  const AllianceDescriptor& alliance = session.get_descriptor();
+  require_replaceable(output_file, "the public file of alliance " + alliance.name,
+                      [&] { return read_alliance_file(output_file).id == alliance.id; });
   const AllianceState state = session.read_ledger({.address_scope = RangeSet()}).ledger.state;
   write_alliance_file(output_file, state.get_descriptor());
   print_written_file(output_file, state, session.uses_json());

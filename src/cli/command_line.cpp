@@ -4,15 +4,33 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "cli/registry_group.h"
 
 namespace zanmere {
 namespace {
 
+const CLI::App* get_selected_command(const CLI::App* command) {
+  while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  return command;
+}
+
+ExitStatus get_exit_status(const std::exception& error) {
+  const auto* command_error = dynamic_cast<const CommandError*>(&error);
+  return command_error != nullptr ? command_error->get_status() : ExitStatus::kRefused;
+}
+
+/// With `--json`, every outcome but a usage error prints one document.
+void complete_json_output(const CLI::App& app, const std::exception& error) {
+  const CLI::Option* option = get_selected_command(&app)->get_option_no_throw("--json");
+  const ExitStatus status = get_exit_status(error);
+  if (option == nullptr || option->empty() || status == ExitStatus::kUsageError) return;
+  print_json_failure(status == ExitStatus::kRefused ? "refused" : "unknown", error.what());
+}
+
 /// CLI11 reports a mistyped command as a missing one, and lists no alternatives.
 std::string describe_usage_error(const CLI::App* app, const CLI::Error& error) {
-  const CLI::App* command = app;
-  while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  const CLI::App* command = get_selected_command(app);
   if (command->get_require_subcommand_min() == 0) return CLI::FailureMessage::simple(app, error);
   const std::vector<std::string> unknown = command->remaining();
   const std::string cause =
@@ -48,6 +66,9 @@ void dispatch_command(const std::vector<std::string>& arguments) {
     app.parse(std::vector(arguments.rbegin(), arguments.rend()));
   } catch (const CLI::ParseError& error) {
     if (app.exit(error) != 0) throw CLI::RuntimeError();
+  } catch (const std::exception& error) {
+    complete_json_output(app, error);
+    throw;
   }
 }
 
@@ -59,11 +80,6 @@ void flush_output() {
                                  std::generic_category().message(errno)));
 }
 
-ExitStatus report_error(const std::exception& error, ExitStatus status) {
-  fmt::print(stderr, "zanmere: {}\n", error.what());
-  return status;
-}
-
 }  // namespace
 
 ExitStatus run_command_line(const std::vector<std::string>& arguments) {
@@ -73,10 +89,9 @@ ExitStatus run_command_line(const std::vector<std::string>& arguments) {
     return ExitStatus::kSuccess;
   } catch (const CLI::RuntimeError&) {
     return ExitStatus::kUsageError;
-  } catch (const CommandError& error) {
-    return report_error(error, error.get_status());
   } catch (const std::exception& error) {
-    return report_error(error, ExitStatus::kRefused);
+    fmt::print(stderr, "zanmere: {}\n", error.what());
+    return get_exit_status(error);
   }
 }
 

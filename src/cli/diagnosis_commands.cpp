@@ -120,6 +120,10 @@ void print_explanation(const DiagnosisOptions& options) {
 void save_drop_samples(const DiagnosisOptions& options) {
   const std::string capture = query_router(options, kDropsTarget);
   if (options.output_file == "-") return fmt::print("{}", capture);
+  constexpr std::size_t kMagicNumberSize = 4;
+  require_replaceable(options.output_file, "a pcapng file", [&] {
+    return read_file(options.output_file).starts_with(capture.substr(0, kMagicNumberSize));
+  });
   write_file(options.output_file, capture, Durability::kBuffered, FileAccess::kPrivate);
 }
 

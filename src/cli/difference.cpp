@@ -6,7 +6,9 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "alliance/access.h"
 #include "cli/output.h"
+#include "ledger/preview.h"
 
 namespace zanmere {
 namespace {
@@ -33,6 +35,24 @@ std::string find_wait_reason(const Ledger& ledger, Revision revision) {
                        quarantine.revision);
   }
   return {};
+}
+
+void print_difference(const Difference& difference, bool use_json) {
+  if (use_json) return print_json(format_difference(difference));
+  if (difference.empty()) fmt::print("no difference\n");
+  for (const auto& [name, action, added, withdrawn] : difference) {
+    if (action == MemberAction::kAdd) fmt::print("+ member {}\n", name);
+    if (action == MemberAction::kRemove) fmt::print("- member {}\n", name);
+    for (const Prefix& prefix : withdrawn) fmt::print("- prefix {} {}\n", name, to_string(prefix));
+    for (const Prefix& prefix : added) fmt::print("+ prefix {} {}\n", name, to_string(prefix));
+  }
+}
+
+/// Other causes are left to the leader, which may be about to receive a new delegation.
+void refuse_excess(const Ledger& ledger, const std::vector<Change>& changes) try {
+  preview_changes(ledger, changes);
+} catch (const InputError& error) {
+  if (dynamic_cast<const LimitError*>(&error) != nullptr) throw;
 }
 
 }  // namespace
@@ -90,21 +110,23 @@ std::vector<Change> make_changes(const Difference& difference) {
   return changes;
 }
 
-void print_difference(const Difference& difference, bool use_json) {
-  if (use_json) return print_json(format_difference(difference));
-  if (difference.empty()) fmt::print("no difference\n");
-  for (const auto& [name, action, added, withdrawn] : difference) {
-    if (action == MemberAction::kAdd) fmt::print("+ member {}\n", name);
-    if (action == MemberAction::kRemove) fmt::print("- member {}\n", name);
-    for (const Prefix& prefix : withdrawn) fmt::print("- prefix {} {}\n", name, to_string(prefix));
-    for (const Prefix& prefix : added) fmt::print("+ prefix {} {}\n", name, to_string(prefix));
+void preview_difference(const RegistrySession& session, const Difference& difference,
+                        const Ledger& ledger) {
+  if (!difference.empty()) {
+    const ChangeRequest request{"dry-run", make_changes(difference)};
+    authorize_request(ledger.state, session.get_signing_key().public_key, request);
+    preview_changes(ledger, request.changes);
   }
+  print_difference(difference, session.uses_json());
 }
 
 void apply_difference(const RegistrySession& session, const Difference& difference,
-                      Revision revision) {
+                      const Ledger& ledger) {
+  std::vector<Change> changes = make_changes(difference);
+  refuse_excess(ledger, changes);
   if (!session.uses_json()) print_difference(difference, false);
-  if (!difference.empty()) return session.submit_changes(make_changes(difference));
+  if (!difference.empty()) return session.submit_changes(std::move(changes));
+  const Revision revision = ledger.state.version.revision;
   session.wait_for_ledger([&](const Ledger& ledger) { return find_wait_reason(ledger, revision); });
   if (session.uses_json()) print_json({{"status", "unchanged"}, {"revision", revision}});
 }

@@ -37,11 +37,13 @@ using Difference = std::vector<MemberDifference>;
 /// Puts withdrawals first, so that a prefix can move between participants in one request.
 [[nodiscard]] std::vector<Change> make_changes(const Difference& difference);
 
-void print_difference(const Difference& difference, bool use_json);
+/// Prints `difference`, or throws the `InputError` with which the registry would refuse it.
+void preview_difference(const RegistrySession& session, const Difference& difference,
+                        const Ledger& ledger);
 
 /// Submits `difference`. An empty one may be the retry of a saved change, so the call then waits
-/// until `revision`, from which it was computed, is confirmed and its quarantines have ended.
+/// until `ledger`, from which it was computed, is confirmed and its quarantines have ended.
 void apply_difference(const RegistrySession& session, const Difference& difference,
-                      Revision revision);
+                      const Ledger& ledger);
 
 }  // namespace zanmere

@@ -110,11 +110,11 @@ void apply_members(const RegistrySession& session, const ApplyArguments& argumen
   const std::string alliance = parse_alliance_path(
       arguments.alliance.empty() ? session.get_descriptor().name : arguments.alliance);
   const auto members = read_alliance_members(arguments.members_file, alliance);
-  const AllianceState state = session.read_ledger().ledger.state;
-  const Difference difference = compare_members(state, members);
-  if (arguments.is_dry_run) return print_difference(difference, session.uses_json());
+  const Ledger ledger = session.read_ledger().ledger;
+  const Difference difference = compare_members(ledger.state, members);
+  if (arguments.is_dry_run) return preview_difference(session, difference, ledger);
   if (!arguments.allows_withdrawals) refuse_withdrawals(arguments.members_file, difference);
-  apply_difference(session, difference, state.version.revision);
+  apply_difference(session, difference, ledger);
 }
 
 void define_apply(const RegistryGroup& group) {

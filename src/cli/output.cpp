@@ -7,6 +7,11 @@
 #include <nlohmann/json.hpp>
 
 namespace zanmere {
+namespace {
+
+bool has_printed_json = false;
+
+}  // namespace
 
 void print_table(const Table& table) {
   constexpr std::size_t kColumnGap = 2;
@@ -28,6 +33,15 @@ void print_table(const Table& table) {
 
 void print_json(const Json& document) {
   fmt::print("{}\n", document.dump(2, ' ', false, Json::error_handler_t::replace));
+  has_printed_json = true;
+}
+
+void print_json_failure(std::string_view status, std::string_view detail) {
+  if (has_printed_json) return;
+  print_json({{"status", status},
+              {"revision", nullptr},
+              {"idempotency_key", nullptr},
+              {"detail", detail}});
 }
 
 std::string format_cell(const Json& value) {

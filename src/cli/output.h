@@ -23,6 +23,9 @@ void print_table(const Table& table);
 
 void print_json(const Json& document);
 
+/// Prints the JSON document of a failed command, unless the command has already printed one.
+void print_json_failure(std::string_view status, std::string_view detail);
+
 /// Returns a scalar as the text of a table cell: "-" for null, and with control characters escaped.
 [[nodiscard]] std::string format_cell(const Json& value);
 

@@ -89,14 +89,14 @@ std::set<Prefix> read_exported_prefixes(const ImportArguments& arguments) {
 
 void import_prefixes(const RegistrySession& session, const ImportArguments& arguments) {
   std::set<Prefix> prefixes = read_exported_prefixes(arguments);
-  const AllianceState state = session.read_ledger().ledger.state;
-  const Participant& participant = get_participant(state, arguments.name);
+  const Ledger ledger = session.read_ledger().ledger;
+  const Participant& participant = get_participant(ledger.state, arguments.name);
   if (!arguments.allows_withdrawals) {
     prefixes.insert(participant.prefixes.begin(), participant.prefixes.end());
   }
   const Difference difference = compare_prefixes(participant, {prefixes.begin(), prefixes.end()});
-  if (arguments.is_dry_run) return print_difference(difference, session.uses_json());
-  apply_difference(session, difference, state.version.revision);
+  if (arguments.is_dry_run) return preview_difference(session, difference, ledger);
+  apply_difference(session, difference, ledger);
 }
 
 void define_import(const RegistryGroup& group) {

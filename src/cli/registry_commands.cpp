@@ -69,6 +69,9 @@ void define_audit(const RegistryGroup& group) {
 }
 
 void write_backup(const RegistrySession& session, const Path& output_file) {
+  const AllianceDescriptor& alliance = session.get_descriptor();
+  require_replaceable(output_file, "a backup of alliance " + alliance.name,
+                      [&] { return read_backup_file(output_file).state.id == alliance.id; });
   const Ledger ledger = read_ledger_with_audit_log(session, std::nullopt);
   write_backup_file(output_file, ledger);
   print_written_file(output_file, ledger.state, session.uses_json());

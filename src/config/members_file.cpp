@@ -4,7 +4,7 @@
 #include <boost/algorithm/string.hpp>
 #include <unordered_map>
 
-#include "alliance/state.h"
+#include "alliance/access.h"
 #include "base/error.h"
 #include "config/csv_table.h"
 
@@ -77,10 +77,16 @@ std::vector<MemberRecord> read_members_file(const Path& path) {
   std::vector<Row> rows;
   NameIndex alliance_names;
   NameIndex member_names;
+  std::unordered_map<std::string, std::size_t> row_counts;
   const auto add_row = [&](std::span<const std::string_view> values, std::size_t line) {
     const std::string alliance = parse_alliance_path(values[0]);
     const std::string_view name = values[1];
     validate_name(name);
+    // Rows may be repeated, so this bound only ends the reading of a hopeless file.
+    if (++row_counts[alliance] > kMaxRequestPrefixCount) {
+      throw InputError("alliance {} has more than {} rows, and its limit is {} prefixes", alliance,
+                       kMaxRequestPrefixCount, kMaxPrefixCount);
+    }
     const std::size_t index = member_names.intern_name(name, line);
     if (index == members.size()) {
       alliance_names.intern_name(alliance, line);

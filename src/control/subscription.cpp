@@ -98,7 +98,7 @@ bool Subscription::handle_message(ConnectionId connection, ByteView bytes, BootT
 
 bool Subscription::handle_close(ConnectionId connection, BootTime now) {
   Server* server = find_server(connection);
-  if (server != nullptr) fail_session(*server, "the connection failed", now);
+  if (server != nullptr) fail_session(*server, transport_.describe_failure(), now);
   return server != nullptr;
 }
 

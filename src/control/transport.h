@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 
 #include "alliance/state.h"
 #include "alliance/state_limits.h"
@@ -50,6 +51,8 @@ class Transport {
   virtual void admit(ConnectionId connection, const KeyLimits& limits) = 0;
   /// Closes after a bounded attempt to send what is queued. No further event follows.
   virtual void close(ConnectionId connection) = 0;
+  /// During `ControlNode::handle_close`, returns why that connection has ended.
+  [[nodiscard]] virtual std::string describe_failure() const { return "connection failed"; }
 };
 
 /// Protocol logic that a transport drives from one thread. It performs no I/O of its own.

@@ -127,6 +127,15 @@ RequestOutcome apply_request(Ledger& ledger, const SubmitRequest& command) {
   }
 }
 
+RequestOutcome apply_refusal(Ledger& ledger, const Refusal& refusal) {
+  const Digest& digest = refusal.request_digest;
+  // Another copy of the request may have been in the log when the leader examined this one.
+  if (const AuditEntry* entry = find_by(ledger.audit_log, &AuditEntry::request_digest, digest))
+    return {digest, std::nullopt, entry->revision, entry->completion};
+  append_bounded(ledger.refusals, refusal, kMaxRefusalCount);
+  return {digest, refusal.cause};
+}
+
 void apply_progress(Ledger& ledger, const RecordProgress& progress) {
   ledger.confirmed_revision = std::max(ledger.confirmed_revision, progress.confirmed_revision);
   ledger.settled_revision = std::max(ledger.settled_revision, progress.settled_revision);
@@ -283,6 +292,8 @@ std::optional<RequestOutcome> apply_command(Ledger& ledger, const Command& comma
   std::optional<RequestOutcome> outcome;
   if (const auto* request = std::get_if<SubmitRequest>(&command)) {
     outcome = apply_request(ledger, *request);
+  } else if (const auto* record = std::get_if<RecordRefusal>(&command)) {
+    outcome = apply_refusal(ledger, record->refusal);
   } else if (const auto* progress = std::get_if<RecordProgress>(&command)) {
     apply_progress(ledger, *progress);
   } else if (const auto* report = std::get_if<RecordReport>(&command)) {

@@ -78,7 +78,13 @@ struct ApplyGrant {
   Version request_version;
 };
 
-using Command = std::variant<SubmitRequest, RecordProgress, RecordReport, ApplyGrant>;
+/// Stands for a large request that the leader has found invalid, so that no follower receives it.
+struct RecordRefusal {
+  Refusal refusal;
+};
+
+using Command =
+    std::variant<SubmitRequest, RecordProgress, RecordReport, ApplyGrant, RecordRefusal>;
 
 /// The result of a `SubmitRequest`.
 struct RequestOutcome {

@@ -322,6 +322,7 @@ AllianceState edit_state(const Ledger& ledger, const std::vector<Change>& change
   Editor editor(ledger, context, next);
   for (const Change& change : changes) std::visit(editor, change);
   validate_state(next);
+  if (context.checks_name_case) validate_new_names(ledger.state, next);
   return next;
 }
 

@@ -12,6 +12,8 @@ struct ChangeContext {
   Secret entropy{};
   /// The witnesses that are not connected to the leader.
   std::vector<RouterId> absent_witnesses;
+  /// False in the log entries of version 0.1, which saved names that differ only in letter case.
+  bool checks_name_case = false;
   /// For a request with new address space: the children in or below which a registry is silent.
   std::vector<ParticipantId> unreachable_children;
   /// For `DetachParent`: what the parent's leader says about this alliance.

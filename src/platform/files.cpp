@@ -1,6 +1,7 @@
 #include "platform/files.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -92,6 +93,31 @@ void write_file(const Path& path, std::string_view contents, Durability durabili
 void create_file(const Path& path, std::string_view contents, Durability durability,
                  FileAccess access) {
   write_and_rename(path, contents, durability, access, RENAME_NOREPLACE);
+}
+
+void require_replaceable(const Path& path, std::string_view kind,
+                         const std::function<bool()>& is_expected_kind) {
+  if (!is_regular_file(path) || is_empty(path)) return;
+  const auto is_replaceable = [&] {
+    try {
+      return is_expected_kind();
+    } catch (const InputError&) {
+      return false;
+    }
+  };
+  if (!is_replaceable())
+    throw InputError("{} exists and is not {}, so it is not replaced", path.string(), kind);
+}
+
+FileDescriptor lock_directory(const Path& directory, LockWait wait) {
+  FileDescriptor lock(check_system_call(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
+                                        directory.c_str()));
+  const int result = flock(lock.get(), wait == LockWait::kBlock ? LOCK_EX : LOCK_EX | LOCK_NB);
+  if (result != 0 && errno == EWOULDBLOCK) {
+    throw InputError("another process is using the directory {}", directory.string());
+  }
+  check_system_call(result, "flock");
+  return lock;
 }
 
 void create_private_directory(const Path& path, Durability durability) {

@@ -2,8 +2,11 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
+
+#include "platform/file_descriptor.h"
 
 namespace zanmere {
 
@@ -37,6 +40,21 @@ void write_file(const Path& path, std::string_view contents,
 /// Like `write_file`, but fails if `path` exists.
 void create_file(const Path& path, std::string_view contents, Durability durability,
                  FileAccess access);
+
+/// Protects unrelated files from a mistyped output path. If `path` is a file with contents, throws
+/// `InputError` unless `is_expected_kind` returns true for it without throwing `InputError` itself.
+/// `kind` is for the message, such as "a backup of alliance north".
+void require_replaceable(const Path& path, std::string_view kind,
+                         const std::function<bool()>& is_expected_kind);
+
+enum class LockWait : std::uint8_t {
+  kBlock,
+  kRefuse,  ///< Throws `InputError` if another process has the lock.
+};
+
+/// Takes an exclusive lock on `directory`, which lasts until the result is destroyed.
+[[nodiscard]] FileDescriptor lock_directory(const Path& directory,
+                                            LockWait wait = LockWait::kBlock);
 
 /// Creates `path` with mode 0700, and its missing parents, unless it exists.
 /// Throws `std::system_error`.

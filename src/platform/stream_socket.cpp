@@ -7,6 +7,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/error.h"
+#include "platform/log.h"
 
 namespace zanmere {
 namespace {
@@ -80,6 +81,8 @@ StreamListener::StreamListener(EventLoop& loop, const StreamAddress& address)
 void StreamListener::accept_connection(AcceptHandler handle_accept) {
   acceptor_.async_accept(client_endpoint_, [this, handle_accept = std::move(handle_accept)](
                                                SocketError error, StreamSocket socket) {
+    if (std::exchange(accept_error_, error) != error && error)
+      log_warning("cannot accept a connection: " + error.message());
     if (error) {
       loop_.call_after(kAcceptRetryDelay,
                        [this, handle_accept] { accept_connection(handle_accept); });

@@ -35,6 +35,7 @@ class StreamListener {
   EventLoop& loop_;
   boost::asio::basic_socket_acceptor<StreamSocket::protocol_type> acceptor_;
   StreamSocket::endpoint_type client_endpoint_;
+  SocketError accept_error_;
 };
 
 }  // namespace zanmere

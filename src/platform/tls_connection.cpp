@@ -39,7 +39,8 @@ void TlsConnection::start_client(const Endpoint& server, Duration handshake_time
   set_timeout(kUnreachableTimeout);
   connect_socket(socket_, server,
                  [self = shared_from_this(), handshake_timeout](SocketError error) {
-                   if (error || !self->configure_socket()) return self->abort();
+                   if (error) return self->abort(error.message());
+                   if (!self->configure_socket()) return self->abort();
                    if (!self->is_shutting_down_) self->set_timeout(handshake_timeout);
                    self->continue_handshake();
                  });
@@ -55,7 +56,7 @@ void TlsConnection::set_timeout(Duration timeout) {
   timer_.expires_after(timeout);
   timer_.async_wait([self = shared_from_this()](SocketError) {
     // Asio cannot cancel a handler that is already queued, so the error code is not conclusive.
-    if (self->timer_.expiry() <= std::chrono::steady_clock::now()) self->abort();
+    if (self->timer_.expiry() <= std::chrono::steady_clock::now()) self->abort("timed out");
   });
 }
 
@@ -81,8 +82,9 @@ void TlsConnection::shut_down() {
   }
 }
 
-void TlsConnection::abort() {
+void TlsConnection::abort(std::string cause) {
   if (std::exchange(has_ended_, true)) return;
+  abort_cause_ = std::move(cause);
   is_writable_ = false;
   SocketError ignored;
   socket_.set_option(StreamSocket::linger(true, 0), ignored);

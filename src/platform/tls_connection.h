@@ -45,8 +45,10 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   /// would reset the connection, and the peer could lose the last messages.
   void shut_down();
   /// Resets the connection. The kernel transmits nothing more of what was sent.
-  void abort();
+  void abort(std::string cause = {});
 
+  /// Returns the `cause` of the first `abort`.
+  [[nodiscard]] const std::string& get_abort_cause() const noexcept { return abort_cause_; }
   [[nodiscard]] bool is_open() const noexcept { return !has_ended_; }
   [[nodiscard]] std::size_t get_buffered_size() const noexcept {
     return input_.size() + output_.size();
@@ -75,6 +77,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   bool is_writable_ = false;
   bool is_shutting_down_ = false;
   bool has_ended_ = false;
+  std::string abort_cause_;
 };
 
 }  // namespace zanmere

@@ -96,6 +96,10 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
     entry->connection->shut_down();
   }
 
+  [[nodiscard]] std::string describe_failure() const override {
+    return Transport::describe_failure() + (abort_cause_.empty() ? "" : ": " + abort_cause_);
+  }
+
  private:
   using Entries = std::map<ConnectionId, Entry>;
 
@@ -177,7 +181,7 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
       node_->handle_accept(id, peer_key, read_clocks());
       schedule_poll();
     } else if (peer_key != entry.key) {
-      entry.connection->abort();
+      entry.connection->abort("the server has another key");
     } else if (entry.has_events) {
       entry.connection->cancel_timeout();
     }
@@ -203,6 +207,7 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
     const Entry entry = std::move(entries_.extract(id).mapped());
     if (!entry.is_admitted) ++statistics_.refused_count;
     if (!entry.has_events) return;
+    abort_cause_ = entry.connection->get_abort_cause();
     node_->handle_close(id, read_clocks());
     schedule_poll();
   }
@@ -236,6 +241,8 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
   std::list<EventLoop::Handler> handshake_steps_;
   boost::asio::steady_timer poll_timer_;
   bool is_poll_scheduled_ = false;
+  /// Of the connection that has ended last.
+  std::string abort_cause_;
 };
 
 }  // namespace

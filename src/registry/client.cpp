@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "alliance/access.h"
 #include "base/search.h"
 #include "platform/random.h"
 #include "platform/tls_transport.h"
@@ -97,7 +98,7 @@ class Call final : private ControlNode {
   void handle_close(ConnectionId connection, Instant now) override {
     Candidate& candidate = *find_by(candidates_, &Candidate::connection, std::optional(connection));
     candidate.connection.reset();
-    schedule_retry(candidate, "connection failed", now);
+    schedule_retry(candidate, transport_->describe_failure(), now);
   }
 
   BootTime poll(Instant now) override {
@@ -170,6 +171,7 @@ RegistryClient::RegistryClient(AllianceDescriptor alliance, const SigningKey& ke
 
 ChangeResult RegistryClient::submit_change(const ChangeRequest& request, Duration timeout,
                                            const ProgressHandler& report_progress) const {
+  validate_request(request);
   ChangeResult result;
   Call call(alliance_.replicas, key_, request, [&](const Message& message) {
     const auto* reply = std::get_if<ChangeReply>(&message);

@@ -4,12 +4,15 @@
 
 #include "base/error.h"
 #include "ledger/ownership.h"
+#include "ledger/preview.h"
 
 namespace zanmere {
 namespace {
 
 /// After this time a request is judged by the delegation that the alliance already has.
 constexpr std::chrono::seconds kGrantTimeout{3};
+/// The leader tries a request with more changes and prefixes than this before it replicates it.
+constexpr std::size_t kMaxUnexaminedItemCount = 1'000;
 /// Administrators of the whole alliance are exempt from these limits. A participant needs 69 days
 /// to fill the audit log.
 constexpr RateLimit kChangeRate{.burst_count = 64, .interval = std::chrono::minutes(1)};
@@ -90,13 +93,20 @@ void RequestService::start_change(ConnectionId connection, const PublicKey& clie
 void RequestService::propose_request(const PublicKey& client_key, RequestSession& session,
                                      ChangeRequest request, WallTime time) {
   entropy_ = compute_digest(entropy_);
-  ChangeContext change_context{time, entropy_};
+  ChangeContext change_context{.time = time, .entropy = entropy_, .checks_name_case = true};
   const auto watchers = list_watchers_();
   for (const Router* witness : context_.ledger.state.list_witnesses()) {
     if (!watchers.contains(witness->descriptor.signing_key))
       change_context.absent_witnesses.push_back(witness->id);
   }
-  session.phase = RequestSession::Proposed{compute_request_digest(client_key, request)};
+  const Digest digest = compute_request_digest(client_key, request);
+  session.phase = RequestSession::Proposed{digest};
+  try {
+    if (request.changes.size() + count_prefixes(request) > kMaxUnexaminedItemCount)
+      preview_changes(context_.ledger, request.changes, change_context);
+  } catch (const InputError& error) {
+    return context_.propose_command(RecordRefusal{{digest, error.what()}});
+  }
   context_.propose_command(
       SubmitRequest{client_key, std::move(request), std::move(change_context)});
 }

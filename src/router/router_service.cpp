@@ -39,6 +39,19 @@ std::vector<TunStatistics> open_device_statistics(const DataPlaneConfig& config)
   return statistics;
 }
 
+/// Throws `InputError` if another router uses `path`, and `std::system_error` if it is unusable.
+FileDescriptor lock_data_directory(const Path& path) {
+  create_private_directory(path, Durability::kBuffered);
+  return lock_directory(path, LockWait::kRefuse);
+}
+
+/// The router forwards without its data directory, but does not start in another router's.
+FileDescriptor lock_data_directory_if_usable(const Path& path) try {
+  return lock_data_directory(path);
+} catch (const std::system_error&) {
+  return {};
+}
+
 void report_lease(TransitionLog& log, const AttachmentStatus& attachment, BootTime now) {
   const auto report = [&](std::string_view message, bool is_healthy = false) {
     log.report_state(fmt::format("alliance {}: {}", attachment.alliance_name, message), is_healthy);
@@ -56,6 +69,7 @@ class RouterService final : public Service {
   RouterService(const ServiceContext& context, Path config_file, RouterConfig config)
       : config_file_(std::move(config_file)),
         config_(std::move(config)),
+        data_lock_(lock_data_directory_if_usable(config_.node.data_directory)),
         signing_key_(context.identity.signing_key.public_key),
         data_plane_(add_signing_key(config_.data_plane, signing_key_), config_.options),
         device_statistics_(open_device_statistics(config_.data_plane)),
@@ -119,10 +133,10 @@ class RouterService final : public Service {
       return answer_diagnosis_request(target, get_status(), data_plane_);
     };
     try {
-      create_private_directory(config_.node.data_directory, Durability::kBuffered);
+      if (data_lock_.get() < 0) data_lock_ = lock_data_directory(config_.node.data_directory);
       diagnosis_server_.emplace(loop, get_diagnosis_socket(config_.node.data_directory),
                                 answer_request);
-    } catch (const std::system_error& error) {
+    } catch (const std::runtime_error& error) {
       diagnosis_log_.report_state(error.what(), /*is_healthy=*/false);
       loop.call_after(kStateWriteInterval, [this, &loop] { start_diagnosis_server(loop); });
     }
@@ -130,6 +144,7 @@ class RouterService final : public Service {
 
   Path config_file_;
   RouterConfig config_;
+  FileDescriptor data_lock_;
   PublicKey signing_key_;
   DataPlane data_plane_;
   std::vector<TunStatistics> device_statistics_;

@@ -2,6 +2,7 @@
 
 #include "alliance/access.h"
 #include "base/error.h"
+#include "ledger/preview.h"
 #include "unit/ledger/ledger_fixture.h"
 
 namespace zanmere {
@@ -26,6 +27,27 @@ TEST_F(RequestTest, DelayedCopyOfRefusedRequestIsRefused) {
   ASSERT_TRUE(alliance.submit_request(request).refusal);
   ASSERT_FALSE(alliance.submit_change(add_member("c", "12.0.0.0/8")).refusal);
   EXPECT_TRUE(alliance.submit_request(request).refusal);
+}
+
+TEST_F(RequestTest, RefusalByLeaderBindsLaterCopiesAndUndoesNoEarlierCopy) {
+  const auto refuse_request = [&](const ChangeRequest& request) {
+    const Digest digest = compute_request_digest(get_key("admin"), request);
+    return *apply_command(alliance.ledger, RecordRefusal{{digest, "too large"}});
+  };
+  const ChangeRequest refused{"refused", {RotateSeed{"a"}}};
+  EXPECT_EQ(refuse_request(refused).refusal, "too large");
+  EXPECT_EQ(alliance.submit_request(refused).refusal, "too large");
+
+  const ChangeRequest saved{"saved", {RotateSeed{"a"}}};
+  const Revision expected_revision = alliance.submit_request(saved).revision;
+  EXPECT_EQ(refuse_request(saved).revision, expected_revision);
+  EXPECT_EQ(alliance.submit_request(saved).revision, expected_revision);
+}
+
+TEST_F(RequestTest, NamesThatVersion1SavedDoNotBlockLaterChanges) {
+  ASSERT_FALSE(alliance.submit_change(add_member("A", "12.0.0.0/8")).refusal);
+  EXPECT_NO_THROW(preview_changes(alliance.ledger, {add_member("c", "13.0.0.0/8")}));
+  EXPECT_THROW(preview_changes(alliance.ledger, {add_member("B", "13.0.0.0/8")}), InputError);
 }
 
 TEST_F(RequestTest, RouterChangesOnlyItsOwnMember) {
