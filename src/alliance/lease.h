@@ -13,6 +13,10 @@ namespace zanmere {
 /// How long a router may forward after it sent a lease request that succeeded.
 constexpr std::chrono::seconds kLeaseDuration{15};
 constexpr std::chrono::seconds kLeaseRenewalInterval{3};
+/// A border renews more often, because others' traffic depends on how soon it notices that it is
+/// cut off: by a stale state it would drop the packets of a new member.
+constexpr std::chrono::seconds kBorderRenewalInterval{1};
+constexpr std::chrono::seconds kBorderRenewalTimeout{3};
 
 /// A router's position in an alliance. A member router has an alliance on its upper side only.
 /// A border is the edge of the alliance on its lower side.
@@ -41,6 +45,11 @@ struct Authorization {
   bool operator==(const Authorization&) const = default;
 
   [[nodiscard]] bool has_lease(Instant now) const noexcept { return now.boot < lease_deadline; }
+
+  /// While this holds for a border, it forwards, but its peers prefer its siblings.
+  [[nodiscard]] bool is_renewal_overdue(Instant now) const noexcept {
+    return now.boot + (kLeaseDuration - kBorderRenewalTimeout) >= lease_deadline;
+  }
 
   /// Becomes false at the moment at which the local wall clock steps out of tolerance.
   [[nodiscard]] bool is_clock_valid(Instant now) const noexcept {

@@ -158,6 +158,8 @@ struct Participant {
   RangeSet reported_exclusions;
   /// `kAlliance` only: the last revision that changed what the child derives from this state.
   Revision grant_revision = 0;
+  /// `kMember` only: the last revision that took addresses or a router from it.
+  Revision withdrawal_revision = 0;
 
   /// Addresses that it may use as a source, whoever owns them. Participants may overlap here. For
   /// the edge: the addresses of this alliance that a network outside it may use.
@@ -275,10 +277,19 @@ struct Transition {
   bool operator==(const Transition&) const = default;
 };
 
+enum class WitnessKind : std::uint8_t {
+  kPrimary,  ///< A border of the edge or, if the edge has none, of a child. Routers connect to it.
+  kChild,    ///< An auxiliary witness, reached through the primary ones: a border of a child.
+  kMember,   ///< An auxiliary witness that is a member's router.
+};
+
 struct Witness {
   std::string name;
   PublicKey key{};
   bool is_switched_off = false;
+  WitnessKind kind = WitnessKind::kPrimary;
+  /// The participant whose vote the witness shares. Absent for a border of the edge.
+  std::optional<ParticipantId> participant;
 
   bool operator==(const Witness&) const = default;
 };
@@ -289,6 +300,15 @@ struct WitnessSet {
   std::vector<Witness> witnesses;
 
   bool operator==(const WitnessSet&) const = default;
+};
+
+/// The leader's choice of witnesses, which follows the routers that run. Both lists are sorted.
+struct WitnessSelection {
+  /// Borders that would otherwise be primary witnesses.
+  std::vector<RouterId> dropped_routers;
+  std::vector<RouterId> auxiliary_routers;
+
+  bool operator==(const WitnessSelection&) const = default;
 };
 
 /// A router and its participant. Both point into one `AllianceState`.
@@ -324,6 +344,7 @@ struct AllianceState {
   /// The part of `orphaned` that was excluded when it was withdrawn. Absent until the first
   /// revision derives it, as `orphaned - protected_ranges`.
   std::optional<RangeSet> orphaned_exclusions;
+  WitnessSelection witness_selection;
 
   bool operator==(const AllianceState&) const = default;
 

@@ -28,6 +28,7 @@ struct RecordProgress {
   Revision settled_revision = 0;
   std::vector<SeedReference> expired_seeds;
   Revision oldest_leased_revision = 0;
+  std::optional<WitnessSelection> witness_selection;
 
   bool operator==(const RecordProgress&) const = default;
 };
