@@ -9,10 +9,10 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from support.flows import TRAILER, create_mesh_flows, create_spoofed_flows, parse_packet
+from support.flows import create_mesh_flows, create_spoofed_flows, parse_packet
 from support.report import Delivery, Report, SendLog
 from support.sockets import MAX_DATAGRAM_SIZE, bind_receiver
-from support.waiting import wait_until
+from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 UDP_SEGMENT = 103
 UDP_GRO = 104
@@ -23,6 +23,12 @@ MIN_ROUND_INTERVAL_S = 0.001
 MAX_DELIVERY_DURATION_S = 0.1
 # Longer than a tag lives, so a packet that has not arrived by then is lost.
 DRAIN_TIMEOUT_S = 3
+
+
+def send_segments(sender, datagrams, endpoint):
+    """Sends `datagrams`, which have one size, in one segmented system call."""
+    segment_size = len(datagrams[0]).to_bytes(2, sys.byteorder)
+    sender.sendmsg(datagrams, [(socket.SOL_UDP, UDP_SEGMENT, segment_size)], 0, endpoint)
 
 
 class BackgroundTask:
@@ -69,9 +75,7 @@ class Sender(BackgroundTask):
                 self._stop_event.wait(self._round_interval_s)
 
     def _send_packets(self, sender, flow, sequences):
-        segment_size = (len(flow.template) + TRAILER.size).to_bytes(2, sys.byteorder)
-        sender.sendmsg(map(flow.build_packet, sequences),
-                       [(socket.SOL_UDP, UDP_SEGMENT, segment_size)], 0, flow.target)
+        send_segments(sender, list(map(flow.build_packet, sequences)), flow.target)
 
 
 class Recorder(BackgroundTask):
@@ -134,6 +138,8 @@ class Traffic(contextlib.ExitStack):
     waits until each genuine one has been delivered.
     """
 
+    delivery_timeout_s = DEFAULT_TIMEOUT_S
+
     def __init__(self, members, flows=None, packet_rate=DEFAULT_PACKET_RATE, sender_class=Sender):
         super().__init__()
         if flows is None:
@@ -169,7 +175,8 @@ class Traffic(contextlib.ExitStack):
         log = (sender or self._main_sender).log
         sequence = log.sequence_count
         for flow in log.list_genuine_flows():
-            wait_until(lambda: self.recorder.has_delivered(flow, sequence), f"{flow} is delivered")
+            wait_until(lambda: self.recorder.has_delivered(flow, sequence), f"{flow} is delivered",
+                       self.delivery_timeout_s)
 
     def _drain_packets(self):
         deadline = time.monotonic() + DRAIN_TIMEOUT_S

@@ -1,0 +1,1 @@
+"""A testbed of carriers in network namespaces, deployed as the manual describes."""

@@ -1,0 +1,65 @@
+"""The hosts on which member routers run. A packet back end is a subclass of `Gateway`."""
+
+import abc
+import contextlib
+import os
+import signal
+from pathlib import Path
+
+from carrier.nodes import format_endpoint
+from support import gateways
+from support.hosts import Host
+from support.tools import run_tool
+
+SETUP_COMMAND = os.environ.get("ZANMERE_GATEWAY_COMMAND", gateways.GATEWAY_SCRIPT)
+OUTSIDE_PORT = 7100
+
+
+class Gateway(abc.ABC):
+    """A host between a site and its upstream. Its kernel has the addresses and the routes.
+
+    `uplink` and `downlink` are its first `Interface` on each side, and `router` its `NodeProcess`.
+    """
+
+    def __init__(self, router, uplink, downlink, upstream, outer_version):
+        self.host = uplink.host
+        self.router, self.uplink, self.downlink, self.upstream = router, uplink, downlink, upstream
+        router.settings |= {"member": {}}
+        self.set_outside_address(uplink.addresses[outer_version])
+
+    def set_outside_address(self, address):
+        self.router.settings["outside"] = endpoint = format_endpoint(address, OUTSIDE_PORT)
+        self.router.export_identity("--name", self.router.name, "--outside", endpoint)
+
+    def get_inside_host(self):
+        """Returns this host under the protected addresses of its inside link."""
+        return Host(self.host.namespace, self.downlink.addresses.values())
+
+    @abc.abstractmethod
+    def set_up(self):
+        """Prepares the host, and completes `router.settings`. The router starts afterwards."""
+
+    @abc.abstractmethod
+    def tear_down(self):
+        """Ends whatever `set_up` has left running, if it has run. The router has ended."""
+
+
+class TunGateway(Gateway):
+    def set_up(self):
+        self.run_setup_command(self.downlink.name, self.uplink.name, "root")
+        self.router.settings["member"] |= {"inside_device": "zm-inside",
+                                           "upstream_device": "zm-upstream"}
+
+    def tear_down(self):
+        self.host.run(SETUP_COMMAND, "--undo", check=False)
+        self.signal_watcher(signal.SIGKILL)
+
+    def run_setup_command(self, *arguments):
+        return self.host.run(SETUP_COMMAND, *arguments)
+
+    def signal_watcher(self, signal_number):
+        """Signals the process that the set-up command has left in this host's namespace."""
+        for pid in run_tool("ip", "netns", "pids", self.host.namespace).split():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if b"\0--watch" in Path("/proc", pid, "cmdline").read_bytes():
+                    os.kill(int(pid), signal_number)
