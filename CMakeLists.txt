@@ -38,8 +38,10 @@ find_package(spdlog REQUIRED)
 # Defines the library zanmere_NAME from the current directory's sources, except main.cpp.
 # The remaining arguments are its dependencies.
 function(add_module name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
-  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  file(GLOB_RECURSE sources RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "(^|/)main\\.cpp$")
+  # A subdirectory "dpdk" is a module of its own, so that other programs load no DPDK.
+  list(FILTER sources EXCLUDE REGEX "^dpdk/")
   add_library(zanmere_${name} STATIC ${sources})
   target_include_directories(zanmere_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(zanmere_${name} PUBLIC ${ARGN})

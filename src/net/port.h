@@ -105,6 +105,8 @@ struct PortStatistics {
   std::uint64_t overflow_count = 0;
   /// Packets that the ports discarded because they had waited too long.
   std::uint64_t timeout_count = 0;
+  /// Frames that were dropped because the rules cannot inspect their protocol.
+  std::uint64_t unsupported_count = 0;
 };
 
 /// The ports of all workers of one router.
@@ -116,6 +118,8 @@ class PortGroup {
   [[nodiscard]] virtual PacketPort& attach_worker(std::size_t worker_index) = 0;
   /// For the control thread.
   [[nodiscard]] virtual PortStatistics read_statistics() const = 0;
+  /// For the control thread: returns why the ports cannot carry traffic, or an empty string.
+  [[nodiscard]] virtual std::string get_fault() const { return {}; }
 };
 
 }  // namespace zanmere

@@ -5,6 +5,7 @@
 
 #include "forward/rule_options.h"
 #include "net/address.h"
+#include "packet_io/dpdk/config.h"
 #include "packet_io/tun/tun_queue.h"
 #include "tag/keys.h"
 
@@ -34,7 +35,10 @@ struct DataPlaneConfig {
   /// Limit on the outer IP packet that padding and bundling may produce.
   std::size_t path_mtu = 1500;
   bool use_offload = true;
+  std::optional<DpdkConfig> dpdk;
 
+  /// If not, `member` has no endpoints, and only tells a member router from a border.
+  [[nodiscard]] bool uses_sockets() const noexcept { return !dpdk || dpdk->use_sockets; }
   [[nodiscard]] std::size_t get_bundle_mtu() const noexcept { return use_offload ? path_mtu : 0; }
   bool operator==(const DataPlaneConfig&) const = default;
 };

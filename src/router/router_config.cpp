@@ -3,6 +3,7 @@
 #include <net/if.h>
 
 #include "alliance/state.h"
+#include "router/dpdk_config.h"
 
 namespace zanmere {
 namespace {
@@ -29,6 +30,10 @@ void read_packet_settings(const TomlReader& root, DataPlaneConfig& config) {
       root.get_integer("worker_count", 1, kMaxConfiguredWorkerCount, config.worker_count);
   config.path_mtu = root.get_integer("path_mtu", kMinPathMtu, kMaxPathMtu, config.path_mtu);
   config.use_offload = root.get_boolean("use_offload", config.use_offload);
+  if (!root.contains("dpdk")) return;
+  config.dpdk = read_dpdk_table(root.get_table("dpdk"), {.is_member = !root.contains("border"),
+                                                         .family = config.outside.address.family,
+                                                         .worker_count = config.worker_count});
 }
 
 std::string parse_device_name(const std::string& name) {
@@ -85,7 +90,8 @@ void reject_loops(const TomlReader& table, const MemberEndpoints& member, const 
 }
 
 void read_member_table(const TomlReader& table, RouterConfig& config) {
-  config.data_plane.member = read_member_endpoints(table);
+  config.data_plane.member =
+      config.data_plane.uses_sockets() ? read_member_endpoints(table) : MemberEndpoints();
   reject_loops(table, *config.data_plane.member, config.data_plane.outside);
   config.options.rules.customer_prefixes = table.parse_strings("customer_prefixes", parse_prefix);
   config.options.rules.deliver_bare_without_lease =
@@ -96,7 +102,7 @@ void write_member_table(TomlWriter& writer, const MemberEndpoints& endpoints,
                         const DataPlaneOptions& options) {
   writer.start_table("member");
   if (endpoints.inside) writer.add_string("inside", to_string(*endpoints.inside));
-  write_targets(writer, endpoints);
+  if (endpoints != MemberEndpoints()) write_targets(writer, endpoints);
   std::vector<std::string> prefixes;
   prefixes.reserve(options.rules.customer_prefixes.size());
   for (const Prefix& prefix : options.rules.customer_prefixes)
@@ -144,6 +150,7 @@ void write_router_config(const Path& path, const RouterConfig& config, Durabilit
   writer.add_boolean("use_offload", data_plane.use_offload);
   if (data_plane.member) write_member_table(writer, *data_plane.member, config.options);
   if (config.border) write_border_table(writer, *config.border);
+  if (data_plane.dpdk) write_dpdk_table(writer, *data_plane.dpdk);
   writer.write_file(durability);
 }
 

@@ -1,0 +1,62 @@
+#include "packet_io/dpdk/buffers.h"
+
+#include <atomic>
+
+#include "packet_io/dpdk/environment.h"
+
+namespace zanmere {
+namespace {
+
+/// DPDK requires a unique name for each pool and ring.
+std::string generate_name() {
+  static std::atomic<unsigned> object_count = 0;
+  return "zanmere" + std::to_string(object_count++);
+}
+
+/// Several devices round the size of receive buffers down to whole kibibytes.
+std::size_t compute_storage_size(std::size_t mtu) {
+  return RTE_PKTMBUF_HEADROOM + RTE_ALIGN_CEIL(mtu + kMaxEthernetHeaderSize + ETH_FCS_LEN, 1024);
+}
+
+}  // namespace
+
+std::size_t BufferPool::estimate_memory_size(std::size_t buffer_count, std::size_t mtu) {
+  // Without huge pages no buffer that is smaller than a page crosses a page boundary.
+  constexpr std::size_t kPageSize = 4096;
+  constexpr std::size_t kMetadataSize = 512;
+  return buffer_count * RTE_ALIGN_CEIL(compute_storage_size(mtu) + kMetadataSize, kPageSize);
+}
+
+BufferPool::BufferPool(std::size_t buffer_count, std::size_t mtu, int numa_node)
+    : max_frame_size_(compute_storage_size(mtu) - RTE_PKTMBUF_HEADROOM),
+      pool_(
+          rte_pktmbuf_pool_create(generate_name().c_str(), buffer_count, RTE_MEMPOOL_CACHE_MAX_SIZE,
+                                  /*priv_size=*/0, compute_storage_size(mtu), numa_node),
+          rte_mempool_free) {
+  check_dpdk_object(pool_.get(),
+                    "cannot allocate " + std::to_string(buffer_count) + " packet buffers");
+}
+
+rte_mbuf* BufferPool::copy_frame(ByteView frame) const noexcept {
+  rte_mbuf* buffer = allocate_frame(frame.size());
+  if (buffer != nullptr) std::memcpy(get_frame(*buffer).data(), frame.data(), frame.size());
+  return buffer;
+}
+
+BufferRing::BufferRing(std::size_t capacity)
+    // With relaxed tail synchronization a preempted producer does not block the other producers.
+    : ring_(rte_ring_create(generate_name().c_str(), capacity, SOCKET_ID_ANY,
+                            RING_F_MP_RTS_ENQ | RING_F_SC_DEQ | RING_F_EXACT_SZ),
+            rte_ring_free) {
+  check_dpdk_object(ring_.get(), "rte_ring_create");
+  rte_ring_set_prod_htd_max(ring_.get(), capacity);
+}
+
+std::size_t BufferRing::push_buffers(std::span<rte_mbuf*> buffers) noexcept {
+  const std::size_t count = rte_ring_enqueue_burst(
+      ring_.get(), reinterpret_cast<void**>(buffers.data()), buffers.size(), nullptr);
+  free_buffers(buffers.subspan(count));
+  return count;
+}
+
+}  // namespace zanmere

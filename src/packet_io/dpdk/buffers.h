@@ -1,0 +1,78 @@
+#pragma once
+
+#include <rte_mbuf.h>
+#include <rte_ring.h>
+
+#include <memory>
+#include <span>
+
+#include "base/bytes.h"
+
+namespace zanmere {
+
+/// The most frames that a worker takes from one queue at a time.
+constexpr std::size_t kBurstSize = 256;
+/// The most buffers that one thread's cache withholds from the others.
+constexpr std::size_t kMaxCachedBufferCount = 2 * RTE_MEMPOOL_CACHE_MAX_SIZE;
+
+[[nodiscard]] inline std::span<std::uint8_t> get_frame(const rte_mbuf& buffer) noexcept {
+  return {rte_pktmbuf_mtod(&buffer, std::uint8_t*), buffer.data_len};
+}
+
+/// Returns all the memory of `buffer`, with its headroom.
+[[nodiscard]] inline std::span<std::uint8_t> get_storage(const rte_mbuf& buffer) noexcept {
+  return {static_cast<std::uint8_t*>(buffer.buf_addr), buffer.buf_len};
+}
+
+/// Requires that `frame` lies in the storage of `buffer`.
+inline void set_frame(rte_mbuf& buffer, ByteView frame) noexcept {
+  buffer.data_off = frame.data() - get_storage(buffer).data();
+  buffer.pkt_len = buffer.data_len = frame.size();
+}
+
+inline void free_buffers(std::span<rte_mbuf*> buffers) noexcept {
+  if (!buffers.empty()) rte_pktmbuf_free_bulk(buffers.data(), buffers.size());
+}
+
+/// Buffers that each hold a whole frame. Thread-safe.
+class BufferPool {
+ public:
+  /// Returns an upper bound on the memory of a pool, in bytes.
+  [[nodiscard]] static std::size_t estimate_memory_size(std::size_t buffer_count, std::size_t mtu);
+
+  BufferPool(std::size_t buffer_count, std::size_t mtu, int numa_node = SOCKET_ID_ANY);
+
+  [[nodiscard]] rte_mempool* get_handle() const noexcept { return pool_.get(); }
+
+  /// Both return null if no buffer is free or large enough.
+  [[nodiscard]] rte_mbuf* allocate_frame(std::size_t size) const noexcept {
+    rte_mbuf* buffer = size <= max_frame_size_ ? rte_pktmbuf_alloc(pool_.get()) : nullptr;
+    if (buffer != nullptr) buffer->pkt_len = buffer->data_len = size;
+    return buffer;
+  }
+  [[nodiscard]] rte_mbuf* copy_frame(ByteView frame) const noexcept;
+
+ private:
+  std::size_t max_frame_size_;
+  std::unique_ptr<rte_mempool, decltype(&rte_mempool_free)> pool_;
+};
+
+/// A bounded queue that passes buffers from any threads to one.
+class BufferRing {
+ public:
+  explicit BufferRing(std::size_t capacity);
+
+  /// Takes all of `buffers`, frees those that do not fit, and returns the number of the others.
+  std::size_t push_buffers(std::span<rte_mbuf*> buffers) noexcept;
+
+  /// Returns the filled part of `buffers`.
+  [[nodiscard]] std::span<rte_mbuf*> pop_buffers(std::span<rte_mbuf*> buffers) noexcept {
+    return buffers.first(rte_ring_sc_dequeue_burst(
+        ring_.get(), reinterpret_cast<void**>(buffers.data()), buffers.size(), nullptr));
+  }
+
+ private:
+  std::unique_ptr<rte_ring, decltype(&rte_ring_free)> ring_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,164 @@
+#include "packet_io/dpdk/device.h"
+
+#include <fmt/core.h>
+#include <net/if.h>
+#include <rte_dev.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+
+#include "packet_io/dpdk/environment.h"
+#include "packet_io/dpdk/grace_period.h"
+#include "packet_io/dpdk/memif.h"
+
+namespace zanmere {
+namespace {
+
+/// Vector drivers return at most this many frames per call, and nothing if asked for too few.
+constexpr std::size_t kDriverBurstSize = 32;
+constexpr Duration kMemifHandshakeTimeout = std::chrono::seconds(5);
+
+}  // namespace
+
+Device::Device(const DeviceConfig& config, const BufferPool& pool)
+    : name_(get_device_name(config.specification)),
+      deferred_frames_(config.descriptor_count),
+      is_memif_client_(is_memif_client(config.specification)),
+      ioctl_socket_(check_system_call(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket")) {
+  if (!is_pci_device(config.specification)) {
+    remove_stale_socket(config.specification);
+    check_call(rte_dev_probe(config.specification.c_str()) < 0 ? -ENODEV : 0, "create");
+  }
+  check_call(rte_eth_dev_get_port_by_name(name_.c_str(), &port_id_), "find");
+  configure_queues(config, pool);
+  rte_ether_addr address{};
+  check_call(rte_eth_macaddr_get(port_id_, &address), "read the MAC address of");
+  mac_address_ = load_mac_address(address.addr_bytes);
+  // A device that supports neither mode has no address filter.
+  const int result = config.is_promiscuous ? rte_eth_promiscuous_enable(port_id_) : 0;
+  if (result != -ENOTSUP) check_call(result, "enable promiscuous mode on");
+  rte_eth_allmulticast_enable(port_id_);
+  // A client starts in `poll_link`, because its server may not be running yet.
+  if (is_memif_client_) return;
+  check_call(rte_eth_dev_start(port_id_), "start");
+  is_started_ = true;
+}
+
+Device::~Device() {
+  rte_eth_dev_stop(port_id_);
+  rte_eth_dev_close(port_id_);
+}
+
+void Device::configure_queues(const DeviceConfig& config, const BufferPool& pool) {
+  rte_eth_dev_info info{};
+  check_call(rte_eth_dev_info_get(port_id_, &info), "query");
+  if (!is_pci_device(name_)) kernel_index_ = info.if_index;
+  queue_count_ = std::min({config.queue_count, info.max_rx_queues, info.max_tx_queues});
+  is_checksum_offloaded_ = config.should_offload_udp_checksum &&
+                           (info.tx_offload_capa & RTE_ETH_TX_OFFLOAD_UDP_CKSUM) != 0;
+  rte_eth_conf settings{};
+  settings.rxmode.mtu = config.mtu;
+  if (is_checksum_offloaded_) settings.txmode.offloads = RTE_ETH_TX_OFFLOAD_UDP_CKSUM;
+  const std::uint64_t hash_fields =
+      info.flow_type_rss_offloads & (RTE_ETH_RSS_IP | RTE_ETH_RSS_TCP | RTE_ETH_RSS_UDP);
+  if (queue_count_ > 1 && hash_fields != 0) {
+    settings.rxmode.mq_mode = RTE_ETH_MQ_RX_RSS;
+    settings.rx_adv_conf.rss_conf.rss_hf = hash_fields;
+  }
+  check_call(rte_eth_dev_configure(port_id_, queue_count_, queue_count_, &settings), "configure");
+  std::uint16_t receive_count = config.descriptor_count;
+  std::uint16_t transmit_count = config.descriptor_count;
+  check_call(rte_eth_dev_adjust_nb_rx_tx_desc(port_id_, &receive_count, &transmit_count), "query");
+  const int numa_node = rte_eth_dev_socket_id(port_id_);
+  for (std::uint16_t index = 0; index < queue_count_; ++index) {
+    check_call(rte_eth_rx_queue_setup(port_id_, index, receive_count, numa_node, nullptr,
+                                      pool.get_handle()),
+               "set up a receive queue of");
+    check_call(rte_eth_tx_queue_setup(port_id_, index, transmit_count, numa_node, nullptr),
+               "set up a transmit queue of");
+  }
+}
+
+void Device::check_call(int result, std::string_view action) const {
+  check_dpdk_call(result, fmt::format("cannot {} DPDK device {}", action, name_));
+}
+
+void Device::set_mac_address(const MacAddress& address) {
+  rte_ether_addr value{};
+  std::ranges::copy(address, value.addr_bytes);
+  check_call(rte_eth_dev_default_mac_addr_set(port_id_, &value), "set the MAC address of");
+  mac_address_ = address;
+}
+
+std::span<rte_mbuf*> Device::receive_frames(std::size_t queue_index,
+                                            std::span<rte_mbuf*> buffers) noexcept {
+  if (queue_index >= queue_count_ || !is_started_.load(std::memory_order_acquire)) return {};
+  std::size_t total_count = 0;
+  std::size_t count = 0;
+  do {
+    count = rte_eth_rx_burst(port_id_, queue_index, &buffers[total_count],
+                             buffers.size() - total_count);
+    total_count += count;
+  } while (count >= kDriverBurstSize && buffers.size() - total_count >= kDriverBurstSize);
+  return buffers.first(total_count);
+}
+
+std::size_t Device::transmit_frames(std::size_t queue_index,
+                                    std::span<rte_mbuf*> buffers) noexcept {
+  if (queue_index >= queue_count_) return deferred_frames_.push_buffers(buffers);
+  std::size_t total_count = 0;
+  while (total_count < buffers.size() && is_started_.load(std::memory_order_acquire)) {
+    const std::size_t count = rte_eth_tx_burst(port_id_, queue_index, &buffers[total_count],
+                                               std::min(buffers.size() - total_count, kBurstSize));
+    if (count == 0) break;
+    total_count += count;
+  }
+  free_buffers(buffers.subspan(total_count));
+  return total_count;
+}
+
+bool Device::transmit_deferred_frames() noexcept {
+  // Each of the other workers can add several bursts while worker 0 processes one.
+  std::array<rte_mbuf*, 16 * kBurstSize> storage;
+  const std::span buffers = deferred_frames_.pop_buffers(storage);
+  if (buffers.empty()) return false;
+  deferred_drop_count_ += buffers.size() - transmit_frames(0, buffers);
+  return true;
+}
+
+bool Device::poll_link(BootTime now) {
+  rte_eth_link link{};
+  const bool is_up = is_started_ && rte_eth_link_get_nowait(port_id_, &link) == 0 &&
+                     link.link_status == RTE_ETH_LINK_UP && has_kernel_carrier();
+  if (is_up) reconnect_time_ = {};
+  if (!is_up && is_memif_client_ && now >= reconnect_time_) {
+    is_started_ = false;
+    wait_for_grace_period();
+    is_started_ = reconnect_memif_client(port_id_);
+    if (is_started_) reconnect_time_ = now + kMemifHandshakeTimeout;
+  }
+  return is_up;
+}
+
+/// The drivers on top of a kernel interface report a link that is up whatever its state.
+bool Device::has_kernel_carrier() const {
+  if (kernel_index_ == 0) return true;
+  ifreq request{};
+  request.ifr_ifindex = kernel_index_;
+  return ioctl(ioctl_socket_.get(), SIOCGIFNAME, &request) == 0 &&
+         ioctl(ioctl_socket_.get(), SIOCGIFFLAGS, &request) == 0 &&
+         (request.ifr_flags & IFF_RUNNING) != 0;
+}
+
+bool Device::set_link_enabled(bool is_enabled) {
+  return (is_enabled ? rte_eth_dev_set_link_up(port_id_) : rte_eth_dev_set_link_down(port_id_)) ==
+         0;
+}
+
+std::uint64_t Device::read_overflow_count() const {
+  rte_eth_stats statistics{};
+  rte_eth_stats_get(port_id_, &statistics);
+  return statistics.imissed + deferred_drop_count_;
+}
+
+}  // namespace zanmere

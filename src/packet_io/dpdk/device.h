@@ -1,0 +1,86 @@
+#pragma once
+
+#include <rte_ethdev.h>
+
+#include <atomic>
+
+#include "base/time.h"
+#include "packet_io/dpdk/buffers.h"
+#include "packet_io/ethernet/frame.h"
+#include "platform/file_descriptor.h"
+
+namespace zanmere {
+
+struct DeviceConfig {
+  /// As `InterfaceConfig::device`.
+  std::string specification;
+  /// The device gets fewer queues or descriptors if it supports no more.
+  std::uint16_t queue_count = 1;
+  std::uint16_t descriptor_count = 1024;
+  std::uint16_t mtu = ETH_DATA_LEN;
+  bool is_promiscuous = false;
+  bool should_offload_udp_checksum = false;
+};
+
+/// One started Ethernet device. Each worker uses the queues with its own index. The frames of
+/// threads without a queue pass through worker 0, so that no thread needs a lock.
+class Device {
+ public:
+  static constexpr std::size_t kNoQueue = SIZE_MAX;
+
+  /// Returns the most buffers that a device with `config` holds.
+  [[nodiscard]] static std::size_t count_buffers(const DeviceConfig& config) {
+    return (2 * config.queue_count + 1) * config.descriptor_count;
+  }
+
+  /// Throws `std::runtime_error`, naming the device.
+  Device(const DeviceConfig& config, const BufferPool& pool);
+  ~Device();
+
+  [[nodiscard]] const std::string& get_name() const noexcept { return name_; }
+  [[nodiscard]] const MacAddress& get_mac_address() const noexcept { return mac_address_; }
+  [[nodiscard]] bool is_udp_checksum_offloaded() const noexcept { return is_checksum_offloaded_; }
+  /// Must precede the start of the workers.
+  void set_mac_address(const MacAddress& address);
+
+  /// Returns the filled part of `buffers`. The caller needs device access (grace_period.h).
+  [[nodiscard]] std::span<rte_mbuf*> receive_frames(std::size_t queue_index,
+                                                    std::span<rte_mbuf*> buffers) noexcept;
+  /// Takes all of `buffers`, frees those that the device refuses, and returns the number of the
+  /// others. Any thread may call it with `kNoQueue`.
+  std::size_t transmit_frames(std::size_t queue_index, std::span<rte_mbuf*> buffers) noexcept;
+  /// For worker 0: transmits the frames of threads without a queue, and returns whether any waited.
+  bool transmit_deferred_frames() noexcept;
+
+  // The following are for one control thread at a time.
+
+  /// Returns whether the link is up. Virtual devices also reconnect through this call.
+  [[nodiscard]] bool poll_link(BootTime now);
+  /// Switches the transmitter on or off, and returns whether the driver could do so.
+  bool set_link_enabled(bool is_enabled);
+  /// Returns the number of frames that were dropped from full queues, unknown to the workers.
+  [[nodiscard]] std::uint64_t read_overflow_count() const;
+
+ private:
+  void configure_queues(const DeviceConfig& config, const BufferPool& pool);
+  void check_call(int result, std::string_view action) const;
+  [[nodiscard]] bool has_kernel_carrier() const;
+
+  std::string name_;
+  std::uint16_t port_id_ = 0;
+  std::uint16_t queue_count_ = 0;
+  MacAddress mac_address_{};
+  bool is_checksum_offloaded_ = false;
+  /// DPDK allows no burst on a device that is stopped.
+  std::atomic<bool> is_started_ = false;
+  BufferRing deferred_frames_;
+  std::atomic<std::uint64_t> deferred_drop_count_ = 0;
+
+  bool is_memif_client_;
+  BootTime reconnect_time_;
+  /// The kernel's interface behind a virtual device, such as `net_af_xdp`, or 0.
+  unsigned kernel_index_ = 0;
+  FileDescriptor ioctl_socket_;
+};
+
+}  // namespace zanmere

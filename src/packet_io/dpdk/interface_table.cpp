@@ -1,0 +1,122 @@
+#include "packet_io/dpdk/interface_table.h"
+
+#include <algorithm>
+
+#include "packet_io/dpdk/environment.h"
+
+namespace zanmere {
+namespace {
+
+/// DPDK's own objects, rings and queues.
+constexpr std::size_t kBaseMemorySize = 64 << 20;
+constexpr std::uint16_t kHostDescriptorCount = 256;
+
+std::vector<DeviceConfig> list_devices(const DpdkConfig& config, Family family,
+                                       std::uint16_t worker_count) {
+  std::vector<DeviceConfig> devices;
+  for (const LinkConfig& link : config.links) {
+    const DeviceConfig device{.queue_count = link.max_queue_count == 0
+                                                 ? worker_count
+                                                 : std::min(link.max_queue_count, worker_count),
+                              .descriptor_count = config.descriptor_count,
+                              .mtu = link.mtu,
+                              .is_promiscuous = link.inside.has_value(),
+                              .should_offload_udp_checksum = family == Family::kIpv6};
+    if (link.outside) devices.emplace_back(device).specification = link.outside->device;
+    if (link.inside) devices.emplace_back(device).specification = link.inside->device;
+    if (!link.host_device.empty()) {
+      devices.push_back({.specification = link.host_device,
+                         .descriptor_count = kHostDescriptorCount,
+                         .mtu = link.mtu});
+    }
+  }
+  return devices;
+}
+
+}  // namespace
+
+InterfaceTable::InterfaceTable(DpdkConfig config, const Endpoint& outside, std::size_t worker_count,
+                               std::size_t extra_buffer_count)
+    : config_(std::move(config)), outside_(outside) {
+  const std::vector devices = list_devices(config_, outside.address.family, worker_count);
+  std::vector<std::string> specifications;
+  std::size_t buffer_count = extra_buffer_count;
+  for (const DeviceConfig& device : devices) {
+    specifications.push_back(device.specification);
+    buffer_count += Device::count_buffers(device);
+  }
+  const std::size_t mtu = std::ranges::max(devices, {}, &DeviceConfig::mtu).mtu;
+  start_environment(config_, specifications,
+                    kBaseMemorySize + BufferPool::estimate_memory_size(buffer_count, mtu));
+  // Only PCI devices exist at this point.
+  pool_.emplace(buffer_count, mtu,
+                rte_eth_dev_count_avail() > 0 ? rte_eth_dev_socket_id(0) : SOCKET_ID_ANY);
+  for (const DeviceConfig& device : devices) {
+    devices_.push_back(std::make_unique<Device>(device, *pool_));
+  }
+  for (const LinkConfig& link : config_.links) add_link(link);
+  std::ranges::stable_sort(routes_, std::greater(), &Route::length);
+}
+
+Device& InterfaceTable::get_device(const std::string& specification) const {
+  return **std::ranges::find(devices_, get_device_name(specification), &Device::get_name);
+}
+
+void InterfaceTable::add_link(const LinkConfig& link) {
+  Interface* outside = add_interface(link, Exit::kUpstream);
+  Interface* inside = add_interface(link, Exit::kInside);
+  if (inside != nullptr) inside->opposite = outside;
+  if (outside == nullptr) return;
+  outside->opposite = inside;
+  if (outside->host_device != nullptr) {
+    outside->host_device->set_mac_address(outside->device.get_mac_address());
+  }
+}
+
+Interface* InterfaceTable::add_interface(const LinkConfig& link, Exit side) {
+  const std::optional<InterfaceConfig>& config = side == Exit::kInside ? link.inside : link.outside;
+  if (!config) return nullptr;
+  Interface& interface = *interfaces_.emplace_back(std::make_unique<Interface>(
+      interfaces_.size(), side, link, *config, outside_, get_device(config->device)));
+  if (!link.host_device.empty()) interface.host_device = &get_device(link.host_device);
+  for (const auto& [prefix, port] : config->routes) {
+    routes_.push_back({.first_address = prefix.address,
+                       .last_address = prefix.get_last_address().value,
+                       .port = port,
+                       .length = prefix.length + (port != 0 ? 1U : 0U),
+                       .interface = &interface});
+  }
+  return &interface;
+}
+
+Interface* InterfaceTable::find_route(const Endpoint& destination,
+                                      std::size_t entropy) const noexcept {
+  const Route* best = nullptr;
+  // Rendezvous hashing: the failure of one interface moves no path between the others.
+  const auto compute_score = [&](const Route& route) {
+    return mix_bits(mix_bits(destination.address.value + entropy) + route.interface->index);
+  };
+  for (const Route& route : routes_) {
+    if (best != nullptr && route.length < best->length) break;
+    if (!route.contains(destination) || !route.interface->is_usable()) continue;
+    if (best == nullptr || compute_score(route) > compute_score(*best)) best = &route;
+  }
+  return best == nullptr ? nullptr : best->interface;
+}
+
+bool InterfaceTable::has_route(const Endpoint& destination) const noexcept {
+  return std::ranges::any_of(routes_,
+                             [&](const Route& route) { return route.contains(destination); });
+}
+
+Interface* InterfaceTable::find_exit(Exit side) const noexcept {
+  for (const auto& interface : interfaces_) {
+    if (interface->side == side && (side == Exit::kInside || interface->opposite != nullptr) &&
+        interface->is_usable()) {
+      return interface.get();
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace zanmere

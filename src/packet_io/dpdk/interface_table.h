@@ -1,0 +1,109 @@
+#pragma once
+
+#include <vector>
+
+#include "net/port.h"
+#include "packet_io/dpdk/config.h"
+#include "packet_io/dpdk/device.h"
+#include "packet_io/ethernet/frame_parser.h"
+
+namespace zanmere {
+
+/// A device on one side of a link, with what the workers need to know about it.
+struct Interface {
+  /// Fits an atomic word.
+  struct alignas(8) NextHop {
+    MacAddress mac_address{};
+    bool is_usable = false;
+  };
+
+  Interface(std::size_t table_index, Exit link_side, const LinkConfig& link_config,
+            const InterfaceConfig& own_config, const Endpoint& outside, Device& own_device)
+      : index(table_index),
+        side(link_side),
+        link(link_config),
+        config(own_config),
+        device(own_device),
+        parser(outside, link.prefixes) {}
+
+  [[nodiscard]] bool is_usable() const noexcept {
+    return next_hop.load(std::memory_order_relaxed).is_usable;
+  }
+  /// Returns the header of frames for the next hop.
+  [[nodiscard]] EthernetHeader get_header() const noexcept {
+    return {next_hop.load(std::memory_order_relaxed).mac_address, device.get_mac_address(),
+            link.vlan};
+  }
+
+  std::size_t index;
+  Exit side;
+  const LinkConfig& link;
+  const InterfaceConfig& config;
+  Device& device;
+  FrameParser parser;
+  /// The interface on the link's other side, and the link's host device. Either may be null.
+  Interface* opposite = nullptr;
+  Device* host_device = nullptr;
+  /// Written by the `LinkMonitor`.
+  std::atomic<NextHop> next_hop{NextHop{}};
+};
+
+/// Starts DPDK, and owns a router's buffers, devices and routes. Only next hops change afterwards.
+class InterfaceTable {
+ public:
+  /// The pool has `extra_buffer_count` buffers beyond those that the devices can hold.
+  InterfaceTable(DpdkConfig config, const Endpoint& outside, std::size_t worker_count,
+                 std::size_t extra_buffer_count);
+
+  [[nodiscard]] const DpdkConfig& get_config() const noexcept { return config_; }
+  [[nodiscard]] const Endpoint& get_outside() const noexcept { return outside_; }
+  [[nodiscard]] const BufferPool& get_pool() const noexcept { return *pool_; }
+  [[nodiscard]] std::span<const std::unique_ptr<Device>> get_devices() const noexcept {
+    return devices_;
+  }
+  [[nodiscard]] std::span<const std::unique_ptr<Interface>> get_interfaces() const noexcept {
+    return interfaces_;
+  }
+
+  /// Returns the usable interface with the longest route to `destination`, or null. `entropy`
+  /// selects among equal ones.
+  [[nodiscard]] Interface* find_route(const Endpoint& destination,
+                                      std::size_t entropy) const noexcept;
+  /// Also considers interfaces that are not usable.
+  [[nodiscard]] bool has_route(const Endpoint& destination) const noexcept;
+
+  /// Returns the first usable interface on `side` that carries bare packets, or null.
+  [[nodiscard]] Interface* find_exit(Exit side) const noexcept;
+
+ private:
+  struct Route {
+    Address first_address;
+    Uint128 last_address;
+    std::uint16_t port;
+    /// The prefix length, plus 1 with a port.
+    unsigned length;
+    Interface* interface;
+
+    [[nodiscard]] bool contains(const Endpoint& endpoint) const noexcept {
+      return (port == 0 || port == endpoint.port) &&
+             endpoint.address.family == first_address.family &&
+             endpoint.address.value >= first_address.value &&
+             endpoint.address.value <= last_address;
+    }
+  };
+
+  [[nodiscard]] Device& get_device(const std::string& specification) const;
+  void add_link(const LinkConfig& link);
+  /// Returns null if `link` lacks `side`.
+  Interface* add_interface(const LinkConfig& link, Exit side);
+
+  DpdkConfig config_;
+  Endpoint outside_;
+  std::optional<BufferPool> pool_;
+  std::vector<std::unique_ptr<Device>> devices_;
+  std::vector<std::unique_ptr<Interface>> interfaces_;
+  /// Longest first.
+  std::vector<Route> routes_;
+};
+
+}  // namespace zanmere

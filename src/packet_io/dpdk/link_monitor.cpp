@@ -1,0 +1,164 @@
+#include "packet_io/dpdk/link_monitor.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "platform/clock.h"
+
+namespace zanmere {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{50};
+constexpr Duration kNegotiationTimeout = std::chrono::seconds(10);
+
+NeighborConfig make_neighbor_config(const Interface& interface, const Address& own_address) {
+  NeighborConfig config{.own_mac_address = interface.device.get_mac_address(),
+                        .own_address = own_address,
+                        .is_own_address_on_link = is_on_link(own_address, interface.link.prefixes),
+                        .vlan = interface.link.vlan};
+  if (const auto* address = std::get_if<Address>(&interface.config.next_hop)) {
+    config.next_hop = *address;
+  }
+  return config;
+}
+
+}  // namespace
+
+LinkMonitor::LinkMonitor(const InterfaceTable& table) : table_(table) {
+  for (const auto& interface : table.get_interfaces()) {
+    states_.push_back(
+        {.interface = *interface,
+         .agent = NeighborAgent(make_neighbor_config(*interface, table.get_outside().address)),
+         .negotiation_deadline = read_clocks().boot + kNegotiationTimeout});
+  }
+  thread_ = std::jthread(std::bind_front(&LinkMonitor::run_loop, this));
+  pthread_setname_np(thread_.native_handle(), "link-monitor");
+}
+
+void LinkMonitor::submit_frame(const Interface& interface, ByteView frame) noexcept {
+  rte_mbuf* buffer = table_.get_pool().copy_frame(frame);
+  if (buffer == nullptr) return;
+  buffer->port = interface.index;
+  if (frames_.push_buffers({&buffer, 1}) != 0) notifier_.notify();
+}
+
+LinkMonitor::Status LinkMonitor::get_status() const {
+  const std::scoped_lock lock(status_mutex_);
+  return status_;
+}
+
+void LinkMonitor::run_loop(const std::stop_token& stop_token) {
+  const std::stop_callback wake_for_stop(stop_token, [this] { notifier_.notify(); });
+  BootTime poll_time;
+  while (!stop_token.stop_requested()) {
+    const BootTime now = read_clocks().boot;
+    handle_frames(now);
+    if (now >= poll_time) {
+      poll_time = now + kPollInterval;
+      for (InterfaceState& state : states_) poll_interface(state, now);
+      for (InterfaceState& state : states_) propagate_link_loss(state, now);
+      for (const InterfaceState& state : states_) publish_next_hop(state);
+      publish_status();
+    }
+    pollfd descriptor{.fd = notifier_.get_descriptor(), .events = POLLIN};
+    if (poll(&descriptor, 1, kPollInterval.count()) > 0) notifier_.reset();
+  }
+}
+
+void LinkMonitor::handle_frames(BootTime now) {
+  std::array<rte_mbuf*, kQueueCapacity> storage;
+  const std::span buffers = frames_.pop_buffers(storage);
+  for (const rte_mbuf* buffer : buffers) {
+    InterfaceState& state = states_[buffer->port];
+    const ByteView frame = get_frame(*buffer);
+    send_frame(state.interface,
+               state.agent.handle_frame(frame, state.interface.parser.parse_frame(frame), now));
+  }
+  free_buffers(buffers);
+}
+
+void LinkMonitor::poll_interface(InterfaceState& state, BootTime now) {
+  const Interface& interface = state.interface;
+  const std::string& name = interface.device.get_name();
+  const auto* next_hop = std::get_if<Address>(&interface.config.next_hop);
+  state.is_link_up = !state.is_disabled && interface.device.poll_link(now);
+  if (state.is_link_up) {
+    state.negotiation_deadline = {};
+    send_frame(interface, state.agent.poll_request(now));
+  }
+  if (state.is_disabled) {
+    state.fault = fmt::format("the link of {} is switched off because that of {} is down", name,
+                              interface.opposite->device.get_name());
+  } else if (!state.is_link_up) {
+    state.fault = fmt::format("the link of {} is down", name);
+  } else if (next_hop != nullptr && !state.agent.is_next_hop_responding(now)) {
+    state.fault = fmt::format("next hop {} on {} does not respond", to_string(*next_hop), name);
+  } else {
+    state.fault.clear();
+  }
+  state.log.report_state(
+      state.fault.empty() ? fmt::format("the link of {} is up", name) : state.fault,
+      state.fault.empty());
+}
+
+/// The routers at both ends then see the loss at once, as they would on a plain cable.
+void LinkMonitor::propagate_link_loss(InterfaceState& state, BootTime now) {
+  if (state.interface.opposite == nullptr) return;
+  const InterfaceState& opposite = states_[state.interface.opposite->index];
+  const bool should_disable =
+      !opposite.is_link_up && !opposite.is_disabled && now >= opposite.negotiation_deadline;
+  if (should_disable != state.is_disabled &&
+      state.interface.device.set_link_enabled(!should_disable)) {
+    state.is_disabled = should_disable;
+    state.negotiation_deadline = now + kNegotiationTimeout;
+  }
+}
+
+void LinkMonitor::publish_next_hop(const InterfaceState& state) const {
+  Interface& interface = state.interface;
+  const auto* configured = std::get_if<MacAddress>(&interface.config.next_hop);
+  const std::optional mac_address =
+      configured != nullptr ? *configured : state.agent.get_next_hop();
+  // A next hop that limits the rate of its answers still forwards, so it remains the last resort.
+  const auto is_replacement = [&](const InterfaceState& other) {
+    return other.fault.empty() && other.interface.side == interface.side &&
+           other.interface.config.routes == interface.config.routes;
+  };
+  const bool is_usable = state.is_link_up && mac_address &&
+                         (state.fault.empty() || std::ranges::none_of(states_, is_replacement));
+  interface.next_hop = {mac_address.value_or(MacAddress{}), is_usable};
+}
+
+void LinkMonitor::publish_status() {
+  Status status{.fault = describe_fault(Exit::kUpstream)};
+  if (status.fault.empty()) status.fault = describe_fault(Exit::kInside);
+  for (const auto& device : table_.get_devices()) {
+    status.overflow_count += device->read_overflow_count();
+  }
+  const std::scoped_lock lock(status_mutex_);
+  status_ = std::move(status);
+}
+
+std::string LinkMonitor::describe_fault(Exit side) const {
+  if (side == Exit::kInside && table_.get_config().use_sockets) return {};
+  std::vector<std::string_view> faults;
+  for (const InterfaceState& state : states_) {
+    if (state.interface.side != side) continue;
+    if (side == Exit::kUpstream && state.interface.config.routes.empty()) continue;
+    if (state.fault.empty()) return {};
+    faults.push_back(state.fault);
+  }
+  return fmt::format("{}", fmt::join(faults, "; "));
+}
+
+void LinkMonitor::send_frame(const Interface& interface, ByteView frame) const {
+  if (frame.empty()) return;
+  if (rte_mbuf* buffer = table_.get_pool().copy_frame(frame)) {
+    interface.device.transmit_frames(Device::kNoQueue, {&buffer, 1});
+  }
+}
+
+}  // namespace zanmere

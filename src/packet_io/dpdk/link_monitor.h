@@ -1,0 +1,65 @@
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "packet_io/dpdk/interface_table.h"
+#include "packet_io/ethernet/neighbor_agent.h"
+#include "platform/log.h"
+#include "platform/notifier.h"
+
+namespace zanmere {
+
+/// The thread that watches links, resolves next hops, answers ARP and neighbour discovery, and
+/// makes every other call of the drivers that is not a burst.
+class LinkMonitor {
+ public:
+  static constexpr std::size_t kQueueCapacity = 256;
+
+  struct Status {
+    /// Why the router cannot carry traffic; empty if it can.
+    std::string fault;
+    std::uint64_t overflow_count = 0;
+  };
+
+  explicit LinkMonitor(const InterfaceTable& table);
+
+  /// Queues a copy of a frame of `FrameKind::kNeighbor`. For workers; it does not block.
+  void submit_frame(const Interface& interface, ByteView frame) noexcept;
+
+  [[nodiscard]] Status get_status() const;
+
+ private:
+  struct InterfaceState {
+    Interface& interface;
+    NeighborAgent agent;
+    bool is_link_up = false;
+    /// Whether the monitor has switched the link off because the opposite one is down.
+    bool is_disabled = false;
+    /// Until this time a link that is down may only be negotiating.
+    BootTime negotiation_deadline;
+    /// Empty if the interface works.
+    std::string fault;
+    TransitionLog log;
+  };
+
+  void run_loop(const std::stop_token& stop_token);
+  void handle_frames(BootTime now);
+  void poll_interface(InterfaceState& state, BootTime now);
+  void propagate_link_loss(InterfaceState& state, BootTime now);
+  void publish_next_hop(const InterfaceState& state) const;
+  void publish_status();
+  [[nodiscard]] std::string describe_fault(Exit side) const;
+  void send_frame(const Interface& interface, ByteView frame) const;
+
+  const InterfaceTable& table_;
+  /// By interface index.
+  std::vector<InterfaceState> states_;
+  BufferRing frames_{kQueueCapacity};
+  Notifier notifier_;
+  mutable std::mutex status_mutex_;
+  Status status_{.fault = "the links are starting"};
+  std::jthread thread_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+// What DPDK 22.11's driver for shared-memory interfaces (memif) lacks to survive the exit of the
+// process at the other end.
+
+namespace zanmere {
+
+[[nodiscard]] bool is_memif_client(const std::string& device);
+
+/// If `device` is a server, removes the socket file that a killed process has left at its path.
+void remove_stale_socket(const std::string& device);
+
+/// Makes a client connect again, and returns whether the server's socket took the connection.
+bool reconnect_memif_client(std::uint16_t port_id);
+
+}  // namespace zanmere

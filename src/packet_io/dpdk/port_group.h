@@ -1,0 +1,15 @@
+#pragma once
+
+#include <memory>
+
+#include "net/port.h"
+#include "packet_io/dpdk/config.h"
+
+namespace zanmere {
+
+/// Starts DPDK and the devices of `config`. A process can do so once. Throws `std::runtime_error`.
+[[nodiscard]] std::unique_ptr<PortGroup> open_dpdk_ports(const DpdkConfig& config,
+                                                         const Endpoint& outside,
+                                                         std::size_t worker_count);
+
+}  // namespace zanmere

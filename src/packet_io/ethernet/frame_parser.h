@@ -1,0 +1,126 @@
+#pragma once
+
+#include <vector>
+
+#include "net/ip_packet.h"
+#include "packet_io/ethernet/frame.h"
+
+namespace zanmere {
+
+enum class FrameKind : std::uint8_t {
+  kPacket,     ///< An IP packet for the forwarding rules. Its size is 0 if it is malformed.
+  kDatagram,   ///< A UDP datagram for the router's `outside` endpoint.
+  kHost,       ///< Any other IP packet for the address of `outside`.
+  kNeighbor,   ///< ARP or IPv6 neighbour discovery.
+  kLinkScope,  ///< Another frame that no router forwards, such as LLDP, IS-IS or VRRP.
+  /// Anything else. It could hide an IP packet from the rules, as MPLS and PPPoE do.
+  kUnsupported,
+};
+
+struct ParsedFrame {
+  FrameKind kind = FrameKind::kUnsupported;
+  /// The DSCP and ECN bits of a datagram's outer header.
+  std::uint8_t traffic_class = 0;
+  /// The UDP payload of a datagram, or else the Ethernet payload. For IP it excludes padding.
+  std::uint16_t offset = 0;
+  std::uint32_t size = 0;
+
+  bool operator==(const ParsedFrame&) const = default;
+};
+
+/// Decides what the router does with each frame of one link. It accepts any bytes.
+class FrameParser {
+ public:
+  /// Neighbour discovery for a global address bypasses the rules only within `link_prefixes`.
+  FrameParser(const Endpoint& outside, std::vector<Prefix> link_prefixes)
+      : outside_(outside), link_prefixes_(std::move(link_prefixes)) {}
+
+  /// Inline with its common cases, because it runs once per frame.
+  [[nodiscard]] ParsedFrame parse_frame(ByteView frame) const noexcept {
+    for (std::uint16_t offset = ETH_HLEN; offset <= std::min(frame.size(), kMaxEthernetHeaderSize);
+         offset += kVlanTagSize) {
+      const std::uint16_t ether_type = boost::endian::load_big_u16(&frame[offset - 2]);
+      if (ether_type == ETH_P_8021Q || ether_type == ETH_P_8021AD) continue;
+      ParsedFrame parsed = parse_payload(ether_type, frame.subspan(offset));
+      parsed.offset += offset;
+      return parsed;
+    }
+    return {};
+  }
+
+ private:
+  [[nodiscard]] static ParsedFrame make_result(FrameKind kind, ByteView payload) noexcept {
+    return {.kind = kind, .size = static_cast<std::uint32_t>(payload.size())};
+  }
+
+  [[nodiscard]] ParsedFrame parse_payload(std::uint16_t ether_type,
+                                          ByteView payload) const noexcept {
+    if (ether_type != ETH_P_IP && ether_type != ETH_P_IPV6) [[unlikely]] {
+      return make_result(classify_link_protocol(ether_type, payload), payload);
+    }
+    const ByteView packet = payload.first(measure_packet(payload));
+    const unsigned version = packet.empty() ? 0 : packet[0] >> 4;
+    if (version == 4 && ether_type == ETH_P_IP) return parse_ipv4_packet(packet);
+    if (version == 6 && ether_type == ETH_P_IPV6) return parse_ipv6_packet(packet);
+    return {FrameKind::kPacket};
+  }
+
+  [[nodiscard]] ParsedFrame parse_ipv4_packet(ByteView packet) const noexcept {
+    constexpr std::uint32_t kLinkMulticastBlock = 0xe0'0000;  // 224.0.0.0/24
+    constexpr std::uint32_t kLinkLocalBlock = 0xa9fe;         // 169.254.0.0/16
+    constexpr std::uint16_t kFragmentMask = 0x3fff;
+    const std::uint32_t destination = boost::endian::load_big_u32(&packet[16]);
+    if (outside_.address == Address{Family::kIpv4, destination}) {
+      const bool is_fragment = (boost::endian::load_big_u16(&packet[6]) & kFragmentMask) != 0;
+      if (is_fragment || packet[9] != IPPROTO_UDP) return make_result(FrameKind::kHost, packet);
+      return parse_local_udp(packet, (packet[0] & 0x0f) * 4, packet[1]);
+    }
+    const bool has_link_scope = destination >> 8 == kLinkMulticastBlock ||
+                                (destination >> 16 == kLinkLocalBlock &&
+                                 boost::endian::load_big_u16(&packet[12]) == kLinkLocalBlock);
+    return make_result(has_link_scope ? FrameKind::kLinkScope : FrameKind::kPacket, packet);
+  }
+
+  [[nodiscard]] ParsedFrame parse_ipv6_packet(ByteView packet) const noexcept {
+    using boost::endian::load_big_u64;
+    if (packet[6] == IPPROTO_ICMPV6 || packet[24] >= 0xfe) [[unlikely]] {
+      const FrameKind kind = classify_ipv6_scope(packet);
+      if (kind != FrameKind::kPacket) return make_result(kind, packet);
+    }
+    const Uint128 destination =
+        Uint128{load_big_u64(&packet[24])} << 64 | load_big_u64(&packet[32]);
+    if (outside_.address != Address{Family::kIpv6, destination}) {
+      return make_result(FrameKind::kPacket, packet);
+    }
+    if (packet[6] != IPPROTO_UDP) return make_result(FrameKind::kHost, packet);
+    return parse_local_udp(packet, kIpv6HeaderSize,
+                           boost::endian::load_big_u16(packet.data()) >> 4);
+  }
+
+  /// Does not verify the UDP checksum, because the tag covers the same bytes.
+  [[nodiscard]] ParsedFrame parse_local_udp(ByteView packet, std::size_t ip_header_size,
+                                            std::uint8_t traffic_class) const noexcept {
+    const ByteView udp = packet.subspan(ip_header_size);
+    if (udp.size() < kUdpHeaderSize || boost::endian::load_big_u16(&udp[2]) != outside_.port ||
+        boost::endian::load_big_u16(&udp[4]) != udp.size()) {
+      return make_result(FrameKind::kHost, packet);
+    }
+    return {.kind = FrameKind::kDatagram,
+            .traffic_class = traffic_class,
+            .offset = static_cast<std::uint16_t>(ip_header_size + kUdpHeaderSize),
+            .size = static_cast<std::uint32_t>(udp.size() - kUdpHeaderSize)};
+  }
+
+  [[nodiscard]] static FrameKind classify_link_protocol(std::uint16_t ether_type,
+                                                        ByteView payload) noexcept;
+  [[nodiscard]] FrameKind classify_ipv6_scope(ByteView packet) const noexcept;
+
+  Endpoint outside_;
+  std::vector<Prefix> link_prefixes_;
+};
+
+/// Returns whether `address` is link-local or in one of `link_prefixes`.
+[[nodiscard]] bool is_on_link(const Address& address,
+                              std::span<const Prefix> link_prefixes) noexcept;
+
+}  // namespace zanmere

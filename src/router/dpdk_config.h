@@ -1,0 +1,18 @@
+#pragma once
+
+#include "config/toml.h"
+#include "packet_io/dpdk/config.h"
+
+namespace zanmere {
+
+/// What the table [dpdk] must agree with.
+struct DpdkConfigContext {
+  bool is_member = false;
+  Family family = Family::kIpv4;
+  std::size_t worker_count = 1;
+};
+
+[[nodiscard]] DpdkConfig read_dpdk_table(const TomlReader& table, const DpdkConfigContext& context);
+void write_dpdk_table(TomlWriter& writer, const DpdkConfig& config);
+
+}  // namespace zanmere
