@@ -73,7 +73,7 @@ Each listed test failed in a build without its check. A build disabled several c
 | The given idempotency key is used | `test_retry_after_an_unknown_outcome_applies_the_change_once` |
 | An empty difference waits | `test_retry_reports_no_success_until_witnesses_confirm[apply]` |
 | `--prune` is required | `test_apply_withdraws_only_when_asked`, `test_import_withdraws_only_when_asked` |
-| Truncated last row | `RpkiExportTest.ReportsFileLineAndCause` |
+| Truncated last row | `PrefixFileTest.ReportsFileLineAndCause` |
 | The old key stays until no seed names it | `test_key_rotation_under_traffic_loses_nothing` |
 | Owner of the identity directory | `test_key_rotation_writes_no_key_that_the_router_could_not_read` |
 | Witnesses' states are used | `test_recovery_from_an_old_backup_revives_no_removed_member` |

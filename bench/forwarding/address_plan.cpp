@@ -60,7 +60,7 @@ AddressPlan read_address_plan(const Path& data_directory, std::uint64_t seed) {
   for (const Path& path : list_routing_tables(data_directory)) {
     const auto text =
         path.extension() == ".xz" ? decompress_xz(read_file(path)) : read_text_file(path);
-    parse_csv_table(path, text, {"asn", "prefix"}, [&](auto values, std::size_t /*line*/) {
+    parse_csv_table(path, text, {{"asn"}, {"prefix"}}, [&](auto values, std::size_t /*line*/) {
       systems[std::string(values[0])].push_back(parse_prefix(values[1]));
     });
   }

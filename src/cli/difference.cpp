@@ -21,6 +21,7 @@ Json format_difference(const Difference& difference) {
                        {"action", kActionNames.at(static_cast<std::size_t>(member.action))},
                        {"added", format_prefixes(member.added)},
                        {"withdrawn", format_prefixes(member.withdrawn)}});
+    if (!member.excluded.empty()) members.back()["excluded"] = format_prefixes(member.excluded);
   }
   return {{"members", std::move(members)}};
 }
@@ -40,11 +41,13 @@ std::string find_wait_reason(const Ledger& ledger, Revision revision) {
 void print_difference(const Difference& difference, bool use_json) {
   if (use_json) return print_json(format_difference(difference));
   if (difference.empty()) fmt::print("no difference\n");
-  for (const auto& [name, action, added, withdrawn] : difference) {
+  for (const auto& [name, action, added, withdrawn, excluded] : difference) {
     if (action == MemberAction::kAdd) fmt::print("+ member {}\n", name);
     if (action == MemberAction::kRemove) fmt::print("- member {}\n", name);
     for (const Prefix& prefix : withdrawn) fmt::print("- prefix {} {}\n", name, to_string(prefix));
     for (const Prefix& prefix : added) fmt::print("+ prefix {} {}\n", name, to_string(prefix));
+    for (const Prefix& prefix : excluded)
+      fmt::print("+ exclusion {} {}\n", name, to_string(prefix));
   }
 }
 
@@ -106,6 +109,8 @@ std::vector<Change> make_changes(const Difference& difference) {
     } else if (!member.added.empty()) {
       changes.emplace_back(UpdatePrefixes{member.name, PrefixAction::kAdd, member.added});
     }
+    if (!member.excluded.empty())
+      changes.emplace_back(UpdatePrefixes{member.name, PrefixAction::kExclude, member.excluded});
   }
   return changes;
 }

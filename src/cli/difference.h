@@ -18,6 +18,8 @@ struct MemberDifference {
   MemberAction action = MemberAction::kUpdate;
   std::vector<Prefix> added;
   std::vector<Prefix> withdrawn;
+  /// New exclusions, which take effect together with `added`.
+  std::vector<Prefix> excluded;
 
   bool operator==(const MemberDifference&) const = default;
 };

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
 #include "base/search.h"
 #include "cli/output.h"
 
@@ -163,6 +164,11 @@ void print_prefixes(const AllianceState& state, const Participant* participant, 
   }
   if (!use_json) return print_table(table);
   print_prefix_rows_as_json(std::span(table).subspan(1), state.version.revision);
+}
+
+const Participant& get_participant(const AllianceState& state, const std::string& name) {
+  if (const Participant* participant = state.find_participant(name)) return *participant;
+  throw InputError("alliance {} has no participant {}", state.name, quote_text(name));
 }
 
 void print_routers(const LedgerReply& reply, bool use_json) {

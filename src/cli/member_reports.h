@@ -6,6 +6,10 @@
 
 namespace zanmere {
 
+/// Throws `InputError` if `state` has no participant `name`.
+[[nodiscard]] const Participant& get_participant(const AllianceState& state,
+                                                 const std::string& name);
+
 /// Unless `is_verbose`, long lists of prefixes are abbreviated.
 void print_members_table(const Ledger& ledger, bool is_verbose);
 

@@ -8,42 +8,15 @@
 #include <optional>
 
 #include "base/error.h"
+#include "config/line_reader.h"
 
 namespace zanmere {
 namespace {
 
 constexpr std::string_view kDelimiters = ",;\t|";
 constexpr std::size_t kMaxHeaderLine = 100;
-constexpr std::size_t kMaxLineSize = std::size_t{1} << 20;
 
 using Fields = std::vector<std::string>;
-
-/// Splits text at LF, CR or CRLF.
-class LineReader {
- public:
-  explicit LineReader(std::string_view text) : text_(text) {}
-
-  [[nodiscard]] bool is_at_end() const { return text_.empty(); }
-  [[nodiscard]] std::size_t get_next_line_number() const { return next_line_number_; }
-
-  std::string_view read_line() {
-    const auto end =
-        std::ranges::find_if(text_, [](char byte) { return byte == '\n' || byte == '\r'; });
-    const std::string_view line(text_.begin(), end);
-    if (line.find('\0') != std::string_view::npos) {
-      throw InputError("the file is not UTF-8 text; save it as CSV in UTF-8");
-    }
-    if (line.size() > kMaxLineSize) throw InputError("the line exceeds {} bytes", kMaxLineSize);
-    text_.remove_prefix(line.size());
-    if (!text_.empty()) text_.remove_prefix(text_.starts_with("\r\n") ? 2 : 1);
-    ++next_line_number_;
-    return line;
-  }
-
- private:
-  std::string_view text_;
-  std::size_t next_line_number_ = 1;
-};
 
 /// Feeds libcsv line by line, because it does not count lines itself.
 class RecordParser {
@@ -94,7 +67,7 @@ class RecordParser {
 struct Header {
   char delimiter;
   Fields fields;
-  /// The index in `fields` of each requested column.
+  /// The index in `fields` of each requested column; `fields.size()` for one that is absent.
   std::vector<std::size_t> indexes;
 };
 
@@ -108,32 +81,44 @@ std::string normalize_column_name(std::string_view name) {
 }
 
 std::optional<Header> match_header(std::string_view line, char delimiter,
-                                   const std::vector<std::string_view>& columns) {
+                                   const std::vector<CsvColumn>& columns) {
   RecordParser parser(delimiter);
   if (parser.parse_line(line) != RecordParser::Status::kComplete) return std::nullopt;
   Header header{delimiter, parser.get_fields()};
-  for (const std::string_view column : columns) {
-    const std::string name = normalize_column_name(column);
-    const auto match = std::ranges::find(header.fields, name, normalize_column_name);
-    if (match == header.fields.end()) return std::nullopt;
-    if (std::ranges::count(header.fields, name, normalize_column_name) > 1) {
-      throw InputError("the header has more than one column \"{}\"", column);
-    }
-    header.indexes.push_back(match - header.fields.begin());
+  for (const CsvColumn& column : columns) {
+    std::string name = normalize_column_name(column.name);
+    const auto count_matches = [&] {
+      return std::ranges::count(header.fields, name, normalize_column_name);
+    };
+    if (count_matches() == 0 && !column.alias.empty()) name = normalize_column_name(column.alias);
+    if (count_matches() == 0 && !column.is_optional) return std::nullopt;
+    if (count_matches() > 1)
+      throw InputError("the header has more than one column \"{}\"", column.name);
+    header.indexes.push_back(std::ranges::find(header.fields, name, normalize_column_name) -
+                             header.fields.begin());
   }
   return header;
 }
 
-Header find_header(LineReader& lines, const std::vector<std::string_view>& columns) {
-  if (lines.is_at_end()) throw InputError("the file is empty");
+std::optional<Header> find_header(LineReader& lines, const std::vector<CsvColumn>& columns) {
   while (!lines.is_at_end() && lines.get_next_line_number() <= kMaxHeaderLine) {
     const std::string_view line = lines.read_line();
     for (const char delimiter : kDelimiters) {
-      if (auto header = match_header(line, delimiter, columns)) return std::move(*header);
+      if (auto header = match_header(line, delimiter, columns)) return header;
     }
   }
+  return std::nullopt;
+}
+
+Header read_header(LineReader& lines, const std::vector<CsvColumn>& columns) {
+  if (lines.is_at_end()) throw InputError("the file is empty");
+  if (auto header = find_header(lines, columns)) return std::move(*header);
+  std::vector<std::string_view> names;
+  for (const CsvColumn& column : columns) {
+    if (!column.is_optional) names.push_back(column.name);
+  }
   throw InputError("expected a header with the columns \"{}\" in the first {} lines",
-                   fmt::join(columns, "\", \""), kMaxHeaderLine);
+                   fmt::join(names, "\", \""), kMaxHeaderLine);
 }
 
 /// Parses the record that starts with `first_line`. A quoted field can continue in `lines`.
@@ -149,31 +134,37 @@ const Fields& read_record(RecordParser& parser, std::string_view first_line, Lin
 }
 
 void select_values(const Fields& fields, const Header& header,
-                   std::vector<std::string_view>& values) {
+                   const std::vector<CsvColumn>& columns, std::vector<std::string_view>& values) {
   for (std::size_t index = header.fields.size(); index < fields.size(); ++index) {
     if (fields[index].empty()) continue;
     throw InputError("{} is in column {}, but the header has {} columns", quote_text(fields[index]),
                      index + 1, header.fields.size());
   }
   values.clear();
-  for (const std::size_t index : header.indexes) {
-    if (index >= fields.size() || fields[index].empty()) {
+  for (auto column = columns.begin(); const std::size_t index : header.indexes) {
+    values.push_back(index < fields.size() ? fields[index] : std::string_view());
+    if (!(column++)->is_optional && values.back().empty())
       throw InputError("column {} has no value", quote_text(header.fields[index]));
-    }
-    values.emplace_back(fields[index]);
   }
 }
 
 }  // namespace
 
-void parse_csv_table(const Path& path, std::string_view text,
-                     const std::vector<std::string_view>& columns,
+bool has_csv_header(const Path& path, std::string_view text,
+                    const std::vector<CsvColumn>& columns) try {
+  LineReader lines(text);
+  return find_header(lines, columns).has_value();
+} catch (const InputError& error) {
+  throw InputError("{}:1: {}", path.string(), error.what());
+}
+
+void parse_csv_table(const Path& path, std::string_view text, const std::vector<CsvColumn>& columns,
                      const CsvRowHandler& handle_row) {
   const bool has_final_line_break = text.ends_with('\n') || text.ends_with('\r');
   LineReader lines(text);
   std::size_t line_number = 1;
   try {
-    const Header header = find_header(lines, columns);
+    const Header header = read_header(lines, columns);
     // Free text in an unrequested first column could also start with '#'.
     const bool allows_comments = std::ranges::min(header.indexes) == 0;
     RecordParser parser(header.delimiter);
@@ -188,7 +179,7 @@ void parse_csv_table(const Path& path, std::string_view text,
         throw InputError("the file is truncated: it ends in column {} of {}", fields.size(),
                          header.fields.size());
       }
-      select_values(fields, header, values);
+      select_values(fields, header, columns, values);
       handle_row(values, line_number);
     }
   } catch (const InputError& error) {

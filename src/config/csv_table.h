@@ -9,7 +9,16 @@
 
 namespace zanmere {
 
-/// Receives the non-empty values of the requested columns, and the row's first line, from 1.
+struct CsvColumn {
+  std::string_view name;
+  /// Another name, which applies if the header lacks `name`.
+  std::string_view alias;
+  /// The header may lack the column, and a row its value.
+  bool is_optional = false;
+};
+
+/// Receives the values of the requested columns, and the row's first line, from 1. Only the value
+/// of an optional column can be empty.
 using CsvRowHandler =
     std::function<void(std::span<const std::string_view> values, std::size_t line)>;
 
@@ -21,7 +30,11 @@ using CsvRowHandler =
 /// so are lines that start with `#`.
 ///
 /// Throws `InputError` of the form "FILE:LINE: cause", also for one that `handle_row` throws.
-void parse_csv_table(const Path& path, std::string_view text,
-                     const std::vector<std::string_view>& columns, const CsvRowHandler& handle_row);
+void parse_csv_table(const Path& path, std::string_view text, const std::vector<CsvColumn>& columns,
+                     const CsvRowHandler& handle_row);
+
+/// Returns whether `parse_csv_table` would find a header. Throws `InputError` as it does.
+[[nodiscard]] bool has_csv_header(const Path& path, std::string_view text,
+                                  const std::vector<CsvColumn>& columns);
 
 }  // namespace zanmere

@@ -97,7 +97,7 @@ std::vector<MemberRecord> read_members_file(const Path& path) {
     }
     rows.push_back({parse_prefix(values[2]), line, index});
   };
-  parse_csv_table(path, read_text_file(path), {"alliance", "member", "prefix"}, add_row);
+  parse_csv_table(path, read_text_file(path), {{"alliance"}, {"member"}, {"prefix"}}, add_row);
   if (rows.empty()) throw InputError("{}:1: the table has a header but no rows", path.string());
   assign_prefixes(path, std::move(rows), members);
   return members;

@@ -1,28 +1,15 @@
 """The `prefix` commands."""
 
-import csv
-import json
 import signal
-import statistics
-from ipaddress import ip_address, ip_network
 
-import pytest
-
-from support.flows import Flow, build_template
+from support.flows import create_bare_flow
 from support.traffic import Traffic
 from support.waiting import wait_until
-
-EXPORT_HEADER = "ASN,IP Prefix,Max Length,Trust Anchor\n"
 
 
 def read_prefix_states(alliance):
     records = alliance.read_json("prefix", "list")["prefixes"]
     return {record["prefix"]: record["state"] for record in records}
-
-
-def create_bare_flow(target, source, destination, receiver):
-    template = build_template(ip_address(source), ip_address(destination))
-    return Flow(f"{source}>{destination}", target, template, receiver)
 
 
 def test_withdrawn_prefix_stays_protected_until_the_root_releases_it(region, root):
@@ -70,40 +57,3 @@ def test_excluded_customer_exchanges_bare_traffic_through_its_provider(region):
     with Traffic([provider, remote], [tagged_flow, create_bare_flow(*paths[1], None)]) as traffic:
         traffic.wait_for_delivery()
     traffic.report.assert_no_violation()
-
-
-@pytest.mark.asan
-def test_import_withdraws_only_when_asked(region, tmp_path):
-    export_file = tmp_path / "vrps.csv"
-    command = ["prefix", "import", "as64500", export_file]
-    for text, cause in [("", "empty"), (EXPORT_HEADER, "none of the 0 rows"),
-                        ('{"roas": []}', "none of the 0 rows"),
-                        (EXPORT_HEADER + "AS64500,10.3.0.0/16", "truncated")]:
-        export_file.write_text(text)
-        region.assert_refused(cause, *command, "--prune")
-
-    export_file.write_text(EXPORT_HEADER + "AS64500,10.3.0.0/16,24,ripe\nAS1,10.4.0.0/16,16,ripe\n"
-                           "AS1,10.2.0.0/16,16,ripe\n")
-    region.run(*command)
-    assert region.read_json(*command, "--prune", "--dry-run")["members"] == [
-        {"name": "as64500", "action": "update", "added": [],
-         "withdrawn": ["10.1.0.0/16", "2001:db8:1::/48"]}]
-    assert region.read_members()["as64500"]["prefixes"] == [
-        "10.1.0.0/16", "10.3.0.0/16", "2001:db8:1::/48"]
-    region.run(*command, "--prune", "--asn", "AS1", "--asn", 64500, "--ignore", "10.2.0.0/16")
-    assert region.read_members()["as64500"]["prefixes"] == ["10.3.0.0/16", "10.4.0.0/16"]
-
-
-def test_import_agrees_with_a_reference_parser_on_real_exports(region, routing_data_directory):
-    paths = [path for path in (routing_data_directory / "vrp").iterdir()
-             if path.suffix in (".csv", ".json")]
-    assert paths
-    for path in paths:
-        with path.open() as file:
-            rows = ([(row["asn"], row["prefix"]) for row in json.load(file)["roas"]]
-                    if path.suffix == ".json"
-                    else [(row["ASN"], row["IP Prefix"]) for row in csv.DictReader(file)])
-        asn = statistics.mode(asn for asn, _ in rows)
-        (member,) = region.read_json("prefix", "import", "as64500", path, "--asn", asn,
-                                     "--dry-run")["members"]
-        assert set(member["added"]) == {str(ip_network(row[1])) for row in rows if row[0] == asn}

@@ -8,6 +8,7 @@ trailer or yields a template that no flow has.
 import itertools
 import random
 import struct
+from ipaddress import ip_address
 from typing import NamedTuple
 
 from support.packets import IP_HEADER_SIZES, UDP_HEADER_SIZE, build_udp_packet
@@ -70,3 +71,8 @@ def create_spoofed_flows(victim, receiver):
     return [Flow(f"spoofed {victim}>{receiver}.{port}/IPv{version}", getattr(receiver, port),
                  build_template(victim.get_address(version), receiver.get_address(version)), None)
             for port in ("inside", "outside") for version in (4, 6)]
+
+
+def create_bare_flow(target, source, destination, receiver):
+    template = build_template(ip_address(source), ip_address(destination))
+    return Flow(f"{source}>{destination}", target, template, receiver)

@@ -1,0 +1,102 @@
+#include "cli/prefix_import.h"
+
+#include "base/error.h"
+#include "cli/command_line.h"
+#include "cli/import_plan.h"
+#include "cli/member_reports.h"
+#include "cli/output.h"
+#include "platform/clock.h"
+
+namespace zanmere {
+namespace {
+
+struct ImportArguments {
+  std::string name;
+  Path file;
+  std::vector<std::string> asns;
+  std::vector<std::string> ignored_prefixes;
+  /// Has the flags only.
+  ImportOptions options;
+  bool is_dry_run = false;
+  bool is_forced = false;
+};
+
+std::vector<std::uint32_t> select_asns(const ImportArguments& arguments) {
+  if (!arguments.asns.empty()) return convert_arguments(arguments.asns, parse_asn);
+  try {
+    return {parse_asn(arguments.name)};
+  } catch (const InputError&) {
+    throw CommandError(ExitStatus::kUsageError,
+                       "--asn is required for an RPKI export unless NAME is an AS number");
+  }
+}
+
+ImportOptions parse_options(const ImportArguments& arguments, PrefixFileFormat format) {
+  ImportOptions options = arguments.options;
+  options.ignored_prefixes = convert_arguments(arguments.ignored_prefixes, parse_prefix);
+  if (format == PrefixFileFormat::kRpkiExport) {
+    options.asns = select_asns(arguments);
+  } else if (!arguments.asns.empty()) {
+    report_progress("--asn has no effect, because the file has no AS numbers");
+  }
+  return options;
+}
+
+/// A valid export can lack a whole trust anchor.
+void check_withdrawal_count(const ImportArguments& arguments, const Participant& participant,
+                            const Difference& difference) {
+  const std::size_t withdrawal_count = difference.empty() ? 0 : difference[0].withdrawn.size();
+  if (arguments.is_forced || 2 * withdrawal_count <= participant.prefixes.size()) return;
+  const std::string message = fmt::format(
+      "--prune would withdraw {} of the {} prefixes of {}, which is more than half; check that {} "
+      "is complete, and then pass --force",
+      withdrawal_count, participant.prefixes.size(), participant.name, arguments.file.string());
+  if (!arguments.is_dry_run) throw InputError("{}", message);
+  report_progress(message);
+}
+
+void import_prefixes(const RegistrySession& session, const ImportArguments& arguments) {
+  PrefixFile file = read_prefix_file(arguments.file);
+  const ImportOptions options = parse_options(arguments, file.format);
+  const Ledger ledger = session.read_ledger().ledger;
+  const Participant& participant = get_participant(ledger.state, arguments.name);
+  ImportPlan plan;
+  try {
+    plan = plan_import(std::move(file), participant, options,
+                       std::chrono::floor<std::chrono::seconds>(read_clocks().wall));
+  } catch (const InputError& error) {
+    throw InputError("{}: {}", arguments.file.string(), error.what());
+  }
+  for (const std::string& note : plan.notes) report_progress(note);
+  check_withdrawal_count(arguments, participant, plan.difference);
+  if (arguments.is_dry_run) return preview_difference(session, plan.difference, ledger);
+  apply_difference(session, plan.difference, ledger);
+}
+
+}  // namespace
+
+void define_prefix_import(const RegistryGroup& group) {
+  auto [command, arguments] = group.add_update<ImportArguments>(
+      "import", "Register prefixes from an RPKI export or a list", import_prefixes);
+  command.add_option("NAME", arguments.name, "Name of the participant")->required();
+  command
+      .add_option("FILE", arguments.file,
+                  "Validated ROA payloads as CSV or JSON, the JSON of bgpq4, or a list of prefixes")
+      ->required();
+  add_list_option(command, "--asn", arguments.asns, "Origin AS (default: NAME, such as as64500)")
+      ->type_name("ASN");
+  add_list_option(command, "--ignore", arguments.ignored_prefixes,
+                  "Treat a prefix as absent from the file")
+      ->type_name("PREFIX");
+  command.add_flag("--keep-nested", arguments.options.keeps_nested,
+                   "Do not exclude the ranges for which another AS has a more-specific ROA");
+  command.add_flag("--allow-stale", arguments.options.allows_stale,
+                   "Accept a stale export, and use its expired rows");
+  command.add_flag("--dry-run", arguments.is_dry_run, "Print the difference and change nothing");
+  command.add_flag("--prune", arguments.options.allows_withdrawals,
+                   "Also withdraw the prefixes that the file lacks");
+  command.add_flag("--force", arguments.is_forced,
+                   "Let --prune withdraw more than half of the participant's prefixes");
+}
+
+}  // namespace zanmere
