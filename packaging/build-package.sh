@@ -29,9 +29,13 @@ cp -r "$repository/packaging" "$staging_directory"
 cd "$staging_directory"
 cp -r "$repository/docs" .
 cp "$program" zanmere
+cp "$program-gateway" zanmere-gateway
 sed -i "s/@VERSION@/$version/; s/@DATE@/$(date -R)/" debian/changelog
 { cat man/zanmere.md; print_commands; } | write_manual_page zanmere 1
 { cat man/zanmere-config.md; sed '1d; s/^##/#/' docs/configuration.md; } |
   write_manual_page zanmere-config 5
-{ cat man/zanmere-gateway.md; ./zanmere-gateway --help; } | write_manual_page zanmere-gateway 8
+{
+  cat man/zanmere-gateway.md
+  printf '```\n%s\n```\n' "$(./zanmere-gateway --help | sed -n '/^Usage/,$p' | fold -s -w 72)"
+} | write_manual_page zanmere-gateway 8
 dpkg-buildpackage --build=binary --no-sign

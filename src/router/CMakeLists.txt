@@ -1,1 +1,1 @@
-add_module(router zanmere_forward zanmere_packet_io zanmere_registry)
+add_module(router zanmere_forward zanmere_gateway zanmere_packet_io zanmere_registry)

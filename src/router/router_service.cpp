@@ -5,6 +5,7 @@
 #include "platform/http_server.h"
 #include "platform/random.h"
 #include "router/diagnosis.h"
+#include "router/host_monitor.h"
 #include "router/router_config.h"
 #include "router/router_status.h"
 #include "router/state_installer.h"
@@ -72,6 +73,7 @@ class RouterService final : public Service {
         data_lock_(lock_data_directory_if_usable(config_.node.data_directory)),
         signing_key_(context.identity.signing_key.public_key),
         data_plane_(add_signing_key(config_.data_plane, signing_key_), config_.options),
+        host_monitor_(context.loop, config_.data_plane, data_plane_),
         device_statistics_(open_device_statistics(config_.data_plane)),
         installer_(config_.node, context.identity, data_plane_),
         agent_(signing_key_, installer_.load_stored_states(read_attachments(config_)),
@@ -147,6 +149,7 @@ class RouterService final : public Service {
   FileDescriptor data_lock_;
   PublicKey signing_key_;
   DataPlane data_plane_;
+  HostMonitor host_monitor_;
   std::vector<TunStatistics> device_statistics_;
   StateInstaller installer_;
   RouterAgent agent_;

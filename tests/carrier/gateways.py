@@ -11,7 +11,7 @@ from support import gateways
 from support.hosts import Host
 from support.tools import run_tool
 
-SETUP_COMMAND = os.environ.get("ZANMERE_GATEWAY_COMMAND", gateways.GATEWAY_SCRIPT)
+SETUP_COMMAND = os.environ.get("ZANMERE_GATEWAY_COMMAND", gateways.GATEWAY_PROGRAM)
 OUTSIDE_PORT = 7100
 
 

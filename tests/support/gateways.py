@@ -17,9 +17,10 @@ from support.hosts import Host, attach_host, create_host
 from support.lab import Lab
 from support.namespaces import enter_network_namespace
 from support.node import Node
-from support.program import REPOSITORY_ROOT, run_zanmere
+from support.program import BINARY, run_zanmere
+from support.waiting import wait_until
 
-GATEWAY_SCRIPT = REPOSITORY_ROOT / "packaging/zanmere-gateway"
+GATEWAY_PROGRAM = BINARY.with_name("zanmere-gateway")
 ROUTER_COUNT = 9
 
 
@@ -95,6 +96,7 @@ class Network:
         for network in networks:
             self.transit.run("ip", "route", "add", network,
                              "via", lab.host.addresses[network.version])
+        self._stack.callback(gateway.run, GATEWAY_PROGRAM, "--undo")
         set_up_gateway(gateway)
 
         path = lab.get_config_path(member)
@@ -108,4 +110,9 @@ class Network:
 
 
 def set_up_gateway(gateway):
-    gateway.run(GATEWAY_SCRIPT, "downlink", "uplink", "root")
+    gateway.run(GATEWAY_PROGRAM, "downlink", "uplink", "root")
+
+
+def wait_until_in_force(gateway):
+    wait_until(lambda: "in force" in gateway.run(GATEWAY_PROGRAM, "--status", check=False),
+               "the gateway is in force")

@@ -8,17 +8,15 @@ import socket
 
 import pytest
 
-from support.gateways import Network, set_up_gateway
+from support.gateways import GATEWAY_PROGRAM, Network, set_up_gateway, wait_until_in_force
 from support.hosts import DNS_ANSWER, DNS_NAME
 from support.namespaces import enter_network_namespace
-from support.node import is_process_running
 from support.waiting import wait_until
 
 DEVICE_MTU = 1412
 DEVICE_QUEUE_LENGTH = 4096
 DISCARD_PORT = 9
 IPERF_PORT = 5201
-RULE_TABLES = (7301, 7302)
 
 pytestmark = pytest.mark.parametrize("version", [4, 6])
 
@@ -28,13 +26,13 @@ def bypass_routers(sites):
     """Turns each gateway into an ordinary IP router."""
     try:
         for site in sites:
-            for table in RULE_TABLES:
-                site.gateway.run("ip", "-4", "rule", "flush", "table", table)
-                site.gateway.run("ip", "-6", "rule", "flush", "table", table)
+            site.gateway.run(GATEWAY_PROGRAM, "--undo")
+            site.gateway.run("sysctl", "net.ipv4.ip_forward=1", "net.ipv6.conf.all.forwarding=1")
         yield
     finally:
         for site in sites:
             set_up_gateway(site.gateway)
+            wait_until_in_force(site.gateway)
 
 
 def send_dns_query(sender, source, server_address):
@@ -152,25 +150,17 @@ def test_overflow_of_a_device_queue_is_in_the_metrics(network, version):
     assert drop_count == pytest.approx(DEVICE_QUEUE_LENGTH, rel=0.01)
 
 
-@pytest.mark.parametrize("are_devices_deleted", [False, True])
-def test_dead_router_fails_closed(network, version, are_devices_deleted):
+def test_dead_router_fails_closed(network, version):
     site = network.sites[2]
     hosts = [network.non_member, site.subscriber]
     counter = {4: "IcmpInEchos", 6: "Icmp6InEchos"}[version]
-    if are_devices_deleted:
-        pid = site.lab.get_node(site.router).pid
-        for device in ("zm-inside", "zm-upstream"):
-            site.gateway.run("ip", "link", "delete", device)
-        wait_until(lambda: not is_process_running(pid), "the router exits")
-    else:
-        site.lab.kill(site.router)
+    site.lab.kill(site.router)
     try:
         for source, destination in (hosts, reversed(hosts)):
             initial_count = destination.read_counter(counter)
             source.ping(destination.addresses[version], check=False)
             assert destination.read_counter(counter) == initial_count
     finally:
-        set_up_gateway(site.gateway)
         site.lab.start(site.router)
         network.wait_until_ready()
     network.non_member.ping(site.subscriber.addresses[version])

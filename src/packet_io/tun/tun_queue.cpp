@@ -5,6 +5,7 @@
 #include <net/if.h>
 #include <sched.h>
 #include <sys/ioctl.h>
+#include <sys/timerfd.h>
 #include <sys/uio.h>
 
 #include <future>
@@ -15,6 +16,7 @@ namespace {
 
 constexpr std::size_t kMaxBatchPacketCount = 256;
 constexpr std::size_t kBatchBufferSize = 2 * kMaxOffloadedPacketSize;
+constexpr itimerspec kReattachDelay{.it_value = {.tv_nsec = 20'000'000}};
 
 /// `virtio_net_hdr`, which precedes each packet. Linux's own header does not compile as C++.
 struct VirtioHeader {
@@ -95,10 +97,29 @@ std::uint64_t TunStatistics::read_drop_count() const {
 }
 
 TunQueue::TunQueue(const TunDevice& device, bool use_offload)
-    : descriptor_(std::async(std::launch::async, attach_queue, device, use_offload).get()),
+    : device_(device),
+      use_offload_(use_offload),
+      descriptor_(open_queue()),
       offloaded_packet_(std::make_unique_for_overwrite<std::uint8_t[]>(kMaxOffloadedPacketSize)),
       batch_buffer_(std::make_unique_for_overwrite<std::uint8_t[]>(kBatchBufferSize)) {
   batch_.reserve(kMaxBatchPacketCount);
+}
+
+FileDescriptor TunQueue::open_queue() const {
+  return std::async(std::launch::async, attach_queue, device_, use_offload_).get();
+}
+
+void TunQueue::reattach_queue() {
+  FileDescriptor replacement;
+  try {
+    replacement = open_queue();
+    is_attached_ = true;
+  } catch (const std::system_error&) {
+    replacement = FileDescriptor(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC));
+    timerfd_settime(replacement.get(), 0, &kReattachDelay, nullptr);
+    is_attached_ = false;
+  }
+  dup3(replacement.get(), descriptor_.get(), O_CLOEXEC);
 }
 
 std::span<const ByteView> TunQueue::receive_packets() {
@@ -119,7 +140,10 @@ bool TunQueue::read_offloaded_packet() {
                          iovec{offloaded_packet_.get(), kMaxOffloadedPacketSize}};
   const int size = readv(descriptor_.get(), parts.data(), parts.size());
   if (size < 0 && errno != EBADFD) return false;
-  check_system_call(size, "the TUN device has been deleted");
+  if (size < 0 || !is_attached_) {
+    reattach_queue();
+    return false;
+  }
   segmenter_ = PacketSegmenter({offloaded_packet_.get(), size - sizeof header},
                                {.transport_offset = header.transport_offset,
                                 .checksum_offset = header.checksum_offset,

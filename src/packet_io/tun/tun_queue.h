@@ -41,7 +41,8 @@ class TunStatistics {
 };
 
 /// One queue of a TUN device, for one thread. It exchanges up to 64 KiB of a TCP stream per system
-/// call, but its caller sees only ordinary IP packets. No method blocks or allocates.
+/// call, but its caller sees only ordinary IP packets. No method blocks or allocates while the
+/// device exists.
 class TunQueue {
  public:
   /// Throws `std::system_error`, also if the device does not exist.
@@ -50,18 +51,24 @@ class TunQueue {
   /// Once `receive_packets` has returned nothing, `poll` on this descriptor waits for more.
   [[nodiscard]] int get_descriptor() const noexcept { return descriptor_.get(); }
 
-  /// Returns a batch of packets, valid until the next call.
-  /// Throws `std::system_error` if the device has been deleted.
+  /// Returns a batch of packets, valid until the next call. If the device has been deleted, it
+  /// attaches to the next one of that name, under the same descriptor number.
   [[nodiscard]] std::span<const ByteView> receive_packets();
 
   /// Sends `packets` in order, and returns how many of them the kernel accepted.
   std::size_t send_packets(std::span<const ByteView> packets) noexcept;
 
  private:
+  [[nodiscard]] FileDescriptor open_queue() const;
+  void reattach_queue();
   /// Returns whether `segmenter_` has got another packet.
   bool read_offloaded_packet();
 
+  TunDevice device_;
+  bool use_offload_;
+  /// Unless `is_attached_`, it is a timer that becomes readable when the next attempt is due.
   FileDescriptor descriptor_;
+  bool is_attached_ = true;
   /// The buffers are not initialized, so they take no memory until they are used.
   std::unique_ptr<std::uint8_t[]> offloaded_packet_;
   std::unique_ptr<std::uint8_t[]> batch_buffer_;

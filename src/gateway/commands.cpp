@@ -1,0 +1,130 @@
+#include "gateway/commands.h"
+
+#include <fmt/format.h>
+#include <pwd.h>
+
+#include <mutex>
+
+#include "base/decimal.h"
+#include "base/error.h"
+#include "gateway/constants.h"
+#include "gateway/host.h"
+#include "gateway/watcher.h"
+
+namespace zanmere::gateway {
+namespace {
+
+std::uint32_t find_user_id(const std::string& user) {
+  if (const passwd* entry = getpwnam(user.c_str())) return entry->pw_uid;
+  if (const auto user_id = parse_decimal(user)) return *user_id;
+  throw InputError("there is no user {}; name the router's user as USER", quote_text(user));
+}
+
+void check_link(const Links& links, const std::string& name) {
+  if (!links.contains(name)) throw InputError("there is no link {}", quote_text(name));
+  if (name == "lo" || name == kInsideDevice || name == kUpstreamDevice) {
+    throw InputError("{} cannot be an inside or upstream link", name);
+  }
+  if (links.at(name).has_master) {
+    throw InputError("the link {} is a port of a bridge, bond or VRF, which receives its packets",
+                     quote_text(name));
+  }
+  // nftables has no escapes in strings.
+  const auto is_unsupported = [](unsigned char character) {
+    return std::isgraph(character) == 0 || std::strchr("\"\\*", character) != nullptr;
+  };
+  if (std::any_of(name.begin(), name.end(), is_unsupported)) {
+    throw InputError("the link name {} must be ASCII without quotes, backslashes or asterisks",
+                     quote_text(name));
+  }
+}
+
+bool is_set_up() { return exists(get_runtime_directory()); }
+
+void require_set_up() {
+  if (!is_set_up()) throw InputError("no gateway is set up in this network namespace");
+}
+
+/// Saves and applies the settings that `edit` produces, or returns to the previous ones.
+void change_settings(const std::function<void(Settings&)>& edit) {
+  const bool was_set_up = is_set_up();
+  SettingsStore store;
+  const std::lock_guard lock(store);
+  Host host(store);
+  Settings previous = store.load_settings();
+  Settings settings = previous;
+  edit(settings);
+  store.save_settings(settings);
+  Changes changes;
+  try {
+    host.apply_settings(changes);
+  } catch (const std::exception&) {
+    if (was_set_up) {
+      previous.original_sysctls = store.load_settings().original_sysctls;
+      store.save_settings(previous);
+      host.apply_settings(changes);
+    } else {
+      host.undo_settings();
+    }
+    throw;
+  }
+}
+
+}  // namespace
+
+void add_links(const std::vector<std::string>& inside_links,
+               const std::vector<std::string>& upstream_links,
+               const std::optional<std::string>& user) {
+  NetlinkSocket socket(NETLINK_ROUTE);
+  const Links links = list_links(socket);
+  for (const std::string& name : inside_links) check_link(links, name);
+  for (const std::string& name : upstream_links) {
+    check_link(links, name);
+    if (std::count(inside_links.begin(), inside_links.end(), name) != 0) {
+      throw InputError("{} cannot be both an inside link and an upstream link", name);
+    }
+  }
+  std::optional<std::uint32_t> user_id;
+  if (user || !is_set_up() || SettingsStore().load_settings().inside_links.empty()) {
+    user_id = find_user_id(user.value_or("zanmere"));
+  }
+  change_settings([&](Settings& settings) {
+    settings.user_id = user_id.value_or(settings.user_id);
+    for (const std::string& name : inside_links) settings.upstream_links.erase(name);
+    for (const std::string& name : upstream_links) settings.inside_links.erase(name);
+    settings.inside_links.insert(inside_links.begin(), inside_links.end());
+    settings.upstream_links.insert(upstream_links.begin(), upstream_links.end());
+  });
+  start_watcher();
+}
+
+void remove_link(const std::string& link) {
+  require_set_up();
+  change_settings([&](Settings& settings) {
+    if (settings.inside_links.erase(link) + settings.upstream_links.erase(link) == 0) {
+      throw InputError("{} is neither an inside link nor an upstream link", quote_text(link));
+    }
+    if (settings.inside_links.empty() || settings.upstream_links.empty()) {
+      throw InputError("{} is the last link of its side; add another one, or use --undo", link);
+    }
+  });
+}
+
+void undo_set_up() {
+  if (!is_set_up()) return;
+  SettingsStore store;
+  const std::lock_guard lock(store);
+  Host(store).undo_settings();
+}
+
+bool print_status() {
+  require_set_up();
+  const Settings settings = SettingsStore().load_settings();
+  const std::string fault = query_watcher().value_or(HostStatus{kNoWatcherFault}).fault;
+  fmt::print("inside links: {}\nupstream links: {}\nstatus: {}\n",
+             fmt::join(settings.inside_links, ", "), fmt::join(settings.upstream_links, ", "),
+             fault.empty() ? "in force" : fault);
+  return fault.empty();
+}
+
+}  // namespace zanmere::gateway

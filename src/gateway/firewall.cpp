@@ -1,0 +1,235 @@
+#include "gateway/firewall.h"
+
+#include <endian.h>
+#include <fmt/format.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nfnetlink.h>
+#include <nftables/libnftables.h>
+
+#include "gateway/constants.h"
+#include "gateway/sysctls.h"
+
+namespace zanmere::gateway {
+namespace {
+
+/// The most that the outer IP, UDP and tag headers add to a packet.
+constexpr std::uint32_t kMaxTagOverhead = 120;
+
+// Forwarded packets need none of these rules to pass, so `nft flush ruleset` loses none of them.
+constexpr const char* kTableFormat = R"(
+table {ip} zanmere {{
+  set control_connections {{
+    type {address_type} . inet_service . inet_service; flags dynamic, timeout; timeout 5m
+  }}
+  set native_tcp_peers {{
+    type {address_type}; flags dynamic, timeout; timeout 2s; size 262144
+  }}
+
+  # The router's own sockets must work without a lease, so their packets do not pass the router.
+  chain to_router_sockets {{
+    {ip} daddr . udp dport {udp_endpoints} goto admit
+    {ip} saddr . tcp sport . tcp dport @control_connections goto admit
+  }}
+  chain from_router_sockets {{
+    {ip} saddr . udp sport {udp_endpoints} accept
+    meta skuid {router_user} udp sport {ephemeral_ports} accept
+    tcp sport {control_ports} \
+      update @control_connections {{ {ip} daddr . tcp dport . tcp sport }} accept
+  }}
+  chain admit {{
+    meta mark set meta mark | {admit_mark} accept
+  }}
+
+  chain prerouting {{
+    type filter hook prerouting priority filter + 10
+    iif {inside_device} {mark_for_answers} accept
+    {ip} daddr {validated} iifname {upstream_links} goto redirect_input
+  }}
+  # Local delivery precedes every routing rule, so these packets are moved instead of routed.
+  chain redirect_input {{
+    jump to_router_sockets
+    dup to {unused_next_hop} device {upstream_device}
+    drop
+  }}
+
+  chain input {{
+    type filter hook input priority 200
+    iif {{ "lo", {inside_device}, {upstream_device} }} goto from_inside
+    iifname {inside_links} goto from_inside
+    {ip} daddr {validated} jump to_router_sockets
+    {ip} daddr {guarded} counter drop
+    iifname != {upstream_links} accept
+    {ip} daddr {native} accept
+    {ip} daddr {link_scope} accept
+    fib daddr . iif type {{ local, broadcast }} accept
+    counter drop
+  }}
+  chain from_inside {{
+    {ip} daddr {guarded} goto admit
+  }}
+
+  chain output {{
+    type route hook output priority filter + 10
+    {ip} saddr {validated} oifname {upstream_links} {ip} daddr != {link_scope} goto redirect_output
+  }}
+  chain redirect_output {{
+    jump from_router_sockets
+    meta mark set meta mark | {redirect_mark}
+  }}
+
+  # Repeats the default XFRM policy, so that either one can be lost.
+  chain forward {{
+    type filter hook forward priority mangle
+    tcp flags syn jump clamp_segment_size
+    oif {inside_device} iifname {inside_links} accept
+    iif {upstream_device} accept
+    oif {upstream_device} accept
+    iif {inside_device} meta mark set meta mark & {without_redirect_mark} accept
+    counter drop
+  }}
+  # Spares TCP between members a Packet Too Big, which a subscriber's firewall may drop. A delivered
+  # SYN came with a tag unless it has just arrived natively. A wrong guess loses no packet.
+  chain clamp_segment_size {{
+    oif {upstream_device} update @native_tcp_peers {{ {ip} saddr }}
+    iif {inside_device} {ip} saddr != @native_tcp_peers tcp option maxseg size set {segment_size}
+  }}
+}}
+)";
+
+struct FamilySyntax {
+  const char* name;
+  const char* address_type;
+  const char* link_scope;
+  /// `dup` needs a next hop, which a TUN device ignores.
+  const char* unused_next_hop;
+  std::uint32_t tcp_header_size;
+};
+
+FamilySyntax get_syntax(Family family) {
+  if (family == Family::kIpv6) return {"ip6", "ipv6_addr", "{ fe80::/10, ff00::/8 }", "100::", 60};
+  return {"ip", "ipv4_addr", "{ 224.0.0.0/4, 255.255.255.255 }", "192.0.0.8", 40};
+}
+
+/// nftables has no empty literal set, so each set of addresses also has `unused_next_hop`.
+std::string format_set(Family family, const std::set<Address>& addresses) {
+  std::string text = get_syntax(family).unused_next_hop;
+  for (const Address& address : addresses) {
+    if (address.family == family) text += ", " + to_string(address);
+  }
+  return "{ " + text + " }";
+}
+
+std::string format_set(Family family, const std::set<Endpoint>& endpoints) {
+  std::string text = fmt::format("{} . 0", get_syntax(family).unused_next_hop);
+  for (const auto& [address, port] : endpoints) {
+    if (address.family == family) text += fmt::format(", {} . {}", to_string(address), port);
+  }
+  return "{ " + text + " }";
+}
+
+std::string format_set(const std::set<std::string>& links) {
+  return fmt::format("{{ \"{}\" }}", fmt::join(links, "\", \""));
+}
+
+struct CommandResult {
+  bool has_failed;
+  /// The output, or the error message.
+  std::string text;
+};
+
+/// Each call has a new context, because a context caches the kernel's tables and link names.
+CommandResult run_commands(const std::string& commands) {
+  const std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> context(nft_ctx_new(NFT_CTX_DEFAULT),
+                                                             nft_ctx_free);
+  nft_ctx_output_set_flags(context.get(), NFT_CTX_OUTPUT_STATELESS | NFT_CTX_OUTPUT_TERSE);
+  nft_ctx_buffer_output(context.get());
+  nft_ctx_buffer_error(context.get());
+  if (nft_run_cmd_from_buffer(context.get(), commands.c_str()) != 0) {
+    return {true, nft_ctx_get_error_buffer(context.get())};
+  }
+  return {false, nft_ctx_get_output_buffer(context.get())};
+}
+
+void replace_tables(const std::string& tables) {
+  std::string commands;
+  for (const Family family : list_kernel_families()) {
+    // Deleting an absent table would fail.
+    commands +=
+        fmt::format("add table {0} zanmere\ndelete table {0} zanmere\n", get_syntax(family).name);
+  }
+  if (const auto [has_failed, text] = run_commands(commands + tables); has_failed) {
+    throw std::runtime_error("cannot load the nftables tables: " + text.substr(0, text.find('\n')));
+  }
+}
+
+/// Omits counters and the elements that packets have added to sets.
+std::string list_tables() {
+  std::string listing;
+  for (const Family family : list_kernel_families()) {
+    listing += run_commands(fmt::format("list table {} zanmere", get_syntax(family).name)).text;
+  }
+  return listing;
+}
+
+}  // namespace
+
+std::string format_firewall_table(Family family, const Settings& settings, const Links& links,
+                                  const HostAddresses& addresses) {
+  using namespace fmt::literals;
+  const FamilySyntax syntax = get_syntax(family);
+  std::uint32_t min_mtu = links.at(kUpstreamDevice).mtu;
+  for (const auto& [name, link] : links) {
+    if (settings.upstream_links.contains(name)) min_mtu = std::min(min_mtu, link.mtu);
+  }
+  constexpr std::uint32_t kMinMtu = 576;
+  const std::uint32_t inner_mtu = std::max(min_mtu, kMinMtu + kMaxTagOverhead) - kMaxTagOverhead;
+  return fmt::format(
+      fmt::runtime(kTableFormat), "ip"_a = syntax.name, "address_type"_a = syntax.address_type,
+      "link_scope"_a = syntax.link_scope, "unused_next_hop"_a = syntax.unused_next_hop,
+      "inside_device"_a = links.at(kInsideDevice).index,
+      "upstream_device"_a = links.at(kUpstreamDevice).index,
+      "inside_links"_a = format_set(settings.inside_links),
+      "upstream_links"_a = format_set(settings.upstream_links),
+      "native"_a = format_set(family, addresses.native),
+      "validated"_a = format_set(family, addresses.validated),
+      "guarded"_a = format_set(family, addresses.guarded),
+      "udp_endpoints"_a = format_set(family, settings.router.udp_endpoints),
+      "control_ports"_a = "64512-65535", "router_user"_a = settings.router.user_id,
+      "ephemeral_ports"_a = read_ephemeral_ports(), "admit_mark"_a = kAdmitMark,
+      "redirect_mark"_a = kRedirectMark, "without_redirect_mark"_a = ~kRedirectMark,
+      "mark_for_answers"_a = addresses.answer_sources.contains(family)
+                                 ? fmt::format("meta mark set meta mark | {}", kRedirectMark)
+                                 : "",
+      "segment_size"_a = inner_mtu - syntax.tcp_header_size);
+}
+
+Firewall::Firewall() : socket_(NETLINK_NETFILTER) {}
+
+void Firewall::load_tables(const std::string& tables, Changes& changes) {
+  const std::uint32_t generation = read_generation();
+  if (tables == loaded_tables_ &&
+      (generation == verified_generation_ || list_tables() == listing_)) {
+    verified_generation_ = generation;
+    return;
+  }
+  replace_tables(tables);
+  changes.insert("nftables tables");
+  listing_ = list_tables();
+  verified_generation_ = read_generation();
+  // After another program's transaction the listing may already be that of damaged tables.
+  loaded_tables_ = verified_generation_ == generation + 1 ? tables : "";
+}
+
+void Firewall::delete_tables() {
+  replace_tables("");
+  loaded_tables_.clear();
+}
+
+std::uint32_t Firewall::read_generation() {
+  const auto replies =
+      socket_.send_request({NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETGEN, nfgenmsg{}}, 0,
+                           "cannot read the nftables generation");
+  return be32toh(replies.at(0).parse_payload<nfgenmsg>().second.get_value(NFTA_GEN_ID));
+}
+
+}  // namespace zanmere::gateway

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "gateway/netlink.h"
+#include "gateway/settings.h"
+
+// The host's links and addresses, and the two TUN devices among them.
+
+namespace zanmere::gateway {
+
+/// Names of the parts of the configuration that had to be changed.
+using Changes = std::set<std::string>;
+
+struct Link {
+  int index = 0;
+  bool is_up = false;
+  bool has_carrier = false;
+  /// Whether it is `lo` or a dummy link, which only holds addresses.
+  bool is_loopback = false;
+  /// Whether it is a port of a bridge, bond or VRF, which receives its packets.
+  bool has_master = false;
+  std::uint32_t mtu = 0;
+  std::string alias;
+  /// Absent unless it is a multi-queue TUN device with an owner.
+  std::optional<std::uint32_t> tun_owner;
+  std::uint32_t attached_queue_count = 0;
+};
+
+/// By name.
+using Links = std::map<std::string, Link>;
+
+[[nodiscard]] Links list_links(NetlinkSocket& socket);
+
+/// The host's global addresses, by how their packets are treated.
+struct HostAddresses {
+  /// Those on no upstream link, about which the router is asked.
+  std::set<Address> interior;
+  /// Those of upstream links and the unprotected ones. Their traffic bypasses the router.
+  std::set<Address> native;
+  /// All others. Their upstream traffic passes the router.
+  std::set<Address> validated;
+  /// The validated addresses of inside and loopback links. An unlisted link cannot reach them.
+  std::set<Address> guarded;
+  /// A guarded address from which the host answers packets that the router has delivered.
+  std::map<Family, Address> answer_sources;
+  /// What the inside device has now.
+  std::set<Address> copies;
+};
+
+[[nodiscard]] HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
+                                               const Settings& settings);
+
+/// Gives the inside device exactly the answer sources. The kernel takes the source address of an
+/// ICMP error from there.
+void copy_answer_sources(NetlinkSocket& socket, const Links& links, const HostAddresses& addresses,
+                         Changes& changes);
+
+/// Makes both TUN devices exist for `user_id`, with `mtu`, and be up. Updates `links`.
+void configure_devices(NetlinkSocket& socket, Links& links, std::uint32_t user_id,
+                       std::uint32_t mtu, Changes& changes);
+void delete_devices(NetlinkSocket& socket);
+
+}  // namespace zanmere::gateway

@@ -1,0 +1,66 @@
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <boost/algorithm/string/split.hpp>
+
+#include "gateway/commands.h"
+#include "gateway/watcher.h"
+
+namespace {
+
+constexpr int kUsageErrorStatus = 2;
+
+constexpr const char* kDescription =
+    R"(Routes everything that this host forwards through a member router, by way of the TUN devices
+zm-inside and zm-upstream. No other packet is forwarded. A watcher process stays behind and
+repairs the configuration. Run it as root. Running it again adds to the links.
+)";
+
+std::vector<std::string> split_links(const std::string& list) {
+  std::vector<std::string> links;
+  return boost::split(links, list, [](char character) { return character == ','; });
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  using namespace zanmere::gateway;
+  CLI::App app(kDescription, "zanmere-gateway");
+  std::string inside_links;
+  std::string upstream_links;
+  std::optional<std::string> user;
+  std::string removed_link;
+  auto* add = app.add_option("INSIDE_LINKS", inside_links,
+                             "Links to the member's network, separated by commas");
+  add->needs(app.add_option("UPSTREAM_LINKS", upstream_links,
+                            "Links to other networks, separated by commas"));
+  app.add_option("USER", user, "The router's user (default: unchanged, at first zanmere)");
+  auto* remove = app.add_option("--remove", removed_link, "Stop forwarding the packets of a link");
+  auto* status =
+      app.add_flag("--status")->description("Show the links; fail unless traffic can pass");
+  auto* undo = app.add_flag("--undo")->description("Restore the host's previous configuration");
+  auto* watch = app.add_flag("--watch")->description(
+      "Block forwarding and run the watcher in the foreground");
+
+  try {
+    app.parse(argc, argv);
+    if (add->count() + remove->count() + status->count() + undo->count() + watch->count() != 1) {
+      throw CLI::ValidationError("expected either the links or one option");
+    }
+    if (geteuid() != 0) throw std::runtime_error("this command needs root");
+    // The router's user must be able to enter the runtime directory.
+    umask(S_IWGRP | S_IWOTH);
+    if (*add) add_links(split_links(inside_links), split_links(upstream_links), user);
+    if (*remove) remove_link(removed_link);
+    if (*undo) undo_set_up();
+    if (*watch) run_watcher();
+    return !*status || print_status() ? EXIT_SUCCESS : EXIT_FAILURE;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageErrorStatus;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "zanmere-gateway: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+}

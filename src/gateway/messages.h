@@ -1,0 +1,45 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <set>
+#include <string>
+
+#include "net/address.h"
+
+// What a router and the watcher of its host tell each other, and its JSON form.
+
+namespace zanmere {
+
+inline void to_json(nlohmann::json& json, const Address& address) { json = to_string(address); }
+inline void from_json(const nlohmann::json& json, Address& address) {
+  address = parse_address(json.get<std::string>());
+}
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)
+
+}  // namespace zanmere
+
+namespace zanmere::gateway {
+
+struct RouterReport {
+  std::uint32_t user_id = 0;
+  /// Where the router receives from other nodes. Empty until a router has reported.
+  std::set<Endpoint> udp_endpoints;
+  /// Those of `HostStatus::addresses` whose packets need no validation.
+  std::set<Address> unprotected_addresses;
+
+  bool operator==(const RouterReport&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RouterReport, user_id, udp_endpoints, unprotected_addresses)
+
+constexpr const char* kNoWatcherFault =
+    "the watcher of the gateway does not answer; run zanmere-gateway again";
+
+struct HostStatus {
+  /// Why the host cannot carry traffic; empty if it can.
+  std::string fault;
+  /// The host's addresses, except those of its upstream links.
+  std::set<Address> addresses;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostStatus, fault, addresses)
+
+}  // namespace zanmere::gateway

@@ -1,0 +1,168 @@
+#include "gateway/routing.h"
+
+#include <fmt/core.h>
+#include <linux/fib_rules.h>
+#include <linux/rtnetlink.h>
+
+#include "gateway/constants.h"
+
+namespace zanmere::gateway {
+namespace {
+
+constexpr std::uint32_t kDefaultRulePriority = 7301;
+constexpr std::uint32_t kMainRulePriority = 32766;
+/// systemd-networkd deletes the rules and routes of every other protocol when it starts.
+constexpr std::uint8_t kProtocol = RTPROT_KERNEL;
+
+struct Rule {
+  std::uint32_t priority = 0;
+  std::uint32_t table = 0;
+  std::string input_link;
+  std::string output_link;
+  /// Bits that the packet mark must have.
+  std::uint32_t mark = 0;
+  std::uint8_t action = FR_ACT_TO_TBL;
+  std::uint8_t protocol = kProtocol;
+
+  [[nodiscard]] bool is_own() const { return table == kInsideTable || table == kUpstreamTable; }
+  /// Returns whether a packet that matches it could be forwarded without reaching later rules.
+  /// The rule of the VRFs has no table, and matches no listed link.
+  [[nodiscard]] bool can_bypass_devices() const {
+    return action == FR_ACT_GOTO || (action == FR_ACT_TO_TBL && !is_own() &&
+                                     table != RT_TABLE_LOCAL && table != RT_TABLE_UNSPEC);
+  }
+  auto operator<=>(const Rule&) const = default;
+};
+
+Rule parse_rule(const NetlinkMessage& entry) {
+  const auto [header, attributes] = entry.parse_payload<fib_rule_hdr>();
+  return {.priority = attributes.get_value(FRA_PRIORITY),
+          .table = attributes.get_value(FRA_TABLE),
+          .input_link = attributes.get_string(FRA_IIFNAME),
+          .output_link = attributes.get_string(FRA_OIFNAME),
+          .mark = attributes.get_value(FRA_FWMARK),
+          .action = header.action,
+          .protocol = attributes.get_value<std::uint8_t>(FRA_PROTOCOL)};
+}
+
+/// Returns the rules in the order in which the kernel tries them.
+std::vector<NetlinkMessage> list_rules(NetlinkSocket& socket, Family family) {
+  return socket.send_request({RTM_GETRULE, fib_rule_hdr{.family = to_socket_family(family)}},
+                             NLM_F_DUMP, "cannot list the routing rules");
+}
+
+void add_rule(NetlinkSocket& socket, Family family, const Rule& rule) {
+  NetlinkMessage request(RTM_NEWRULE,
+                         fib_rule_hdr{.family = to_socket_family(family), .action = rule.action});
+  request.add_value(FRA_PRIORITY, rule.priority);
+  request.add_value(FRA_TABLE, rule.table);
+  request.add_value(FRA_PROTOCOL, rule.protocol);
+  request.add_value(FRA_FWMARK, rule.mark);
+  request.add_value(FRA_FWMASK, rule.mark);
+  if (!rule.input_link.empty()) request.add_string(FRA_IIFNAME, rule.input_link);
+  if (!rule.output_link.empty()) request.add_string(FRA_OIFNAME, rule.output_link);
+  socket.send_request(request, NLM_F_CREATE, "cannot add a routing rule");
+}
+
+/// Returns a priority after local delivery and, if possible, before the host's other tables. Those
+/// then apply to a packet when it returns from the router.
+std::uint32_t choose_priority(const std::vector<NetlinkMessage>& entries) {
+  std::uint32_t priority = kDefaultRulePriority;
+  std::optional<std::uint32_t> local_priority;
+  for (const NetlinkMessage& entry : entries) {
+    const Rule rule = parse_rule(entry);
+    if (rule.table == RT_TABLE_LOCAL && !local_priority) local_priority = rule.priority;
+    if (rule.can_bypass_devices()) priority = std::min(priority, std::max(rule.priority, 1U) - 1);
+  }
+  return std::max(priority, local_priority.value_or(0));
+}
+
+/// Adds before it deletes, so that moving the rules loses no packet.
+void set_rules(NetlinkSocket& socket, Family family, const std::vector<NetlinkMessage>& entries,
+               std::set<Rule> expected, Changes& changes) {
+  std::vector<NetlinkMessage> obsolete_entries;
+  for (const NetlinkMessage& entry : entries) {
+    const Rule rule = parse_rule(entry);
+    if (rule.is_own() && expected.erase(rule) == 0) obsolete_entries.push_back(entry);
+  }
+  for (const Rule& rule : expected) add_rule(socket, family, rule);
+  for (const NetlinkMessage& entry : obsolete_entries) {
+    socket.delete_entry(entry, RTM_DELRULE, "cannot delete a routing rule");
+  }
+  if (!expected.empty() || !obsolete_entries.empty()) changes.insert("routing rules");
+}
+
+/// Leaves only a default route through the device with `device_index`, or nothing if that is 0.
+void set_table(NetlinkSocket& socket, Family family, std::uint32_t table,
+               std::uint32_t device_index, Changes& changes) {
+  const std::string name = fmt::format("routing table {}", table);
+  NetlinkMessage query(RTM_GETROUTE, rtmsg{.rtm_family = to_socket_family(family)});
+  query.add_value(RTA_TABLE, table);
+  bool is_complete = device_index == 0;
+  for (const auto& entry : socket.send_request(query, NLM_F_DUMP, "cannot list " + name)) {
+    const auto [header, attributes] = entry.parse_payload<rtmsg>();
+    if (!is_complete && header.rtm_dst_len == 0 && header.rtm_src_len == 0 &&
+        header.rtm_type == RTN_UNICAST && header.rtm_protocol == kProtocol &&
+        attributes.get_value(RTA_OIF) == device_index) {
+      is_complete = true;
+      continue;
+    }
+    socket.delete_entry(entry, RTM_DELROUTE, "cannot delete a route of " + name);
+    changes.insert(name);
+  }
+  if (is_complete) return;
+  NetlinkMessage request(RTM_NEWROUTE, rtmsg{.rtm_family = to_socket_family(family),
+                                             .rtm_protocol = kProtocol,
+                                             .rtm_type = RTN_UNICAST});
+  request.add_value(RTA_TABLE, table);
+  request.add_value(RTA_OIF, device_index);
+  socket.send_request(request, NLM_F_CREATE | NLM_F_REPLACE, "cannot add the route of " + name);
+  changes.insert(name);
+}
+
+}  // namespace
+
+std::string configure_routing(NetlinkSocket& socket, Family family, const Settings& settings,
+                              const Links& links, Changes& changes) {
+  set_table(socket, family, kInsideTable, links.at(kInsideDevice).index, changes);
+  set_table(socket, family, kUpstreamTable, links.at(kUpstreamDevice).index, changes);
+
+  const std::vector<NetlinkMessage> entries = list_rules(socket, family);
+  const std::uint32_t priority = choose_priority(entries);
+  // The first two rules serve the host's own traffic, which the firewall selects.
+  std::set<Rule> rules{
+      {.priority = priority, .table = kInsideTable, .input_link = "lo", .mark = kRedirectMark},
+      {.priority = priority, .table = kUpstreamTable, .output_link = kUpstreamDevice}};
+  for (const auto& link : settings.inside_links) rules.insert(Rule{priority, kInsideTable, link});
+  for (const auto& link : settings.upstream_links)
+    rules.insert(Rule{priority, kUpstreamTable, link});
+
+  std::string fault;
+  bool has_local_rule = false;
+  bool has_forwarding_rule = false;
+  for (const NetlinkMessage& entry : entries) {
+    const Rule rule = parse_rule(entry);
+    has_local_rule |= rule.table == RT_TABLE_LOCAL;
+    has_forwarding_rule |= rule.can_bypass_devices() && rule.table != RT_TABLE_DEFAULT;
+    if (rule.can_bypass_devices() && rule.priority <= priority) {
+      fault = fmt::format(
+          "the routing rule with priority {} precedes the gateway's; give it a priority above {}",
+          rule.priority, priority);
+    }
+  }
+  // `ip rule flush` also deletes the kernel's own rules, without which the host routes nothing.
+  if (!has_local_rule) rules.insert(Rule{0, RT_TABLE_LOCAL});
+  if (!has_forwarding_rule) rules.insert(Rule{kMainRulePriority, RT_TABLE_MAIN});
+  set_rules(socket, family, entries, std::move(rules), changes);
+  return fault;
+}
+
+void remove_routing(NetlinkSocket& socket, Family family) {
+  Changes changes;
+  set_rules(socket, family, list_rules(socket, family), {}, changes);
+  for (const std::uint32_t table : {kInsideTable, kUpstreamTable}) {
+    set_table(socket, family, table, /*device_index=*/0, changes);
+  }
+}
+
+}  // namespace zanmere::gateway

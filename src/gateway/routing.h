@@ -1,0 +1,17 @@
+#pragma once
+
+#include "gateway/links.h"
+
+// The routing rules and tables that lead packets into the TUN devices.
+
+namespace zanmere::gateway {
+
+/// Makes the two tables of `family`, and the rules that select them, exactly what `settings` need.
+/// Requires both devices in `links`. Returns a fault that it cannot repair, or an empty string.
+[[nodiscard]] std::string configure_routing(NetlinkSocket& socket, Family family,
+                                            const Settings& settings, const Links& links,
+                                            Changes& changes);
+
+void remove_routing(NetlinkSocket& socket, Family family);
+
+}  // namespace zanmere::gateway

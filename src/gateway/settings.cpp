@@ -1,0 +1,53 @@
+#include "gateway/settings.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+namespace zanmere::gateway {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, inside_links, upstream_links, user_id, router,
+                                   original_sysctls)
+
+constexpr const char* kSettingsFile = "settings.json";
+
+Path get_runtime_directory() {
+  const FileDescriptor probe(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  // Unlike the inode number of a namespace, its cookie is never reused.
+  std::uint64_t cookie = 0;
+  socklen_t size = sizeof cookie;
+  check_system_call(getsockopt(probe.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size),
+                    "cannot identify the network namespace");
+  return Path("/run/zanmere-gateway") / std::to_string(cookie);
+}
+
+SettingsStore::SettingsStore() : directory_(get_runtime_directory()) {
+  create_directories(directory_);
+  const Path path = directory_ / "settings.lock";
+  lock_file_ = FileDescriptor(check_system_call(
+      open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR), path.c_str()));
+}
+
+void SettingsStore::lock() { check_system_call(flock(lock_file_.get(), LOCK_EX), "flock"); }
+
+void SettingsStore::unlock() { flock(lock_file_.get(), LOCK_UN); }
+
+Settings SettingsStore::load_settings() const {
+  if (!exists(directory_ / kSettingsFile)) return {};
+  return nlohmann::json::parse(read_file(directory_ / kSettingsFile));
+}
+
+void SettingsStore::save_settings(const Settings& settings) {
+  write_file(directory_ / kSettingsFile, nlohmann::json(settings).dump(2), Durability::kBuffered);
+}
+
+void SettingsStore::remove_directory() { remove_all(directory_); }
+
+bool SettingsStore::is_removed() const {
+  struct stat status {};
+  check_system_call(fstat(lock_file_.get(), &status), "fstat");
+  return status.st_nlink == 0;
+}
+
+}  // namespace zanmere::gateway

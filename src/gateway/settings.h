@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "gateway/messages.h"
+#include "platform/file_descriptor.h"
+#include "platform/files.h"
+
+namespace zanmere::gateway {
+
+/// Paths below /proc/sys/net with their values.
+using SysctlValues = std::map<std::string, int>;
+
+/// Everything from which the kernel's configuration is derived, and what undoing it restores.
+struct Settings {
+  std::set<std::string> inside_links;
+  std::set<std::string> upstream_links;
+  /// The owner of the TUN devices.
+  std::uint32_t user_id = 0;
+  /// The last report, which stays in force while no router runs.
+  RouterReport router;
+  SysctlValues original_sysctls;
+
+  bool operator==(const Settings&) const = default;
+};
+
+/// Returns the directory in /run that belongs to the calling thread's network namespace. Like the
+/// kernel's configuration, it lasts until the next boot.
+[[nodiscard]] Path get_runtime_directory();
+
+/// The settings in the runtime directory. A process holds the lock from loading them until it has
+/// finished changing the kernel.
+class SettingsStore {
+ public:
+  /// Creates the directory if it is absent.
+  SettingsStore();
+
+  void lock();
+  void unlock();
+
+  /// Returns the defaults if nothing has been saved.
+  [[nodiscard]] Settings load_settings() const;
+  void save_settings(const Settings& settings);
+
+  void remove_directory();
+  /// Returns whether any process has called `remove_directory` since this object was created.
+  [[nodiscard]] bool is_removed() const;
+
+ private:
+  Path directory_;
+  FileDescriptor lock_file_;
+};
+
+}  // namespace zanmere::gateway

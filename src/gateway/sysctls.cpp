@@ -1,0 +1,182 @@
+#include "gateway/sysctls.h"
+
+#include <fmt/core.h>
+#include <linux/if_link.h>
+
+#include <fstream>
+
+#include "gateway/constants.h"
+
+namespace zanmere::gateway {
+namespace {
+
+constexpr const char* kIpv4Forwarding = "ipv4/ip_forward";
+constexpr const char* kIpv6Forwarding = "ipv6/conf/all/forwarding";
+
+Path get_path(const std::string& name) { return Path("/proc/sys/net") / name; }
+
+std::string make_name(int version, const std::string& link, std::string_view key) {
+  return fmt::format("ipv{}/conf/{}/{}", version, link, key);
+}
+
+/// A sysctl is absent if its link or its IP version is.
+std::optional<int> read_sysctl(const std::string& name) {
+  int value = 0;
+  if (std::ifstream(get_path(name)) >> value) return value;
+  return std::nullopt;
+}
+
+/// Does nothing if the sysctl is absent or has `value`, because some writes have side effects.
+void write_sysctl(const std::string& name, int value) {
+  if (read_sysctl(name).value_or(value) == value) return;
+  if (!(std::ofstream(get_path(name)) << value << std::flush)) {
+    throw std::system_error(errno, std::generic_category(),
+                            "cannot write " + get_path(name).string());
+  }
+}
+
+class SysctlEditor {
+ public:
+  SysctlEditor(const Links& links, Settings& settings, SettingsStore& store, Changes& changes)
+      : settings_(settings), store_(store), changes_(changes) {
+    for (const auto& [name, link] : links) {
+      if (name != kInsideDevice && name != kUpstreamDevice) host_links_.push_back(name);
+    }
+  }
+
+  /// The kernel filters by the higher of a link's value and that of "all". The devices need 0,
+  /// since the host's own packets pass them, so the value of "all" moves to the other links.
+  void distribute_reverse_path_filter() {
+    const std::string common_name = make_name(4, "all", "rp_filter");
+    const int common_value = read_sysctl(common_name).value_or(0);
+    if (common_value == 0) return;
+    for (const std::string& link : host_links_) {
+      const std::string name = make_name(4, link, "rp_filter");
+      if (read_sysctl(name) < common_value) set_value(name, common_value);
+    }
+    set_value(common_name, 0);
+  }
+
+  /// With forwarding on, a link accepts router advertisements, and keeps the routes from them, only
+  /// if accept_ra is 2. A host that was already forwarding ignored them, and still does.
+  void keep_router_advertisements() {
+    if (find_original_value(kIpv6Forwarding) != 0 && read_sysctl(kIpv6Forwarding) != 0) return;
+    for (const std::string& link : host_links_) {
+      const std::string name = make_name(6, link, "accept_ra");
+      if (settings_.inside_links.contains(link)) {
+        if (find_original_value(name) && read_sysctl(name) == 2) set_value(name, 1);
+      } else if (link != "default" && read_sysctl(name) == 1) {
+        set_value(name, 2);
+      }
+    }
+  }
+
+  /// Exempts the devices, and no listed link, from the policy that blocks forwarding.
+  void configure_policy_exemptions() {
+    for (const int version : {4, 6}) {
+      set_value(make_name(version, "all", "disable_policy"), 0);
+      for (const std::string& link : list_transit_links()) {
+        set_value(make_name(version, link, "disable_policy"),
+                  link == kInsideDevice || link == kUpstreamDevice);
+      }
+    }
+  }
+
+  void configure_devices() {
+    for (const char* device : {kInsideDevice, kUpstreamDevice}) {
+      set_value(make_name(4, device, "rp_filter"), 0);
+      set_value(make_name(4, device, "accept_local"), 1);
+      set_value(make_name(6, device, "disable_ipv6"), 0);
+    }
+    // The host's answers to a packet, such as Time Exceeded, inherit its `kRedirectMark`.
+    set_value("ipv4/fwmark_reflect", 1);
+    set_value("ipv6/fwmark_reflect", 1);
+  }
+
+  void enable_forwarding() {
+    for (const auto& [version, name] : {std::pair(4, kIpv4Forwarding), {6, kIpv6Forwarding}}) {
+      if (read_sysctl(name) != 0) continue;
+      // The kernel overwrites these whenever the global value changes.
+      if (version == 4) save_original_value(make_name(4, "all", "accept_redirects"));
+      for (const std::string& link : host_links_) {
+        const std::string link_name = make_name(version, link, "forwarding");
+        if (read_sysctl(link_name) == 1) save_original_value(link_name);
+      }
+      set_value(name, 1);
+    }
+    for (const std::string& link : list_transit_links()) {
+      set_value(make_name(4, link, "forwarding"), 1);
+    }
+  }
+
+ private:
+  [[nodiscard]] std::set<std::string> list_transit_links() const {
+    std::set<std::string> links{kInsideDevice, kUpstreamDevice};
+    links.insert(settings_.inside_links.begin(), settings_.inside_links.end());
+    links.insert(settings_.upstream_links.begin(), settings_.upstream_links.end());
+    return links;
+  }
+
+  [[nodiscard]] std::optional<int> find_original_value(const std::string& name) const {
+    if (!settings_.original_sysctls.contains(name)) return std::nullopt;
+    return settings_.original_sysctls.at(name);
+  }
+
+  void save_original_value(const std::string& name) {
+    const std::optional<int> value = read_sysctl(name);
+    if (value && settings_.original_sysctls.emplace(name, *value).second) {
+      store_.save_settings(settings_);
+    }
+  }
+
+  void set_value(const std::string& name, int value) {
+    if (read_sysctl(name).value_or(value) == value) return;
+    save_original_value(name);
+    write_sysctl(name, value);
+    changes_.insert("sysctl net/" + name);
+  }
+
+  Settings& settings_;
+  SettingsStore& store_;
+  Changes& changes_;
+  /// All links but the devices. "default" stands for those that appear later.
+  std::vector<std::string> host_links_{"default"};
+};
+
+}  // namespace
+
+std::vector<Family> list_kernel_families() {
+  if (!read_sysctl(kIpv6Forwarding)) return {Family::kIpv4};
+  return {Family::kIpv4, Family::kIpv6};
+}
+
+std::string read_ephemeral_ports() {
+  int first_port = 0;
+  int last_port = 0;
+  std::ifstream(get_path("ipv4/ip_local_port_range")) >> first_port >> last_port;
+  return fmt::format("{}-{}", first_port, last_port);
+}
+
+void disable_link_local_address(const std::string& device) {
+  write_sysctl(make_name(6, device, "addr_gen_mode"), IN6_ADDR_GEN_MODE_NONE);
+}
+
+void configure_sysctls(const Links& links, Settings& settings, SettingsStore& store,
+                       Changes& changes) {
+  SysctlEditor editor(links, settings, store, changes);
+  editor.distribute_reverse_path_filter();
+  editor.keep_router_advertisements();
+  editor.configure_policy_exemptions();
+  editor.configure_devices();
+  editor.enable_forwarding();
+}
+
+void restore_sysctls(const SysctlValues& original_values) {
+  // The global forwarding values come first, since writing them overwrites others.
+  for (const auto& [name, value] : original_values) {
+    if (name == kIpv4Forwarding || name == kIpv6Forwarding) write_sysctl(name, value);
+  }
+  for (const auto& [name, value] : original_values) write_sysctl(name, value);
+}
+
+}  // namespace zanmere::gateway

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "gateway/links.h"
+
+namespace zanmere::gateway {
+
+/// Returns IPv4, and IPv6 unless the kernel was booted without it.
+[[nodiscard]] std::vector<Family> list_kernel_families();
+
+/// Returns the range of ephemeral ports as "FIRST-LAST".
+[[nodiscard]] std::string read_ephemeral_ports();
+
+/// Keeps the kernel from sending router solicitations into `device` when it comes up.
+void disable_link_local_address(const std::string& device);
+
+/// Sets the sysctls of a gateway, forwarding last. Before it first changes one, it adds the old
+/// value to `settings` and saves them in `store`.
+void configure_sysctls(const Links& links, Settings& settings, SettingsStore& store,
+                       Changes& changes);
+
+void restore_sysctls(const SysctlValues& original_values);
+
+}  // namespace zanmere::gateway
