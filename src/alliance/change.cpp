@@ -24,17 +24,31 @@ std::string describe_prefixes(const std::vector<Prefix>& prefixes) {
   return summarize_list(prefixes, "", [](const Prefix& prefix) { return " " + to_string(prefix); });
 }
 
+std::string describe_options(const AdditionOptions& options) {
+  return options.is_trial ? " --trial" : "";
+}
+
 struct Describer {
   std::string operator()(const AddParticipant& change) const {
-    return "member add " + change.name + describe_prefixes(change.prefixes);
+    return "member add " + change.name + describe_prefixes(change.prefixes) +
+           describe_options(change.options);
   }
   std::string operator()(const RemoveParticipant& change) const {
-    return "member remove " + change.name;
+    return (change.has_left ? "member leave " : "member remove ") + change.name;
   }
   std::string operator()(const UpdatePrefixes& change) const {
-    constexpr std::array kVerbs{"add", "remove", "exclude", "include"};
+    constexpr std::array kVerbs{
+        "add",     "remove", "exclude", "include", "share", "unshare", "transfer --prepare",
+        "transfer"};
     return fmt::format("prefix {} {}{}", kVerbs.at(static_cast<std::size_t>(change.action)),
-                       change.participant, describe_prefixes(change.prefixes));
+                       change.participant, describe_prefixes(change.prefixes)) +
+           describe_options(change.options);
+  }
+  std::string operator()(const SetStage& change) const {
+    constexpr std::array kVerbs{"stop tagging", "prefix relax", "prefix enforce"};
+    return kVerbs.at(static_cast<std::size_t>(change.stage)) +
+           (change.participant ? " " + *change.participant : "") +
+           describe_prefixes(change.prefixes);
   }
   std::string operator()(const ReleasePrefix& change) const {
     return "prefix release " + to_string(change.prefix);
@@ -77,6 +91,11 @@ struct Describer {
 };
 
 }  // namespace
+
+std::array<Change, 2> list_departure_steps(const std::string& member) {
+  return {SetStage{member, {}, Stage::kAnnounced},
+          RemoveParticipant{.name = member, .has_left = true}};
+}
 
 std::string describe_changes(const std::vector<Change>& changes) {
   return summarize_list(changes, "; ",

@@ -38,10 +38,15 @@ struct RemoveParticipant {
 };
 
 enum class PrefixAction : std::uint8_t {
-  kAdd,      ///< Registers prefixes. One that the participant already has is skipped.
-  kRemove,   ///< Withdraws registered prefixes.
-  kExclude,  ///< Leaves more-specific prefixes to non-members, throughout the federation.
-  kInclude,  ///< Ends exclusions.
+  kAdd,              ///< Registers prefixes. One that the participant already has is skipped.
+  kRemove,           ///< Withdraws registered prefixes.
+  kExclude,          ///< Leaves more-specific prefixes to non-members, throughout the federation.
+  kInclude,          ///< Ends exclusions.
+  kShare,            ///< Lets the participant also send from addresses that another owns.
+  kUnshare,          ///< Ends that.
+  kPrepareTransfer,  ///< Lets it send and receive together with the owner, until `kRemove` or
+                     ///< `kTransfer`.
+  kTransfer,         ///< The same for a child alliance. A member then becomes the owner.
 };
 
 struct UpdatePrefixes {
@@ -107,7 +112,10 @@ struct AttachParent {
 };
 
 /// Makes the alliance a root again, after its parent has removed it.
-struct DetachParent {};
+struct DetachParent {
+  /// Also if the parent cannot be asked.
+  bool is_forced = false;
+};
 
 /// Sets a child alliance's replica keys when the child cannot report them, as after its recovery.
 struct UpdateChild {
@@ -115,10 +123,19 @@ struct UpdateChild {
   std::array<PublicKey, kReplicaCount> replica_keys{};
 };
 
-using Change =
-    std::variant<AddParticipant, RemoveParticipant, UpdatePrefixes, ReleasePrefix, RotateSeed,
-                 AddRouter, RevokeRouter, UpdateRouter, DeclareWitness, AddAdministrator,
-                 RevokeAdministrator, ReplaceReplica, AttachParent, DetachParent, UpdateChild>;
+/// Moves addresses to `stage` in the whole federation. `kTrial` leaves announced ones announced.
+struct SetStage {
+  /// Absent for the addresses of any participant, and withdrawn ones.
+  std::optional<std::string> participant;
+  /// Empty for all addresses of `participant`.
+  std::vector<Prefix> prefixes;
+  Stage stage = Stage::kEnforced;
+};
+
+using Change = std::variant<AddParticipant, RemoveParticipant, UpdatePrefixes, ReleasePrefix,
+                            RotateSeed, AddRouter, RevokeRouter, UpdateRouter, DeclareWitness,
+                            AddAdministrator, RevokeAdministrator, ReplaceReplica, AttachParent,
+                            DetachParent, UpdateChild, SetStage>;
 
 /// Changes that are saved together in one revision, or refused together.
 struct ChangeRequest {
@@ -126,6 +143,10 @@ struct ChangeRequest {
   std::string idempotency_key;
   std::vector<Change> changes;
 };
+
+/// Returns the changes by which `member` leaves without loss. Each must be complete before the
+/// next.
+[[nodiscard]] std::array<Change, 2> list_departure_steps(const std::string& member);
 
 /// Returns one line of bounded length for the audit log, such as "member remove as64500".
 [[nodiscard]] std::string describe_changes(const std::vector<Change>& changes);

@@ -18,6 +18,9 @@ constexpr std::chrono::seconds kLeaseRenewalInterval{3};
 constexpr std::chrono::seconds kBorderRenewalInterval{1};
 constexpr std::chrono::seconds kBorderRenewalTimeout{3};
 
+/// After this time, every peer's clock has passed a started router's restart timestamp.
+constexpr Duration kRouterStartDelay = 2 * kTimestampTolerance;
+
 /// A router's position in an alliance. A member router has an alliance on its upper side only.
 /// A border is the edge of the alliance on its lower side.
 enum class Side : std::uint8_t { kLower, kUpper };

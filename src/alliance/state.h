@@ -25,6 +25,10 @@ constexpr std::uint8_t kSeedSelectorCount = 16;
 /// registry accepts from all its children.
 constexpr std::size_t kMaxReportedExclusionCount = 65'536;
 constexpr std::size_t kMaxAcceptedExclusionCount = 4 * kMaxReportedExclusionCount;
+/// Limit on the ranges of one change of stage, on all shared ranges, and on incoming prefixes.
+constexpr std::size_t kMaxRequestedRangeCount = 65'536;
+/// The current `AllianceState::rule_version`. Version 1 has no transitions and no stages.
+constexpr std::uint8_t kRuleVersion = 2;
 /// Name of the edge participant. It is not a valid user-supplied name.
 constexpr std::string_view kEdgeName = "@edge";
 
@@ -214,6 +218,10 @@ struct Delegation {
   bool operator==(const Delegation&) const = default;
 };
 
+constexpr std::array kDelegatedSets{&Delegation::ranges,        &Delegation::assignable,
+                                    &Delegation::sendable,      &Delegation::receivable,
+                                    &Delegation::edge_sendable, &Delegation::unsettled};
+
 /// Addresses that get no owner until `revision` is settled here and below `previous_owner`.
 struct Quarantine {
   Revision revision = 0;
@@ -264,6 +272,15 @@ enum class TransitionEnd : std::uint8_t {
   kAcknowledgement,  ///< The parent has applied `action`.
 };
 
+/// Transitions with equal keys wait for the same timer.
+struct TransitionKey {
+  Version version;
+  TransitionEnd end = TransitionEnd::kSettlement;
+  std::optional<ParticipantId> participant;
+
+  auto operator<=>(const TransitionKey&) const = default;
+};
+
 /// A change of some addresses that is not yet in force everywhere.
 struct Transition {
   Version version;
@@ -275,6 +292,23 @@ struct Transition {
   AddressAction action = AddressAction::kNone;
 
   bool operator==(const Transition&) const = default;
+
+  [[nodiscard]] TransitionKey get_key() const { return {version, end, participant}; }
+  /// Returns whether it ends only on an observation of the leader.
+  [[nodiscard]] bool has_timer() const {
+    return end == TransitionEnd::kDrain || end == TransitionEnd::kRouterStart;
+  }
+};
+
+/// The addresses for which the request that made `revision` is not yet in force.
+struct UnfinishedRequest {
+  Revision revision = 0;
+  /// They have been unsettled ever since.
+  RangeSet unsettled;
+  /// The request is meant to protect them.
+  RangeSet unprotected;
+
+  bool operator==(const UnfinishedRequest&) const = default;
 };
 
 enum class WitnessKind : std::uint8_t {
@@ -341,9 +375,12 @@ struct AllianceState {
   /// At the root: the stages towards which `stages` moves, one settled step at a time.
   StageMap target_stages;
   std::vector<Transition> transitions;
-  /// The part of `orphaned` that was excluded when it was withdrawn. Absent until the first
-  /// revision derives it, as `orphaned - protected_ranges`.
-  std::optional<RangeSet> orphaned_exclusions;
+  std::vector<UnfinishedRequest> unfinished_requests;
+  /// The part of `orphaned` that was excluded when it was withdrawn.
+  RangeSet orphaned_exclusions;
+  /// The rules by which the next revision is derived. Replicas replay log entries from different
+  /// snapshots, so each entry must give the result that it gave when it was written.
+  std::uint8_t rule_version = 1;
   WitnessSelection witness_selection;
 
   bool operator==(const AllianceState&) const = default;
@@ -367,10 +404,9 @@ struct AllianceState {
 /// Calls `visit` with each `RangeSet` and each `PrefixList` of `state`.
 void visit_address_lists(auto& state, const auto& visit) {
   const auto visit_each = [&](auto&... lists) { (visit(lists), ...); };
-  visit_each(state.protected_ranges, state.orphaned);
+  visit_each(state.protected_ranges, state.orphaned, state.orphaned_exclusions);
   if (auto& delegation = state.delegation) {
-    visit_each(delegation->ranges, delegation->assignable, delegation->sendable,
-               delegation->receivable, delegation->edge_sendable, delegation->unsettled);
+    for (const auto set : kDelegatedSets) visit(*delegation.*set);
   }
   for (auto& quarantine : state.quarantines) visit(quarantine.ranges);
   for (auto& participant : state.participants) {
@@ -382,7 +418,8 @@ void visit_address_lists(auto& state, const auto& visit) {
   visit_each(state.stages.unenforced, state.stages.untagged, state.target_stages.unenforced,
              state.target_stages.untagged);
   for (auto& transition : state.transitions) visit(transition.ranges);
-  if (state.orphaned_exclusions) visit(*state.orphaned_exclusions);
+  for (auto& request : state.unfinished_requests)
+    visit_each(request.unsettled, request.unprotected);
 }
 
 /// Throws `InputError` unless `name` matches `[A-Za-z0-9][A-Za-z0-9._-]*` and has at most 64 bytes.

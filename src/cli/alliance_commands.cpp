@@ -125,8 +125,9 @@ void add_alliance_commands(CLI::App& app, RegistryOptions& options) {
   define_init(alliance_group);
   const RegistryGroup alliances(alliance_group, options);
   define_attach(alliances);
-  alliances.add_change<DetachParent>("detach",
-                                     "Make the alliance a root after its parent has removed it");
+  auto [detach_command, detachment] = alliances.add_change<DetachParent>(
+      "detach", "Make the alliance a root after its parent has removed it");
+  detach_command.add_flag("--force", detachment.is_forced, "Also if the parent does not answer");
   define_export(alliances);
 
   const RegistryGroup administrators(add_group(app, "admin", "Add, revoke and list administrators"),

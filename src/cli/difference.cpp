@@ -9,6 +9,7 @@
 #include "alliance/access.h"
 #include "cli/output.h"
 #include "ledger/preview.h"
+#include "ledger/transitions.h"
 
 namespace zanmere {
 namespace {
@@ -26,16 +27,15 @@ Json format_difference(const Difference& difference) {
   return {{"members", std::move(members)}};
 }
 
-std::string find_wait_reason(const Ledger& ledger, Revision revision) {
+/// Removes from `unsettled` the addresses that `ledger` has settled.
+std::string find_wait_reason(const Ledger& ledger, Revision revision, RangeSet& unsettled) {
   if (ledger.confirmed_revision < revision) {
     return fmt::format("waiting for the witnesses to confirm revision {}", revision);
   }
-  for (const Quarantine& quarantine : ledger.state.quarantines) {
-    if (quarantine.revision > revision) continue;
-    return fmt::format("waiting for the addresses of revision {} to leave quarantine",
-                       quarantine.revision);
-  }
-  return {};
+  unsettled = unsettled & collect_unsettled_ranges(ledger.state);
+  if (unsettled.empty()) return {};
+  return fmt::format("waiting until the change of {} is in force everywhere",
+                     describe_ranges(unsettled));
 }
 
 void print_difference(const Difference& difference, bool use_json) {
@@ -94,7 +94,7 @@ Difference compare_members(const AllianceState& state, const std::vector<MemberR
   return difference;
 }
 
-std::vector<Change> make_changes(const Difference& difference) {
+std::vector<Change> make_changes(const Difference& difference, const AdditionOptions& options) {
   std::vector<Change> changes;
   for (const MemberDifference& member : difference) {
     if (member.action == MemberAction::kRemove) {
@@ -105,9 +105,10 @@ std::vector<Change> make_changes(const Difference& difference) {
   }
   for (const MemberDifference& member : difference) {
     if (member.action == MemberAction::kAdd) {
-      changes.emplace_back(AddParticipant{member.name, member.added});
+      changes.emplace_back(
+          AddParticipant{.name = member.name, .prefixes = member.added, .options = options});
     } else if (!member.added.empty()) {
-      changes.emplace_back(UpdatePrefixes{member.name, PrefixAction::kAdd, member.added});
+      changes.emplace_back(UpdatePrefixes{member.name, PrefixAction::kAdd, member.added, options});
     }
     if (!member.excluded.empty())
       changes.emplace_back(UpdatePrefixes{member.name, PrefixAction::kExclude, member.excluded});
@@ -116,9 +117,9 @@ std::vector<Change> make_changes(const Difference& difference) {
 }
 
 void preview_difference(const RegistrySession& session, const Difference& difference,
-                        const Ledger& ledger) {
+                        const AdditionOptions& options, const Ledger& ledger) {
   if (!difference.empty()) {
-    const ChangeRequest request{"dry-run", make_changes(difference)};
+    const ChangeRequest request{"dry-run", make_changes(difference, options)};
     authorize_request(ledger.state, session.get_signing_key().public_key, request);
     preview_changes(ledger, request.changes);
   }
@@ -126,13 +127,15 @@ void preview_difference(const RegistrySession& session, const Difference& differ
 }
 
 void apply_difference(const RegistrySession& session, const Difference& difference,
-                      const Ledger& ledger) {
-  std::vector<Change> changes = make_changes(difference);
+                      const AdditionOptions& options, const Ledger& ledger) {
+  std::vector<Change> changes = make_changes(difference, options);
   refuse_excess(ledger, changes);
   if (!session.uses_json()) print_difference(difference, false);
   if (!difference.empty()) return session.submit_changes(std::move(changes));
   const Revision revision = ledger.state.version.revision;
-  session.wait_for_ledger([&](const Ledger& ledger) { return find_wait_reason(ledger, revision); });
+  RangeSet unsettled = collect_unsettled_ranges(ledger.state);
+  session.wait_for_ledger(
+      [&](const Ledger& newest) { return find_wait_reason(newest, revision, unsettled); });
   if (session.uses_json()) print_json({{"status", "unchanged"}, {"revision", revision}});
 }
 

@@ -37,15 +37,16 @@ using Difference = std::vector<MemberDifference>;
                                          const std::vector<MemberRecord>& members);
 
 /// Puts withdrawals first, so that a prefix can move between participants in one request.
-[[nodiscard]] std::vector<Change> make_changes(const Difference& difference);
+[[nodiscard]] std::vector<Change> make_changes(const Difference& difference,
+                                               const AdditionOptions& options = {});
 
 /// Prints `difference`, or throws the `InputError` with which the registry would refuse it.
 void preview_difference(const RegistrySession& session, const Difference& difference,
-                        const Ledger& ledger);
+                        const AdditionOptions& options, const Ledger& ledger);
 
 /// Submits `difference`. An empty one may be the retry of a saved change, so the call then waits
-/// until `ledger`, from which it was computed, is confirmed and its quarantines have ended.
+/// until `ledger`, from which it was computed, is confirmed and its addresses are settled.
 void apply_difference(const RegistrySession& session, const Difference& difference,
-                      const Ledger& ledger);
+                      const AdditionOptions& options, const Ledger& ledger);
 
 }  // namespace zanmere

@@ -12,6 +12,7 @@
 #include "lab/creation.h"
 #include "lab/directory_lock.h"
 #include "lab/join.h"
+#include "lab/life_cycle.h"
 #include "lab/placement.h"
 #include "lab/processes.h"
 #include "lab/registries.h"
@@ -34,8 +35,10 @@ struct LabArguments {
   LabSettings settings;
   std::string name;
   std::string alliance;
+  std::string prefix;
   std::vector<std::string> prefixes;
   bool include_all_hosts = false;
+  bool is_trial = false;
   RegistryOptions options;
 
   [[nodiscard]] Duration get_timeout() const {
@@ -175,8 +178,9 @@ void run_join_command(const LabArguments& arguments) {
   const MemberRecord member{.alliance = parse_alliance_path(arguments.alliance),
                             .name = arguments.name,
                             .prefixes = {prefixes.begin(), prefixes.end()}};
-  fmt::print("Added {}\n", describe_member(join_member(arguments.directory, member, kProgram,
-                                                       arguments.get_timeout())));
+  fmt::print("Added {}\n",
+             describe_member(join_member(arguments.directory, member, arguments.is_trial, kProgram,
+                                         arguments.get_timeout())));
 }
 
 void define_join(CLI::App& group) {
@@ -189,6 +193,35 @@ void define_join(CLI::App& group) {
   add_list_option(command, "--prefix", arguments.prefixes,
                   "A prefix to delegate and register (default: free address space)")
       ->type_name("PREFIX");
+  command.add_flag("--trial", arguments.is_trial, "Put its new address space on trial");
+  add_timeout_option(command, arguments.options);
+}
+
+void define_member_step(CLI::App& group, const std::string& name, const std::string& description,
+                        decltype(&enforce_member) perform_step) {
+  auto [command, arguments] =
+      add_lab_command(group, name, description, [=](const LabArguments& values) {
+        const Lab lab = read_lab(values.directory);
+        perform_step(lab, Registries(lab, values.get_timeout()), values.name);
+        fmt::print("{} {}: complete\n", name, values.name);
+      });
+  command.add_option("MEMBER", arguments.name, "Name of the member")->required();
+  add_timeout_option(command, arguments.options);
+}
+
+void define_prefix_step(CLI::App& group, const std::string& name, const std::string& description,
+                        const std::string& member_option, decltype(&share_prefix) perform_step) {
+  auto [command, arguments] =
+      add_lab_command(group, name, description, [=](const LabArguments& values) {
+        const Lab lab = read_lab(values.directory);
+        const Prefix prefix = parse_prefix(values.prefix);
+        perform_step(lab, Registries(lab, values.get_timeout()), prefix, values.name);
+        fmt::print("{} {} {} {}: complete\n", name, to_string(prefix), member_option, values.name);
+      });
+  command.add_option("PREFIX", arguments.prefix, "IPv4 or IPv6 prefix")->required();
+  command.add_option(member_option, arguments.name, "Name of the member")
+      ->type_name("MEMBER")
+      ->required();
   add_timeout_option(command, arguments.options);
 }
 
@@ -244,6 +277,15 @@ void add_lab_commands(CLI::App& app) {
   define_status(group);
   define_start(group);
   define_join(group);
+  define_member_step(group, "enforce", "End a member's trial", enforce_member);
+  define_member_step(group, "leave", "Take a member out without loss; its router keeps running",
+                     release_member);
+  define_prefix_step(group, "share", "Let a member also send from another's prefix", "--with",
+                     share_prefix);
+  define_prefix_step(group, "unshare", "End a member's right to send from another's prefix",
+                     "--with", unshare_prefix);
+  define_prefix_step(group, "transfer", "Give a registered prefix to another member, without loss",
+                     "--to", transfer_prefix);
   define_attach(group);
   define_admin(group);
   add_load_command(group);

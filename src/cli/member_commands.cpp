@@ -1,6 +1,7 @@
 #include "base/error.h"
 #include "cli/command_line.h"
 #include "cli/difference.h"
+#include "cli/life_cycle_commands.h"
 #include "cli/member_reports.h"
 #include "cli/registry_group.h"
 #include "config/public_files.h"
@@ -14,15 +15,20 @@ struct AddArguments {
   std::vector<std::string> prefixes;
   std::vector<Path> router_files;
   Path child_file;
+  AdditionOptions options;
 };
 
 Change make_admission(const AddArguments& arguments) {
   validate_name(arguments.name);
   const auto prefixes = convert_arguments(arguments.prefixes, parse_prefix);
   const auto routers = convert_arguments(arguments.router_files, read_router_file);
-  if (arguments.child_file.empty()) return AddParticipant{arguments.name, prefixes, routers};
-  return make_child_admission(arguments.name, read_alliance_file(arguments.child_file), routers,
-                              prefixes);
+  AddParticipant admission =
+      arguments.child_file.empty()
+          ? AddParticipant{arguments.name, prefixes, routers}
+          : make_child_admission(arguments.name, read_alliance_file(arguments.child_file), routers,
+                                 prefixes);
+  admission.options = arguments.options;
+  return admission;
 }
 
 void define_add(const RegistryGroup& group) {
@@ -36,6 +42,7 @@ void define_add(const RegistryGroup& group) {
       ->type_name("FILE");
   command.add_option("--child", arguments.child_file, "Public file of the child alliance")
       ->type_name("FILE");
+  add_addition_options(command, arguments.options);
 }
 
 struct UpdateArguments {
@@ -82,6 +89,8 @@ struct ApplyArguments {
   std::string alliance;
   bool is_dry_run = false;
   bool allows_withdrawals = false;
+  /// The file states who owns a nested prefix.
+  AdditionOptions options{.refuses_short_prefix = true};
 };
 
 std::vector<MemberRecord> read_alliance_members(const Path& path, const std::string& alliance) {
@@ -112,9 +121,10 @@ void apply_members(const RegistrySession& session, const ApplyArguments& argumen
   const auto members = read_alliance_members(arguments.members_file, alliance);
   const Ledger ledger = session.read_ledger().ledger;
   const Difference difference = compare_members(ledger.state, members);
-  if (arguments.is_dry_run) return preview_difference(session, difference, ledger);
+  if (arguments.is_dry_run)
+    return preview_difference(session, difference, arguments.options, ledger);
   if (!arguments.allows_withdrawals) refuse_withdrawals(arguments.members_file, difference);
-  apply_difference(session, difference, ledger);
+  apply_difference(session, difference, arguments.options, ledger);
 }
 
 void define_apply(const RegistryGroup& group) {
@@ -129,6 +139,7 @@ void define_apply(const RegistryGroup& group) {
   command.add_flag("--dry-run", arguments.is_dry_run, "Print the difference and change nothing");
   command.add_flag("--prune", arguments.allows_withdrawals,
                    "Remove the members and prefixes that the file lacks");
+  add_trial_option(command, arguments.options);
 }
 
 struct RotateArguments {
@@ -155,6 +166,7 @@ void add_member_commands(CLI::App& app, RegistryOptions& options) {
   define_add(group);
   define_update(group);
   define_remove(group);
+  define_leave(group);
   define_list(group);
   define_apply(group);
   define_seed_rotation({add_group(app, "seed", "Replace the seeds of tag keys"), options});

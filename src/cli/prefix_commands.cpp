@@ -1,3 +1,4 @@
+#include "cli/life_cycle_commands.h"
 #include "cli/member_reports.h"
 #include "cli/prefix_import.h"
 #include "cli/registry_group.h"
@@ -8,16 +9,19 @@ namespace {
 struct UpdateArguments {
   std::string name;
   std::vector<std::string> prefixes;
+  AdditionOptions options;
 };
 
 void define_update(const RegistryGroup& group, const std::string& name, PrefixAction action,
                    const std::string& description) {
-  auto [command, arguments] = group.add_change<
-      UpdateArguments>(name, description, [=](const UpdateArguments& update) {
-    return UpdatePrefixes{update.name, action, convert_arguments(update.prefixes, parse_prefix)};
-  });
+  auto [command, arguments] =
+      group.add_change<UpdateArguments>(name, description, [=](const UpdateArguments& update) {
+        return UpdatePrefixes{update.name, action, convert_arguments(update.prefixes, parse_prefix),
+                              update.options};
+      });
   command.add_option("NAME", arguments.name, "Name of the participant")->required();
   command.add_option("PREFIX", arguments.prefixes, "IPv4 or IPv6 prefixes")->required();
+  if (action == PrefixAction::kAdd) add_addition_options(command, arguments.options);
 }
 
 void define_release(const RegistryGroup& group) {
@@ -51,6 +55,10 @@ void add_prefix_commands(CLI::App& app, RegistryOptions& options) {
   define_update(group, "exclude", PrefixAction::kExclude,
                 "Leave more-specific prefixes of a member to non-members");
   define_update(group, "include", PrefixAction::kInclude, "End exclusions");
+  define_update(group, "share", PrefixAction::kShare,
+                "Let a participant also send from addresses that another owns");
+  define_update(group, "unshare", PrefixAction::kUnshare, "Withdraw a right to send");
+  define_life_cycle_commands(group);
   define_prefix_import(group);
   define_list(group);
 }

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "cli/command_line.h"
 #include "cli/import_plan.h"
+#include "cli/life_cycle_commands.h"
 #include "cli/member_reports.h"
 #include "cli/output.h"
 #include "platform/clock.h"
@@ -19,6 +20,7 @@ struct ImportArguments {
   ImportOptions options;
   bool is_dry_run = false;
   bool is_forced = false;
+  AdditionOptions addition;
 };
 
 std::vector<std::uint32_t> select_asns(const ImportArguments& arguments) {
@@ -69,8 +71,10 @@ void import_prefixes(const RegistrySession& session, const ImportArguments& argu
   }
   for (const std::string& note : plan.notes) report_progress(note);
   check_withdrawal_count(arguments, participant, plan.difference);
-  if (arguments.is_dry_run) return preview_difference(session, plan.difference, ledger);
-  apply_difference(session, plan.difference, ledger);
+  AdditionOptions addition = arguments.addition;
+  addition.refuses_takeover = addition.refuses_short_prefix = !arguments.is_forced;
+  if (arguments.is_dry_run) return preview_difference(session, plan.difference, addition, ledger);
+  apply_difference(session, plan.difference, addition, ledger);
 }
 
 }  // namespace
@@ -96,7 +100,9 @@ void define_prefix_import(const RegistryGroup& group) {
   command.add_flag("--prune", arguments.options.allows_withdrawals,
                    "Also withdraw the prefixes that the file lacks");
   command.add_flag("--force", arguments.is_forced,
-                   "Let --prune withdraw more than half of the participant's prefixes");
+                   "Let --prune withdraw more than half of the participant's prefixes, and allow "
+                   "one that takes another's addresses or is shorter than /8");
+  add_trial_option(command, arguments.addition);
 }
 
 }  // namespace zanmere

@@ -67,7 +67,9 @@ RegistrySession::RegistrySession(const RegistryOptions& options)
               .signing_key),
       client_(descriptor_, signing_key_),
       deadline_(read_clocks().boot + std::chrono::duration_cast<Duration>(
-                                         std::chrono::duration<double>(options.timeout_seconds))) {}
+                                         std::chrono::duration<double>(options.timeout_seconds))) {
+  if (options_.idempotency_key.empty()) options_.idempotency_key = generate_idempotency_key();
+}
 
 Duration RegistrySession::get_remaining_time() const {
   return std::max(deadline_ - read_clocks().boot, Duration::zero());
@@ -89,10 +91,21 @@ ChangeResult RegistrySession::submit_request(const ChangeRequest& request) const
 }
 
 void RegistrySession::submit_changes(std::vector<Change> changes) const {
-  const std::string key =
-      options_.idempotency_key.empty() ? generate_idempotency_key() : options_.idempotency_key;
-  const ChangeRequest request{key, std::move(changes)};
+  const ChangeRequest request{options_.idempotency_key, std::move(changes)};
+  report_result(request, submit_request(request));
+}
+
+void RegistrySession::submit_first_step(const Change& change) const {
+  validate_name(options_.idempotency_key, "idempotency key");
+  const ChangeRequest request{format_hex(compute_digest(as_bytes(options_.idempotency_key))),
+                              {change}};
   const ChangeResult result = submit_request(request);
+  if (result.outcome != ChangeOutcome::kComplete) report_result(request, result);
+}
+
+void RegistrySession::report_result(const ChangeRequest& request,
+                                    const ChangeResult& result) const {
+  const std::string& key = options_.idempotency_key;
   if (uses_json()) {
     print_json({{"status", get_outcome_name(result.outcome)},
                 {"revision", result.revision == 0 ? Json() : Json(result.revision)},

@@ -44,10 +44,17 @@ class RegistrySession {
   /// Submits `changes` as one revision and prints the result. Returns only if they are complete.
   void submit_changes(std::vector<Change> changes) const;
 
+  /// Submits the change that precedes `submit_changes` in a command of two steps, under a key that
+  /// is derived from the command's. Returns only if it is complete.
+  void submit_first_step(const Change& change) const;
+
   /// Polls until `condition` is met. At the deadline, fails with `ExitStatus::kIncomplete`.
   void wait_for_ledger(const LedgerCondition& condition) const;
 
  private:
+  /// Prints `result`, and returns only if the change is complete.
+  void report_result(const ChangeRequest& request, const ChangeResult& result) const;
+
   RegistryOptions options_;
   AllianceDescriptor descriptor_;
   SigningKey signing_key_;

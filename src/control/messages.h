@@ -117,10 +117,29 @@ struct LedgerReply {
   std::vector<RouterProgress> routers;
 };
 
-using Message =
-    std::variant<Watch, StateUpdate, Confirmation, Acknowledgement, LeaseRequest, LeaseReply,
-                 Revocation, ChildReport, ReplicaHello, ConsensusMessage, Redirect, AccessDenied,
-                 ChangeRequest, ChangeReply, LedgerRequest, LedgerReply>;
+/// Member router to leader, on each new connection and whenever a field changes.
+struct RouterReport {
+  bool passes_until_enrolled = false;
+  /// The process has run long enough to accept tagged datagrams.
+  bool accepts_tags = false;
+
+  bool operator==(const RouterReport&) const = default;
+};
+
+/// Parent's leader to child: asks whether every registry in and below the child works.
+struct ReachabilityRequest {
+  std::uint64_t round = 0;
+};
+
+/// The positive answer. There is no negative one.
+struct ReachabilityReply {
+  std::uint64_t round = 0;
+};
+
+using Message = std::variant<Watch, StateUpdate, Confirmation, Acknowledgement, LeaseRequest,
+                             LeaseReply, Revocation, ChildReport, ReplicaHello, ConsensusMessage,
+                             Redirect, AccessDenied, ChangeRequest, ChangeReply, LedgerRequest,
+                             LedgerReply, RouterReport, ReachabilityRequest, ReachabilityReply>;
 
 /// The versioned wire form of a message. Decoding throws `InputError`.
 [[nodiscard]] Bytes encode_message(const Message& message);

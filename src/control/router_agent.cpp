@@ -77,6 +77,7 @@ BootTime RouterAgent::poll(Instant now) {
   BootTime deadline = BootTime::max();
   for (Attachment& attachment : attachments_) deadline = std::min(deadline, attachment.poll(now));
   update_authorization(now);
+  if (attachments_.size() == 1) deadline = std::min(deadline, send_report(now.boot));
   clients_.serve_clients(now.boot, [](ConnectionId connection, WitnessClients::Client& client) {
     if (client.attachment == nullptr) return true;
     if (!client.attachment->is_authorized(client.key)) return false;
@@ -84,6 +85,17 @@ BootTime RouterAgent::poll(Instant now) {
     return true;
   });
   return deadline;
+}
+
+BootTime RouterAgent::send_report(BootTime now) {
+  const BootTime acceptance_time =
+      tag_acceptance_time_.emplace(tag_acceptance_time_.value_or(now + kRouterStartDelay));
+  report_.accepts_tags = now >= acceptance_time;
+  const auto leader = attachments_.front().get_subscription().get_leader_connection();
+  const std::pair current(leader, report_);
+  if (std::exchange(sent_report_, current) != current && leader)
+    transport_.send(*leader, encode_message(report_));
+  return report_.accepts_tags ? BootTime::max() : acceptance_time;
 }
 
 void RouterAgent::update_authorization(Instant now) {
@@ -95,6 +107,7 @@ void RouterAgent::update_authorization(Instant now) {
     const Subscription& subscription = attachment.get_subscription();
     authorization.is_removed |=
         status.side == Side::kUpper && subscription.is_participant_removed();
+    authorization.has_left |= subscription.has_participant_left();
     std::ranges::copy(subscription.list_clock_offsets(), std::back_inserter(offsets));
   }
   if (const auto offset = find_majority_offset(std::move(offsets), now.get_wall_offset())) {

@@ -22,6 +22,8 @@ class RouterAgent final : public ControlNode {
   BootTime poll(Instant now) override;
 
   [[nodiscard]] std::vector<AttachmentStatus> get_status() const;
+  /// Sets the value of `pass_until_enrolled` that the registry is told.
+  void set_passes_until_enrolled(bool value) { report_.passes_until_enrolled = value; }
 
  private:
   struct WitnessSession {
@@ -35,12 +37,17 @@ class RouterAgent final : public ControlNode {
                         const Message& message, Instant now);
   void deny_access(ConnectionId connection);
   void update_authorization(Instant now);
+  /// Returns when the report will change by itself.
+  BootTime send_report(BootTime now);
 
   Transport& transport_;
   Enforcer& enforcer_;
   std::list<Attachment> attachments_;
   WitnessClients clients_;
   Authorization authorization_;
+  RouterReport report_;
+  std::pair<std::optional<ConnectionId>, RouterReport> sent_report_;
+  std::optional<BootTime> tag_acceptance_time_;
 };
 
 }  // namespace zanmere

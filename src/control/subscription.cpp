@@ -106,8 +106,10 @@ void Subscription::dispatch_message(Server& server, Session& session, const Mess
                                     BootTime now) {
   if (const auto* reply = std::get_if<LeaseReply>(&message))
     return handle_lease_reply(server, session, *reply, now);
-  if (std::holds_alternative<AccessDenied>(message))
+  if (const auto* denial = std::get_if<AccessDenied>(&message)) {
+    if (denial->is_leader && !server.is_witness) denial_time_ = now;
     throw InputError("this node's key is not registered");
+  }
   if (server.is_witness) return exchange_state(session.connection, session.feed, message);
 
   if (const auto* confirmation = std::get_if<Confirmation>(&message)) {
@@ -118,6 +120,8 @@ void Subscription::dispatch_message(Server& server, Session& session, const Mess
     if (hello->descriptor.id != descriptor_.id) throw InputError("it serves another alliance");
     if (hello->descriptor.version > descriptor_.version) descriptor_ = hello->descriptor;
     are_servers_current_ = false;
+  } else if (const auto* request = std::get_if<ReachabilityRequest>(&message)) {
+    reachability_request_ = {session.connection, *request};
   } else if (std::holds_alternative<Redirect>(message)) {
     session.is_leader = false;
   } else if (const auto* revocation = std::get_if<Revocation>(&message)) {

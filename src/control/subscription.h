@@ -47,6 +47,13 @@ class Subscription {
   [[nodiscard]] bool is_participant_removed() const {
     return revocation_ && revocation_->is_participant_removed;
   }
+  [[nodiscard]] bool has_participant_left() const { return revocation_ && revocation_->has_left; }
+  /// Returns when a leader last said that it does not know this node's key.
+  [[nodiscard]] std::optional<BootTime> get_denial_time() const { return denial_time_; }
+  /// Returns and forgets the last such request, with its connection.
+  [[nodiscard]] auto take_reachability_request() {
+    return std::exchange(reachability_request_, {});
+  }
 
   /// Returns when the last linearizable read whose result is applied was requested.
   [[nodiscard]] std::optional<BootTime> get_read_time() const { return read_time_; }
@@ -116,6 +123,8 @@ class Subscription {
   std::uint64_t last_nonce_;
   std::optional<BootTime> read_time_;
   std::optional<Revocation> revocation_;
+  std::optional<BootTime> denial_time_;
+  std::optional<std::pair<ConnectionId, ReachabilityRequest>> reachability_request_;
   std::string last_error_;
 };
 

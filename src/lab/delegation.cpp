@@ -2,15 +2,12 @@
 
 #include <algorithm>
 #include <set>
-#include <thread>
 
 #include "base/error.h"
 #include "lab/topology.h"
 
 namespace zanmere {
 namespace {
-
-constexpr std::chrono::milliseconds kPollInterval{50};
 
 /// The name of the owner of each prefix, in an order in which covering prefixes come first.
 using PrefixOwners = std::map<Prefix, std::string>;
@@ -24,26 +21,23 @@ const PrefixOwners::value_type* find_longest_match(const PrefixOwners& owners, P
   }
 }
 
-/// Returns whether the `candidates` that lie inside `prefix` cover all of it.
-bool is_covered_by_nested(const Prefix& prefix, const std::set<Prefix>& candidates) {
+/// Returns the addresses of the `candidates` that lie inside `prefix`.
+RangeSet merge_nested(const Prefix& prefix, const std::set<Prefix>& candidates) {
   const auto first = candidates.lower_bound(prefix);
   const std::vector nested(
       first, std::find_if_not(first, candidates.end(),
                               [&](const Prefix& other) { return prefix.contains(other); }));
-  return RangeSet(nested).contains(prefix);
+  return RangeSet(nested);
 }
 
-/// Returns `prefixes` and the member prefixes inside them, each with the path of its alliance.
-PrefixOwners collect_claims(const AllianceStates& states, const std::string& alliance,
-                            const std::vector<Prefix>& prefixes) {
-  PrefixOwners claims;
-  for (const Prefix& prefix : prefixes) claims[prefix] = alliance;
-  const RangeSet new_ranges(prefixes);
+/// Returns the member prefixes inside `ranges`, each with the path of its alliance, and `claims`.
+PrefixOwners collect_claims(const AllianceStates& states, const RangeSet& ranges,
+                            PrefixOwners claims = {}) {
   for (const auto& [path, state] : states) {
     for (const Participant& participant : state.participants) {
       if (participant.kind != ParticipantKind::kMember) continue;
       for (const Prefix& prefix : participant.prefixes) {
-        if (new_ranges.contains(prefix) && !claims.emplace(prefix, path).second) {
+        if (ranges.contains(prefix) && !claims.emplace(prefix, path).second) {
           throw InputError("prefix {} belongs to member {} of alliance {}", to_string(prefix),
                            participant.name, path);
         }
@@ -53,14 +47,19 @@ PrefixOwners collect_claims(const AllianceStates& states, const std::string& all
   return claims;
 }
 
-/// Returns the changes after which `state`, of `alliance`, resolves each claim from below that
-/// alliance to the child that leads to the claimant.
-std::vector<Change> plan_registrations(const std::string& alliance, const AllianceState& state,
-                                       const PrefixOwners& claims) {
+PrefixOwners list_registered_prefixes(const AllianceState& state) {
   PrefixOwners registered;
   for (const Participant& participant : state.participants) {
     for (const Prefix& prefix : participant.prefixes) registered[prefix] = participant.name;
   }
+  return registered;
+}
+
+/// Returns the changes after which `alliance`, which has the `registered` prefixes and the
+/// `orphaned` addresses, resolves each claim from below it to the child that leads to the claimant.
+std::vector<Change> plan_registrations(const std::string& alliance, PrefixOwners registered,
+                                       const RangeSet& orphaned, const PrefixOwners& claims,
+                                       const AdditionOptions& options = {}) {
   const std::size_t depth = list_ancestor_paths(alliance).size();
   std::map<std::string, std::vector<Prefix>> additions;
   for (const auto& [prefix, claimant] : claims) {
@@ -73,14 +72,14 @@ std::vector<Change> plan_registrations(const std::string& alliance, const Allian
       throw InputError("alliance {} has delegated prefix {} to {}; `prefix remove` withdraws it",
                        alliance, to_string(prefix), match->second);
     }
-    if (is_resolved && (state.orphaned & RangeSet(prefix)).empty()) continue;
+    if (is_resolved && !orphaned.overlaps(RangeSet(prefix))) continue;
     registered[prefix] = child;
     additions[child].push_back(prefix);
   }
   std::vector<Change> changes;
   changes.reserve(additions.size());
   for (auto& [child, prefixes] : additions) {
-    changes.emplace_back(UpdatePrefixes{child, PrefixAction::kAdd, std::move(prefixes)});
+    changes.emplace_back(UpdatePrefixes{child, PrefixAction::kAdd, std::move(prefixes), options});
   }
   return changes;
 }
@@ -101,7 +100,7 @@ void require_own_addresses(const AllianceStates& states, const std::string& alli
     }
   }
   for (const Prefix& prefix : prefixes) {
-    if (is_covered_by_nested(prefix, foreign_prefixes)) {
+    if (merge_nested(prefix, foreign_prefixes).contains(prefix)) {
       throw InputError("every address of prefix {} belongs to another alliance", to_string(prefix));
     }
   }
@@ -118,51 +117,79 @@ bool can_assign(const AllianceState& state, const std::vector<Prefix>& prefixes,
   });
 }
 
-void wait_until_assignable(const Registries& registries, const std::string& alliance,
-                           const std::vector<Prefix>& prefixes, bool has_moved) {
-  for (;; std::this_thread::sleep_for(kPollInterval)) {
-    if (can_assign(registries.read_state(alliance, RangeSet(prefixes)), prefixes, has_moved))
-      return;
-    if (registries.get_remaining_time() < 2 * kPollInterval) {
-      throw IncompleteError(fmt::format(
-          "alliance {} cannot assign the prefixes until every alliance protects them", alliance));
-    }
-  }
-}
-
 }  // namespace
 
 DelegationPlan plan_delegation(const AllianceStates& states, const std::string& alliance,
-                               const std::vector<Prefix>& prefixes) {
-  const PrefixOwners claims = collect_claims(states, alliance, prefixes);
+                               const std::vector<Prefix>& prefixes,
+                               const AdditionOptions& options) {
+  PrefixOwners claims;
+  for (const Prefix& prefix : prefixes) claims[prefix] = alliance;
+  claims = collect_claims(states, RangeSet(prefixes), claims);
   DelegationPlan plan;
   for (const auto& [path, state] : states) {
     if (!is_within_alliance(alliance, path)) continue;
-    std::vector<Change> changes = plan_registrations(path, state, claims);
+    std::vector<Change> changes =
+        plan_registrations(path, list_registered_prefixes(state), state.orphaned, claims, options);
     if (!changes.empty()) plan[path] = std::move(changes);
   }
   if (!plan.empty()) require_own_addresses(states, alliance, prefixes);
   return plan;
 }
 
-bool is_delegated(const AllianceState& state, const std::vector<Prefix>& prefixes) {
+std::vector<Change> plan_nested_registrations(const AllianceStates& states,
+                                              const std::string& alliance,
+                                              const std::vector<Prefix>& prefixes,
+                                              const std::string& new_owner) {
+  PrefixOwners claims = collect_claims(states, RangeSet(prefixes));
+  PrefixOwners registered = list_registered_prefixes(states.at(alliance));
+  for (const Prefix& prefix : prefixes) {
+    claims.erase(prefix);
+    registered[prefix] = new_owner;
+  }
+  return plan_registrations(alliance, std::move(registered), {}, claims);
+}
+
+std::vector<Change> plan_withdrawal(const AllianceStates& states, const std::string& alliance,
+                                    const std::string& child, std::vector<Prefix> prefixes) {
+  const PrefixOwners claims = collect_claims(states, RangeSet(prefixes));
+  const PrefixOwners registered = list_registered_prefixes(states.at(alliance));
+  std::erase_if(prefixes, [&](const Prefix& prefix) {
+    return claims.contains(prefix) || !registered.contains(prefix) ||
+           registered.at(prefix) != child;
+  });
+  if (prefixes.empty()) return {};
+  std::vector<Change> changes = plan_nested_registrations(states, alliance, prefixes, {});
+  changes.emplace_back(UpdatePrefixes{child, PrefixAction::kRemove, std::move(prefixes)});
+  return changes;
+}
+
+bool is_delegated(const AllianceState& state, const std::vector<Prefix>& prefixes,
+                  const std::set<Prefix>& foreign_prefixes) {
   if (!state.delegation) return false;
-  std::set<Prefix> registered;
+  std::set<Prefix> registered = foreign_prefixes;
   for (const Participant& participant : state.participants) {
     registered.insert(participant.prefixes.begin(), participant.prefixes.end());
   }
   // If longer prefixes cover all of a prefix, a member elsewhere may have registered it.
   return std::ranges::all_of(prefixes, [&](const Prefix& prefix) {
-    return state.delegation->ranges.contains(prefix) && !is_covered_by_nested(prefix, registered);
+    return state.delegation->assignable.contains(prefix) &&
+           (state.delegation->ranges | merge_nested(prefix, foreign_prefixes)).contains(prefix) &&
+           !merge_nested(prefix, registered).contains(prefix);
   });
 }
 
 void delegate_prefixes(const Registries& registries, const DelegationPlan& plan,
-                       const std::string& alliance, const std::vector<Prefix>& prefixes) {
+                       const std::string& alliance, const std::vector<Prefix>& prefixes,
+                       ChangeOutcome required_outcome) {
+  const auto is_assignable = [&](const AllianceState& state) {
+    return can_assign(state, prefixes, !plan.empty());
+  };
   for (const std::string& path : list_ancestor_paths(alliance)) {
-    if (path != kRootAlliance) wait_until_assignable(registries, path, prefixes, !plan.empty());
-    if (plan.contains(path))
-      registries.submit_changes(path, plan.at(path), ChangeOutcome::kComplete);
+    if (path != kRootAlliance) {
+      registries.wait_for_state(path, RangeSet(prefixes), is_assignable,
+                                "cannot assign the prefixes until every alliance protects them");
+    }
+    if (plan.contains(path)) registries.submit_changes(path, plan.at(path), required_outcome);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,13 +21,32 @@ using DelegationPlan = std::map<std::string, std::vector<Change>>;
 /// Throws `InputError` if a member or another alliance has registered one of `prefixes`.
 [[nodiscard]] DelegationPlan plan_delegation(const AllianceStates& states,
                                              const std::string& alliance,
-                                             const std::vector<Prefix>& prefixes);
+                                             const std::vector<Prefix>& prefixes,
+                                             const AdditionOptions& options = {});
+
+/// Returns the registrations in `alliance` by which the member prefixes nested in `prefixes` keep
+/// their owners when `prefixes` go to the participant `new_owner`, or to none if that is empty.
+[[nodiscard]] std::vector<Change> plan_nested_registrations(const AllianceStates& states,
+                                                            const std::string& alliance,
+                                                            const std::vector<Prefix>& prefixes,
+                                                            const std::string& new_owner);
+
+/// Returns the changes in `alliance` that withdraw from `child` those `prefixes` that it has and
+/// that no member has, and cut off no member.
+[[nodiscard]] std::vector<Change> plan_withdrawal(const AllianceStates& states,
+                                                  const std::string& alliance,
+                                                  const std::string& child,
+                                                  std::vector<Prefix> prefixes);
 
 /// Returns whether `state` alone proves that the plan for `prefixes` in its alliance is empty.
-[[nodiscard]] bool is_delegated(const AllianceState& state, const std::vector<Prefix>& prefixes);
+/// `foreign_prefixes` belong to members of other alliances, and explain holes in the delegation.
+[[nodiscard]] bool is_delegated(const AllianceState& state, const std::vector<Prefix>& prefixes,
+                                const std::set<Prefix>& foreign_prefixes = {});
 
-/// Submits `plan` from the root down, and returns once `alliance` can assign `prefixes`.
+/// Submits `plan` from the root down, each step until it has `required_outcome`, and returns once
+/// `alliance` can assign `prefixes`.
 void delegate_prefixes(const Registries& registries, const DelegationPlan& plan,
-                       const std::string& alliance, const std::vector<Prefix>& prefixes);
+                       const std::string& alliance, const std::vector<Prefix>& prefixes,
+                       ChangeOutcome required_outcome = ChangeOutcome::kComplete);
 
 }  // namespace zanmere

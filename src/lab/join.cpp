@@ -7,6 +7,8 @@
 #include "lab/placement.h"
 #include "lab/processes.h"
 #include "lab/provisioning.h"
+#include "lab/status.h"
+#include "ledger/additions.h"
 
 namespace zanmere {
 namespace {
@@ -30,9 +32,10 @@ std::vector<Prefix> select_free_prefixes(const Manifest& manifest, const std::st
 /// it edits the manifest, so a join that waits for a registry delays no other.
 class Join {
  public:
-  Join(const Path& directory, const MemberRecord& member, Duration timeout)
+  Join(const Path& directory, const MemberRecord& member, bool is_trial, Duration timeout)
       : lab_(locate_lab(directory)),
         registries_(lab_, timeout),
+        options_{.is_trial = is_trial, .refuses_short_prefix = true},
         node_{member.name, NodeKind::kMember, member.alliance, member.prefixes} {
     lab_.require_alliance(node_.alliance);
     const FileDescriptor lock = lock_lab(lab_);
@@ -42,6 +45,13 @@ class Join {
   }
 
   LabNode run(const Path& program) {
+    if (!adopt_trial()) save_member(program);
+    await_stage();
+    return node_;
+  }
+
+ private:
+  void save_member(const Path& program) {
     const bool is_retry = adopt_reservation();
     bool may_be_saved = is_retry;
     try {
@@ -59,10 +69,38 @@ class Join {
       throw;
     }
     install_node(program);
-    return node_;
   }
 
- private:
+  /// Returns whether an earlier attempt has saved this join on trial, and started the router.
+  bool adopt_trial() {
+    const LabNode* existing = find_by(lab_.manifest.nodes, &LabNode::name, node_.name);
+    if (!options_.is_trial || existing == nullptr || existing->alliance != node_.alliance ||
+        (!node_.prefixes.empty() && node_.prefixes != existing->prefixes) ||
+        find_by(lab_.manifest.reserved_nodes, &LabNode::name, node_.name) != nullptr) {
+      return false;
+    }
+    const AllianceState state =
+        registries_.read_state(node_.alliance, RangeSet(existing->prefixes));
+    if (state.find_participant(node_.name) == nullptr || state.stages.unenforced.empty())
+      return false;
+    node_ = *existing;
+    cancel_reservation();
+    return true;
+  }
+
+  /// A trial starts only once the router runs, so this waits for what `add_member` has requested.
+  void await_stage() const {
+    const RangeSet scope(node_.prefixes);
+    if (!options_.is_trial) {
+      const AllianceState state = registries_.read_state(node_.alliance, scope);
+      if (state.protected_ranges == scope && state.stages.unenforced.empty()) return;
+    }
+    registries_.submit_changes(
+        node_.alliance, {UpdatePrefixes{node_.name, PrefixAction::kAdd, node_.prefixes, options_}},
+        ChangeOutcome::kComplete);
+    wait_until_ready(lab_, {node_}, registries_.get_remaining_time(), [](std::string_view) {});
+  }
+
   /// Returns whether an earlier attempt has left a reservation.
   bool adopt_reservation() {
     const LabNode* reserved = find_by(lab_.manifest.reserved_nodes, &LabNode::name, node_.name);
@@ -112,13 +150,33 @@ class Join {
   /// Reads after the reservation, so that it sees every earlier join with overlapping prefixes.
   void obtain_delegation() const {
     const RangeSet scope(node_.prefixes);
-    if (is_delegated(registries_.read_state(node_.alliance, scope), node_.prefixes)) return;
-    const AllianceStates states = registries_.read_states(lab_.manifest.alliances, scope);
+    std::set<Prefix> foreign_prefixes;
+    for (const LabNode& other : lab_.manifest.nodes) {
+      if (is_within_alliance(other.alliance, node_.alliance)) continue;
+      std::ranges::copy_if(other.prefixes, std::inserter(foreign_prefixes, foreign_prefixes.end()),
+                           [&](const Prefix& prefix) { return scope.contains(prefix); });
+    }
+    if (is_delegated(registries_.read_state(node_.alliance, scope), node_.prefixes,
+                     foreign_prefixes))
+      return;
+    const AllianceStates states = registries_.read_concerned_states(node_.alliance, scope);
     if (!states.contains(node_.alliance)) {
       throw InputError("alliance {} is not attached to the federation", node_.alliance);
     }
-    delegate_prefixes(registries_, plan_delegation(states, node_.alliance, node_.prefixes),
-                      node_.alliance, node_.prefixes);
+    const DelegationPlan plan = plan_delegation(states, node_.alliance, node_.prefixes, options_);
+    const auto submit_plan = [&] {
+      delegate_prefixes(registries_, plan, node_.alliance, node_.prefixes,
+                        options_.is_trial ? ChangeOutcome::kSaved : ChangeOutcome::kComplete);
+    };
+    try {
+      submit_plan();
+    } catch (const InputError&) {
+      // The root refuses new address space while a registry is unreachable. Wait for that one.
+      const std::string root(kRootAlliance);
+      if (!plan.contains(root) || !enforces_new_addresses(states.at(root), plan.at(root))) throw;
+      std::ignore = registries_.read_states(lab_.manifest.alliances, RangeSet());
+      submit_plan();
+    }
   }
 
   [[nodiscard]] RouterDescriptor read_descriptor() const {
@@ -131,9 +189,10 @@ class Join {
   }
 
   void add_member(bool is_retry) const try {
-    registries_.submit_changes(node_.alliance,
-                               {AddParticipant{node_.name, node_.prefixes, {read_descriptor()}}},
-                               ChangeOutcome::kSaved);
+    registries_.submit_changes(
+        node_.alliance,
+        {AddParticipant{node_.name, node_.prefixes, {read_descriptor()}, {}, options_}},
+        ChangeOutcome::kSaved);
   } catch (const InputError&) {
     // The request of the earlier attempt may have been saved meanwhile.
     if (!is_retry || !is_saved()) throw;
@@ -167,6 +226,7 @@ class Join {
 
   Lab lab_;
   Registries registries_;
+  AdditionOptions options_;
   LabNode node_;
   Lab staging_;
   FileDescriptor staging_lock_;
@@ -174,10 +234,10 @@ class Join {
 
 }  // namespace
 
-LabNode join_member(const Path& directory, const MemberRecord& member, const Path& program,
-                    Duration timeout) {
+LabNode join_member(const Path& directory, const MemberRecord& member, bool is_trial,
+                    const Path& program, Duration timeout) {
   validate_name(member.name);
-  return Join(directory, member, timeout).run(program);
+  return Join(directory, member, is_trial, timeout).run(program);
 }
 
 }  // namespace zanmere

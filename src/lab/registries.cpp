@@ -1,9 +1,12 @@
 #include "lab/registries.h"
 
+#include <thread>
+
 #include "base/error.h"
 #include "config/identity.h"
 #include "config/public_files.h"
 #include "lab/topology.h"
+#include "ledger/transitions.h"
 #include "platform/clock.h"
 
 namespace zanmere {
@@ -39,6 +42,40 @@ AllianceStates Registries::read_states(const std::vector<std::string>& alliances
     states[alliance] = read_state(alliance, address_scope);
   }
   return states;
+}
+
+AllianceStates Registries::read_concerned_states(const std::string& alliance,
+                                                 const RangeSet& scope) const {
+  AllianceStates states;
+  for (std::vector paths{std::string(kRootAlliance)}; !paths.empty();) {
+    const Path path = paths.back();
+    paths.pop_back();
+    for (const Participant& child : (states[path] = read_state(path, scope)).participants) {
+      const std::string child_path = path / child.name;
+      if (child.kind == ParticipantKind::kAlliance &&
+          (!child.prefixes.empty() || is_within_alliance(alliance, child_path))) {
+        paths.push_back(child_path);
+      }
+    }
+  }
+  return states;
+}
+
+void Registries::wait_for_state(const std::string& alliance, const RangeSet& scope,
+                                const std::function<bool(const AllianceState&)>& condition,
+                                std::string_view wait_reason) const {
+  constexpr std::chrono::milliseconds kPollInterval{50};
+  for (; !condition(read_state(alliance, scope)); std::this_thread::sleep_for(kPollInterval)) {
+    if (get_remaining_time() < 2 * kPollInterval)
+      throw IncompleteError(fmt::format("alliance {} {}", alliance, wait_reason));
+  }
+}
+
+void Registries::wait_until_settled(const std::string& alliance, const RangeSet& ranges) const {
+  wait_for_state(
+      alliance, ranges,
+      [](const AllianceState& state) { return collect_unsettled_ranges(state).empty(); },
+      "waits until an earlier change of the addresses is in force everywhere");
 }
 
 void Registries::submit_changes(const std::string& alliance, std::vector<Change> changes,

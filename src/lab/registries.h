@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <stdexcept>
 #include <string>
@@ -35,6 +36,18 @@ class Registries {
   /// include the ancestors of each alliance, parents first.
   [[nodiscard]] AllianceStates read_states(const std::vector<std::string>& alliances,
                                            const std::optional<RangeSet>& address_scope = {}) const;
+
+  /// Returns the states of `alliance`, its ancestors and every alliance that has a prefix in
+  /// `scope`, as far as they are attached to the root.
+  [[nodiscard]] AllianceStates read_concerned_states(const std::string& alliance,
+                                                     const RangeSet& scope) const;
+
+  /// Polls the addresses in `scope` until `condition` holds. `wait_reason` explains a timeout.
+  void wait_for_state(const std::string& alliance, const RangeSet& scope,
+                      const std::function<bool(const AllianceState&)>& condition,
+                      std::string_view wait_reason) const;
+  /// Waits until every change of `ranges` that `alliance` knows is in force everywhere.
+  void wait_until_settled(const std::string& alliance, const RangeSet& ranges) const;
 
   /// Submits `changes` as one revision and waits for `required_outcome`: `kSaved` or `kComplete`.
   void submit_changes(const std::string& alliance, std::vector<Change> changes,

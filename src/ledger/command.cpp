@@ -6,9 +6,11 @@
 #include "alliance/state_limits.h"
 #include "base/error.h"
 #include "base/search.h"
+#include "ledger/hierarchy.h"
 #include "ledger/ownership.h"
 #include "ledger/progress.h"
 #include "ledger/seed_lifecycle.h"
+#include "ledger/transition_progress.h"
 
 namespace zanmere {
 namespace {
@@ -49,15 +51,6 @@ void record_witnesses(Ledger& ledger, AllianceState& next) {
   next.earlier_witness_sets.assign(ledger.witness_sets.begin(), ledger.witness_sets.end() - 1);
 }
 
-/// Makes `next` the current state and returns the previous one.
-AllianceState commit_revision(Ledger& ledger, AllianceState next) {
-  update_ownership(ledger.state, next);
-  validate_growth(ledger.state, next);
-  record_removals(ledger, next);
-  record_witnesses(ledger, next);
-  return std::exchange(ledger.state, std::move(next));
-}
-
 Completion get_completion(const Change& change) {
   if (std::holds_alternative<AttachParent>(change)) return Completion::kAttached;
   const auto* update = std::get_if<UpdatePrefixes>(&change);
@@ -85,6 +78,11 @@ void declare_witness(Ledger& ledger, const DeclareWitness& declaration) {
   }
 }
 
+void record_departure(Ledger& ledger, const Participant* member) {
+  for (RevokedKey& entry : ledger.revoked_keys)
+    entry.has_left |= member != nullptr && entry.participant == member->id;
+}
+
 /// Returns the audit entry of the request, which it saves unless it has done so before.
 const AuditEntry& save_request(Ledger& ledger, const SubmitRequest& command, const Digest& digest) {
   const ChangeRequest& request = command.request;
@@ -99,12 +97,16 @@ const AuditEntry& save_request(Ledger& ledger, const SubmitRequest& command, con
   const AllianceState previous =
       commit_revision(ledger, edit_state(ledger, request.changes, command.context));
 
-  auto completion =
-      has_new_pending_ranges(previous, ledger.state) ? Completion::kAssigned : Completion::kSaved;
+  const bool is_unfinished = track_request(ledger.state, request.changes);
+  auto completion = is_unfinished || has_new_pending_ranges(previous, ledger.state)
+                        ? Completion::kAssigned
+                        : Completion::kSaved;
   for (const Change& change : request.changes) {
     completion = std::max(completion, get_completion(change));
     if (const auto* declaration = std::get_if<DeclareWitness>(&change))
       declare_witness(ledger, *declaration);
+    if (const auto* removal = std::get_if<RemoveParticipant>(&change); removal && removal->has_left)
+      record_departure(ledger, previous.find_participant(removal->name));
   }
   append_bounded(ledger.audit_log,
                  {ledger.state.version.revision, command.context.time, actor, command.actor_key,
@@ -162,58 +164,6 @@ void apply_progress(Ledger& ledger, const RecordProgress& progress) {
   if (erased_count > 0) commit_revision(ledger, std::move(next));
 }
 
-/// Returns whether `keys` can become the replica keys of `child` without taking another's role.
-bool are_valid_replica_keys(const AllianceState& state, const Participant& child,
-                            const std::vector<PublicKey>& keys) {
-  auto roles = list_client_roles(state);
-  for (const PublicKey& key : child.replica_keys) roles.erase(key);
-  return keys.size() == kReplicaCount && std::ranges::all_of(keys, [&](const PublicKey& key) {
-           return roles.emplace(key, ClientRole::kChildReplica).second &&
-                  !find_replica_slot(state.replicas, key);
-         });
-}
-
-bool are_exclusions_within_limits(const AllianceState& state, const Participant& child,
-                                  const RangeSet& exclusions) {
-  std::size_t total_count = exclusions.get_range_count();
-  for (const Participant& sibling : state.participants) {
-    if (&sibling != &child) total_count += sibling.reported_exclusions.get_range_count();
-  }
-  return exclusions.get_range_count() <= kMaxReportedExclusionCount &&
-         total_count <= kMaxAcceptedExclusionCount;
-}
-
-void apply_report(Ledger& ledger, const RecordReport& command) {
-  const std::optional<RecordReport> accepted = accept_report(ledger, command);
-  if (!accepted) return;
-  const ChildReport& report = accepted->report;
-  const Participant* child = ledger.state.find_participant(command.child);
-  ledger.children[command.child] = {report.child_version, report.settled_grant.revision};
-  if (child->replica_keys == report.replica_keys && child->reported_exclusions == report.exclusions)
-    return;
-  AllianceState next = begin_revision(ledger.state);
-  Participant& updated_child = next.participants[child - ledger.state.participants.data()];
-  updated_child.replica_keys = report.replica_keys;
-  updated_child.reported_exclusions = report.exclusions;
-  commit_revision(ledger, std::move(next));
-}
-
-void apply_grant(Ledger& ledger, const ApplyGrant& grant) {
-  const AllianceState& state = ledger.state;
-  if (!state.parent || state.parent->id != grant.parent.id ||
-      state.get_grant_version() != grant.base)
-    return;
-  const Delegation base = state.delegation.value_or(Delegation{});
-  AllianceState next = begin_revision(state);
-  next.parent = grant.parent;
-  next.protected_ranges =
-      apply_delta(state.delegation ? state.protected_ranges : RangeSet{}, grant.protected_ranges);
-  next.delegation = {grant.version, apply_delta(base.ranges, grant.ranges),
-                     apply_delta(base.assignable, grant.assignable)};
-  ledger.unsettled_grants.push_back({grant.version, next.version.revision});
-  commit_revision(ledger, std::move(next));
-}
-
 void settle_grants(Ledger& ledger) {
   auto& grants = ledger.unsettled_grants;
   if (!ledger.state.delegation) {
@@ -226,8 +176,16 @@ void settle_grants(Ledger& ledger) {
   }
 }
 
-/// Ends quarantines and activates seeds whose revision is settled, in one new revision.
-void apply_settlement(Ledger& ledger) {
+void upgrade_rules(Ledger& ledger) {
+  if (ledger.state.rule_version >= kRuleVersion) return;
+  AllianceState next = begin_revision(ledger.state);
+  next.rule_version = kRuleVersion;
+  commit_revision(ledger, std::move(next));
+}
+
+/// Ends quarantines and transitions and activates seeds, in one new revision. Returns false if none
+/// is due.
+bool apply_settlement(Ledger& ledger, const RecordObservations& observations = {}) {
   const auto has_ended = [&](const Quarantine& quarantine) {
     return is_settled_below(ledger, quarantine.revision, quarantine.previous_owner);
   };
@@ -236,11 +194,12 @@ void apply_settlement(Ledger& ledger) {
       return find_settled_seed(router, ledger.settled_revision) != nullptr;
     });
   };
-  if (std::ranges::none_of(ledger.state.quarantines, has_ended) &&
+  std::optional<AllianceState> advanced = end_transitions(ledger, observations);
+  if (!advanced && std::ranges::none_of(ledger.state.quarantines, has_ended) &&
       std::ranges::none_of(ledger.state.participants, has_settled_seed)) {
-    return;
+    return false;
   }
-  AllianceState next = begin_revision(ledger.state);
+  AllianceState next = advanced ? std::move(*advanced) : begin_revision(ledger.state);
   std::erase_if(next.quarantines, has_ended);
   for (Participant& participant : next.participants) {
     for (Router& router : participant.routers) {
@@ -248,44 +207,18 @@ void apply_settlement(Ledger& ledger) {
     }
   }
   commit_revision(ledger, std::move(next));
+  return true;
 }
 
 }  // namespace
 
-std::optional<RecordReport> accept_report(const Ledger& ledger, RecordReport command) {
-  const AllianceState& state = ledger.state;
-  ChildReport& report = command.report;
-  const Participant* child = state.find_participant(command.child);
-  if (child == nullptr) return std::nullopt;
-  const bool has_new_keys = report.replica_keys != child->replica_keys;
-  if (has_new_keys && !are_valid_replica_keys(state, *child, report.replica_keys))
-    return std::nullopt;
-  const bool is_first = !ledger.children.contains(child->id);
-  const ChildProgress progress = is_first ? ChildProgress{} : ledger.children.at(child->id);
-  if (report.child_version < progress.child_version) return std::nullopt;
-
-  const Version recorded_grant{state.version.incarnation, progress.settled_grant};
-  const bool has_progress = report.settled_grant.incarnation == recorded_grant.incarnation &&
-                            report.settled_grant > recorded_grant;
-  if (!has_progress) report.settled_grant = recorded_grant;
-  if (!are_exclusions_within_limits(state, *child, report.exclusions))
-    report.exclusions = child->reported_exclusions;
-  if (is_first || has_progress || has_new_keys || report.exclusions != child->reported_exclusions)
-    return command;
-  return std::nullopt;
-}
-
-ApplyGrant make_grant(const AllianceState& state, const AllianceState& parent,
-                      const Participant& child) {
-  const Delegation base = state.delegation.value_or(Delegation{});
-  const Delegation target = derive_delegation(parent, child);
-  return {parent.get_descriptor(),
-          state.get_grant_version(),
-          target.version,
-          compute_delta(state.delegation ? state.protected_ranges : RangeSet{},
-                        parent.protected_ranges),
-          compute_delta(base.ranges, target.ranges),
-          compute_delta(base.assignable, target.assignable)};
+AllianceState commit_revision(Ledger& ledger, AllianceState next) {
+  update_ownership(ledger.state, next);
+  update_unfinished_requests(next);
+  validate_growth(ledger.state, next);
+  record_removals(ledger, next);
+  record_witnesses(ledger, next);
+  return std::exchange(ledger.state, std::move(next));
 }
 
 std::optional<RequestOutcome> apply_command(Ledger& ledger, const Command& command) {
@@ -298,11 +231,16 @@ std::optional<RequestOutcome> apply_command(Ledger& ledger, const Command& comma
     apply_progress(ledger, *progress);
   } else if (const auto* report = std::get_if<RecordReport>(&command)) {
     apply_report(ledger, *report);
+  } else if (const auto* observations = std::get_if<RecordObservations>(&command)) {
+    apply_settlement(ledger, *observations);
+  } else if (std::holds_alternative<UpgradeRules>(command)) {
+    upgrade_rules(ledger);
   } else {
     apply_grant(ledger, std::get<ApplyGrant>(command));
   }
   settle_grants(ledger);
-  apply_settlement(ledger);
+  while (apply_settlement(ledger)) {
+  }
   return outcome;
 }
 

@@ -84,8 +84,27 @@ struct RecordRefusal {
   Refusal refusal;
 };
 
-using Command =
-    std::variant<SubmitRequest, RecordProgress, RecordReport, ApplyGrant, RecordRefusal>;
+struct RouterSetting {
+  RouterId router{};
+  bool passes_until_enrolled = false;
+
+  bool operator==(const RouterSetting&) const = default;
+};
+
+/// What the leader has observed about the address life cycle.
+struct RecordObservations {
+  std::vector<RouterSetting> router_settings;
+  /// Transitions whose router has started, or whose drain time has passed.
+  std::vector<TransitionKey> elapsed_transitions;
+
+  bool operator==(const RecordObservations&) const = default;
+};
+
+/// Makes all later commands follow `kRuleVersion`.
+struct UpgradeRules {};
+
+using Command = std::variant<SubmitRequest, RecordProgress, RecordReport, ApplyGrant, RecordRefusal,
+                             RecordObservations, UpgradeRules>;
 
 /// The result of a `SubmitRequest`.
 struct RequestOutcome {
@@ -105,9 +124,25 @@ struct RequestOutcome {
 /// accepted ones, so that their addresses stay protected and the child's progress still counts.
 [[nodiscard]] std::optional<RecordReport> accept_report(const Ledger& ledger, RecordReport command);
 
+/// Returns whether a result of `accept_report` makes a new revision, and not only records progress.
+[[nodiscard]] bool changes_state(const Participant& child, const ChildReport& report);
+
+/// Returns what `ledger` reports to its parent.
+[[nodiscard]] ChildReport make_report(const Ledger& ledger);
+
+/// Returns whether `keys` can become the replica keys of `child` without taking another's role.
+[[nodiscard]] bool are_valid_replica_keys(const AllianceState& state, const Participant& child,
+                                          const std::vector<PublicKey>& keys);
+
 /// Returns the command that brings `state` up to what `parent` grants its participant `child`.
 [[nodiscard]] ApplyGrant make_grant(const AllianceState& state, const AllianceState& parent,
                                     const Participant& child);
+
+/// Returns the next revision of `state` with `grant` applied and ownership not yet updated.
+[[nodiscard]] AllianceState make_granted_state(const AllianceState& state, const ApplyGrant& grant);
+
+/// Derives the rest of `next`, makes it the current state and returns the previous one.
+AllianceState commit_revision(Ledger& ledger, AllianceState next);
 
 /// Applies a committed command and all that follows from it. Deterministic. An obsolete or
 /// repeated command changes nothing.

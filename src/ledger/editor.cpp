@@ -5,36 +5,14 @@
 #include "alliance/state_limits.h"
 #include "base/error.h"
 #include "base/search.h"
-#include "ledger/ownership.h"
+#include "ledger/additions.h"
+#include "ledger/prefix_editor.h"
 #include "ledger/seed_lifecycle.h"
 
 namespace zanmere {
 namespace {
 
 constexpr std::size_t kMaxParticipantCount = 10'000;
-
-PrefixList sort_prefixes(std::vector<Prefix> prefixes) {
-  std::ranges::sort(prefixes);
-  prefixes.erase(std::unique(prefixes.begin(), prefixes.end()), prefixes.end());
-  return PrefixList(prefixes);
-}
-
-void erase_prefixes(PrefixList& list, const PrefixList& prefixes, const std::string& list_name) {
-  const PrefixList missing = prefixes.subtract_elements(list);
-  if (!missing.empty())
-    throw InputError("{} is not among the {}", to_string(*missing.begin()), list_name);
-  list = list.subtract_elements(prefixes);
-}
-
-/// Returns those `candidates` that the prefixes of `member` do not cover.
-PrefixList select_uncovered(const Participant& member, const PrefixList& candidates) {
-  const RangeSet registered(RangeSet(candidates).select_overlapping(member.prefixes));
-  PrefixList::Builder uncovered;
-  for (const Prefix& candidate : candidates) {
-    if (!registered.contains(candidate)) uncovered.append_element(candidate);
-  }
-  return uncovered.finish_list();
-}
 
 /// Makes one change of each type to the next revision.
 class Editor {
@@ -62,12 +40,18 @@ class Editor {
          .name = change.name,
          .kind = is_member ? ParticipantKind::kMember : ParticipantKind::kAlliance,
          .replica_keys = change.replica_keys});
-    for (const RouterDescriptor& router : change.routers)
+    const bool is_enforced =
+        !change.options.is_trial ||
+        !((RangeSet(change.prefixes) & state_.protected_ranges) - state_.stages.unenforced).empty();
+    for (const RouterDescriptor& router : change.routers) {
+      if (is_enforced) refuse_departed_router(router);
       add_router(state_.participants.back(), router);
-    add_prefixes(state_.participants.back(), sort_prefixes(change.prefixes));
+    }
+    add_prefixes(ledger_.state, state_, state_.participants.back(), change.prefixes);
   }
 
   void operator()(const RemoveParticipant& change) {
+    if (change.has_left) validate_departure(state_, get_member(change.name));
     const ParticipantId id = get_member(change.name).id;
     std::erase_if(state_.participants, [&](const auto& entry) { return entry.id == id; });
     std::erase_if(state_.administrators,
@@ -75,36 +59,13 @@ class Editor {
   }
 
   void operator()(const UpdatePrefixes& change) {
-    Participant& member = get_member(change.participant);
-    const auto prefixes = sort_prefixes(change.prefixes);
-    switch (change.action) {
-      case PrefixAction::kAdd:
-        return add_prefixes(member, prefixes);
-      case PrefixAction::kRemove:
-        return remove_prefixes(member, prefixes);
-      case PrefixAction::kExclude:
-        return add_exclusions(member, prefixes);
-      case PrefixAction::kInclude:
-        return erase_prefixes(member.exclusions, prefixes, "exclusions of " + member.name);
-    }
-    throw InputError("unknown prefix action {}", static_cast<int>(change.action));
+    update_prefixes(ledger_.state, state_, get_member(change.participant), change);
   }
 
-  void operator()(const ReleasePrefix& change) {
-    const RangeSet ranges(change.prefix);
-    if ((state_.orphaned & ranges).empty()) {
-      throw InputError("{} has no withdrawn address in alliance {}; remove the prefix there first",
-                       to_string(change.prefix), state_.name);
-    }
-    const auto covers_prefix = [&](const Participant& participant) {
-      return RangeSet(participant.prefixes).contains(change.prefix);
-    };
-    if (state_.delegation && std::ranges::none_of(state_.participants, covers_prefix)) {
-      throw InputError(
-          "no prefix in alliance {} covers {}, and only the root can stop protecting it",
-          state_.name, to_string(change.prefix));
-    }
-    state_.orphaned = state_.orphaned - ranges;
+  void operator()(const ReleasePrefix& change) { release_prefix(state_, change.prefix); }
+
+  void operator()(const SetStage& change) {
+    set_stage(state_, change.participant ? &get_member(*change.participant) : nullptr, change);
   }
 
   void operator()(const RotateSeed& change) {
@@ -113,6 +74,7 @@ class Editor {
   }
 
   void operator()(const AddRouter& change) {
+    refuse_departed_router(change.router);
     add_router(get_participant(change.participant), change.router);
   }
 
@@ -186,8 +148,20 @@ class Editor {
     state_.parent = change.parent;
   }
 
-  void operator()(const DetachParent& /*change*/) {
+  void operator()(const DetachParent& change) {
     if (!state_.parent) throw InputError("alliance {} has no parent", state_.name);
+    if (context_.parent_status == ParentStatus::kListed) {
+      throw InputError(
+          "alliance {} still lists {}, whose members would accept spoofed sources from the rest of "
+          "the federation; run `member remove` there first",
+          state_.parent->name, state_.name);
+    }
+    if (context_.parent_status == ParentStatus::kUnreachable && !change.is_forced) {
+      throw InputError(
+          "alliance {} does not answer, and may still list {}; if it is gone for good, add --force",
+          state_.parent->name, state_.name);
+    }
+    state_.target_stages = state_.stages;
     state_.parent.reset();
     state_.delegation.reset();
   }
@@ -242,44 +216,14 @@ class Editor {
       add_seed(router, state_.version.revision, context_.entropy);
   }
 
-  void add_prefixes(Participant& participant, const PrefixList& prefixes) {
-    const PrefixList added = prefixes.subtract_elements(participant.prefixes);
-    if (state_.delegation && !added.empty()) validate_delegated(added, *state_.delegation);
-    participant.prefixes = participant.prefixes.add_elements(added);
-  }
-
-  void validate_delegated(const PrefixList& prefixes, const Delegation& delegation) const {
-    for (const Prefix& prefix : prefixes) {
-      if (!delegation.assignable.contains(prefix)) {
-        throw InputError(
-            "prefix {} is not delegated to alliance {}, or its delegation is not yet settled",
-            to_string(prefix), state_.name);
-      }
-    }
-    // Routing tables have prefixes that other networks' more-specific ones cover completely. They
-    // are accepted in a new alliance's initial table, and beside a prefix that has an effect.
-    const bool is_initial = ledger_.state.version.revision == 0;
-    const RangeSet ranges(prefixes);
-    if (!is_initial && (ranges & state_.protected_ranges) - delegation.ranges == ranges) {
-      throw InputError("every address of prefix {} belongs to another alliance",
-                       to_string(*prefixes.begin()));
-    }
-  }
-
-  static void remove_prefixes(Participant& member, const PrefixList& prefixes) {
-    erase_prefixes(member.prefixes, prefixes, "prefixes of " + member.name);
-    member.exclusions =
-        member.exclusions.subtract_elements(select_uncovered(member, member.exclusions));
-  }
-
-  void add_exclusions(Participant& member, const PrefixList& prefixes) {
-    if (const PrefixList uncovered = select_uncovered(member, prefixes); !uncovered.empty()) {
-      throw InputError("{} is not inside a prefix of {}", to_string(*uncovered.begin()),
-                       member.name);
-    }
-    member.exclusions = member.exclusions.add_elements(prefixes);
-    check_limit(collect_exclusions(state_).get_range_count(), kMaxReportedExclusionCount,
-                "excluded ranges");
+  /// Such a router passes spoofed packets until it learns that it is registered again.
+  void refuse_departed_router(const RouterDescriptor& router) const {
+    const RevokedKey* revoked = find_by(ledger_.revoked_keys, &RevokedKey::key, router.signing_key);
+    if (revoked == nullptr || !revoked->has_left) return;
+    throw InputError(
+        "router {} has left, and may still pass traffic natively; add its member with --trial, or "
+        "give it a new identity",
+        router.name);
   }
 
   void validate_drain(const Participant& participant, const Router& router) const {
@@ -322,6 +266,7 @@ AllianceState edit_state(const Ledger& ledger, const std::vector<Change>& change
   Editor editor(ledger, context, next);
   for (const Change& change : changes) std::visit(editor, change);
   validate_state(next);
+  apply_additions(ledger.state, next, changes, context);
   if (context.checks_name_case) validate_new_names(ledger.state, next);
   return next;
 }

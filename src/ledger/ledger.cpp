@@ -14,6 +14,7 @@ namespace {
 AllianceState make_empty_state(const AllianceSpecification& specification) {
   const AllianceDescriptor& descriptor = specification.descriptor;
   AllianceState state{descriptor.id, descriptor.name, {.incarnation = 1}, descriptor.replicas};
+  state.rule_version = kRuleVersion;
   state.participants.push_back(
       {ParticipantId{++state.last_identifier}, std::string(kEdgeName), ParticipantKind::kEdge});
   if (specification.parent == nullptr) return state;
@@ -24,6 +25,7 @@ AllianceState make_empty_state(const AllianceSpecification& specification) {
   }
   state.parent = specification.parent->get_descriptor();
   state.protected_ranges = specification.parent->protected_ranges;
+  state.stages = specification.parent->stages;
   state.delegation = derive_delegation(*specification.parent, *child);
   return state;
 }
@@ -69,6 +71,7 @@ Ledger create_ledger(const AllianceSpecification& specification) {
 
   const Revision revision = state.version.revision;
   state.quarantines.clear();
+  state.transitions.clear();
   for (Participant& participant : state.participants) {
     participant.owned = participant.owned | std::exchange(participant.pending, {});
     for (Router& router : participant.routers) activate_settled_seed(router, revision, revision);

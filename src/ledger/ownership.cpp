@@ -2,50 +2,12 @@
 
 #include <algorithm>
 
-#include "base/error.h"
+#include "ledger/senders.h"
+#include "ledger/stages.h"
+#include "ledger/transitions.h"
 
 namespace zanmere {
 namespace {
-
-/// The addresses whose longest match is a prefix of one participant.
-struct Claim {
-  RangeSet ranges;
-  /// The part of `ranges` whose prefix the participant does not have in the compared state.
-  RangeSet changed_ranges;
-};
-
-/// Returns the claim of each participant of `state` within `scope`, by index.
-std::vector<Claim> resolve_claims(const AllianceState& state, const AllianceState& compared_state,
-                                  const RangeSet& scope) {
-  const auto& participants = state.participants;
-  std::vector<LabelledPrefix> prefixes;
-  for (std::size_t index = 0; index < participants.size(); ++index) {
-    const auto* other = compared_state.find_participant(participants[index].id);
-    auto remaining = other != nullptr ? other->prefixes.begin() : PrefixList::Iterator();
-    for (const Prefix& prefix : scope.select_overlapping(participants[index].prefixes)) {
-      remaining.skip_while([&](const Prefix& candidate) { return candidate < prefix; });
-      const bool is_changed = remaining.is_at_end() || *remaining != prefix;
-      prefixes.push_back({prefix, 2 * index + (is_changed ? 1 : 0)});
-    }
-  }
-  std::ranges::stable_sort(prefixes, {}, &LabelledPrefix::prefix);
-  const auto duplicate = std::ranges::adjacent_find(prefixes, {}, &LabelledPrefix::prefix);
-  if (duplicate != prefixes.end()) {
-    throw InputError("prefix {} cannot belong to both {} and {}", to_string(duplicate->prefix),
-                     participants[duplicate[0].label / 2].name,
-                     participants[duplicate[1].label / 2].name);
-  }
-  const auto ranges = resolve_longest_match(prefixes, 2 * participants.size());
-  std::vector<Claim> claims;
-  for (std::size_t label = 0; label < ranges.size(); label += 2) {
-    claims.push_back({(ranges[label] | ranges[label + 1]) & scope, ranges[label + 1] & scope});
-  }
-  return claims;
-}
-
-RangeSet get_excluded_ranges(const Participant& participant) {
-  return RangeSet(participant.exclusions) | participant.reported_exclusions;
-}
 
 /// Returns the addresses that participants lose because `next` lacks one of their prefixes.
 RangeSet find_withdrawn_ranges(const AllianceState& previous, const AllianceState& next,
@@ -61,36 +23,35 @@ RangeSet find_withdrawn_ranges(const AllianceState& previous, const AllianceStat
   return merge_sets(withdrawn);
 }
 
-template <typename Element>
-RangeSet merge_field(const std::vector<Element>& elements, RangeSet Element::*field) {
-  std::vector<RangeSet> sets;
-  sets.reserve(elements.size());
-  for (const Element& element : elements) sets.push_back(element.*field);
-  return merge_sets(sets);
-}
-
 void quarantine_lost_ranges(const AllianceState& previous, AllianceState& next) {
+  const RangeSet transferred = find_transferred_ranges(previous, next);
+  next.orphaned = next.orphaned - transferred;
   for (const Participant& before : previous.participants) {
     const auto* after = next.find_participant(before.id);
-    RangeSet lost = after == nullptr ? before.owned : before.owned - after->owned;
+    RangeSet lost = after == nullptr ? before.owned : before.owned - after->owned - transferred;
     if (!lost.empty())
       next.quarantines.push_back({next.version.revision, before.id, std::move(lost)});
   }
 }
 
-/// Protects new addresses at once, and keeps protecting old ones until no router has them as owned.
-void update_protected_ranges(AllianceState& root) {
-  const RangeSet required = merge_field(root.participants, &Participant::owned);
-  RangeSet added = required - root.protected_ranges;
-  if (!added.empty()) root.quarantines.push_back({root.version.revision, {}, std::move(added)});
-  root.orphaned = root.orphaned & root.protected_ranges;
-  root.protected_ranges =
-      required | root.orphaned | merge_field(root.quarantines, &Quarantine::ranges);
+/// An exclusion outlives the withdrawal of its prefix, because the non-member is still there.
+void update_exclusions(const AllianceState& previous, AllianceState& next) {
+  if (!next.delegation || next.rule_version < kRuleVersion) {
+    next.orphaned_exclusions = {};
+    return;
+  }
+  const RangeSet before = collect_exclusions(previous);
+  next.orphaned = next.orphaned & (next.protected_ranges | next.delegation->assignable);
+  next.orphaned_exclusions = before & next.orphaned & next.delegation->assignable;
+  const RangeSetDelta delta = compute_delta(before, collect_exclusions(next));
+  start_transition(next,
+                   {.end = TransitionEnd::kAcknowledgement, .ranges = delta.added | delta.removed});
 }
 
 void update_grant_revisions(const AllianceState& previous, AllianceState& next) {
-  const bool concerns_every_child =
-      previous.protected_ranges != next.protected_ranges || previous.replicas != next.replicas;
+  const bool concerns_every_child = previous.protected_ranges != next.protected_ranges ||
+                                    previous.stages != next.stages ||
+                                    previous.replicas != next.replicas;
   for (Participant& child : next.participants) {
     if (child.kind != ParticipantKind::kAlliance) continue;
     const auto* before = previous.find_participant(child.id);
@@ -114,19 +75,22 @@ void derive_ownership(const AllianceState& previous, AllianceState& next, const 
     if (next.delegation) participant.owned = participant.owned & next.delegation->ranges;
   }
   quarantine_lost_ranges(previous, next);
-  if (!next.delegation) update_protected_ranges(next);
+  if (!next.delegation) update_protection(next, claims);
 
   const RangeSet quarantined = merge_field(next.quarantines, &Quarantine::ranges);
   for (Participant& participant : next.participants) {
     participant.pending = participant.owned & quarantined;
     participant.owned = participant.owned - quarantined;
   }
+  update_senders(previous, next, claims);
+  update_exclusions(previous, next);
   update_grant_revisions(previous, next);
 }
 
 /// Returns the addresses for which some input of `derive_ownership` differs between the states.
 RangeSet find_changed_addresses(const AllianceState& previous, const AllianceState& next) {
-  if (previous.delegation.has_value() != next.delegation.has_value())
+  if (previous.delegation.has_value() != next.delegation.has_value() ||
+      previous.rule_version != next.rule_version)
     return RangeSet(std::array{Prefix{{Family::kIpv4}}, Prefix{{Family::kIpv6}}});
   std::vector<RangeSet> changes;
   const auto compare_sets = [&](const RangeSet& before, const RangeSet& after) {
@@ -135,11 +99,14 @@ RangeSet find_changed_addresses(const AllianceState& previous, const AllianceSta
     changes.push_back(delta.added | delta.removed);
   };
   const auto compare_participants = [&](const Participant& before, const Participant& after) {
-    for (const auto list : {&Participant::prefixes, &Participant::exclusions}) {
+    for (const auto list :
+         {&Participant::prefixes, &Participant::exclusions, &Participant::incoming_prefixes}) {
       changes.emplace_back((before.*list).subtract_elements(after.*list));
       changes.emplace_back((after.*list).subtract_elements(before.*list));
     }
-    compare_sets(before.reported_exclusions, after.reported_exclusions);
+    for (const auto set : {&Participant::reported_exclusions, &Participant::shared,
+                           &Participant::accepted, &Participant::outgoing})
+      compare_sets(before.*set, after.*set);
   };
   const Participant absent;
   for (const Participant& before : previous.participants) {
@@ -149,14 +116,29 @@ RangeSet find_changed_addresses(const AllianceState& previous, const AllianceSta
   for (const Participant& after : next.participants) {
     if (previous.find_participant(after.id) == nullptr) compare_participants(absent, after);
   }
-  for (const Quarantine& quarantine : previous.quarantines) {
-    if (std::ranges::count(next.quarantines, quarantine) == 0) changes.push_back(quarantine.ranges);
-  }
+  // Both lists keep their order, and new entries are appended.
+  const auto compare_lists = [&](const auto& before, const auto& after) {
+    auto remaining = after.begin();
+    for (const auto& entry : before) {
+      if (remaining != after.end() && *remaining == entry) {
+        ++remaining;
+      } else {
+        changes.push_back(entry.ranges);
+      }
+    }
+    for (; remaining != after.end(); ++remaining) changes.push_back(remaining->ranges);
+  };
+  compare_lists(previous.quarantines, next.quarantines);
+  compare_lists(previous.transitions, next.transitions);
   compare_sets(previous.protected_ranges, next.protected_ranges);
   compare_sets(previous.orphaned, next.orphaned);
+  for (const auto stages : {&AllianceState::stages, &AllianceState::target_stages}) {
+    compare_sets((previous.*stages).unenforced, (next.*stages).unenforced);
+    compare_sets((previous.*stages).untagged, (next.*stages).untagged);
+  }
   if (previous.delegation && next.delegation) {
-    compare_sets(previous.delegation->ranges, next.delegation->ranges);
-    compare_sets(previous.delegation->assignable, next.delegation->assignable);
+    for (const auto set : kDelegatedSets)
+      compare_sets(*previous.delegation.*set, *next.delegation.*set);
   }
   return merge_sets(changes);
 }
@@ -175,6 +157,7 @@ AllianceState restrict_state(AllianceState state, const RangeSet& scope) {
 }
 
 void update_ownership(const AllianceState& previous, AllianceState& next) {
+  advance_transfers(previous, next);
   update_ownership_within(previous, next, find_changed_addresses(previous, next));
 }
 
@@ -182,34 +165,66 @@ void update_ownership_within(const AllianceState& previous, AllianceState& next,
                              const RangeSet& scope) {
   AllianceState part = restrict_state(next, scope);
   derive_ownership(restrict_state(previous, scope), part, scope);
-  next.orphaned = apply_delta(next.orphaned, {part.orphaned, scope});
-  if (!next.delegation)
-    next.protected_ranges = apply_delta(next.protected_ranges, {part.protected_ranges, scope});
-  next.quarantines.insert(next.quarantines.end(),
-                          part.quarantines.begin() + next.quarantines.size(),
-                          part.quarantines.end());
+  const auto replace_scope = [&](RangeSet& set, const RangeSet& derived) {
+    set = apply_delta(set, {derived, scope});
+  };
+  replace_scope(next.orphaned, part.orphaned);
+  replace_scope(next.orphaned_exclusions, part.orphaned_exclusions);
+  if (!next.delegation) {
+    replace_scope(next.protected_ranges, part.protected_ranges);
+    for (const auto stages : {&AllianceState::stages, &AllianceState::target_stages}) {
+      replace_scope((next.*stages).unenforced, (part.*stages).unenforced);
+      replace_scope((next.*stages).untagged, (part.*stages).untagged);
+    }
+  }
+  const auto append_new_entries = [](auto& list, const auto& derived) {
+    list.insert(list.end(), derived.begin() + list.size(), derived.end());
+  };
+  append_new_entries(next.quarantines, part.quarantines);
+  append_new_entries(next.transitions, part.transitions);
   for (auto derived = part.participants.begin(); Participant & participant : next.participants) {
-    participant.owned = (participant.owned - scope) | derived->owned;
-    participant.pending = (participant.pending - scope) | derived->pending;
+    for (const auto set :
+         {&Participant::owned, &Participant::pending, &Participant::sendable,
+          &Participant::receivable, &Participant::shared, &Participant::outgoing}) {
+      replace_scope(participant.*set, *derived.*set);
+    }
     participant.grant_revision = derived->grant_revision;
     ++derived;
   }
 }
 
 Delegation derive_delegation(const AllianceState& state, const Participant& child) {
-  RangeSet assignable = RangeSet(child.prefixes) - child.pending;
-  if (state.delegation) assignable = assignable & state.delegation->assignable;
-  return {{state.version.incarnation, child.grant_revision}, child.owned, std::move(assignable)};
+  const RangeSet registered(child.prefixes);
+  Delegation delegation{
+      .version = {state.version.incarnation, child.grant_revision},
+      .ranges = child.owned,
+      .assignable = registered - child.pending,
+      .sendable = child.sendable,
+      .receivable = child.receivable,
+      .unsettled = collect_unsettled_ranges(state) &
+                   (registered | RangeSet(child.incoming_prefixes) | child.sendable),
+      .request_version = child.request_version};
+  if (state.delegation)
+    delegation.assignable = delegation.assignable & state.delegation->assignable;
+  for (const Participant& sender : state.participants) {
+    if (sender.id != child.id && !sender.sendable.empty())
+      delegation.edge_sendable = delegation.edge_sendable | (sender.sendable & child.owned);
+  }
+  return delegation;
 }
 
 RangeSet collect_exclusions(const AllianceState& state) {
   std::vector<RangeSet> exclusions(state.participants.size());
   std::ranges::transform(state.participants, exclusions.begin(), get_excluded_ranges);
   const auto claims = resolve_claims(state, state, merge_sets(exclusions));
-  for (std::size_t index = 0; index < claims.size(); ++index)
-    exclusions[index] = exclusions[index] & claims[index].ranges;
-  // An exclusion outlives the removal of its member, because the non-member is still there.
-  exclusions.push_back(state.orphaned - state.protected_ranges);
+  for (std::size_t index = 0; index < claims.size(); ++index) {
+    if (exclusions[index].empty()) continue;
+    const RangeSet incoming = predict_claim(state, state.participants[index].incoming_prefixes);
+    exclusions[index] =
+        exclusions[index] & (claims[index].ranges | (incoming - state.protected_ranges));
+  }
+  exclusions.push_back(state.rule_version < kRuleVersion ? state.orphaned - state.protected_ranges
+                                                         : state.orphaned_exclusions);
   return merge_sets(exclusions);
 }
 

@@ -4,8 +4,8 @@
 
 namespace zanmere {
 
-/// Derives `next`'s owned, pending, orphaned, quarantined and (at the root) protected ranges and
-/// its grant revisions from its prefixes and from `previous`, the revision before it.
+/// Derives `next`'s owners, senders, quarantines, transitions, grant revisions and (at the root)
+/// protected ranges and stages from its prefixes and from `previous`, the revision before it.
 /// Throws `InputError` if two participants have an equal prefix.
 void update_ownership(const AllianceState& previous, AllianceState& next);
 /// Does the same for the addresses in `scope`, which must include every address that the revision

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/search.h"
+
 namespace zanmere {
 namespace {
 
@@ -77,6 +79,41 @@ std::string describe_settlement(const Ledger& ledger, const RouterPositions& pos
   return "acknowledgement or lease expiry of routers " + format_names(names);
 }
 
+std::string describe_transition(const Ledger& ledger, const RouterPositions& positions,
+                                const Transition& transition) {
+  const AllianceState& state = ledger.state;
+  if (transition.end == TransitionEnd::kAcknowledgement && state.parent)
+    return fmt::format("alliance {} to apply the change", state.parent->name);
+  if (!is_settled_below(ledger, transition.version.revision, transition.participant))
+    return describe_settlement(ledger, positions, transition.version.revision,
+                               transition.participant);
+  const Participant* member =
+      state.find_participant(transition.participant.value_or(ParticipantId{}));
+  if (transition.end == TransitionEnd::kRouterStart && member != nullptr)
+    return fmt::format("a router of {} to connect and become ready", member->name);
+  return "the packets in flight";
+}
+
+std::string describe_unfinished_request(const Ledger& ledger, const RouterPositions& positions,
+                                        const UnfinishedRequest& request) {
+  const AllianceState& state = ledger.state;
+  for (const Quarantine& quarantine : state.quarantines) {
+    if (quarantine.ranges.overlaps(request.unsettled))
+      return describe_settlement(ledger, positions, quarantine.revision, quarantine.previous_owner);
+  }
+  for (const Transition& transition : state.transitions) {
+    if (transition.ranges.overlaps(request.unsettled))
+      return describe_transition(ledger, positions, transition);
+  }
+  const std::string& parent = state.parent ? state.parent->name : state.name;
+  if (request.unsettled.empty())
+    return fmt::format("the end of the exclusion of {} in or above alliance {}",
+                       describe_ranges(request.unprotected), parent);
+  return fmt::format(
+      "the settlement of {} in the rest of the federation; `prefix list` in alliance {} shows more",
+      describe_ranges(request.unsettled), parent);
+}
+
 }  // namespace
 
 Revision compute_confirmed_revision(const Ledger& ledger, const RouterPositions& positions) {
@@ -130,6 +167,9 @@ std::optional<std::string> describe_wait(const Ledger& ledger, const RouterPosit
       return describe_settlement(ledger, positions, quarantine.revision, quarantine.previous_owner);
     }
   }
+  if (const auto* request =
+          find_by(state.unfinished_requests, &UnfinishedRequest::revision, revision))
+    return describe_unfinished_request(ledger, positions, *request);
   if (completion == Completion::kAssigned || !state.parent || ledger.settled_grant != Version{})
     return std::nullopt;
   if (ledger.unsettled_grants.empty()) return "a delegation from alliance " + state.parent->name;

@@ -235,6 +235,14 @@ RangeSet operator-(const RangeSet& left, const RangeSet& right) {
   return {subtract_ranges(left.ipv4_, right.ipv4_), subtract_ranges(left.ipv6_, right.ipv6_)};
 }
 
+std::string describe_ranges(const RangeSet& ranges) {
+  const std::vector<Prefix> prefixes = ranges.to_prefixes();
+  if (prefixes.empty()) return "no address";
+  const std::string first = to_string(prefixes.front());
+  return prefixes.size() == 1 ? first
+                              : first + " (+" + std::to_string(prefixes.size() - 1) + " more)";
+}
+
 RangeSetDelta compute_delta(const RangeSet& base, const RangeSet& target) {
   const auto select_distinct_ranges = [](const RangeSet& set, const RangeSet& other) {
     return RangeSet(set.get_ipv4_ranges().subtract_elements(other.get_ipv4_ranges()),

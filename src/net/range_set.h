@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -60,6 +61,7 @@ class RangeSet {
   [[nodiscard]] bool contains(const Address& address) const noexcept;
   /// Returns whether every address of `prefix` is in the set.
   [[nodiscard]] bool contains(const Prefix& prefix) const noexcept;
+  [[nodiscard]] bool overlaps(const RangeSet& other) const { return !(*this & other).empty(); }
   /// Returns those `prefixes` that have an address in the set.
   [[nodiscard]] PrefixList select_overlapping(const PrefixList& prefixes) const;
 
@@ -75,6 +77,9 @@ class RangeSet {
   ChunkedList<Ipv4Range> ipv4_;
   ChunkedList<Ipv6Range> ipv6_;
 };
+
+/// Returns the first prefix of `ranges` and the number of others, for messages.
+[[nodiscard]] std::string describe_ranges(const RangeSet& ranges);
 
 struct RangeSetDelta {
   RangeSet added;

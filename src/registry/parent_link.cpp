@@ -27,6 +27,13 @@ bool ParentLink::has_grants_until(BootTime time) const {
   return subscription_ && subscription_->get_read_time() >= time && find_new_grant() == nullptr;
 }
 
+ParentStatus ParentLink::get_status_since(BootTime time) const {
+  if (!subscription_) return ParentStatus::kUnreachable;
+  if (subscription_->get_read_time() >= time) return ParentStatus::kListed;
+  return subscription_->get_denial_time() >= time ? ParentStatus::kRemoved
+                                                  : ParentStatus::kUnreachable;
+}
+
 const Participant* ParentLink::find_new_grant() const {
   if (!subscription_->get_state()) return nullptr;
   const AllianceState& parent = subscription_->get_state()->state;
@@ -61,10 +68,7 @@ void ParentLink::update_report() {
   if (report_.child_version == ledger.state.version &&
       report_.settled_grant == ledger.settled_grant)
     return;
-  ChildReport report{
-      ledger.state.version, ledger.settled_grant, {}, collect_exclusions(ledger.state)};
-  for (const ServerAddress& replica : ledger.state.replicas)
-    report.replica_keys.push_back(replica.key);
+  const ChildReport report = make_report(ledger);
   report_.child_version = report.child_version;
   if (std::exchange(report_, report) != report) next_report_time_ = BootTime::min();
 }
@@ -73,6 +77,8 @@ BootTime ParentLink::poll(BootTime now) {
   update_subscription();
   if (!subscription_) return BootTime::max();
   const BootTime deadline = subscription_->poll(now, false);
+  if (const auto request = subscription_->take_reachability_request())
+    probe_.handle_request(request->first, request->second);
 
   const AllianceState& state = context_.ledger.state;
   const Participant* child = find_new_grant();

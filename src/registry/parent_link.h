@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "control/subscription.h"
+#include "registry/reachability_probe.h"
 #include "registry/replica_context.h"
 
 namespace zanmere {
@@ -12,8 +13,9 @@ namespace zanmere {
 /// replacement from the others.
 class ParentLink {
  public:
-  ParentLink(ReplicaContext& context, const PublicKey& own_key, std::uint64_t random_seed)
-      : context_(context), own_key_(own_key), random_seed_(random_seed) {}
+  ParentLink(ReplicaContext& context, ReachabilityProbe& probe, const PublicKey& own_key,
+             std::uint64_t random_seed)
+      : context_(context), probe_(probe), own_key_(own_key), random_seed_(random_seed) {}
 
   /// These two return false if `connection` does not lead to the parent.
   bool handle_message(ConnectionId connection, ByteView bytes, BootTime now);
@@ -24,6 +26,8 @@ class ParentLink {
   void request_read();
   /// Returns whether the ledger has every grant that the parent had saved at `time`.
   [[nodiscard]] bool has_grants_until(BootTime time) const;
+  /// Returns what the parent's leader has said about this alliance since `time`.
+  [[nodiscard]] ParentStatus get_status_since(BootTime time) const;
   [[nodiscard]] bool is_connected() const;
 
  private:
@@ -33,6 +37,7 @@ class ParentLink {
   void update_report();
 
   ReplicaContext& context_;
+  ReachabilityProbe& probe_;
   PublicKey own_key_;
   std::uint64_t random_seed_;
   std::optional<Subscription> subscription_;

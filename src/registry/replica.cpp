@@ -28,10 +28,12 @@ Replica::Replica(const AllianceDescriptor& descriptor, const SigningKey& key, Lo
       consensus_(slot_, store, *this, boost::endian::load_big_u64(&random_seed[0])),
       context_{transport, consensus_},
       mesh_(descriptor, slot_, transport, consensus_),
-      parent_(context_, own_key_, boost::endian::load_big_u64(&random_seed[8])),
+      probe_(context_),
+      parent_(context_, probe_, own_key_, boost::endian::load_big_u64(&random_seed[8])),
       watches_(context_, key),
       requests_(
-          context_, parent_, [this] { return list_watchers(); }, random_seed),
+          context_, parent_, probe_, [this] { return list_watchers(); }, random_seed),
+      transitions_(context_),
       clients_(transport) {}
 
 void Replica::handle_accept(ConnectionId connection, const PublicKey& key, Instant now) {
@@ -78,7 +80,11 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
   Message message = decode_message(bytes);
   if (client.role) {
     client.last_activity_time = now.boot;
-    if (!requests_.handle_message(connection, client.key, client.request, message, now)) {
+    if (const auto* report = std::get_if<RouterReport>(&message)) {
+      transitions_.record_report(client.key, *report);
+    } else if (const auto* reply = std::get_if<ReachabilityReply>(&message)) {
+      probe_.handle_reply(client.key, client.probe, *reply);
+    } else if (!requests_.handle_message(connection, client.key, client.request, message, now)) {
       watches_.handle_message(client.key, client.watch, message);
     }
   } else if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
@@ -100,7 +106,9 @@ BootTime Replica::poll(Instant now) {
   consensus_.poll(now.boot);
   update_roles();
   update_leadership();
-  deadline = std::min({deadline, parent_.poll(now.boot), watches_.poll(term_, now.boot)});
+  deadline = std::min({deadline, parent_.poll(now.boot), watches_.poll(term_, now.boot),
+                       transitions_.poll(term_, now.boot)});
+  probe_.poll(term_);
   clients_.serve_clients(now.boot, [&](ConnectionId connection, Client& client) {
     return serve_client(connection, client, now);
   });
@@ -153,6 +161,7 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
   if (client.role) {
     if (has_request) client.last_activity_time = now.boot;
     watches_.serve_session(connection, client.key, *client.role, client.watch, now);
+    if (client.role == ClientRole::kChildReplica) probe_.serve_session(connection, client.probe);
     return true;
   }
   if (client.is_revocation_sent) return true;
@@ -169,7 +178,8 @@ std::optional<Revocation> Replica::find_revocation(const PublicKey& key) const {
   const RevokedKey* revoked = find_by(context_.ledger.revoked_keys, &RevokedKey::key, key);
   if (!context_.is_leader || revoked == nullptr) return std::nullopt;
   return Revocation{state.version,
-                    find_by(state.participants, &Participant::id, revoked->participant) == nullptr};
+                    find_by(state.participants, &Participant::id, revoked->participant) == nullptr,
+                    revoked->has_left};
 }
 
 std::map<PublicKey, Version> Replica::list_watchers() const {

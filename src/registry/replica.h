@@ -6,6 +6,7 @@
 #include "control/client_table.h"
 #include "registry/replica_mesh.h"
 #include "registry/request_service.h"
+#include "registry/transition_driver.h"
 #include "registry/watch_service.h"
 
 namespace zanmere {
@@ -42,6 +43,7 @@ class Replica final : public ControlNode, private ConsensusHost {
     bool is_revocation_sent = false;
     WatchSession watch;
     RequestSession request;
+    ReachabilityProbe::Session probe = 0;
   };
   using Client = ClientTable<Session>::Client;
 
@@ -67,9 +69,11 @@ class Replica final : public ControlNode, private ConsensusHost {
   Consensus consensus_;
   ReplicaContext context_;
   ReplicaMesh mesh_;
+  ReachabilityProbe probe_;
   ParentLink parent_;
   WatchService watches_;
   RequestService requests_;
+  TransitionDriver transitions_;
   ClientTable<Session> clients_;
   Version roles_version_;
   bool has_new_replica_ = false;

@@ -3,14 +3,15 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "ledger/additions.h"
 #include "ledger/ownership.h"
 #include "ledger/preview.h"
 
 namespace zanmere {
 namespace {
 
-/// After this time a request is judged by the delegation that the alliance already has.
-constexpr std::chrono::seconds kGrantTimeout{3};
+/// After this time a request is judged without the answers of other registries.
+constexpr std::chrono::seconds kQuestionTimeout{3};
 /// The leader tries a request with more changes and prefixes than this before it replicates it.
 constexpr std::size_t kMaxUnexaminedItemCount = 1'000;
 /// Administrators of the whole alliance are exempt from these limits. A participant needs 69 days
@@ -34,8 +35,24 @@ bool exceeds_delegation(const AllianceState& state, const ChangeRequest& request
              return !std::ranges::all_of(addition->prefixes, is_assignable);
            }
            const auto* update = std::get_if<UpdatePrefixes>(&change);
-           return update != nullptr && !std::ranges::all_of(update->prefixes, is_assignable);
+           if (update == nullptr) return false;
+           if (update->action < PrefixAction::kShare)
+             return !std::ranges::all_of(update->prefixes, is_assignable);
+           return !(RangeSet(update->prefixes) - state.delegation->ranges).empty() &&
+                  update->action != PrefixAction::kUnshare;
          });
+}
+
+std::optional<RequestSession::Question> find_question(const AllianceState& state,
+                                                      const ChangeRequest& request) {
+  using enum RequestSession::Question;
+  const auto is_detachment = [](const Change& change) {
+    return std::holds_alternative<DetachParent>(change);
+  };
+  if (state.delegation && std::ranges::any_of(request.changes, is_detachment)) return kListing;
+  if (enforces_new_addresses(state, request.changes)) return kReachability;
+  if (exceeds_delegation(state, request)) return kGrant;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -84,16 +101,33 @@ void RequestService::start_change(ConnectionId connection, const PublicKey& clie
     const std::string cause = describe_excess("the participant", "changes", kChangeRate);
     return context_.send_message(connection, ChangeReply{ChangeStatus::kThrottled, 0, cause});
   }
-  if (!exceeds_delegation(context_.ledger.state, request))
-    return propose_request(client_key, session, std::move(request), now.wall);
-  parent_.request_read();
-  session.phase = RequestSession::AwaitingGrant{std::move(request), now.boot};
+  const auto question = find_question(context_.ledger.state, request);
+  if (!question) return propose_request(client_key, session, std::move(request), {now.wall});
+  RequestSession::Asking asking{std::move(request), now.boot, *question};
+  if (question == RequestSession::Question::kReachability) {
+    asking.round = probe_.start_round();
+  } else {
+    parent_.request_read();
+  }
+  session.phase = std::move(asking);
+}
+
+bool RequestService::collect_answers(const RequestSession::Asking& asking,
+                                     ChangeContext& change_context) const {
+  if (asking.question == RequestSession::Question::kGrant)
+    return parent_.has_grants_until(asking.arrival_time);
+  if (asking.question == RequestSession::Question::kListing) {
+    change_context.parent_status = parent_.get_status_since(asking.arrival_time);
+    return change_context.parent_status != ParentStatus::kUnreachable;
+  }
+  change_context.unreachable_children = probe_.list_silent_children(asking.round);
+  return change_context.unreachable_children.empty();
 }
 
 void RequestService::propose_request(const PublicKey& client_key, RequestSession& session,
-                                     ChangeRequest request, WallTime time) {
-  entropy_ = compute_digest(entropy_);
-  ChangeContext change_context{.time = time, .entropy = entropy_, .checks_name_case = true};
+                                     ChangeRequest request, ChangeContext change_context) {
+  change_context.entropy = entropy_ = compute_digest(entropy_);
+  change_context.checks_name_case = true;
   const auto watchers = list_watchers_();
   for (const Router* witness : context_.ledger.state.list_witnesses()) {
     if (!watchers.contains(witness->descriptor.signing_key))
@@ -130,11 +164,11 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
     if (reading->read_id > context_.completed_read_id) return true;
     context_.send_message(connection, make_ledger_reply(reading->request));
     session = {};
-  } else if (auto* awaiting = std::get_if<RequestSession::AwaitingGrant>(&session.phase)) {
-    if (parent_.has_grants_until(awaiting->arrival_time) ||
-        now.boot >= awaiting->arrival_time + kGrantTimeout) {
-      propose_request(client_key, session, std::move(awaiting->request), now.wall);
-    }
+  } else if (auto* asking = std::get_if<RequestSession::Asking>(&session.phase)) {
+    ChangeContext change_context{now.wall};
+    if (collect_answers(*asking, change_context) ||
+        now.boot >= asking->arrival_time + kQuestionTimeout)
+      propose_request(client_key, session, std::move(asking->request), std::move(change_context));
   } else if (auto* applied = std::get_if<RequestSession::Applied>(&session.phase)) {
     const ChangeReply reply = make_change_reply(applied->outcome);
     if (std::exchange(applied->last_reply, reply) != reply)

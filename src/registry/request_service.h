@@ -13,10 +13,18 @@ struct RequestSession {
     std::uint64_t read_id;
     LedgerRequest request;
   };
-  /// The request needs address space that the parent may have delegated a moment ago.
-  struct AwaitingGrant {
+  enum class Question : std::uint8_t {
+    kGrant,         ///< Has the parent delegated the address space a moment ago?
+    kListing,       ///< Does the parent still list this alliance?
+    kReachability,  ///< Can every registry below apply new address space?
+  };
+  /// The request is proposed once other registries have answered `question`, or have failed to.
+  struct Asking {
     ChangeRequest request;
     BootTime arrival_time;
+    Question question;
+    /// For `kReachability`.
+    std::uint64_t round = 0;
   };
   struct Proposed {
     Digest request_digest;
@@ -26,7 +34,7 @@ struct RequestSession {
     ChangeReply last_reply;
   };
 
-  std::variant<std::monostate, Reading, AwaitingGrant, Proposed, Applied> phase;
+  std::variant<std::monostate, Reading, Asking, Proposed, Applied> phase;
 };
 
 /// Serves changes and linearizable reads of the ledger.
@@ -35,10 +43,11 @@ class RequestService {
   /// Returns the version that each connected router has acknowledged, by signing key.
   using WatcherLister = std::function<std::map<PublicKey, Version>()>;
 
-  RequestService(ReplicaContext& context, ParentLink& parent, WatcherLister list_watchers,
-                 const Secret& random_seed)
+  RequestService(ReplicaContext& context, ParentLink& parent, ReachabilityProbe& probe,
+                 WatcherLister list_watchers, const Secret& random_seed)
       : context_(context),
         parent_(parent),
+        probe_(probe),
         list_watchers_(std::move(list_watchers)),
         entropy_(random_seed) {}
 
@@ -58,12 +67,15 @@ class RequestService {
   void start_change(ConnectionId connection, const PublicKey& client_key, RequestSession& session,
                     ChangeRequest request, Instant now);
   void propose_request(const PublicKey& client_key, RequestSession& session, ChangeRequest request,
-                       WallTime time);
+                       ChangeContext change_context);
+  /// Writes the answers so far to `change_context`, and returns whether they are complete.
+  bool collect_answers(const RequestSession::Asking& asking, ChangeContext& change_context) const;
   [[nodiscard]] ChangeReply make_change_reply(const RequestOutcome& outcome) const;
   [[nodiscard]] LedgerReply make_ledger_reply(const LedgerRequest& request) const;
 
   ReplicaContext& context_;
   ParentLink& parent_;
+  ReachabilityProbe& probe_;
   WatcherLister list_watchers_;
   /// A hash chain. Salts must be unique, but are public.
   Secret entropy_;

@@ -121,8 +121,7 @@ bool WatchService::propose_report(const PublicKey& client_key, const ChildReport
   // The first report of each grant's settlement is exempt: this registry sets the rate of grants.
   const Revision grant = command->report.settled_grant.revision;
   if (grant > exempted_grants_[child->id] && grant <= child->grant_revision &&
-      command->report.replica_keys == child->replica_keys &&
-      command->report.exclusions == child->reported_exclusions) {
+      !changes_state(*child, command->report)) {
     exempted_grants_[child->id] = grant;
   } else if (!report_limiter_.take_token(child->id, kReportRate, now)) {
     return false;

@@ -13,7 +13,8 @@ def test_member_is_added_listed_rotated_and_removed(region, tmp_path):
     router_file = create_identity(tmp_path / "router", "router", "--name", "r1",
                                   "--outside", "127.0.0.1:7100")
     # The name is also that of a command.
-    region.run("member", "add", "--prefix", "10.1.128.0/17", "admin", "--router", router_file)
+    region.run("member", "add", "--prefix", "10.1.128.0/17", "admin", "--router", router_file,
+               "--force")
     region.run("seed", "rotate", "admin")
     region.run("--timeout", "60", "seed", "rotate", "--all")
     assert region.read_json("member", "list")["members"][-1] == {

@@ -69,7 +69,9 @@ void Administration::submit_change(Alliance& alliance, const Change& change,
         const auto& reply = std::get<ChangeReply>(message);
         record_outcome(alliance, key, reply);
         if (continuation && reply.status >= status) std::exchange(continuation, {})();
-        return reply.status != ChangeStatus::kSaved;
+        // Only another administrator can end that wait. `check_convergence` verifies its cause.
+        return reply.status != ChangeStatus::kSaved ||
+               reply.detail.starts_with("the end of the exclusion");
       });
 }
 

@@ -1,6 +1,7 @@
 #include "simulation/invariants.h"
 
 #include "base/search.h"
+#include "ledger/ownership.h"
 
 namespace zanmere::simulation {
 namespace {
@@ -21,20 +22,32 @@ void check_lease(const RouterHost& router, const RouterSide& side) {
       revision, side.get_state().name);
 }
 
-/// What a member owns at one router is protected at the other, and no other member owns it there.
+/// No address is more than one stage further at one router than at the other, unless no member owns
+/// it.
+void check_stages(const RouterHost& router, const AllianceState& state,
+                  const RouterHost& other_router, const AllianceState& other_state) {
+  const RangeSet tagged = other_state.protected_ranges - other_state.stages.untagged;
+  for (const Participant& member : state.participants) {
+    if (member.kind != ParticipantKind::kMember) continue;
+    require_that((member.owned - state.stages.unenforced - tagged).empty() &&
+                     (member.owned - state.stages.untagged - other_state.protected_ranges).empty(),
+                 "P1: at {}, {} owns addresses that revision {} of {} at {} does not protect",
+                 router.name, member.name, other_state.version.revision, other_state.name,
+                 other_router.name);
+  }
+}
+
+/// What a member owns at one router, no other member owns at the other, except in a transfer.
 void check_ownership(const RouterHost& router, const AllianceState& state,
                      const RouterHost& other_router, const AllianceState& other_state) {
   for (const Participant& member : state.participants) {
     if (member.kind != ParticipantKind::kMember) continue;
-    require_that((member.owned - other_state.protected_ranges).empty(),
-                 "P1: at {}, {} owns addresses that revision {} of {} at {} does not protect",
-                 router.name, member.name, other_state.version.revision, other_state.name,
-                 other_router.name);
     for (const Participant& other : other_state.participants) {
-      require_that(other.kind != ParticipantKind::kMember || other.name == member.name ||
-                       (other.owned & member.owned).empty(),
-                   "P1: an address belongs to {} at {} and to {} at {}", member.name, router.name,
-                   other.name, other_router.name);
+      require_that(
+          other.kind != ParticipantKind::kMember || other.name == member.name ||
+              ((other.owned & member.owned) - (other.receivable & member.receivable)).empty(),
+          "P1: an address belongs to {} at {} and to {} at {}", member.name, router.name,
+          other.name, other_router.name);
     }
   }
 }
@@ -57,6 +70,14 @@ void check_registry_convergence(const Alliance& alliance) {
   const AllianceState& state = alliance.get_state();
   require_that(alliance.administrator.is_idle(), "a request to {} is not complete", state.name);
   require_that(state.quarantines.empty(), "a quarantine of {} has not ended", state.name);
+  require_that(state.transitions.empty(), "a transition of {} has not ended", state.name);
+  const Alliance* root = &alliance;
+  while (root->parent != nullptr) root = root->parent;
+  for (const UnfinishedRequest& request : state.unfinished_requests) {
+    require_that(request.unsettled.empty() &&
+                     (request.unprotected - collect_exclusions(root->get_state())).empty(),
+                 "revision {} of {} does not come into force", request.revision, state.name);
+  }
   for (const ReplicaHost* host : alliance.replicas) {
     const std::string reason = host->get_replica().get_status().unready_reason;
     require_that(reason.empty(), "{} is not ready: {}", host->name, reason);
@@ -65,9 +86,10 @@ void check_registry_convergence(const Alliance& alliance) {
   }
   if (alliance.parent == nullptr) return;
   const AllianceState& parent = alliance.parent->get_state();
-  require_that(state.protected_ranges == parent.protected_ranges &&
-                   state.delegation->ranges == parent.find_participant(state.name)->owned,
-               "{} lacks the newest grant of {}", state.name, parent.name);
+  require_that(
+      state.protected_ranges == parent.protected_ranges && state.stages == parent.stages &&
+          state.delegation == derive_delegation(parent, *parent.find_participant(state.name)),
+      "{} lacks the newest grant of {}", state.name, parent.name);
 }
 
 void check_router_convergence(const RouterHost& router) {
@@ -91,7 +113,7 @@ void check_router(const Federation& federation, const RouterHost& router) {
     for (const RouterHost& other : federation.routers) {
       if (!other.has_lease() || !serves_member(router) || !serves_member(other)) continue;
       for (const RouterSide& other_side : other.get_sides()) {
-        for (const auto check_pair : {check_ownership, check_seeds}) {
+        for (const auto check_pair : {check_stages, check_ownership, check_seeds}) {
           check_pair(router, side.get_state(), other, other_side.get_state());
           check_pair(other, other_side.get_state(), router, side.get_state());
         }

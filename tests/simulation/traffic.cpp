@@ -79,7 +79,8 @@ std::vector<const RouterHost*> Traffic::follow_datagram(const RouterHost& sender
 
 void Traffic::send_bare_packet(RouterHost& receiver, const Address& source, ByteView packet) {
   scheduler_.count_event("untagged packets");
-  if (receiver.forward_datagram(Port::kOutside, packet) && receiver.is_registered()) {
+  if (receiver.forward_datagram(Port::kOutside, packet) && receiver.is_registered() &&
+      !is_unenforced(load_address(Family::kIpv4, &packet[16]))) {
     check_source(source, "a non-member", receiver);
   }
 }
@@ -101,6 +102,7 @@ void Traffic::expect_drop(const Datagram& datagram, Duration delay, std::string_
 
 void Traffic::check_source(const Address& source, std::string_view sender,
                            const RouterHost& receiver) const {
+  if (is_unenforced(source)) return;
   for (const RouterHost* router : list_member_routers()) {
     if (!router->has_lease() || !router->is_registered()) continue;
     for (const Participant& member : router->get_sides().front().get_state().participants) {
@@ -109,6 +111,15 @@ void Traffic::check_source(const Address& source, std::string_view sender,
                    member.name);
     }
   }
+}
+
+bool Traffic::is_unenforced(const Address& address) const {
+  return std::ranges::any_of(federation_.routers, [&](const RouterHost& router) {
+    return router.has_lease() && router.is_registered() &&
+           std::ranges::any_of(router.get_sides(), [&](const RouterSide& side) {
+             return side.get_state().stages.unenforced.contains(address);
+           });
+  });
 }
 
 std::vector<RouterHost*> Traffic::list_member_routers() const {

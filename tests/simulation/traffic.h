@@ -29,6 +29,8 @@ class Traffic {
   void check_source(const Address& source, std::string_view sender,
                     const RouterHost& receiver) const;
 
+  /// Returns whether some router with a lease has `address` as announced or on trial.
+  [[nodiscard]] bool is_unenforced(const Address& address) const;
   [[nodiscard]] std::vector<RouterHost*> list_member_routers() const;
   /// Returns an address that `router` takes for its own.
   [[nodiscard]] std::optional<Address> draw_own_address(const RouterHost& router);

@@ -74,8 +74,13 @@ TEST_F(DelegationTest, RefusesAPrefixThatOthersOwn) {
 TEST_F(DelegationTest, NeedsOtherRegistriesOnlyForAPrefixThatTheyMayKnow) {
   add_participant("/a/x/adjacent", ParticipantKind::kMember, "10.0.1.0/24");
   AllianceState& state = states["/a/x"];
-  state.delegation = Delegation{.ranges = RangeSet(parse_prefix("10.0.0.0/16"))};
+  const RangeSet block(parse_prefix("10.0.0.0/16"));
+  const Prefix hole = parse_prefix("10.0.9.0/24");
+  state.delegation = Delegation{.ranges = block - RangeSet(hole), .assignable = block};
 
+  EXPECT_FALSE(is_delegated(state, {parse_prefix("10.0.8.0/22")}));
+  EXPECT_TRUE(is_delegated(state, {parse_prefix("10.0.8.0/22")}, {hole}));
+  EXPECT_FALSE(is_delegated(state, {hole}, {hole}));
   EXPECT_TRUE(is_delegated(state, {parse_prefix("10.0.0.0/22")}));
   EXPECT_FALSE(is_delegated(state, {parse_prefix("10.0.0.0/23")}));
   EXPECT_FALSE(is_delegated(state, {parse_prefix("10.0.0.0/15")}));

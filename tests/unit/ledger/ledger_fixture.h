@@ -66,10 +66,7 @@ struct TestAlliance {
     const Participant& child = *parent.ledger.state.find_participant(ledger.state.name);
     apply_command(ledger, make_grant(ledger.state, parent.ledger.state, child));
     settle_revision();
-    apply_command(parent.ledger,
-                  RecordReport{child.id,
-                               {ledger.state.version, ledger.settled_grant, child.replica_keys,
-                                collect_exclusions(ledger.state)}});
+    apply_command(parent.ledger, RecordReport{child.id, make_report(ledger)});
   }
 
   /// Returns the owner's name, "protected" or "unprotected".

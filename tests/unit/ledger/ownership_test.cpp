@@ -3,6 +3,7 @@
 #include <random>
 
 #include "alliance/state_limits.h"
+#include "ledger/transition_progress.h"
 #include "support/input_error.h"
 #include "unit/ledger/ledger_fixture.h"
 
@@ -159,6 +160,8 @@ TEST_F(DelegationTest, IncrementalOwnershipAgreesWithAComputationForAllAddresses
     if (!alliance.submit_change(change).refusal) {
       AllianceState expected = edit_state(previous, {change}, {});
       update_ownership_within(previous.state, expected, all_addresses);
+      update_unfinished_requests(expected);
+      track_request(expected, {change});
       ASSERT_EQ(alliance.ledger.state, expected);
       ++saved_count;
     }

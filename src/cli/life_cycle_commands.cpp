@@ -1,0 +1,93 @@
+// The commands that change the stage and the senders of addresses.
+
+#include "cli/life_cycle_commands.h"
+
+#include "base/error.h"
+#include "cli/command_line.h"
+
+namespace zanmere {
+namespace {
+
+/// The first of `arguments` is a participant unless it is a prefix; a name has no slash.
+SetStage make_stage_change(std::vector<std::string> arguments, Stage stage) {
+  SetStage change{.stage = stage};
+  if (arguments.front().find('/') == std::string::npos) {
+    change.participant = arguments.front();
+    arguments.erase(arguments.begin());
+  }
+  change.prefixes = convert_arguments(arguments, parse_prefix);
+  return change;
+}
+
+void define_stage_change(const RegistryGroup& group, const std::string& name, Stage stage,
+                         const std::string& description) {
+  auto [command, arguments] = group.add_change<std::vector<std::string>>(
+      name, description, [=](const auto& values) { return make_stage_change(values, stage); });
+  command
+      .add_option("TARGET", arguments,
+                  "NAME for all addresses of a participant, NAME PREFIX... for some of them, or "
+                  "PREFIX... for those of any participant")
+      ->required();
+}
+
+struct TransferArguments {
+  std::string name;
+  std::vector<std::string> prefixes;
+  bool prepares_only = false;
+};
+
+Change make_transfer(const TransferArguments& arguments) {
+  return UpdatePrefixes{
+      arguments.name,
+      arguments.prepares_only ? PrefixAction::kPrepareTransfer : PrefixAction::kTransfer,
+      convert_arguments(arguments.prefixes, parse_prefix)};
+}
+
+void define_transfer(const RegistryGroup& group) {
+  auto [command, arguments] = group.add_change<TransferArguments>(
+      "transfer", "Move prefixes that are in use to another participant, without loss",
+      make_transfer);
+  command
+      .add_option("NAME", arguments.name, "The new owner, or the child alliance that leads to it")
+      ->required();
+  command.add_option("PREFIX", arguments.prefixes, "IPv4 or IPv6 prefixes")->required();
+  command.add_flag("--prepare", arguments.prepares_only,
+                   "Let both owners send and receive until the command is repeated without this");
+}
+
+void leave_alliance(const RegistrySession& session, const std::string& member) {
+  const auto [stop_tagging, removal] = list_departure_steps(member);
+  session.submit_first_step(stop_tagging);
+  session.submit_changes({removal});
+}
+
+}  // namespace
+
+void add_addition_options(CLI::App& command, AdditionOptions& options) {
+  options = {.refuses_takeover = true, .refuses_short_prefix = true};
+  add_trial_option(command, options);
+  command.add_flag_callback(
+      "--force", [&options] { options.refuses_takeover = options.refuses_short_prefix = false; },
+      "Allow a prefix that takes another participant's addresses, or is shorter than /8");
+}
+
+void add_trial_option(CLI::App& command, AdditionOptions& options) {
+  command.add_flag("--trial", options.is_trial,
+                   "Drop no packet of new address space until `prefix enforce`");
+}
+
+void define_life_cycle_commands(const RegistryGroup& prefix_group) {
+  define_stage_change(prefix_group, "enforce", Stage::kEnforced,
+                      "End a trial, so that untagged packets are dropped");
+  define_stage_change(prefix_group, "relax", Stage::kTrial,
+                      "Put enforced addresses on trial, so that untagged packets are only counted");
+  define_transfer(prefix_group);
+}
+
+void define_leave(const RegistryGroup& member_group) {
+  auto [command, name] = member_group.add_update<std::string>(
+      "leave", "Make a member's traffic native and remove it, without loss", leave_alliance);
+  command.add_option("NAME", name, "Name of the member")->required();
+}
+
+}  // namespace zanmere

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "cli/registry_group.h"
+
+namespace zanmere {
+
+/// Adds `--trial`, and `--force` with the guards that it lifts.
+void add_addition_options(CLI::App& command, AdditionOptions& options);
+void add_trial_option(CLI::App& command, AdditionOptions& options);
+
+/// Adds `enforce`, `relax` and `transfer`.
+void define_life_cycle_commands(const RegistryGroup& prefix_group);
+void define_leave(const RegistryGroup& member_group);
+
+}  // namespace zanmere

@@ -1,0 +1,197 @@
+#include "lab/life_cycle.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/search.h"
+#include "lab/delegation.h"
+#include "lab/topology.h"
+
+namespace zanmere {
+namespace {
+
+/// One alliance on the way from the root to a member, and its participant that leads there.
+struct Level {
+  std::string alliance;
+  std::string participant;
+};
+
+/// Returns the levels of `member`, from the root down.
+std::vector<Level> list_levels(const Lab& lab, const std::string& member) {
+  const LabNode* node = find_by(lab.manifest.nodes, &LabNode::name, member);
+  if (node == nullptr || node->kind != NodeKind::kMember)
+    throw InputError("the lab has no member {}", quote_text(member));
+  std::vector<Level> levels;
+  for (const std::string& path : list_ancestor_paths(node->alliance)) {
+    if (!levels.empty()) levels.back().participant = get_participant_name(path);
+    levels.push_back({path, member});
+  }
+  return levels;
+}
+
+/// Returns the `levels` from the lowest one that also contains `other_alliance` downwards.
+std::span<const Level> select_own_levels(std::span<const Level> levels,
+                                         const std::string& other_alliance) {
+  while (levels.size() > 1 && is_within_alliance(other_alliance, levels[1].alliance))
+    levels = levels.subspan(1);
+  return levels;
+}
+
+Participant read_participant(const Registries& registries, const Level& level,
+                             const Prefix& prefix) {
+  const AllianceState state = registries.read_state(level.alliance, RangeSet(prefix));
+  if (const Participant* participant = state.find_participant(level.participant))
+    return *participant;
+  throw InputError("alliance {} has no participant {}", level.alliance, level.participant);
+}
+
+bool has_prefix(const PrefixList& prefixes, const Prefix& prefix) {
+  return std::ranges::count(prefixes, prefix) > 0;
+}
+
+struct Registration {
+  Level level;
+  Prefix prefix;
+};
+
+/// Returns the longest member prefix that contains `prefix`.
+Registration find_registration(const AllianceStates& states, const Prefix& prefix) {
+  std::optional<Registration> best;
+  for (const auto& [path, state] : states) {
+    for (const Participant& member : state.participants) {
+      if (member.kind != ParticipantKind::kMember) continue;
+      for (const Prefix& candidate : member.prefixes) {
+        if (candidate.contains(prefix) && (!best || candidate.length > best->prefix.length))
+          best = {{path, member.name}, candidate};
+      }
+    }
+  }
+  if (!best) throw InputError("{} is not inside a member's prefix", to_string(prefix));
+  return *best;
+}
+
+void submit_update(const Registries& registries, const Level& level, PrefixAction action,
+                   std::vector<Prefix> prefixes, std::vector<Change> earlier_changes = {}) {
+  earlier_changes.emplace_back(UpdatePrefixes{level.participant, action, std::move(prefixes)});
+  registries.submit_changes(level.alliance, std::move(earlier_changes), ChangeOutcome::kComplete);
+}
+
+/// Returns those `prefixes` that the root has delegated as such, and not in a larger block.
+std::vector<Prefix> select_portable_prefixes(const AllianceState& root,
+                                             std::vector<Prefix> prefixes) {
+  const RangeSet ranges(prefixes);
+  std::vector<Prefix> blocks;
+  for (const Participant& participant : root.participants) {
+    std::ranges::copy_if(participant.prefixes, std::back_inserter(blocks),
+                         [&](const Prefix& block) { return !ranges.contains(block); });
+  }
+  const RangeSet covered(blocks);
+  std::erase_if(prefixes, [&](const Prefix& prefix) { return covered.contains(prefix); });
+  return prefixes;
+}
+
+/// Withdraws the portable ones of `all_prefixes`, which their member has given up, from each level,
+/// and releases them.
+void release_portable_prefixes(const Registries& registries, std::span<const Level> levels,
+                               const std::vector<Prefix>& all_prefixes) {
+  const AllianceStates states =
+      registries.read_concerned_states(levels.back().alliance, RangeSet(all_prefixes));
+  const std::vector<Prefix> prefixes =
+      select_portable_prefixes(states.at(levels.front().alliance), all_prefixes);
+  for (const Level& level : levels.first(levels.size() - 1)) {
+    std::vector<Change> changes =
+        plan_withdrawal(states, level.alliance, level.participant, prefixes);
+    if (!changes.empty())
+      registries.submit_changes(level.alliance, std::move(changes), ChangeOutcome::kComplete);
+  }
+  const std::string& root = levels.front().alliance;
+  std::vector<Change> releases;
+  for (const Prefix& prefix :
+       registries.read_state(root, RangeSet(prefixes)).orphaned.to_prefixes())
+    releases.emplace_back(ReleasePrefix{prefix});
+  if (!releases.empty()) registries.submit_changes(root, releases, ChangeOutcome::kComplete);
+  registries.wait_until_settled(root, RangeSet(prefixes));
+}
+
+}  // namespace
+
+void enforce_member(const Lab& lab, const Registries& registries, const std::string& member) {
+  registries.submit_changes(list_levels(lab, member).back().alliance,
+                            {SetStage{member, {}, Stage::kEnforced}}, ChangeOutcome::kComplete);
+}
+
+void release_member(const Lab& lab, const Registries& registries, const std::string& member) {
+  const std::vector<Level> levels = list_levels(lab, member);
+  const std::string& alliance = levels.back().alliance;
+  const AllianceState state = registries.read_state(alliance);
+  std::vector<Prefix> prefixes = find_by(lab.manifest.nodes, &LabNode::name, member)->prefixes;
+  if (const Participant* participant = state.find_participant(member)) {
+    prefixes = participant->prefixes.to_vector();
+    for (const Change& change : list_departure_steps(member))
+      registries.submit_changes(alliance, {change}, ChangeOutcome::kComplete);
+  } else if ((state.orphaned - state.stages.untagged)
+                 .overlaps(state.protected_ranges & RangeSet(prefixes))) {
+    throw InputError(
+        "member {} has been removed; `prefix release` ends the protection of its prefixes", member);
+  }
+  release_portable_prefixes(registries, levels, prefixes);
+}
+
+void share_prefix(const Lab& lab, const Registries& registries, const Prefix& prefix,
+                  const std::string& sender) {
+  const std::vector<Level> levels = list_levels(lab, sender);
+  std::ignore = read_participant(registries, levels.back(), prefix);
+  const AllianceStates states =
+      registries.read_concerned_states(levels.back().alliance, RangeSet(prefix));
+  const Level owner = find_registration(states, prefix).level;
+  if (owner.participant == sender) throw InputError("{} owns {}", sender, to_string(prefix));
+  for (const Level& level : select_own_levels(levels, owner.alliance))
+    submit_update(registries, level, PrefixAction::kShare, {prefix});
+}
+
+void unshare_prefix(const Lab& lab, const Registries& registries, const Prefix& prefix,
+                    const std::string& sender) {
+  std::vector<Level> levels = list_levels(lab, sender);
+  std::ranges::reverse(levels);
+  RangeSet unused(prefix);
+  for (const Level& level : levels) {
+    const AllianceState state = registries.read_state(level.alliance, unused);
+    const Participant* participant = state.find_participant(level.participant);
+    if (participant != nullptr && participant->name == sender &&
+        participant->owned.contains(prefix))
+      throw InputError("{} owns {}", sender, to_string(prefix));
+    if (participant != nullptr && !participant->shared.empty()) {
+      submit_update(registries, level, PrefixAction::kUnshare, participant->shared.to_prefixes());
+    } else {
+      registries.wait_until_settled(level.alliance, unused);
+    }
+    // The parent must keep what another sender here needs.
+    for (const Participant& other : state.participants) {
+      if (&other != participant) unused = unused - other.shared;
+    }
+    if (!state.delegation || !unused.overlaps(state.delegation->sendable)) return;
+  }
+}
+
+void transfer_prefix(const Lab& lab, const Registries& registries, const Prefix& prefix,
+                     const std::string& receiver) {
+  const std::vector<Level> levels = list_levels(lab, receiver);
+  const Participant member = read_participant(registries, levels.back(), prefix);
+  if (has_prefix(member.prefixes, prefix) || has_prefix(member.incoming_prefixes, prefix))
+    return submit_update(registries, levels.back(), PrefixAction::kTransfer, {prefix});
+
+  const AllianceStates states =
+      registries.read_concerned_states(levels.back().alliance, RangeSet(prefix));
+  const Registration registration = find_registration(states, prefix);
+  if (registration.prefix != prefix) {
+    throw InputError("{} is not a registered prefix, but a part of {} of member {}",
+                     to_string(prefix), to_string(registration.prefix),
+                     registration.level.participant);
+  }
+  for (const Level& level : select_own_levels(levels, registration.level.alliance)) {
+    submit_update(registries, level, PrefixAction::kTransfer, {prefix},
+                  plan_nested_registrations(states, level.alliance, {prefix}, level.participant));
+  }
+}
+
+}  // namespace zanmere

@@ -1,0 +1,86 @@
+#include "ledger/claims.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace zanmere {
+
+std::vector<Claim> resolve_claims(const AllianceState& state, const AllianceState& compared_state,
+                                  const RangeSet& scope) {
+  const auto& participants = state.participants;
+  std::vector<LabelledPrefix> prefixes;
+  for (std::size_t index = 0; index < participants.size(); ++index) {
+    const auto* other = compared_state.find_participant(participants[index].id);
+    auto remaining = other != nullptr ? other->prefixes.begin() : PrefixList::Iterator();
+    for (const Prefix& prefix : scope.select_overlapping(participants[index].prefixes)) {
+      remaining.skip_while([&](const Prefix& candidate) { return candidate < prefix; });
+      const bool is_changed = remaining.is_at_end() || *remaining != prefix;
+      prefixes.push_back({prefix, 2 * index + (is_changed ? 1 : 0)});
+    }
+  }
+  std::ranges::stable_sort(prefixes, {}, &LabelledPrefix::prefix);
+  const auto duplicate = std::ranges::adjacent_find(prefixes, {}, &LabelledPrefix::prefix);
+  if (duplicate != prefixes.end()) {
+    throw InputError("prefix {} cannot belong to both {} and {}", to_string(duplicate->prefix),
+                     participants[duplicate[0].label / 2].name,
+                     participants[duplicate[1].label / 2].name);
+  }
+  const auto ranges = resolve_longest_match(prefixes, 2 * participants.size());
+  std::vector<Claim> claims;
+  for (std::size_t label = 0; label < ranges.size(); label += 2) {
+    claims.push_back({(ranges[label] | ranges[label + 1]) & scope, ranges[label + 1] & scope});
+  }
+  return claims;
+}
+
+RangeSet find_claim(const AllianceState& state, ParticipantId participant, const RangeSet& scope) {
+  const Participant* claimant = state.find_participant(participant);
+  if (claimant == nullptr || scope.empty()) return {};
+  return resolve_claims(state, state, scope)[claimant - state.participants.data()].ranges;
+}
+
+RangeSet predict_claim(const AllianceState& state, const PrefixList& prefixes) {
+  if (prefixes.empty()) return {};
+  const RangeSet scope(prefixes);
+  std::vector<LabelledPrefix> candidates;
+  for (const Prefix& prefix : prefixes) candidates.push_back({prefix, 0});
+  for (const Participant& participant : state.participants) {
+    for (const Prefix& prefix :
+         scope.select_overlapping(participant.prefixes).subtract_elements(prefixes))
+      candidates.push_back({prefix, 1});
+  }
+  std::ranges::sort(candidates, {}, &LabelledPrefix::prefix);
+  return resolve_longest_match(candidates, 2).front();
+}
+
+RangeSet find_owned_ranges(const AllianceState& state, const RangeSet& scope) {
+  RangeSet owned;
+  for (const Participant& participant : state.participants)
+    owned = owned | (participant.owned & scope);
+  return owned;
+}
+
+RangeSet get_excluded_ranges(const Participant& participant) {
+  return RangeSet(participant.exclusions) | participant.reported_exclusions;
+}
+
+PrefixList select_uncovered(const Participant& member, const PrefixList& candidates) {
+  const RangeSet registered = RangeSet(RangeSet(candidates).select_overlapping(member.prefixes)) |
+                              RangeSet(member.incoming_prefixes);
+  PrefixList::Builder uncovered;
+  for (const Prefix& candidate : candidates) {
+    if (!registered.contains(candidate)) uncovered.append_element(candidate);
+  }
+  return uncovered.finish_list();
+}
+
+void withdraw_prefixes(Participant& member, const PrefixList& prefixes) {
+  member.prefixes = member.prefixes.subtract_elements(prefixes);
+  member.incoming_prefixes = member.incoming_prefixes.subtract_elements(prefixes);
+  member.accepted = member.accepted & RangeSet(member.incoming_prefixes);
+  member.exclusions =
+      member.exclusions.subtract_elements(select_uncovered(member, member.exclusions));
+}
+
+}  // namespace zanmere

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "alliance/state.h"
+
+// A participant claims the addresses whose longest registered prefix is one of its own.
+
+namespace zanmere {
+
+struct Claim {
+  RangeSet ranges;
+  /// The part of `ranges` whose prefix the participant does not have in the compared state.
+  RangeSet changed_ranges;
+};
+
+/// Returns the claim of each participant of `state` within `scope`, by index. Throws `InputError`
+/// if two participants have an equal prefix.
+[[nodiscard]] std::vector<Claim> resolve_claims(const AllianceState& state,
+                                                const AllianceState& compared_state,
+                                                const RangeSet& scope);
+
+/// Returns the addresses in `scope` that `participant` claims; none if it does not exist.
+[[nodiscard]] RangeSet find_claim(const AllianceState& state, ParticipantId participant,
+                                  const RangeSet& scope);
+
+/// Returns the addresses that a participant would claim if it had just `prefixes`.
+[[nodiscard]] RangeSet predict_claim(const AllianceState& state, const PrefixList& prefixes);
+
+/// Returns the addresses in `scope` that any participant owns.
+[[nodiscard]] RangeSet find_owned_ranges(const AllianceState& state, const RangeSet& scope);
+
+/// Returns the addresses that `participant`, or an alliance below it, leaves to non-members.
+[[nodiscard]] RangeSet get_excluded_ranges(const Participant& participant);
+
+/// Returns those `candidates` that the registered and incoming prefixes of `member` do not cover.
+[[nodiscard]] PrefixList select_uncovered(const Participant& member, const PrefixList& candidates);
+
+/// Removes those registered and incoming `prefixes` that `member` has, with their exclusions.
+void withdraw_prefixes(Participant& member, const PrefixList& prefixes);
+
+/// Returns the union of `field` over `elements`.
+template <typename Element>
+[[nodiscard]] RangeSet merge_field(const std::vector<Element>& elements, RangeSet Element::*field) {
+  std::vector<RangeSet> sets;
+  for (const Element& element : elements) {
+    if (!(element.*field).empty()) sets.push_back(element.*field);
+  }
+  return sets.size() == 1 ? sets.front() : merge_sets(sets);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,190 @@
+#include "ledger/hierarchy.h"
+
+#include <algorithm>
+
+#include "alliance/access.h"
+#include "ledger/ownership.h"
+#include "ledger/transitions.h"
+
+namespace zanmere {
+namespace {
+
+constexpr std::size_t kMaxUnenforcedRangeCount = 4 * kMaxRequestedRangeCount;
+
+/// Corresponds to `kDelegatedSets`.
+constexpr std::array kDelegatedDeltas{&ApplyGrant::ranges,        &ApplyGrant::assignable,
+                                      &ApplyGrant::sendable,      &ApplyGrant::receivable,
+                                      &ApplyGrant::edge_sendable, &ApplyGrant::unsettled};
+
+/// What a child stores exactly as its parent grants it.
+struct GrantedValues {
+  RangeSet protected_ranges;
+  StageMap stages;
+  Delegation delegation;
+};
+
+/// Returns the values to which the deltas of the next grant are relative.
+GrantedValues get_grant_base(const AllianceState& state) {
+  if (!state.delegation) return {};
+  return {state.protected_ranges, state.stages, *state.delegation};
+}
+
+bool are_exclusions_within_limits(const AllianceState& state, const Participant& child,
+                                  const RangeSet& exclusions) {
+  std::size_t total_count = exclusions.get_range_count();
+  for (const Participant& sibling : state.participants) {
+    if (&sibling != &child) total_count += sibling.reported_exclusions.get_range_count();
+  }
+  return exclusions.get_range_count() <= kMaxReportedExclusionCount &&
+         total_count <= kMaxAcceptedExclusionCount;
+}
+
+/// Every router of the federation holds the unenforced ranges, and any request can add to them.
+bool are_requests_within_limits(const AllianceState& state,
+                                const std::vector<AddressRequest>& requests) {
+  RangeSet unenforced = state.stages.unenforced;
+  std::size_t requested_count = 0;
+  for (const AddressRequest& request : requests) {
+    if (request.action == AddressAction::kEnforce) {
+      unenforced = unenforced - request.ranges;
+    } else {
+      requested_count += request.ranges.get_range_count();
+    }
+  }
+  return unenforced.get_range_count() + requested_count <=
+         std::max(kMaxUnenforcedRangeCount, state.stages.unenforced.get_range_count());
+}
+
+/// Removes from `report` what has been applied, and what exceeds a limit.
+void restrict_report(const AllianceState& state, const Participant& child, ChildReport& report) {
+  std::erase_if(report.requests, [&](const AddressRequest& request) {
+    return request.version <= child.request_version || request.version > report.child_version;
+  });
+  if (!are_requests_within_limits(state, report.requests)) report.requests.clear();
+  if (!are_exclusions_within_limits(state, child, report.exclusions)) {
+    report.exclusions = child.reported_exclusions;
+    // An acknowledgement would tell the child that its exclusions are in force.
+    report.requests.clear();
+  }
+  if (report.unenforceable.get_range_count() > kMaxRequestedRangeCount)
+    report.unenforceable = state.stages.unenforced & child.owned;
+}
+
+}  // namespace
+
+bool are_valid_replica_keys(const AllianceState& state, const Participant& child,
+                            const std::vector<PublicKey>& keys) {
+  auto roles = list_client_roles(state);
+  for (const PublicKey& key : child.replica_keys) roles.erase(key);
+  return keys.size() == kReplicaCount && std::ranges::all_of(keys, [&](const PublicKey& key) {
+           return roles.emplace(key, ClientRole::kChildReplica).second &&
+                  !find_replica_slot(state.replicas, key);
+         });
+}
+
+ChildReport make_report(const Ledger& ledger) {
+  const AllianceState& state = ledger.state;
+  ChildReport report{.child_version = state.version,
+                     .settled_grant = ledger.settled_grant,
+                     .exclusions = collect_exclusions(state),
+                     .unenforceable = collect_unenforceable_ranges(state)};
+  for (const ServerAddress& replica : state.replicas) report.replica_keys.push_back(replica.key);
+  for (const Transition& transition : state.transitions) {
+    if (transition.end != TransitionEnd::kAcknowledgement) continue;
+    report.requests.push_back(
+        {transition.version, transition.action,
+         transition.action == AddressAction::kNone ? RangeSet() : transition.ranges});
+  }
+  return report;
+}
+
+bool changes_state(const Participant& child, const ChildReport& report) {
+  return report.replica_keys != child.replica_keys ||
+         report.exclusions != child.reported_exclusions ||
+         report.unenforceable != child.reported_unenforceable || !report.requests.empty();
+}
+
+std::optional<RecordReport> accept_report(const Ledger& ledger, RecordReport command) {
+  const AllianceState& state = ledger.state;
+  ChildReport& report = command.report;
+  const Participant* child = state.find_participant(command.child);
+  if (child == nullptr) return std::nullopt;
+  if (report.replica_keys != child->replica_keys &&
+      !are_valid_replica_keys(state, *child, report.replica_keys))
+    return std::nullopt;
+  const bool is_first = !ledger.children.contains(child->id);
+  const ChildProgress progress = is_first ? ChildProgress{} : ledger.children.at(child->id);
+  if (report.child_version < progress.child_version) return std::nullopt;
+
+  const Version recorded_grant{state.version.incarnation, progress.settled_grant};
+  const bool has_progress = report.settled_grant.incarnation == recorded_grant.incarnation &&
+                            report.settled_grant > recorded_grant;
+  if (!has_progress) report.settled_grant = recorded_grant;
+  restrict_report(state, *child, report);
+  if (is_first || has_progress || changes_state(*child, report)) return command;
+  return std::nullopt;
+}
+
+void apply_report(Ledger& ledger, const RecordReport& command) {
+  const std::optional<RecordReport> accepted = accept_report(ledger, command);
+  if (!accepted) return;
+  const ChildReport& report = accepted->report;
+  const Participant* before = ledger.state.find_participant(command.child);
+  ledger.children[command.child] = {report.child_version, report.settled_grant.revision};
+  if (!changes_state(*before, report)) return;
+  AllianceState next = begin_revision(ledger.state);
+  Participant& child = next.participants[before - ledger.state.participants.data()];
+  child.replica_keys = report.replica_keys;
+  child.reported_exclusions = report.exclusions;
+  child.reported_unenforceable = report.unenforceable;
+  for (const AddressRequest& request : report.requests) {
+    child.request_version = std::max(child.request_version, request.version);
+    apply_child_request(next, child, request.action, request.ranges);
+  }
+  commit_revision(ledger, std::move(next));
+}
+
+ApplyGrant make_grant(const AllianceState& state, const AllianceState& parent,
+                      const Participant& child) {
+  const GrantedValues base = get_grant_base(state);
+  const Delegation target = derive_delegation(parent, child);
+  ApplyGrant grant{
+      .parent = parent.get_descriptor(),
+      .base = state.get_grant_version(),
+      .version = target.version,
+      .protected_ranges = compute_delta(base.protected_ranges, parent.protected_ranges),
+      .unenforced = compute_delta(base.stages.unenforced, parent.stages.unenforced),
+      .untagged = compute_delta(base.stages.untagged, parent.stages.untagged),
+      .request_version = target.request_version};
+  for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)
+    grant.** delta++ = compute_delta(base.delegation.*set, target.*set);
+  return grant;
+}
+
+AllianceState make_granted_state(const AllianceState& state, const ApplyGrant& grant) {
+  auto [protected_ranges, stages, delegation] = get_grant_base(state);
+  delegation.version = grant.version;
+  delegation.request_version = grant.request_version;
+  for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)
+    delegation.*set = apply_delta(delegation.*set, grant.**delta++);
+  AllianceState next = begin_revision(state);
+  next.parent = grant.parent;
+  next.protected_ranges = apply_delta(protected_ranges, grant.protected_ranges);
+  next.stages = {apply_delta(stages.unenforced, grant.unenforced),
+                 apply_delta(stages.untagged, grant.untagged)};
+  next.target_stages = {};
+  next.delegation = std::move(delegation);
+  return next;
+}
+
+void apply_grant(Ledger& ledger, const ApplyGrant& grant) {
+  const AllianceState& state = ledger.state;
+  if (!state.parent || state.parent->id != grant.parent.id ||
+      state.get_grant_version() != grant.base)
+    return;
+  AllianceState next = make_granted_state(state, grant);
+  ledger.unsettled_grants.push_back({grant.version, next.version.revision});
+  commit_revision(ledger, std::move(next));
+}
+
+}  // namespace zanmere

@@ -1,0 +1,238 @@
+#include "ledger/prefix_editor.h"
+
+#include <algorithm>
+
+#include "alliance/state_limits.h"
+#include "base/error.h"
+#include "ledger/claims.h"
+#include "ledger/ownership.h"
+#include "ledger/transitions.h"
+
+namespace zanmere {
+namespace {
+
+PrefixList sort_prefixes(std::vector<Prefix> prefixes) {
+  std::ranges::sort(prefixes);
+  prefixes.erase(std::unique(prefixes.begin(), prefixes.end()), prefixes.end());
+  return PrefixList(prefixes);
+}
+
+void require_listed(const PrefixList& list, const PrefixList& prefixes,
+                    const std::string& list_name) {
+  const PrefixList missing = prefixes.subtract_elements(list);
+  if (!missing.empty())
+    throw InputError("{} is not among the {}", to_string(*missing.begin()), list_name);
+}
+
+void validate_delegated(const AllianceState& state, const Delegation& delegation,
+                        const PrefixList& prefixes, bool is_initial) {
+  for (const Prefix& prefix : prefixes) {
+    if (!delegation.assignable.contains(prefix)) {
+      throw InputError(
+          "prefix {} is not delegated to alliance {}, or its delegation is not yet settled",
+          to_string(prefix), state.name);
+    }
+  }
+  // Routing tables have prefixes that other networks' more-specific ones cover completely. They
+  // are accepted in a new alliance's initial table, and beside a prefix that has an effect.
+  const RangeSet ranges(prefixes);
+  if (!is_initial && (ranges & state.protected_ranges) - delegation.ranges == ranges) {
+    throw InputError("every address of prefix {} belongs to another alliance",
+                     to_string(*prefixes.begin()));
+  }
+}
+
+void add_exclusions(const AllianceState& next, Participant& member, const PrefixList& prefixes) {
+  if (const PrefixList uncovered = select_uncovered(member, prefixes); !uncovered.empty())
+    throw InputError("{} is not inside a prefix of {}", to_string(*uncovered.begin()), member.name);
+  member.exclusions = member.exclusions.add_elements(prefixes);
+  check_limit(collect_exclusions(next).get_range_count(), kMaxReportedExclusionCount,
+              "excluded ranges");
+}
+
+void remove_prefixes(const AllianceState& previous, AllianceState& next, Participant& member,
+                     const PrefixList& prefixes) {
+  require_listed(member.prefixes, prefixes.subtract_elements(member.incoming_prefixes),
+                 "prefixes of " + member.name);
+  withdraw_prefixes(member, prefixes);
+  const RangeSet in_transition =
+      RangeSet(prefixes) & merge_field(next.transitions, &Transition::ranges);
+  cancel_trial_start(next, find_claim(previous, member.id, in_transition) -
+                               find_claim(next, member.id, in_transition));
+}
+
+void share_prefixes(const AllianceState& next, Participant& sender, const PrefixList& prefixes) {
+  const RangeSet ranges(prefixes);
+  RangeSet sharable = find_owned_ranges(next, ranges);
+  if (next.delegation) sharable = sharable | (next.delegation->sendable & ranges);
+  for (const Prefix& prefix : prefixes) {
+    if (sharable.overlaps(RangeSet(prefix))) continue;
+    throw InputError("no participant of alliance {} owns {}{}", next.name, to_string(prefix),
+                     next.delegation ? "; share it with this alliance in the parent first" : "");
+  }
+  sender.shared = sender.shared | sharable;
+  check_limit(merge_field(next.participants, &Participant::shared).get_range_count(),
+              kMaxRequestedRangeCount, "shared ranges");
+}
+
+void unshare_prefixes(Participant& sender, const PrefixList& prefixes) {
+  for (const Prefix& prefix : prefixes) {
+    if (!sender.shared.overlaps(RangeSet(prefix)))
+      throw InputError("{} is not shared with {}", to_string(prefix), sender.name);
+  }
+  sender.shared = sender.shared - RangeSet(prefixes);
+}
+
+/// Returns whether `prefix` has addresses that a transfer would bring to `receiver`.
+bool needs_transfer(const AllianceState& next, const Participant& receiver, const Prefix& prefix) {
+  const RangeSet ranges = predict_claim(next, {prefix});
+  for (const Participant& other : next.participants) {
+    if (other.id != receiver.id && ranges.overlaps(predict_claim(next, other.incoming_prefixes))) {
+      throw InputError("{} is being transferred to {}; `prefix remove` cancels that",
+                       to_string(prefix), other.name);
+    }
+  }
+  RangeSet available = find_owned_ranges(next, ranges);
+  if (next.delegation) available = available | (next.delegation->receivable & ranges);
+  if (available.empty()) {
+    throw InputError("no participant of alliance {} owns {}; {}", next.name, to_string(prefix),
+                     next.delegation && !ranges.overlaps(next.delegation->ranges)
+                         ? "transfer it to this alliance in the parent first"
+                         : "use `prefix add`");
+  }
+  return !(available - receiver.owned).empty();
+}
+
+void transfer_prefixes(AllianceState& next, Participant& receiver, const PrefixList& prefixes,
+                       bool prepares_only) {
+  PrefixList::Builder builder;
+  for (const Prefix& prefix : prefixes) {
+    if (needs_transfer(next, receiver, prefix)) builder.append_element(prefix);
+  }
+  const PrefixList incoming = builder.finish_list();
+  receiver.incoming_prefixes = receiver.incoming_prefixes.add_elements(incoming);
+  check_limit(receiver.incoming_prefixes.size(), kMaxRequestedRangeCount, "incoming prefixes");
+  if (receiver.kind != ParticipantKind::kMember) return;
+
+  const RangeSet ranges = predict_claim(next, incoming);
+  validate_enforceable(receiver, (ranges & next.protected_ranges) - next.stages.unenforced);
+  // The non-members inside the prefixes are still there after the transfer.
+  add_exclusions(next, receiver, PrefixList((ranges - next.protected_ranges).to_prefixes()));
+  if (prepares_only) return;
+  start_transition(next, {.end = TransitionEnd::kRouterStart,
+                          .ranges = RangeSet(incoming),
+                          .participant = receiver.id,
+                          .action = AddressAction::kAcceptTransfer});
+}
+
+RangeSet select_addresses(const AllianceState& state, const Participant* participant,
+                          const std::vector<Prefix>& prefixes) {
+  RangeSet held = state.delegation ? state.delegation->ranges : state.protected_ranges;
+  if (participant != nullptr) held = participant->owned | participant->pending;
+  const std::string holder = participant != nullptr ? participant->name : "alliance " + state.name;
+  for (const Prefix& prefix : prefixes) {
+    if (!held.overlaps(RangeSet(prefix)))
+      throw InputError("{} owns no address of {}", holder, to_string(prefix));
+  }
+  if (!prefixes.empty()) return held & RangeSet(prefixes);
+  if (participant == nullptr) throw InputError("the request names no participant and no prefix");
+  if (held.empty()) throw InputError("{} owns no address", holder);
+  return held;
+}
+
+}  // namespace
+
+void add_prefixes(const AllianceState& previous, const AllianceState& next,
+                  Participant& participant, const std::vector<Prefix>& prefixes) {
+  const PrefixList added = sort_prefixes(prefixes).subtract_elements(participant.prefixes);
+  if (next.delegation && !added.empty())
+    validate_delegated(next, *next.delegation, added, previous.version.revision == 0);
+  participant.prefixes = participant.prefixes.add_elements(added);
+}
+
+void update_prefixes(const AllianceState& previous, AllianceState& next, Participant& participant,
+                     const UpdatePrefixes& change) {
+  if (change.action == PrefixAction::kAdd)
+    return add_prefixes(previous, next, participant, change.prefixes);
+  const PrefixList prefixes = sort_prefixes(change.prefixes);
+  switch (change.action) {
+    case PrefixAction::kRemove:
+      return remove_prefixes(previous, next, participant, prefixes);
+    case PrefixAction::kExclude:
+      return add_exclusions(next, participant, prefixes);
+    case PrefixAction::kInclude:
+      require_listed(participant.exclusions, prefixes, "exclusions of " + participant.name);
+      participant.exclusions = participant.exclusions.subtract_elements(prefixes);
+      return;
+    case PrefixAction::kShare:
+      return share_prefixes(next, participant, prefixes);
+    case PrefixAction::kUnshare:
+      return unshare_prefixes(participant, prefixes);
+    case PrefixAction::kPrepareTransfer:
+    case PrefixAction::kTransfer:
+      return transfer_prefixes(next, participant, prefixes,
+                               change.action == PrefixAction::kPrepareTransfer);
+    default:
+      throw InputError("unknown prefix action {}", static_cast<int>(change.action));
+  }
+}
+
+void release_prefix(AllianceState& next, const Prefix& prefix) {
+  const RangeSet released = next.orphaned & RangeSet(prefix);
+  if (released.empty()) {
+    throw InputError("{} has no withdrawn address in alliance {}; remove the prefix there first",
+                     to_string(prefix), next.name);
+  }
+  const auto covers_prefix = [&](const Participant& participant) {
+    return RangeSet(participant.prefixes).contains(prefix);
+  };
+  if (next.delegation && std::ranges::none_of(next.participants, covers_prefix)) {
+    throw InputError("no prefix in alliance {} covers {}, and only the root can stop protecting it",
+                     next.name, to_string(prefix));
+  }
+  next.orphaned = next.orphaned - released;
+
+  // An enforced participant must not get a part that is open to spoofing.
+  const RangeSet unenforced = released & next.stages.unenforced;
+  if (unenforced.empty()) return;
+  const auto claims = resolve_claims(next, next, unenforced);
+  for (std::size_t index = 0; index < claims.size(); ++index) {
+    if (!claims[index].ranges.empty() &&
+        !(next.participants[index].owned - next.stages.unenforced).empty())
+      perform_action(next, AddressAction::kEnforce, claims[index].ranges);
+  }
+}
+
+void set_stage(AllianceState& next, const Participant* participant, const SetStage& change) {
+  const RangeSet ranges = select_addresses(next, participant, change.prefixes);
+  check_limit(ranges.get_range_count(), kMaxRequestedRangeCount, "address ranges in one request");
+  if (change.stage == Stage::kAnnounced)
+    return perform_action(next, AddressAction::kStopTagging, ranges);
+  if (change.stage == Stage::kTrial) return perform_action(next, AddressAction::kRelax, ranges);
+  if (change.stage != Stage::kEnforced)
+    throw InputError("unknown stage {}", static_cast<int>(change.stage));
+  for (const Participant& owner : next.participants) {
+    const RangeSet unenforceable = ranges & find_unenforceable_ranges(next, owner);
+    validate_enforceable(owner, unenforceable);
+    if (unenforceable.empty()) continue;
+    throw InputError(
+        "{} cannot be enforced: {} {}", describe_ranges(unenforceable), owner.name,
+        owner.kind == ParticipantKind::kMember
+            ? "has not started its trial"
+            : "has a member that has not started its trial, or that sets pass_until_enrolled");
+  }
+  perform_action(next, AddressAction::kEnforce, ranges);
+}
+
+void validate_departure(const AllianceState& state, const Participant& member) {
+  if (member.kind != ParticipantKind::kMember)
+    throw InputError("{} is an alliance; its members leave one by one", member.name);
+  const RangeSet held = member.owned | member.pending | member.receivable;
+  const RangeSet tagged = held - (state.stages.untagged - collect_unsettled_ranges(state));
+  if (!tagged.empty()) {
+    throw InputError("{} cannot leave while the traffic of {} may still be tagged", member.name,
+                     describe_ranges(tagged));
+  }
+}
+
+}  // namespace zanmere

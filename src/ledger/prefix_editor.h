@@ -1,0 +1,26 @@
+#pragma once
+
+#include "alliance/change.h"
+
+// The changes of prefixes, made to the revision `next` that follows `previous`. Each function
+// throws `InputError` if its change is invalid.
+
+namespace zanmere {
+
+/// Registers `prefixes` for `participant`, which belongs to `next`. See also `apply_additions`.
+void add_prefixes(const AllianceState& previous, const AllianceState& next,
+                  Participant& participant, const std::vector<Prefix>& prefixes);
+
+/// `participant` is the one that `change` names, and belongs to `next`.
+void update_prefixes(const AllianceState& previous, AllianceState& next, Participant& participant,
+                     const UpdatePrefixes& change);
+
+void release_prefix(AllianceState& next, const Prefix& prefix);
+
+/// `participant` is the one that `change` names, or null.
+void set_stage(AllianceState& next, const Participant* participant, const SetStage& change);
+
+/// Requires that no router tags or drops the traffic of `member` any more.
+void validate_departure(const AllianceState& state, const Participant& member);
+
+}  // namespace zanmere

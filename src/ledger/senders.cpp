@@ -1,0 +1,161 @@
+#include "ledger/senders.h"
+
+#include "ledger/transitions.h"
+
+namespace zanmere {
+namespace {
+
+/// Returns the addresses in a transfer that a network outside the alliance owns.
+RangeSet get_external_transfers(const AllianceState& state) {
+  return state.delegation ? state.delegation->receivable - state.delegation->ranges : RangeSet();
+}
+
+bool can_move(const AllianceState& next, const Participant& receiver, const Prefix& prefix) {
+  if (!receiver.accepted.contains(prefix)) return false;
+  if (!next.delegation) return true;
+  const RangeSet ranges = predict_claim(next, {prefix});
+  return ranges.overlaps(next.delegation->ranges) && !ranges.overlaps(get_external_transfers(next));
+}
+
+void move_accepted_prefixes(AllianceState& next, Participant& receiver) {
+  PrefixList::Builder builder;
+  for (const Prefix& prefix : receiver.incoming_prefixes) {
+    if (can_move(next, receiver, prefix)) builder.append_element(prefix);
+  }
+  const PrefixList moved = builder.finish_list();
+  if (moved.empty()) return;
+  const PrefixList exclusions = receiver.exclusions;
+  for (Participant& participant : next.participants) withdraw_prefixes(participant, moved);
+  receiver.prefixes = receiver.prefixes.add_elements(moved);
+  receiver.exclusions = exclusions;
+}
+
+void withdraw_departed_prefixes(AllianceState& next, const Delegation& delegation,
+                                const RangeSet& departed) {
+  PrefixList withdrawn;
+  for (const Participant& participant : next.participants) {
+    for (const Prefix& prefix : departed.select_overlapping(participant.prefixes)) {
+      const RangeSet ranges = predict_claim(next, {prefix});
+      if (ranges.overlaps(departed) && !ranges.overlaps(delegation.ranges))
+        withdrawn = withdrawn.add_elements({prefix});
+    }
+  }
+  for (Participant& participant : next.participants) withdraw_prefixes(participant, withdrawn);
+}
+
+/// A right to send ends with the ownership or the delegation under which it was given.
+void end_obsolete_shares(const AllianceState& previous, AllianceState& next,
+                         const std::vector<Claim>& claims, const RangeSet& transferred) {
+  std::vector<RangeSet> lost;
+  for (const Participant& before : previous.participants) {
+    if (before.owned.empty()) continue;
+    const Participant* after = next.find_participant(before.id);
+    lost.push_back(after == nullptr
+                       ? before.owned
+                       : before.owned - claims[after - next.participants.data()].ranges);
+  }
+  RangeSet obsolete = merge_sets(lost) - transferred;
+  if (previous.delegation && next.delegation) {
+    obsolete = obsolete | (previous.delegation->sendable - next.delegation->sendable -
+                           next.delegation->ranges);
+  }
+  perform_action(next, AddressAction::kEndShares, obsolete);
+}
+
+/// `owned` is what all participants of `next` own.
+void update_outgoing(const AllianceState& previous, AllianceState& next,
+                     const RangeSet& transferred, const RangeSet& owned) {
+  for (Participant& participant : next.participants) {
+    const Participant* before = previous.find_participant(participant.id);
+    if (before == nullptr || before->receivable.empty()) continue;
+    const RangeSet lost = (before->owned & transferred) - participant.owned;
+    const RangeSet gained = (participant.owned & transferred) - before->owned;
+    start_transition(next, {.ranges = gained | lost, .participant = participant.id});
+    participant.outgoing = (participant.outgoing | lost) - participant.owned;
+  }
+  for (Participant& participant : next.participants) {
+    if (participant.outgoing.empty()) continue;
+    // Inside the alliance, a transfer ends after a drain that follows both settlements above.
+    const RangeSet lost = participant.outgoing & previous.find_participant(participant.id)->owned;
+    start_transition(
+        next,
+        {.end = TransitionEnd::kDrain, .ranges = lost & owned, .participant = participant.id});
+    RangeSet unfinished = get_external_transfers(next);
+    for (const Transition& transition : next.transitions) {
+      if (transition.end == TransitionEnd::kDrain && transition.participant == participant.id)
+        unfinished = unfinished | (transition.ranges & owned);
+    }
+    participant.outgoing = participant.outgoing & unfinished;
+  }
+}
+
+void derive_rights(AllianceState& next, const RangeSet& owned) {
+  const Delegation delegation = next.delegation.value_or(Delegation{});
+  const RangeSet transferable = owned | delegation.receivable;
+  for (Participant& participant : next.participants) {
+    participant.receivable =
+        participant.outgoing | (predict_claim(next, participant.incoming_prefixes) & transferable);
+  }
+  Participant& edge = next.participants.front();
+  edge.receivable = delegation.receivable;
+  const RangeSet in_transfer = merge_field(next.participants, &Participant::receivable);
+  const RangeSet sharable = owned | delegation.sendable;
+  for (Participant& participant : next.participants) {
+    participant.receivable = participant.receivable | (participant.owned & in_transfer);
+    participant.sendable = participant.receivable | (participant.shared & sharable);
+  }
+  edge.sendable = edge.sendable | delegation.edge_sendable;
+}
+
+/// A right is in force once it is settled below its participant and below the owner.
+void start_right_transitions(const AllianceState& previous, AllianceState& next) {
+  const auto compare_sets = [](const RangeSet& left, const RangeSet& right) {
+    return (left - right) | (right - left);
+  };
+  const Participant absent;
+  std::vector<RangeSet> changes;
+  for (const Participant& participant : next.participants) {
+    const Participant* found = previous.find_participant(participant.id);
+    const Participant& before = found != nullptr ? *found : absent;
+    changes.push_back(compare_sets(before.sendable, participant.sendable) |
+                      compare_sets(before.receivable, participant.receivable));
+  }
+  const RangeSet changed = merge_sets(changes);
+  for (auto own_change = changes.begin(); const Participant& participant : next.participants) {
+    start_transition(next, {.ranges = *own_change++ | (changed & participant.owned),
+                            .participant = participant.id});
+  }
+}
+
+}  // namespace
+
+void advance_transfers(const AllianceState& previous, AllianceState& next) {
+  for (Participant& participant : next.participants) {
+    if (!participant.accepted.empty()) move_accepted_prefixes(next, participant);
+  }
+  if (!previous.delegation || !next.delegation) return;
+  const RangeSet departed = get_external_transfers(next) & previous.delegation->ranges;
+  if (!departed.empty()) withdraw_departed_prefixes(next, *next.delegation, departed);
+}
+
+RangeSet find_transferred_ranges(const AllianceState& previous, const AllianceState& next) {
+  RangeSet ranges = get_external_transfers(next);
+  for (const Participant& before : previous.participants) {
+    if (before.receivable.empty()) continue;
+    if (const Participant* after = next.find_participant(before.id))
+      ranges = ranges | (before.receivable & after->owned);
+  }
+  return ranges;
+}
+
+void update_senders(const AllianceState& previous, AllianceState& next,
+                    const std::vector<Claim>& claims) {
+  const RangeSet transferred = find_transferred_ranges(previous, next);
+  const RangeSet owned = merge_field(next.participants, &Participant::owned);
+  end_obsolete_shares(previous, next, claims, transferred);
+  update_outgoing(previous, next, transferred, owned);
+  derive_rights(next, owned);
+  start_right_transitions(previous, next);
+}
+
+}  // namespace zanmere

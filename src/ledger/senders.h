@@ -1,0 +1,26 @@
+#pragma once
+
+#include "ledger/claims.h"
+
+// Further senders and transfers.
+//
+// A transfer first makes a prefix receivable for both participants that lead to its old and its new
+// owner, in each alliance between the two. No router returns a packet to where it came from, so a
+// packet then reaches one of the owners, in whatever order the routers learn of the move.
+
+namespace zanmere {
+
+/// Moves each incoming prefix of `next` that is accepted and delegated to its new participant, and
+/// withdraws the prefixes that a transfer has taken out of the alliance since `previous`.
+void advance_transfers(const AllianceState& previous, AllianceState& next);
+
+/// Returns the addresses that can change owner without a quarantine, because their owner in `next`
+/// could receive them in `previous`.
+[[nodiscard]] RangeSet find_transferred_ranges(const AllianceState& previous,
+                                               const AllianceState& next);
+
+/// Derives the shared, outgoing, receivable and sendable addresses of `next` from its owned ones.
+void update_senders(const AllianceState& previous, AllianceState& next,
+                    const std::vector<Claim>& claims);
+
+}  // namespace zanmere

@@ -1,0 +1,77 @@
+#include "ledger/stages.h"
+
+#include "ledger/transitions.h"
+
+namespace zanmere {
+namespace {
+
+void announce_ranges(StageMap& stages, const RangeSet& ranges) {
+  stages = {stages.unenforced | ranges, stages.untagged | ranges};
+}
+
+void restrict_stages(StageMap& stages, const RangeSet& scope) {
+  stages = {stages.unenforced & scope, stages.untagged & scope};
+}
+
+void protect_new_ranges(AllianceState& root, const RangeSet& added, const RangeSet& newly_claimed) {
+  // A join without a trial must never pass unvalidated (P4). All else starts as announced.
+  RangeSet enforced = root.rule_version < kRuleVersion
+                          ? added
+                          : (added & newly_claimed) - root.target_stages.unenforced;
+  RangeSet announced = added - enforced;
+  announce_ranges(root.stages, announced);
+  start_transition(root, {.ranges = std::move(announced)});
+  if (!enforced.empty())
+    root.quarantines.push_back({root.version.revision, {}, std::move(enforced)});
+}
+
+void advance_stages(AllianceState& root) {
+  StageMap& stages = root.stages;
+  const StageMap& target = root.target_stages;
+  if (stages == target) return;
+  RangeSet blocked = merge_field(root.quarantines, &Quarantine::ranges);
+  for (const Transition& transition : root.transitions) {
+    if (!transition.participant) blocked = blocked | transition.ranges;
+  }
+  const RangeSet on_trial = stages.unenforced - stages.untagged - blocked;
+  const RangeSet tagged = stages.untagged - target.untagged - blocked;
+  const RangeSet enforced = on_trial - target.unenforced;
+  const RangeSet relaxed =
+      (target.unenforced & root.protected_ranges) - stages.unenforced - blocked;
+  const RangeSet untagged = on_trial & target.untagged;
+  stages = {(stages.unenforced - enforced) | relaxed, (stages.untagged - tagged) | untagged};
+
+  // The step after these drops the packets that were sent before them.
+  const RangeSet drained = untagged | (tagged - target.unenforced);
+  start_transition(root, {.end = TransitionEnd::kDrain, .ranges = drained});
+  start_transition(root, {.ranges = (tagged | enforced | relaxed) - drained});
+}
+
+}  // namespace
+
+void set_target_stage(AllianceState& root, AddressAction action, const RangeSet& ranges) {
+  StageMap& target = root.target_stages;
+  if (action == AddressAction::kAnnounce) announce_ranges(target, ranges - root.protected_ranges);
+  if (action == AddressAction::kStopTagging) announce_ranges(target, ranges);
+  if (action == AddressAction::kStartTrial) target.untagged = target.untagged - ranges;
+  if (action == AddressAction::kRelax) target.unenforced = target.unenforced | ranges;
+  if (action == AddressAction::kEnforce)
+    target = {target.unenforced - ranges, target.untagged - ranges};
+}
+
+void update_protection(AllianceState& root, const std::vector<Claim>& claims) {
+  const RangeSet required = merge_field(root.participants, &Participant::owned);
+  const RangeSet previous = root.protected_ranges;
+  protect_new_ranges(root, required - previous, merge_field(claims, &Claim::changed_ranges));
+  root.orphaned = root.orphaned & previous;
+  root.protected_ranges =
+      required | root.orphaned | merge_field(root.quarantines, &Quarantine::ranges);
+  start_transition(root, {.ranges = previous - root.protected_ranges});
+
+  restrict_stages(root.stages, root.protected_ranges);
+  // An excluded address keeps its target, and returns to it.
+  restrict_stages(root.target_stages, root.protected_ranges | merge_field(claims, &Claim::ranges));
+  advance_stages(root);
+}
+
+}  // namespace zanmere

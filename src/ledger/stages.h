@@ -1,0 +1,17 @@
+#pragma once
+
+#include "ledger/claims.h"
+
+// The root decides which addresses are protected, and in which stage.
+
+namespace zanmere {
+
+/// Applies an `action` that concerns stages to `root.target_stages`, and ignores any other.
+void set_target_stage(AllianceState& root, AddressAction action, const RangeSet& ranges);
+
+/// Protects the addresses that participants are entitled to, which their `owned` must hold, and
+/// keeps protecting old ones until no router has them as owned. Then moves each address whose last
+/// step is settled everywhere one stage towards its target.
+void update_protection(AllianceState& root, const std::vector<Claim>& claims);
+
+}  // namespace zanmere

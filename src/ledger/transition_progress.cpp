@@ -1,0 +1,152 @@
+#include "ledger/transition_progress.h"
+
+#include <algorithm>
+
+#include "base/search.h"
+#include "ledger/claims.h"
+#include "ledger/ownership.h"
+#include "ledger/progress.h"
+#include "ledger/transitions.h"
+
+namespace zanmere {
+namespace {
+
+/// Returns whether the member has lost the prefixes for which `transition` awaits its router.
+bool is_obsolete(const AllianceState& state, const Transition& transition) {
+  if (transition.end != TransitionEnd::kRouterStart || !transition.participant) return false;
+  const Participant* member = state.find_participant(*transition.participant);
+  if (member == nullptr) return true;
+  return transition.action == AddressAction::kAcceptTransfer &&
+         transition.ranges.select_overlapping(member->incoming_prefixes).empty();
+}
+
+/// Collects the addresses whose protection, owner or senders a change is meant to alter.
+struct AddressCollector {
+  void operator()(const AddParticipant& change) { add_assignment(change.name, change.prefixes); }
+
+  void operator()(const UpdatePrefixes& change) {
+    if (change.action == PrefixAction::kAdd)
+      return add_assignment(change.participant, change.prefixes);
+    if (change.action == PrefixAction::kRemove) {
+      // A withdrawal from a member is in force once it is confirmed, as P4 defines.
+      const Participant* participant = state.find_participant(change.participant);
+      if (participant == nullptr || participant->kind == ParticipantKind::kMember) return;
+    }
+    concerned.emplace_back(change.prefixes);
+    if (change.action == PrefixAction::kInclude) to_protect.push_back(concerned.back());
+  }
+
+  void operator()(const ReleasePrefix& change) { concerned.emplace_back(change.prefix); }
+
+  void operator()(const SetStage& change) {
+    RangeSet ranges = change.prefixes.empty() ? unsettled : RangeSet(change.prefixes);
+    concerned.push_back(change.participant ? select_claimed(*change.participant, ranges) : ranges);
+  }
+
+  void operator()(const auto& /*change*/) {}
+
+  [[nodiscard]] RangeSet select_claimed(const std::string& name, const RangeSet& ranges) const {
+    const Participant* participant = ranges.empty() ? nullptr : state.find_participant(name);
+    if (participant == nullptr) return {};
+    const RangeSet pending = ranges & participant->pending;
+    return pending | find_claim(state, participant->id, ranges - pending);
+  }
+
+  void add_assignment(const std::string& name, const std::vector<Prefix>& prefixes) {
+    const RangeSet ranges = RangeSet(prefixes) & unsettled;
+    // Resolving the claims for each change of a large request would take quadratic time.
+    concerned.push_back(is_single_change ? select_claimed(name, ranges) : ranges);
+    for (const Prefix& prefix : prefixes) {
+      if (state.delegation && !state.protected_ranges.overlaps(RangeSet(prefix)))
+        to_protect.emplace_back(prefix);
+    }
+  }
+
+  const AllianceState& state;
+  bool is_single_change;
+  RangeSet unsettled = collect_unsettled_ranges(state);
+  std::vector<RangeSet> concerned;
+  std::vector<RangeSet> to_protect;
+};
+
+}  // namespace
+
+bool is_transition_due(const Ledger& ledger, const Transition& transition) {
+  const AllianceState& state = ledger.state;
+  if (transition.end == TransitionEnd::kAcknowledgement)
+    return !state.delegation || state.delegation->request_version >= transition.version;
+  if (!is_settled_below(ledger, transition.version.revision, transition.participant)) return false;
+  if (transition.end == TransitionEnd::kSettlement && transition.action == AddressAction::kNone)
+    return true;
+  const auto overlaps = [&](const auto& other) { return other.ranges.overlaps(transition.ranges); };
+  return std::ranges::none_of(state.quarantines, overlaps) &&
+         std::none_of(state.transitions.data(), &transition, [&](const Transition& earlier) {
+           return earlier.end != TransitionEnd::kRouterStart && overlaps(earlier);
+         });
+}
+
+std::optional<AllianceState> end_transitions(const Ledger& ledger,
+                                             const RecordObservations& observations) {
+  const AllianceState& state = ledger.state;
+  std::vector<Transition> remaining;
+  std::vector<const Transition*> ended;
+  for (const Transition& transition : state.transitions) {
+    if (is_obsolete(state, transition)) continue;
+    const bool has_elapsed =
+        !transition.has_timer() ||
+        std::ranges::count(observations.elapsed_transitions, transition.get_key()) > 0;
+    if (has_elapsed && is_transition_due(ledger, transition)) {
+      ended.push_back(&transition);
+    } else {
+      remaining.push_back(transition);
+    }
+  }
+  if (remaining.size() == state.transitions.size() && observations.router_settings.empty())
+    return std::nullopt;
+
+  AllianceState next = begin_revision(state);
+  next.transitions = std::move(remaining);
+  for (Participant& participant : next.participants) {
+    for (Router& router : participant.routers) {
+      if (const auto* setting =
+              find_by(observations.router_settings, &RouterSetting::router, router.id))
+        router.passes_until_enrolled = setting->passes_until_enrolled;
+    }
+  }
+  for (const Transition* transition : ended) {
+    if (transition->end != TransitionEnd::kAcknowledgement)
+      perform_action(next, transition->action, transition->ranges);
+  }
+  return next;
+}
+
+bool track_request(AllianceState& state, const std::vector<Change>& changes) {
+  if (state.rule_version < kRuleVersion) return false;
+  AddressCollector collector{state, changes.size() == 1};
+  for (const Change& change : changes) std::visit(collector, change);
+  const Revision revision = state.version.revision;
+  state.unfinished_requests.push_back(
+      {revision, merge_sets(collector.concerned), merge_sets(collector.to_protect)});
+  update_unfinished_requests(state);
+  return find_by(state.unfinished_requests, &UnfinishedRequest::revision, revision) != nullptr;
+}
+
+void update_unfinished_requests(AllianceState& next) {
+  if (next.unfinished_requests.empty()) return;
+  const RangeSet unsettled = collect_unsettled_ranges(next);
+  for (UnfinishedRequest& request : next.unfinished_requests) {
+    request.unsettled = (request.unsettled | request.unprotected) & unsettled;
+    request.unprotected = request.unprotected - next.protected_ranges;
+    if (request.unprotected.empty()) continue;
+    // A later request may have withdrawn or excluded the addresses again.
+    request.unprotected =
+        merge_field(resolve_claims(next, next, request.unprotected), &Claim::ranges) -
+        next.orphaned - collect_exclusions(next);
+    if (next.delegation) request.unprotected = request.unprotected & next.delegation->assignable;
+  }
+  std::erase_if(next.unfinished_requests, [](const UnfinishedRequest& request) {
+    return request.unsettled.empty() && request.unprotected.empty();
+  });
+}
+
+}  // namespace zanmere

@@ -1,0 +1,111 @@
+#include "ledger/transitions.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/search.h"
+#include "ledger/claims.h"
+#include "ledger/stages.h"
+
+namespace zanmere {
+namespace {
+
+void request_from_parent(AllianceState& next, AddressAction action, RangeSet ranges) {
+  start_transition(
+      next,
+      {.end = TransitionEnd::kAcknowledgement, .ranges = std::move(ranges), .action = action});
+}
+
+void end_shares(AllianceState& next, const RangeSet& ranges) {
+  for (Participant& participant : next.participants)
+    participant.shared = participant.shared - ranges;
+  if (next.delegation)
+    request_from_parent(next, AddressAction::kEndShares, ranges & next.delegation->edge_sendable);
+}
+
+void accept_transfer(AllianceState& next, const RangeSet& ranges) {
+  for (Participant& participant : next.participants)
+    participant.accepted =
+        participant.accepted | (ranges & RangeSet(participant.incoming_prefixes));
+  if (next.delegation && ranges.overlaps(next.delegation->receivable - next.delegation->ranges))
+    request_from_parent(next, AddressAction::kAcceptTransfer, ranges);
+}
+
+}  // namespace
+
+void start_transition(AllianceState& next, Transition transition) {
+  if (transition.ranges.empty() || next.rule_version < kRuleVersion) return;
+  transition.version = next.version;
+  next.transitions.push_back(std::move(transition));
+}
+
+void perform_action(AllianceState& next, AddressAction action, const RangeSet& ranges) {
+  if (action == AddressAction::kNone || ranges.empty()) return;
+  if (action == AddressAction::kEndShares) return end_shares(next, ranges);
+  if (action == AddressAction::kAcceptTransfer) return accept_transfer(next, ranges);
+  if (action == AddressAction::kStopTagging || action == AddressAction::kEnforce)
+    cancel_trial_start(next, ranges);
+  if (next.delegation) return request_from_parent(next, action, ranges);
+  set_target_stage(next, action, ranges);
+}
+
+void apply_child_request(AllianceState& next, const Participant& child, AddressAction action,
+                         const RangeSet& ranges) {
+  const bool is_transfer = action == AddressAction::kAcceptTransfer;
+  RangeSet permitted = is_transfer ? ranges & RangeSet(child.incoming_prefixes)
+                                   : find_claim(next, child.id, ranges) - next.orphaned;
+  if (!is_transfer && action != AddressAction::kStartTrial)
+    return perform_action(next, action, permitted);
+  // These two send tagged packets to the child, so every router here must know the route first.
+  start_transition(next,
+                   {.ranges = std::move(permitted), .participant = child.id, .action = action});
+}
+
+void cancel_trial_start(AllianceState& next, const RangeSet& ranges) {
+  for (Transition& transition : next.transitions) {
+    if (transition.action == AddressAction::kStartTrial &&
+        transition.end != TransitionEnd::kAcknowledgement) {
+      transition.ranges = transition.ranges - ranges;
+    }
+  }
+  std::erase_if(next.transitions, [](const Transition& entry) { return entry.ranges.empty(); });
+}
+
+RangeSet collect_unsettled_ranges(const AllianceState& state) {
+  if (state.rule_version < kRuleVersion) return {};
+  return merge_field(state.transitions, &Transition::ranges) |
+         merge_field(state.quarantines, &Quarantine::ranges) |
+         merge_field(state.participants, &Participant::accepted) |
+         (state.delegation ? state.delegation->unsettled : RangeSet());
+}
+
+RangeSet find_unenforceable_ranges(const AllianceState& state, const Participant& participant) {
+  RangeSet ranges = std::ranges::any_of(participant.routers, &Router::passes_until_enrolled)
+                        ? state.stages.unenforced
+                        : state.stages.unenforced & participant.reported_unenforceable;
+  for (const Transition& transition : state.transitions) {
+    if (transition.participant == participant.id && transition.action == AddressAction::kStartTrial)
+      ranges = ranges | transition.ranges;
+  }
+  return (ranges & participant.owned) | (ranges & participant.pending);
+}
+
+RangeSet collect_unenforceable_ranges(const AllianceState& state) {
+  if (state.stages.unenforced.empty()) return {};
+  std::vector<RangeSet> sets;
+  sets.reserve(state.participants.size());
+  for (const Participant& participant : state.participants)
+    sets.push_back(find_unenforceable_ranges(state, participant));
+  return merge_sets(sets);
+}
+
+void validate_enforceable(const Participant& member, const RangeSet& ranges) {
+  const Router* router = find_by(member.routers, &Router::passes_until_enrolled, true);
+  if (router == nullptr || ranges.empty()) return;
+  throw InputError(
+      "{} cannot be enforced for {} while its router {} sets pass_until_enrolled; remove that "
+      "setting and reload the router",
+      describe_ranges(ranges), member.name, router->descriptor.name);
+}
+
+}  // namespace zanmere

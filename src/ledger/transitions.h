@@ -1,0 +1,37 @@
+#pragma once
+
+#include "alliance/state.h"
+
+// A change of addresses that needs other alliances is a chain of transitions. Requests travel up
+// in reports. Each grant acknowledges them together with the addresses that are unsettled above,
+// so an address is unsettled here without a gap until the change is in force everywhere.
+
+namespace zanmere {
+
+/// Adds `transition` with the version of `next`, unless it has no address.
+void start_transition(AllianceState& next, Transition transition);
+
+/// Performs this alliance's part of `action`, and requests the rest from its parent.
+void perform_action(AllianceState& next, AddressAction action, const RangeSet& ranges);
+
+/// Applies the request of the participant `child` to those of `ranges` that it may decide on.
+void apply_child_request(AllianceState& next, const Participant& child, AddressAction action,
+                         const RangeSet& ranges);
+
+/// Keeps `ranges` from going on trial when a router starts.
+void cancel_trial_start(AllianceState& next, const RangeSet& ranges);
+
+/// Returns the addresses for which a change here or above is not yet in force everywhere.
+[[nodiscard]] RangeSet collect_unsettled_ranges(const AllianceState& state);
+
+/// Returns the addresses of `participant` that cannot be enforced, because their member has no
+/// running router or one with `pass_until_enrolled`.
+[[nodiscard]] RangeSet find_unenforceable_ranges(const AllianceState& state,
+                                                 const Participant& participant);
+[[nodiscard]] RangeSet collect_unenforceable_ranges(const AllianceState& state);
+
+/// Throws `InputError` if `ranges` has an address and a router of `member` has
+/// `pass_until_enrolled`.
+void validate_enforceable(const Participant& member, const RangeSet& ranges);
+
+}  // namespace zanmere
