@@ -39,14 +39,15 @@ class UntaggedForwarder {
 
   void accept_packet(ByteView packet) {
     Address source;
-    flow_hashes_[pending_count_] = parse_flow(packet, source, destinations_[pending_count_]);
+    Address destination;
+    flow_hashes_[pending_count_] = parse_flow(packet, source, destination);
     packets_[pending_count_++] = packet;
     if (pending_count_ == kGroupSize) route_pending_packets();
   }
 
   void route_pending_packets() {
     std::array<RangeLabel, kGroupSize> labels;
-    labels_.find_labels(std::span(destinations_).first(pending_count_), labels);
+    labels_.find_destination_labels(std::span(packets_).first(pending_count_), labels);
     for (std::size_t index = 0; index < pending_count_; ++index) {
       if (labels[index] == kNoLabel) continue;
       const ByteView packet = packets_[index];
@@ -66,7 +67,6 @@ class UntaggedForwarder {
   std::array<ByteView, kGroupSize> packets_;
   /// Only for keeping each flow in order.
   std::array<std::uint32_t, kGroupSize> flow_hashes_;
-  std::array<Address, kGroupSize> destinations_;
   BatchQueues<QueuedPacket> peer_queues_;
   BareQueue deliver_queue_;
 };

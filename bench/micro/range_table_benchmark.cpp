@@ -9,6 +9,8 @@
 
 #include "base/error.h"
 #include "config/members_file.h"
+#include "net/membership_table.h"
+#include "net/packet_fields.h"
 #include "support/range_tables.h"
 
 namespace zanmere {
@@ -53,12 +55,39 @@ void measure_build(benchmark::State& state, const std::vector<RangeSet>& sets) {
   state.counters["protected_range_count"] = sets.front().get_range_count();
 }
 
+/// Removes one address from the protected set, as a router does for a change of one prefix.
+void measure_update(benchmark::State& state, const std::vector<RangeSet>& sets,
+                    std::span<const Address> addresses) {
+  std::vector<KeyedSet> old_sets;
+  old_sets.reserve(sets.size());
+  for (const RangeSet& set : sets) old_sets.push_back({old_sets.size(), &set});
+  MembershipTable table;
+  table.update_sets({}, old_sets);
+  for (std::size_t index = 0; state.KeepRunning(); ++index) {
+    const Address& address = addresses[index % addresses.size()];
+    const RangeSet changed =
+        sets.front() - RangeSet(make_prefix(address, get_bit_count(address.family)));
+    std::vector<KeyedSet> new_sets = old_sets;
+    new_sets.front().addresses = &changed;
+    MembershipTable(table).update_sets(old_sets, new_sets);
+  }
+}
+
+/// An iteration is one address, and a packet has two.
 void measure_lookups(benchmark::State& state, const std::vector<RangeSet>& sets,
                      std::span<const Address> addresses) {
   const auto table = build_table(sets);
-  std::vector<RangeLabel> labels(state.range());
-  for (std::size_t index = 0; state.KeepRunningBatch(labels.size()); index += labels.size()) {
-    table.find_labels(addresses.subspan(index % addresses.size(), labels.size()), labels);
+  std::vector<Bytes> buffers;
+  std::map<Family, Address> sources;
+  for (const Address& address : addresses) {
+    if (sources.emplace(address.family, address).second) continue;
+    buffers.push_back(make_empty_packet(sources.extract(address.family).mapped(), address));
+  }
+  std::vector<PacketLabels> labels(state.range() / 2);
+  const std::vector<ByteView> packets(buffers.begin(),
+                                      buffers.end() - buffers.size() % labels.size());
+  for (std::size_t index = 0; state.KeepRunningBatch(state.range()); index += labels.size()) {
+    table.find_labels(std::span(packets).subspan(index % packets.size(), labels.size()), labels);
     benchmark::DoNotOptimize(labels.data());
   }
 }
@@ -66,6 +95,8 @@ void measure_lookups(benchmark::State& state, const std::vector<RangeSet>& sets,
 void register_role(const std::string& name, const std::vector<RangeSet>& sets,
                    std::span<const Address> addresses) {
   benchmark::RegisterBenchmark((name + "/build").c_str(), measure_build, sets)
+      ->Unit(benchmark::kMicrosecond);
+  benchmark::RegisterBenchmark((name + "/update").c_str(), measure_update, sets, addresses)
       ->Unit(benchmark::kMicrosecond);
   benchmark::RegisterBenchmark(name.c_str(), measure_lookups, sets, addresses)
       ->ArgName("batch")

@@ -1,80 +1,144 @@
 #include "forward/address_table.h"
 
-#include "net/ip_packet.h"
+#include "net/embedded_address.h"
 
 namespace zanmere {
+
+enum class AddressTable::SetRole : std::uint8_t {
+  kCustomer,
+  kInterior,
+  kNode,
+  kEmbedding,
+  /// Enforced and without an owner, whatever the state says.
+  kReserved,
+  /// The participant, unless it is `kNoOwner`, is the edge, which owns what is not `kDelegated`.
+  kProtected,
+  kDelegated,
+  kUnenforced,
+  kUntagged,
+  // The sets of a participant.
+  kOwned,
+  kPending,
+  kSendable,
+  kReceivable,
+};
+
 namespace {
 
-bool are_layers_equal(const RangeLayer& left, const RangeLayer& right) {
-  return left.label == right.label && *left.addresses == *right.addresses;
+/// A dual-stack UDP socket on Linux accepts such a source, and replies to the IPv4 address in it.
+const RangeSet& get_ipv4_mapped_addresses() {
+  static const RangeSet addresses(parse_prefix("::ffff:0:0/96"));
+  return addresses;
+}
+
+const Participant* find_own_participant(const AllianceState& state, const PublicKey& signing_key) {
+  const std::optional<RouterLocation> own = state.find_router(signing_key);
+  return own ? own->participant : nullptr;
 }
 
 }  // namespace
 
 AddressTable::AddressTable(const PublicKey& signing_key, bool is_border, StatesBySide states,
                            RuleOptions options, const AddressTable* previous)
-    : signing_key_(signing_key),
-      is_border_(is_border),
-      states_(std::move(states)),
-      options_(std::move(options)),
-      customer_ranges_(options_.customer_prefixes) {
-  if (!has_states()) return;
-  add_owners(Side::kUpper);
-  if (is_border_) add_owners(Side::kLower);
-
-  const std::vector<RangeLayer> layers = list_layers();
-  const bool are_labels_unchanged =
-      previous != nullptr && previous->has_states() &&
-      std::ranges::equal(layers, previous->list_layers(), are_layers_equal);
-  labels_ = are_labels_unchanged ? previous->labels_ : std::make_shared<RangeTable>(layers);
-}
-
-void AddressTable::add_owners(Side side) {
-  const AllianceState& state = states_.at(side)->state;
-  const std::optional<RouterLocation> own = state.find_router(signing_key_);
-  if (!own) return;
-  for (const Participant& participant : state.participants) {
-    if (&participant != own->participant) owners_.push_back({side, &participant});
+    : is_border_(is_border), states_(std::move(states)), options_(std::move(options)) {
+  const bool are_customers_unchanged =
+      previous != nullptr && previous->options_.customer_prefixes == options_.customer_prefixes;
+  customer_ranges_ =
+      are_customers_unchanged ? previous->customer_ranges_ : RangeSet(options_.customer_prefixes);
+  if (!is_border_) {
+    const AllianceState* state = has_states() ? &states_.at(Side::kUpper)->state : nullptr;
+    const Participant* own = has_states() ? find_own_participant(*state, signing_key) : nullptr;
+    node_filter_ = NodeTrafficFilter(state, own, options_, customer_ranges_);
+    if (own != nullptr) {
+      interior_ranges_ =
+          RangeSet(options_.interior_prefixes) - own->owned - own->pending - own->sendable;
+    }
   }
+  const SetMeanings meanings = collect_sets(signing_key);
+  std::ranges::sort(sets_, {}, &KeyedSet::key);
+  if (previous != nullptr) memberships_ = previous->memberships_;
+  memberships_.update_sets(previous != nullptr ? previous->sets_ : std::span<const KeyedSet>(),
+                           sets_);
+  for (const auto& keys : memberships_.get_combinations()) add_class(keys, meanings);
+  classes_[MembershipTable::kOverflowLabel].protection = Protection::kEnforced;
 }
 
-std::vector<RangeLayer> AddressTable::list_layers() const {
+AddressTable::SetMeanings AddressTable::collect_sets(const PublicKey& signing_key) {
+  using enum SetRole;
+  SetMeanings meanings;
+  // `participant_key` stays the same across revisions, unlike the index `participant`.
+  const auto add_set = [&](SetRole role, const RangeSet& addresses,
+                           OwnerIndex participant = kNoOwner, SetKey participant_key = 0) {
+    if (addresses.empty()) return;
+    sets_.push_back({participant_key << 8 | static_cast<SetKey>(role), &addresses});
+    meanings[sets_.back().key] = {role, participant};
+  };
+  add_set(kNode, node_filter_.get_inner_addresses());
+  if (!has_states()) return meanings;
+
+  OwnerIndex edge = kNoOwner;
+  for (const Side side : {Side::kUpper, Side::kLower}) {
+    if (!states_.contains(side)) continue;
+    const AllianceState& state = states_.at(side)->state;
+    const Participant* own = find_own_participant(state, signing_key);
+    if (own == nullptr) continue;
+    for (const Participant& participant : state.participants) {
+      if (&participant == own && is_border_) continue;
+      const OwnerIndex index = &participant == own ? kOwnParticipant : owners_.size();
+      if (&participant != own) owners_.push_back({side, &participant});
+      if (side == Side::kUpper && state.delegation && participant.kind == ParticipantKind::kEdge)
+        edge = index;
+      const SetKey key = static_cast<SetKey>(participant.id) << 1 | static_cast<SetKey>(side);
+      add_set(kOwned, participant.owned, index, key);
+      add_set(kSendable, participant.sendable, index, key);
+      add_set(kReceivable, participant.receivable, index, key);
+      if (&participant == own) add_set(kPending, participant.pending, index, key);
+    }
+  }
   const AllianceState& upper = states_.at(Side::kUpper)->state;
-  std::vector<RangeLayer> layers{{&customer_ranges_, kCustomerLabel},
-                                 {&upper.protected_ranges, kUnownedLabel}};
-  const std::optional<RouterLocation> own = upper.find_router(signing_key_);
-  if (own && upper.delegation) {
-    // The first owner is the upper alliance's edge.
-    layers.back().label = kFirstOwnerLabel;
-    layers.push_back({&upper.delegation->ranges, kUnownedLabel});
-  }
-  if (own && !is_border_) layers.push_back({&own->participant->owned, kOwnLabel});
-  // The upper state comes last and wins, because it delegates to the lower one.
-  for (std::size_t index = owners_.size(); index-- > 0;) {
-    layers.push_back(
-        {&owners_[index].participant->owned, static_cast<RangeLabel>(kFirstOwnerLabel + index)});
-  }
-  // A dual-stack UDP socket on Linux accepts such a source, and replies to the IPv4 address in it.
-  static const RangeSet ipv4_mapped_addresses(parse_prefix("::ffff:0:0/96"));
-  layers.push_back({&ipv4_mapped_addresses, kUnownedLabel});
-  return layers;
+  add_set(kCustomer, customer_ranges_);
+  add_set(kInterior, interior_ranges_);
+  add_set(kEmbedding, get_embedding_addresses());
+  add_set(kReserved, get_ipv4_mapped_addresses());
+  add_set(kProtected, upper.protected_ranges, edge);
+  if (edge != kNoOwner) add_set(kDelegated, upper.delegation->ranges);
+  add_set(kUnenforced, upper.stages.unenforced);
+  add_set(kUntagged, upper.stages.untagged);
+  return meanings;
 }
 
-void AddressTable::find_labels(std::span<const ByteView> packets,
-                               std::span<PacketLabels> labels) const noexcept {
-  constexpr std::size_t kGroupSize = 64;
-  std::array<Address, 2 * kGroupSize> addresses;
-  std::array<RangeLabel, 2 * kGroupSize> found;
-  for (std::size_t offset = 0; offset < packets.size(); offset += kGroupSize) {
-    const std::size_t count = std::min(kGroupSize, packets.size() - offset);
-    for (std::size_t index = 0; index < count; ++index) {
-      std::ignore =
-          parse_flow(packets[offset + index], addresses[2 * index], addresses[2 * index + 1]);
+void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings& meanings) {
+  using enum SetRole;
+  std::vector<SetMeaning> sets(keys.size());
+  std::ranges::transform(keys, sets.begin(), [&](SetKey key) { return meanings.at(key); });
+  const auto has_role = [&](SetRole role) {
+    return std::ranges::count(sets, role, &SetMeaning::role) > 0;
+  };
+  if (has_role(kReserved)) return classes_.push_back({.protection = Protection::kEnforced});
+
+  AddressClass& result = classes_.emplace_back(
+      AddressClass{.protection = !has_role(kProtected)   ? Protection::kNone
+                                 : has_role(kUntagged)   ? Protection::kAnnounced
+                                 : has_role(kUnenforced) ? Protection::kTrial
+                                                         : Protection::kEnforced,
+                   .is_customer = has_role(kCustomer),
+                   .is_interior = has_role(kInterior),
+                   .is_node = has_role(kNode),
+                   .embeds_ipv4 = has_role(kEmbedding)});
+  for (const auto& [role, participant] : sets) {
+    if (participant == kNoOwner || (role == kProtected && has_role(kDelegated))) continue;
+    if (participant == kOwnParticipant) {
+      result.is_own_source |= role != kPending;
+      result.is_own_destination |= role == kOwned || role == kReceivable;
+      if (role != kSendable) own_protection_ = std::max(own_protection_, result.protection);
+      continue;
     }
-    labels_->find_labels(std::span(addresses).first(2 * count), found);
-    for (std::size_t index = 0; index < count; ++index) {
-      labels[offset + index] = {found[2 * index], found[2 * index + 1]};
-    }
+    auto& users = result.users_by_side[static_cast<std::size_t>(owners_[participant].side)];
+    const bool is_owner = role == kOwned || role == kProtected;
+    if (is_owner || (role == kReceivable && users.receiver == kNoOwner))
+      users.receiver = participant;
+    if (users.sender == kNoOwner) users.sender = participant;
+    if (users.sender != participant) result.further_senders.push_back(participant);
   }
 }
 

@@ -11,22 +11,37 @@ namespace {
 /// Enough flows to reach every router that rendezvous hashing currently uses.
 constexpr std::uint32_t kTrialFlowCount = 1024;
 
-std::string describe_owner(const ForwardingTable& table, RangeLabel label) {
-  if (!table.has_states()) return "unknown: the router has no state yet";
-  switch (label) {
-    case kNoLabel:
-      return "a non-member";
-    case kCustomerLabel:
-      return "a customer of this member";
-    case kUnownedLabel:
-      return "nobody, and it is protected";
-    case kOwnLabel:
-      return "this member";
-    default:
-      const Participant& owner =
-          *table.get_addresses().get_owners()[label - kFirstOwnerLabel].participant;
-      return owner.kind == ParticipantKind::kEdge ? "another alliance" : owner.name;
+std::string get_owner_name(const AddressTable& table, OwnerIndex index) {
+  const Participant& participant = *table.get_owners()[index].participant;
+  return participant.kind == ParticipantKind::kEdge ? "another alliance" : participant.name;
+}
+
+std::string describe_owner(const AddressTable& table, const AddressClass& addresses) {
+  if (addresses.is_own_destination) return "this member";
+  for (const Side side : {Side::kUpper, Side::kLower}) {
+    const OwnerIndex receiver = addresses.get_users(side).receiver;
+    if (receiver == kNoOwner) continue;
+    return get_owner_name(table, receiver) +
+           (addresses.is_customer ? ", as a customer of this member" : "");
   }
+  if (addresses.protection != Protection::kNone) return "nobody, and it is protected";
+  return addresses.is_customer ? "a customer of this member" : "a non-member";
+}
+
+std::string describe_address(const AddressTable& table, const AddressClass& addresses) {
+  if (!table.has_states()) return "unknown: the router has no state yet";
+  std::string text = describe_owner(table, addresses);
+  std::set<OwnerIndex> senders(addresses.further_senders.begin(), addresses.further_senders.end());
+  for (const AddressClass::Users& users : addresses.users_by_side) {
+    senders.insert(users.sender);
+    senders.erase(users.receiver);
+  }
+  senders.erase(kNoOwner);
+  if (addresses.is_own_source && !addresses.is_own_destination) text += ", shared with this member";
+  for (const OwnerIndex sender : senders) text += ", shared with " + get_owner_name(table, sender);
+  if (addresses.protection == Protection::kAnnounced) text += " (announced)";
+  if (addresses.protection == Protection::kTrial) text += " (on trial)";
+  return text;
 }
 
 std::string describe_drop(DropReason reason) {
@@ -63,7 +78,11 @@ ExplainedArrival explain_verdict(const std::string& arrival, Verdict verdict,
     return {arrival, "deliver", {}, "the destination is this member's or its customer's"};
   }
   if (verdict.action == Action::kUpstream) {
-    return {arrival, "upstream", {}, "a packet from a customer or to a non-member leaves bare"};
+    return {
+        arrival,
+        "upstream",
+        {},
+        "a packet from a customer, to a non-member or with an unenforced address may leave bare"};
   }
   if (verdict.action == Action::kTag) {
     std::vector<NextHop> next_hops = list_next_hops(table, verdict.next_owner);
@@ -78,17 +97,6 @@ ExplainedArrival explain_verdict(const std::string& arrival, Verdict verdict,
           describe_drop(verdict.drop_reason)};
 }
 
-/// Returns an IP packet without payload.
-Bytes make_empty_packet(const Address& source, const Address& destination) {
-  const bool is_ipv4 = source.family == Family::kIpv4;
-  Bytes packet(is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize);
-  packet[0] = is_ipv4 ? 0x45 : 0x60;
-  if (is_ipv4) packet[3] = kIpv4HeaderSize;
-  store_address(source, &packet[is_ipv4 ? 12 : 8]);
-  store_address(destination, &packet[is_ipv4 ? 16 : 24]);
-  return packet;
-}
-
 }  // namespace
 
 Explanation explain_packet(const ForwardingSnapshot& snapshot, Instant now, const Address& source,
@@ -100,11 +108,17 @@ Explanation explain_packet(const ForwardingSnapshot& snapshot, Instant now, cons
   const ForwardingTable& table = *snapshot.table;
   const Rules rules = snapshot.make_rules(now);
   const Bytes packet = make_empty_packet(source, destination);
-  const PacketLabels labels = table.get_addresses().find_labels(packet);
-  Explanation result{describe_owner(table, labels.source),
-                     describe_owner(table, labels.destination)};
+  const AddressTable& addresses = table.get_addresses();
+  const PacketLabels labels = addresses.find_labels(packet);
+  Explanation result{describe_address(addresses, rules.resolve_source(packet, labels)),
+                     describe_address(addresses, addresses.get_class(labels.destination))};
   const auto add_arrival = [&](const std::string& arrival, Verdict verdict) {
-    result.arrivals.push_back(explain_verdict(arrival, verdict, table));
+    ExplainedArrival& explained =
+        result.arrivals.emplace_back(explain_verdict(arrival, verdict, table));
+    if (explained.drop_reason) return;
+    if (rules.passes_natively()) explained.rule = "the network has left or is not enrolled yet";
+    if (verdict.would_drop)
+      explained.rule = "it passes only on trial: " + describe_drop(verdict.drop_reason);
   };
   if (!table.is_border()) add_arrival("inside", rules.classify_inside_packet(packet, labels));
   add_arrival("outside_bare", rules.classify_bare_packet(packet, labels));

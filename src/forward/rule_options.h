@@ -1,16 +1,25 @@
 #pragma once
 
-#include <vector>
-
-#include "net/address.h"
+#include "alliance/state.h"
 
 namespace zanmere {
 
-/// The settings of a router that affect its forwarding rules. A reload can change them.
+/// The settings of a member router that affect its forwarding rules. A reload can change them.
 struct RuleOptions {
+  /// Addresses of other networks behind the router, whether they are members or not.
   std::vector<Prefix> customer_prefixes;
+  /// A provider's addresses whose packets reach the inside without having left its network.
+  std::vector<Prefix> interior_prefixes;
   /// Keeps delivering bare traffic by the last known protected set while there is no lease.
   bool deliver_bare_without_lease = false;
+  /// Passes all traffic natively while the router cannot tag, unless an own address is enforced.
+  bool pass_until_enrolled = false;
+  /// Endpoints of replicas and routers behind the router that its alliance's state does not name.
+  std::vector<Endpoint> hosted_nodes;
+  /// The addresses at both ends of the BGP and BFD sessions that cross the router.
+  std::vector<Address> routing_peers;
+  /// The content of `alliance_file`, which names the replicas until the router has a newer state.
+  std::optional<AllianceDescriptor> alliance;
 
   bool operator==(const RuleOptions&) const = default;
 };

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "platform/log.h"
+#include "platform/random.h"
 
 namespace zanmere {
 namespace {
@@ -16,6 +17,7 @@ namespace asio = boost::asio;
 using SocketEndpoint = StreamSocket::endpoint_type;
 
 constexpr std::chrono::milliseconds kAcceptRetryDelay{100};
+constexpr unsigned kPortAttemptCount = 16;
 
 /// Calls `use` with a socket address that is valid during the call. A Unix socket is named through
 /// a descriptor of its directory, because `sun_path` holds only 108 bytes.
@@ -46,6 +48,27 @@ Address get_ip_address(const SocketEndpoint& endpoint) {
   }
 }
 
+void try_high_port(StreamSocket& socket, const asio::ip::tcp::endpoint& server,
+                   std::uint16_t first_port, unsigned attempt_count,
+                   const std::function<void(SocketError)>& handle_result) {
+  const auto handle_attempt = [=, &socket](SocketError error) {
+    const bool is_port_taken = error.value() == EADDRINUSE || error.value() == EADDRNOTAVAIL;
+    if (!is_port_taken || attempt_count == 1 || !socket.is_open()) return handle_result(error);
+    socket.close();
+    try_high_port(socket, server, first_port, attempt_count - 1, handle_result);
+  };
+  const std::uint16_t port = first_port + generate_random<unsigned>() % (65'536 - first_port);
+  try {
+    socket.open(server.protocol());
+    // Connections to different servers can share a port.
+    socket.set_option(asio::socket_base::reuse_address(true));
+    socket.bind(asio::ip::tcp::endpoint(server.protocol(), port));
+    socket.async_connect(server, handle_attempt);
+  } catch (const boost::system::system_error& error) {
+    asio::post(socket.get_executor(), std::bind_front(handle_attempt, error.code()));
+  }
+}
+
 }  // namespace
 
 void connect_socket(StreamSocket& socket, const StreamAddress& address,
@@ -57,6 +80,14 @@ void connect_socket(StreamSocket& socket, const StreamAddress& address,
   } catch (const boost::system::system_error& error) {
     asio::post(socket.get_executor(), std::bind_front(std::move(handle_result), error.code()));
   }
+}
+
+void connect_from_high_port(StreamSocket& socket, const Endpoint& server, std::uint16_t first_port,
+                            const std::function<void(SocketError)>& handle_result) {
+  const asio::ip::address address = asio::ip::make_address(to_string(server.address));
+  if (first_port == 0 || address.is_loopback())
+    return connect_socket(socket, server, handle_result);
+  try_high_port(socket, {address, server.port}, first_port, kPortAttemptCount, handle_result);
 }
 
 StreamListener::StreamListener(EventLoop& loop, const StreamAddress& address)

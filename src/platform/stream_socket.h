@@ -20,6 +20,11 @@ using SocketError = boost::system::error_code;
 void connect_socket(StreamSocket& socket, const StreamAddress& address,
                     std::function<void(SocketError)> handle_result);
 
+/// Like `connect_socket`, from a random port that is at least `first_port`. The kernel chooses the
+/// port if `first_port` is 0 or `server` is on the loopback device.
+void connect_from_high_port(StreamSocket& socket, const Endpoint& server, std::uint16_t first_port,
+                            const std::function<void(SocketError)>& handle_result);
+
 class StreamListener {
  public:
   /// `source` is the client's IP address, or zero on a Unix socket.

@@ -34,16 +34,17 @@ TlsConnection::TlsConnection(ConnectionId id, StreamSocket socket, SSL_CTX& cont
   check_invariant(session_ != nullptr, "OpenSSL allocates a session");
 }
 
-void TlsConnection::start_client(const Endpoint& server, Duration handshake_timeout) {
+void TlsConnection::start_client(const Endpoint& server, std::uint16_t first_port,
+                                 Duration handshake_timeout) {
   SSL_set_connect_state(session_.get());
   set_timeout(kUnreachableTimeout);
-  connect_socket(socket_, server,
-                 [self = shared_from_this(), handshake_timeout](SocketError error) {
-                   if (error) return self->abort(error.message());
-                   if (!self->configure_socket()) return self->abort();
-                   if (!self->is_shutting_down_) self->set_timeout(handshake_timeout);
-                   self->continue_handshake();
-                 });
+  connect_from_high_port(socket_, server, first_port,
+                         [self = shared_from_this(), handshake_timeout](SocketError error) {
+                           if (error) return self->abort(error.message());
+                           if (!self->configure_socket()) return self->abort();
+                           if (!self->is_shutting_down_) self->set_timeout(handshake_timeout);
+                           self->continue_handshake();
+                         });
 }
 
 void TlsConnection::start_server() {

@@ -32,7 +32,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
 
   TlsConnection(ConnectionId id, StreamSocket socket, SSL_CTX& context, Observer& observer);
 
-  void start_client(const Endpoint& server, Duration handshake_timeout);
+  void start_client(const Endpoint& server, std::uint16_t first_port, Duration handshake_timeout);
   void start_server();
 
   /// Aborts the connection after `timeout`, unless a later call replaces or cancels the timeout.

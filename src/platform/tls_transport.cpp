@@ -66,7 +66,8 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
   ConnectionId connect(const ServerAddress& server) override {
     auto& [id, entry] = add_entry(StreamSocket(loop_.get_context()),
                                   {.key = server.key, .is_admitted = true, .has_events = true});
-    entry.connection->start_client(server.endpoint, limits_.handshake_timeout);
+    entry.connection->start_client(server.endpoint, limits_.first_source_port,
+                                   limits_.handshake_timeout);
     return id;
   }
 

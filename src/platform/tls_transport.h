@@ -20,6 +20,8 @@ struct TransportLimits {
   std::size_t max_unadmitted_count = 1024;
   /// Bytes of incomplete input and unsent output. The connection that exceeds it fails.
   std::size_t max_buffered_size_per_key = 2 * kMaxMessageSize;
+  /// Outgoing connections use no lower port. With 0, the kernel chooses.
+  std::uint16_t first_source_port = 0;
 };
 
 /// Returns the address under which a client is counted: that of its /64 for IPv6, because one host

@@ -4,6 +4,7 @@
 
 #include "alliance/state.h"
 #include "router/dpdk_config.h"
+#include "router/rule_config.h"
 
 namespace zanmere {
 namespace {
@@ -93,9 +94,7 @@ void read_member_table(const TomlReader& table, RouterConfig& config) {
   config.data_plane.member =
       config.data_plane.uses_sockets() ? read_member_endpoints(table) : MemberEndpoints();
   reject_loops(table, *config.data_plane.member, config.data_plane.outside);
-  config.options.rules.customer_prefixes = table.parse_strings("customer_prefixes", parse_prefix);
-  config.options.rules.deliver_bare_without_lease =
-      table.get_boolean("deliver_bare_without_lease", false);
+  config.options.rules = read_rule_options(table);
 }
 
 void write_member_table(TomlWriter& writer, const MemberEndpoints& endpoints,
@@ -103,12 +102,7 @@ void write_member_table(TomlWriter& writer, const MemberEndpoints& endpoints,
   writer.start_table("member");
   if (endpoints.inside) writer.add_string("inside", to_string(*endpoints.inside));
   if (endpoints != MemberEndpoints()) write_targets(writer, endpoints);
-  std::vector<std::string> prefixes;
-  prefixes.reserve(options.rules.customer_prefixes.size());
-  for (const Prefix& prefix : options.rules.customer_prefixes)
-    prefixes.push_back(to_string(prefix));
-  writer.add_strings("customer_prefixes", prefixes);
-  writer.add_boolean("deliver_bare_without_lease", options.rules.deliver_bare_without_lease);
+  write_rule_options(writer, options.rules);
 }
 
 BorderConfig read_border_table(const TomlReader& table) {

@@ -72,7 +72,9 @@ class RouterService final : public Service {
         config_(std::move(config)),
         data_lock_(lock_data_directory_if_usable(config_.node.data_directory)),
         signing_key_(context.identity.signing_key.public_key),
-        data_plane_(add_signing_key(config_.data_plane, signing_key_), config_.options),
+        alliance_(read_alliance_file(config_.node.alliance_file)),
+        data_plane_(add_signing_key(config_.data_plane, signing_key_),
+                    add_alliance(config_.options)),
         host_monitor_(context.loop, config_.data_plane, data_plane_),
         device_statistics_(open_device_statistics(config_.data_plane)),
         installer_(config_.node, context.identity, data_plane_),
@@ -107,11 +109,12 @@ class RouterService final : public Service {
     if (config.node != config_.node || config.border != config_.border ||
         config.data_plane != config_.data_plane) {
       throw InputError(
-          "{}: only clock_offset_ms, customer_prefixes and deliver_bare_without_lease can change "
-          "without a restart",
+          "{}: only clock_offset_ms, customer_prefixes, interior_prefixes, hosted_nodes, "
+          "routing_peers, pass_until_enrolled and deliver_bare_without_lease can change without a "
+          "restart",
           config_file_.string());
     }
-    data_plane_.set_options(config.options);
+    data_plane_.set_options(add_alliance(config.options));
     set_clock_offset(clock_offset);
   }
 
@@ -121,6 +124,11 @@ class RouterService final : public Service {
   }
 
  private:
+  [[nodiscard]] DataPlaneOptions add_alliance(DataPlaneOptions options) const {
+    options.rules.alliance = alliance_;
+    return options;
+  }
+
   [[nodiscard]] RouterStatus get_status() const {
     RouterStatus status{read_clocks().boot, signing_key_, data_plane_.get_status(),
                         agent_.get_status(), installer_.has_cache_write_failed()};
@@ -148,6 +156,7 @@ class RouterService final : public Service {
   RouterConfig config_;
   FileDescriptor data_lock_;
   PublicKey signing_key_;
+  AllianceDescriptor alliance_;
   DataPlane data_plane_;
   HostMonitor host_monitor_;
   std::vector<TunStatistics> device_statistics_;

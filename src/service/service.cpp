@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "alliance/node_ports.h"
 #include "platform/clock.h"
 #include "platform/http_server.h"
 #include "platform/log.h"
@@ -19,7 +20,8 @@ class Process {
   Process(EventLoop& loop, const NodeConfig& config, const ServiceFactory& make_service)
       : loop_(loop),
         identity_(read_identity(config.identity_directory)),
-        transport_(make_tls_transport(loop, identity_.signing_key)),
+        transport_(
+            make_tls_transport(loop, identity_.signing_key, {.first_source_port = kFirstNodePort})),
         http_server_(loop, config.metrics, std::bind_front(&Process::handle_request, this)),
         service_(make_service({loop, *transport_, identity_})) {
     transport_->start(service_->get_control_node(), [this] { handle_poll(); });

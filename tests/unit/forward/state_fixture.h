@@ -32,7 +32,9 @@ inline ExchangeKey make_router_key(std::uint8_t number) { return make_exchange_k
 
 inline Participant make_participant(Side side, ParticipantKind kind, ByteView router_numbers,
                                     RangeSet owned = {}) {
-  Participant participant{.kind = kind, .owned = std::move(owned)};
+  const auto id =
+      static_cast<ParticipantId>(kind == ParticipantKind::kEdge ? 1 : router_numbers.front() + 1);
+  Participant participant{.id = id, .kind = kind, .owned = std::move(owned)};
   for (const std::uint8_t number : router_numbers) {
     participant.routers.push_back(
         {.id = static_cast<RouterId>(number + (side == Side::kLower ? 1 : 0)),

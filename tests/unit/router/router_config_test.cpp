@@ -24,15 +24,20 @@ class ConfigTest : public testing::Test {
 
 TEST_F(ConfigTest, MemberSurvivesWriting) {
   router.data_plane.member = MemberEndpoints{make_endpoint(3), make_endpoint(4), make_endpoint(5)};
-  router.options.rules = {{parse_prefix("2001:db8::/32"), parse_prefix("198.51.100.0/24")}, true};
+  router.options.rules = {
+      .customer_prefixes = {parse_prefix("2001:db8::/32"), parse_prefix("198.51.100.0/24")},
+      .interior_prefixes = {parse_prefix("10.0.0.0/8")},
+      .deliver_bare_without_lease = true,
+      .pass_until_enrolled = true,
+      .hosted_nodes = {make_endpoint(6)},
+      .routing_peers = {parse_address("192.0.2.1")}};
   write_router_config(path, router);
 
   const RouterConfig loaded = read_router_config(path);
 
   EXPECT_EQ(loaded.node, node);
   EXPECT_EQ(loaded.data_plane, router.data_plane);
-  EXPECT_EQ(loaded.options.rules.customer_prefixes, router.options.rules.customer_prefixes);
-  EXPECT_TRUE(loaded.options.rules.deliver_bare_without_lease);
+  EXPECT_EQ(loaded.options.rules, router.options.rules);
 }
 
 TEST_F(ConfigTest, DevicesSurviveWriting) {

@@ -1,0 +1,40 @@
+#include "net/icmp_error.h"
+
+#include <netinet/icmp6.h>
+#include <netinet/ip_icmp.h>
+
+#include "net/checksum.h"
+#include "net/ip_packet.h"
+
+namespace zanmere {
+
+std::optional<Address> find_quoted_destination(const PacketFields& fields) noexcept {
+  const Family family = fields.source.address.family;
+  const bool is_ipv4 = family == Family::kIpv4;
+  if (fields.protocol != (is_ipv4 ? int{IPPROTO_ICMP} : int{IPPROTO_ICMPV6}) ||
+      fields.payload.size() < ICMP_MINLEN + (is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize)) {
+    return std::nullopt;
+  }
+  const std::uint8_t type = fields.payload[0];
+  const bool is_error =
+      is_ipv4 ? type == ICMP_UNREACH || type == ICMP_TIMXCEED || type == ICMP_PARAMPROB
+              : type >= ICMP6_DST_UNREACH && type <= ICMP6_PARAM_PROB;
+  const ByteView quoted = fields.payload.subspan(ICMP_MINLEN);
+  if (!is_error || load_address(family, &quoted[is_ipv4 ? 12 : 8]) != fields.destination.address) {
+    return std::nullopt;
+  }
+  return load_address(family, &quoted[is_ipv4 ? 16 : 24]);
+}
+
+void replace_icmp_source(std::span<std::uint8_t> packet) noexcept {
+  const bool is_ipv4 = packet[0] >> 4 == 4;
+  const std::span<std::uint8_t> source = is_ipv4 ? packet.subspan(12, 4) : packet.subspan(8, 16);
+  // The source enters the header checksum of IPv4, and the ICMP checksum of IPv6.
+  std::uint8_t* checksum = &packet[is_ipv4 ? 10 : kIpv6HeaderSize + 2];
+  const std::uint64_t remainder =
+      (boost::endian::load_big_u16(checksum) ^ 0xffff) + (sum_words(source) ^ 0xffff);
+  store_address(get_dummy_address(is_ipv4 ? Family::kIpv4 : Family::kIpv6), source.data());
+  boost::endian::store_big_u16(checksum, ~fold_sum(remainder + sum_words(source)));
+}
+
+}  // namespace zanmere

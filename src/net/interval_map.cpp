@@ -1,0 +1,243 @@
+#include "net/interval_map.h"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace zanmere {
+namespace {
+
+// A comparer counts the `keys` that are less than `value`. The keys start at a cache line, all of
+// which may be read.
+
+struct PortableComparer {
+  template <typename Value, std::size_t Count>
+  static unsigned count_smaller_keys(const std::array<Value, Count>& keys, Value value) {
+    unsigned count = 0;
+    for (const Value key : keys) count += key < value;
+    return count;
+  }
+};
+
+#ifdef __x86_64__
+struct Avx2Comparer {
+  /// Returns one bit per key. AVX2 compares only signed integers, so the sign bits are inverted.
+  [[gnu::target("avx2")]] static unsigned compare_keys(const __m256i& keys, std::uint32_t value) {
+    const __m256i sign = _mm256_set1_epi32(INT32_MIN);
+    return _mm256_movemask_ps(
+        _mm256_castsi256_ps(_mm256_cmpgt_epi32(_mm256_set1_epi32(value) ^ sign, keys ^ sign)));
+  }
+  [[gnu::target("avx2")]] static unsigned compare_keys(const __m256i& keys, std::uint64_t value) {
+    const __m256i sign = _mm256_set1_epi64x(INT64_MIN);
+    return _mm256_movemask_pd(
+        _mm256_castsi256_pd(_mm256_cmpgt_epi64(_mm256_set1_epi64x(value) ^ sign, keys ^ sign)));
+  }
+
+  template <typename Value, std::size_t Count>
+  [[gnu::target("avx2")]] static unsigned count_smaller_keys(const std::array<Value, Count>& keys,
+                                                             Value value) {
+    std::uint64_t mask = 0;
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < Count; index += sizeof(__m256i) / sizeof(Value)) {
+      mask |= compare_keys(*reinterpret_cast<const __m256i*>(&keys[index]), value) << index;
+    }
+    return std::popcount(mask % (1ULL << Count));
+  }
+
+  [[gnu::target("avx2"), gnu::flatten]] static void run_inlined(const auto& search) { search(); }
+};
+
+struct Avx512Comparer {
+  [[gnu::target("avx512f")]] static unsigned compare_keys(const void* keys, std::uint32_t value) {
+    return _mm512_cmpgt_epu32_mask(_mm512_set1_epi32(value), _mm512_load_si512(keys));
+  }
+  [[gnu::target("avx512f")]] static unsigned compare_keys(const void* keys, std::uint64_t value) {
+    return _mm512_cmpgt_epu64_mask(_mm512_set1_epi64(value), _mm512_load_si512(keys));
+  }
+
+  template <typename Value, std::size_t Count>
+  [[gnu::target("avx512f")]] static unsigned count_smaller_keys(
+      const std::array<Value, Count>& keys, Value value) {
+    std::uint64_t mask = 0;
+#pragma GCC unroll 2
+    for (std::size_t index = 0; index < Count; index += sizeof(__m512i) / sizeof(Value)) {
+      mask |= compare_keys(&keys[index], value) << index;
+    }
+    return std::popcount(mask % (1ULL << Count));
+  }
+
+  [[gnu::target("avx512f"), gnu::flatten]] static void run_inlined(const auto& search) { search(); }
+};
+#endif
+
+}  // namespace
+
+VectorExtension detect_vector_extension() noexcept {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx512f")) return VectorExtension::kAvx512;
+  if (__builtin_cpu_supports("avx2")) return VectorExtension::kAvx2;
+#endif
+  return VectorExtension::kNone;
+}
+
+template <typename Value>
+IntervalMap<Value>::IntervalMap() {
+  append_pages(std::array{Interval{~Value{0}, kNoLabel}});
+}
+
+template <typename Value>
+void IntervalMap<Value>::assign_labels(std::span<const LabelledRange<Value>> ranges) {
+  if (ranges.empty()) return;
+  std::vector<Interval> pending;
+  const auto append_interval = [&](Value last, RangeLabel label) {
+    if (!pending.empty() && pending.back().label == label) pending.pop_back();
+    pending.push_back({last, label});
+    if (pending.size() < 2 * kPageCapacity) return;
+    append_pages(std::span(pending).first(kPageCapacity));
+    pending.erase(pending.begin(), pending.begin() + kPageCapacity);
+  };
+  auto range = ranges.begin();
+  Value next = 0;
+  const auto overlay_interval = [&](const Interval& interval) {
+    do {
+      const bool is_assigned = range != ranges.end() && range->first <= next;
+      Value last = interval.last;
+      if (range != ranges.end())
+        last = std::min(last, is_assigned ? range->last : range->first - 1);
+      append_interval(last, is_assigned ? range->label : interval.label);
+      if (is_assigned && range->last == last) ++range;
+      next = last + 1;
+    } while (next - 1 != interval.last);
+  };
+
+  std::vector<PageReference> old_pages = std::exchange(pages_, {});
+  pages_.reserve(old_pages.size() + 1);
+  for (PageReference& old : old_pages) {
+    const bool is_touched = range != ranges.end() && range->first <= old.last;
+    // A page that has shrunk absorbs the next one, so that the tree does not degrade with age.
+    if (is_touched || (!pending.empty() && pending.size() < kPageCapacity / 2)) {
+      for (const Interval& interval : decode_page(*old.page)) overlay_interval(interval);
+    } else {
+      append_pages(pending);
+      pending.clear();
+      next = old.last + 1;
+      pages_.push_back(std::move(old));
+    }
+  }
+  append_pages(pending);
+  build_directory();
+}
+
+template <typename Value>
+auto IntervalMap<Value>::decode_page(const Page& page) -> std::vector<Interval> {
+  std::vector<Interval> intervals(page.interval_count);
+  for (std::size_t index = 0; index < intervals.size(); ++index) {
+    const std::size_t leaf_index = index / kLeafCapacity;
+    const std::size_t offset = index % kLeafCapacity;
+    const Leaf& leaf = page.leaves[leaf_index];
+    intervals[index] = {offset < leaf.keys.size() ? leaf.keys[offset] : page.node.keys[leaf_index],
+                        leaf.labels[offset]};
+  }
+  return intervals;
+}
+
+template <typename Value>
+void IntervalMap<Value>::append_pages(std::span<const Interval> intervals) {
+  while (!intervals.empty()) {
+    const std::size_t page_count = (intervals.size() - 1) / kPageCapacity + 1;
+    const std::size_t count = (intervals.size() - 1) / page_count + 1;
+    const auto page = std::make_shared<Page>();
+    page->interval_count = count;
+    page->leaves.resize((count - 1) / kLeafCapacity + 1);
+    page->node.keys.fill(~Value{0});
+    page->leaves.back().keys.fill(~Value{0});
+    for (std::size_t index = 0; index < count; ++index) {
+      const std::size_t offset = index % kLeafCapacity;
+      Leaf& leaf = page->leaves[index / kLeafCapacity];
+      page->node.keys[index / kLeafCapacity] = intervals[index].last;
+      if (offset < leaf.keys.size()) leaf.keys[offset] = intervals[index].last;
+      leaf.labels[offset] = intervals[index].label;
+    }
+    pages_.push_back({page, page->leaves.data(), intervals[count - 1].last});
+    intervals = intervals.subspan(count);
+  }
+}
+
+template <typename Value>
+void IntervalMap<Value>::build_directory() {
+  directory_.clear();
+  // `stride` is the number of pages that one key of the level stands for.
+  for (std::size_t stride = 1; stride < pages_.size(); stride *= kFanout) {
+    const std::size_t node_count = (pages_.size() - 1) / (stride * kFanout) + 1;
+    std::size_t index = stride - 1;
+    for (Node& node : *directory_.emplace(directory_.begin(), node_count)) {
+      for (Value& key : node.keys) {
+        key = index < pages_.size() ? pages_[index].last : ~Value{0};
+        index += stride;
+      }
+    }
+  }
+}
+
+// Packet data evicts the tree from the caches. All values descend one level at a time, so that
+// their cache misses overlap.
+template <typename Value>
+template <typename Comparer>
+void IntervalMap<Value>::search_values(std::span<const Value> values,
+                                       std::span<RangeLabel> labels) const noexcept {
+  std::array<std::uint32_t, kMaxGroupSize> ranks;
+  std::fill_n(ranks.begin(), values.size(), 0);
+  for (const std::vector<Node>& level : directory_) {
+    const Node* nodes = level.data();
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      std::uint32_t& rank = ranks[index];
+      rank = rank * kFanout + Comparer::count_smaller_keys(nodes[rank].keys, values[index]);
+    }
+  }
+  std::array<const Leaf*, kMaxGroupSize> leaves;
+  const PageReference* pages = pages_.data();
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    const PageReference& reference = pages[ranks[index]];
+    leaves[index] =
+        reference.leaves + Comparer::count_smaller_keys(reference.page->node.keys, values[index]);
+    __builtin_prefetch(leaves[index]);
+  }
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    const Leaf& leaf = *leaves[index];
+    labels[index] = leaf.labels[Comparer::count_smaller_keys(leaf.keys, values[index])];
+  }
+}
+
+template <typename Value>
+void IntervalMap<Value>::find_labels(std::span<const Value> values, std::span<RangeLabel> labels,
+                                     [[maybe_unused]] VectorExtension extension) const noexcept {
+#ifdef __x86_64__
+  if constexpr (sizeof(Value) <= sizeof(std::uint64_t)) {
+    if (extension == VectorExtension::kAvx512) {
+      return Avx512Comparer::run_inlined([&] { search_values<Avx512Comparer>(values, labels); });
+    }
+    if (extension == VectorExtension::kAvx2) {
+      return Avx2Comparer::run_inlined([&] { search_values<Avx2Comparer>(values, labels); });
+    }
+  }
+#endif
+  search_values<PortableComparer>(values, labels);
+}
+
+template <typename Value>
+std::size_t IntervalMap<Value>::get_memory_size() const noexcept {
+  std::size_t size = pages_.size() * (sizeof(PageReference) + sizeof(Page));
+  for (const PageReference& reference : pages_) size += reference.page->leaves.size() * kLineSize;
+  for (const std::vector<Node>& level : directory_) size += level.size() * sizeof(Node);
+  return size;
+}
+
+template class IntervalMap<std::uint32_t>;
+template class IntervalMap<std::uint64_t>;
+template class IntervalMap<Uint128>;
+
+}  // namespace zanmere
