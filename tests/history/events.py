@@ -41,11 +41,6 @@ class Fault:
     start_time: float
     end_time: float
     ready_time: float = math.inf
-    # The fault took effect at most this long after `start_time`.
-    injection_duration_s: float = 0
-
-    def is_border_failure(self):
-        return self.nodes[0].kind == "border" and self.kind != "terminate"
 
     def overlaps(self, start_time, end_time):
         return self.start_time < end_time and start_time <= self.end_time
@@ -78,8 +73,6 @@ class History:
     reads: list = field(default_factory=list)
     faults: list = field(default_factory=list)
     memberships: list = field(default_factory=list)
-    # The alliance of each permanent member, by name.
-    member_alliances: dict = field(default_factory=dict)
     # The `SendLog` of each permanent member, by name.
     member_logs: dict = field(default_factory=dict)
     # The same for its packets from and to non-members.

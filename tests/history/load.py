@@ -1,14 +1,12 @@
 """The packets that one permanent member sends, and the attacks on it and on its borders."""
 
 import ipaddress
-import socket
-import sys
 
 from history.record_files import record_part
 from support.flows import Flow, build_template, create_flows, create_spoofed_flows
 from support.peer import Peer, create_route_flows
 from support.promises import MEMBERSHIP_DEADLINE_S
-from support.traffic import UDP_SEGMENT, Recorder, Sender
+from support.traffic import Recorder, Sender, send_segments
 from support.waiting import sleep_until
 
 NON_MEMBER_ADDRESSES = [ipaddress.ip_address("192.0.2.1"), ipaddress.ip_address("2001:db8::1")]
@@ -34,9 +32,8 @@ class CopiedTagFlood(Sender):
         other_packet = flow.build_packet(sequences.stop)
         datagram = self._peer.build_datagram(self._routers[flow.target], other_packet)
         header = datagram.removesuffix(other_packet)
-        sender.sendmsg([header + flow.build_packet(sequence) for sequence in sequences],
-                       [(socket.SOL_UDP, UDP_SEGMENT, len(datagram).to_bytes(2, sys.byteorder))],
-                       0, flow.target)
+        send_segments(sender, [header + flow.build_packet(sequence) for sequence in sequences],
+                      flow.target)
 
 
 def create_non_member_flows(member):
@@ -70,7 +67,6 @@ def record_member_traffic(lab, record_directory, nodes, member, workload):
         non_member_sender = Sender(bare_flows, NON_MEMBER_PACKET_RATE)
         flood = CopiedTagFlood(Peer(lab, member), routes, workload.packet_rate * FLOOD_SHARE)
         history.recordings.append(recorder.deliveries)
-        history.member_alliances[member.name] = member.alliance
         history.member_logs[member.name] = sender.log
         history.non_member_logs[member.name] = non_member_sender.log
         history.other_logs.append(flood.log)

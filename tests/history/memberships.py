@@ -20,7 +20,7 @@ from support.waiting import sleep_until, wait_until
 
 # In datagrams. The longer one is about a second: still valid, and can span a router's restart.
 REPLAY_DISTANCES = [32, 192]
-MEMBERSHIP_DURATION_S = MEMBERSHIP_DEADLINE_S + 1
+MEMBERSHIP_DURATION_S = MEMBERSHIP_DEADLINE_S + 3
 # One join in this many is followed past the repair of its faults. If all were, every removal would
 # come at the same offset from a repair.
 EXTENDED_JOIN_INTERVAL = 3

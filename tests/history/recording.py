@@ -8,9 +8,10 @@ from typing import NamedTuple
 
 from history.clients import Reader, SeedRotator, record_read
 from history.counters import CounterSampler
-from history.faults import Injector, plan_rounds
+from history.faults import Injector
 from history.load import record_member_traffic
 from history.memberships import MembershipChanger, MembershipRecorder
+from history.plan import plan_faults
 from history.record_files import record_part
 from support.promises import MEMBERSHIP_DEADLINE_S
 from support.waiting import sleep_until
@@ -81,19 +82,18 @@ def record_history(lab, workload, record_directory, has_clients=True):
     with record_part(record_directory) as history, Injector(lab, local_nodes) as injector:
         injector.prepare_nodes()
         workload = workload._replace(start_time=workload.start_time or time.time() + START_DELAY_S)
-        rounds = list(plan_rounds(nodes, workload.seed, workload.start_time + FAULT_DELAY_S,
-                                  workload.end_time))
+        plan = plan_faults(nodes, workload.seed, workload.start_time + FAULT_DELAY_S,
+                           workload.end_time)
         tasks = [CounterSampler(record_directory, node) for node in local_nodes
                  if node.kind != "replica"]
         if has_clients:
-            tasks += create_clients(lab, history, record_directory, nodes, rounds,
+            tasks += create_clients(lab, history, record_directory, nodes, plan.rounds,
                                     workload.end_time)
         assert time.time() < workload.start_time, f"the preparation outlasted {workload=}"
         with run_traffic(lab, record_directory, nodes, lab.list_nodes("member"), workload):
             sleep_until(workload.start_time)
             with run_tasks(tasks):
-                for faults in rounds:
-                    injector.inject_round(faults, record_directory)
+                injector.inject_plan(plan, record_directory)
                 sleep_until(workload.end_time)
             if has_clients:
                 for alliance in {node.alliance for node in nodes}:

@@ -5,7 +5,6 @@ from types import SimpleNamespace
 import pytest
 
 from history.events import COMPLETE, REFUSED, UNKNOWN, Change, Fault, History, Membership, Read
-from history.loss import crosses_border
 from history.memberships import compute_removal_time
 from history.record_files import load_history, record_part
 from history.registry_check import check_registry
@@ -18,7 +17,6 @@ PACKET_RATE = 10_000
 DURATION_S = 100
 FLOW = Flow("flow", None, b"sent", "receiver")
 BORDER = SimpleNamespace(name="border", kind="border", alliance="/a")
-UNUSED_BORDER = SimpleNamespace(name="unused", kind="border", alliance="/b/r")
 REPLICA = SimpleNamespace(name="replica", kind="replica", alliance="/")
 RECEIVER = SimpleNamespace(name="receiver", kind="member", alliance="/", inside=())
 
@@ -33,7 +31,6 @@ def create_traffic_check(lost_counts, faults, memberships=()):
             deliveries.append(
                 Delivery("receiver", start_sequence, log.sequence_count, second, second))
     return TrafficCheck(History(faults=faults, memberships=memberships, member_logs={"sender": log},
-                                member_alliances={"sender": "/a/r0", "receiver": "/b/r0"},
                                 recordings=[{FLOW.template: deliveries}]))
 
 
@@ -44,17 +41,8 @@ def create_traffic_check(lost_counts, faults, memberships=()):
     ({20: 30, 80: 30}, [], True),
     ({20: 60}, [("kill", BORDER, 20, 21)], False),
     ({20: 30, 40: 30}, [("kill", BORDER, 20, 21)], False),
-    ({20: 59, 40: 59}, [("kill", BORDER, 20, 21), ("kill", BORDER, 40, 41)], True),
-    ({20: 60}, [("kill", BORDER, 20, 21), ("kill", BORDER, 40, 41)], False),
-    ({30: 60}, [("kill", BORDER, 20, 21), ("kill", BORDER, 32, 33)], False),
-    # Loss after a failover, also after the repair, belongs to no failure.
-    ({25: 30, 60: 30}, [("kill", BORDER, 20, 28), ("kill", BORDER, 60, 61)], False),
-    ({10: 30, 69: 30}, [("kill", BORDER, 2, 3), ("kill", BORDER, 69, 70)], False),
-    ({20: 30, 40: 30}, [("kill", UNUSED_BORDER, 20, 21), ("kill", BORDER, 40, 41)], False),
-    ({20: 30, 21: 30}, [("kill", BORDER, 21, 22), ("kill", BORDER, 20, 22)], False),
-    ({20: 30, 70: 30}, [("isolate", BORDER, 20, 55), ("kill", BORDER, 70, 71)], False),
-    ({33: 59, 70: 59}, [("isolate", BORDER, 20, 55), ("kill", BORDER, 70, 71)], True),
-    ({22: 59, 40: 59}, [("kill", BORDER, 20, 23, 26, 2), ("kill", BORDER, 40, 41)], True),
+    ({20: 30, 40: 30}, [("kill", BORDER, 20, 21), ("kill", BORDER, 40, 41)], False),
+    ({20: 60}, [("lose_1_percent", RECEIVER, 20, 21)], False),
     ({20: 60}, [("cut_power", REPLICA, 20, 21)], False),
     ({30: 60}, [("kill", RECEIVER, 20, 21)], True),
     ({31: 60}, [("kill", RECEIVER, 20, 21)], False),
@@ -67,18 +55,12 @@ def test_loss_check_judges_windows(lost_counts, faults, is_valid):
     assert (list(check_windows(traffic.member_loss)) == []) == is_valid
 
 
-@pytest.mark.parametrize("alliances, expected", [
-    (("/a", "/b"), True), (("/b", "/a/r0"), True), (("/a/r0", "/a/r1"), False),
-    (("/ab", "/b"), False)])
-def test_only_flows_that_enter_or_leave_an_alliance_cross_its_border(alliances, expected):
-    assert crosses_border(BORDER, alliances) == expected
-
-
+@pytest.mark.parametrize("kind", ["terminate", "kill", "narrow_path"])
 @pytest.mark.parametrize("lost_second, is_valid", [(20, False), (25, False), (40, True)])
-def test_drain_check_allows_no_loss(lost_second, is_valid):
-    traffic = create_traffic_check({lost_second: 1}, [Fault("terminate", [BORDER], 20, 21)])
+def test_border_check_allows_no_loss(kind, lost_second, is_valid):
+    traffic = create_traffic_check({lost_second: 1}, [Fault(kind, [BORDER], 20, 21)])
 
-    assert (list(traffic.check_drains()) == []) == is_valid
+    assert (list(traffic.check_border_faults()) == []) == is_valid
 
 
 @pytest.mark.parametrize("delivered_seconds, registry_outage, is_valid", [
@@ -87,8 +69,8 @@ def test_drain_check_allows_no_loss(lost_second, is_valid):
     (range(21, 72), None, False),
     (range(0), None, False),
     (range(5), None, False),
-    ({*range(51)} - {30}, None, True),
-    ({*range(51)} - {30, 31, 32}, None, False),
+    ({*range(51)} - {30}, None, False),
+    (range(49), None, True),
     (range(29, 51), (0, 8), True),
     (range(30, 51), (0, 8), False),
     (range(1, 72), (51, 80), False)])

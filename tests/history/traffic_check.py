@@ -3,26 +3,24 @@
 from collections import defaultdict
 
 from history.events import COMPLETE
-from history.loss import FAILOVER_MARGIN_S, LossCounter, list_down_seconds
-from support.promises import (LOSS_WINDOW_S, MAX_LOSS_RATIO, MEMBERSHIP_DEADLINE_S,
-                              RECOVERY_DEADLINE_S)
+from history.loss import LossCounter, is_outage, list_down_seconds
+from support.promises import MAX_LOSS_RATIO, MEMBERSHIP_DEADLINE_S, RECOVERY_DEADLINE_S
 from support.report import Report
 
+# A packet that is resent can still be under way this long after it was sent.
+MAX_DELAY_S = 1
 
-def check_windows(counter, failover_allowance_s=0):
-    """The costliest failover may lose `failover_allowance_s` of all traffic beyond P2's limit."""
+
+def check_windows(counter):
+    """P2: all losses of a window count, whatever failed in it."""
     for window in counter.list_windows():
-        packet_rate = window.sent_count / min(LOSS_WINDOW_S, len(counter.sent_counts))
-        largest_count = max(window.failover_lost_counts, default=0)
-        limit = (MAX_LOSS_RATIO * window.sent_count
-                 + min(largest_count, failover_allowance_s * packet_rate))
-        if window.count_lost_with_one_failover() >= limit:
-            yield f"{window} exceeds {limit=:.0f}"
+        if window.lost_count >= max(1, MAX_LOSS_RATIO * window.sent_count):
+            yield f"{window} reaches {MAX_LOSS_RATIO=}"
 
 
 def is_endpoint_fault(fault, flow):
     node = fault.nodes[0]
-    return node.kind == "member" and (flow.receiver == node.name or flow.target == node.inside)
+    return is_outage(fault) and (flow.receiver == node.name or flow.target == node.inside)
 
 
 class TrafficCheck:
@@ -45,10 +43,10 @@ class TrafficCheck:
         """P1: nothing spoofed, forged, expired, replayed, corrupt or misdirected is delivered."""
         return self.report.violations
 
-    def check_drains(self):
-        """A border that gets SIGTERM and restarts loses no packet."""
+    def check_border_faults(self):
+        """No packet is lost while a border or its link fails, or while it returns."""
         for fault in self._history.faults:
-            if fault.nodes[0].kind == "border" and not fault.is_border_failure():
+            if fault.nodes[0].kind == "border":
                 if lost_count := self.member_loss.count_lost(list_down_seconds(fault)):
                     yield f"{lost_count=} during {fault}"
 
@@ -76,11 +74,9 @@ class TrafficCheck:
 
     def measure_join_delay(self, membership):
         """Returns for how long a flow was still dropped before the removal."""
-        return max((min(drop_time, membership.removal.start_time)
-                    - self._find_join_time(membership.join, flow)
-                    for flow in membership.router_flows
-                    for drop_time in self._list_outage_end_times(flow, membership.removal)),
-                   default=0)
+        return max((loss_time - self._find_join_time(membership.join, flow)
+                    for flow in membership.router_flows for loss_time in self.list_loss_times(flow)
+                    if loss_time < membership.removal.start_time - MAX_DELAY_S), default=0)
 
     def is_join_tested(self, membership):
         """Returns whether every flow passed, or was sent until its deadline."""
@@ -100,19 +96,13 @@ class TrafficCheck:
                          or len(fault.nodes) > 1 and fault.nodes[0].alliance == join.alliance)),
                    default=join.end_time)
 
-    def _list_outage_end_times(self, flow, removal):
-        """An outage is the initial loss, or one that no failover or endpoint fault explains."""
+    def list_loss_times(self, flow):
+        """Yields when each lost packet of `flow` was sent, except in an outage of its members."""
         down_seconds = {second for fault in self._history.faults if is_endpoint_fault(fault, flow)
                         for second in list_down_seconds(fault)}
         for loss in self._losses_by_flow[flow]:
-            times = list(map(loss.log.get_send_time, range(loss.start_sequence, loss.end_sequence)))
-            if loss.start_sequence == 0:
-                yield times[-1]
-                continue
-            times = [time for time in times
-                     if time < removal.start_time and int(time) not in down_seconds]
-            if times and times[-1] - times[0] > 2 * FAILOVER_MARGIN_S:
-                yield times[-1]
+            times = map(loss.log.get_send_time, range(loss.start_sequence, loss.end_sequence))
+            yield from (time for time in times if int(time) not in down_seconds)
 
     def count_reordered(self):
         """Counts permanent members' packets that arrived after a later one of their flow."""

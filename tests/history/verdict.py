@@ -1,12 +1,11 @@
 """Checks a complete history against every promise, and summarizes what it covered."""
 
-import statistics
-from collections import Counter, defaultdict
+from collections import Counter
 
 from history.events import COMPLETE
 from history.registry_check import check_registry
 from history.traffic_check import TrafficCheck, check_windows
-from support.promises import MAX_LOSS_RATIO, MEMBERSHIP_DEADLINE_S
+from support.promises import MEMBERSHIP_DEADLINE_S
 
 
 def count_tested_removals(history):
@@ -18,15 +17,6 @@ def count_tested_removals(history):
     return sum(map(is_tested, history.memberships))
 
 
-def summarize_border_faults(history, loss):
-    losses_ms = defaultdict(list)
-    for fault in history.faults:
-        if fault.nodes[0].kind == "border":
-            losses_ms[fault.kind].append(loss.measure_failure_loss(fault))
-    return {kind: f"median={statistics.median(values):.2f} max={max(values):.2f}"
-            for kind, values in losses_ms.items()}
-
-
 def summarize_history(history, traffic):
     router_faults = [fault for fault in history.faults if fault.nodes[0].kind != "replica"]
     windows = list(traffic.member_loss.list_windows())
@@ -36,14 +26,8 @@ def summarize_history(history, traffic):
         "reordered_count": traffic.count_reordered(),
         "spoofed_count": sum(log.sequence_count * (len(log.flows) - len(log.list_genuine_flows()))
                              for log in traffic.report.logs),
-        "max_loss_ratio": max(window.count_lost_with_one_failover() / max(1, window.sent_count)
-                              for window in windows),
-        "max_loss_ratio_with_all_failures": max(window.lost_count / max(1, window.sent_count)
-                                                for window in windows),
+        "max_loss_ratio": max(window.lost_count / max(1, window.sent_count) for window in windows),
         "window_count": len(windows),
-        "window_count_above_limit_with_all_failures": sum(
-            window.lost_count >= MAX_LOSS_RATIO * window.sent_count for window in windows),
-        "border_fault_loss_ms": summarize_border_faults(history, traffic.member_loss),
         "tested_join_count": sum(map(traffic.is_join_tested, history.memberships)),
         "tested_removal_count": count_tested_removals(history),
         "read_count": len(history.reads),
@@ -75,16 +59,16 @@ def check_coverage(history, traffic):
         yield "routers accepted none of the checker's correct tags, so its forgeries test nothing"
 
 
-def check_history(history, failover_allowance_s=0.0):
+def check_history(history):
     """Returns the violations of each promise, and a summary."""
     traffic = TrafficCheck(history)
     violations = {
         "P1": traffic.check_deliveries(),
-        "P2": list(check_windows(traffic.member_loss, failover_allowance_s)),
+        "P2": list(check_windows(traffic.member_loss)),
         "P3": check_registry(history.changes, history.reads),
         "P4": list(traffic.check_memberships()),
         "P5": list(traffic.check_recoveries()),
-        "drain": list(traffic.check_drains()),
+        "border": list(traffic.check_border_faults()),
         "non-member": list(check_windows(traffic.non_member_loss)),
         "coverage": list(check_coverage(history, traffic)),
     }
