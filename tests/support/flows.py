@@ -25,6 +25,8 @@ class Flow(NamedTuple):
     template: bytes
     # The member that should deliver the packets, or None if none may.
     receiver: str | None
+    # Those that deliver them instead of `receiver` after a change of ownership.
+    other_receivers: tuple = ()
 
     def __repr__(self):
         return self.label

@@ -121,7 +121,8 @@ class Report:
         next_sequence = 0
         deliveries = self.deliveries.get(flow.template, [])
         for delivery in sorted(deliveries, key=lambda delivery: delivery.start_sequence):
-            if delivery.receiver != flow.receiver or delivery.end_sequence > log.sequence_count:
+            if (delivery.receiver not in (flow.receiver, *flow.other_receivers)
+                    or delivery.end_sequence > log.sequence_count):
                 self.violations.append(f"forbidden delivery of {flow}: {delivery}")
                 continue
             if delivery.start_sequence < next_sequence:
