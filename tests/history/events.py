@@ -10,7 +10,7 @@ COMPLETE, REFUSED, UNKNOWN = 0, 1, 3
 
 @dataclass
 class Change:
-    """An administration command. `kind` is "join", "remove" or "rotate"; `status` is its exit."""
+    """An administration command. `kind` is "join", "remove", "rotate" or a life cycle step."""
 
     kind: str
     alliance: str
@@ -59,6 +59,16 @@ class Membership:
 
 
 @dataclass
+class LifeCycle:
+    """The steps of one network, and for each flow of `log` its receiver after each step."""
+
+    changes: list = field(default_factory=list)
+    expected_receivers: dict = field(default_factory=dict)
+    log: SendLog | None = None
+    end_time: float = -math.inf
+
+
+@dataclass
 class CounterSample:
     """The counters of `router` that have grown since its previous sample."""
 
@@ -73,6 +83,7 @@ class History:
     reads: list = field(default_factory=list)
     faults: list = field(default_factory=list)
     memberships: list = field(default_factory=list)
+    life_cycles: list = field(default_factory=list)
     # The `SendLog` of each permanent member, by name.
     member_logs: dict = field(default_factory=dict)
     # The same for its packets from and to non-members.

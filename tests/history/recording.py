@@ -9,6 +9,7 @@ from typing import NamedTuple
 from history.clients import Reader, SeedRotator, record_read
 from history.counters import CounterSampler
 from history.faults import Injector
+from history.life_cycles import LifeCycleClient, LifeCycleRecorder
 from history.load import record_member_traffic
 from history.memberships import MembershipChanger, MembershipRecorder
 from history.plan import plan_faults
@@ -39,6 +40,7 @@ class Workload(NamedTuple):
 
 def create_clients(lab, history, record_directory, nodes, rounds, end_time):
     members = [node for node in nodes if node.kind == "member"]
+    yield LifeCycleClient(history, LifeCycleRecorder(lab, record_directory, members, end_time))
     for alliance in {node.alliance for node in nodes}:
         yield Reader(lab, history, alliance, READ_INTERVAL_S)
         yield (rotator := SeedRotator(lab, history, alliance, ROTATION_INTERVAL_S))

@@ -4,7 +4,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from history.events import COMPLETE, REFUSED, UNKNOWN, Change, Fault, History, Membership, Read
+from history.events import (COMPLETE, REFUSED, UNKNOWN, Change, Fault, History, LifeCycle,
+                            Membership, Read)
+from history.life_cycle_check import check_life_cycle
 from history.memberships import compute_removal_time
 from history.record_files import load_history, record_part
 from history.registry_check import check_registry
@@ -105,6 +107,25 @@ def test_recovery_check_judges_the_deadline(ready_time, is_valid):
     traffic = create_traffic_check({}, [Fault("kill", [BORDER], 20, 21, ready_time)])
 
     assert (list(traffic.check_recoveries()) == []) == is_valid
+
+
+@pytest.mark.parametrize("receivers, delivered_seconds, is_valid", [
+    (["receiver", None], range(45), True),
+    (["receiver", None], range(51), False),
+    (["receiver", None], range(38), False),
+    ([None, "receiver"], range(45, 100), True),
+    ([None, "receiver"], range(39, 100), False),
+    ([None, "receiver"], range(51, 100), False),
+    (["receiver", "receiver"], range(100), True),
+    (["receiver", "receiver"], {*range(100)} - {45}, False),
+    (["receiver", "other"], range(100), False)])
+def test_life_cycle_check_judges_a_step(receivers, delivered_seconds, is_valid):
+    traffic = create_traffic_check(
+        dict.fromkeys({*range(DURATION_S)} - {*delivered_seconds}, PACKET_RATE), [])
+    changes = [Change("step", "/", "sender", *times, COMPLETE) for times in [(0, 0), (40, 50)]]
+    cycle = LifeCycle(changes, {FLOW: receivers}, traffic.report.logs[0], DURATION_S)
+
+    assert (list(check_life_cycle(cycle, traffic)) == []) == is_valid
 
 
 def test_an_exception_is_recorded_with_the_events_before_it(tmp_path):

@@ -75,8 +75,9 @@ class TrafficCheck:
     def measure_join_delay(self, membership):
         """Returns for how long a flow was still dropped before the removal."""
         return max((loss_time - self._find_join_time(membership.join, flow)
-                    for flow in membership.router_flows for loss_time in self.list_loss_times(flow)
-                    if loss_time < membership.removal.start_time - MAX_DELAY_S), default=0)
+                    for flow in membership.router_flows
+                    for loss_time in self.list_loss_times(flow, membership.removal.start_time)),
+                   default=0)
 
     def is_join_tested(self, membership):
         """Returns whether every flow passed, or was sent until its deadline."""
@@ -96,13 +97,17 @@ class TrafficCheck:
                          or len(fault.nodes) > 1 and fault.nodes[0].alliance == join.alliance)),
                    default=join.end_time)
 
-    def list_loss_times(self, flow):
-        """Yields when each lost packet of `flow` was sent, except in an outage of its members."""
+    def list_loss_times(self, flow, end_time):
+        """Yields when each packet of `flow` was sent that is lost and was overdue at `end_time`.
+
+        An outage of either of its members excuses the loss.
+        """
         down_seconds = {second for fault in self._history.faults if is_endpoint_fault(fault, flow)
                         for second in list_down_seconds(fault)}
         for loss in self._losses_by_flow[flow]:
             times = map(loss.log.get_send_time, range(loss.start_sequence, loss.end_sequence))
-            yield from (time for time in times if int(time) not in down_seconds)
+            yield from (time for time in times
+                        if time < end_time - MAX_DELAY_S and int(time) not in down_seconds)
 
     def count_reordered(self):
         """Counts permanent members' packets that arrived after a later one of their flow."""

@@ -3,9 +3,15 @@
 from collections import Counter
 
 from history.events import COMPLETE
+from history.life_cycle_check import check_life_cycle
+from history.life_cycles import STEPS
 from history.registry_check import check_registry
 from history.traffic_check import TrafficCheck, check_windows
 from support.promises import MEMBERSHIP_DEADLINE_S
+
+
+def list_changes(history):
+    return history.changes + [change for cycle in history.life_cycles for change in cycle.changes]
 
 
 def count_tested_removals(history):
@@ -31,7 +37,8 @@ def summarize_history(history, traffic):
         "tested_join_count": sum(map(traffic.is_join_tested, history.memberships)),
         "tested_removal_count": count_tested_removals(history),
         "read_count": len(history.reads),
-        "change_counts": Counter(f"{item.kind} status={item.status}" for item in history.changes),
+        "change_counts": Counter(f"{item.kind} status={item.status}"
+                                 for item in list_changes(history)),
         "fault_counts": Counter(f"{item.nodes[0].kind} {item.kind}" for item in history.faults),
         "max_join_delay_s": max(map(traffic.measure_join_delay, history.memberships), default=None),
         "max_removal_delay_s": max(map(traffic.measure_removal_delay, history.memberships),
@@ -44,8 +51,8 @@ def summarize_history(history, traffic):
 def check_coverage(history, traffic):
     """Yields the reasons for which the absence of violations would prove nothing."""
     yield from history.errors
-    completed_kinds = {change.kind for change in history.changes if change.status == COMPLETE}
-    for kind in {"join", "remove", "rotate"} - completed_kinds:
+    completed_kinds = {item.kind for item in list_changes(history) if item.status == COMPLETE}
+    for kind in {"join", "remove", "rotate", *STEPS} - completed_kinds:
         yield f"no change of {kind=} completed"
     if not history.faults or not history.reads:
         yield "the history has no fault or no read"
@@ -70,6 +77,8 @@ def check_history(history):
         "P5": list(traffic.check_recoveries()),
         "border": list(traffic.check_border_faults()),
         "non-member": list(check_windows(traffic.non_member_loss)),
+        "life cycle": [violation for cycle in history.life_cycles
+                       for violation in check_life_cycle(cycle, traffic)],
         "coverage": list(check_coverage(history, traffic)),
     }
     return violations, summarize_history(history, traffic)
