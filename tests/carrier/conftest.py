@@ -6,14 +6,10 @@ from carrier.gateways import TunGateway
 from carrier.testbed import CarrierTestbed
 
 KNOWN_FAILURES = [
-    "test_customers.py",
-    "test_federation.py",
-    "test_host_tools.py",
-    "test_infrastructure.py",
-    "test_links.py",
+    "test_customer_of_a_member_exchanges_traffic[provider",
+    "test_gateway_unwraps_no_bare_packet",
+    "test_router_that_reaches_none_of_its_peers",
     "test_narrow_paths.py",
-    "test_setup.py",
-    "test_spoofing.py",
     "test_tunnel.py",
 ]
 

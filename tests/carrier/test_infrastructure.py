@@ -68,6 +68,8 @@ def build_pair_behind_transit_of_alpha(testbed):
     """Returns alpha, beta and their alliance. Beta's transit link has addresses of alpha."""
     alpha = testbed.add_site("alpha", testbed.west)
     beta = testbed.add_site("beta", testbed.east, uplink_networks=alpha.get_subnets(9))
+    for network in beta.gateway.uplink.networks.values():
+        alpha.gateway.uplink.add_route(network)
     return alpha, beta, testbed.create_alliance("federation", testbed.west)
 
 
