@@ -4,8 +4,10 @@ only run.sh starts them, in its virtual machine. Each continues from the state o
 
 import contextlib
 import os
+import select
 import socket
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -20,8 +22,11 @@ from support.sockets import bind_receiver, send_datagrams
 from support.waiting import wait_until
 
 GATEWAY_UNIT = "zanmere-router@alpha-router"
+WATCHER_UNIT = "zanmere-gateway"
+REPAIR_DEADLINE_S = 5
 GATEWAY_CONFIG = Path("/etc/zanmere/alpha-router/config.toml")
 SUBSCRIBER = ("10.1.0.2", 5000)
+GATEWAY_INSIDE = ("10.1.0.1", 5000)
 HUB_HOST = ("10.4.0.1", 5000)
 HUB_INSIDE = ("127.0.0.4", 7101)
 HUB_DELIVER = ("127.0.0.4", DELIVER_PORT)
@@ -43,12 +48,40 @@ def wait_for_status(unit, expected="ready"):
 def create_gateway_links():
     for link, namespace, network in ("eth1", "subscriber", "10.1.0"), ("eth0", "other", "192.0.2"):
         run_shell(f"""
+            printf '%s\\n' [Match] Name={link} [Network] Address={network}.1/24 \
+                > /etc/systemd/network/{link}.network
             ip netns add {namespace}
             ip link add {link} up type veth peer uplink netns {namespace}
             ip address add {network}.1/24 dev {link}
             ip -netns {namespace} link set uplink up
             ip -netns {namespace} address add {network}.2/24 dev uplink
             ip -netns {namespace} route add default via {network}.1""")
+
+
+@contextlib.contextmanager
+def assert_nothing_spoofed_passes():
+    """Sends spoofed packets to the subscriber and to the gateway until 1 s after the context."""
+    targets, stop_event = (SUBSCRIBER, GATEWAY_INSIDE), threading.Event()
+
+    def send_packets():
+        with (enter_network_namespace("other"),
+              socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW) as sender):
+            while not stop_event.wait(0.002):
+                for address, port in targets:
+                    sender.sendto(build_udp_packet(HUB_HOST[0], address, b"spoofed",
+                                                   destination_port=port), (address, port))
+
+    with enter_network_namespace("subscriber"):
+        subscriber = bind_receiver(SUBSCRIBER)
+    with subscriber, bind_receiver(GATEWAY_INSIDE) as gateway, ThreadPoolExecutor() as executor:
+        sending = executor.submit(send_packets)
+        try:
+            yield
+            time.sleep(1)
+        finally:
+            stop_event.set()
+        sending.result()
+        assert select.select([subscriber, gateway], [], [], 0.5)[0] == []
 
 
 def assert_gateway_forwards():
@@ -131,12 +164,38 @@ def test_rolling_restart_of_the_borders_loses_no_packet():
         restarts.result()
 
 
-@pytest.mark.parametrize("fault", [f"systemctl kill --signal=KILL {GATEWAY_UNIT}",
-                                   "ip link delete zm-inside"])
-def test_gateway_is_restarted(fault):
-    pid = read_property(GATEWAY_UNIT, "MainPID")
-    run_shell(fault)
-    wait_until(lambda: read_property(GATEWAY_UNIT, "MainPID") not in (pid, "0"), "it restarts")
+@pytest.mark.parametrize("unit", [GATEWAY_UNIT, WATCHER_UNIT])
+def test_killed_process_is_restarted(unit):
+    pid = read_property(unit, "MainPID")
+    run_shell(f"systemctl kill --signal=KILL {unit}")
+    wait_until(lambda: read_property(unit, "MainPID") not in (pid, "0"), "it restarts")
+    assert_gateway_forwards()
+
+
+@pytest.mark.parametrize("commands", [
+    "systemctl restart systemd-networkd; networkctl reconfigure eth0 eth1",
+    "systemctl restart nftables",
+    "systemctl restart systemd-sysctl; ip link delete zm-inside",
+    "systemctl restart systemd-networkd nftables & ip link delete zm-upstream; wait"])
+def test_host_tools_pass_nothing_spoofed_and_are_repaired(commands):
+    def read_configuration():
+        return run_shell("ip rule; ip route show table all | grep zm- | sort; nft list tables")
+
+    expected = read_configuration()
+    with assert_nothing_spoofed_passes():
+        run_shell(commands)
+        wait_until(lambda: read_configuration() == expected, "the host is repaired",
+                   REPAIR_DEADLINE_S)
+    assert_gateway_forwards()
+
+
+def test_host_tools_pass_nothing_spoofed_without_the_watcher():
+    run_shell(f"systemctl stop {WATCHER_UNIT}")
+    with assert_nothing_spoofed_passes():
+        run_shell("systemctl restart systemd-networkd nftables; ip rule flush table 7302")
+    assert "the watcher of the gateway does not answer" in read_property(GATEWAY_UNIT, "StatusText")
+
+    run_shell(f"systemctl start {WATCHER_UNIT}")
     assert_gateway_forwards()
 
 
@@ -146,13 +205,24 @@ def test_key_rotation_needs_no_restart():
 
 
 def test_nodes_return_after_reboot():
+    assert "fwd: block" in run_shell("ip xfrm policy getdefault")
     create_gateway_links()
     assert_gateway_forwards()
     output = run_shell("zanmere member list --descriptor ~alpha/north.toml --identity ~alpha/admin")
     assert "beta" in output and "gamma" not in output
 
 
+def test_undo_after_reboot_ends_the_watcher():
+    run_shell("zanmere-gateway --undo")
+    wait_until(lambda: read_property(WATCHER_UNIT, "ActiveState") == "inactive", "it has ended")
+    assert "fwd: accept" in run_shell("ip xfrm policy getdefault")
+
+    run_shell(f"systemctl restart {GATEWAY_UNIT}")
+    assert_gateway_forwards()
+
+
 def test_removal_after_reboot_stops_the_nodes_and_keeps_their_keys():
     run_shell("apt-get purge -qq zanmere")
     assert run_shell("pgrep --count --uid zanmere || true") == "0"
+    assert read_property(WATCHER_UNIT, "MainPID") == "0"
     assert GATEWAY_CONFIG.with_name("identity").joinpath("signing.pem").exists()

@@ -4,7 +4,8 @@
 # before and after a reboot. Needs root. The base system in WORK_DIRECTORY is reused.
 set -euo pipefail
 
-readonly TEST_PACKAGES="--no-install-recommends curl iputils-ping python3-pytest-timeout sudo"
+readonly TEST_PACKAGES="--no-install-recommends \
+  curl iputils-ping nftables python3-pytest-timeout sudo"
 package=$(realpath "$1")
 repository=$(realpath "$(dirname "$0")/../..")
 mkdir -p "$2"

@@ -1,0 +1,69 @@
+"""The command line of zanmere-gateway."""
+
+import pytest
+
+from carrier.host_traffic import check_flows, create_forbidden_flows, create_two_way_flows
+
+
+def read_configuration(host):
+    return host.run("sh", "-ec", """ls /sys/class/net; ip rule; ip -6 rule; nft list tables
+        ip xfrm policy; ip xfrm policy getdefault; sysctl --all --pattern 'forw|accept_ra$'""")
+
+
+def test_refused_command_changes_nothing(testbed):
+    gateway = testbed.add_site("alpha", testbed.west).gateway
+    gateway.host.run("ip", "link", "add", "bridge0", "type", "bridge")
+    gateway.host.run("ip", "link", "add", "port0", "master", "bridge0", "type", "veth",
+                     "peer", 'a"b')
+    # The set-up fails after it has created the first device.
+    gateway.host.run("ip", "link", "add", "zm-upstream", "type", "bridge")
+    inside = gateway.downlink.name
+    expected = read_configuration(gateway.host)
+
+    for arguments, message in [
+            ([], "expected either the links or one option"),
+            ([inside], "requires UPSTREAM_LINKS"),
+            ([inside, "uplink", "--undo"], "expected either the links or one option"),
+            ([inside, "uplink,missing", "root"], 'there is no link "missing"'),
+            ([inside, inside, "root"], "cannot be both"),
+            (["lo", "uplink", "root"], "lo cannot be"),
+            (["port0", "uplink", "root"], "is a port of a bridge"),
+            (['a"b', "uplink", "root"], "without quotes"),
+            ([inside, "uplink", "missing"], 'there is no user "missing"'),
+            ([inside, "uplink", "root"], "zm-upstream exists and is not"),
+            (["--remove", inside], "no gateway is set up"),
+            (["--status"], "no gateway is set up")]:
+        with pytest.raises(AssertionError, match=message):
+            gateway.run_setup_command(*arguments)
+        assert read_configuration(gateway.host) == expected
+
+
+def test_links_are_added_recreated_and_removed(testbed, pair):
+    gateway = pair.beta.gateway
+    peer = testbed.network.create_host("peer")
+
+    def connect_peer():
+        link = testbed.network.connect(peer, "uplink", gateway.host)
+        peer.addresses = link.addresses
+        link.add_default_routes()
+        gateway.host.run("sysctl", f"net.ipv6.conf.{link.peer.name}.keep_addr_on_down=1")
+        link.peer.set_link("down")
+        link.peer.set_link("name", "peering.7", "up")
+
+    def check_peer_is_validated():
+        check_flows(create_two_way_flows(peer, pair.beta.host)
+                    + create_forbidden_flows(peer, pair.beta.host, pair.alpha.host.addresses))
+
+    connect_peer()
+    gateway.run_setup_command(gateway.downlink.name, "uplink,peering.7")
+    assert "upstream links: peering.7, uplink\n" in gateway.run_setup_command("--status")
+    check_peer_is_validated()
+
+    gateway.host.run("ip", "link", "delete", "peering.7")
+    connect_peer()
+    check_peer_is_validated()
+
+    gateway.run_setup_command("--remove", "peering.7")
+    check_flows(pair.create_flows() + create_forbidden_flows(peer, pair.beta.host, peer.addresses))
+    with pytest.raises(AssertionError, match="is the last link of its side"):
+        gateway.run_setup_command("--remove", "uplink")

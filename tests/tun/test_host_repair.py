@@ -1,0 +1,103 @@
+"""Each part of a gateway's kernel configuration, with and without the watcher that repairs it."""
+
+import signal
+import time
+
+import pytest
+
+from carrier.host_traffic import HostTraffic, Route, check_flows, create_flow
+from support.waiting import wait_until
+
+REMOVE_RULES = "for v in 4 6; do for t in 7301 7302; do ip -$v rule flush table $t; done; done"
+REMOVE_NFTABLES = "nft flush ruleset"
+REMOVE_XFRM = "ip xfrm policy flush; ip xfrm policy setdefault fwd accept"
+DAMAGE_COMMANDS = {
+    "routing": [
+        "ip -4 rule flush; ip -6 rule flush",
+        "ip -4 rule add priority 100 table main; ip -6 rule add table main",
+        "ip route add 10.0.0.0/8 dev uplink table 7301; ip route replace blackhole ::/0 table 7302",
+    ],
+    "filters": [
+        REMOVE_XFRM,
+        "nft flush table ip zanmere; nft add table ip6 zanmere '{ flags dormant; }'",
+        "nft insert rule ip zanmere forward drop",
+    ],
+    "devices": [
+        "printf 'link set zm-inside down\\nlink set zm-inside name other\\n' | ip -force -batch -",
+        "ip link set zm-upstream mtu 576",
+    ],
+    "sysctls": [
+        "sysctl net.ipv4.conf.all.rp_filter=1 net.ipv4.conf.zm-upstream.rp_filter=2",
+        "sysctl net.ipv4.conf.uplink.forwarding=0 net.ipv6.conf.all.forwarding=0",
+        "sysctl net.ipv6.conf.zm-inside.disable_ipv6=1 net.ipv4.conf.zm-inside.disable_policy=0",
+    ],
+}
+
+
+@pytest.mark.parametrize("command", [REMOVE_NFTABLES, REMOVE_XFRM])
+def test_either_filter_alone_keeps_an_unrepaired_gateway_closed(pair, command):
+    pair.beta.gateway.signal_watcher(signal.SIGKILL)
+
+    pair.beta.gateway.host.run("sh", "-ec", f"{REMOVE_RULES}; {command}")
+
+    with HostTraffic(pair.create_spoofed_flows()) as traffic:
+        time.sleep(1)
+    traffic.report.assert_no_violation()
+
+
+def test_spoofed_packets_arrive_without_both_filters(pair):
+    pair.beta.gateway.signal_watcher(signal.SIGKILL)
+
+    pair.beta.gateway.host.run("sh", "-ec", f"{REMOVE_RULES}; {REMOVE_NFTABLES}; {REMOVE_XFRM}")
+
+    check_flows([create_flow(flow.target) for flow in pair.create_spoofed_flows()])
+
+
+@pytest.mark.parametrize("part", DAMAGE_COMMANDS)
+def test_watcher_repairs(pair, part):
+    gateway = pair.beta.gateway
+    inside_host = gateway.get_inside_host()
+    for command in DAMAGE_COMMANDS[part]:
+        gateway.host.run("sh", "-c", command, check=part != "devices")
+
+        check_flows(pair.create_flows() + [create_flow(Route(pair.alpha.host, inside_host, *item))
+                                           for item in pair.alpha.host.addresses.items()])
+        gateway.router.wait_until_ready()
+
+
+def test_watcher_leaves_an_intact_configuration_alone(pair):
+    host = pair.beta.gateway.host
+    tables = host.run("nft", "--handle", "--stateless", "--terse", "list", "ruleset")
+
+    with host.start("timeout", 2, "ip", "monitor", "rule", "route", "netconf") as monitor:
+        host.run("nft", "add table inet other; delete table inet other")
+        events = monitor.communicate()[0]
+
+    assert "zm-" not in events and "730" not in events
+    assert host.run("nft", "--handle", "--stateless", "--terse", "list", "ruleset") == tables
+
+
+def test_router_is_not_ready_while_the_watcher_is_stopped(pair):
+    gateway = pair.beta.gateway
+
+    gateway.signal_watcher(signal.SIGSTOP)
+    try:
+        wait_until(lambda: not gateway.router.is_ready(), "the router is not ready")
+        check_flows(pair.create_flows())
+    finally:
+        gateway.signal_watcher(signal.SIGCONT)
+
+    gateway.router.wait_until_ready()
+
+
+def test_rule_that_no_other_can_precede_ends_readiness(pair):
+    gateway = pair.beta.gateway
+
+    gateway.host.run("ip", "rule", "add", "priority", 0, "table", "main")
+
+    wait_until(lambda: not gateway.router.is_ready(), "the router is not ready")
+    with pytest.raises(AssertionError, match="the routing rule with priority 0 precedes"):
+        gateway.run_setup_command("--status")
+    gateway.host.run("ip", "rule", "delete", "priority", 0, "table", "main")
+    gateway.router.wait_until_ready()
+    check_flows(pair.create_flows())
