@@ -8,6 +8,7 @@ import pytest
 from carrier.host_traffic import HostTraffic, Route, check_flows, create_flow
 from support.waiting import wait_until
 
+REPAIR_TIMEOUT_S = 2
 REMOVE_RULES = "for v in 4 6; do for t in 7301 7302; do ip -$v rule flush table $t; done; done"
 REMOVE_NFTABLES = "nft flush ruleset"
 REMOVE_XFRM = "ip xfrm policy flush; ip xfrm policy setdefault fwd accept"
@@ -37,6 +38,10 @@ DAMAGE_COMMANDS = {
 @pytest.mark.parametrize("command", [REMOVE_NFTABLES, REMOVE_XFRM])
 def test_either_filter_alone_keeps_an_unrepaired_gateway_closed(pair, command):
     pair.beta.gateway.signal_watcher(signal.SIGKILL)
+    # The copy of the address on zm-inside, which is exempt from XFRM policies, is now older.
+    link = pair.beta.gateway.downlink
+    for action in "delete", "add":
+        link.host.run("ip", "address", action, f"{link.addresses[6]}/64", "dev", link.name)
 
     pair.beta.gateway.host.run("sh", "-ec", f"{REMOVE_RULES}; {command}")
 
@@ -59,6 +64,7 @@ def test_watcher_repairs(pair, part):
     inside_host = gateway.get_inside_host()
     for command in DAMAGE_COMMANDS[part]:
         gateway.host.run("sh", "-c", command, check=part != "devices")
+        time.sleep(REPAIR_TIMEOUT_S)
 
         check_flows(pair.create_flows() + [create_flow(Route(pair.alpha.host, inside_host, *item))
                                            for item in pair.alpha.host.addresses.items()])
