@@ -39,6 +39,12 @@ void check_link(const Links& links, const std::string& name) {
   }
 }
 
+/// Returns whether `link` was listed.
+bool erase_link(Settings& settings, const std::string& link) {
+  settings.interior_links.erase(link);
+  return settings.inside_links.erase(link) + settings.upstream_links.erase(link) != 0;
+}
+
 bool is_set_up() { return exists(get_runtime_directory()); }
 
 void require_set_up() {
@@ -72,16 +78,19 @@ void change_settings(const std::function<void(Settings&)>& edit) {
 
 }  // namespace
 
-void add_links(const std::vector<std::string>& inside_links,
-               const std::vector<std::string>& upstream_links,
-               const std::optional<std::string>& user) {
+void add_links(const LinkLists& names, const std::optional<std::string>& user) {
   NetlinkSocket socket(NETLINK_ROUTE);
   const Links links = list_links(socket);
-  for (const std::string& name : inside_links) check_link(links, name);
-  for (const std::string& name : upstream_links) {
+  for (const std::string& name : names.inside) check_link(links, name);
+  for (const std::string& name : names.upstream) {
     check_link(links, name);
-    if (std::count(inside_links.begin(), inside_links.end(), name) != 0) {
+    if (names.inside.contains(name)) {
       throw InputError("{} cannot be both an inside link and an upstream link", name);
+    }
+  }
+  for (const std::string& name : names.interior) {
+    if (!names.upstream.contains(name)) {
+      throw InputError("the interior link {} is not among UPSTREAM_LINKS", quote_text(name));
     }
   }
   std::optional<std::uint32_t> user_id;
@@ -90,10 +99,15 @@ void add_links(const std::vector<std::string>& inside_links,
   }
   change_settings([&](Settings& settings) {
     settings.user_id = user_id.value_or(settings.user_id);
-    for (const std::string& name : inside_links) settings.upstream_links.erase(name);
-    for (const std::string& name : upstream_links) settings.inside_links.erase(name);
-    settings.inside_links.insert(inside_links.begin(), inside_links.end());
-    settings.upstream_links.insert(upstream_links.begin(), upstream_links.end());
+    for (const std::string& name : names.inside) {
+      erase_link(settings, name);
+      settings.inside_links.insert(name);
+    }
+    for (const std::string& name : names.upstream) {
+      erase_link(settings, name);
+      settings.upstream_links.insert(name);
+    }
+    settings.interior_links.insert(names.interior.begin(), names.interior.end());
   });
   start_watcher();
 }
@@ -101,7 +115,7 @@ void add_links(const std::vector<std::string>& inside_links,
 void remove_link(const std::string& link) {
   require_set_up();
   change_settings([&](Settings& settings) {
-    if (settings.inside_links.erase(link) + settings.upstream_links.erase(link) == 0) {
+    if (!erase_link(settings, link)) {
       throw InputError("{} is neither an inside link nor an upstream link", quote_text(link));
     }
     if (settings.inside_links.empty() || settings.upstream_links.empty()) {

@@ -1,18 +1,23 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
-#include <vector>
 
 // The commands of `zanmere-gateway`. One that throws leaves the configuration as it was.
 
 namespace zanmere::gateway {
 
-/// Adds links to the gateway, or moves them to the other side, and starts the watcher. Without
+struct LinkLists {
+  std::set<std::string> inside;
+  std::set<std::string> upstream;
+  /// Those of `upstream` that are interior links.
+  std::set<std::string> interior;
+};
+
+/// Adds links to the gateway, or changes their roles, and starts the watcher. Without
 /// `user`, the devices keep their owner, which at first is "zanmere".
-void add_links(const std::vector<std::string>& inside_links,
-               const std::vector<std::string>& upstream_links,
-               const std::optional<std::string>& user);
+void add_links(const LinkLists& names, const std::optional<std::string>& user);
 
 /// Makes `link` an unlisted link.
 void remove_link(const std::string& link);

@@ -13,7 +13,7 @@ constexpr const char* kUpstreamDevice = "zm-upstream";
 constexpr std::uint32_t kInsideTable = 7301;
 constexpr std::uint32_t kUpstreamTable = 7302;
 
-/// Packet mark bit that routes a packet of the host itself into the inside device.
+/// Packet mark bit that routes a packet of the host or of an interior link into the inside device.
 constexpr std::uint32_t kRedirectMark = 0x1000'0000;
 /// Packet mark bit without which no packet reaches a guarded address of the host.
 constexpr std::uint32_t kAdmitMark = 0x2000'0000;

@@ -6,6 +6,7 @@
 #include <linux/netfilter/nfnetlink.h>
 #include <nftables/libnftables.h>
 
+#include "alliance/node_ports.h"
 #include "gateway/constants.h"
 #include "gateway/sysctls.h"
 
@@ -44,11 +45,12 @@ table {ip} zanmere {{
     type filter hook prerouting priority filter + 10
     iif {inside_device} {mark_for_answers} accept
     {ip} daddr {validated} iifname {upstream_links} goto redirect_input
+    iifname {interior_links} {ip} saddr {interior} meta mark set meta mark | {redirect_mark}
   }}
   # Local delivery precedes every routing rule, so these packets are moved instead of routed.
   chain redirect_input {{
     jump to_router_sockets
-    dup to {unused_next_hop} device {upstream_device}
+    dup to {unused_address} device {upstream_device}
     drop
   }}
 
@@ -85,6 +87,7 @@ table {ip} zanmere {{
     iif {upstream_device} accept
     oif {upstream_device} accept
     iif {inside_device} meta mark set meta mark & {without_redirect_mark} accept
+    oif {inside_device} iifname {interior_links} {ip} saddr {interior} accept
     counter drop
   }}
   # Spares TCP between members a Packet Too Big, which a subscriber's firewall may drop. A delivered
@@ -100,8 +103,8 @@ struct FamilySyntax {
   const char* name;
   const char* address_type;
   const char* link_scope;
-  /// `dup` needs a next hop, which a TUN device ignores.
-  const char* unused_next_hop;
+  /// Also the next hop that `dup` needs and a TUN device ignores.
+  const char* unused_address;
   std::uint32_t tcp_header_size;
 };
 
@@ -110,25 +113,42 @@ FamilySyntax get_syntax(Family family) {
   return {"ip", "ipv4_addr", "{ 224.0.0.0/4, 255.255.255.255 }", "192.0.0.8", 40};
 }
 
-/// nftables has no empty literal set, so each set of addresses also has `unused_next_hop`.
-std::string format_set(Family family, const std::set<Address>& addresses) {
-  std::string text = get_syntax(family).unused_next_hop;
-  for (const Address& address : addresses) {
-    if (address.family == family) text += ", " + to_string(address);
+/// nftables has no empty literal set, so `placeholder`, which no packet matches, stands in for one.
+std::string format_elements(std::vector<std::string> elements, const std::string& placeholder) {
+  if (elements.empty()) elements.push_back(placeholder);
+  return fmt::format("{{ {} }}", fmt::join(elements, ", "));
+}
+
+std::string format_set(Family family, const std::vector<Prefix>& prefixes) {
+  std::vector<std::string> elements;
+  for (const Prefix& prefix : prefixes) {
+    if (prefix.address.family == family) elements.push_back(to_string(prefix));
   }
-  return "{ " + text + " }";
+  return format_elements(elements, get_syntax(family).unused_address);
+}
+
+std::string format_set(Family family, const std::set<Address>& addresses) {
+  std::vector<std::string> elements;
+  for (const Address& address : addresses) {
+    if (address.family == family) elements.push_back(to_string(address));
+  }
+  return format_elements(elements, get_syntax(family).unused_address);
 }
 
 std::string format_set(Family family, const std::set<Endpoint>& endpoints) {
-  std::string text = fmt::format("{} . 0", get_syntax(family).unused_next_hop);
+  std::vector<std::string> elements;
   for (const auto& [address, port] : endpoints) {
-    if (address.family == family) text += fmt::format(", {} . {}", to_string(address), port);
+    if (address.family == family)
+      elements.push_back(fmt::format("{} . {}", to_string(address), port));
   }
-  return "{ " + text + " }";
+  return format_elements(elements, fmt::format("{} . 0", get_syntax(family).unused_address));
 }
 
 std::string format_set(const std::set<std::string>& links) {
-  return fmt::format("{{ \"{}\" }}", fmt::join(links, "\", \""));
+  std::vector<std::string> elements;
+  elements.reserve(links.size());
+  for (const std::string& link : links) elements.push_back(fmt::format(R"("{}")", link));
+  return format_elements(elements, R"("/")");
 }
 
 struct CommandResult {
@@ -185,7 +205,7 @@ std::string format_firewall_table(Family family, const Settings& settings, const
   const std::uint32_t inner_mtu = std::max(min_mtu, kMinMtu + kMaxTagOverhead) - kMaxTagOverhead;
   return fmt::format(
       fmt::runtime(kTableFormat), "ip"_a = syntax.name, "address_type"_a = syntax.address_type,
-      "link_scope"_a = syntax.link_scope, "unused_next_hop"_a = syntax.unused_next_hop,
+      "link_scope"_a = syntax.link_scope, "unused_address"_a = syntax.unused_address,
       "inside_device"_a = links.at(kInsideDevice).index,
       "upstream_device"_a = links.at(kUpstreamDevice).index,
       "inside_links"_a = format_set(settings.inside_links),
@@ -194,9 +214,12 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "validated"_a = format_set(family, addresses.validated),
       "guarded"_a = format_set(family, addresses.guarded),
       "udp_endpoints"_a = format_set(family, settings.router.udp_endpoints),
-      "control_ports"_a = "64512-65535", "router_user"_a = settings.router.user_id,
-      "ephemeral_ports"_a = read_ephemeral_ports(), "admit_mark"_a = kAdmitMark,
-      "redirect_mark"_a = kRedirectMark, "without_redirect_mark"_a = ~kRedirectMark,
+      "control_ports"_a = fmt::format("{}-{}", kFirstNodePort, UINT16_MAX),
+      "interior_links"_a = format_set(settings.interior_links),
+      "interior"_a = format_set(family, settings.router.interior_prefixes),
+      "router_user"_a = settings.router.user_id, "ephemeral_ports"_a = read_ephemeral_ports(),
+      "admit_mark"_a = kAdmitMark, "redirect_mark"_a = kRedirectMark,
+      "without_redirect_mark"_a = ~kRedirectMark,
       "mark_for_answers"_a = addresses.answer_sources.contains(family)
                                  ? fmt::format("meta mark set meta mark | {}", kRedirectMark)
                                  : "",

@@ -63,7 +63,7 @@ HostStatus Host::apply_settings(Changes& changes) {
   configure_sysctls(links, settings, store_, changes);
   copy_answer_sources(route_socket_, links, addresses, changes);
 
-  HostStatus status{find_link_fault(settings, links), addresses.interior};
+  HostStatus status{find_link_fault(settings, links), addresses.non_upstream};
   for (const Family family : list_kernel_families()) {
     const auto fault = configure_routing(route_socket_, family, settings, links, changes);
     if (!fault.empty()) status.fault = fault;

@@ -92,7 +92,7 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
     for (const Address& address : addresses_by_index[link.index]) {
       if (name == kInsideDevice) result.copies.insert(address);
       if (is_device_name(name) || upstream.contains(address)) continue;
-      result.interior.insert(address);
+      result.non_upstream.insert(address);
       if (settings.router.unprotected_addresses.contains(address)) {
         result.native.insert(address);
         continue;

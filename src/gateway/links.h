@@ -38,7 +38,7 @@ using Links = std::map<std::string, Link>;
 /// The host's global addresses, by how their packets are treated.
 struct HostAddresses {
   /// Those on no upstream link, about which the router is asked.
-  std::set<Address> interior;
+  std::set<Address> non_upstream;
   /// Those of upstream links and the unprotected ones. Their traffic bypasses the router.
   std::set<Address> native;
   /// All others. Their upstream traffic passes the router.

@@ -18,8 +18,8 @@ zm-inside and zm-upstream. No other packet is forwarded. A watcher process stays
 repairs the configuration. Run it as root. Running it again adds to the links.
 )";
 
-std::vector<std::string> split_links(const std::string& list) {
-  std::vector<std::string> links;
+std::set<std::string> split_links(const std::string& list) {
+  std::set<std::string> links;
   return boost::split(links, list, [](char character) { return character == ','; });
 }
 
@@ -30,6 +30,7 @@ int main(int argc, char** argv) {
   CLI::App app(kDescription, "zanmere-gateway");
   std::string inside_links;
   std::string upstream_links;
+  std::string interior_links;
   std::optional<std::string> user;
   std::string removed_link;
   auto* add = app.add_option("INSIDE_LINKS", inside_links,
@@ -37,6 +38,9 @@ int main(int argc, char** argv) {
   add->needs(app.add_option("UPSTREAM_LINKS", upstream_links,
                             "Links to other networks, separated by commas"));
   app.add_option("USER", user, "The router's user (default: unchanged, at first zanmere)");
+  auto* interior = app.add_option("--interior", interior_links,
+                                  "Those upstream links that lead into a provider that is a member")
+                       ->needs(add);
   auto* remove = app.add_option("--remove", removed_link, "Stop forwarding the packets of a link");
   auto* status =
       app.add_flag("--status")->description("Show the links; fail unless traffic can pass");
@@ -52,7 +56,11 @@ int main(int argc, char** argv) {
     if (geteuid() != 0) throw std::runtime_error("this command needs root");
     // The router's user must be able to enter the runtime directory.
     umask(S_IWGRP | S_IWOTH);
-    if (*add) add_links(split_links(inside_links), split_links(upstream_links), user);
+    if (*add) {
+      LinkLists names{split_links(inside_links), split_links(upstream_links)};
+      if (*interior) names.interior = split_links(interior_links);
+      add_links(names, user);
+    }
     if (*remove) remove_link(removed_link);
     if (*undo) undo_set_up();
     if (*watch) run_watcher();

@@ -14,6 +14,10 @@ inline void to_json(nlohmann::json& json, const Address& address) { json = to_st
 inline void from_json(const nlohmann::json& json, Address& address) {
   address = parse_address(json.get<std::string>());
 }
+inline void to_json(nlohmann::json& json, const Prefix& prefix) { json = to_string(prefix); }
+inline void from_json(const nlohmann::json& json, Prefix& prefix) {
+  prefix = parse_prefix(json.get<std::string>());
+}
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)
 
 }  // namespace zanmere
@@ -26,10 +30,13 @@ struct RouterReport {
   std::set<Endpoint> udp_endpoints;
   /// Those of `HostStatus::addresses` whose packets need no validation.
   std::set<Address> unprotected_addresses;
+  /// The sources whose packets from an interior link enter the inside device.
+  std::vector<Prefix> interior_prefixes;
 
   bool operator==(const RouterReport&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RouterReport, user_id, udp_endpoints, unprotected_addresses)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RouterReport, user_id, udp_endpoints, unprotected_addresses,
+                                   interior_prefixes)
 
 constexpr const char* kNoWatcherFault =
     "the watcher of the gateway does not answer; run zanmere-gateway again";

@@ -19,8 +19,8 @@ struct Rule {
   std::uint32_t table = 0;
   std::string input_link;
   std::string output_link;
-  /// Bits that the packet mark must have.
   std::uint32_t mark = 0;
+  std::uint32_t mark_mask = 0;
   std::uint8_t action = FR_ACT_TO_TBL;
   std::uint8_t protocol = kProtocol;
 
@@ -41,6 +41,7 @@ Rule parse_rule(const NetlinkMessage& entry) {
           .input_link = attributes.get_string(FRA_IIFNAME),
           .output_link = attributes.get_string(FRA_OIFNAME),
           .mark = attributes.get_value(FRA_FWMARK),
+          .mark_mask = attributes.get_value(FRA_FWMASK),
           .action = header.action,
           .protocol = attributes.get_value<std::uint8_t>(FRA_PROTOCOL)};
 }
@@ -58,7 +59,7 @@ void add_rule(NetlinkSocket& socket, Family family, const Rule& rule) {
   request.add_value(FRA_TABLE, rule.table);
   request.add_value(FRA_PROTOCOL, rule.protocol);
   request.add_value(FRA_FWMARK, rule.mark);
-  request.add_value(FRA_FWMASK, rule.mark);
+  request.add_value(FRA_FWMASK, rule.mark_mask);
   if (!rule.input_link.empty()) request.add_string(FRA_IIFNAME, rule.input_link);
   if (!rule.output_link.empty()) request.add_string(FRA_OIFNAME, rule.output_link);
   socket.send_request(request, NLM_F_CREATE, "cannot add a routing rule");
@@ -144,11 +145,18 @@ std::string configure_routing(NetlinkSocket& socket, Family family, const Settin
   const std::uint32_t priority = choose_priority(entries);
   // The first two rules serve the host's own traffic, which the firewall selects.
   std::set<Rule> rules{
-      {.priority = priority, .table = kInsideTable, .input_link = "lo", .mark = kRedirectMark},
+      {.priority = priority,
+       .table = kInsideTable,
+       .input_link = "lo",
+       .mark = kRedirectMark,
+       .mark_mask = kRedirectMark},
       {.priority = priority, .table = kUpstreamTable, .output_link = kUpstreamDevice}};
   for (const auto& link : settings.inside_links) rules.insert(Rule{priority, kInsideTable, link});
-  for (const auto& link : settings.upstream_links)
-    rules.insert(Rule{priority, kUpstreamTable, link});
+  for (const auto& link : settings.upstream_links) {
+    const std::uint32_t mask = settings.interior_links.contains(link) ? kRedirectMark : 0;
+    rules.insert(Rule{priority, kUpstreamTable, link, "", 0, mask});
+    if (mask != 0) rules.insert(Rule{priority, kInsideTable, link, "", mask, mask});
+  }
 
   std::string fault;
   bool has_local_rule = false;

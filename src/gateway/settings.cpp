@@ -7,8 +7,8 @@
 
 namespace zanmere::gateway {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, inside_links, upstream_links, user_id, router,
-                                   original_sysctls)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, inside_links, upstream_links, interior_links, user_id,
+                                   router, original_sysctls)
 
 constexpr const char* kSettingsFile = "settings.json";
 

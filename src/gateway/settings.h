@@ -17,6 +17,8 @@ using SysctlValues = std::map<std::string, int>;
 struct Settings {
   std::set<std::string> inside_links;
   std::set<std::string> upstream_links;
+  /// The upstream links that lead into the network of a provider that is a member.
+  std::set<std::string> interior_links;
   /// The owner of the TUN devices.
   std::uint32_t user_id = 0;
   /// The last report, which stays in force while no router runs.

@@ -1,6 +1,6 @@
 #include "router/host_monitor.h"
 
-#include "forward/explanation.h"
+#include "forward/forwarding_snapshot.h"
 #include "gateway/constants.h"
 #include "gateway/status_socket.h"
 
@@ -40,10 +40,12 @@ class HostMonitor::Implementation {
   }
 
   [[nodiscard]] gateway::RouterReport make_report(const std::set<Address>& addresses) const {
-    gateway::RouterReport report{.user_id = geteuid(), .udp_endpoints = {outside_}};
+    const AddressTable& table = data_plane_.get_snapshot().table->get_addresses();
+    gateway::RouterReport report{.user_id = geteuid(),
+                                 .udp_endpoints = {outside_},
+                                 .interior_prefixes = table.get_interior_addresses().to_prefixes()};
     for (const Address& address : addresses) {
-      if (explain_packet(data_plane_.get_snapshot(), {}, address, address).source_owner ==
-          "a non-member") {
+      if (table.has_states() && table.find_class(address).protection == Protection::kNone) {
         report.unprotected_addresses.insert(address);
       }
     }

@@ -31,6 +31,7 @@ def test_refused_command_changes_nothing(testbed):
             (['a"b', "uplink", "root"], "without quotes"),
             ([inside, "uplink", "missing"], 'there is no user "missing"'),
             ([inside, "uplink", "root"], "zm-upstream exists and is not"),
+            ([inside, "uplink", "--interior", inside], "is not among UPSTREAM_LINKS"),
             (["--remove", inside], "no gateway is set up"),
             (["--status"], "no gateway is set up")]:
         with pytest.raises(AssertionError, match=message):
@@ -67,3 +68,22 @@ def test_links_are_added_recreated_and_removed(testbed, pair):
     check_flows(pair.create_flows() + create_forbidden_flows(peer, pair.beta.host, peer.addresses))
     with pytest.raises(AssertionError, match="is the last link of its side"):
         gateway.run_setup_command("--remove", "uplink")
+
+
+def test_only_an_interior_link_admits_the_providers_sources(testbed):
+    pair = testbed.prepare_pair()
+    provider = pair.beta
+    customer = testbed.add_customer("customer", provider)
+    customer.configure_routers(interior_prefixes=provider.prefixes)
+    pair.enrol()
+    pair.alliance.enrol(customer)
+    gateway, hosts = customer.gateway, (provider.host, customer.host)
+    spoofed_flows = [*create_forbidden_flows(*hosts, pair.alpha.host.addresses),
+                     *create_forbidden_flows(*hosts, gateway.downlink.addresses)]
+
+    gateway.run_setup_command(gateway.downlink.name, "uplink", "--interior", "uplink")
+    check_flows(spoofed_flows + create_two_way_flows(*hosts))
+
+    gateway.run_setup_command(gateway.downlink.name, "uplink")
+    check_flows(spoofed_flows + create_forbidden_flows(*hosts, provider.host.addresses)
+                + create_two_way_flows(pair.non_member, customer.host))
