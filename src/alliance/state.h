@@ -214,6 +214,8 @@ struct Delegation {
   RangeSet unsettled;
   /// This alliance's version of the newest `AddressRequest` that the parent has applied.
   Version request_version;
+  /// The endpoints in `ranges` at which replicas and borders of the alliances above listen. Sorted.
+  std::vector<Endpoint> node_endpoints;
 
   bool operator==(const Delegation&) const = default;
 };

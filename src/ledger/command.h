@@ -77,6 +77,7 @@ struct ApplyGrant {
   RangeSetDelta edge_sendable;
   RangeSetDelta unsettled;
   Version request_version;
+  std::vector<Endpoint> node_endpoints;
 };
 
 /// Stands for a large request that the leader has found invalid, so that no follower receives it.

@@ -155,7 +155,8 @@ ApplyGrant make_grant(const AllianceState& state, const AllianceState& parent,
       .protected_ranges = compute_delta(base.protected_ranges, parent.protected_ranges),
       .unenforced = compute_delta(base.stages.unenforced, parent.stages.unenforced),
       .untagged = compute_delta(base.stages.untagged, parent.stages.untagged),
-      .request_version = target.request_version};
+      .request_version = target.request_version,
+      .node_endpoints = target.node_endpoints};
   for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)
     grant.** delta++ = compute_delta(base.delegation.*set, target.*set);
   return grant;
@@ -165,6 +166,7 @@ AllianceState make_granted_state(const AllianceState& state, const ApplyGrant& g
   auto [protected_ranges, stages, delegation] = get_grant_base(state);
   delegation.version = grant.version;
   delegation.request_version = grant.request_version;
+  delegation.node_endpoints = grant.node_endpoints;
   for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)
     delegation.*set = apply_delta(delegation.*set, grant.**delta++);
   AllianceState next = begin_revision(state);

@@ -1,0 +1,29 @@
+#include "ledger/hosted_nodes.h"
+
+#include <set>
+
+namespace zanmere {
+
+std::vector<Endpoint> list_hosted_nodes(const AllianceState& state,
+                                        const Participant& participant) {
+  if (participant.kind != ParticipantKind::kAlliance) return {};
+  std::set<Endpoint> endpoints;
+  const auto add_if_hosted = [&](const Endpoint& endpoint) {
+    for (const RangeSet* addresses :
+         {&participant.owned, &participant.pending, &participant.receivable}) {
+      if (addresses->contains(endpoint.address)) endpoints.insert(endpoint);
+    }
+  };
+  if (state.delegation) std::ranges::for_each(state.delegation->node_endpoints, add_if_hosted);
+  for (const ServerAddress& replica : state.replicas) add_if_hosted(replica.endpoint);
+  for (const Participant& other : state.participants) {
+    for (const Router& router : other.routers) {
+      if (!router.descriptor.control) continue;
+      add_if_hosted(*router.descriptor.control);
+      add_if_hosted(router.descriptor.outside);
+    }
+  }
+  return {endpoints.begin(), endpoints.end()};
+}
+
+}  // namespace zanmere
