@@ -76,6 +76,11 @@ NodeTrafficFilter::NodeTrafficFilter(const AllianceState* state, const Participa
 void NodeTrafficFilter::add_state(const AllianceState& state, const Participant* own,
                                   const RangeSet& customers) {
   for (const ServerAddress& replica : state.replicas) servers_.push_back(replica.endpoint);
+  if (state.delegation) {
+    for (std::vector<Endpoint>* endpoints : {&servers_, &routers_}) {
+      std::ranges::copy(state.delegation->node_endpoints, std::back_inserter(*endpoints));
+    }
+  }
   for (const Participant& participant : state.participants) {
     for (const Router& router : participant.routers) {
       const RouterDescriptor& descriptor = router.descriptor;

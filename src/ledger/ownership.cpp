@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/hosted_nodes.h"
 #include "ledger/senders.h"
 #include "ledger/stages.h"
 #include "ledger/transitions.h"
@@ -190,6 +191,12 @@ void update_ownership_within(const AllianceState& previous, AllianceState& next,
     }
     participant.grant_revision = derived->grant_revision;
     ++derived;
+    // An endpoint can change outside `scope`.
+    const Participant* before = previous.find_participant(participant.id);
+    if (before != nullptr &&
+        list_hosted_nodes(previous, *before) != list_hosted_nodes(next, participant)) {
+      participant.grant_revision = next.version.revision;
+    }
   }
 }
 
@@ -203,7 +210,8 @@ Delegation derive_delegation(const AllianceState& state, const Participant& chil
       .receivable = child.receivable,
       .unsettled = collect_unsettled_ranges(state) &
                    (registered | RangeSet(child.incoming_prefixes) | child.sendable),
-      .request_version = child.request_version};
+      .request_version = child.request_version,
+      .node_endpoints = list_hosted_nodes(state, child)};
   if (state.delegation)
     delegation.assignable = delegation.assignable & state.delegation->assignable;
   for (const Participant& sender : state.participants) {

@@ -61,11 +61,13 @@ struct NodeTrafficTest : RulesFixture {
 
 TEST_F(NodeTrafficTest, ControlConnectionsNeedNoTagAndNoLease) {
   options.hosted_nodes = {parse_endpoint("10.1.1.6:7000")};
+  region.delegation->node_endpoints = {parse_endpoint("10.1.1.5:7000")};
   for (const bool has_lease : {true, false}) {
     if (!has_lease) end_lease();
     expect_native_connection("10.1.1.9:7000", "10.2.0.1:64512");
     expect_native_connection("10.1.1.9:7000", "192.0.2.1:40000");
     expect_native_connection("10.1.1.8:7401", "10.2.0.1:65535");
+    expect_native_connection("10.1.1.5:7000", "10.2.0.1:64512");
     expect_native_connection("10.1.1.6:7000", "10.2.0.1:64512");
     expect_native_connection("10.1.1.9:64512", "10.2.0.1:7000");
     expect_native_connection("10.1.1.9:7000", "10.1.2.9:40000");

@@ -83,6 +83,18 @@ TEST_F(DelegationTest, NewBlockIsAssignableOnlyOnceSettledInEveryAlliance) {
   EXPECT_EQ(west.get_owner("12.0.0.1"), "protected");
 }
 
+TEST_F(DelegationTest, ChildLearnsTheNodesOfItsParentThatHaveItsAddresses) {
+  RouterDescriptor border = make_router("west-border", true);
+  border.outside = parse_endpoint("10.1.0.8:7400");
+  const Revision west_revision = root.ledger.state.find_participant("west")->grant_revision;
+  ASSERT_FALSE(root.submit_change(AddRouter{"west", border}).refusal);
+  EXPECT_EQ(root.ledger.state.find_participant("east")->grant_revision,
+            root.ledger.state.version.revision);
+  EXPECT_EQ(root.ledger.state.find_participant("west")->grant_revision, west_revision);
+  east.synchronize_with(root);
+  EXPECT_EQ(east.ledger.state.delegation->node_endpoints, std::vector{border.outside});
+}
+
 TEST_F(DelegationTest, NestedPrefixWaitsForTheCoveringAlliance) {
   root.submit_change(UpdatePrefixes{"west", PrefixAction::kAdd, {parse_prefix("10.1.0.0/16")}});
   root.settle_revision();
