@@ -309,6 +309,8 @@ struct UnfinishedRequest {
   RangeSet unsettled;
   /// The request is meant to protect them.
   RangeSet unprotected;
+  /// The request is meant to move them to a member.
+  RangeSet incoming;
 
   bool operator==(const UnfinishedRequest&) const = default;
 };
@@ -421,7 +423,7 @@ void visit_address_lists(auto& state, const auto& visit) {
              state.target_stages.untagged);
   for (auto& transition : state.transitions) visit(transition.ranges);
   for (auto& request : state.unfinished_requests)
-    visit_each(request.unsettled, request.unprotected);
+    visit_each(request.unsettled, request.unprotected, request.incoming);
 }
 
 /// Throws `InputError` unless `name` matches `[A-Za-z0-9][A-Za-z0-9._-]*` and has at most 64 bytes.

@@ -4,9 +4,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include "alliance/stage_lookup.h"
 #include "base/error.h"
 #include "base/search.h"
 #include "cli/output.h"
+#include "ledger/transitions.h"
 
 namespace zanmere {
 namespace {
@@ -33,6 +35,10 @@ const char* get_kind_name(ParticipantKind kind) {
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
+std::string format_stage(std::optional<Stage> stage) {
+  return stage ? std::string(to_string(*stage)) : "-";
+}
+
 Json format_endpoint(const std::optional<Endpoint>& endpoint) {
   return endpoint ? Json(to_string(*endpoint)) : Json();
 }
@@ -54,21 +60,26 @@ Json format_router(const Router& router) {
           {"control", format_endpoint(router.descriptor.control)},
           {"drained", router.is_drained},
           {"switched_off", router.is_switched_off},
+          {"pass_until_enrolled", router.passes_until_enrolled},
           {"seeds", std::move(seeds)}};
 }
 
-Json format_member(const ListedMember& member, bool is_verbose) {
+Json format_member(const AllianceState& state, const ListedMember& member, bool is_verbose) {
   const Participant& participant = *member.participant;
   Json result{{"name", participant.name},
               {"state", member.state},
               {"prefixes", format_prefixes(participant.prefixes.to_vector())},
               {"seed_generation", participant.seed_generation}};
+  const std::optional<Stage> stage = find_lowest_stage(state, participant);
+  if (stage && (is_verbose || stage != Stage::kEnforced)) result["stage"] = to_string(*stage);
   if (!is_verbose) return result;
   result["id"] = participant.id;
   result["kind"] = get_kind_name(participant.kind);
   result["exclusions"] = format_prefixes(participant.exclusions.to_vector());
   result["owned"] = format_prefixes(participant.owned.to_prefixes());
   result["pending"] = format_prefixes(participant.pending.to_prefixes());
+  result["shared"] = format_prefixes(participant.shared.to_prefixes());
+  result["incoming"] = format_prefixes(participant.incoming_prefixes.to_vector());
   Json& routers = result["routers"] = Json::array();
   for (const Router& router : participant.routers) routers.push_back(format_router(router));
   return result;
@@ -89,29 +100,63 @@ RangeSet compute_unowned_ranges(const Participant& participant) {
   return RangeSet(participant.prefixes) - participant.owned - participant.pending;
 }
 
-void append_prefix_rows(const Participant& participant, Table& table) {
-  const RangeSet unowned = compute_unowned_ranges(participant);
-  const auto get_state = [&](const Prefix& prefix) {
-    if (participant.owned.contains(prefix)) return "owned";
-    if (participant.pending.contains(prefix)) return "pending";
-    return unowned.contains(prefix) ? "not-owned" : "partial";
-  };
-  for (const Prefix& prefix : participant.prefixes) {
-    table.push_back({to_string(prefix), participant.name, get_state(prefix)});
+class PrefixTable {
+ public:
+  explicit PrefixTable(const AllianceState& state)
+      : state_(state), unsettled_(collect_unsettled_ranges(state)) {}
+
+  [[nodiscard]] const Table& get_table() const { return table_; }
+
+  void append_participant(const Participant& participant) {
+    const RangeSet unowned = compute_unowned_ranges(participant);
+    for (const Prefix& prefix : participant.prefixes) {
+      if (participant.owned.contains(prefix)) {
+        append_row(prefix, participant.name, "owned");
+      } else if (participant.pending.contains(prefix)) {
+        append_row(prefix, participant.name, "pending");
+      } else {
+        append_row(prefix, participant.name, unowned.contains(prefix) ? "not-owned" : "partial",
+                   unowned);
+      }
+    }
+    append_rows(participant.exclusions, participant.name, "excluded");
+    append_rows(participant.incoming_prefixes, participant.name, "incoming");
+    append_rows(participant.outgoing.to_prefixes(), participant.name, "outgoing");
+    const RangeSet shared = participant.shared | (participant.sendable - participant.receivable);
+    append_rows(shared.to_prefixes(), participant.name, "shared");
   }
-  for (const Prefix& prefix : participant.exclusions) {
-    table.push_back({to_string(prefix), participant.name, "excluded"});
+
+  void append_rows(const auto& prefixes, const std::string& name, const char* relation) {
+    for (const Prefix& prefix : prefixes) append_row(prefix, name, relation);
   }
-}
+
+ private:
+  /// The stage and the settlement are those of the addresses outside `ignored`.
+  void append_row(const Prefix& prefix, const std::string& name, const char* relation,
+                  const RangeSet& ignored = {}) {
+    const RangeSet ranges = RangeSet(prefix) - ignored;
+    table_.push_back({to_string(prefix), name, relation,
+                      format_stage(find_lowest_stage(state_, ranges)),
+                      unsettled_.overlaps(ranges) ? "no" : "yes"});
+  }
+
+  const AllianceState& state_;
+  RangeSet unsettled_;
+  Table table_{{"PREFIX", "PARTICIPANT", "STATE", "STAGE", "SETTLED"}};
+};
 
 /// A `Json` tree of 420,000 rows takes a second to build. Prefixes and names need no escaping.
 void print_prefix_rows_as_json(std::span<const Table::value_type> rows, Revision revision) {
   fmt::print("{{\n  \"revision\": {},\n  \"prefixes\": [", revision);
+  const auto quote_cell = [](const std::string& cell) {
+    return cell == "-" ? "null" : '"' + cell + '"';
+  };
   std::string_view separator = "\n";
   for (const auto& row : rows) {
-    fmt::print(R"({}    {{"prefix": "{}", "participant": {}, "state": "{}"}})",
-               std::exchange(separator, ",\n"), row[0], row[1] == "-" ? "null" : '"' + row[1] + '"',
-               row[2]);
+    fmt::print(
+        R"({}    {{"prefix": "{}", "participant": {}, "state": "{}", "stage": {}, "settled": {}}})",
+        std::exchange(separator, ",\n"), row[0], quote_cell(row[1]), row[2], quote_cell(row[3]),
+        row[4] == "yes");
   }
   fmt::print("\n  ]\n}}\n");
 }
@@ -124,10 +169,12 @@ std::string_view get_router_state(const Router& router) {
 }  // namespace
 
 void print_members_table(const Ledger& ledger, bool is_verbose) {
-  Table table{{"NAME", "KIND", "STATE", "SEED", "ROUTERS", "PREFIXES", "PENDING", "NOT_OWNED"}};
+  Table table{
+      {"NAME", "KIND", "STATE", "STAGE", "SEED", "ROUTERS", "PREFIXES", "PENDING", "NOT_OWNED"}};
   for (const auto& [participant, state] : list_members(ledger)) {
     table.push_back(
         {participant->name, get_kind_name(participant->kind), std::string(state),
+         format_stage(find_lowest_stage(ledger.state, *participant)),
          std::to_string(participant->seed_generation), std::to_string(participant->routers.size()),
          join_prefixes(participant->prefixes.to_vector(), is_verbose),
          join_prefixes(participant->pending.to_prefixes(), is_verbose),
@@ -142,28 +189,26 @@ void print_members_json(const Ledger& ledger, bool is_verbose) {
   if (is_verbose) {
     document["alliance_id"] = format_hex(state.id);
     document["incarnation"] = state.version.incarnation;
-    document["edge"] = format_member({&state.participants.front(), "active"}, is_verbose);
+    document["edge"] = format_member(state, {&state.participants.front(), "active"}, is_verbose);
     document["protected"] = format_prefixes(state.protected_ranges.to_prefixes());
   }
   Json& members = document["members"] = Json::array();
   for (const ListedMember& member : list_members(ledger)) {
-    members.push_back(format_member(member, is_verbose));
+    members.push_back(format_member(state, member, is_verbose));
   }
   print_json(document);
 }
 
 void print_prefixes(const AllianceState& state, const Participant* participant, bool use_json) {
-  Table table{{"PREFIX", "PARTICIPANT", "STATE"}};
+  PrefixTable table(state);
   if (participant) {
-    append_prefix_rows(*participant, table);
+    table.append_participant(*participant);
   } else {
-    for (const Participant& owner : state.participants) append_prefix_rows(owner, table);
-    for (const Prefix& prefix : state.orphaned.to_prefixes()) {
-      table.push_back({to_string(prefix), "-", "withdrawn"});
-    }
+    for (const Participant& owner : state.participants) table.append_participant(owner);
+    table.append_rows(state.orphaned.to_prefixes(), "-", "withdrawn");
   }
-  if (!use_json) return print_table(table);
-  print_prefix_rows_as_json(std::span(table).subspan(1), state.version.revision);
+  if (!use_json) return print_table(table.get_table());
+  print_prefix_rows_as_json(std::span(table.get_table()).subspan(1), state.version.revision);
 }
 
 const Participant& get_participant(const AllianceState& state, const std::string& name) {

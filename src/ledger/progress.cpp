@@ -106,8 +106,14 @@ std::string describe_unfinished_request(const Ledger& ledger, const RouterPositi
       return describe_transition(ledger, positions, transition);
   }
   const std::string& parent = state.parent ? state.parent->name : state.name;
+  if (request.unsettled.empty() && !request.incoming.empty()) {
+    return fmt::format(
+        "an administrator in or above alliance {1} to offer {0} with `prefix transfer`, as exactly "
+        "that prefix",
+        describe_ranges(request.incoming), parent);
+  }
   if (request.unsettled.empty())
-    return fmt::format("the end of the exclusion of {} in or above alliance {}",
+    return fmt::format("an administrator in or above alliance {1} to end the exclusion of {0}",
                        describe_ranges(request.unprotected), parent);
   return fmt::format(
       "the settlement of {} in the rest of the federation; `prefix list` in alliance {} shows more",

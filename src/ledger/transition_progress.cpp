@@ -27,12 +27,12 @@ struct AddressCollector {
   void operator()(const UpdatePrefixes& change) {
     if (change.action == PrefixAction::kAdd)
       return add_assignment(change.participant, change.prefixes);
-    if (change.action == PrefixAction::kRemove) {
-      // A withdrawal from a member is in force once it is confirmed, as P4 defines.
-      const Participant* participant = state.find_participant(change.participant);
-      if (participant == nullptr || participant->kind == ParticipantKind::kMember) return;
-    }
+    const Participant* participant = state.find_participant(change.participant);
+    const bool is_member = participant == nullptr || participant->kind == ParticipantKind::kMember;
+    // A withdrawal from a member is in force once it is confirmed, as P4 defines.
+    if (change.action == PrefixAction::kRemove && is_member) return;
     concerned.emplace_back(change.prefixes);
+    if (change.action == PrefixAction::kTransfer && is_member) to_move.push_back(concerned.back());
     if (change.action == PrefixAction::kInclude) to_protect.push_back(concerned.back());
   }
 
@@ -67,6 +67,7 @@ struct AddressCollector {
   RangeSet unsettled = collect_unsettled_ranges(state);
   std::vector<RangeSet> concerned;
   std::vector<RangeSet> to_protect;
+  std::vector<RangeSet> to_move;
 };
 
 }  // namespace
@@ -125,8 +126,9 @@ bool track_request(AllianceState& state, const std::vector<Change>& changes) {
   AddressCollector collector{state, changes.size() == 1};
   for (const Change& change : changes) std::visit(collector, change);
   const Revision revision = state.version.revision;
-  state.unfinished_requests.push_back(
-      {revision, merge_sets(collector.concerned), merge_sets(collector.to_protect)});
+  state.unfinished_requests.push_back({revision, merge_sets(collector.concerned),
+                                       merge_sets(collector.to_protect),
+                                       merge_sets(collector.to_move)});
   update_unfinished_requests(state);
   return find_by(state.unfinished_requests, &UnfinishedRequest::revision, revision) != nullptr;
 }
@@ -135,7 +137,9 @@ void update_unfinished_requests(AllianceState& next) {
   if (next.unfinished_requests.empty()) return;
   const RangeSet unsettled = collect_unsettled_ranges(next);
   for (UnfinishedRequest& request : next.unfinished_requests) {
-    request.unsettled = (request.unsettled | request.unprotected) & unsettled;
+    request.unsettled = (request.unsettled | request.unprotected | request.incoming) & unsettled;
+    request.incoming =
+        request.incoming & (merge_field(next.participants, &Participant::accepted) | unsettled);
     request.unprotected = request.unprotected - next.protected_ranges;
     if (request.unprotected.empty()) continue;
     // A later request may have withdrawn or excluded the addresses again.
@@ -145,7 +149,7 @@ void update_unfinished_requests(AllianceState& next) {
     if (next.delegation) request.unprotected = request.unprotected & next.delegation->assignable;
   }
   std::erase_if(next.unfinished_requests, [](const UnfinishedRequest& request) {
-    return request.unsettled.empty() && request.unprotected.empty();
+    return request.unsettled.empty() && request.unprotected.empty() && request.incoming.empty();
   });
 }
 

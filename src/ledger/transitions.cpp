@@ -75,7 +75,6 @@ RangeSet collect_unsettled_ranges(const AllianceState& state) {
   if (state.rule_version < kRuleVersion) return {};
   return merge_field(state.transitions, &Transition::ranges) |
          merge_field(state.quarantines, &Quarantine::ranges) |
-         merge_field(state.participants, &Participant::accepted) |
          (state.delegation ? state.delegation->unsettled : RangeSet());
 }
 

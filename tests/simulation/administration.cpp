@@ -63,15 +63,16 @@ void Administration::submit_change(Alliance& alliance, const Change& change,
                                    Continuation continuation, ChangeStatus status) {
   const std::string key = federation_.generate_name("request");
   scheduler_.trace_event("{} to {}: {}", key, alliance.descriptor.name, describe_changes({change}));
+  commands_.begin_request(key, alliance, change);
   alliance.administrator.send_request(
       ChangeRequest{key, {change}},
       [=, this, &alliance, continuation = std::move(continuation)](const Message& message) mutable {
         const auto& reply = std::get<ChangeReply>(message);
         record_outcome(alliance, key, reply);
+        if (reply.status != ChangeStatus::kSaved) commands_.end_request(key, reply.status);
         if (continuation && reply.status >= status) std::exchange(continuation, {})();
         // Only another administrator can end that wait. `check_convergence` verifies its cause.
-        return reply.status != ChangeStatus::kSaved ||
-               reply.detail.starts_with("the end of the exclusion");
+        return reply.status != ChangeStatus::kSaved || reply.detail.starts_with("an administrator");
       });
 }
 
@@ -89,9 +90,10 @@ void Administration::record_outcome(const Alliance& alliance, const std::string&
 }
 
 void Administration::delegate_prefix(Alliance& alliance, const Prefix& prefix,
+                                     const AdditionOptions& options,
                                      const Continuation& continuation) {
   if (alliance.parent == nullptr) return continuation();
-  add_prefix(*alliance.parent, alliance.descriptor.name, prefix, [=, this] {
+  add_prefix(*alliance.parent, alliance.descriptor.name, prefix, options, [=, this] {
     // The grant takes a moment to reach the child's registry.
     ++waiting_count_;
     scheduler_.call_after(scheduler_.draw_duration(0s, 1s), [=, this] {
@@ -102,9 +104,10 @@ void Administration::delegate_prefix(Alliance& alliance, const Prefix& prefix,
 }
 
 void Administration::add_prefix(Alliance& alliance, const std::string& participant,
-                                const Prefix& prefix, const Continuation& continuation) {
-  delegate_prefix(alliance, prefix, [=, this, &alliance] {
-    submit_change(alliance, UpdatePrefixes{participant, PrefixAction::kAdd, {prefix}},
+                                const Prefix& prefix, const AdditionOptions& options,
+                                const Continuation& continuation) {
+  delegate_prefix(alliance, prefix, options, [=, this, &alliance] {
+    submit_change(alliance, UpdatePrefixes{participant, PrefixAction::kAdd, {prefix}, options},
                   continuation);
   });
 }
@@ -141,14 +144,14 @@ void Administration::toggle_exclusion(Alliance& alliance, const Participant& par
   });
 }
 
-void Administration::join_member(Alliance& alliance) {
+void Administration::join_member(Alliance& alliance, const AdditionOptions& options) {
   if (!alliance.has_members) return;
   const Prefix prefix = draw_prefix();
-  delegate_prefix(alliance, prefix, [=, this, &alliance] {
+  delegate_prefix(alliance, prefix, options, [=, this, &alliance] {
     const std::string name = federation_.generate_name("member");
     RouterHost& router = federation_.create_member_router(alliance, name);
     router.set_enabled(true);
-    submit_change(alliance, AddParticipant{name, {prefix}, {router.get_descriptor()}});
+    submit_change(alliance, AddParticipant{name, {prefix}, {router.get_descriptor()}, {}, options});
   });
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/federation.h"
+#include "simulation/command_checker.h"
 
 namespace zanmere::simulation {
 
@@ -11,6 +11,10 @@ class Administration {
       : federation_(federation), scheduler_(federation.scheduler) {}
 
   void start_random_operation();
+  void start_life_cycle_operation();
+  /// Cancels every open transfer, and enforces every address.
+  void finish_life_cycles();
+  void check_finality() const { commands_.check_finality(); }
   /// Checks that a linearizable read has every saved request exactly once, and no refused one.
   void check_read(Alliance& alliance);
   /// Stops removed borders and declares them switched off, in case a confirmation waits for them.
@@ -27,13 +31,14 @@ class Administration {
   void record_outcome(const Alliance& alliance, const std::string& key, const ChangeReply& reply);
 
   /// Delegates `prefix` at each level from the root down to `alliance`.
-  void delegate_prefix(Alliance& alliance, const Prefix& prefix, const Continuation& continuation);
+  void delegate_prefix(Alliance& alliance, const Prefix& prefix, const AdditionOptions& options,
+                       const Continuation& continuation);
   void add_prefix(Alliance& alliance, const std::string& participant, const Prefix& prefix,
-                  const Continuation& continuation = {});
+                  const AdditionOptions& options = {}, const Continuation& continuation = {});
   /// Withdraws a prefix, and then releases it or gives it to a participant of any alliance.
   void move_prefix(Alliance& alliance, const Participant& participant);
   void toggle_exclusion(Alliance& alliance, const Participant& participant);
-  void join_member(Alliance& alliance);
+  void join_member(Alliance& alliance, const AdditionOptions& options = {});
   void attach_alliance(Alliance& parent);
   void remove_participant(Alliance& alliance, const Participant& participant);
   void add_router(Alliance& alliance, const Participant& participant);
@@ -43,6 +48,12 @@ class Administration {
   /// Starts a new incarnation from the newest ledger, while the routers keep running.
   void recover_registry(Alliance& alliance);
   void replace_replica(Alliance& alliance);
+  void leave_alliance(Alliance& alliance, const Participant& member);
+  /// Submits `update`, after the same one for each alliance above that lacks the prefix.
+  void grant_right(Alliance& alliance, const UpdatePrefixes& update,
+                   const Continuation& continuation = {});
+  void withdraw_rights();
+  void cancel_transfers(Alliance& alliance, const Participant& receiver);
   /// Waits until the replacement `host` is ready, and then updates `alliance`.
   void finish_replacement(Alliance& alliance, std::size_t slot, ReplicaHost& host);
 
@@ -53,6 +64,7 @@ class Administration {
 
   Federation& federation_;
   Scheduler& scheduler_;
+  CommandChecker commands_{federation_};
   unsigned waiting_count_ = 0;
   /// By idempotency key: the revision of each saved request, and zero for a refused one.
   std::map<const Alliance*, std::map<std::string, Revision>> outcomes_;

@@ -122,6 +122,17 @@ void check_router(const Federation& federation, const RouterHost& router) {
   }
 }
 
+bool is_further_sender(const Federation& federation, std::string_view member,
+                       const Address& source) {
+  return std::ranges::any_of(federation.routers, [&](const RouterHost& router) {
+    return router.has_lease() &&
+           std::ranges::any_of(router.get_sides(), [&](const RouterSide& side) {
+             const Participant* sender = side.get_state().find_participant(member);
+             return sender != nullptr && sender->sendable.contains(source);
+           });
+  });
+}
+
 void check_convergence(const Federation& federation) {
   for (const Alliance& alliance : federation.alliances) {
     require_that(!alliance.is_attaching || alliance.is_removed || !alliance.parent->is_federated(),

@@ -16,4 +16,9 @@ void check_convergence(const Federation& federation);
 /// Checks that no router relies on witnesses, which would hide a registry that fails to renew.
 void check_registry_leases(const Federation& federation);
 
+/// Returns whether some router with a lease lets `member` send from `source`, which it need not
+/// own.
+[[nodiscard]] bool is_further_sender(const Federation& federation, std::string_view member,
+                                     const Address& source);
+
 }  // namespace zanmere::simulation

@@ -49,6 +49,8 @@ void run_schedule(Scheduler& scheduler) {
                 [&] { fault_injector.inject_random_fault(); });
   repeat_action(scheduler, scheduler.draw_duration(1s, 6s),
                 [&] { administration.start_random_operation(); });
+  repeat_action(scheduler, scheduler.draw_duration(2s, 20s),
+                [&] { administration.start_life_cycle_operation(); });
   repeat_action(
       scheduler, 100ms, [&] { traffic.send_random_packet(); },
       kFaultPhaseDuration + kMaxFaultDuration);
@@ -57,10 +59,16 @@ void run_schedule(Scheduler& scheduler) {
   federation.network.loss_percent = 0;
   administration.switch_off_removed_routers();
   for (Alliance& alliance : federation.alliances) administration.check_read(alliance);
-  wait_until_passing(scheduler, kConvergenceTimeout, [&] {
-    require_that(!administration.is_waiting(), "an operation has not ended");
-    check_convergence(federation);
-  });
+  const auto wait_for_convergence = [&] {
+    wait_until_passing(scheduler, kConvergenceTimeout, [&] {
+      require_that(!administration.is_waiting(), "an operation has not ended");
+      check_convergence(federation);
+    });
+    administration.check_finality();
+  };
+  wait_for_convergence();
+  administration.finish_life_cycles();
+  wait_for_convergence();
   // Retransmissions from the lossy phase can still delay a renewal.
   scheduler.run_for(kLeaseDuration);
   for (Duration time{}; time < 3 * kLeaseRenewalInterval; time += 1s) {

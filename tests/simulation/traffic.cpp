@@ -1,5 +1,7 @@
 #include "simulation/traffic.h"
 
+#include "simulation/invariants.h"
+
 namespace zanmere::simulation {
 namespace {
 
@@ -102,7 +104,7 @@ void Traffic::expect_drop(const Datagram& datagram, Duration delay, std::string_
 
 void Traffic::check_source(const Address& source, std::string_view sender,
                            const RouterHost& receiver) const {
-  if (is_unenforced(source)) return;
+  if (is_unenforced(source) || is_further_sender(federation_, sender, source)) return;
   for (const RouterHost* router : list_member_routers()) {
     if (!router->has_lease() || !router->is_registered()) continue;
     for (const Participant& member : router->get_sides().front().get_state().participants) {
