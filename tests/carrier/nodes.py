@@ -17,10 +17,18 @@ def format_endpoint(address, port):
     return f"[{address}]:{port}" if ":" in address else f"{address}:{port}"
 
 
+def format_value(value):
+    if isinstance(value, dict):
+        return "{%s}" % ", ".join(f"{key} = {format_value(item)}" for key, item in value.items())
+    if isinstance(value, list):
+        return "[%s]" % ", ".join(map(format_value, value))
+    return json.dumps(value, default=str)
+
+
 def format_toml(settings):
     """Returns a document in which each dictionary among `settings` is a table."""
     tables = {key: value for key, value in settings.items() if isinstance(value, dict)}
-    return "".join([f"{key} = {json.dumps(value, default=str)}\n"
+    return "".join([f"{key} = {format_value(value)}\n"
                     for key, value in settings.items() if key not in tables]
                    + [f"[{key}]\n{format_toml(table)}" for key, table in tables.items()])
 

@@ -127,6 +127,9 @@ class CarrierTestbed(contextlib.ExitStack):
                 border.wait_until_ready()
         return regions
 
+    def configure_border(self, border, uplink):
+        """A subclass may give `border` another packet back end."""
+
     def _get_endpoint(self, host, port):
         return format_endpoint(host.addresses[self.outer_version], port)
 
@@ -135,9 +138,11 @@ class CarrierTestbed(contextlib.ExitStack):
             NodeProcess(self._directory / name, host, role, port + METRICS_PORT_OFFSET))
 
     def _create_border(self, name, upstream):
-        host = self.add_host(name, upstream)
+        uplink = self.network.add_host(name, upstream)
+        host = uplink.host
         border = self._create_node(name, host, "router", OUTSIDE_PORT)
         outside, control = (self._get_endpoint(host, port) for port in (OUTSIDE_PORT, WITNESS_PORT))
         border.settings |= {"outside": outside, "border": {"control": control}}
         border.export_identity("--name", name, "--outside", outside, "--control", control)
+        self.configure_border(border, uplink)
         return border
