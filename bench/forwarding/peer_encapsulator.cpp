@@ -1,28 +1,35 @@
 #include "forwarding/peer_encapsulator.h"
 
 #include "base/search.h"
-#include "net/ip_packet.h"
+#include "forwarding/untagged_router.h"
+#include "path/path_quality.h"
 #include "platform/clock.h"
 #include "platform/random.h"
-#include "router/worker.h"
 
 namespace zanmere {
 
 PeerEncapsulator::PeerEncapsulator(std::shared_ptr<const RoleTopology> topology, bool has_tags)
-    : topology_(std::move(topology)), has_tags_(has_tags) {
-  const DataPlaneConfig& config = topology_->routers.front().config;
-  queue_count_ = config.worker_count;
-  bundle_size_ = compute_bundle_size(config.get_bundle_mtu(), config.outside);
-  const std::size_t link_count = topology_->neighbors.size() * topology_->routers.size();
-  while (channels_.size() < link_count * queue_count_) {
-    channels_.emplace_back(generate_random<std::uint64_t>());
+    : topology_(std::move(topology)),
+      has_tags_(has_tags),
+      worker_count_(topology_->routers.front().config.worker_count),
+      max_datagram_size_(topology_->routers.front().config.path_mtu - kIpv4HeaderSize -
+                         kUdpHeaderSize),
+      bundler_(has_tags ? kTagHeaderSize : 0, topology_->routers.front().config.use_offload),
+      stamp_counter_(generate_random<std::uint32_t>()) {
+  for (const auto& neighbor : topology_->neighbors) {
+    std::vector<Session>& sessions = sessions_.emplace_back();
+    for (std::size_t index = 0; index < neighbor.links.size() * worker_count_; ++index) {
+      const Link& link = neighbor.links[index / worker_count_];
+      sessions.push_back({DatagramSealer(link, generate_random<std::uint64_t>())});
+      sessions.back().path.destination = &link.endpoint;
+    }
   }
 }
 
-Channel& PeerEncapsulator::get_channel(std::size_t neighbor_index, std::size_t router_index,
-                                       std::size_t queue_index) {
-  const std::size_t link_index = neighbor_index * topology_->routers.size() + router_index;
-  return channels_[link_index * queue_count_ + queue_index];
+PeerEncapsulator::Session& PeerEncapsulator::get_session(std::size_t neighbor_index,
+                                                         std::size_t router_index,
+                                                         std::size_t worker_index) {
+  return sessions_[neighbor_index][router_index * worker_count_ + worker_index % worker_count_];
 }
 
 void PeerEncapsulator::write_packets(std::span<const NetworkPorts> ports, std::size_t lane_index,
@@ -30,54 +37,109 @@ void PeerEncapsulator::write_packets(std::span<const NetworkPorts> ports, std::s
   if (!topology_->neighbors[packets.front().source_index].is_peer()) {
     return Encapsulator::write_packets(ports, lane_index, packets, writer);
   }
-  const std::size_t router_count = topology_->routers.size();
-  for (const auto& [bytes, source_index] : packets) {
-    Address source;
-    Address destination;
-    const std::uint32_t flow_hash = parse_flow(bytes, source, destination);
-    queues_.add_item(source_index * router_count + mix_bits(flow_hash) % router_count,
-                     {bytes, flow_hash});
-  }
   const WallTime now = read_clocks().wall;
-  const std::size_t queue_index = lane_index % queue_count_;
-  queues_.drain_queues([&](std::uint32_t index, auto queue) {
-    const Link& link = topology_->neighbors[index / router_count].links[index % router_count];
-    Channel& channel = get_channel(index / router_count, index % router_count, queue_index);
-    const auto seal = [&](std::span<const DatagramBuffer> datagrams) {
-      if (has_tags_) channel.seal_datagrams(link, DatagramType::kData, queue_index, now, datagrams);
+  for (const auto& [bytes, source_index] : packets) {
+    const std::uint32_t flow_hash = hash_flow(bytes);
+    Session& session =
+        get_session(source_index, mix_bits(flow_hash) % topology_->routers.size(), lane_index);
+    const Stamp stamp = Stamp::make_stamp(compute_time_slot(now), lane_index, stamp_counter_++);
+    const std::size_t index =
+        bundler_.add_packet(session.path, max_datagram_size_, {bytes, stamp, flow_hash});
+    if (bundler_.get_datagrams()[index].path_index == batch_sessions_.size())
+      batch_sessions_.push_back(&session);
+  }
+  const std::span datagrams = bundler_.get_datagrams();
+  layout_.allocate_datagrams(datagrams);
+  for (std::span order = layout_.get_order(); !order.empty();) {
+    const std::uint16_t path_index = datagrams[order.front()].path_index;
+    const auto is_on_path = [&](std::size_t position) {
+      return position < order.size() && datagrams[order[position]].path_index == path_index;
     };
-    write_bundles(queue, link.endpoint, has_tags_ ? kTagHeaderSize : 0, bundle_size_, writer,
-                  std::cref(seal));
+    std::array<std::size_t, kMaxDatagramGroupSize> sizes;
+    std::size_t count = 0;
+    for (; count < sizes.size() && is_on_path(count); ++count)
+      sizes[count] = datagrams[order[count]].size;
+    Session& session = *batch_sessions_[path_index];
+    const std::span buffers =
+        writer.append_datagrams(*session.path.destination, {sizes.data(), count});
+    for (std::size_t index = 0; index < count; ++index) {
+      datagrams[order[index]].data = buffers[index].data();
+      const ByteView payload = bundler_.write_packets(order[index]);
+      std::ranges::fill(
+          buffers[index].subspan(payload.data() + payload.size() - buffers[index].data()), 0);
+    }
+    if (has_tags_) session.sealer.seal_datagrams(DatagramType::kData, lane_index, now, buffers);
     // A GSO batch never mixes the datagrams of two peers.
-    writer.flush();
-  });
+    if (!is_on_path(count)) writer.flush();
+    order = order.subspan(count);
+  }
+  bundler_.clear();
+  batch_sessions_.clear();
 }
 
-std::optional<ByteView> PeerEncapsulator::verify_payload(std::uint32_t neighbor_index,
-                                                         ByteView datagram, WallTime now) {
-  if (!has_tags_) return datagram;
-  if (datagram.size() < kTagHeaderSize) return std::nullopt;
+void PeerEncapsulator::extract_packets(std::uint32_t destination_index,
+                                       std::span<const Frame> datagrams,
+                                       std::vector<ByteView>& packets) {
+  if (!topology_->neighbors[destination_index].is_peer()) {
+    return Encapsulator::extract_packets(destination_index, datagrams, packets);
+  }
+  const Instant now = read_clocks();
+  for (const Frame& datagram : datagrams) {
+    const bool is_valid =
+        has_tags_ ? extract_tagged_packets(destination_index, datagram.get_bytes(), now, packets)
+                  : visit_packets(datagram.get_bytes(),
+                                  [&](ByteView packet) { packets.push_back(packet); });
+    // The checker counts an empty packet as corrupt.
+    if (!is_valid) packets.emplace_back();
+  }
+}
+
+bool PeerEncapsulator::extract_tagged_packets(std::uint32_t neighbor_index, ByteView datagram,
+                                              Instant now, std::vector<ByteView>& packets) {
+  if (!is_tagged_datagram(datagram)) return false;
   const TagHeader header = load_tag_header(datagram);
+  if (header.type == DatagramType::kAcknowledgement) return true;
   const std::vector<Link>& links = topology_->neighbors[neighbor_index].links;
   const Link* link = find_by(links, &Link::peer_id, RouterId{header.sender_id.value()});
-  if (link == nullptr) return std::nullopt;
-  Channel& channel = get_channel(neighbor_index, link - links.data(), 0);
-  if (channel.verify_datagram(*link, datagram, now)) return std::nullopt;
-  return header.type == DatagramType::kData ? datagram.subspan(kTagHeaderSize) : ByteView();
+  if (link == nullptr) return false;
+  Session& session =
+      get_session(neighbor_index, link - links.data(), header.get_sender_worker_index());
+  const MacKey* key = session.keys.find_receiving_key(session.sealer.get_link(now.wall), header);
+  if (key == nullptr) return false;
+  MacTag expected_tag;
+  const MacJob job = make_mac_job(*key, datagram, expected_tag.data());
+  compute_tags({&job, 1});
+  if (expected_tag != header.tag) return false;
+  // The checker finds duplicates itself, and the sink's threads can reorder beyond the window.
+  std::ignore = session.incoming.record_datagram(header, now);
+  if (header.type != DatagramType::kData) return true;
+  visit_stamped_packets(datagram.subspan(kTagHeaderSize), [&](Stamp stamp, ByteView packet) {
+    if (!stamp.has_flag(Stamp::kResent)) packets.push_back(packet);
+  });
+  return true;
 }
 
-std::span<const ByteView> PeerEncapsulator::extract_packets(std::uint32_t destination_index,
-                                                            std::span<const ByteView> datagrams) {
-  if (!topology_->neighbors[destination_index].is_peer()) return datagrams;
-  const WallTime now = read_clocks().wall;
-  const auto add_packet = [&](ByteView packet) { packets_.push_back(packet); };
-  packets_.clear();
-  for (const ByteView datagram : datagrams) {
-    const std::optional<ByteView> payload = verify_payload(destination_index, datagram, now);
-    // The checker counts an empty packet as corrupt.
-    if (!payload || !visit_packets(*payload, add_packet)) add_packet({});
+void PeerEncapsulator::poll() {
+  const Instant now = read_clocks();
+  for (std::vector<Session>& sessions : sessions_) {
+    for (Session& session : sessions) {
+      for (IncomingStream& stream : session.incoming.get_streams()) {
+        const std::uint32_t min_count =
+            now.boot >= session.acknowledgement_time ? 1 : kMaxUnacknowledgedCount;
+        if (stream.get_unacknowledged_count() < min_count) continue;
+        session.acknowledgement_time = now.boot + kMaxAcknowledgementDelay;
+        Bytes payload(stream.measure_acknowledgement());
+        stream.write_acknowledgement({.is_ready = 1, .worker_count = 1}, now.boot, payload.data());
+        const std::uint8_t worker_index = (&session - sessions.data()) % worker_count_;
+        const Bytes datagram = session.sealer.seal_payload(DatagramType::kAcknowledgement,
+                                                           worker_index, now.wall, payload);
+        std::ranges::copy(datagram, acknowledgement_sender_
+                                        .append_datagram(*session.path.destination, datagram.size())
+                                        .begin());
+      }
+    }
   }
-  return packets_;
+  acknowledgement_sender_.flush();
 }
 
 }  // namespace zanmere

@@ -1,13 +1,17 @@
 #pragma once
 
-#include "forward/channel.h"
+#include "forward/datagram_sealer.h"
 #include "forwarding/role_topology.h"
 #include "lab/load/scenario.h"
+#include "packet_io/udp/datagram_layout.h"
+#include "packet_io/udp/udp_sender.h"
+#include "path/bundler.h"
+#include "path/incoming_streams.h"
 
 namespace zanmere {
 
 /// Lets the generator and the sink stand in for peer routers: it bundles and tags what they send,
-/// and verifies the tags of what they receive.
+/// and verifies and acknowledges what they receive. A resent packet counts as lost.
 class PeerEncapsulator final : public Encapsulator {
  public:
   /// Without `has_tags`, it uses the format of `UntaggedRouter`.
@@ -15,23 +19,38 @@ class PeerEncapsulator final : public Encapsulator {
 
   void write_packets(std::span<const NetworkPorts> ports, std::size_t lane_index,
                      std::span<const BurstPacket> packets, DatagramWriter& writer) override;
-  std::span<const ByteView> extract_packets(std::uint32_t destination_index,
-                                            std::span<const ByteView> datagrams) override;
+  void extract_packets(std::uint32_t destination_index, std::span<const Frame> datagrams,
+                       std::vector<ByteView>& packets) override;
+  void poll() override;
 
  private:
-  [[nodiscard]] Channel& get_channel(std::size_t neighbor_index, std::size_t router_index,
-                                     std::size_t queue_index);
-  [[nodiscard]] std::optional<ByteView> verify_payload(std::uint32_t neighbor_index,
-                                                       ByteView datagram, WallTime now);
+  /// The exchange between one neighbor and one worker of a tested router.
+  struct Session {
+    DatagramSealer sealer;
+    KeyCache keys;
+    BundlePath path;
+    IncomingStreams incoming;
+    BootTime acknowledgement_time;
+  };
+
+  [[nodiscard]] Session& get_session(std::size_t neighbor_index, std::size_t router_index,
+                                     std::size_t worker_index);
+  /// Returns false if the datagram is invalid.
+  bool extract_tagged_packets(std::uint32_t neighbor_index, ByteView datagram, Instant now,
+                              std::vector<ByteView>& packets);
 
   std::shared_ptr<const RoleTopology> topology_;
   bool has_tags_;
-  /// A peer has as many workers as the router.
-  std::size_t queue_count_;
-  std::size_t bundle_size_;
-  std::vector<Channel> channels_;
-  BatchQueues<QueuedPacket> queues_;
-  std::vector<ByteView> packets_;
+  std::size_t worker_count_;
+  std::uint16_t max_datagram_size_;
+  /// By neighbor index. Empty for a member's own network.
+  std::vector<std::vector<Session>> sessions_;
+  Bundler bundler_;
+  DatagramLayout layout_;
+  /// By the bundler's path index.
+  std::vector<Session*> batch_sessions_;
+  std::uint32_t stamp_counter_;
+  UdpSender acknowledgement_sender_{{}, false};
 };
 
 }  // namespace zanmere

@@ -22,6 +22,12 @@ Bytes run_router(const RoleTopology& topology, const TestedRouter& router,
     data_plane.install_state(side, state, {router.exchange_key});
   }
   data_plane.set_authorization({BootTime::max(), read_clocks().get_wall_offset()});
+  const std::jthread key_thread([&](const std::stop_token& stop_token) {
+    for (; !stop_token.stop_requested();
+         std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
+      data_plane.advance_keys();
+    }
+  });
   wait_for_stop();
   return {};
 }
@@ -52,7 +58,7 @@ LoadScenario make_scenario(const std::shared_ptr<const RoleTopology>& topology, 
                            std::size_t flow_count, std::uint64_t seed) {
   LoadScenario scenario{.flows = generate_role_flows(*topology, flow_count, seed)};
   const DataPlaneConfig& config = topology->routers.front().config;
-  for (const Neighbor& neighbor : topology->neighbors) {
+  for (const NeighborNetwork& neighbor : topology->neighbors) {
     scenario.ports.push_back(
         {neighbor.is_peer() ? config.outside : *config.member->inside, neighbor.endpoint});
   }

@@ -59,9 +59,9 @@ class TopologyBuilder {
         TestedRouter{config, make_exchange_key(generate_random<Secret>())});
   }
 
-  Neighbor& add_neighbor(bool is_source, const Endpoint& endpoint) {
+  NeighborNetwork& add_neighbor(bool is_source, const Endpoint& endpoint) {
     const RangeSet& owned = partitions_[topology_.neighbors.size()];
-    return topology_.neighbors.emplace_back(Neighbor{owned, is_source, endpoint});
+    return topology_.neighbors.emplace_back(NeighborNetwork{owned, is_source, endpoint});
   }
 
   [[nodiscard]] AllianceState make_alliance() const {
@@ -81,14 +81,14 @@ class TopologyBuilder {
   /// Adds the peers and signs the state.
   void complete_alliance(Side side, AllianceState state, bool are_peers_sources) {
     for (std::size_t index = 0; index < parameters_.peer_count; ++index) {
-      Neighbor& peer = add_neighbor(are_peers_sources, allocate_endpoint());
+      NeighborNetwork& peer = add_neighbor(are_peers_sources, allocate_endpoint());
       const ExchangeKey key = make_exchange_key(generate_random<Secret>());
       const Router& router =
           add_router(state, add_participant(state, ParticipantKind::kMember, peer.owned),
                      {"peer", generate_random<PublicKey>(), key.public_key, peer.endpoint});
       for (const TestedRouter& tested : topology_.routers) {
-        peer.links.push_back(
-            make_link(state.id, router, {&key, 1}, *state.find_router(tested.config.signing_key)));
+        peer.links.push_back(make_link(state.id, router, {&key, 1},
+                                       *state.find_router(tested.config.signing_key), Epoch{}));
       }
     }
     topology_.states[side] =
@@ -121,7 +121,7 @@ std::vector<TrafficFlow> generate_role_flows(const RoleTopology& topology, std::
                                              std::uint64_t seed) {
   std::vector<TrafficNetwork> networks;
   networks.reserve(topology.neighbors.size());
-  for (const Neighbor& neighbor : topology.neighbors) {
+  for (const NeighborNetwork& neighbor : topology.neighbors) {
     networks.push_back({neighbor.owned, neighbor.is_source, !neighbor.is_source});
   }
   return generate_flows(networks, flow_count, seed);

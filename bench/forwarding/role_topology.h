@@ -28,7 +28,7 @@ struct RoleParameters {
 };
 
 /// A network beside the tested routers, which the generator and the sink stand in for.
-struct Neighbor {
+struct NeighborNetwork {
   RangeSet owned;
   /// The neighbor sends the benchmark's traffic; otherwise it receives it.
   bool is_source = false;
@@ -49,7 +49,7 @@ struct TestedRouter {
 struct RoleTopology {
   std::vector<TestedRouter> routers;
   std::map<Side, SignedStatePointer> states;
-  std::vector<Neighbor> neighbors;
+  std::vector<NeighborNetwork> neighbors;
 };
 
 /// The neighbors share all of `plan`, so the lookup table has an owner for every prefix of a

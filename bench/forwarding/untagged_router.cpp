@@ -1,84 +1,113 @@
 #include "forwarding/untagged_router.h"
 
-#include "net/ip_packet.h"
+#include "path/bundler.h"
+#include "path/outgoing_stream.h"
 
 namespace zanmere {
 namespace {
 
-RangeTable make_labels(std::span<const Neighbor> neighbors) {
+RangeTable make_labels(std::span<const NeighborNetwork> neighbors) {
   std::vector<RangeLayer> layers;
-  for (const Neighbor& neighbor : neighbors) {
+  for (const NeighborNetwork& neighbor : neighbors) {
     layers.push_back({&neighbor.owned, static_cast<RangeLabel>(layers.size() + 1)});
   }
   return RangeTable(layers);
 }
 
-class UntaggedForwarder {
+class UntaggedForwarder final : public BatchHandler {
  public:
-  UntaggedForwarder(const ForwarderConfig& config, std::span<const Neighbor> neighbors,
-                    const RangeTable& labels)
-      : config_(config), neighbors_(neighbors), labels_(labels), deliver_queue_(config.deliver) {}
-
-  bool operator()(Instant /*now*/, Port /*port*/, std::span<const ByteView> datagrams,
-                  DatagramWriter& writer) {
-    for (const ByteView datagram : datagrams) {
-      visit_packets(datagram, [&](ByteView packet) { accept_packet(packet); });
+  UntaggedForwarder(const DataPlaneConfig& config, std::span<const NeighborNetwork> neighbors,
+                    const RangeTable& labels, PacketPort& port)
+      : neighbors_(neighbors),
+        labels_(labels),
+        port_(port),
+        max_datagram_size_(config.path_mtu - kIpv4HeaderSize - kUdpHeaderSize),
+        bundler_(0, config.use_offload),
+        paths_(neighbors.size() * kMaxPathCount) {
+    for (std::size_t index = 0; index < paths_.size(); ++index) {
+      paths_[index].destination = &neighbors[index / kMaxPathCount].endpoint;
+      paths_[index].source_port_index = index % kMaxPathCount;
     }
-    route_pending_packets();
-    peer_queues_.drain_queues([&](std::uint32_t index, auto packets) {
-      const Endpoint& endpoint = neighbors_[index].endpoint;
-      write_bundles(packets, endpoint, 0, compute_bundle_size(config_.bundle_mtu, endpoint),
-                    writer);
-    });
-    deliver_queue_.write_packets(writer);
-    return false;
   }
 
- private:
-  static constexpr std::size_t kGroupSize = Forwarder::kGroupSize;
+  void handle_batch(Instant /*now*/, const FrameBatch& batch) override {
+    for (FrameIndex index = 0; index < batch.frames.size(); ++index) {
+      const ByteView bytes = batch.frames[index].get_bytes();
+      visit_packets(bytes, [&](ByteView packet) {
+        accept_packet(packet, packet.size() == bytes.size() ? index : kNoFrame);
+      });
+    }
+    route_pending_packets();
+    send_bundles();
+    if (!bare_packets_.empty()) port_.send_packets(Exit::kInside, bare_packets_);
+    bare_packets_.clear();
+  }
 
-  void accept_packet(ByteView packet) {
-    Address source;
-    Address destination;
-    flow_hashes_[pending_count_] = parse_flow(packet, source, destination);
-    packets_[pending_count_++] = packet;
+  BootTime poll(Instant /*now*/) override { return BootTime::max(); }
+
+ private:
+  static constexpr std::size_t kGroupSize = 64;
+
+  void accept_packet(ByteView packet, FrameIndex frame_index) {
+    packet_bytes_[pending_count_] = packet;
+    packets_[pending_count_++] = {packet, {}, hash_flow(packet), frame_index};
     if (pending_count_ == kGroupSize) route_pending_packets();
   }
 
   void route_pending_packets() {
     std::array<RangeLabel, kGroupSize> labels;
-    labels_.find_destination_labels(std::span(packets_).first(pending_count_), labels);
+    labels_.find_destination_labels(std::span(packet_bytes_).first(pending_count_), labels);
     for (std::size_t index = 0; index < pending_count_; ++index) {
       if (labels[index] == kNoLabel) continue;
-      const ByteView packet = packets_[index];
-      if (neighbors_[labels[index] - 1].is_peer()) {
-        peer_queues_.add_item(labels[index] - 1, {packet, flow_hashes_[index]});
+      const std::size_t neighbor_index = labels[index] - 1;
+      const StampedPacket& packet = packets_[index];
+      if (neighbors_[neighbor_index].is_peer()) {
+        bundler_.add_packet(
+            paths_[neighbor_index * kMaxPathCount + packet.flow_hash % kMaxPathCount],
+            max_datagram_size_, packet);
+        if (bundler_.is_full()) send_bundles();
       } else {
-        deliver_queue_.add_packet(packet, flow_hashes_[index]);
+        bare_packets_.push_back(packet.remove_stamp());
       }
     }
     pending_count_ = 0;
   }
 
-  ForwarderConfig config_;
-  std::span<const Neighbor> neighbors_;
+  void send_bundles() {
+    const std::span datagrams = bundler_.get_datagrams();
+    if (datagrams.empty()) return;
+    port_.allocate_datagrams(datagrams);
+    for (std::size_t index = 0; index < datagrams.size(); ++index) {
+      const std::size_t size = bundler_.write_packets(index).size();
+      std::fill(datagrams[index].data + size, datagrams[index].data + datagrams[index].size,
+                std::uint8_t{0});
+    }
+    port_.send_datagrams(datagrams);
+    bundler_.clear();
+  }
+
+  std::span<const NeighborNetwork> neighbors_;
   const RangeTable& labels_;
+  PacketPort& port_;
+  std::uint16_t max_datagram_size_;
+  Bundler bundler_;
+  std::vector<BundlePath> paths_;
+  std::vector<BarePacket> bare_packets_;
   std::size_t pending_count_ = 0;
-  std::array<ByteView, kGroupSize> packets_;
-  /// Only for keeping each flow in order.
-  std::array<std::uint32_t, kGroupSize> flow_hashes_;
-  BatchQueues<QueuedPacket> peer_queues_;
-  BareQueue deliver_queue_;
+  std::array<StampedPacket, kGroupSize> packets_;
+  std::array<ByteView, kGroupSize> packet_bytes_;
 };
 
 }  // namespace
 
-UntaggedRouter::UntaggedRouter(const DataPlaneConfig& config, std::span<const Neighbor> neighbors)
-    : labels_(make_labels(neighbors)), sockets_(config), counters_(config.worker_count) {
+UntaggedRouter::UntaggedRouter(const DataPlaneConfig& config,
+                               std::span<const NeighborNetwork> neighbors,
+                               const PortFactory& open_ports)
+    : labels_(make_labels(neighbors)), ports_(open_ports(config)) {
   for (std::size_t index = 0; index < config.worker_count; ++index) {
-    const UntaggedForwarder forwarder(
-        make_forwarder_config(config, sockets_, index, counters_[index]), neighbors, labels_);
-    workers_.emplace_back(config, sockets_, index, counters_[index], forwarder);
+    workers_.emplace_back(*ports_, index, [=, this](PacketPort& port) {
+      return std::make_unique<UntaggedForwarder>(config, neighbors, labels_, port);
+    });
   }
 }
 

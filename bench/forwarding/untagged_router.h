@@ -3,22 +3,35 @@
 #include <deque>
 
 #include "forwarding/role_topology.h"
+#include "net/ip_packet.h"
+#include "net/range_table.h"
 #include "router/worker.h"
 
 namespace zanmere {
 
-/// The baseline: the router's sockets, workers, bundling and batched I/O, with one destination
+/// Calls `visit(packet)` for each of the concatenated IP packets in an untagged bundle. Returns
+/// whether they end with `payload` or at a zero byte, which starts padding.
+template <typename Visitor>
+bool visit_packets(ByteView payload, const Visitor& visit) {
+  while (const std::size_t size = measure_packet(payload)) {
+    visit(payload.first(size));
+    payload = payload.subspan(size);
+  }
+  return payload.empty() || payload[0] == 0;
+}
+
+/// The baseline: the router's ports, workers, source ports and bundling, with one destination
 /// lookup per packet and nothing else. Its bundles have no header.
 class UntaggedRouter {
  public:
   /// `neighbors` must outlive the router.
-  UntaggedRouter(const DataPlaneConfig& config, std::span<const Neighbor> neighbors);
+  UntaggedRouter(const DataPlaneConfig& config, std::span<const NeighborNetwork> neighbors,
+                 const PortFactory& open_ports = open_kernel_ports);
 
  private:
   /// A label is the index of a neighbor plus 1.
   RangeTable labels_;
-  RouterSockets sockets_;
-  std::vector<ForwardingCounters> counters_;
+  std::unique_ptr<PortGroup> ports_;
   std::deque<Worker> workers_;
 };
 

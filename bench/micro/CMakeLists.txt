@@ -6,6 +6,3 @@ target_link_libraries(mac_benchmark zanmere_tag benchmark::benchmark)
 add_executable(range_table_benchmark range_table_benchmark.cpp)
 target_include_directories(range_table_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(range_table_benchmark zanmere_config benchmark::benchmark)
-
-add_executable(packet_path_benchmark packet_path_benchmark.cpp)
-target_link_libraries(packet_path_benchmark zanmere_forwarding benchmark::benchmark)

@@ -42,7 +42,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: A peer does not answer probes. `router status` names it.
+          summary: A peer does not answer. `router status` names it.
       - alert: ZanmereRouterOverloaded
         expr: >-
           rate(zanmere_socket_dropped_datagrams_total[2m]) > 0

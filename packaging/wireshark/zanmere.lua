@@ -1,18 +1,22 @@
--- Wireshark dissector for version 1 of the tag protocol (docs/protocol.md).
+-- Wireshark dissector for version 2 of the tag protocol (docs/protocol.md).
 -- Usage: tshark -X lua_script:zanmere.lua -r FILE
 
 local HEADER_SIZE = 40
-local PROBE_SIZE = 13
+local STAMP_SIZE = 8
+local ACKNOWLEDGEMENT_SIZE = 26
+local FRAGMENT_HEADER_SIZE = 4
 local IPV4_HEADER_SIZE = 20
 local IPV6_HEADER_SIZE = 40
-local DATA_FIRST_BYTE = 0x10
-local PROBE_FIRST_BYTE = 0x11
+local VERSION = 2
+local DATA, ACKNOWLEDGEMENT, TEST, FRAGMENT = 0, 1, 2, 3
+local PADDING_RECORD, ACKNOWLEDGEMENT_RECORD, FIRST_STAMP_RECORD = 0, 1, 0x80
 local NANOSECONDS_PER_SECOND = 1000000000
 
 local protocol = Proto("zanmere", "Zanmere tag protocol")
 local fields = {
   version = ProtoField.uint8("zanmere.version", "Version", base.DEC, nil, 0xF0),
-  type = ProtoField.uint8("zanmere.type", "Type", base.DEC, {[0] = "data", "probe"}, 0x0F),
+  type = ProtoField.uint8("zanmere.type", "Type", base.DEC,
+                          {[0] = "data", "acknowledgement", "test", "fragment"}, 0x0F),
   queue = ProtoField.uint8("zanmere.queue", "Queue"),
   sender_seed = ProtoField.uint8("zanmere.sender_seed", "Sender seed", base.DEC, nil, 0xF0),
   receiver_seed = ProtoField.uint8("zanmere.receiver_seed", "Receiver seed", base.DEC, nil, 0x0F),
@@ -24,14 +28,24 @@ local fields = {
   tag = ProtoField.bytes("zanmere.tag", "Tag"),
   padding = ProtoField.bytes("zanmere.padding", "Padding"),
   remainder = ProtoField.bytes("zanmere.remainder", "Truncated or malformed packet"),
-  readiness = ProtoField.uint8("zanmere.probe.readiness", "Readiness", base.DEC,
-                               {[0] = "unready", "ready", "late"}),
-  request = ProtoField.uint8("zanmere.probe.request", "Request"),
-  answer = ProtoField.uint8("zanmere.probe.answer", "Answer"),
-  requested_interval = ProtoField.uint8("zanmere.probe.requested_ms", "Requested interval (ms)"),
-  promised_interval = ProtoField.uint8("zanmere.probe.promised_ms", "Promised interval (ms)"),
-  sibling = ProtoField.uint32("zanmere.probe.sibling", "Sibling"),
-  cookie = ProtoField.bytes("zanmere.probe.cookie", "Cookie"),
+  resent = ProtoField.bool("zanmere.stamp.resent", "Resent", 24, nil, 0x400000),
+  diverted = ProtoField.bool("zanmere.stamp.diverted", "Diverted", 24, nil, 0x200000),
+  reports_mtu = ProtoField.bool("zanmere.stamp.reports_mtu", "Report MTU", 24, nil, 0x100000),
+  relays = ProtoField.uint24("zanmere.stamp.relays", "Relay count", base.DEC, nil, 0x0C0000),
+  resends = ProtoField.uint24("zanmere.stamp.resends", "Resend count", base.DEC, nil, 0x038000),
+  slot = ProtoField.uint24("zanmere.stamp.slot", "Time slot", base.DEC, nil, 0x007FFF),
+  lane = ProtoField.uint8("zanmere.stamp.lane", "Lane"),
+  counter = ProtoField.uint32("zanmere.stamp.counter", "Counter"),
+  ready = ProtoField.uint8("zanmere.acknowledgement.ready", "Ready"),
+  workers = ProtoField.uint8("zanmere.acknowledgement.workers", "Worker count"),
+  highest = ProtoField.uint32("zanmere.acknowledgement.highest", "Highest sequence"),
+  acknowledged_stream = ProtoField.uint64("zanmere.acknowledgement.stream", "Stream", base.HEX),
+  echo = ProtoField.uint64("zanmere.acknowledgement.echo_ns", "Echo (ns)"),
+  clock_step = ProtoField.int16("zanmere.acknowledgement.clock_step_ms", "Clock step (ms)"),
+  blocks = ProtoField.bytes("zanmere.acknowledgement.blocks", "Blocks"),
+  total_size = ProtoField.uint16("zanmere.fragment.total_size", "Total size"),
+  fragment_index = ProtoField.uint8("zanmere.fragment.index", "Fragment index"),
+  fragment_count = ProtoField.uint8("zanmere.fragment.count", "Fragment count"),
 }
 protocol.fields = fields
 
@@ -51,14 +65,21 @@ local function add_header(tree, buffer)
   tree:add(fields.tag, buffer(28, 12))
 end
 
-local function add_probe(tree, payload)
-  tree:add(fields.readiness, payload(0, 1))
-  tree:add(fields.request, payload(1, 1))
-  tree:add(fields.answer, payload(2, 1))
-  tree:add(fields.requested_interval, payload(3, 1))
-  tree:add(fields.promised_interval, payload(4, 1))
-  tree:add(fields.sibling, payload(5, 4))
-  tree:add(fields.cookie, payload(9, 4))
+-- Returns the size of the record, or 0 if it is truncated.
+local function add_acknowledgement(parent, range)
+  if range:len() < ACKNOWLEDGEMENT_SIZE then return 0 end
+  local size = math.min(ACKNOWLEDGEMENT_SIZE + 8 * range(3, 1):uint(), range:len())
+  local tree = parent:add(range(0, size), "Acknowledgement")
+  tree:add(fields.ready, range(1, 1))
+  tree:add(fields.workers, range(2, 1))
+  tree:add(fields.highest, range(4, 4))
+  tree:add(fields.acknowledged_stream, range(8, 8))
+  tree:add(fields.echo, range(16, 8))
+  tree:add(fields.clock_step, range(24, 2))
+  if size > ACKNOWLEDGEMENT_SIZE then
+    tree:add(fields.blocks, range(ACKNOWLEDGEMENT_SIZE, size - ACKNOWLEDGEMENT_SIZE))
+  end
+  return size
 end
 
 -- Returns the captured size of the IP packet at the start of `range`, or 0 if there is none.
@@ -68,32 +89,62 @@ local function get_packet_size(range)
   return math.min(sizes[range(0, 1):bitfield(0, 4)] or 0, range:len())
 end
 
-local function add_packets(root, tree, buffer, packet_info)
+-- Returns the size of the record, or 0 if it has no IP packet.
+local function add_packet(root, parent, range, packet_info)
+  local size = range:len() > STAMP_SIZE and get_packet_size(range(STAMP_SIZE)) or 0
+  if size == 0 then return 0 end
+  local tree = parent:add(range(0, STAMP_SIZE), "Stamp")
+  for _, name in ipairs({"resent", "diverted", "reports_mtu", "relays", "resends", "slot"}) do
+    tree:add(fields[name], range(0, 3))
+  end
+  tree:add(fields.lane, range(3, 1))
+  tree:add(fields.counter, range(4, 4))
+  -- A sample can end inside a packet, which the IP dissector reports by raising an error.
+  pcall(Dissector.call, Dissector.get("ip"), range(STAMP_SIZE, size):tvb(), packet_info, root)
+  return STAMP_SIZE + size
+end
+
+local function add_records(root, tree, buffer, packet_info)
   local offset = HEADER_SIZE
   while offset < buffer:len() do
-    local size = get_packet_size(buffer(offset))
+    local range, size = buffer(offset), 0
+    local first_byte = range(0, 1):uint()
+    if first_byte >= FIRST_STAMP_RECORD then size = add_packet(root, tree, range, packet_info) end
+    if first_byte == ACKNOWLEDGEMENT_RECORD then size = add_acknowledgement(tree, range) end
     if size == 0 then
-      tree:add(buffer(offset, 1):uint() == 0 and fields.padding or fields.remainder, buffer(offset))
+      tree:add(first_byte == PADDING_RECORD and fields.padding or fields.remainder, range)
       return
     end
-    -- A sample can end inside a packet, which the IP dissector reports by raising an error.
-    pcall(Dissector.call, Dissector.get("ip"), buffer(offset, size):tvb(), packet_info, root)
     offset = offset + size
   end
 end
 
+-- Returns whether the payload suits the datagram's type.
+local function is_plausible(datagram_type, buffer)
+  local size = buffer:len() - HEADER_SIZE
+  local first_byte = size > 0 and buffer(HEADER_SIZE, 1):uint() or PADDING_RECORD
+  return datagram_type == DATA and first_byte >= FIRST_STAMP_RECORD
+    or datagram_type == ACKNOWLEDGEMENT and first_byte == ACKNOWLEDGEMENT_RECORD
+    or datagram_type == TEST and first_byte == PADDING_RECORD
+    or datagram_type == FRAGMENT and size > FRAGMENT_HEADER_SIZE
+end
+
 -- Returns the number of bytes dissected, which is 0 unless the datagram is tagged.
 local function dissect_datagram(buffer, packet_info, root)
-  if buffer:len() <= HEADER_SIZE then return 0 end
-  local first_byte, payload = buffer(0, 1):uint(), buffer(HEADER_SIZE)
-  local is_probe = first_byte == PROBE_FIRST_BYTE and payload:len() == PROBE_SIZE
-  local is_data = first_byte == DATA_FIRST_BYTE and get_packet_size(payload) > 0
-  if not is_probe and not is_data then return 0 end
+  if buffer:len() < HEADER_SIZE or buffer(0, 1):bitfield(0, 4) ~= VERSION then return 0 end
+  local datagram_type = buffer(0, 1):bitfield(4, 4)
+  if buffer(3, 1):uint() > 1 or not is_plausible(datagram_type, buffer) then return 0 end
 
   packet_info.cols.protocol = "Zanmere"
   local tree = root:add(protocol, buffer())
   add_header(tree, buffer)
-  if is_probe then add_probe(tree, payload) else add_packets(root, tree, buffer, packet_info) end
+  if datagram_type == FRAGMENT then
+    tree:add(fields.total_size, buffer(HEADER_SIZE, 2))
+    tree:add(fields.fragment_index, buffer(HEADER_SIZE + 2, 1))
+    tree:add(fields.fragment_count, buffer(HEADER_SIZE + 3, 1))
+  else
+    add_records(root, tree, buffer, packet_info)
+  end
   return buffer:len()
 end
 

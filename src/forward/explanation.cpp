@@ -1,15 +1,14 @@
 #include "forward/explanation.h"
 
+#include <map>
 #include <set>
 
 #include "base/error.h"
 #include "forward/forwarding_snapshot.h"
+#include "net/ip_packet.h"
 
 namespace zanmere {
 namespace {
-
-/// Enough flows to reach every router that rendezvous hashing currently uses.
-constexpr std::uint32_t kTrialFlowCount = 1024;
 
 std::string get_owner_name(const AddressTable& table, OwnerIndex index) {
   const Participant& participant = *table.get_owners()[index].participant;
@@ -60,14 +59,16 @@ std::string describe_drop(DropReason reason) {
 }
 
 std::vector<NextHop> list_next_hops(const ForwardingTable& table, OwnerIndex destination) {
-  std::set<std::uint32_t> seen_indexes;
-  std::vector<NextHop> next_hops;
-  for (std::uint32_t flow_hash = 0; flow_hash < kTrialFlowCount; ++flow_hash) {
-    const auto index = table.select_next_hop(destination, flow_hash);
-    if (!index || !seen_indexes.insert(*index).second) continue;
-    const Peer& peer = table.get_peers()[*index];
-    next_hops.push_back({peer.location.router->descriptor.name, peer.link.endpoint});
+  std::map<Reachability, std::vector<NextHop>> candidates;
+  for (const Peer& peer : table.get_peers()) {
+    if (peer.owner != destination || !peer.link.sending_seed_index) continue;
+    Reachability rank = peer.state->reachability;
+    if (rank == Reachability::kUnknown) rank = Reachability::kReady;
+    if (!peer.is_in_service) rank = std::min(rank, Reachability::kUnready);
+    candidates[rank].push_back({peer.location.router->descriptor.name, peer.link.endpoint});
   }
+  if (candidates.empty()) return {};
+  std::vector<NextHop> next_hops = candidates.rbegin()->second;
   std::ranges::sort(next_hops, {}, &NextHop::router);
   return next_hops;
 }

@@ -1,174 +1,210 @@
 #include "forward/forwarder.h"
 
-#include "net/ip_packet.h"
+#include "net/icmp_error.h"
 
 namespace zanmere {
 namespace {
 
-bool is_tagged_data(ByteView datagram) {
-  return datagram.size() > kTagHeaderSize && DatagramType{datagram[0]} == DatagramType::kData;
-}
+using namespace std::chrono_literals;
 
-/// Returns how many leading `datagrams` can be verified together. Those that a peer sent in one
-/// batch have equal contexts.
-std::size_t measure_group(std::span<const ByteView> datagrams) {
-  const std::size_t limit = std::min(datagrams.size(), kMaxDatagramGroupSize);
-  std::size_t count = 1;
-  while (count < limit && is_tagged_data(datagrams[count]) &&
-         have_equal_context(datagrams.front(), datagrams[count])) {
-    ++count;
-  }
-  return count;
-}
-
-std::uint32_t hash_flow(ByteView packet) {
-  Address source;
-  Address destination;
-  return parse_flow(packet, source, destination);
-}
+/// The addresses of about this many packets are looked up together.
+constexpr std::size_t kLookupGroupSize = 64;
+constexpr Duration kSlowPollInterval = 1s;
+constexpr Duration kReadinessCheckInterval = 10ms;
 
 }  // namespace
 
-[[gnu::flatten]] void Forwarder::forward_datagrams(const ForwardingSnapshot& snapshot, Instant now,
-                                                   Port port, std::span<const ByteView> datagrams,
-                                                   DatagramWriter& writer) {
-  const Batch batch{*snapshot.table, snapshot.make_rules(now), HeaderChecker(snapshot, now), port,
-                    now};
-  if (has_held_packets()) release_held_packets(batch, writer);
-  while (!datagrams.empty()) {
-    const ByteView first = datagrams.front();
-    std::size_t count = 1;
-    if (port == Port::kOutside && is_tagged_data(first)) {
-      count = measure_group(datagrams);
-      accept_tagged_datagrams(batch, datagrams.first(count));
-    } else if (!first.empty() && measure_packet(first) == first.size()) {
-      accept_packet(batch, first, nullptr);
-    } else {
-      drop_bytes(batch, DropReason::kMalformed, first);
-    }
-    datagrams = datagrams.subspan(count);
+Forwarder::Forwarder(const ForwarderConfig& config, const Seeds& seeds, PacketPort& port,
+                     ForwardingCounters& counters)
+    : config_(config),
+      port_(port),
+      counters_(counters),
+      neighbors_(config.path_mtu, seeds.stream_number),
+      encoder_(config_, neighbors_, port, counters),
+      monitor_(config_, neighbors_, encoder_, counters),
+      dispatcher_(neighbors_, encoder_, monitor_, counters),
+      decoder_(config_, neighbors_, monitor_, dispatcher_, counters),
+      duplicate_filter_(seeds.filter_secret),
+      stamp_counter_(seeds.stamp_counter) {}
+
+void Forwarder::forward_batch(const ForwardingSnapshot& snapshot, Instant now,
+                              const FrameBatch& batch) {
+  const BatchContext context = start_batch(snapshot, now);
+  for (std::size_t index = 0; index < batch.frames.size();
+       index += DatagramDecoder::kMaxFrameCount) {
+    decoder_.decode_frames(context, batch, index, packets_);
+    if (packets_.bytes.size() >= kLookupGroupSize) route_packets(context, batch.origin);
   }
-  route_pending_packets(batch);
-  write_tagged_packets(batch, /*may_hold=*/true, writer);
-  deliver_queue_.write_packets(writer);
-  upstream_queue_.write_packets(writer);
+  route_packets(context, batch.origin);
+  send_batch(context);
+  if (now.boot >= get_deadline()) run_timers(context);
 }
 
-void Forwarder::accept_tagged_datagrams(const Batch& batch, std::span<const ByteView> datagrams) {
-  const TagHeader header = load_tag_header(datagrams.front());
-  const HeaderChecker::ClaimedSender claim =
-      header.get_worker_index(config_.worker_count) == config_.worker_index
-          ? batch.header_checker.check_header(header)
-          : HeaderChecker::ClaimedSender{nullptr, DropReason::kWrongQueue};
-  if (claim.sender == nullptr) {
-    for (const ByteView datagram : datagrams) drop_bytes(batch, claim.drop_reason, datagram);
-    return;
+BootTime Forwarder::poll(const ForwardingSnapshot& snapshot, Instant now) {
+  if (now.boot >= get_deadline() || snapshot.serial_number != snapshot_serial_number_) {
+    run_timers(start_batch(snapshot, now));
   }
-  std::array<std::optional<DropReason>, kMaxDatagramGroupSize> drop_reasons;
-  claim.sender->state->threads[config_.worker_index].channel.verify_datagrams(
-      claim.sender->link, datagrams, batch.time.wall, drop_reasons);
-  const auto accept = [&](ByteView packet) { accept_packet(batch, packet, claim.sender); };
-  for (std::size_t index = 0; index < datagrams.size(); ++index) {
-    if (drop_reasons[index]) {
-      drop_bytes(batch, *drop_reasons[index], datagrams[index]);
-    } else if (!visit_packets(datagrams[index].subspan(kTagHeaderSize), accept)) {
-      drop_bytes(batch, DropReason::kMalformed, datagrams[index]);
-    }
-  }
+  return get_deadline();
 }
 
-void Forwarder::accept_packet(const Batch& batch, ByteView packet, const Peer* sender) {
-  const std::size_t index = pending_count_++;
-  PendingPacket& pending = pending_packets_[index];
-  pending_bytes_[index] = packet;
-  pending.sender = sender;
-  pending.flow_hash = hash_flow(packet);
-  if (pending_count_ == kGroupSize) route_pending_packets(batch);
+BatchContext Forwarder::start_batch(const ForwardingSnapshot& snapshot, Instant now) {
+  const ForwardingTable& table = *snapshot.table;
+  if (!neighbors_.has_table(table)) {
+    neighbors_.update_table(table, now.boot);
+    next_release_time_ = now.boot;
+  }
+  if (std::exchange(snapshot_serial_number_, snapshot.serial_number) != snapshot.serial_number ||
+      now.boot >= next_readiness_check_time_) {
+    next_readiness_check_time_ = now.boot + kReadinessCheckInterval;
+    const bool is_ready = snapshot.get_unready_reason(now).empty();
+    if (std::exchange(is_ready_, is_ready) != is_ready) monitor_.announce_readiness(now.boot);
+  }
+  const Instant filtered_now = filter_clock_steps(snapshot.authorization, now);
+  return {
+      table,        snapshot.make_rules(now),     HeaderChecker(snapshot, now, filtered_now.wall),
+      filtered_now, now.wall - filtered_now.wall, is_ready_};
 }
 
-[[gnu::flatten, gnu::noinline]] void Forwarder::route_pending_packets(const Batch& batch) {
-  std::array<PacketLabels, kGroupSize> labels;
-  batch.table.get_addresses().find_labels(std::span(pending_bytes_).first(pending_count_), labels);
-  for (std::size_t index = 0; index < pending_count_; ++index) {
-    route_packet(batch, pending_bytes_[index], pending_packets_[index], labels[index]);
+// A step within the tolerance would otherwise put this router beyond that of some of its peers.
+Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instant now) noexcept {
+  constexpr Duration kMaxIgnoredStep = 10ms;
+  const Duration offset = now.get_wall_offset();
+  const Duration reference = authorization.reference_wall_offset.value_or(offset);
+  if (!wall_offset_ || std::chrono::abs(offset - reference) <=
+                           std::chrono::abs(*wall_offset_ - reference) + kMaxIgnoredStep) {
+    wall_offset_ = offset;
   }
-  pending_count_ = 0;
+  return authorization.correct_clock(
+      {now.boot, WallTime(now.boot.time_since_epoch() + *wall_offset_)});
 }
 
-void Forwarder::route_packet(const Batch& batch, ByteView bytes, const PendingPacket& packet,
-                             PacketLabels labels) {
-  const Rules& rules = batch.rules;
-  const Verdict verdict = batch.port == Port::kInside ? rules.classify_inside_packet(bytes, labels)
-                          : packet.sender == nullptr
-                              ? rules.classify_bare_packet(bytes, labels)
-                              : rules.classify_tagged_packet(packet.sender->owner, bytes, labels);
-  if (verdict.action == Action::kDrop) return drop_bytes(batch, verdict.drop_reason, bytes);
-  if (bytes.size() > kMaxDatagramSize - kTagHeaderSize) {
-    return drop_bytes(batch, DropReason::kMalformed, bytes);
+[[gnu::flatten, gnu::noinline]] void Forwarder::route_packets(const BatchContext& context,
+                                                              Origin origin) {
+  const std::size_t count = packets_.bytes.size();
+  if (labels_.size() < count) labels_.resize(count);
+  context.table.get_addresses().find_labels(packets_.bytes, labels_);
+  for (std::size_t index = 0; index < count; ++index) route_packet(context, origin, index);
+  packets_.bytes.clear();
+  packets_.details.clear();
+}
+
+void Forwarder::route_packet(const BatchContext& context, Origin origin, std::size_t index) {
+  const ByteView bytes = packets_.bytes[index];
+  const ReceivedPackets::Details& details = packets_.details[index];
+  const bool is_from_inside = origin == Origin::kInside;
+  const Rules& rules = context.rules;
+  Verdict verdict = is_from_inside ? rules.classify_inside_packet(bytes, labels_[index])
+                    : details.is_tagged()
+                        ? rules.classify_tagged_packet(details.sender, bytes, labels_[index])
+                        : rules.classify_bare_packet(bytes, labels_[index]);
+  if (verdict.action == Action::kTag && bytes.size() > kMaxStampedPacketSize)
+    verdict = DropReason::kMalformed;
+  if (verdict.action == Action::kDrop) {
+    return counters_.record_drop(verdict.drop_reason, is_from_inside, context.now, bytes);
   }
+  if (verdict.would_drop)
+    counters_.record_would_drop(verdict.drop_reason, is_from_inside, context.now, bytes);
+  if (verdict.must_replace_source)
+    replace_icmp_source({const_cast<std::uint8_t*>(bytes.data()), bytes.size()});
+
+  StampedPacket packet{bytes, details.stamp, hash_flow(bytes), details.frame_index};
+  const bool is_from_sibling = details.is_tagged() && details.sender == kOwnParticipant;
+  packet.stamp.set_resend_count(0);
+  if (!is_from_sibling) packet.stamp.set_relay_count(0);
   if (verdict.action == Action::kTag) {
-    if (!queue_tagged_packet(batch, bytes, packet.flow_hash, verdict.next_owner)) return;
+    if (!details.is_tagged()) packet.stamp = make_stamp(context, packet.flow_hash);
+    // This router may have sent an earlier copy elsewhere.
+    if (packet.stamp.has_flag(Stamp::kResent)) packet.stamp.bits |= Stamp::kDiverted;
+    dispatcher_.dispatch_packet(context, neighbors_.get_route(verdict.next_owner), packet);
+  } else if (verdict.action == Action::kDeliver && details.is_tagged()) {
+    deliver_tagged_packet(context, packet, is_from_sibling);
   } else {
-    BareQueue& queue = verdict.action == Action::kDeliver ? deliver_queue_ : upstream_queue_;
-    queue.add_packet(bytes, packet.flow_hash);
+    const Exit exit = verdict.action == Action::kDeliver ? Exit::kInside : Exit::kUpstream;
+    bare_packets_[static_cast<std::size_t>(exit)].push_back(packet.remove_stamp());
   }
-  if (verdict.would_drop) {
-    counters_.record_would_drop(verdict.drop_reason, batch.port == Port::kInside, batch.time,
-                                bytes);
-  }
-  counters_.forwarded_count.add(1);
 }
 
-bool Forwarder::queue_tagged_packet(const Batch& batch, ByteView packet, std::uint32_t flow_hash,
-                                    OwnerIndex destination, const Peer* avoided) {
-  const auto peer_index = batch.table.select_next_hop(destination, flow_hash, avoided);
-  if (!peer_index) {
-    drop_bytes(batch, DropReason::kNoRoute, packet);
-    return false;
+Stamp Forwarder::make_stamp(const BatchContext& context, std::uint32_t flow_hash) noexcept {
+  Stamp stamp = Stamp::make_stamp(compute_time_slot(context.now.wall), flow_hash, stamp_counter_++);
+  if (config_.reports_mtu) stamp.bits |= Stamp::kReportsMtu;
+  return stamp;
+}
+
+// A diverted packet passes all routers of the member in the order of their identifiers. Each
+// records it, and the last delivers it.
+void Forwarder::deliver_tagged_packet(const BatchContext& context, const StampedPacket& packet,
+                                      bool is_from_sibling) {
+  const Neighbor* successor = nullptr;
+  if (packet.stamp.has_flag(Stamp::kDiverted)) [[unlikely]] {
+    const std::span siblings = neighbors_.get_siblings();
+    const std::size_t position = neighbors_.count_preceding_siblings();
+    if (position > 0 && !is_from_sibling)
+      return dispatcher_.dispatch_packet(context, *siblings[0]->route, packet);
+    if (position < siblings.size()) successor = siblings[position];
   }
-  tagged_queues_.add_item(*peer_index, {packet, flow_hash});
-  return true;
-}
-
-void Forwarder::write_tagged_packets(const Batch& batch, bool may_hold, DatagramWriter& writer) {
-  tagged_queues_.drain_queues([&](std::uint32_t peer_index, auto packets) {
-    const Peer& peer = batch.table.get_peers()[peer_index];
-    if (may_hold && hold_queues_.hold_packets(peer, packets, batch.time.boot)) {
-      return counters_.held_count.add(packets.size());
-    }
-    PeerState::ThreadState& state = peer.state->threads[config_.worker_index];
-    const auto seal = [&](std::span<const DatagramBuffer> datagrams) {
-      state.channel.seal_datagrams(peer.link, DatagramType::kData, config_.worker_index,
-                                   batch.time.wall, datagrams);
-    };
-    write_bundles(packets, peer.link.endpoint, kTagHeaderSize,
-                  compute_bundle_size(config_.bundle_mtu, peer.link.endpoint), writer,
-                  std::cref(seal));
-    state.sent_packet_count.add(packets.size());
-  });
-}
-
-[[gnu::noinline]] void Forwarder::release_held_packets(const Batch& batch, DatagramWriter& writer) {
-  const auto send_packets = [&](const Peer* peer, ByteView packets, BootTime start_time) {
-    std::optional<DropReason> drop_reason = batch.header_checker.get_tag_drop_reason();
-    // After a pause of this process, their source may have been removed since it was validated.
-    if (batch.time.boot > start_time + kTimestampTolerance) drop_reason = DropReason::kQueueTimeout;
-    const bool has_exceeded_limit = peer != nullptr && peer->state->is_late;
-    visit_packets(packets, [&](ByteView packet) {
-      if (drop_reason || peer == nullptr) {
-        return drop_bytes(batch, drop_reason.value_or(DropReason::kNoRoute), packet);
-      }
-      const std::uint32_t flow_hash = hash_flow(packet);
-      queue_tagged_packet(batch, packet, flow_hash, peer->owner,
-                          has_exceeded_limit ? peer : nullptr);
-    });
-    write_tagged_packets(batch, /*may_hold=*/!has_exceeded_limit, writer);
+  const auto drop_packet = [&](DropReason reason) {
+    counters_.record_drop(reason, /*is_from_inside=*/false, context.now, packet.bytes);
   };
-  hold_queues_.release_packets(batch.table, batch.time.boot, std::cref(send_packets));
+  if (context.header_checker.is_before_restart(packet.stamp))
+    return drop_packet(DropReason::kBeforeRestart);
+  switch (duplicate_filter_.record_packet(packet.stamp, packet.bytes, context.now.wall)) {
+    case StampStatus::kNew:
+      if (successor != nullptr)
+        return dispatcher_.dispatch_packet(context, *successor->route, packet);
+      return bare_packets_[static_cast<std::size_t>(Exit::kInside)].push_back(
+          packet.remove_stamp());
+    case StampStatus::kDuplicate:
+      return counters_.duplicate_count.add(1);
+    case StampStatus::kExpired:
+      return drop_packet(DropReason::kExpiredTimestamp);
+    case StampStatus::kFuture:
+      return drop_packet(DropReason::kFutureTimestamp);
+  }
 }
 
-void Forwarder::drop_bytes(const Batch& batch, DropReason reason, ByteView bytes) {
-  counters_.record_drop(reason, batch.port == Port::kInside, batch.time, bytes);
+void Forwarder::route_mtu_reports(const BatchContext& context) {
+  std::vector<ByteView>& messages = dispatcher_.get_mtu_reports();
+  for (const ByteView message : messages) {
+    StampedPacket packet{.bytes = message, .flow_hash = hash_flow(message)};
+    const Verdict verdict = context.rules.classify_tagged_packet(
+        kOwnParticipant, message, context.table.get_addresses().find_labels(message));
+    if (!context.table.is_border()) {
+      bare_packets_[static_cast<std::size_t>(Exit::kInside)].push_back(packet.remove_stamp());
+    } else if (verdict.action == Action::kTag) {
+      packet.stamp.bits = make_stamp(context, packet.flow_hash).bits & ~Stamp::kReportsMtu;
+      dispatcher_.dispatch_packet(context, neighbors_.get_route(verdict.next_owner), packet);
+    }
+  }
+  messages.clear();
+}
+
+void Forwarder::send_batch(const BatchContext& context) {
+  route_mtu_reports(context);
+  for (const Exit exit : {Exit::kInside, Exit::kUpstream}) {
+    std::vector<BarePacket>& packets = bare_packets_[static_cast<std::size_t>(exit)];
+    if (packets.empty()) continue;
+    const std::size_t sent_count = port_.send_packets(exit, packets);
+    counters_.forwarded_count.add(sent_count);
+    counters_.count_drops(DropReason::kSendFailed, packets.size() - sent_count);
+    packets.clear();
+  }
+  dispatcher_.send_batch(context);
+}
+
+void Forwarder::run_timers(const BatchContext& context) {
+  if (context.now.boot >= next_slow_poll_time_) {
+    next_slow_poll_time_ = context.now.boot + kSlowPollInterval;
+    monitor_.poll_peers(context);
+    neighbors_.release_idle_resources();
+    decoder_.release_idle_resources();
+    duplicate_filter_.free_idle_slots(context.now.wall);
+    counters_.recovery_memory_size = neighbors_.retention_pool.get_memory_size() +
+                                     neighbors_.wait_pool.get_memory_size() +
+                                     duplicate_filter_.get_memory_size();
+  }
+  monitor_.poll_channels(context);
+  next_release_time_ = dispatcher_.poll_packets(context);
+  send_batch(context);
 }
 
 }  // namespace zanmere

@@ -1,85 +1,71 @@
 #pragma once
 
-#include <array>
-
-#include "forward/forwarding_counters.h"
-#include "forward/forwarding_snapshot.h"
-#include "forward/hold_queues.h"
-#include "forward/output_queues.h"
+#include "forward/datagram_decoder.h"
+#include "path/duplicate_filter.h"
 
 namespace zanmere {
 
-enum class Port : std::uint8_t { kOutside, kInside };
-
-struct ForwarderConfig {
-  std::uint32_t worker_index = 0;
-  std::uint32_t worker_count = 1;
-  /// Limit on the outer IP packet of a bundle. 0 turns bundling and padding off.
-  std::size_t bundle_mtu = 0;
-  /// Unused on a border.
-  BareOutput deliver;
-  BareOutput upstream;
-};
-
-/// One worker's packet path, from received datagrams to datagrams to send.
+/// One worker's packet path. It reads no clock, and does its I/O through a port.
 class Forwarder {
  public:
-  /// Packets whose addresses are looked up together.
-  static constexpr std::size_t kGroupSize = 64;
+  /// The random numbers that a forwarder needs.
+  struct Seeds {
+    std::uint64_t stream_number = 0;
+    std::uint64_t filter_secret = 0;
+    std::uint32_t stamp_counter = 0;
+  };
 
-  /// `counters` must outlive the forwarder.
-  Forwarder(const ForwarderConfig& config, ForwardingCounters& counters)
-      : config_(config),
-        counters_(counters),
-        deliver_queue_(config.deliver),
-        upstream_queue_(config.upstream) {}
+  /// `port` and `counters` must outlive the forwarder.
+  Forwarder(const ForwarderConfig& config, const Seeds& seeds, PacketPort& port,
+            ForwardingCounters& counters);
+  Forwarder(const Forwarder&) = delete;
 
-  /// `now` must have been read after `datagrams` were received.
-  void forward_datagrams(const ForwardingSnapshot& snapshot, Instant now, Port port,
-                         std::span<const ByteView> datagrams, DatagramWriter& writer);
+  /// `now` must have been read after `batch` was received.
+  void forward_batch(const ForwardingSnapshot& snapshot, Instant now, const FrameBatch& batch);
 
-  /// Returns whether packets wait for a late peer. Any later batch, even an empty one, can send
-  /// them.
-  [[nodiscard]] bool has_held_packets() const noexcept { return !hold_queues_.is_empty(); }
+  /// Does the work that is due, and returns the time of the next. Call it again by then, after each
+  /// run of batches, and when the router's readiness changes.
+  [[nodiscard]] BootTime poll(const ForwardingSnapshot& snapshot, Instant now);
 
  private:
-  struct Batch {
-    const ForwardingTable& table;
-    Rules rules;
-    HeaderChecker header_checker;
-    Port port;
-    Instant time;
-  };
-
-  struct PendingPacket {
-    /// Null for a bare packet.
-    const Peer* sender;
-    std::uint32_t flow_hash;
-  };
-
-  /// Requires that `have_equal_context` holds for `datagrams`.
-  void accept_tagged_datagrams(const Batch& batch, std::span<const ByteView> datagrams);
-  void accept_packet(const Batch& batch, ByteView packet, const Peer* sender);
-  void route_pending_packets(const Batch& batch);
-  void route_packet(const Batch& batch, ByteView bytes, const PendingPacket& packet,
-                    PacketLabels labels);
-  /// Returns false if it drops the packet, because `destination` has no next hop.
-  bool queue_tagged_packet(const Batch& batch, ByteView packet, std::uint32_t flow_hash,
-                           OwnerIndex destination, const Peer* avoided = nullptr);
-  void write_tagged_packets(const Batch& batch, bool may_hold, DatagramWriter& writer);
-  void release_held_packets(const Batch& batch, DatagramWriter& writer);
-  void drop_bytes(const Batch& batch, DropReason reason, ByteView bytes);
+  [[nodiscard]] BatchContext start_batch(const ForwardingSnapshot& snapshot, Instant now);
+  /// Returns `now` without any step of the wall clock that has led away from the reference.
+  [[nodiscard]] Instant filter_clock_steps(const Authorization& authorization,
+                                           Instant now) noexcept;
+  void route_packets(const BatchContext& context, Origin origin);
+  void route_packet(const BatchContext& context, Origin origin, std::size_t index);
+  [[nodiscard]] Stamp make_stamp(const BatchContext& context, std::uint32_t flow_hash) noexcept;
+  void deliver_tagged_packet(const BatchContext& context, const StampedPacket& packet,
+                             bool is_from_sibling);
+  void route_mtu_reports(const BatchContext& context);
+  void send_batch(const BatchContext& context);
+  void run_timers(const BatchContext& context);
+  [[nodiscard]] BootTime get_deadline() const noexcept {
+    return std::min({neighbors_.next_channel_deadline, next_release_time_, next_slow_poll_time_});
+  }
 
   ForwarderConfig config_;
+  PacketPort& port_;
   ForwardingCounters& counters_;
-  std::size_t pending_count_ = 0;
-  std::array<PendingPacket, kGroupSize> pending_packets_{};
-  std::array<ByteView, kGroupSize> pending_bytes_;
-  /// By peer index.
-  BatchQueues<QueuedPacket> tagged_queues_;
-  HoldQueues hold_queues_;
-  BareQueue deliver_queue_;
-  BareQueue upstream_queue_;
+  NeighborTable neighbors_;
+  DatagramEncoder encoder_;
+  PathMonitor monitor_;
+  Dispatcher dispatcher_;
+  DatagramDecoder decoder_;
+  DuplicateFilter duplicate_filter_;
+  std::uint32_t stamp_counter_;
+
+  ReceivedPackets packets_;
+  std::vector<PacketLabels> labels_;
+  /// By `Exit`.
+  std::array<std::vector<BarePacket>, 2> bare_packets_;
+
+  std::optional<Duration> wall_offset_;
+  bool is_ready_ = false;
+  std::uint64_t snapshot_serial_number_ = 0;
+  BootTime next_readiness_check_time_;
+  BootTime next_release_time_ = BootTime::max();
+  BootTime next_slow_poll_time_;
 };
 
 }  // namespace zanmere

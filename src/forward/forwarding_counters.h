@@ -15,6 +15,7 @@ struct alignas(kCacheLineSize) ForwardingCounters : DropRecorder {
   Counter fragmented_count;
   Counter failover_count;
   std::atomic<std::size_t> recovery_memory_size = 0;
+  /// Packets that waited because no path to their next hop was known to work.
   Counter held_count;
 };
 

@@ -19,7 +19,7 @@ bool has_reachable_peer(const ForwardingTable& table, Side side) {
   bool has_peers = false;
   for (const Peer& peer : table.get_peers()) {
     if (peer.side != side || peer.is_sibling()) continue;
-    if (peer.state->is_reachable.load() != false) return true;
+    if (peer.state->reachability != Reachability::kUnreachable) return true;
     has_peers = true;
   }
   return !has_peers;
@@ -31,33 +31,28 @@ std::string_view ForwardingSnapshot::get_unready_reason(Instant now) const {
   const std::optional<DropReason> tag_drop_reason = find_tag_drop_reason(authorization, now);
   if (authorization.is_removed) return "removed from the alliance";
   if (!host_fault.empty()) return host_fault;
+  const AddressTable& addresses = table->get_addresses();
+  if (addresses.get_options().pass_until_enrolled &&
+      addresses.get_own_protection() == Protection::kEnforced) {
+    return "pass_until_enrolled is set, but the member's addresses are enforced";
+  }
   if (tag_drop_reason == DropReason::kNoLease) return "no lease";
   if (tag_drop_reason) return "the clock disagrees with the replicas and witnesses";
   if (!table->get_unready_reason().empty()) return table->get_unready_reason();
   if (now.boot <= process_start_time + kStartDelay) return "started too recently";
   if (is_draining) return "draining";
-  if (!table->is_border()) return {};
+  if (!table->is_border()) return has_reachable_peer(*table, Side::kUpper) ? "" : "no peer answers";
+  if (authorization.is_renewal_overdue(now)) return "the lease renewal is overdue";
   if (!has_reachable_peer(*table, Side::kLower)) return "no peer on the lower side answers";
   if (!has_reachable_peer(*table, Side::kUpper)) return "no peer on the upper side answers";
   return {};
 }
 
-HeaderChecker::HeaderChecker(const ForwardingSnapshot& snapshot, Instant now) noexcept
+HeaderChecker::HeaderChecker(const ForwardingSnapshot& snapshot, Instant now,
+                             WallTime tag_time) noexcept
     : table_(*snapshot.table),
-      now_(now),
+      now_(tag_time),
       tag_drop_reason_(find_tag_drop_reason(snapshot.authorization, now)),
       restart_timestamp_(compute_restart_timestamp(snapshot, now)) {}
-
-HeaderChecker::ClaimedSender HeaderChecker::check_header(const TagHeader& header) const noexcept {
-  const WallTime timestamp = header.get_timestamp();
-  if (tag_drop_reason_ && header.type == DatagramType::kData) return {nullptr, *tag_drop_reason_};
-  if (timestamp < now_.wall - kTimestampTolerance) return {nullptr, DropReason::kExpiredTimestamp};
-  if (timestamp > now_.wall + kTimestampTolerance) return {nullptr, DropReason::kFutureTimestamp};
-  if (timestamp <= restart_timestamp_) return {nullptr, DropReason::kBeforeRestart};
-
-  const Peer* sender = table_.find_peer(header.is_for_edge != 0 ? Side::kLower : Side::kUpper,
-                                        RouterId{header.sender_id.value()});
-  return {sender, DropReason::kUnknownPeer};
-}
 
 }  // namespace zanmere

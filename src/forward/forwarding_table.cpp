@@ -5,24 +5,14 @@
 namespace zanmere {
 namespace {
 
-std::uint64_t make_peer_key(Side side, RouterId id) {
-  return static_cast<std::uint64_t>(side) << 32 | static_cast<std::uint32_t>(id);
-}
-
-std::shared_ptr<PeerState> make_peer_state(const TableInputs& inputs) {
-  auto state = std::make_shared<PeerState>();
-  while (state->threads.size() < inputs.thread_count) {
-    state->threads.emplace_back(inputs.generate_stream_id());
-  }
-  return state;
-}
+std::atomic<std::uint64_t> table_count = 0;
 
 }  // namespace
 
 ForwardingTable::ForwardingTable(const TableInputs& inputs, const ForwardingTable* previous)
     : addresses_(inputs.signing_key, inputs.is_border, inputs.states, inputs.rule_options,
                  previous != nullptr ? &previous->addresses_ : nullptr),
-      next_hops_(addresses_.get_owners().size()) {
+      serial_number_(++table_count) {
   if (!has_states()) {
     unready_reason_ = "no alliance state";
     return;
@@ -49,7 +39,6 @@ void ForwardingTable::add_alliance(Side side, const TableInputs& inputs,
     if (owners[owner].side != side) continue;
     for (const Router& router : owners[owner].participant->routers) {
       add_peer(side, owner, *own->router, {owners[owner].participant, &router}, inputs, previous);
-      if (peers_.back().link.sending_seed_index) next_hops_[owner].push_back(peers_.size() - 1);
     }
   }
   // Sibling borders share both alliances, and one session is enough.
@@ -66,19 +55,17 @@ void ForwardingTable::add_peer(Side side, OwnerIndex owner, const Router& own,
   const Router& router = *location.router;
   const Peer* old = previous != nullptr ? previous->find_peer(side, router.id) : nullptr;
   Peer peer{.link = make_link(get_states().at(side)->state.id, own, inputs.exchange_keys, location,
-                              old != nullptr ? &old->link : nullptr),
+                              inputs.first_epoch, old != nullptr ? &old->link : nullptr),
             .side = side,
             .owner = owner,
-            .state = old != nullptr ? old->state : make_peer_state(inputs),
+            .is_in_service = !router.is_drained && router.is_settled(),
+            .may_be_running = !router.is_switched_off,
+            .rendezvous_key = boost::endian::load_big_u64(router.descriptor.signing_key.data()) ^
+                              boost::endian::load_little_u64(inputs.signing_key.data()),
+            .state = old != nullptr ? old->state : std::make_shared<PeerState>(),
             .location = location};
-  if (router.is_drained || !router.is_settled()) peer.max_health = Health::kUnready;
   peer_indexes_.emplace(make_peer_key(side, router.id), peers_.size());
   peers_.push_back(std::move(peer));
-}
-
-const Peer* ForwardingTable::find_peer(Side side, RouterId id) const noexcept {
-  const auto entry = peer_indexes_.find(make_peer_key(side, id));
-  return entry == peer_indexes_.end() ? nullptr : &peers_[entry->second];
 }
 
 }  // namespace zanmere

@@ -1,5 +1,7 @@
 #include "forward/link.h"
 
+#include <utility>
+
 #include "base/search.h"
 
 namespace zanmere {
@@ -9,43 +11,66 @@ bool have_equal_material(const Seed& left, const Seed& right) {
   return left.exchange_key == right.exchange_key && left.salt == right.salt;
 }
 
-std::optional<PairSeed> find_seed(const Link* link, const Seed& own, const Seed& peer) {
-  if (link == nullptr) return std::nullopt;
-  for (const PairSeed& seed : link->seeds) {
-    if (have_equal_material(seed.own, own) && have_equal_material(seed.peer, peer)) {
-      return PairSeed{own, peer, seed.secret, seed.probe_cookie};
-    }
+void derive_epoch_keys(const Link& link, PairSeed& seed) {
+  for (std::size_t index = 0; index < kLinkEpochCount; ++index) {
+    const Epoch epoch{static_cast<std::uint64_t>(link.first_epoch) + index};
+    seed.epoch_keys[index] = {
+        derive_epoch_key(seed.secret, static_cast<std::uint32_t>(link.own_id), epoch),
+        derive_epoch_key(seed.secret, static_cast<std::uint32_t>(link.peer_id), epoch)};
+  }
+}
+
+std::optional<PairSeed> reuse_seed(const Link& link, const Link& previous, const Seed& own,
+                                   const Seed& peer) {
+  for (PairSeed seed : previous.seeds) {
+    if (!have_equal_material(seed.own, own) || !have_equal_material(seed.peer, peer)) continue;
+    seed.own = own;
+    seed.peer = peer;
+    if (link.first_epoch != previous.first_epoch) derive_epoch_keys(link, seed);
+    return seed;
   }
   return std::nullopt;
 }
 
-std::optional<PairSeed> derive_seed(const AllianceId& alliance_id, const Link& link,
-                                    std::span<const ExchangeKey> own_keys, const Seed& own,
-                                    const Seed& peer) {
+std::optional<Secret> find_shared_secret(const Link& link, const Link& previous,
+                                         std::span<const ExchangeKey> own_keys, const Seed& own,
+                                         const Seed& peer) {
+  for (const Link* known : {&link, &previous}) {
+    for (const PairSeed& seed : known->seeds) {
+      if (seed.own.exchange_key == own.exchange_key &&
+          seed.peer.exchange_key == peer.exchange_key) {
+        return seed.shared_secret;
+      }
+    }
+  }
   const ExchangeKey* key = find_by(own_keys, &ExchangeKey::public_key, own.exchange_key);
-  if (key == nullptr) return std::nullopt;
-  const std::optional<Secret> shared_secret = compute_shared_secret(*key, peer.exchange_key);
-  if (!shared_secret) return std::nullopt;
-  const Secret secret = derive_pair_seed(*shared_secret, alliance_id,
-                                         {static_cast<std::uint32_t>(link.own_id), own.salt},
-                                         {static_cast<std::uint32_t>(link.peer_id), peer.salt});
-  return PairSeed{own, peer, secret, derive_probe_cookie(secret)};
+  return key == nullptr ? std::nullopt : compute_shared_secret(*key, peer.exchange_key);
 }
 
 }  // namespace
 
 Link make_link(const AllianceId& alliance_id, const Router& own,
-               std::span<const ExchangeKey> own_keys, const RouterLocation& peer,
+               std::span<const ExchangeKey> own_keys, const RouterLocation& peer, Epoch first_epoch,
                const Link* previous) {
   Link link{.own_id = own.id,
             .peer_id = peer.router->id,
             .is_peer_edge = peer.participant->kind == ParticipantKind::kEdge,
+            .first_epoch = first_epoch,
             .endpoint = peer.router->descriptor.outside};
+  const Link no_link;
+  const Link& old = previous != nullptr && previous->own_id == own.id ? *previous : no_link;
   for (const Seed& own_seed : own.seeds) {
     for (const Seed& peer_seed : peer.router->seeds) {
-      std::optional<PairSeed> seed = find_seed(previous, own_seed, peer_seed);
-      if (!seed) seed = derive_seed(alliance_id, link, own_keys, own_seed, peer_seed);
-      if (!seed) continue;
+      std::optional<PairSeed> seed = reuse_seed(link, old, own_seed, peer_seed);
+      if (!seed) {
+        const auto shared_secret = find_shared_secret(link, old, own_keys, own_seed, peer_seed);
+        if (!shared_secret) continue;
+        seed = PairSeed{.own = own_seed, .peer = peer_seed, .shared_secret = *shared_secret};
+        seed->secret = derive_pair_seed(*shared_secret, alliance_id,
+                                        {static_cast<std::uint32_t>(link.own_id), own_seed.salt},
+                                        {static_cast<std::uint32_t>(link.peer_id), peer_seed.salt});
+        derive_epoch_keys(link, *seed);
+      }
       if (&own_seed == &own.get_sending_seed() && &peer_seed == &peer.router->get_sending_seed()) {
         link.sending_seed_index = link.seeds.size();
       }
@@ -53,6 +78,11 @@ Link make_link(const AllianceId& alliance_id, const Router& own,
     }
   }
   return link;
+}
+
+void advance_link(Link& link, Epoch first_epoch) {
+  if (std::exchange(link.first_epoch, first_epoch) == first_epoch) return;
+  for (PairSeed& seed : link.seeds) derive_epoch_keys(link, seed);
 }
 
 }  // namespace zanmere

@@ -9,28 +9,48 @@
 
 namespace zanmere {
 
+/// A link has the keys of this many epochs, which outlast any lease that it is used under.
+constexpr std::size_t kLinkEpochCount = 4;
+
+/// Returns the first epoch that a link needs from `now` on.
+[[nodiscard]] inline Epoch compute_first_epoch(WallTime now) noexcept {
+  return compute_epoch(now - 3 * kTimestampTolerance);
+}
+
 struct PairSeed {
+  struct EpochKeys {
+    EpochKey sending_key{};
+    EpochKey receiving_key{};
+  };
+
+  /// From `Link::first_epoch` on.
+  std::array<EpochKeys, kLinkEpochCount> epoch_keys;
   Seed own;
   Seed peer;
+  /// The result of the key exchange, which a change of salt leaves as it is.
+  Secret shared_secret{};
   Secret secret{};
-  ProbeCookie probe_cookie = 0;
 };
 
-/// What a router needs to exchange tagged datagrams with one peer.
+/// What a router needs to exchange tagged datagrams with one peer. The control thread derives it.
 struct Link {
   RouterId own_id{};
   RouterId peer_id{};
   bool is_peer_edge = false;
-  Endpoint endpoint;
+  Epoch first_epoch{};
   /// Every usable combination of the two routers' seeds. All of them are accepted.
   std::vector<PairSeed> seeds;
   /// Absent if the private key of the own sending seed is missing or the peer's key is invalid.
   std::optional<std::size_t> sending_seed_index;
+  Endpoint endpoint;
 };
 
-/// Derives the pair seeds of `own` and `peer`, except those that `previous` has, if it is not null.
+/// Derives the keys of `own` and `peer`, except those that `previous` has, if it is not null.
 [[nodiscard]] Link make_link(const AllianceId& alliance_id, const Router& own,
                              std::span<const ExchangeKey> own_keys, const RouterLocation& peer,
-                             const Link* previous = nullptr);
+                             Epoch first_epoch, const Link* previous = nullptr);
+
+/// Replaces the epoch keys of `link`, unless they start at `first_epoch` already.
+void advance_link(Link& link, Epoch first_epoch);
 
 }  // namespace zanmere

@@ -16,13 +16,12 @@ constexpr std::uint16_t kFirstEphemeralPort = 32'768;
 /// It only tells tagged datagrams from other UDP traffic. Their receiver checks the timestamp.
 constexpr std::chrono::hours kMaxTimestampError{1};
 
-bool is_tagged_datagram(const PacketFields& fields, WallTime now) {
+bool contains_tagged_datagram(const PacketFields& fields, WallTime now) {
   if (fields.protocol != IPPROTO_UDP || fields.payload.size() < kUdpHeaderSize + kTagHeaderSize) {
     return false;
   }
   const TagHeader header = load_tag_header(fields.payload.subspan(kUdpHeaderSize));
-  const auto get_version = [](DatagramType type) { return static_cast<unsigned>(type) >> 4; };
-  return get_version(header.type) == get_version(DatagramType::kData) &&
+  return is_tagged_datagram(fields.payload.subspan(kUdpHeaderSize)) &&
          header.get_timestamp() > now - kMaxTimestampError &&
          header.get_timestamp() < now + kMaxTimestampError;
 }
@@ -104,7 +103,7 @@ bool NodeTrafficFilter::matches_packet(const PacketFields& fields, Direction dir
   const Endpoint& outer = is_inbound ? fields.source : fields.destination;
   if (fields.protocol == IPPROTO_UDP) {
     // A router sends from many ports.
-    return is_tagged_datagram(fields, now) &&
+    return contains_tagged_datagram(fields, now) &&
            (is_inbound ? std::ranges::binary_search(routers_, inner)
                        : contains_address(routers_, inner.address));
   }
@@ -133,7 +132,7 @@ bool NodeTrafficFilter::is_routing_session(const PacketFields& fields) const noe
 }
 
 bool may_be_node_traffic(const PacketFields& fields, WallTime now) noexcept {
-  return is_routing_protocol(fields) || is_tagged_datagram(fields, now) ||
+  return is_routing_protocol(fields) || contains_tagged_datagram(fields, now) ||
          (fields.protocol == IPPROTO_TCP &&
           std::max(fields.source.port, fields.destination.port) >= kFirstNodePort);
 }

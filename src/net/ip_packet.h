@@ -61,15 +61,11 @@ constexpr std::size_t kUdpHeaderSize = 8;
   return mix_bits(mix_bits(addresses ^ addresses >> 64) + (protocol << 32 | ports));
 }
 
-/// Calls `visit(packet)` for each of the concatenated IP packets in `payload`. Returns whether they
-/// end with `payload` or at a zero byte, which starts padding.
-template <typename Visitor>
-bool visit_packets(ByteView payload, const Visitor& visit) {
-  while (const std::size_t size = measure_packet(payload)) {
-    visit(payload.first(size));
-    payload = payload.subspan(size);
-  }
-  return payload.empty() || payload[0] == 0;
+/// Returns the result of `parse_flow`.
+[[nodiscard]] inline std::uint32_t hash_flow(ByteView packet) noexcept {
+  Address source;
+  Address destination;
+  return parse_flow(packet, source, destination);
 }
 
 }  // namespace zanmere

@@ -1,8 +1,12 @@
 #include "router/data_plane.h"
 
+#include <deque>
+
+#include "forward/forwarder.h"
 #include "platform/clock.h"
 #include "platform/random.h"
-#include "router/prober.h"
+#include "router/snapshot_cell.h"
+#include "router/worker.h"
 
 namespace zanmere {
 namespace {
@@ -11,52 +15,108 @@ using namespace std::chrono_literals;
 
 /// Long enough for every peer to hear of a drain and for its packets in flight to arrive.
 constexpr Duration kDrainDuration = 500ms;
+/// A worker that needs longer for one batch is hung.
+constexpr Duration kWorkerTimeout = 250ms;
 
 PeerStatus describe_peer(const Peer& peer) {
-  const std::optional<bool> is_reachable = peer.state->is_reachable;
+  const Reachability reachability = peer.state->reachability;
   PeerStatus status{peer.side, peer.location.router->descriptor.name,
                     peer.location.participant->name, peer.link.endpoint};
-  if (is_reachable.has_value()) status.is_live = peer.state->health == Health::kLive;
-  if (is_reachable == true) status.clock_offset = peer.state->clock_offset;
+  if (reachability != Reachability::kUnknown) status.is_live = reachability == Reachability::kReady;
+  if (reachability >= Reachability::kUnready) {
+    status.clock_offset = peer.state->clock_offset;
+    status.round_trip = peer.state->round_trip;
+  }
   return status;
 }
+
+ForwarderConfig make_forwarder_config(const DataPlaneConfig& config, std::uint32_t worker_index) {
+  const MemberEndpoints member = config.member.value_or(MemberEndpoints());
+  return {.worker_index = worker_index,
+          .worker_count = static_cast<std::uint32_t>(config.worker_count),
+          .path_mtu = config.path_mtu,
+          .use_bundles = config.use_offload,
+          .accepts_bare_datagrams = std::holds_alternative<Endpoint>(member.upstream),
+          .reports_mtu = std::holds_alternative<TunDevice>(member.deliver)};
+}
+
+/// Runs one worker's forwarder on the current snapshot.
+class SnapshotForwarder final : public BatchHandler {
+ public:
+  SnapshotForwarder(const ForwarderConfig& config, SnapshotCell& snapshots, PacketPort& port,
+                    ForwardingCounters& counters)
+      : worker_index_(config.worker_index),
+        snapshots_(snapshots),
+        forwarder_(config, generate_random<Forwarder::Seeds>(), port, counters) {}
+
+  void handle_batch(Instant now, const FrameBatch& batch) override {
+    snapshots_.read_snapshot(worker_index_, [&](const ForwardingSnapshot& snapshot) {
+      forwarder_.forward_batch(snapshot, now, batch);
+    });
+  }
+
+  BootTime poll(Instant now) override {
+    BootTime deadline;
+    snapshots_.read_snapshot(worker_index_, [&](const ForwardingSnapshot& snapshot) {
+      deadline = forwarder_.poll(snapshot, now);
+    });
+    return deadline;
+  }
+
+ private:
+  std::size_t worker_index_;
+  SnapshotCell& snapshots_;
+  Forwarder forwarder_;
+};
 
 }  // namespace
 
 class DataPlane::Implementation {
  public:
-  explicit Implementation(const DataPlaneConfig& config)
-      : config_(config),
-        inputs_{.signing_key = config.signing_key,
-                .is_border = !config.member,
-                .thread_count = config.worker_count + 1,
-                .generate_stream_id = generate_random<std::uint64_t>},
-        sockets_(config),
-        snapshots_(inputs_.thread_count,
+  Implementation(const DataPlaneConfig& config, const PortFactory& open_ports)
+      : inputs_{.signing_key = config.signing_key, .is_border = !config.member},
+        ports_(open_ports(config)),
+        snapshots_(config.worker_count,
                    {.table = std::make_shared<ForwardingTable>(inputs_, nullptr),
                     .process_start_time = read_clocks().boot}),
-        counters_(inputs_.thread_count),
-        workers_(start_workers()),
-        prober_({config_, sockets_, workers_, snapshots_, counters_, traffic_signal_}) {}
-
-  void update_snapshot(const std::function<void(ForwardingSnapshot&)>& edit) {
-    const ForwardingSnapshot previous = snapshots_.get_snapshot();
-    ForwardingSnapshot snapshot = previous;
-    edit(snapshot);
-    snapshots_.publish_snapshot(snapshot);
-    // A routine lease renewal leaves the prober asleep.
-    const Instant now = read_clocks();
-    if (snapshot.table != previous.table ||
-        snapshot.get_unready_reason(now) != previous.get_unready_reason(now)) {
-      traffic_signal_.notifier.notify();
+        counters_(config.worker_count) {
+    for (std::size_t index = 0; index < config.worker_count; ++index) {
+      workers_.emplace_back(
+          *ports_, index,
+          [this, forwarder_config = make_forwarder_config(config, index)](PacketPort& port) {
+            return std::make_unique<SnapshotForwarder>(forwarder_config, snapshots_, port,
+                                                       counters_[forwarder_config.worker_index]);
+          });
     }
+  }
+
+  /// Also replaces the table if `has_new_inputs` is set or its keys are due.
+  void update_snapshot(const std::function<void(ForwardingSnapshot&)>& edit,
+                       bool has_new_inputs = false) {
+    const Instant now = read_clocks();
+    ForwardingSnapshot snapshot = get_snapshot();
+    const bool was_ready = snapshot.get_unready_reason(now).empty();
+    edit(snapshot);
+    const Epoch first_epoch = compute_first_epoch(snapshot.authorization.correct_clock(now).wall);
+    if (std::exchange(inputs_.first_epoch, first_epoch) != first_epoch || has_new_inputs) {
+      snapshot.table = std::make_shared<ForwardingTable>(inputs_, snapshot.table.get());
+    }
+    ++snapshot.serial_number;
+    snapshots_.publish_snapshot(snapshot);
+    // Peers must hear of this at once. Any other change can wait for the workers' next batch.
+    if (snapshot.get_unready_reason(now).empty() == was_ready) return;
+    for (const Worker& worker : workers_) worker.wake();
   }
 
   void update_table(const std::function<void(TableInputs&)>& edit) {
     edit(inputs_);
-    update_snapshot([&](ForwardingSnapshot& snapshot) {
-      snapshot.table = std::make_shared<ForwardingTable>(inputs_, snapshot.table.get());
-    });
+    update_snapshot([](ForwardingSnapshot& /*snapshot*/) {}, /*has_new_inputs=*/true);
+  }
+
+  void advance_keys() {
+    const Instant now = get_snapshot().authorization.correct_clock(read_clocks());
+    if (compute_first_epoch(now.wall) != inputs_.first_epoch)
+      update_table([](TableInputs& /*inputs*/) {});
   }
 
   void start_drain() {
@@ -67,23 +127,35 @@ class DataPlane::Implementation {
   [[nodiscard]] bool is_drained() const { return read_clocks().boot >= drain_end_time_; }
 
   [[nodiscard]] std::string get_unready_reason() const {
-    return std::string(prober_.get_unready_reason(get_snapshot(), read_clocks()));
+    const Instant now = read_clocks();
+    for (const Worker& worker : workers_) {
+      if (worker.get_batch_start_time() < now.boot - kWorkerTimeout) return "a worker is hung";
+    }
+    // Such a router does its job, although peers must send it nothing.
+    if (get_snapshot().make_rules(now).passes_natively()) return get_snapshot().host_fault;
+    return std::string(get_snapshot().get_unready_reason(now));
   }
 
   [[nodiscard]] DataPlaneStatus get_status() const {
     const ForwardingSnapshot& snapshot = snapshots_.get_snapshot();
+    const PortStatistics port_statistics = ports_->read_statistics();
     DataPlaneStatus status{.unready_reason = get_unready_reason(),
-                           .failover_count = prober_.get_failover_count()};
+                           .socket_drop_count = port_statistics.overflow_count};
+    status.drop_counts[std::string(
+        kDropLabels[static_cast<std::size_t>(DropReason::kQueueTimeout)])] =
+        port_statistics.timeout_count;
     for (const ForwardingCounters& counters : counters_) {
       status.forwarded_count += counters.forwarded_count.get_value();
+      status.failover_count += counters.failover_count.get_value();
+      status.resent_count += counters.resent_count.get_value();
+      status.duplicate_count += counters.duplicate_count.get_value();
+      status.fragmented_count += counters.fragmented_count.get_value();
+      status.recovery_memory_size += counters.recovery_memory_size;
       status.held_count += counters.held_count.get_value();
       for (std::size_t index = 0; index < kDropLabels.size(); ++index) {
         status.drop_counts[std::string(kDropLabels[index])] +=
             counters.drop_counts[index].get_value();
       }
-    }
-    for (const auto* group : {&sockets_.outside, &sockets_.inside}) {
-      for (const auto& socket : *group) status.socket_drop_count += read_drop_count(socket.get());
     }
     for (const Peer& peer : snapshot.table->get_peers()) {
       status.peers.push_back(describe_peer(peer));
@@ -96,38 +168,18 @@ class DataPlane::Implementation {
   [[nodiscard]] const ForwardingSnapshot& get_snapshot() const { return snapshots_.get_snapshot(); }
 
  private:
-  std::deque<Worker> start_workers() {
-    std::deque<Worker> workers;
-    for (std::size_t index = 0; index < config_.worker_count; ++index) {
-      Forwarder forwarder(make_forwarder_config(config_, sockets_, index, counters_[index]),
-                          counters_[index]);
-      auto handle_batch = [this, index, forwarder](Instant now, Port port, auto datagrams,
-                                                   DatagramWriter& writer) mutable {
-        snapshots_.read_snapshot(index, [&](const ForwardingSnapshot& snapshot) {
-          forwarder.forward_datagrams(snapshot, now, port, datagrams, writer);
-        });
-        traffic_signal_.report_traffic();
-        return forwarder.has_held_packets();
-      };
-      workers.emplace_back(config_, sockets_, index, counters_[index], handle_batch);
-    }
-    return workers;
-  }
-
-  DataPlaneConfig config_;
   TableInputs inputs_;
-  RouterSockets sockets_;
+  std::unique_ptr<PortGroup> ports_;
   SnapshotCell snapshots_;
-  /// By thread index.
+  /// By worker index.
   std::vector<ForwardingCounters> counters_;
-  TrafficSignal traffic_signal_;
   BootTime drain_end_time_ = BootTime::max();
   std::deque<Worker> workers_;
-  Prober prober_;
 };
 
-DataPlane::DataPlane(const DataPlaneConfig& config, const DataPlaneOptions& options)
-    : implementation_(std::make_unique<Implementation>(config)) {
+DataPlane::DataPlane(const DataPlaneConfig& config, const DataPlaneOptions& options,
+                     const PortFactory& open_ports)
+    : implementation_(std::make_unique<Implementation>(config, open_ports)) {
   set_options(options);
 }
 
@@ -145,6 +197,8 @@ void DataPlane::set_authorization(const Authorization& authorization) {
   implementation_->update_snapshot(
       [&](ForwardingSnapshot& snapshot) { snapshot.authorization = authorization; });
 }
+
+void DataPlane::advance_keys() { implementation_->advance_keys(); }
 
 void DataPlane::set_options(const DataPlaneOptions& options) {
   implementation_->update_table([&](TableInputs& inputs) { inputs.rule_options = options.rules; });

@@ -21,9 +21,10 @@ struct PeerStatus {
   std::string name;
   std::string participant;
   Endpoint endpoint;
-  /// Absent while no traffic has required a probe.
+  /// Absent until the peer has been sent traffic or a test.
   std::optional<bool> is_live;
   std::optional<Duration> clock_offset;
+  std::optional<Duration> round_trip;
 };
 
 struct DataPlaneStatus {
@@ -35,23 +36,29 @@ struct DataPlaneStatus {
   /// Datagrams that the kernel dropped from full receive queues.
   std::uint64_t socket_drop_count = 0;
   std::uint64_t failover_count = 0;
-  /// Packets that waited for a late next hop.
+  std::uint64_t resent_count = 0;
+  std::uint64_t duplicate_count = 0;
+  std::uint64_t fragmented_count = 0;
   std::uint64_t held_count = 0;
+  std::size_t recovery_memory_size = 0;
   std::vector<PeerStatus> peers;
 };
 
-/// The sockets, workers and prober of one router. It rotates keys by itself. The methods are for
+/// The ports and workers of one router. The methods are for
 /// the control thread only.
 class DataPlane {
  public:
-  /// Binds the sockets and starts the threads, or throws `std::system_error`.
-  DataPlane(const DataPlaneConfig& config, const DataPlaneOptions& options);
+  /// Opens the ports and starts the threads, or throws `std::system_error`.
+  DataPlane(const DataPlaneConfig& config, const DataPlaneOptions& options,
+            const PortFactory& open_ports = open_kernel_ports);
   ~DataPlane();
 
   /// Returns once no worker uses an older state. Own seeds without a key in `keys` are unusable.
   void install_state(Side side, const SignedStatePointer& state,
                      const std::vector<ExchangeKey>& keys);
   void set_authorization(const Authorization& authorization);
+  /// Derives the keys of the coming epochs, if they are due. `set_authorization` does that too.
+  void advance_keys();
   void set_options(const DataPlaneOptions& options);
   /// A non-empty `reason` makes the router unready. It keeps forwarding what still reaches it.
   void set_host_fault(std::string reason);

@@ -90,6 +90,7 @@ class RouterService final : public Service {
 
   void handle_poll() override {
     installer_.retry_missing_keys();
+    data_plane_.advance_keys();
     for (const AttachmentStatus& attachment : agent_.get_status()) {
       report_lease(lease_logs_[attachment.side], attachment, read_clocks().boot);
     }

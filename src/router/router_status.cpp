@@ -37,8 +37,18 @@ void add_packet_metrics(Metrics& metrics, const DataPlaneStatus& status) {
                      status.socket_drop_count);
   metrics.add_sample("zanmere_failovers_total", "Times that flows were moved away from a peer.",
                      status.failover_count);
-  metrics.add_sample("zanmere_held_packets_total", "Packets that waited for a late next hop.",
+  metrics.add_sample("zanmere_held_packets_total", "Packets that waited for a next hop to answer.",
                      status.held_count);
+  metrics.add_sample("zanmere_resent_packets_total", "Copies of packets sent after a timeout.",
+                     status.resent_count);
+  metrics.add_sample("zanmere_duplicate_packets_total",
+                     "Copies of delivered packets that were discarded.", status.duplicate_count);
+  metrics.add_sample("zanmere_fragmented_packets_total",
+                     "Packets that were split to fit the path MTU.", status.fragmented_count);
+  metrics.add_sample(
+      "zanmere_recovery_memory_bytes",
+      "Memory for retained and waiting packets, and for the stamps of delivered ones.",
+      status.recovery_memory_size);
 }
 
 void add_peer_metrics(Metrics& metrics, const std::vector<PeerStatus>& peers) {
@@ -49,7 +59,8 @@ void add_peer_metrics(Metrics& metrics, const std::vector<PeerStatus>& peers) {
     if (peer.clock_offset) max_offset = std::max(max_offset, std::chrono::abs(*peer.clock_offset));
   }
   metrics.add_sample(kPeerMetric, "Peers with tag state machines.", peers.size());
-  metrics.add_sample("zanmere_peers_down", "Peers that failed their last probes.", down_count);
+  metrics.add_sample("zanmere_peers_down", "Peers that do not answer or are not ready.",
+                     down_count);
   metrics.add_sample("zanmere_peer_max_clock_offset_seconds",
                      "Largest measured difference from a peer's clock.", count_seconds(max_offset));
 }
@@ -104,6 +115,7 @@ Json describe_peer(const PeerStatus& peer) {
           {"side", get_side_name(peer.side)},
           {"endpoint", to_string(peer.endpoint)},
           {"live", peer.is_live ? Json(*peer.is_live) : Json()},
+          {"round_trip_seconds", peer.round_trip ? Json(count_seconds(*peer.round_trip)) : Json()},
           {"clock_offset_seconds",
            peer.clock_offset ? Json(count_seconds(*peer.clock_offset)) : Json()}};
 }

@@ -8,16 +8,33 @@
 
 namespace zanmere {
 
-/// The first byte of a tagged datagram. Its high nibble is the format version, 1.
+/// The first byte of a tagged datagram. Its high nibble is the format version, 2.
 enum class DatagramType : std::uint8_t {
-  kData = 0x10,   ///< One or more IP packets, and optional padding.
-  kProbe = 0x11,  ///< A liveness message.
+  kData = 0x20,             ///< Stamped packets, an optional acknowledgement and optional padding.
+  kAcknowledgement = 0x21,  ///< The only type that is not acknowledged.
+  kTest = 0x22,             ///< Tests a path. The receiver ignores the payload.
+  kFragment = 0x23,         ///< A part of one stamped packet that exceeds the path MTU.
 };
+/// The bits in which all types agree.
+constexpr std::uint8_t kDatagramTypeMask = 0xfc;
+
+constexpr std::size_t kMaxWorkerCount = 64;
+
+/// A stream identifier is the sending worker's index, the receiver's worker count as the sender
+/// knows it, and these random bits.
+constexpr std::uint64_t kStreamNumberMask = (std::uint64_t{1} << 48) - 1;
+
+[[nodiscard]] constexpr std::uint64_t make_stream_id(std::uint64_t sender_worker_index,
+                                                     std::uint64_t receiver_worker_count,
+                                                     std::uint64_t stream_number) noexcept {
+  return sender_worker_index << 56 | receiver_worker_count << 48 |
+         (stream_number & kStreamNumberMask);
+}
 
 /// The start of a tagged datagram, as on the wire (docs/protocol.md).
 struct TagHeader {
   DatagramType type{};
-  /// The sending worker's index, and so constant within a flow and within a stream.
+  /// Modulo the receiver's worker count, the only worker that accepts the datagram.
   std::uint8_t queue_index = 0;
   /// The sender's seed selector in the high nibble, and the receiver's in the low one.
   std::uint8_t seed_selectors = 0;
@@ -34,14 +51,25 @@ struct TagHeader {
 
   [[nodiscard]] WallTime get_timestamp() const noexcept { return WallTime(Duration(timestamp_ns)); }
 
-  /// Returns the only worker that accepts this data datagram.
-  [[nodiscard]] std::size_t get_worker_index(std::uint32_t worker_count) const noexcept {
-    return (sender_id + queue_index) % worker_count;
+  [[nodiscard]] std::uint8_t get_sender_worker_index() const noexcept {
+    return stream_id.data()[0];
+  }
+  /// Returns 0 if the sender assumes nothing, because `queue_index` is the lane of every packet.
+  [[nodiscard]] std::uint8_t get_assumed_worker_count() const noexcept {
+    return stream_id.data()[1];
+  }
+  [[nodiscard]] bool carries_packets() const noexcept {
+    return type == DatagramType::kData || type == DatagramType::kFragment;
   }
 };
 
 constexpr std::size_t kTagHeaderSize = kMacHeaderSize + kMacNonceSize + kMacTagSize;
 static_assert(sizeof(TagHeader) == kTagHeaderSize);
+
+[[nodiscard]] inline bool is_tagged_datagram(ByteView datagram) noexcept {
+  return datagram.size() >= kTagHeaderSize &&
+         static_cast<DatagramType>(datagram[0] & kDatagramTypeMask) == DatagramType::kData;
+}
 
 /// Requires `datagram.size() >= kTagHeaderSize`, like the following functions.
 [[nodiscard]] inline TagHeader load_tag_header(ByteView datagram) noexcept {
@@ -50,9 +78,11 @@ static_assert(sizeof(TagHeader) == kTagHeaderSize);
   return header;
 }
 
-/// Returns whether two datagrams agree in all fields before the nonce, which select their key.
-[[nodiscard]] inline bool have_equal_context(ByteView left, ByteView right) noexcept {
-  return std::memcmp(left.data(), right.data(), kMacHeaderSize) == 0;
+/// Returns the only worker that accepts `datagram`.
+[[nodiscard]] inline std::uint32_t select_worker(ByteView datagram,
+                                                 std::uint32_t worker_count) noexcept {
+  const std::uint32_t queue_index = datagram[offsetof(TagHeader, queue_index)];
+  return queue_index < worker_count ? queue_index : queue_index % worker_count;
 }
 
 /// Returns the job that stores in `tag` the MAC of every byte of `datagram` except its tag field.

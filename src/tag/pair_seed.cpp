@@ -2,8 +2,8 @@
 
 #include <openssl/hmac.h>
 
+#include <algorithm>
 #include <boost/endian/arithmetic.hpp>
-#include <boost/endian/conversion.hpp>
 #include <string>
 
 #include "base/error.h"
@@ -37,17 +37,14 @@ Secret derive_pair_seed(const Secret& shared_secret, ByteView alliance_id, SeedC
   return compute_hmac(compute_hmac(alliance_id, shared_secret), as_bytes(info + '\1'));
 }
 
-MacKey derive_epoch_key(const Secret& pair_seed, std::uint32_t sender_id, Epoch epoch) {
+EpochKey derive_epoch_key(const Secret& pair_seed, std::uint32_t sender_id, Epoch epoch) {
   std::string info = "zanmere epoch key 1";
   append_integer<boost::endian::big_uint32_t>(info, sender_id);
   append_integer<boost::endian::big_uint64_t>(info, static_cast<std::uint64_t>(epoch));
   const Secret block = compute_hmac(pair_seed, as_bytes(info));
-  return prepare_mac_key(std::span(block).first<kMacKeySize>());
-}
-
-ProbeCookie derive_probe_cookie(const Secret& pair_seed) {
-  return boost::endian::load_big_u32(
-      compute_hmac(pair_seed, as_bytes("zanmere probe cookie 1")).data());
+  EpochKey key;
+  std::copy_n(block.begin(), key.size(), key.begin());
+  return key;
 }
 
 }  // namespace zanmere

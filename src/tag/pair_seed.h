@@ -28,13 +28,10 @@ struct SeedContribution {
 [[nodiscard]] Secret derive_pair_seed(const Secret& shared_secret, ByteView alliance_id,
                                       SeedContribution first, SeedContribution second);
 
+using EpochKey = std::array<std::uint8_t, kMacKeySize>;
+
 /// Returns the key of the datagrams that router `sender_id` sends during `epoch`.
-[[nodiscard]] MacKey derive_epoch_key(const Secret& pair_seed, std::uint32_t sender_id,
-                                      Epoch epoch);
-
-/// A value that only the two routers can compute, and that both send in the clear in each probe.
-using ProbeCookie = std::uint32_t;
-
-[[nodiscard]] ProbeCookie derive_probe_cookie(const Secret& pair_seed);
+[[nodiscard]] EpochKey derive_epoch_key(const Secret& pair_seed, std::uint32_t sender_id,
+                                        Epoch epoch);
 
 }  // namespace zanmere

@@ -6,10 +6,10 @@ import time
 
 import pytest
 
+from support.acknowledgement_flood import AcknowledgementFlood
 from support.flows import create_flows, create_spoofed_flows
 from support.peer import Peer
-from support.probe_flood import ProbeFlood
-from support.promises import FAILOVER_BUDGET_S, FAILOVER_TIMEOUT_S, LOSS_WINDOW_S, MAX_LOSS_RATIO
+from support.promises import LOSS_WINDOW_S
 from support.traffic import Traffic
 from support.waiting import sleep_until, wait_until
 
@@ -42,22 +42,21 @@ def wait_for_failback(lab, border):
 
 @at_both_levels
 @with_both_faults
-def test_border_failure_loses_packets_only_until_failover(lab, alliance, fault, repair):
+def test_border_failure_loses_nothing(lab, alliance, fault, repair):
     with create_traffic(lab) as traffic:
         border = list_borders_by_load(lab, alliance)[0]
         getattr(lab, fault)(border)
-        failover_time = time.time() + FAILOVER_TIMEOUT_S
-        sleep_until(failover_time + 2)
+        time.sleep(4)
         getattr(lab, repair)(border)
         wait_for_failback(lab, border)
 
-    traffic.report.assert_delivered(start_time=failover_time)
+    traffic.report.assert_delivered()
 
 
 @pytest.mark.long
 @at_both_levels
 @with_both_faults
-def test_border_failure_stays_within_the_loss_limit(lab, alliance, fault, repair):
+def test_border_failure_loses_nothing_at_a_high_rate(lab, alliance, fault, repair):
     with create_traffic(lab, packet_rate=30_000) as traffic:
         start_time = time.time()
         sleep_until(start_time + LOSS_WINDOW_S / 3)
@@ -69,28 +68,24 @@ def test_border_failure_stays_within_the_loss_limit(lab, alliance, fault, repair
         sleep_until(start_time + LOSS_WINDOW_S)
 
     print(f"lost_count={traffic.report.count_lost()} sent_count={traffic.report.count_sent()}")
-    traffic.report.assert_delivered(max_loss_ratio=MAX_LOSS_RATIO)
+    traffic.report.assert_delivered()
 
 
-@pytest.mark.parametrize("has_valid_cookie", [False, True])
-@pytest.mark.parametrize("failover_timeout_s", [
-    FAILOVER_TIMEOUT_S, pytest.param(FAILOVER_BUDGET_S, marks=pytest.mark.long)])
-def test_probe_flood_does_not_delay_failover(lab, has_valid_cookie, failover_timeout_s):
+def test_flood_of_forged_acknowledgements_does_not_disturb_recovery(lab):
     with create_traffic(lab, packet_rate=10_000, shape="2x1x2") as traffic:
         sender, idle_member = lab.list_nodes("member", "/t0/r0")
         peer = Peer(lab, idle_member)
         border, *siblings = list_borders_by_load(lab, "/t0/r0")
         for router in sender, *siblings:
-            traffic.enter_context(ProbeFlood(peer, router, has_valid_cookie))
-            wait_until(lambda: router.fetch_metrics()["zanmere_socket_dropped_datagrams_total"],
-                       f"the flood overflows a queue of {router}")
+            traffic.enter_context(AcknowledgementFlood(peer, router))
+            wait_until(lambda: lab.get_node(router).drop_counts["tag_mismatch"] > 100_000,
+                       f"the flood reaches {router}")
         time.sleep(1)
         os.kill(border.pid, signal.SIGSTOP)
-        failover_time = time.time() + failover_timeout_s
-        sleep_until(failover_time + 2)
+        time.sleep(4)
 
     print(f"lost_count={traffic.report.count_lost()}")
-    traffic.report.assert_delivered(start_time=failover_time)
+    traffic.report.assert_delivered()
 
 
 @pytest.mark.asan
@@ -100,10 +95,9 @@ def test_two_of_three_borders_fail_at_both_levels(lab):
         regional, top = (list_borders_by_load(lab, alliance) for alliance in ("/t0/r0", "/t0"))
         lab.pause(regional[0], top[0])
         lab.kill(regional[1], top[1])
-        failover_time = time.time() + FAILOVER_TIMEOUT_S
-        sleep_until(failover_time + 20)
+        time.sleep(22)
 
-    traffic.report.assert_delivered(start_time=failover_time)
+    traffic.report.assert_delivered()
 
 
 @at_both_levels

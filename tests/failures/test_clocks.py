@@ -8,7 +8,7 @@ from support import protocol
 from support.disks import back_up_disk, restore_disk
 from support.flows import create_flows, create_mesh_flows
 from support.peer import Peer, TaggedSender
-from support.promises import FAILOVER_TIMEOUT_S, LEASE_S, RECOVERY_DEADLINE_S
+from support.promises import LEASE_S, RECOVERY_DEADLINE_S
 from support.sockets import Capture
 from support.traffic import Sender, Traffic
 from support.waiting import sleep_until
@@ -45,7 +45,7 @@ def test_router_with_a_stepped_clock_accepts_no_tag_of_that_time(lab, kind, step
     assert not any(map(traffic.recorder.has_delivered, intruder.flows))
     traffic.report.assert_delivered(bystanders.flows)
     traffic.report.assert_delivered(
-        traffic.flows, start_time=deadline if kind == "member" else step_time + FAILOVER_TIMEOUT_S)
+        traffic.flows, start_time=deadline if kind == "member" else step_time)
 
 
 @in_both_directions

@@ -12,9 +12,10 @@ def test_documented_results_match_the_independent_implementation():
     seeds = [protocol.Seed(value + 1, 0, encode_public_key(key), bytes([value]) + bytes(15))
              for value, key in enumerate(keys, start=1)]
     header = protocol.Header(protocol.DATA, queue=0, selectors=0, is_for_edge=False, sender=2,
-                             timestamp_ns=1_800_000_005 * 10**9, stream=0x0102030405060708,
+                             timestamp_ns=1_800_000_005 * 10**9, stream=0x0100030405060708,
                              sequence=0)
-    payload = bytes.fromhex("4500001400000000001100000a0101010a010201")
+    payload = (protocol.build_stamp(header.timestamp_ns, lane=0, counter=1)
+               + bytes.fromhex("4500001400000000001100000a0101010a010201"))
 
     pair_seed = protocol.derive_pair_seed(keys[0], b"\x01" + bytes(15), *seeds)
     epoch_key = protocol.derive_epoch_key(pair_seed, header.sender, header.timestamp_ns)
@@ -24,4 +25,3 @@ def test_documented_results_match_the_independent_implementation():
     assert f"| Pair seed | `{pair_seed.hex()}` |" in page
     assert f"| Epoch key | `{epoch_key.hex()}` |" in page
     assert f"| Tag | `{datagram[protocol.TAG].hex()}` |" in page
-    assert f"| Probe cookie | `{protocol.derive_probe_cookie(pair_seed).hex()}` |" in page

@@ -114,11 +114,11 @@ def test_timestamp_out_of_tolerance_is_dropped(hop, age_s):
 
 def test_each_packet_of_a_bundle_is_classified_separately(hop):
     first, second = map(create_flow(hop.source, hop.receiver).build_packet, range(2))
-    spoofed = b"".join(create_flow(victim, hop.receiver).build_packet(0) for victim in hop.victims)
+    spoofed = [create_flow(victim, hop.receiver).build_packet(0) for victim in hop.victims]
+    bundle = hop.peer.build_bundle(hop.router, [first, *spoofed, second], padding=bytes(9))
 
     with bind_receiver(hop.receiver.deliver) as deliveries:
-        send_datagrams(hop.router.outside,
-                       hop.peer.build_datagram(hop.router, first + spoofed + second + bytes(9)))
+        send_datagrams(hop.router.outside, bundle)
         assert [deliveries.recv(MAX_DATAGRAM_SIZE) for _ in range(2)] == [first, second]
 
 

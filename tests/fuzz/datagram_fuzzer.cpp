@@ -1,7 +1,5 @@
-// Datagrams, IP packets and probes to the packet path of a member router and a border.
+// Datagrams of all types and IP packets to the packet path of a member router and a border.
 
-#include "forward/peer_monitor.h"
-#include "forward/probe_admission.h"
 #include "fuzz/fuzzer.h"
 #include "unit/forward/alliance_fixture.h"
 
@@ -13,58 +11,64 @@ constexpr std::uint8_t kToBorder = 1;
 constexpr std::uint8_t kToInsidePort = 2;
 /// Alice puts a valid header in front of the payload, as a hostile member can.
 constexpr std::uint8_t kWithValidTag = 4;
-constexpr std::uint8_t kAsProbe = 8;
-/// The remaining bits advance the time.
-constexpr std::uint8_t kTimeUnit = 16;
+/// Two bits select the type of that header.
+constexpr std::uint8_t kTypeUnit = 8;
+/// The remaining bits advance the time, and give the outer traffic class.
+constexpr std::uint8_t kTimeUnit = 32;
 
-Bytes seal_payload(const TestRouter& sender, std::uint8_t receiver, DatagramType type,
-                   ByteView payload) {
-  Bytes datagram(kTagHeaderSize + payload.size());
-  std::ranges::copy(payload, datagram.begin() + kTagHeaderSize);
-  for (const Peer& peer : sender.snapshot.table->get_peers()) {
-    if (peer.link.endpoint.port != receiver) continue;
-    peer.state->threads[0].channel.seal_datagram(peer.link, type, 0, sender.now.wall, datagram);
-  }
-  return datagram;
+template <typename Header>
+Bytes prepend_header(const Header& header, const Bytes& bytes) {
+  Bytes result(sizeof header + bytes.size());
+  std::memcpy(result.data(), &header, sizeof header);
+  std::ranges::copy(bytes, result.begin() + sizeof header);
+  return result;
 }
 
 }  // namespace
 
 std::vector<Bytes> make_seeds() {
+  std::vector<Bytes> payloads{make_packet("10.1.2.1", "10.1.1.1"),
+                              make_packet("2001:db8:2::1", "2001:db8:1::1", 0, 1500)};
+  for (const char* destination : {"10.1.2.1", "10.2.0.1"}) {
+    const Bytes datagram = TestRouter(kAlice).make_sealer(kBob).seal_packet(
+        0, make_instant(5s).wall, make_packet("10.1.1.1", destination));
+    const Bytes stamped(datagram.begin() + kTagHeaderSize, datagram.end());
+    const FragmentHeader fragment{static_cast<std::uint16_t>(stamped.size()), 0, 1};
+    payloads.insert(payloads.end(), {datagram, stamped, prepend_header(fragment, stamped)});
+  }
+  // These acknowledge the first channels of a router whose seeds are zero.
+  for (const std::uint64_t stream_id : {1 << 24, 2 << 24, 3 << 24}) {
+    const AcknowledgementHeader header{
+        .is_ready = 1, .worker_count = 2, .block_count = 1, .stream_id = stream_id};
+    payloads.push_back(prepend_header(header, Bytes(8, 0xff)));
+  }
   std::vector<Bytes> seeds;
-  const Bytes packet = make_packet("10.1.1.1", "10.1.2.1");
-  for (const Bytes& payload :
-       {packet, make_packet("10.1.1.1", "10.2.0.1"), make_packet("2001:db8:2::1", "2001:db8:1::1"),
-        Bytes(sizeof(ProbeMessage), 1),
-        seal_payload(TestRouter(kAlice), kBob, DatagramType::kData, packet)}) {
-    for (std::uint8_t selector = 0; selector < 2 * kAsProbe; ++selector)
-      seeds.push_back(join_frames({{selector, payload}}));
+  for (const Bytes& payload : payloads) {
+    for (std::uint8_t selector = 0; selector < kTimeUnit; ++selector) {
+      seeds.push_back(join_frames({{kToInsidePort, payloads[0]}, {selector, payload}}));
+    }
   }
   return seeds;
 }
 
 void run_input(ByteView input) {
-  const TestRouter alice(kAlice);
-  TestRouter bob(kBob);
+  TestRouter alice(kAlice);
+  TestRouter bob(kBob, {.reports_mtu = true});
   TestRouter border(kBorders[0]);
+  std::array sealers{alice.make_sealer(kBob), alice.make_sealer(kBorders[0])};
+  Duration time = 5s;
   for (const auto& [selector, payload] : split_frames(input)) {
     TestRouter& router = (selector & kToBorder) != 0 ? border : bob;
-    const auto type = (selector & kAsProbe) != 0 ? DatagramType::kProbe : DatagramType::kData;
+    time += 10ms * ((1 << selector / kTimeUnit) - 1);
+    router.now = make_instant(time);
+    const auto type = static_cast<DatagramType>(static_cast<int>(DatagramType::kData) +
+                                                selector % kTimeUnit / kTypeUnit);
     const Bytes datagram =
         (selector & kWithValidTag) != 0
-            ? seal_payload(alice, &router == &bob ? kBob : kBorders[0], type, payload)
+            ? sealers[selector & kToBorder].seal_payload(type, 0, router.now.wall, payload)
             : payload;
-    if (type == DatagramType::kProbe) {
-      router.now.boot += 1ms * (1 << selector / kTimeUnit);
-      ProbeAdmission().count_probe(datagram, router.now.boot);
-      PeerMonitor monitor(1);
-      MemoryWriter writer;
-      std::ignore = monitor.accept_probe(router.snapshot, datagram, router.now);
-      monitor.poll_sessions(router.snapshot, true, router.now, writer);
-    } else {
-      router.forward_datagrams((selector & kToInsidePort) != 0 ? Port::kInside : Port::kOutside,
-                               {datagram});
-    }
+    router.forward_datagrams((selector & kToInsidePort) != 0 ? Origin::kInside : Origin::kOutside,
+                             {datagram}, selector / kTimeUnit);
   }
 }
 

@@ -1,14 +1,13 @@
 """`router status`, `explain`, drop samples and the dissector, against what real packets do."""
 
-import hmac
 import itertools
 import json
 import struct
 
 import pytest
 
+from support import protocol
 from support.packets import build_udp_packet
-from support.peer import Peer
 from support.program import REPOSITORY_ROOT, run_zanmere
 from support.sockets import bind_receiver, send_datagrams
 from support.tools import run_tool
@@ -98,17 +97,19 @@ def test_tshark_decodes_rate_limited_drop_samples(lab):
     member, victim = lab.list_nodes("member")
     ipv4_packet = build_udp_packet(victim.get_address(), member.get_address())
     ipv6_packet = build_udp_packet(victim.get_address(6), member.get_address(6))
-    header = struct.pack("!BBBBIQQI12s", 0x10, 5, 0x21, 0, 77, 1, 2, 99, b"tag")
+    header = struct.pack("!BBBBIQQI12s", protocol.DATA, 5, 0x21, 0, 77, 1, 2, 99, b"tag")
+    stamp = protocol.build_stamp(0, lane=5, counter=7)
     flood_count = 200
 
-    send_datagrams(member.outside, header + ipv4_packet + ipv6_packet + bytes(3),
+    send_datagrams(member.outside, header + stamp + ipv6_packet + bytes(3),
                    *[ipv4_packet] * flood_count, b"junk")
     wait_until(lambda: lab.get_node(member).drop_counts["malformed"], "the last datagram arrives")
 
     samples = read_drop_samples(lab, member, "ip.src", "ipv6.src", "zanmere.sender",
-                                "zanmere.sender_seed", "zanmere.sequence", "zanmere.padding")
+                                "zanmere.sender_seed", "zanmere.sequence", "zanmere.stamp.counter",
+                                "zanmere.padding")
     assert samples["expired_timestamp from outside"] == [
-        [f"0.0.0.0,{victim.get_address()}", str(victim.get_address(6)), "77", "2", "99", "000000"]]
+        ["0.0.0.0", str(victim.get_address(6)), "77", "2", "99", "7", "000000"]]
     assert samples["missing_tag from outside"][0][0] == str(victim.get_address())
     assert len(samples["missing_tag from outside"]) <= 16
     assert len(samples["malformed from outside"]) == 1
@@ -117,8 +118,6 @@ def test_tshark_decodes_rate_limited_drop_samples(lab):
 def test_tshark_decodes_the_datagrams_of_running_routers(require_namespaces, lab):
     lab.up("--shape", "1x2x1")
     member, remote = lab.list_nodes("member")
-    cookies = {hmac.digest(seed, b"zanmere probe cookie 1", "sha256")[:4].hex()
-               for seed in Peer(lab, member).pair_seeds.values()}
 
     def capture_fields(first_byte, *fields):
         output = run_tool("tshark", "-n", "-X", f"lua_script:{DISSECTOR}", "-ilo", "-c10",
@@ -127,8 +126,9 @@ def test_tshark_decodes_the_datagrams_of_running_routers(require_namespaces, lab
         return [line.split("\t") for line in output.splitlines()]
 
     with Traffic([member, remote]):
-        probes = capture_fields(0x11, "zanmere.probe.readiness", "zanmere.probe.cookie")
-        datagrams = capture_fields(0x10, "frame.protocols")
+        acknowledgements = capture_fields(protocol.ACKNOWLEDGEMENT, "zanmere.acknowledgement.ready",
+                                          "zanmere.acknowledgement.workers")
+        datagrams = capture_fields(protocol.DATA, "frame.protocols")
 
-    assert {cookie for _, cookie in probes} <= cookies and "1" in dict(probes)
+    assert acknowledgements == [["1", "1"]] * 10
     assert datagrams and all(":zanmere:ip" in protocols for protocols, in datagrams)

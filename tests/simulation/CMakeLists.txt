@@ -15,6 +15,16 @@ target_link_libraries(scenario_test simulation_core GTest::gtest_main)
 add_dependencies(unit_tests scenario_test)
 add_test(NAME scenario COMMAND scenario_test)
 
+file(GLOB path_sources CONFIGURE_DEPENDS paths/*.cpp)
+add_executable(path_simulation EXCLUDE_FROM_ALL ${path_sources})
+target_link_libraries(path_simulation simulation_core GTest::gtest_main)
+add_dependencies(simulation path_simulation)
+foreach(shard RANGE 15)
+  add_test(NAME path_simulation_${shard} COMMAND path_simulation)
+  set_tests_properties(path_simulation_${shard} PROPERTIES ENVIRONMENT
+                       "GTEST_TOTAL_SHARDS=16;GTEST_SHARD_INDEX=${shard}")
+endforeach()
+
 # Several tests, so that CTest runs them in parallel. A schedule is far slower under sanitizers.
 set(schedule_count 50)
 if(SANITIZE)

@@ -1,7 +1,7 @@
 #include "simulation/router_host.h"
 
 #include "base/search.h"
-#include "support/memory_writer.h"
+#include "forward/datagram_sealer.h"
 
 namespace zanmere::simulation {
 
@@ -11,10 +11,7 @@ RouterHost::RouterHost(Network& network, std::string host_name, std::string part
       participant(std::move(participant_name)),
       observer_(std::move(observer)),
       sides_{{Side::kUpper, &upper}},
-      table_inputs_{.signing_key = key.public_key,
-                    .is_border = lower != nullptr,
-                    .thread_count = 1,
-                    .generate_stream_id = [this] { return scheduler.draw_number(); }} {
+      table_inputs_{.signing_key = key.public_key, .is_border = lower != nullptr} {
   if (lower != nullptr) sides_.push_back({Side::kLower, lower});
   generate_exchange_key();
 }
@@ -24,26 +21,30 @@ PublicKey RouterHost::generate_exchange_key() {
       .public_key;
 }
 
-std::optional<Datagram> RouterHost::forward_datagram(Port port, ByteView bytes, bool is_rogue) {
-  if (!is_running() || is_paused()) return std::nullopt;
+std::vector<PortOutput> RouterHost::forward_datagram(Origin origin, ByteView bytes, bool is_rogue) {
+  if (!is_running() || is_paused()) return {};
   const Instant now = read_clock();
+  const Epoch first_epoch = compute_first_epoch(snapshot_.authorization.correct_clock(now).wall);
+  if (std::exchange(table_inputs_.first_epoch, first_epoch) != first_epoch) {
+    snapshot_.table = std::make_shared<ForwardingTable>(table_inputs_, snapshot_.table.get());
+  }
+  ++snapshot_.serial_number;
   ForwardingSnapshot snapshot = snapshot_;
   if (is_rogue) snapshot.authorization = {BootTime::max(), now.get_wall_offset()};
-  MemoryWriter writer;
-  forwarder_.forward_datagrams(snapshot, now, port, {&bytes, 1}, writer);
-  if (writer.datagrams.empty()) return std::nullopt;
-  return Datagram{writer.datagrams[0].destination, std::move(writer.datagrams[0].bytes)};
+  Bytes copy(bytes.begin(), bytes.end());
+  const Frame frame = make_frame(copy);
+  forwarder_->forward_batch(snapshot, now, {origin, {&frame, 1}});
+  return port_.take_outputs();
 }
 
-std::optional<Datagram> RouterHost::forge_datagram(ByteView packet) {
+std::optional<PortOutput> RouterHost::forge_datagram(ByteView packet) {
   if (!is_running() || snapshot_.table->get_peers().empty()) return std::nullopt;
   const Peer& peer = scheduler.draw_element(snapshot_.table->get_peers());
-  if (!peer.link.sending_seed_index) return std::nullopt;
-  Bytes bytes(kTagHeaderSize + packet.size());
-  std::ranges::copy(packet, bytes.begin() + kTagHeaderSize);
-  peer.state->threads[0].channel.seal_datagram(peer.link, DatagramType::kData, 0, read_clock().wall,
-                                               bytes);
-  return Datagram{peer.link.endpoint, bytes};
+  // A sibling delivers only into the network into which this router can deliver anything itself.
+  if (!peer.link.sending_seed_index || peer.is_sibling()) return std::nullopt;
+  DatagramSealer sealer(peer.link, scheduler.draw_number());
+  return PortOutput{.bytes = sealer.seal_packet(0, read_clock().wall, packet),
+                    .destination = peer.link.endpoint};
 }
 
 RouterDescriptor RouterHost::get_descriptor() const {
@@ -77,6 +78,10 @@ ControlNode& RouterHost::create_node() {
   table_inputs_.states.clear();
   snapshot_ = {.table = std::make_shared<ForwardingTable>(table_inputs_, nullptr),
                .process_start_time = read_clock().boot};
+  forwarder_.emplace(ForwarderConfig{.use_bundles = false},
+                     Forwarder::Seeds{scheduler.draw_number(), 0,
+                                      static_cast<std::uint32_t>(scheduler.draw_number())},
+                     port_, counters_);
   return agent_.emplace(key.public_key, attachments, *this, static_cast<Enforcer&>(*this),
                         scheduler.draw_number());
 }

@@ -3,6 +3,7 @@
 #include "control/router_agent.h"
 #include "forward/forwarder.h"
 #include "simulation/alliance.h"
+#include "support/memory_port.h"
 
 namespace zanmere::simulation {
 
@@ -18,15 +19,6 @@ struct RouterSide {
   [[nodiscard]] const AllianceState& get_state() const { return states.back()->state; }
 };
 
-struct Datagram {
-  Endpoint destination;
-  Bytes bytes;
-};
-
-/// Where member routers send validated packets, and packets for non-members.
-constexpr Endpoint kDeliverEndpoint{.port = 1};
-constexpr Endpoint kUpstreamEndpoint{.port = 2};
-
 /// A router process. It starts with its current disk, an older one or an empty one.
 class RouterHost final : public Host, private Enforcer {
  public:
@@ -40,10 +32,10 @@ class RouterHost final : public Host, private Enforcer {
   /// Makes a new key the router's newest, and returns its public half.
   PublicKey generate_exchange_key();
 
-  /// Returns what the packet path sends for one packet. A rogue router ignores its lease.
-  std::optional<Datagram> forward_datagram(Port port, ByteView bytes, bool is_rogue = false);
+  /// Returns what the packet path sends for one input. A rogue router ignores its lease.
+  std::vector<PortOutput> forward_datagram(Origin origin, ByteView bytes, bool is_rogue = false);
   /// Tags `packet` for a random peer with a valid key, whatever its addresses are.
-  std::optional<Datagram> forge_datagram(ByteView packet);
+  std::optional<PortOutput> forge_datagram(ByteView packet);
 
   [[nodiscard]] RouterDescriptor get_descriptor() const;
   /// The upper side is the first.
@@ -73,7 +65,8 @@ class RouterHost final : public Host, private Enforcer {
   TableInputs table_inputs_;
   ForwardingSnapshot snapshot_;
   ForwardingCounters counters_;
-  Forwarder forwarder_{{.deliver = kDeliverEndpoint, .upstream = kUpstreamEndpoint}, counters_};
+  MemoryPort port_;
+  std::optional<Forwarder> forwarder_;
   std::optional<RouterAgent> agent_;
 };
 

@@ -8,9 +8,10 @@ namespace {
 /// After this long in true time, a timestamp is out of tolerance on every correct clock.
 constexpr Duration kTagLifetime = kTimestampTolerance + 2 * Host::kMaxClockSkew;
 
-Bytes make_packet(const Address& source, const Address& destination) {
+Bytes make_packet(std::uint16_t identifier, const Address& source, const Address& destination) {
   Bytes packet{0x45, 0, 0, 20, 0, 0, 0, 0, 64, 253};
   packet.resize(20);
+  boost::endian::store_big_u16(&packet[4], identifier);
   store_address(source, &packet[12]);
   store_address(destination, &packet[16]);
   return packet;
@@ -26,14 +27,14 @@ void Traffic::send_random_packet() {
       draw_own_address(scheduler_.draw_boolean(80) ? sender : *scheduler_.draw_element(routers));
   const auto destination = draw_own_address(receiver);
   if (!source || !destination) return;
-  const Bytes packet = make_packet(*source, *destination);
+  const Bytes packet = make_packet(++packet_count_, *source, *destination);
   send_bare_packet(receiver, *source, packet);
   send_late_packet(sender, packet);
 
   const auto path = follow_datagram(
       sender, scheduler_.draw_boolean(30)
                   ? sender.forge_datagram(packet)
-                  : sender.forward_datagram(Port::kInside, packet, /*is_rogue=*/true));
+                  : forward_packet(sender, Origin::kInside, packet, /*is_rogue=*/true));
   scheduler_.count_event(path.empty() ? "packets dropped" : "packets delivered");
   if (path.size() < 2 || !path.back()->is_registered()) return;
   check_source(*source, sender.participant, *path.back());
@@ -54,24 +55,47 @@ void Traffic::check_connectivity() {
   for (RouterHost* sender : routers) {
     const Address source = *draw_own_address(*sender);
     for (const RouterHost* receiver : routers) {
-      const Bytes packet = make_packet(source, *draw_own_address(*receiver));
-      const auto path = follow_datagram(*sender, sender->forward_datagram(Port::kInside, packet));
+      const Bytes packet = make_packet(++packet_count_, source, *draw_own_address(*receiver));
+      const auto path = follow_datagram(*sender, forward_packet(*sender, Origin::kInside, packet));
       require_that(!path.empty() && path.back()->participant == receiver->participant,
                    "P2: a packet from {} does not reach {}", sender->name, receiver->participant);
     }
   }
 }
 
+std::optional<PortOutput> Traffic::forward_packet(RouterHost& router, Origin origin, ByteView input,
+                                                  bool is_rogue) {
+  std::optional<PortOutput> result;
+  std::deque<std::pair<const RouterHost*, PortOutput>> outputs;
+  const auto pass_input = [&](RouterHost& receiver, Origin input_origin, ByteView bytes) {
+    for (PortOutput& output :
+         receiver.forward_datagram(input_origin, bytes, is_rogue && &receiver == &router)) {
+      outputs.emplace_back(&receiver, std::move(output));
+    }
+  };
+  for (pass_input(router, origin, input); !outputs.empty(); outputs.pop_front()) {
+    const auto& [sender, output] = outputs.front();
+    if (!output.has_packets()) {
+      pass_input(federation_.get_router(output.destination), Origin::kOutside, output.bytes);
+    } else if (sender == &router && std::ranges::equal(ByteView(output.bytes).last(kIpv4HeaderSize),
+                                                       input.last(kIpv4HeaderSize))) {
+      result = output;
+    }
+  }
+  return result;
+}
+
 std::vector<const RouterHost*> Traffic::follow_datagram(const RouterHost& sender,
-                                                        std::optional<Datagram> datagram) {
-  constexpr std::size_t kMaxHopCount = 6;
+                                                        std::optional<PortOutput> datagram) {
+  // The borders of each of four alliances can relay the packet.
+  constexpr std::size_t kMaxHopCount = 6 + 4 * Stamp::kMaxRelayCount;
   std::vector<const RouterHost*> path{&sender};
-  while (datagram && datagram->destination != kUpstreamEndpoint) {
-    if (datagram->destination == kDeliverEndpoint) return path;
+  while (datagram && datagram->exit != Exit::kUpstream) {
+    if (datagram->exit == Exit::kInside) return path;
     require_that(path.size() < kMaxHopCount, "a packet from {} is in a loop", sender.name);
     RouterHost& router = federation_.get_router(datagram->destination);
     path.push_back(&router);
-    auto next_datagram = router.forward_datagram(Port::kOutside, datagram->bytes);
+    auto next_datagram = forward_packet(router, Origin::kOutside, datagram->bytes);
     if (next_datagram)
       expect_drop(*datagram, scheduler_.draw_duration(0s, kTagLifetime), "replayed datagrams");
     datagram = std::move(next_datagram);
@@ -81,24 +105,30 @@ std::vector<const RouterHost*> Traffic::follow_datagram(const RouterHost& sender
 
 void Traffic::send_bare_packet(RouterHost& receiver, const Address& source, ByteView packet) {
   scheduler_.count_event("untagged packets");
-  if (receiver.forward_datagram(Port::kOutside, packet) && receiver.is_registered() &&
+  if (forward_packet(receiver, Origin::kOutside, packet) && receiver.is_registered() &&
       !is_unenforced(load_address(Family::kIpv4, &packet[16]))) {
     check_source(source, "a non-member", receiver);
   }
 }
 
 void Traffic::send_late_packet(RouterHost& sender, ByteView packet) {
-  const auto datagram = sender.forward_datagram(Port::kInside, packet);
+  const auto datagram = forward_packet(sender, Origin::kInside, packet);
   if (!datagram || datagram->bytes.size() == packet.size()) return;
   expect_drop(*datagram, scheduler_.draw_duration(kTagLifetime, 30s), "expired datagrams");
 }
 
-void Traffic::expect_drop(const Datagram& datagram, Duration delay, std::string_view description) {
+void Traffic::expect_drop(const PortOutput& datagram, Duration delay,
+                          std::string_view description) {
   scheduler_.call_after(delay, [=, this] {
     scheduler_.count_event(description);
     RouterHost& router = federation_.get_router(datagram.destination);
-    require_that(!router.forward_datagram(Port::kOutside, datagram.bytes),
-                 "P1: {} accepts {} after {:.3f} s", router.name, description, delay / 1.0s);
+    // The router may be resending the packet, but must neither deliver it nor send a new original.
+    const auto output = forward_packet(router, Origin::kOutside, datagram.bytes);
+    require_that(
+        !output || (!output->exit &&
+                    Stamp{boost::endian::load_big_u64(&output->bytes[kTagHeaderSize])}.has_flag(
+                        Stamp::kResent)),
+        "P1: {} accepts {} after {:.3f} s", router.name, description, delay / 1.0s);
   });
 }
 

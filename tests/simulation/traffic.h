@@ -17,13 +17,18 @@ class Traffic {
   void check_connectivity();
 
  private:
+  /// Returns the output of `router` that has the packet at the end of `input`. Tests and
+  /// acknowledgements are exchanged at once. Other output is lost, because its packet is from an
+  /// earlier moment.
+  std::optional<PortOutput> forward_packet(RouterHost& router, Origin origin, ByteView input,
+                                           bool is_rogue = false);
   /// Returns the routers that have forwarded the packet, or none if it was not delivered.
   std::vector<const RouterHost*> follow_datagram(const RouterHost& sender,
-                                                 std::optional<Datagram> datagram);
+                                                 std::optional<PortOutput> datagram);
   void send_bare_packet(RouterHost& receiver, const Address& source, ByteView packet);
   void send_late_packet(RouterHost& sender, ByteView packet);
   /// Requires that the receiver of `datagram` drops it after `delay`.
-  void expect_drop(const Datagram& datagram, Duration delay, std::string_view description);
+  void expect_drop(const PortOutput& datagram, Duration delay, std::string_view description);
   /// Requires that no router with a lease has `source` as the address of a member other than
   /// `sender`.
   void check_source(const Address& source, std::string_view sender,
@@ -37,6 +42,7 @@ class Traffic {
 
   Federation& federation_;
   Scheduler& scheduler_;
+  std::uint16_t packet_count_ = 0;
 };
 
 }  // namespace zanmere::simulation

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "net/datagram_writer.h"
+#include "packet_io/udp/datagram_writer.h"
 
 namespace zanmere {
 

@@ -33,16 +33,22 @@ class Peer:
             name: protocol.derive_pair_seed(private_key, alliance_id, self.seed, seed)
             for name, seed in self._seeds.items()}
         self._clock_offset_s = clock_offset_s
-        self._streams = {name: (secrets.randbits(64), itertools.count()) for name in self._seeds}
+        self._streams = {name: (secrets.randbits(48), itertools.count()) for name in self._seeds}
 
-    def build_datagram(self, receiver, payload, age_s=0):
+    def build_datagram(self, receiver, packet, age_s=0):
+        return self.build_bundle(receiver, [packet], age_s)
+
+    def build_bundle(self, receiver, packets, age_s=0, padding=b""):
         stream, sequences = self._streams[receiver.name]
+        timestamp_ns = time.time_ns() + int((self._clock_offset_s - age_s) * 1e9)
+        payload = b"".join(
+            protocol.build_stamp(timestamp_ns, stream % 256, secrets.randbits(32)) + packet
+            for packet in packets) + padding
         header = protocol.Header(
             version_and_type=protocol.DATA, queue=stream % 256, sender=self.seed.router_id,
             selectors=self.seed.selector << 4 | self._seeds[receiver.name].selector,
             is_for_edge=receiver.name in self._edge_names,
-            timestamp_ns=time.time_ns() + int((self._clock_offset_s - age_s) * 1e9),
-            stream=stream, sequence=next(sequences))
+            timestamp_ns=timestamp_ns, stream=stream, sequence=next(sequences))
         return protocol.seal_datagram(self.pair_seeds[receiver.name], header, payload)
 
 

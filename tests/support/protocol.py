@@ -9,7 +9,9 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-DATA, PROBE = 0x10, 0x11
+DATA, ACKNOWLEDGEMENT, TEST, FRAGMENT = range(0x20, 0x24)
+STAMP_SIZE = 8
+RESENT, DIVERTED = 1 << 62, 1 << 61
 PERIOD_NS = 10_000_000_000
 HEADER = struct.Struct("!BBB?IQQI")
 TAG_SIZE = 12
@@ -56,8 +58,9 @@ def derive_epoch_key(pair_seed, sender_id, timestamp_ns):
     return hmac.digest(pair_seed, message, "sha256")[:16]
 
 
-def derive_probe_cookie(pair_seed):
-    return hmac.digest(pair_seed, b"zanmere probe cookie 1", "sha256")[:4]
+def build_stamp(timestamp_ns, lane, counter, flags=0):
+    slot = (timestamp_ns >> 24) % 2**15
+    return struct.pack("!Q", 1 << 63 | flags | slot << 40 | lane << 32 | counter)
 
 
 def parse_header(datagram):

@@ -1,6 +1,6 @@
 #include "lab/load/flood.h"
 
-#include "forward/channel.h"
+#include "forward/datagram_sealer.h"
 #include "lab/load/generator.h"
 #include "packet_io/udp/udp_sender.h"
 #include "platform/clock.h"
@@ -22,12 +22,12 @@ class Flooder final : public LoadTask {
         next_sequence_(thread_index * context.scenario.host_count + context.scenario.host_index) {
     for (const FloodTarget& target : context.scenario.flood_targets) {
       if (!target.link.sending_seed_index) continue;
-      channels_.emplace_back(&target, generate_random<std::uint64_t>());
+      sealers_.emplace_back(&target, DatagramSealer(target.link, generate_random<std::uint64_t>()));
     }
   }
 
   LoadStatistics run_until_stopped(const std::stop_token& stop_token) override {
-    if (channels_.empty()) return {};
+    if (sealers_.empty()) return {};
     const LoadOptions& options = context_.options;
     Pacer pacer(options.flood_pps / options.flood.thread_count, options.duration,
                 options.get_max_burst_size());
@@ -50,30 +50,27 @@ class Flooder final : public LoadTask {
   void refresh_datagrams(Duration send_time) {
     refresh_time_ = send_time + kRefreshInterval;
     datagrams_.clear();
-    for (auto& [target, channel] : channels_) {
+    for (auto& [target, sealer] : sealers_) {
       const Endpoint& destination = target->link.endpoint;
-      datagrams_.emplace_back(destination,
-                              seal_packet(*target, channel, TestPacketKind::kReplayed));
-      Bytes forged = seal_packet(*target, channel, TestPacketKind::kSpoofed);
+      datagrams_.emplace_back(destination, seal_packet(*target, sealer, TestPacketKind::kReplayed));
+      Bytes forged = seal_packet(*target, sealer, TestPacketKind::kSpoofed);
       forged[kTagHeaderSize - 1] ^= 1;
       datagrams_.emplace_back(destination, forged);
-      datagrams_.emplace_back(destination, Bytes(forged.begin() + kTagHeaderSize, forged.end()));
+      datagrams_.emplace_back(destination,
+                              Bytes(forged.begin() + kTagHeaderSize + kStampSize, forged.end()));
     }
   }
 
-  Bytes seal_packet(const FloodTarget& target, Channel& channel, TestPacketKind kind) {
-    Bytes datagram(kTagHeaderSize + kMinTestPacketSize);
-    context_.codec.write_packet({target.flow_index, next_sequence_, {}, kind},
-                                std::span(datagram).subspan(kTagHeaderSize));
+  Bytes seal_packet(const FloodTarget& target, DatagramSealer& sealer, TestPacketKind kind) {
+    Bytes packet(kMinTestPacketSize);
+    context_.codec.write_packet({target.flow_index, next_sequence_, {}, kind}, packet);
     next_sequence_ += context_.options.flood.thread_count * context_.scenario.host_count;
-    channel.seal_datagram(target.link, DatagramType::kData, target.flow_index, read_clocks().wall,
-                          datagram);
-    return datagram;
+    return sealer.seal_packet(target.flow_index, read_clocks().wall, packet);
   }
 
   LoadContext context_;
   UdpSender sender_;
-  std::vector<std::pair<const FloodTarget*, Channel>> channels_;
+  std::vector<std::pair<const FloodTarget*, DatagramSealer>> sealers_;
   std::vector<std::pair<Endpoint, Bytes>> datagrams_;
   /// The threads of all hosts interleave their numbers, because a sink counts a repeat as a replay.
   std::uint32_t next_sequence_;

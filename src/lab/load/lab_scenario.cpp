@@ -86,7 +86,8 @@ class FloodPlanner {
     if (node == nullptr || !lab_.is_local(*node)) return;
     const Identity identity = read_identity(lab_.get_identity_directory(*node));
     targets_.push_back(
-        {make_link(state.id, sender, identity.exchange_keys, {&to, &receiver}), flow_index});
+        {make_link(state.id, sender, identity.exchange_keys, {&to, &receiver}, Epoch{}),
+         flow_index});
   }
 
   const Lab& lab_;

@@ -10,9 +10,10 @@ void Encapsulator::write_packets(std::span<const NetworkPorts> ports, std::size_
   });
 }
 
-std::span<const ByteView> Encapsulator::extract_packets(std::uint32_t /*destination_index*/,
-                                                        std::span<const ByteView> datagrams) {
-  return datagrams;
+void Encapsulator::extract_packets(std::uint32_t /*destination_index*/,
+                                   std::span<const Frame> datagrams,
+                                   std::vector<ByteView>& packets) {
+  for (const Frame& datagram : datagrams) packets.emplace_back(datagram.get_bytes());
 }
 
 }  // namespace zanmere

@@ -7,8 +7,9 @@
 #include <vector>
 
 #include "forward/link.h"
-#include "forward/output_queues.h"
 #include "lab/load/test_packet.h"
+#include "net/port.h"
+#include "packet_io/udp/bare_queue.h"
 
 // What a load run consists of.
 
@@ -69,9 +70,11 @@ class Encapsulator {
   /// Writes a burst, which is not empty, without reordering the packets of one flow.
   virtual void write_packets(std::span<const NetworkPorts> ports, std::size_t lane_index,
                              std::span<const BurstPacket> packets, DatagramWriter& writer);
-  /// The result is valid until the next call.
-  virtual std::span<const ByteView> extract_packets(std::uint32_t destination_index,
-                                                    std::span<const ByteView> datagrams);
+  /// Appends views of `datagrams` to `packets`.
+  virtual void extract_packets(std::uint32_t destination_index, std::span<const Frame> datagrams,
+                               std::vector<ByteView>& packets);
+  /// A sink calls this after each batch, and every few milliseconds while none arrives.
+  virtual void poll() {}
 
  private:
   BatchQueues<ByteView> queues_;

@@ -46,13 +46,16 @@ class Sink {
                                   std::vector<DeliveryCounts>(context_.scenario.ports.size())};
     const std::unique_ptr<Encapsulator> encapsulator = context_.scenario.make_encapsulator();
     UdpReceiver receiver;
+    std::vector<ByteView> packets;
     while (!stop_token.stop_requested()) {
+      encapsulator->poll();
       epoll_event event{};
       if (!wait_for_event(event)) continue;
       const auto& [descriptor, destination_index] = sockets_[event.data.u64];
       const std::span datagrams = receiver.receive_datagrams(descriptor.get());
-      check_packets(encapsulator->extract_packets(destination_index, datagrams), destination_index,
-                    statistics);
+      packets.clear();
+      encapsulator->extract_packets(destination_index, datagrams, packets);
+      check_packets(packets, destination_index, statistics);
       arm_socket(EPOLL_CTL_MOD, event.data.u64);
     }
     std::call_once(drop_count_flag_, [&] {

@@ -1,5 +1,8 @@
 #include "packet_io/udp/udp_receiver.h"
 
+#include <netinet/in.h>
+#include <netinet/udp.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -9,7 +12,7 @@ namespace {
 /// A batch of this many bytes stays in the level 2 cache.
 constexpr std::size_t kMinBatchSize = 256 << 10;
 constexpr std::size_t kMaxBatchSize = 1 << 20;
-constexpr std::size_t kBatchSizePerNextHop = 32 << 10;
+constexpr std::size_t kBatchSizePerPath = 32 << 10;
 /// A message counts as at least this many bytes, which bounds the duration of a batch.
 constexpr std::size_t kMinMessageSize = 512;
 constexpr std::size_t kMaxSmallMessageSize = 4 << 10;
@@ -35,7 +38,7 @@ UdpReceiver::UdpReceiver() {
   }
 }
 
-std::span<const ByteView> UdpReceiver::receive_datagrams(int socket, std::size_t next_hop_count) {
+std::span<Frame> UdpReceiver::receive_datagrams(int socket, std::size_t path_count) {
   datagrams_.clear();
   std::size_t buffer_count = 0;
   const auto take_buffer = [&] {
@@ -45,13 +48,13 @@ std::span<const ByteView> UdpReceiver::receive_datagrams(int socket, std::size_t
   std::uint8_t* small_messages_end = small_messages_.get();
 
   const std::size_t size_limit =
-      std::clamp(next_hop_count * kBatchSizePerNextHop, kMinBatchSize, kMaxBatchSize);
+      std::clamp(path_count * kBatchSizePerPath, kMinBatchSize, kMaxBatchSize);
   for (std::size_t batch_size = 0; batch_size < size_limit;) {
     const std::size_t count =
         std::max(recvmmsg(socket, messages_.data(), messages_.size(), MSG_DONTWAIT, nullptr), 0);
     for (std::size_t index = 0; index < count; ++index) {
       iovec& buffer = slots_[index].buffer;
-      ByteView bytes(static_cast<const std::uint8_t*>(buffer.iov_base), messages_[index].msg_len);
+      std::span bytes(static_cast<std::uint8_t*>(buffer.iov_base), messages_[index].msg_len);
       if (bytes.size() > kMaxSmallMessageSize) {
         buffer = take_buffer();
       } else {
@@ -68,17 +71,25 @@ std::span<const ByteView> UdpReceiver::receive_datagrams(int socket, std::size_t
   return datagrams_;
 }
 
-void UdpReceiver::split_message(ByteView bytes, msghdr& header) {
-  unsigned segment_size = bytes.size();
-  // UDP_GRO is the only control message that these sockets enable.
-  if (cmsghdr* control = CMSG_FIRSTHDR(&header)) {
-    std::memcpy(&segment_size, CMSG_DATA(control), sizeof segment_size);
+void UdpReceiver::split_message(std::span<std::uint8_t> bytes, msghdr& header) {
+  std::uint32_t segment_size = bytes.size();
+  std::uint8_t traffic_class = 0;
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+       control = CMSG_NXTHDR(&header, control)) {
+    // These sockets enable one control message per level. Only that of IPv4 is a single byte.
+    int value = *CMSG_DATA(control);
+    if (control->cmsg_level != SOL_IP) std::memcpy(&value, CMSG_DATA(control), sizeof value);
+    if (control->cmsg_level == SOL_UDP) {
+      segment_size = value;
+    } else {
+      traffic_class = value;
+    }
   }
   header.msg_controllen = sizeof(Slot::control);
   for (; bytes.size() > segment_size; bytes = bytes.subspan(segment_size)) {
-    datagrams_.emplace_back(bytes.data(), segment_size);
+    datagrams_.push_back({bytes.data(), segment_size, traffic_class});
   }
-  datagrams_.push_back(bytes);
+  datagrams_.push_back({bytes.data(), static_cast<std::uint32_t>(bytes.size()), traffic_class});
 }
 
 }  // namespace zanmere

@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/bytes.h"
+#include "net/port.h"
 
 namespace zanmere {
 
@@ -17,10 +17,9 @@ class UdpReceiver {
   UdpReceiver();
   UdpReceiver(const UdpReceiver&) = delete;
 
-  /// Never blocks. The datagrams are valid until the next call. Each next hop of a batch costs a
-  /// kernel traversal, so a higher `next_hop_count` allows a larger batch.
-  [[nodiscard]] std::span<const ByteView> receive_datagrams(int socket,
-                                                            std::size_t next_hop_count = 1);
+  /// Never blocks. The datagrams are valid until the next call. Each path of a batch costs a
+  /// kernel traversal, so a higher `path_count` allows a larger batch.
+  [[nodiscard]] std::span<Frame> receive_datagrams(int socket, std::size_t path_count = 1);
 
   /// Returns whether the last batch ended at its size limit, so that more datagrams may wait.
   [[nodiscard]] bool is_batch_full() const noexcept { return is_batch_full_; }
@@ -30,10 +29,10 @@ class UdpReceiver {
 
   struct Slot {
     iovec buffer;
-    alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int))> control;
+    alignas(cmsghdr) std::array<std::uint8_t, 2 * CMSG_SPACE(sizeof(int))> control;
   };
 
-  void split_message(ByteView bytes, msghdr& header);
+  void split_message(std::span<std::uint8_t> bytes, msghdr& header);
 
   /// Buffers of the largest size, because a message's size is unknown until it is received.
   std::unique_ptr<std::uint8_t[]> buffers_;
@@ -41,7 +40,7 @@ class UdpReceiver {
   std::unique_ptr<std::uint8_t[]> small_messages_;
   std::array<Slot, kMessagesPerCall> slots_{};
   std::array<mmsghdr, kMessagesPerCall> messages_{};
-  std::vector<ByteView> datagrams_;
+  std::vector<Frame> datagrams_;
   bool is_batch_full_ = false;
 };
 

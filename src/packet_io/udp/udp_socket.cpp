@@ -1,6 +1,6 @@
 #include "packet_io/udp/udp_socket.h"
 
-#include <linux/errqueue.h>
+#include <linux/in6.h>
 #include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <netinet/udp.h>
@@ -31,15 +31,25 @@ void enlarge_buffer(int socket, int privileged_option, int option) {
   check_system_call(set_option(socket, SOL_SOCKET, option, kBufferSize), "socket buffer size");
 }
 
-FileDescriptor bind_socket(const Endpoint& endpoint, bool is_shared) {
+FileDescriptor bind_socket(const Endpoint& endpoint, bool is_shared,
+                           int sharing_option = SO_REUSEPORT) {
   const SocketAddress address = make_socket_address(endpoint);
   const std::string context = "cannot bind UDP endpoint " + to_string(endpoint);
   FileDescriptor result(check_system_call(
       socket(address.generic.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
       context.c_str()));
-  check_system_call(set_option(result.get(), SOL_SOCKET, SO_REUSEPORT, is_shared), "SO_REUSEPORT");
+  check_system_call(set_option(result.get(), SOL_SOCKET, sharing_option, is_shared),
+                    context.c_str());
   check_system_call(bind(result.get(), &address.generic, sizeof address), context.c_str());
   return result;
+}
+
+FileDescriptor prepare_sending(FileDescriptor socket) {
+  enlarge_buffer(socket.get(), SO_SNDBUFFORCE, SO_SNDBUF);
+  // Nothing reads the socket, so datagrams for it would only occupy memory.
+  const sock_filter drop_all[] = {BPF_STMT(BPF_RET, 0)};
+  check_system_call(attach_program(socket.get(), SO_ATTACH_FILTER, drop_all), "SO_ATTACH_FILTER");
+  return socket;
 }
 
 }  // namespace
@@ -55,11 +65,22 @@ SocketAddress make_socket_address(const Endpoint& endpoint) noexcept {
 }
 
 FileDescriptor open_sending_socket(const Address& address) {
-  FileDescriptor socket = bind_socket({address, 0}, false);
-  enlarge_buffer(socket.get(), SO_SNDBUFFORCE, SO_SNDBUF);
-  // Unread datagrams would fill the receive buffer, which the queue of ICMP errors shares.
-  const sock_filter drop_all[] = {BPF_STMT(BPF_RET, 0)};
-  check_system_call(attach_program(socket.get(), SO_ATTACH_FILTER, drop_all), "SO_ATTACH_FILTER");
+  return prepare_sending(bind_socket({address, 0}, false));
+}
+
+FileDescriptor open_tunnel_socket(const Address& address) {
+  // Such sockets may share a port, so that the many routers of a lab cannot use up the host's.
+  FileDescriptor socket = prepare_sending(bind_socket({address, 0}, true, SO_REUSEADDR));
+  if (address.family == Family::kIpv4) {
+    check_system_call(set_option(socket.get(), SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE),
+                      "IP_MTU_DISCOVER");
+  } else {
+    for (const auto& [option, value] : {std::pair(IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE),
+                                        {IPV6_DONTFRAG, 1},
+                                        {IPV6_AUTOFLOWLABEL, 1}}) {
+      check_system_call(set_option(socket.get(), SOL_IPV6, option, value), "IPv6 socket option");
+    }
+  }
   return socket;
 }
 
@@ -81,31 +102,10 @@ void attach_steering_program(int socket, std::span<const sock_filter> program) {
                     "SO_ATTACH_REUSEPORT_CBPF");
 }
 
-void enable_error_queue(int socket, Family family) {
-  check_system_call(family == Family::kIpv4 ? set_option(socket, SOL_IP, IP_RECVERR, 1)
-                                            : set_option(socket, SOL_IPV6, IPV6_RECVERR, 1),
-                    "IP_RECVERR");
-}
-
-std::optional<Endpoint> read_unreachable_endpoint(int socket) {
-  SocketAddress address{};
-  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(sock_extended_err))> control{};
-  msghdr header{&address, sizeof address, nullptr, 0, control.data(), control.size()};
-  if (recvmsg(socket, &header, MSG_ERRQUEUE) < 0) {
-    // The kernel can set SO_ERROR without a queue entry, and reports POLLERR until it is read.
-    int error = 0;
-    socklen_t size = sizeof error;
-    getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
-    return std::nullopt;
-  }
-  sock_extended_err error{};
-  std::memcpy(&error, &control[CMSG_LEN(0)], sizeof error);
-  if (error.ee_errno == EMSGSIZE) return std::nullopt;
-  if (address.generic.sa_family == AF_INET) {
-    return {{{Family::kIpv4, ntohl(address.ipv4.sin_addr.s_addr)}, ntohs(address.ipv4.sin_port)}};
-  }
-  return {
-      {load_address(Family::kIpv6, address.ipv6.sin6_addr.s6_addr), ntohs(address.ipv6.sin6_port)}};
+void enable_traffic_classes(int socket, Family family) {
+  check_system_call(family == Family::kIpv4 ? set_option(socket, SOL_IP, IP_RECVTOS, 1)
+                                            : set_option(socket, SOL_IPV6, IPV6_RECVTCLASS, 1),
+                    "IP_RECVTOS");
 }
 
 // The first SIOCGSTAMPNS request enables them.

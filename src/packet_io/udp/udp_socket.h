@@ -3,7 +3,6 @@
 #include <linux/filter.h>
 #include <netinet/in.h>
 
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -26,6 +25,9 @@ union SocketAddress {
 /// Returns a non-blocking socket for sending, on `address` and a port that the kernel chooses.
 [[nodiscard]] FileDescriptor open_sending_socket(const Address& address);
 
+/// The same, but the socket sets Don't Fragment and ignores the kernel's estimate of the path MTU.
+[[nodiscard]] FileDescriptor open_tunnel_socket(const Address& address);
+
 /// Returns `socket_count` non-blocking sockets that share `endpoint`, which must be unused. The
 /// kernel spreads senders over them by address and port.
 [[nodiscard]] std::vector<FileDescriptor> open_receiving_sockets(const Endpoint& endpoint,
@@ -35,12 +37,8 @@ union SocketAddress {
 /// Makes `program`, which sees the UDP payload, return the index of the socket that receives it.
 void attach_steering_program(int socket, std::span<const sock_filter> program);
 
-/// Makes a sending socket queue ICMP errors. Each error that arrives or is read can make one
-/// unrelated send fail, so only the sending thread may read them.
-void enable_error_queue(int socket, Family family);
-
-/// Removes the next queued error, if any. Returns its destination unless it is about the path MTU.
-[[nodiscard]] std::optional<Endpoint> read_unreachable_endpoint(int socket);
+/// Makes the kernel pass each datagram's DSCP and ECN bits in a control message.
+void enable_traffic_classes(int socket, Family family);
 
 /// Makes the kernel record arrival times for `read_queue_delay`, without control messages.
 void enable_arrival_times(int socket);

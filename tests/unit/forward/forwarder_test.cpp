@@ -6,11 +6,11 @@
 namespace zanmere {
 namespace {
 
-using enum Port;
+using enum Origin;
 
 struct BareCase {
   const char* name;
-  Port port;
+  Origin origin;
   const char* source;
   const char* destination;
   const char* expected;
@@ -41,9 +41,9 @@ TEST_P(BarePacketTest, HasExpectedOutcome) {
   const BareCase& row = GetParam();
   const Bytes packet = make_packet(row.source, row.destination);
   TestRouter router(kAlice);
-  EXPECT_EQ(router.get_outcome(row.port, packet), row.expected);
+  EXPECT_EQ(router.get_outcome(row.origin, packet), row.expected);
   router.snapshot.authorization.lease_deadline = router.now.boot;
-  EXPECT_EQ(router.get_outcome(row.port, packet), row.expected_without_lease);
+  EXPECT_EQ(router.get_outcome(row.origin, packet), row.expected_without_lease);
   EXPECT_EQ(TestRouter(kBorders[0]).get_outcome(kOutside, packet), "missing_tag");
 }
 
@@ -51,34 +51,32 @@ INSTANTIATE_TEST_SUITE_P(Rules, BarePacketTest, testing::ValuesIn(kBareCases),
                          [](const auto& entry) { return entry.param.name; });
 
 struct TaggedDatagramTest : testing::Test {
-  Bytes send_packet() { return alice.forward_datagrams(kInside, {packet}).at(0).bytes; }
-
-  /// Tags any `payload` with a valid key, as a dishonest peer can.
-  static Bytes seal_payload(const TestRouter& sender, std::uint32_t receiver_id, Bytes payload) {
-    const Peer& peer = *sender.snapshot.table->find_peer(Side::kUpper, RouterId{receiver_id});
-    payload.insert(payload.begin(), kTagHeaderSize, 0);
-    peer.state->threads[0].channel.seal_datagram(peer.link, DatagramType::kData, 0, sender.now.wall,
-                                                 payload);
-    return payload;
+  TaggedDatagramTest() {
+    alice.forward_datagrams(kInside, {packet});
+    bob.forward_datagrams(kOutside, {alice.exchange_control_datagrams(bob).at(0).bytes});
   }
+
+  Bytes send_packet() { return sealer.seal_packet(0, alice.now.wall, packet); }
 
   Bytes packet = make_packet("10.1.1.1", "10.1.2.1");
   TestRouter alice{kAlice};
   TestRouter bob{kBob};
+  DatagramSealer sealer = alice.make_sealer(kBob);
 };
 
 TEST_F(TaggedDatagramTest, MatchesDocumentedTestVector) {
-  const std::string payload = "4500001400000000001100000a0101010a010201";
-  Bytes datagram(kTagHeaderSize + payload.size() / 2);
-  parse_hex(payload, std::span(datagram).subspan(kTagHeaderSize));
-  const Link& link = alice.snapshot.table->find_peer(Side::kUpper, RouterId{kBob + 1})->link;
-  Channel(0x0102030405060708).seal_datagram(link, DatagramType::kData, 0, alice.now.wall, datagram);
+  const std::string payload = "8077bd00000000014500001400000000001100000a0101010a010201";
+  Bytes bytes(payload.size() / 2);
+  parse_hex(payload, bytes);
+  const Link& link = sealer.get_link(alice.now.wall);
+  const Bytes datagram = DatagramSealer(link, 0x0100030405060708)
+                             .seal_payload(DatagramType::kData, 0, alice.now.wall, bytes);
 
   EXPECT_EQ(format_hex(link.seeds.at(0).secret),
             "be00946d6f3324cab4c999fd4892d31e8679b5e8b101aaa08a41efeadcef0ec9");
   EXPECT_EQ(format_hex(datagram),
-            "100000000000000218fae277bdb9f200010203040506070800000000"
-            "39fa35611151c2b5f355d470" +
+            "200000000000000218fae277bdb9f200010003040506070800000000"
+            "aaa31960bb1d4fde5d4cb49c" +
                 payload);
 }
 
@@ -90,7 +88,8 @@ TEST_F(TaggedDatagramTest, DeliversOnce) {
 }
 
 TEST_F(TaggedDatagramTest, PassesNoSiblingOfTheReceiver) {
-  const Bytes datagram = seal_payload(alice, kBorders[0] + 1, make_packet("10.1.1.1", "10.2.0.1"));
+  const Bytes datagram = alice.make_sealer(kBorders[0])
+                             .seal_packet(0, alice.now.wall, make_packet("10.1.1.1", "10.2.0.1"));
   EXPECT_EQ(TestRouter(kBorders[0]).get_outcome(kOutside, datagram), "tag");
   EXPECT_EQ(TestRouter(kBorders[1]).get_outcome(kOutside, datagram), "tag_mismatch");
 }
@@ -153,11 +152,11 @@ TEST_F(TaggedDatagramTest, RejectsWhatPreviousProcessCouldHaveAccepted) {
 TEST_F(TaggedDatagramTest, RejectsEvictedStreamAfterClockStepsBack) {
   const Bytes captured = send_packet();
   ASSERT_EQ(bob.get_outcome(kOutside, captured), "deliver");
-  alice.snapshot.table = nullptr;  // Starts new streams.
-  alice.install_state(Side::kUpper, make_region());
+  sealer = alice.make_sealer(kBob);
   alice.now = bob.now = make_instant(7s);
   ASSERT_EQ(bob.get_outcome(kOutside, send_packet()), "deliver");
   bob.now = make_instant(7s, -1s);
+  bob.snapshot.authorization.reference_wall_offset = bob.now.get_wall_offset();
   EXPECT_EQ(bob.get_outcome(kOutside, captured), "replay");
 }
 
@@ -179,17 +178,22 @@ TEST_F(TaggedDatagramTest, BindsKeyToSourceAndSide) {
                       {kBorders[1], "10.1.2.1", "10.1.1.1", "no_route"},
                       {kBorders[1], "10.1.3.1", "10.1.1.1", "source_not_owned"}};
   for (const auto& [sender, source, destination, expected] : rows) {
-    const Bytes datagram = seal_payload(TestRouter(sender), kBorders[0] + (sender == kBob ? 1 : 0),
-                                        make_packet(source, destination));
+    const Bytes datagram = TestRouter(sender)
+                               .make_sealer(kBorders[0])
+                               .seal_packet(0, alice.now.wall, make_packet(source, destination));
     EXPECT_EQ(TestRouter(kBorders[0]).get_outcome(kOutside, datagram), expected)
         << "sender=" << int{sender} << " source=" << source << " destination=" << destination;
   }
 }
 
 TEST_F(TaggedDatagramTest, ClassifiesEachPacketOfBundle) {
-  Bytes payload = make_packet("10.2.0.1", "10.1.2.1");
-  payload.insert(payload.end(), packet.begin(), packet.end());
-  EXPECT_EQ(bob.get_outcome(kOutside, seal_payload(alice, kBob + 1, payload)),
+  Bytes payload;
+  for (const Bytes& bundled : {make_packet("10.2.0.1", "10.1.2.1"), packet}) {
+    const Bytes datagram = sealer.seal_packet(0, alice.now.wall, bundled);
+    payload.insert(payload.end(), datagram.begin() + kTagHeaderSize, datagram.end());
+  }
+  EXPECT_EQ(bob.get_outcome(kOutside,
+                            sealer.seal_payload(DatagramType::kData, 0, alice.now.wall, payload)),
             std::string("deliver") + "source_not_owned");
 }
 
@@ -203,6 +207,7 @@ TEST_F(TaggedDatagramTest, AcceptsOldSeedUntilRemovedAndThenMemberUntilRemoved) 
 
   seeds.erase(seeds.begin());
   alice.install_state(Side::kUpper, state);
+  sealer = alice.make_sealer(kBob);
   const Bytes new_seed_datagram = send_packet();
   EXPECT_EQ(bob.get_outcome(kOutside, new_seed_datagram), "deliver");
   bob.install_state(Side::kUpper, state);
@@ -228,13 +233,13 @@ RC_GTEST_FIXTURE_PROP(TaggedDatagramTest, KeepsFlowsIntactAndInOrderWithinMtu, (
     expected_flows[added[kFlowOffset]].push_back(added);
   }
   std::vector<Bytes> datagrams;
-  for (const auto& [destination, bytes] : alice.forward_datagrams(kInside, packets)) {
-    RC_ASSERT(kIpv4HeaderSize + kUdpHeaderSize + bytes.size() <= 1500U);
-    datagrams.push_back(bytes);
+  for (const PortOutput& output : alice.forward_datagrams(kInside, packets)) {
+    RC_ASSERT(kIpv4HeaderSize + kUdpHeaderSize + output.bytes.size() <= 1280U);
+    datagrams.push_back(output.bytes);
   }
   std::map<int, std::vector<Bytes>> flows;
-  for (const auto& [destination, bytes] : bob.forward_datagrams(kOutside, datagrams)) {
-    flows[bytes[kFlowOffset]].push_back(bytes);
+  for (const PortOutput& output : bob.forward_datagrams(kOutside, datagrams)) {
+    flows[output.bytes[kFlowOffset]].push_back(output.bytes);
   }
   RC_ASSERT(flows == expected_flows);
 }

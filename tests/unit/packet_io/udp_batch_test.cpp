@@ -33,12 +33,12 @@ class UdpBatchTest : public testing::Test {
 
   void expect_delivery() {
     sender.flush();
-    constexpr std::size_t kNextHopCount = 50;
+    constexpr std::size_t kPathCount = 50;
     UdpReceiver receiver;
     std::vector<Bytes> received;
     wait_until([&] {
-      for (const ByteView datagram : receiver.receive_datagrams(socket.get(), kNextHopCount)) {
-        received.emplace_back(datagram.begin(), datagram.end());
+      for (const Frame& datagram : receiver.receive_datagrams(socket.get(), kPathCount)) {
+        received.emplace_back(datagram.data, datagram.data + datagram.size);
       }
       return received.size() >= expected.size();
     });
@@ -87,44 +87,6 @@ TEST_F(UdpBatchTest, UnreachablePeerLeavesNoErrorThatCouldFailAnotherSend) {
   append_datagrams(1, 64);
   expect_delivery();
   pollfd descriptor{sender.get_socket(Family::kIpv4)};
-  EXPECT_EQ(poll(&descriptor, 1, 0), 0);
-}
-
-TEST_F(UdpBatchTest, OversizedDatagramMakesNoEndpointUnreachable) {
-  pollfd descriptor{sender.get_socket(Family::kIpv4)};
-  enable_error_queue(descriptor.fd, Family::kIpv4);
-  const Bytes datagram(kMaxDatagramSize + 1);
-  const SocketAddress address = make_socket_address(destination);
-  sendto(descriptor.fd, datagram.data(), datagram.size(), 0, &address.generic, sizeof address);
-  ASSERT_EQ(poll(&descriptor, 1, 0), 1);
-  EXPECT_EQ(read_unreachable_endpoint(descriptor.fd), std::nullopt);
-}
-
-TEST_F(UdpBatchTest, QueuedErrorsCostOtherPeersNothing) {
-  enable_error_queue(sender.get_socket(Family::kIpv4), Family::kIpv4);
-  Endpoint closed_endpoint{destination.address};
-  open_socket(closed_endpoint);
-  for (int round = 0; round < 20; ++round) {
-    sender.append_datagram(closed_endpoint, 1).front() = 0;
-    append_datagrams(2, 64);
-  }
-  expect_delivery();
-  EXPECT_EQ(read_unreachable_endpoint(sender.get_socket(Family::kIpv4)), closed_endpoint);
-}
-
-TEST_F(UdpBatchTest, DatagramsToSendingPortDisplaceNoIcmpError) {
-  pollfd descriptor{sender.get_socket(Family::kIpv4)};
-  enable_error_queue(descriptor.fd, Family::kIpv4);
-  const Endpoint sending_endpoint{destination.address, get_port(descriptor.fd)};
-  Endpoint closed_endpoint{destination.address};
-  open_socket(closed_endpoint);
-  for (int count = 0; count < 5000; ++count)
-    sender.append_datagram(sending_endpoint, 1).front() = 0;
-  sender.append_datagram(closed_endpoint, 1).front() = 0;
-  sender.flush();
-  ASSERT_TRUE(wait_until([&] { return poll(&descriptor, 1, 0) == 1; }));
-  EXPECT_EQ(read_unreachable_endpoint(descriptor.fd), closed_endpoint);
-  EXPECT_EQ(read_unreachable_endpoint(descriptor.fd), std::nullopt);
   EXPECT_EQ(poll(&descriptor, 1, 0), 0);
 }
 

@@ -1,0 +1,83 @@
+#pragma once
+
+#include "forward/dispatcher.h"
+#include "path/reassembler.h"
+
+namespace zanmere {
+
+/// The packets of some frames, whose addresses are looked up together.
+struct ReceivedPackets {
+  struct Details {
+    /// Valid for a tagged packet only, like `sender`.
+    Stamp stamp;
+    FrameIndex frame_index = kNoFrame;
+    OwnerIndex sender = 0;
+
+    [[nodiscard]] bool is_tagged() const noexcept { return stamp.has_flag(Stamp::kMarker); }
+  };
+
+  void add_packet(ByteView packet, const Details& packet_details) {
+    bytes.push_back(packet);
+    details.push_back(packet_details);
+  }
+
+  /// They refer to mutable memory.
+  std::vector<ByteView> bytes;
+  std::vector<Details> details;
+};
+
+/// Turns received frames into packets. It verifies tagged datagrams, and passes on what they say
+/// about paths (docs/protocol.md).
+class DatagramDecoder {
+ public:
+  /// Frames whose tags are verified together. They fit the level 1 cache.
+  static constexpr std::size_t kMaxFrameCount = 16;
+
+  /// All arguments must outlive the decoder.
+  DatagramDecoder(const ForwarderConfig& config, NeighborTable& neighbors, PathMonitor& monitor,
+                  Dispatcher& dispatcher, ForwardingCounters& counters)
+      : config_(config),
+        neighbors_(neighbors),
+        monitor_(monitor),
+        dispatcher_(dispatcher),
+        counters_(counters) {}
+
+  /// Adds the packets of at most `kMaxFrameCount` frames, from `first_index` on, to `packets`. They
+  /// are valid until `Dispatcher::send_batch`.
+  void decode_frames(const BatchContext& context, const FrameBatch& batch, FrameIndex first_index,
+                     ReceivedPackets& packets);
+
+  /// Call it once per second.
+  void release_idle_resources() { reassembler_.free_if_idle(); }
+
+ private:
+  /// A frame whose header is valid, or a bare one.
+  struct Claim {
+    FrameIndex frame_index;
+    /// Null for a bare frame.
+    Neighbor* sender;
+    MacTag expected_tag;
+  };
+
+  /// Returns null if it drops the datagram. Otherwise sets `key`.
+  Neighbor* check_header(const BatchContext& context, ByteView datagram, const MacKey*& key);
+  void accept_bare_frame(const BatchContext& context, Origin origin, const Frame& frame,
+                         FrameIndex index, ReceivedPackets& packets);
+  /// Requires a verified tag. Returns why the datagram, or its remainder, is dropped.
+  [[nodiscard]] std::optional<DropReason> accept_datagram(const BatchContext& context,
+                                                          Neighbor& sender, const Frame& frame,
+                                                          FrameIndex index,
+                                                          ReceivedPackets& packets);
+  /// Returns the rest of `payload`.
+  ByteView accept_packets(const BatchContext& context, const Neighbor& sender, const Frame& payload,
+                          FrameIndex index, ReceivedPackets& packets);
+
+  const ForwarderConfig& config_;
+  NeighborTable& neighbors_;
+  PathMonitor& monitor_;
+  Dispatcher& dispatcher_;
+  ForwardingCounters& counters_;
+  Reassembler reassembler_;
+};
+
+}  // namespace zanmere

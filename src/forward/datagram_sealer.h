@@ -1,0 +1,66 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "base/error.h"
+#include "forward/key_cache.h"
+#include "path/stamp.h"
+
+namespace zanmere {
+
+/// Tags datagrams as a peer would, without retaining them. Load generators and tests use it.
+class DatagramSealer {
+ public:
+  /// `seed` must be random. `link` must have a sending seed.
+  DatagramSealer(Link link, std::uint64_t seed)
+      : link_(std::move(link)),
+        stream_id_(make_stream_id((seed >> 56) % kMaxWorkerCount, 0, seed)) {}
+
+  /// Returns the link with the keys for `now`.
+  [[nodiscard]] const Link& get_link(WallTime now) {
+    advance_link(link_, compute_first_epoch(now));
+    return link_;
+  }
+
+  /// Writes the header and the tag in front of each payload. All their packets must have `lane`.
+  void seal_datagrams(DatagramType type, std::uint8_t lane, WallTime now,
+                      std::span<const std::span<std::uint8_t>> datagrams) {
+    const MacKey* key = keys_.find_sending_key(get_link(now), now);
+    check_invariant(key != nullptr, "the link has a sending seed");
+    TagHeader header = make_tag_header(link_, type, lane, now);
+    header.stream_id = stream_id_;
+    boost::container::small_vector<MacJob, 16> jobs;
+    for (const std::span datagram : datagrams) {
+      header.sequence = next_sequence_++;
+      std::memcpy(datagram.data(), &header, sizeof header);
+      jobs.push_back(make_mac_job(*key, datagram, &datagram[offsetof(TagHeader, tag)]));
+    }
+    compute_tags({jobs.data(), jobs.size()});
+  }
+
+  [[nodiscard]] Bytes seal_payload(DatagramType type, std::uint8_t lane, WallTime now,
+                                   ByteView payload) {
+    Bytes bytes(kTagHeaderSize + payload.size());
+    std::ranges::copy(payload, bytes.begin() + kTagHeaderSize);
+    const std::span datagram(bytes);
+    seal_datagrams(type, lane, now, {&datagram, 1});
+    return bytes;
+  }
+
+  [[nodiscard]] Bytes seal_packet(std::uint8_t lane, WallTime now, ByteView packet) {
+    Bytes payload(kStampSize + packet.size());
+    const Stamp stamp =
+        Stamp::make_stamp(compute_time_slot(now), lane, stream_id_ + next_sequence_);
+    boost::endian::store_big_u64(payload.data(), stamp.bits);
+    std::ranges::copy(packet, payload.begin() + kStampSize);
+    return seal_payload(DatagramType::kData, lane, now, payload);
+  }
+
+ private:
+  Link link_;
+  KeyCache keys_;
+  std::uint64_t stream_id_;
+  std::uint32_t next_sequence_ = 0;
+};
+
+}  // namespace zanmere

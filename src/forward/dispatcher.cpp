@@ -1,0 +1,231 @@
+#include "forward/dispatcher.h"
+
+#include "net/packet_too_big.h"
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr unsigned kMaxResendCount = 3;
+/// Only a pause of this process makes a retained packet this old.
+constexpr Duration kMaxResendAge = kTimestampTolerance + 500ms;
+constexpr Duration kMaxFlightTime = 250ms;
+constexpr Duration kReleaseInterval = 1ms;
+/// Once half of the memory for waiting packets is in use, a route gets no more than this.
+constexpr std::size_t kGuaranteedWaitSize = std::size_t{4} << 20;
+constexpr Duration kMtuReportInterval = 1ms;
+constexpr int kMtuReportBurstCount = 100;
+
+StampedPacket load_stamped_packet(const PooledBytes& bytes) {
+  const ByteView packet = bytes.get_bytes().subspan(kStampSize);
+  return {packet, Stamp{boost::endian::load_big_u64(bytes.data)}, hash_flow(packet)};
+}
+
+}  // namespace
+
+// The siblings form a ring, so a packet visits each at most once.
+bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& router,
+                                  StampedPacket packet, unsigned path_offset) {
+  const std::span siblings = neighbors_.get_siblings();
+  const unsigned relay_count = packet.stamp.get_relay_count();
+  if (!context.table.is_border() || router.is_untested() ||
+      relay_count >= std::min<std::size_t>(siblings.size(), Stamp::kMaxRelayCount)) {
+    return false;
+  }
+  packet.stamp.set_relay_count(relay_count + 1);
+  const std::size_t first_index = neighbors_.count_preceding_siblings();
+  for (std::size_t offset = 0; offset < siblings.size(); ++offset) {
+    const Neighbor& sibling = *siblings[(first_index + offset) % siblings.size()];
+    if (sibling.route->routers.empty()) continue;
+    monitor_.check_route(context, *sibling.route);
+    if (sibling.is_untested()) return false;
+    if (sibling.get_health() == Health::kReady)
+      return try_send_packet(context, sibling, packet, path_offset);
+  }
+  return false;
+}
+
+// A border that can send but not receive still gets, and acknowledges, the packets that were in
+// flight.
+bool Dispatcher::try_send_unacknowledged_copy(const BatchContext& context, Route& route,
+                                              StampedPacket packet) {
+  const Neighbor& router = *route.routers[route.selector.select_router(packet.flow_hash)];
+  const bool has_just_failed = router.worker_count > 0 && router.failure_time &&
+                               context.now.boot < *router.failure_time + kMaxFlightTime;
+  if (!context.table.is_border() || !has_just_failed || packet.stamp.get_resend_count() > 0 ||
+      !route.budget.take_resend()) {
+    return false;
+  }
+  counters_.resent_count.add(1);
+  packet.stamp.set_resend_count(Stamp::kRedundantCopy);
+  packet.frame_index = kNoFrame;
+  encoder_.add_packet(context, *router.channels[packet.stamp.get_lane() % router.worker_count], 0,
+                      packet);
+  return true;
+}
+
+void Dispatcher::hold_packet(const BatchContext& context, Route& route, StampedPacket packet) {
+  if (try_send_unacknowledged_copy(context, route, packet))
+    packet.stamp.bits |= Stamp::kResent | Stamp::kDiverted;
+  BlockPool& pool = neighbors_.wait_pool;
+  const bool has_room = route.wait_queue.get_size() < kGuaranteedWaitSize || !pool.is_half_full();
+  const PooledBytes copy = has_room ? copy_stamped_packet(packet, pool) : PooledBytes();
+  if (copy.data == nullptr) return drop_packet(context, DropReason::kPeerUnreachable, packet);
+  if (!std::exchange(route.is_waiting, true)) {
+    neighbors_.waiting_routes.push_back(&route);
+    neighbors_.next_channel_deadline = std::min(neighbors_.next_channel_deadline, context.now.boot);
+  }
+  counters_.held_count.add(1);
+  route.wait_queue.add_packet(copy, context.now.boot);
+}
+
+BootTime Dispatcher::poll_packets(const BatchContext& context) {
+  for (const LostPackets& lost : neighbors_.lost_packets) {
+    if (lost.packets.data == nullptr)
+      counters_.count_drops(DropReason::kUnacknowledged, lost.packet_count);
+    visit_stamped_packets(lost.packets.get_bytes(), [&](Stamp stamp, ByteView packet) {
+      if (stamp.get_resend_count() == Stamp::kRedundantCopy) return;
+      resend_packet(context, lost, {packet, stamp, hash_flow(packet)});
+    });
+    temporaries_.emplace_back(lost.pool, lost.packets);
+  }
+  neighbors_.lost_packets.clear();
+
+  BootTime deadline = BootTime::max();
+  // A released packet can make another route wait.
+  std::vector<Route*>& routes = neighbors_.waiting_routes;
+  for (std::size_t index = 0; index < routes.size(); ++index) {
+    deadline = std::min(deadline, release_waiting_packets(context, *routes[index]));
+  }
+  for (Route* route : routes) route->is_waiting = !route->wait_queue.is_empty();
+  std::erase_if(routes, [](const Route* route) { return !route->is_waiting; });
+  return deadline;
+}
+
+void Dispatcher::resend_packet(const BatchContext& context, const LostPackets& lost,
+                               StampedPacket packet) {
+  Route* route =
+      reclassify_packet(context, lost.neighbor != nullptr ? lost.neighbor->route : nullptr, packet);
+  if (route == nullptr) return;
+  const unsigned resend_count = packet.stamp.get_resend_count() + 1;
+  if (resend_count > kMaxResendCount || context.now.boot > lost.send_time + kMaxResendAge ||
+      !route->budget.take_resend()) {
+    return drop_packet(context, DropReason::kUnacknowledged, packet);
+  }
+  monitor_.check_route(context, *route);
+  const std::size_t previous_index =
+      std::ranges::find(route->routers, lost.neighbor) - route->routers.begin();
+  // A copy for another router of a member must pass all of them, which fails if one is down.
+  const bool keeps_router = route->is_member && previous_index < route->routers.size() &&
+                            lost.neighbor->find_usable_channel(packet.stamp.get_lane()) != nullptr;
+  const Neighbor& router =
+      keeps_router
+          ? *lost.neighbor
+          : *route->routers[route->selector.select_other_router(packet.flow_hash, previous_index)];
+  // A relay that was lost does not count.
+  if (context.table.is_border() && lost.neighbor != nullptr && lost.neighbor->route->is_sibling) {
+    packet.stamp.set_relay_count(packet.stamp.get_relay_count() - 1);
+  }
+  packet.stamp.bits |= keeps_router ? Stamp::kResent : Stamp::kResent | Stamp::kDiverted;
+  packet.stamp.set_resend_count(resend_count);
+  counters_.resent_count.add(1);
+  if (!try_send_packet(context, router, packet, resend_count))
+    return hold_packet(context, *route, packet);
+
+  // Repeated loss means that the own link is lossy, and further round trips would take too long.
+  packet.stamp.set_resend_count(Stamp::kRedundantCopy);
+  for (unsigned index = 1; index < 1U << (resend_count - 1) && route->budget.take_resend();
+       ++index) {
+    counters_.resent_count.add(try_send_packet(context, router, packet, resend_count + index));
+  }
+}
+
+BootTime Dispatcher::release_waiting_packets(const BatchContext& context, Route& route) {
+  const BootTime now = context.now.boot;
+  WaitQueue& queue = route.wait_queue;
+  while (const auto bytes = queue.find_packet(now - WaitQueue::kMaxWaitTime)) {
+    drop_packet(context, DropReason::kPeerUnreachable, load_stamped_packet(*bytes));
+    neighbors_.wait_pool.release_bytes(*bytes);
+    queue.remove_packet();
+  }
+  if (queue.is_empty()) return BootTime::max();
+
+  const BootTime release_time = queue.advance_release_time(now);
+  while (const auto bytes = queue.find_packet(release_time)) {
+    const StampedPacket packet = load_stamped_packet(*bytes);
+    Route* current_route = reclassify_packet(context, &route, packet);
+    if (current_route == &route) {
+      if (!try_send_packet(context, route, packet)) {
+        queue.reset_release_time();
+        return route.next_check_time;
+      }
+    } else if (current_route != nullptr) {
+      dispatch_packet(context, *current_route, packet);
+    }
+    temporaries_.emplace_back(&neighbors_.wait_pool, *bytes);
+    queue.remove_packet();
+  }
+  return queue.is_empty() ? BootTime::max() : now + kReleaseInterval;
+}
+
+Route* Dispatcher::reclassify_packet(const BatchContext& context, Route* previous,
+                                     const StampedPacket& packet) {
+  const bool is_border = context.table.is_border();
+  const bool is_for_own_member = !is_border && previous != nullptr && previous->is_sibling;
+  const PacketLabels labels = context.table.get_addresses().find_labels(packet.bytes);
+  const Verdict verdict =
+      is_border || is_for_own_member
+          ? context.rules.classify_tagged_packet(kOwnParticipant, packet.bytes, labels)
+          : context.rules.classify_inside_packet(packet.bytes, labels);
+  const std::optional<DropReason> tag_drop_reason = context.header_checker.get_tag_drop_reason();
+  if (tag_drop_reason || verdict.action == Action::kDrop) {
+    drop_packet(context, tag_drop_reason.value_or(verdict.drop_reason), packet);
+    return nullptr;
+  }
+  if (is_for_own_member && verdict.action == Action::kDeliver) return previous;
+  if (verdict.action == Action::kTag) {
+    if (Route& route = neighbors_.get_route(verdict.next_owner); !route.routers.empty())
+      return &route;
+  }
+  drop_packet(context, DropReason::kNoRoute, packet);
+  return nullptr;
+}
+
+void Dispatcher::report_mtu(const BatchContext& context, Channel& channel,
+                            const StampedPacket& packet) {
+  const std::size_t size = measure_packet_too_big(packet.bytes);
+  const BootTime refill_time = std::max(report_refill_time_, context.now.boot) + kMtuReportInterval;
+  if (!packet.stamp.has_flag(Stamp::kReportsMtu) || size == 0 ||
+      refill_time > context.now.boot + kMtuReportBurstCount * kMtuReportInterval ||
+      channel.neighbor.route->is_sibling) {
+    return;
+  }
+  const std::span message = allocate_temporary(size);
+  if (message.empty()) return;
+  report_refill_time_ = refill_time;
+  const std::size_t mtu =
+      channel.outgoing.get_mtu_search().get_upper_bound() - kTagHeaderSize - kStampSize;
+  write_packet_too_big(packet.bytes, mtu, message);
+  mtu_reports_.emplace_back(message);
+}
+
+std::span<std::uint8_t> Dispatcher::allocate_temporary(std::size_t size) {
+  const PooledBytes bytes = neighbors_.retention_pool.allocate_bytes(size);
+  temporaries_.emplace_back(&neighbors_.retention_pool, bytes);
+  return bytes.get_bytes();
+}
+
+void Dispatcher::send_batch(const BatchContext& context) {
+  encoder_.send_batch(context);
+  for (const auto& [pool, bytes] : temporaries_) pool->release_bytes(bytes);
+  temporaries_.clear();
+}
+
+void Dispatcher::drop_packet(const BatchContext& context, DropReason reason,
+                             const StampedPacket& packet) {
+  counters_.record_drop(reason, /*is_from_inside=*/!context.table.is_border(), context.now,
+                        packet.bytes);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,247 @@
+#include "forward/path_monitor.h"
+
+#include <boost/container/small_vector.hpp>
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// While a route has traffic, its failed and avoided paths are tested at this interval.
+constexpr Duration kTestInterval = 100ms;
+constexpr Duration kDistantTestInterval = 1s;
+constexpr Duration kMaxIdleTestInterval = 8s;
+/// A shorter silence, such as a stall, does not show in readiness and status.
+constexpr Duration kUnreachableTime = 500ms;
+/// A worker that runs this late was stalled, perhaps with its whole host. It first waits as long
+/// again for acknowledgements.
+constexpr Duration kStallDuration = 25ms;
+
+template <typename Value>
+void store_if_changed(std::atomic<Value>& variable, Value value) {
+  if (variable.load(std::memory_order_relaxed) != value) variable = value;
+}
+
+}  // namespace
+
+void PathMonitor::announce_readiness(BootTime now) {
+  for (const Neighbor* neighbor : neighbors_.get_neighbors()) {
+    for (const auto& channel : neighbor->channels) {
+      if (channel) set_acknowledgement_deadline(*channel, now);
+    }
+  }
+}
+
+void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& neighbor,
+                                         WallTime timestamp,
+                                         const StreamAcknowledgement& acknowledgement) {
+  const Instant now = context.now;
+  const AcknowledgementHeader& header = acknowledgement.header;
+  const Health previous_health = neighbor.get_health();
+  // After the peer's worker count has changed, another of its workers answers for the channel.
+  std::optional<OutgoingStream::Progress> progress;
+  for (const auto& channel : neighbor.channels) {
+    if (!channel) continue;
+    OutgoingStream& stream = channel->outgoing;
+    progress = stream.apply_acknowledgement(acknowledgement, now.boot, neighbors_.retention_pool);
+    if (!progress) continue;
+    // The channel's deadline has changed, and the MTU search may continue.
+    neighbors_.activate_channel(*channel, now.boot);
+    break;
+  }
+  if (!progress) return;
+  counters_.forwarded_count.add(progress->packet_count);
+  neighbor.route->budget.remove_unacknowledged_packets(progress->packet_count);
+  neighbor.quality.record_deliveries(progress->datagram_count, now.boot);
+  neighbor.is_ready = header.is_ready != 0;
+  if (progress->is_current) {
+    // The pending packets were divided by the previous count.
+    if (header.worker_count != neighbor.worker_count) encoder_.send_batch(context);
+    neighbors_.set_worker_count(neighbor, header.worker_count);
+    const WallTime echo{Duration(header.echo_ns)};
+    if (echo <= now.wall && echo >= now.wall - 2 * kTimestampTolerance) {
+      neighbor.quality.record_round_trip(now.wall - echo, now.boot);
+    }
+    neighbor.failure_time.reset();
+    get_poll_group(neighbor).is_silent = false;
+  }
+  const Health health = neighbor.get_health();
+  if (health != previous_health) neighbor.route->next_check_time = {};
+  if (health == Health::kDown) return;
+  PeerState& state = *neighbor.peer->state;
+  store_if_changed(state.reachability,
+                   neighbor.is_ready ? Reachability::kReady : Reachability::kUnready);
+  state.clock_offset.store(timestamp - now.wall, std::memory_order_relaxed);
+  state.round_trip.store(neighbor.quality.get_round_trip().value_or(0s), std::memory_order_relaxed);
+}
+
+void PathMonitor::update_route(const BatchContext& context, Route& route) {
+  const BootTime now = context.now.boot;
+  route.next_check_time = now + kTestInterval;
+  boost::container::small_vector<NextHopSelector::Candidate, kMaxRoutersPerParticipant> candidates;
+  for (const Neighbor* router : route.routers) {
+    candidates.push_back({router->peer->rendezvous_key, router->get_health(), &router->quality});
+  }
+  route.selector.update_candidates({candidates.data(), candidates.size()}, now);
+
+  // The cause may affect all routers, and finding that out one by one would take a timeout each.
+  const bool tests_all = std::exchange(route.has_new_failure, false);
+  for (std::size_t index = 0; index < route.routers.size(); ++index) {
+    Neighbor& router = *route.routers[index];
+    const Duration idle_time = now - router.last_test_time;
+    const Health health = candidates[index].health;
+    const bool is_compared = route.routers.size() > 1;
+    if (idle_time < kTestInterval && !tests_all) continue;
+    if (tests_all || health == Health::kDown ||
+        (is_compared && (health == Health::kUnready || !router.quality.is_distance_known())) ||
+        (route.selector.is_distant(index) && idle_time >= kDistantTestInterval)) {
+      test_neighbor(context, router);
+    }
+    for (const auto& channel : std::span(router.channels).first(router.worker_count)) {
+      const PathMask failed_paths = ~channel->outgoing.get_usable_paths(router.get_path_count());
+      if (!channel->outgoing.is_down()) test_paths(context, *channel, failed_paths);
+    }
+  }
+}
+
+void PathMonitor::test_neighbor(const BatchContext& context, Neighbor& neighbor) {
+  if (!neighbor.peer->link.sending_seed_index) return;
+  neighbor.last_test_time = context.now.boot;
+  const bool is_any_down = neighbor.worker_count > 0 && neighbor.get_health() == Health::kDown;
+  for (std::size_t index = 0; index < (is_any_down ? neighbor.worker_count : 1); ++index) {
+    Channel& channel = neighbors_.get_channel(neighbor, index);
+    if (is_any_down && !channel.outgoing.is_down()) continue;
+    // An idle router keeps to one source port for as long as that works.
+    channel.test_count += channel.outgoing.is_down();
+    const unsigned path_count = neighbor.get_path_count();
+    encoder_.add_test(context, channel,
+                      channel.outgoing.is_down() ? channel.test_count % path_count
+                                                 : channel.outgoing.select_path(0, path_count));
+  }
+}
+
+void PathMonitor::test_paths(const BatchContext& context, Channel& channel, PathMask paths,
+                             std::optional<std::uint16_t> size) {
+  for (unsigned index = 0; index < channel.neighbor.get_path_count(); ++index) {
+    if ((paths >> index & 1) != 0) encoder_.add_test(context, channel, index, size);
+  }
+}
+
+void PathMonitor::poll_channels(const BatchContext& context) {
+  BootTime next_deadline = BootTime::max();
+  neighbors_.next_channel_deadline = next_deadline;
+  // The encoder can append to the list meanwhile.
+  std::vector<Channel*>& channels = neighbors_.get_active_channels();
+  for (std::size_t index = 0; index < channels.size();) {
+    const BootTime deadline = poll_channel(context, *channels[index]);
+    next_deadline = std::min(next_deadline, deadline);
+    if (deadline != BootTime::max()) {
+      ++index;
+      continue;
+    }
+    std::exchange(channels[index], channels.back())->is_active = false;
+    channels.pop_back();
+  }
+  neighbors_.next_channel_deadline = std::min(neighbors_.next_channel_deadline, next_deadline);
+}
+
+BootTime PathMonitor::poll_channel(const BatchContext& context, Channel& channel) {
+  const BootTime now = context.now.boot;
+  if (now >= channel.acknowledgement_deadline) {
+    // Without new datagrams, an acknowledgement only announces the readiness.
+    const bool is_announcement = std::exchange(channel.unacknowledged_count, 0) == 0;
+    channel.acknowledgement_deadline = BootTime::max();
+    for (IncomingStream& stream : channel.incoming.get_streams()) {
+      const bool is_due = is_announcement ? stream.get_arrival_time() != BootTime::min()
+                                          : stream.get_unacknowledged_count() > 0;
+      if (is_due && channel.neighbor.peer->link.sending_seed_index) {
+        encoder_.add_acknowledgement(context, channel, stream);
+      }
+    }
+  }
+  OutgoingStream& stream = channel.outgoing;
+  if (MtuSearch& search = stream.get_mtu_search(); search.is_round_due() && !stream.is_down()) {
+    // The empty test tells a narrow path from a silent peer.
+    const unsigned path_count = channel.neighbor.get_path_count();
+    encoder_.add_test(context, channel, stream.select_path(0, path_count));
+    const MtuSearch::Round round = search.start_round(stream.get_usable_paths(path_count));
+    test_paths(context, channel, round.paths, round.size);
+  }
+  return std::min(expire_datagrams(channel, now), channel.acknowledgement_deadline);
+}
+
+BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
+  Neighbor& neighbor = channel.neighbor;
+  OutgoingStream& stream = channel.outgoing;
+  while (const std::optional<BootTime> send_time = stream.get_oldest_send_time()) {
+    const BootTime deadline = *send_time + neighbor.quality.get_timeout();
+    if (now > deadline + kStallDuration && deadline > grace_end_time_)
+      grace_end_time_ = now + kStallDuration;
+    if (now < std::max(deadline, grace_end_time_)) return std::max(deadline, grace_end_time_);
+
+    const bool was_usable = neighbor.get_health() != Health::kDown;
+    if (neighbors_.expire_datagram(channel, now)) {
+      neighbor.quality.record_loss(now);
+      if (stream.is_down()) {
+        counters_.failover_count.add(was_usable && neighbor.route->routers.size() > 1);
+        neighbor.route->next_check_time = neighbor.last_test_time = {};
+        neighbor.route->has_new_failure = true;
+      }
+    }
+    if (!stream.is_down()) {
+      if (stream.get_mtu_search().is_round_due()) return now;
+    } else if (!neighbor.failure_time) {
+      neighbor.failure_time = now;
+    } else if (now >= *neighbor.failure_time + kUnreachableTime) {
+      store_if_changed(neighbor.peer->state->reachability, Reachability::kUnreachable);
+    }
+  }
+  return BootTime::max();
+}
+
+void PathMonitor::poll_peers(const BatchContext& context) {
+  const BootTime now = context.now.boot;
+  for (Neighbor* neighbor : neighbors_.get_neighbors()) {
+    const bool is_unready = neighbor->worker_count > 0 &&
+                            (!neighbor->is_ready || neighbor->get_health() == Health::kDown);
+    if (!neighbor->failure_time && !is_unready) continue;
+    const Duration outage = now - neighbor->failure_time.value_or(now);
+    if (now >=
+        neighbor->last_test_time + std::clamp(outage / 4, kTestInterval, kMaxIdleTestInterval)) {
+      test_neighbor(context, *neighbor);
+    }
+  }
+  if (config_.worker_index != 0) return;
+  for (PollGroup& group : poll_groups_) poll_group(context, group);
+}
+
+// One peer in turn is enough while peers answer. Otherwise all are asked.
+void PathMonitor::poll_group(const BatchContext& context, PollGroup& group) {
+  const std::span neighbors = neighbors_.get_neighbors();
+  const bool was_silent = std::exchange(group.is_silent, false);
+  // A member keeps no state for idle members, unless it has no borders to ask.
+  const bool skips_members = !was_silent && !context.table.is_border() &&
+                             std::ranges::any_of(neighbors, [&](const Neighbor* neighbor) {
+                               return &get_poll_group(*neighbor) == &group &&
+                                      !neighbor->route->is_member && !neighbor->failure_time;
+                             });
+  bool has_peers = false;
+  for (std::size_t count = 0; count < neighbors.size(); ++count) {
+    Neighbor& neighbor = *neighbors[group.next_peer_index++ % neighbors.size()];
+    if (&get_poll_group(neighbor) != &group) continue;
+    has_peers = true;
+    if (!was_silent && (neighbor.failure_time || (skips_members && neighbor.route->is_member)))
+      continue;
+    if (neighbor.last_test_time != context.now.boot) test_neighbor(context, neighbor);
+    if (!was_silent) break;
+  }
+  group.is_silent = has_peers;
+}
+
+PathMonitor::PollGroup& PathMonitor::get_poll_group(const Neighbor& neighbor) noexcept {
+  const Peer& peer = *neighbor.peer;
+  return peer.is_sibling() ? poll_groups_.back()
+                           : poll_groups_[static_cast<std::size_t>(peer.side)];
+}
+
+}  // namespace zanmere

@@ -1,0 +1,261 @@
+#include "packet_io/socket_ports.h"
+
+#include <poll.h>
+
+#include <atomic>
+#include <bitset>
+
+#include "packet_io/handoff_queues.h"
+#include "packet_io/udp/backlog_pacer.h"
+#include "packet_io/udp/bare_queue.h"
+#include "packet_io/udp/steering.h"
+#include "packet_io/udp/tunnel_sender.h"
+#include "packet_io/udp/udp_receiver.h"
+#include "packet_io/udp/udp_sender.h"
+#include "platform/clock.h"
+#include "platform/notifier.h"
+#include "tag/constants.h"
+#include "tag/header.h"
+
+namespace zanmere {
+namespace {
+
+/// What the ports of one router share.
+struct SharedSockets {
+  explicit SharedSockets(const SocketPortConfig& port_config)
+      : config(port_config),
+        outside(
+            open_receiving_sockets(config.outside, 2 * config.worker_count, config.use_offload)),
+        handoff_queues(config.worker_count),
+        notifiers(config.worker_count) {
+    const Family family = config.outside.address.family;
+    steer_outside_datagrams(outside[0].get(), family, config.worker_count);
+    for (const FileDescriptor& socket : outside) enable_traffic_classes(socket.get(), family);
+    if (!config.member || !config.member->inside) return;
+    inside =
+        open_receiving_sockets(*config.member->inside, config.worker_count, config.use_offload);
+    for (const FileDescriptor& socket : inside) enable_arrival_times(socket.get());
+  }
+
+  SocketPortConfig config;
+  /// See `steer_outside_datagrams`.
+  std::vector<FileDescriptor> outside;
+  /// One per worker, or none.
+  std::vector<FileDescriptor> inside;
+  HandoffQueues handoff_queues;
+  std::vector<Notifier> notifiers;
+  std::atomic<std::uint64_t> handoff_drop_count = 0;
+  std::atomic<std::uint64_t> timeout_count = 0;
+};
+
+class SocketPort final : public PacketPort {
+ public:
+  SocketPort(SharedSockets& shared, std::size_t worker_index)
+      : shared_(shared),
+        config_(shared.config),
+        worker_index_(worker_index),
+        tunnel_sender_(config_.outside.address, config_.use_offload) {
+    descriptors_.fill({-1, POLLIN});
+    descriptors_[kAcknowledgements].fd = shared.outside[config_.worker_count + worker_index].get();
+    descriptors_[kNotifier].fd = shared.notifiers[worker_index].get_descriptor();
+    descriptors_[kOutsideSocket].fd = shared.outside[worker_index].get();
+    if (!config_.member) return;
+    if (!shared.inside.empty()) descriptors_[kInsideSocket].fd = shared.inside[worker_index].get();
+    open_exit(Exit::kInside, config_.member->deliver, kInsideDevice);
+    open_exit(Exit::kUpstream, config_.member->upstream, kUpstreamDevice);
+  }
+
+  FrameBatch receive_batch() override {
+    while (next_source_ < kSourceCount) {
+      const auto source = static_cast<Source>(next_source_++);
+      if (descriptors_[source].revents == 0 && !has_buffered_input_[source]) continue;
+      if (const FrameBatch batch = read_source(source); !batch.frames.empty()) return batch;
+    }
+    return {};
+  }
+
+  void wait(BootTime now, BootTime deadline) override {
+    const bool is_paced = now < inside_pacer_.get_next_read_time();
+    descriptors_[kInsideSocket].events = is_paced ? 0 : POLLIN;
+    if (is_paced) deadline = std::min(deadline, inside_pacer_.get_next_read_time());
+    if (std::ranges::count(has_buffered_input_, true) > 0) deadline = now;
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
+        std::clamp<Duration>(deadline - now, {}, std::chrono::hours(1)));
+    poll(descriptors_.data(), descriptors_.size(), timeout.count());
+    next_source_ = 0;
+  }
+
+  void wake() override { shared_.notifiers[worker_index_].notify(); }
+
+  void allocate_datagrams(std::span<OutgoingDatagram> datagrams) override {
+    tunnel_sender_.allocate_datagrams(datagrams);
+  }
+  void send_datagrams(std::span<const OutgoingDatagram> datagrams) override {
+    tunnel_sender_.send_datagrams(datagrams);
+  }
+
+  std::size_t send_packets(Exit exit, std::span<const BarePacket> packets) override {
+    auto& target = exits_[static_cast<std::size_t>(exit)];
+    if (auto* device = std::get_if<TunQueue>(&target)) {
+      device_packets_.clear();
+      for (const BarePacket& packet : packets)
+        device_packets_.emplace_back(packet.data, packet.size);
+      return device->send_packets(device_packets_);
+    }
+    const std::uint64_t failure_count = bare_sender_->get_failure_count();
+    for (const BarePacket& packet : packets)
+      bare_queue_->add_packet({packet.data, packet.size}, packet.flow_hash);
+    bare_queue_->write_packets(std::get<Endpoint>(target), *bare_sender_);
+    bare_sender_->flush();
+    return packets.size() - (bare_sender_->get_failure_count() - failure_count);
+  }
+
+ private:
+  /// In the order in which they are read.
+  enum Source : std::uint8_t {
+    kAcknowledgements,
+    kNotifier,
+    kOutsideSocket,
+    kInsideSocket,
+    kInsideDevice,
+    kUpstreamDevice,
+    kSourceCount,
+  };
+
+  void open_exit(Exit exit, const BareTarget& target, Source source) {
+    auto& output = exits_[static_cast<std::size_t>(exit)];
+    if (const auto* device = std::get_if<TunDevice>(&target)) {
+      descriptors_[source].fd =
+          output.emplace<TunQueue>(*device, config_.use_offload).get_descriptor();
+      return;
+    }
+    output = std::get<Endpoint>(target);
+    if (bare_sender_) return;
+    bare_sender_.emplace(config_.outside.address, config_.use_offload);
+    bare_queue_ = std::make_unique<BareQueue>();
+  }
+
+  FrameBatch read_source(Source source) {
+    if (source == kInsideSocket) return {Origin::kInside, read_inside_socket()};
+    if (source == kInsideDevice) return {Origin::kInside, read_device(Exit::kInside, source)};
+    if (source == kUpstreamDevice) return {Origin::kUpstream, read_device(Exit::kUpstream, source)};
+    if (source != kNotifier) return {Origin::kOutside, hand_off_frames(read_socket(source))};
+    shared_.notifiers[worker_index_].reset();
+    const std::span frames = shared_.handoff_queues.pop_frames(worker_index_);
+    has_buffered_input_[source] = !frames.empty();
+    return {Origin::kOutside, frames};
+  }
+
+  std::span<Frame> read_socket(Source source) {
+    const std::uint64_t path_count = tunnel_sender_.get_path_count();
+    if (config_.use_offload) {
+      path_counts_[std::exchange(previous_socket_, source)] =
+          path_count - std::exchange(counted_path_count_, path_count);
+    }
+    return receiver_.receive_datagrams(descriptors_[source].fd, path_counts_[source]);
+  }
+
+  // Tagged datagrams need neither limit: they expire, and senders avoid a stalled border.
+  std::span<Frame> read_inside_socket() {
+    const std::span frames = read_socket(kInsideSocket);
+    if (!receiver_.is_batch_full()) return frames;
+    const Duration delay = read_queue_delay(descriptors_[kInsideSocket].fd);
+    if (delay > kTimestampTolerance) {
+      shared_.timeout_count += frames.size();
+      return {};
+    }
+    inside_pacer_.record_batch(delay, read_clocks().boot);
+    return frames;
+  }
+
+  std::span<Frame> read_device(Exit exit, Source source) {
+    device_frames_.clear();
+    for (const ByteView packet :
+         std::get<TunQueue>(exits_[static_cast<std::size_t>(exit)]).receive_packets()) {
+      device_frames_.push_back(
+          {const_cast<std::uint8_t*>(packet.data()), static_cast<std::uint32_t>(packet.size())});
+    }
+    // The queue can hold the remaining segments of a large packet.
+    has_buffered_input_[source] = device_frames_.size() > 1;
+    return device_frames_;
+  }
+
+  /// The kernel steers a whole GRO batch by its first datagram. Returns this worker's frames.
+  std::span<Frame> hand_off_frames(std::span<Frame> frames) {
+    if (config_.worker_count == 1) return frames;
+    std::size_t own_count = 0;
+    std::bitset<kMaxWorkerCount> targets;
+    for (const Frame& frame : frames) {
+      const ByteView bytes = frame.get_bytes();
+      const std::size_t target =
+          is_tagged_datagram(bytes) ? select_worker(bytes, config_.worker_count) : worker_index_;
+      if (target == worker_index_) {
+        frames[own_count++] = frame;
+      } else if (shared_.handoff_queues.push_frame(worker_index_, target, frame)) {
+        targets.set(target);
+      } else {
+        ++shared_.handoff_drop_count;
+      }
+    }
+    for (std::size_t target = 0; targets.any() && target < config_.worker_count; ++target) {
+      if (targets[target]) shared_.notifiers[target].notify();
+    }
+    return frames.first(own_count);
+  }
+
+  SharedSockets& shared_;
+  const SocketPortConfig& config_;
+  std::size_t worker_index_;
+
+  /// By `Source`, like the next arrays. `poll` ignores a negative descriptor.
+  std::array<pollfd, kSourceCount> descriptors_{};
+  /// The source may have input that `poll` does not report.
+  std::array<bool, kSourceCount> has_buffered_input_{};
+  /// The paths that each socket's previous batch was sent on.
+  std::array<std::size_t, kSourceCount> path_counts_{};
+  std::size_t next_source_ = kSourceCount;
+  Source previous_socket_ = kOutsideSocket;
+  std::uint64_t counted_path_count_ = 0;
+  UdpReceiver receiver_;
+  BacklogPacer inside_pacer_;
+  std::vector<Frame> device_frames_;
+
+  TunnelSender tunnel_sender_;
+  /// By `Exit`.
+  std::array<std::variant<Endpoint, TunQueue>, 2> exits_;
+  std::vector<ByteView> device_packets_;
+  /// Present if an exit is an endpoint.
+  std::optional<UdpSender> bare_sender_;
+  std::unique_ptr<BareQueue> bare_queue_;
+};
+
+class SocketPortGroup final : public PortGroup {
+ public:
+  explicit SocketPortGroup(const SocketPortConfig& config) : shared_(config) {
+    while (ports_.size() < config.worker_count) ports_.emplace_back(shared_, ports_.size());
+  }
+
+  PacketPort& attach_worker(std::size_t worker_index) override { return ports_[worker_index]; }
+
+  [[nodiscard]] PortStatistics read_statistics() const override {
+    PortStatistics statistics{.overflow_count = shared_.handoff_drop_count,
+                              .timeout_count = shared_.timeout_count};
+    for (const auto* group : {&shared_.outside, &shared_.inside}) {
+      for (const FileDescriptor& socket : *group)
+        statistics.overflow_count += read_drop_count(socket.get());
+    }
+    return statistics;
+  }
+
+ private:
+  SharedSockets shared_;
+  std::deque<SocketPort> ports_;
+};
+
+}  // namespace
+
+std::unique_ptr<PortGroup> open_socket_ports(const SocketPortConfig& config) {
+  return std::make_unique<SocketPortGroup>(config);
+}
+
+}  // namespace zanmere

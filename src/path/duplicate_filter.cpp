@@ -1,0 +1,79 @@
+#include "path/duplicate_filter.h"
+
+#include <algorithm>
+
+#include "net/ip_packet.h"
+
+namespace zanmere {
+
+StampStatus DuplicateFilter::record_packet(Stamp stamp, ByteView packet, WallTime now) {
+  while (entry_count_ >= max_entry_count_) [[unlikely]] expire_slots(oldest_slot_ + 1);
+  const TimeSlot number = stamp.get_slot(compute_time_slot(now));
+  if (number > compute_time_slot(now + kTimestampTolerance)) return StampStatus::kFuture;
+  if (number < compute_time_slot(now - kMaxAge) || number <= newest_expired_slot_) {
+    return StampStatus::kExpired;
+  }
+  const std::unique_ptr<Slot>& slot = slots_[number % kSlotCount];
+  if (!slot || slot->number != number) [[unlikely]]
+    open_slot(number, now);
+
+  const std::uint64_t entry = make_entry(stamp, packet);
+  if (!stamp.has_flag(Stamp::kResent) && slot->index.empty()) [[likely]] {
+    slot->entries.push_back(entry);
+  } else {
+    if (slot->index.empty()) {
+      slot->index.reserve(slot->entries.size());
+      slot->index.insert(slot->entries.begin(), slot->entries.end());
+      entry_count_ -= slot->entries.size() - slot->index.size();
+      slot->entries.clear();
+    }
+    if (!slot->index.insert(entry).second) return StampStatus::kDuplicate;
+  }
+  ++entry_count_;
+  return StampStatus::kNew;
+}
+
+void DuplicateFilter::free_idle_slots(WallTime now) {
+  expire_slots(compute_time_slot(now - kMaxAge));
+  // Steady traffic reuses a slot as soon as it expires.
+  spare_slots_.resize(entry_count_ == 0 ? 0 : (spare_slots_.size() + 1) / 2);
+}
+
+// The entries of one source address differ whenever their stamps do.
+std::uint64_t DuplicateFilter::make_entry(Stamp stamp, ByteView packet) const noexcept {
+  using boost::endian::load_little_u32, boost::endian::load_little_u64;
+  const std::uint64_t source =
+      packet[0] >> 4 == 4
+          ? load_little_u32(&packet[12])
+          : mix_bits(load_little_u64(&packet[8]) ^ secret_) + load_little_u64(&packet[16]);
+  return mix_bits(source ^ secret_) + stamp.get_identity();
+}
+
+void DuplicateFilter::open_slot(TimeSlot number, WallTime now) {
+  expire_slots(compute_time_slot(now - kMaxAge));
+  std::unique_ptr<Slot>& slot = slots_[number % kSlotCount];
+  if (slot) expire_slot(slot);
+  if (spare_slots_.empty()) spare_slots_.push_back(std::make_unique<Slot>());
+  slot = std::move(spare_slots_.back());
+  spare_slots_.pop_back();
+  slot->number = number;
+  oldest_slot_ = std::min(oldest_slot_, number);
+}
+
+void DuplicateFilter::expire_slots(TimeSlot end) {
+  oldest_slot_ = std::max<TimeSlot>(oldest_slot_, end - kSlotCount);
+  for (; oldest_slot_ < end; ++oldest_slot_) {
+    std::unique_ptr<Slot>& slot = slots_[oldest_slot_ % kSlotCount];
+    if (slot && slot->number < end) expire_slot(slot);
+  }
+}
+
+void DuplicateFilter::expire_slot(std::unique_ptr<Slot>& slot) {
+  newest_expired_slot_ = std::max(newest_expired_slot_, slot->number);
+  entry_count_ -= slot->entries.size() + slot->index.size();
+  slot->entries.clear();
+  if (!slot->index.empty()) slot->index.clear();
+  spare_slots_.push_back(std::move(slot));
+}
+
+}  // namespace zanmere

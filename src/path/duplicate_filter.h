@@ -1,0 +1,66 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <memory>
+#include <vector>
+
+#include "base/bytes.h"
+#include "path/stamp.h"
+#include "tag/constants.h"
+
+namespace zanmere {
+
+enum class StampStatus : std::uint8_t { kNew, kDuplicate, kExpired, kFuture };
+
+/// The stamps of the packets that one worker has delivered. Recording one is an append. A slot is
+/// indexed only once it gets a resent packet, and from then on originals are checked too.
+class DuplicateFilter {
+ public:
+  /// Covers the clock difference between the first and the last router, and the time of recovery.
+  static constexpr Duration kMaxAge = 2 * kTimestampTolerance;
+  /// At 11 million packets per second the oldest slots start to expire early.
+  static constexpr std::size_t kMaxEntryCount = std::size_t{1} << 25;
+
+  /// `secret` must be random, so that no sender can make its entries collide with another's.
+  explicit DuplicateFilter(std::uint64_t secret, std::size_t max_entry_count = kMaxEntryCount)
+      : secret_(secret), max_entry_count_(max_entry_count) {}
+
+  /// Returns `kNew` at most once for each stamp and source address, if all copies of `packet` but
+  /// one have the flag `Stamp::kResent`.
+  [[nodiscard]] StampStatus record_packet(Stamp stamp, ByteView packet, WallTime now);
+
+  /// Frees the memory of expired slots.
+  void free_idle_slots(WallTime now);
+  [[nodiscard]] std::size_t get_memory_size() const noexcept {
+    return entry_count_ * sizeof(std::uint64_t);
+  }
+
+ private:
+  static constexpr std::size_t kSlotCount = 512;
+
+  struct Slot {
+    TimeSlot number = 0;
+    /// One of the two is empty.
+    std::vector<std::uint64_t> entries;
+    boost::unordered_flat_set<std::uint64_t> index;
+  };
+
+  [[nodiscard]] std::uint64_t make_entry(Stamp stamp, ByteView packet) const noexcept;
+  void open_slot(TimeSlot number, WallTime now);
+  /// Expires the slots before `end`.
+  void expire_slots(TimeSlot end);
+  void expire_slot(std::unique_ptr<Slot>& slot);
+
+  std::uint64_t secret_;
+  std::size_t max_entry_count_;
+  std::size_t entry_count_ = 0;
+  /// By slot number, modulo `kSlotCount`.
+  std::vector<std::unique_ptr<Slot>> slots_{kSlotCount};
+  std::vector<std::unique_ptr<Slot>> spare_slots_;
+  /// No slot before this one is open.
+  TimeSlot oldest_slot_ = 0;
+  /// Keeps the packets of expired slots from passing again after the clock steps back.
+  TimeSlot newest_expired_slot_ = 0;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,59 @@
+#include "path/next_hop_selector.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "net/ip_packet.h"
+
+namespace zanmere {
+namespace {
+
+/// A router counts as distant from 10% and 4 ms above another's distance, and as near again below
+/// half of that. The gap between the two keeps flows from moving back and forth.
+bool is_clearly_nearer(Duration other_distance, Duration distance, bool was_distant) {
+  const Duration margin = other_distance / 10 + std::chrono::milliseconds(4);
+  return distance - other_distance > (was_distant ? margin / 2 : margin);
+}
+
+}  // namespace
+
+void NextHopSelector::update_candidates(std::span<const Candidate> candidates, BootTime now) {
+  if (candidates.size() == 1) candidates = {};
+  bool has_changed = ratings_.size() != candidates.size();
+  ratings_.resize(candidates.size());
+  for (std::size_t index = 0; index < candidates.size(); ++index) {
+    const Candidate& candidate = candidates[index];
+    const PathQuality& quality = *candidate.quality;
+    Rating rating{candidate.key, candidate.health,
+                  static_cast<std::uint8_t>(quality.get_share(now))};
+    if (quality.is_distance_known()) {
+      rating.nearer_count = std::ranges::count_if(candidates, [&](const Candidate& other) {
+        return other.health == candidate.health &&
+               is_clearly_nearer(other.quality->get_distance(), quality.get_distance(),
+                                 is_distant(index));
+      });
+    }
+    has_changed |= std::exchange(ratings_[index], rating) != rating;
+  }
+  if (!has_changed) return;
+  indexes_by_bucket_.resize(candidates.empty() ? 0 : kBucketCount);
+  for (std::size_t bucket = 0; bucket < indexes_by_bucket_.size(); ++bucket) {
+    indexes_by_bucket_[bucket] = find_best_router(bucket, SIZE_MAX);
+  }
+}
+
+std::size_t NextHopSelector::find_best_router(std::size_t bucket,
+                                              std::size_t avoided_index) const noexcept {
+  std::tuple<Health, bool, int, std::uint64_t, std::size_t> best{};
+  for (std::size_t index = 0; index < ratings_.size(); ++index) {
+    const Rating& rating = ratings_[index];
+    const std::uint64_t hash = mix_bits(mix_bits(rating.key) + bucket * 0x9e37'79b9'7f4a'7c15);
+    // Flows that no router's share includes are spread over all, whatever their distance.
+    const int preference = hash % kFullShare < rating.share ? 256 - rating.nearer_count : 0;
+    best = std::max(best, {rating.health, index != avoided_index, preference, hash, index});
+  }
+  return std::get<4>(best);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "path/path_quality.h"
+
+namespace zanmere {
+
+enum class Health : std::uint8_t {
+  kDown,     ///< Does not acknowledge, or has never done so.
+  kUnready,  ///< Acknowledges, but is drained or asks for no traffic.
+  kReady,
+};
+
+/// Divides flows among the routers of one participant by rendezvous hashing, so a change moves only
+/// the flows that must move. It prefers the best health, then a router whose share includes the
+/// flow, and then the nearest ones.
+class NextHopSelector {
+ public:
+  struct Candidate {
+    /// Identifies the router, and differs between senders.
+    std::uint64_t key = 0;
+    Health health = Health::kDown;
+    const PathQuality* quality = nullptr;
+  };
+
+  /// Requires at most 256 candidates. Allocates only if their number grows.
+  void update_candidates(std::span<const Candidate> candidates, BootTime now);
+
+  /// Returns the index of a candidate.
+  [[nodiscard]] std::size_t select_router(std::uint32_t flow_hash) const noexcept {
+    return indexes_by_bucket_.empty() ? 0 : indexes_by_bucket_[get_bucket(flow_hash)];
+  }
+  /// Returns `avoided_index` only if no other candidate is as healthy.
+  [[nodiscard]] std::size_t select_other_router(std::uint32_t flow_hash,
+                                                std::size_t avoided_index) const noexcept {
+    return find_best_router(get_bucket(flow_hash), avoided_index);
+  }
+  /// Returns whether the candidate is passed over for its distance.
+  [[nodiscard]] bool is_distant(std::size_t index) const noexcept {
+    return index < ratings_.size() && ratings_[index].nearer_count > 0;
+  }
+
+ private:
+  static constexpr std::size_t kBucketCount = 1024;
+
+  struct Rating {
+    std::uint64_t key = 0;
+    Health health = Health::kDown;
+    std::uint8_t share = 0;
+    /// The number of equally healthy routers that are clearly nearer.
+    std::uint8_t nearer_count = 0;
+
+    bool operator==(const Rating&) const = default;
+  };
+
+  [[nodiscard]] static std::size_t get_bucket(std::uint32_t flow_hash) noexcept {
+    return flow_hash * kBucketCount >> 32;
+  }
+  [[nodiscard]] std::size_t find_best_router(std::size_t bucket,
+                                             std::size_t avoided_index) const noexcept;
+
+  /// Both are empty for a single candidate.
+  std::vector<std::uint8_t> indexes_by_bucket_;
+  std::vector<Rating> ratings_;
+};
+
+}  // namespace zanmere

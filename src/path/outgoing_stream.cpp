@@ -1,0 +1,96 @@
+#include "path/outgoing_stream.h"
+
+#include <utility>
+
+namespace zanmere {
+
+std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
+    const StreamAcknowledgement& acknowledgement, BootTime now, BlockPool& pool) {
+  const AcknowledgementHeader& header = acknowledgement.header;
+  const std::uint64_t wrap_count = (header.stream_id - stream_number_) & kStreamNumberMask;
+  const StreamPosition highest = wrap_count << 32 | header.highest_sequence;
+  if (wrap_count > UINT32_MAX || highest >= next_position_) return std::nullopt;
+
+  Progress progress{.is_current = highest >= std::max(acknowledged_end_, state_position_)};
+  acknowledged_end_ = std::max(acknowledged_end_, highest + 1);
+  if (progress.is_current && std::exchange(is_down_, false)) state_position_ = next_position_;
+
+  const StreamPosition lowest =
+      highest - std::min<std::uint32_t>(header.highest_sequence,
+                                        header.block_count * ReplayWindow::kBlockBitCount);
+  auto datagram =
+      std::partition_point(datagrams_.begin(), datagrams_.end(),
+                           [&](const SentDatagram& sent) { return sent.position < lowest; });
+  for (; datagram != datagrams_.end() && datagram->position <= highest; ++datagram) {
+    if (datagram->is_acknowledged || !acknowledgement.contains(datagram->position)) continue;
+    datagram->is_acknowledged = true;
+    pool.release_bytes(datagram->packets);
+    failed_paths_ &= ~(1U << datagram->path_index);
+    ++progress.datagram_count;
+    progress.packet_count += datagram->packet_count;
+    if (datagram->is_size_test) record_size_test(*datagram, now);
+  }
+  remove_acknowledged_datagrams();
+  return progress;
+}
+
+OutgoingStream::Loss OutgoingStream::expire_datagram(BootTime now) {
+  Loss loss{datagrams_.front()};
+  datagrams_.pop_front();
+  if (loss.datagram.is_size_test) {
+    record_size_test(loss.datagram, now);
+  } else {
+    loss.is_unexpected = analyze_loss(loss.datagram, now);
+  }
+  remove_acknowledged_datagrams();
+  return loss;
+}
+
+bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
+  if (is_down_ || lost.position < state_position_) return false;
+  const PathMask path = 1U << lost.path_index;
+  if (lost.position >= acknowledged_end_) {
+    is_down_ = true;
+    state_position_ = next_position_;
+    failed_paths_ |= path;
+    restart_mtu_search();
+    return true;
+  }
+  if ((failed_paths_ & path) != 0 || lost.size > mtu_search_.get_limit()) return false;
+  // One search of the later datagrams is enough for a burst of losses.
+  if (std::exchange(last_analysis_time_, now) == now) return true;
+  const std::size_t carried_size = find_carried_size(lost);
+  if (carried_size == 0) failed_paths_ |= path;
+  if (carried_size < lost.size && mtu_search_.is_confirmed(lost.size) &&
+      lost.position >= search_position_) {
+    restart_mtu_search();
+  }
+  return true;
+}
+
+std::size_t OutgoingStream::find_carried_size(const SentDatagram& lost) const noexcept {
+  std::size_t size = 0;
+  for (const SentDatagram& later : datagrams_) {
+    if (later.position >= acknowledged_end_ || size >= lost.size) break;
+    if (later.is_acknowledged && later.path_index == lost.path_index) {
+      size = std::max<std::size_t>(size, later.size);
+    }
+  }
+  return size;
+}
+
+void OutgoingStream::record_size_test(const SentDatagram& datagram, BootTime now) noexcept {
+  if (datagram.position < search_position_) return;
+  mtu_search_.record_result(datagram.path_index, datagram.is_acknowledged, now);
+}
+
+void OutgoingStream::restart_mtu_search() noexcept {
+  mtu_search_.restart_search();
+  search_position_ = next_position_;
+}
+
+void OutgoingStream::remove_acknowledged_datagrams() {
+  while (!datagrams_.empty() && datagrams_.front().is_acknowledged) datagrams_.pop_front();
+}
+
+}  // namespace zanmere

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <optional>
+
+#include "path/block_pool.h"
+#include "path/growing_ring.h"
+#include "path/mtu_search.h"
+#include "path/payload.h"
+
+namespace zanmere {
+
+/// The most source ports that one channel uses. Each gives a path, which ECMP may route
+/// differently.
+constexpr unsigned kMaxPathCount = 8;
+
+/// Counts the datagrams of a stream. The bits above the 32 of a sequence number are added to the
+/// stream number, so a nonce never repeats.
+using StreamPosition = std::uint64_t;
+
+struct SentDatagram {
+  StreamPosition position = 0;
+  BootTime send_time;
+  /// The stamped packets. Empty for a test, and if there was no memory to retain them.
+  PooledBytes packets;
+  /// The size of the UDP payload.
+  std::uint16_t size = 0;
+  /// Excludes redundant copies.
+  std::uint16_t packet_count = 0;
+  std::uint8_t path_index = 0;
+  /// Its loss is a result of the MTU search, and no sign of a failure.
+  bool is_size_test = false;
+  bool is_acknowledged = false;
+};
+
+/// The datagrams from one worker to one worker of a peer that await an acknowledgement, and what
+/// their fate says about the paths between the two.
+class OutgoingStream {
+ public:
+  /// `stream_number` must be random: a repeated nonce breaks the MAC.
+  OutgoingStream(std::uint64_t stream_number, const MtuSearch& mtu_search)
+      : stream_number_(stream_number), mtu_search_(mtu_search) {}
+
+  [[nodiscard]] std::uint64_t get_stream_number() const noexcept { return stream_number_; }
+  [[nodiscard]] StreamPosition take_position() noexcept { return next_position_++; }
+  /// Requires ascending positions. The stream owns `datagram.packets` from now on.
+  void record_datagram(const SentDatagram& datagram) { datagrams_.append_item(datagram); }
+
+  struct Progress {
+    /// The acknowledgement covers a new datagram, sent since the stream last went down.
+    bool is_current = false;
+    std::uint32_t datagram_count = 0;
+    std::uint32_t packet_count = 0;
+  };
+
+  /// Releases the acknowledged datagrams to `pool`. Returns nothing if `acknowledgement` is about
+  /// another stream.
+  [[nodiscard]] std::optional<Progress> apply_acknowledgement(
+      const StreamAcknowledgement& acknowledgement, BootTime now, BlockPool& pool);
+
+  /// Returns when the oldest unacknowledged datagram was sent.
+  [[nodiscard]] std::optional<BootTime> get_oldest_send_time() const noexcept {
+    return datagrams_.empty() ? std::nullopt : std::optional(datagrams_.front().send_time);
+  }
+
+  struct Loss {
+    /// The caller owns its packets.
+    SentDatagram datagram;
+    /// No earlier loss explains this one.
+    bool is_unexpected = false;
+  };
+
+  /// Declares the oldest unacknowledged datagram lost. Requires that there is one.
+  [[nodiscard]] Loss expire_datagram(BootTime now);
+
+  /// Returns whether the peer's worker has stopped answering on all paths that were tried.
+  [[nodiscard]] bool is_down() const noexcept { return is_down_; }
+  /// Returns those of the first `path_count` paths that have not failed, or all if each has.
+  [[nodiscard]] PathMask get_usable_paths(unsigned path_count) const noexcept {
+    const PathMask all_paths = (1U << path_count) - 1;
+    const PathMask paths = all_paths & ~failed_paths_;
+    return paths != 0 ? paths : all_paths;
+  }
+  /// Returns the first usable path from `path_index` on, cyclically. `path_count` is a power of 2.
+  [[nodiscard]] unsigned select_path(unsigned path_index, unsigned path_count) const noexcept {
+    const PathMask paths = get_usable_paths(path_count);
+    while ((paths >> (path_index & (path_count - 1)) & 1) == 0) ++path_index;
+    return path_index & (path_count - 1);
+  }
+
+  [[nodiscard]] MtuSearch& get_mtu_search() noexcept { return mtu_search_; }
+  void shrink_if_empty() { datagrams_.shrink_if_empty(); }
+
+ private:
+  /// Updates the state of the paths, and returns `Loss::is_unexpected`.
+  bool analyze_loss(const SentDatagram& lost, BootTime now);
+  /// Returns the largest size, up to that of `lost`, that its path has carried since.
+  [[nodiscard]] std::size_t find_carried_size(const SentDatagram& lost) const noexcept;
+  void record_size_test(const SentDatagram& datagram, BootTime now) noexcept;
+  void restart_mtu_search() noexcept;
+  void remove_acknowledged_datagrams();
+
+  std::uint64_t stream_number_;
+  StreamPosition next_position_ = 0;
+  bool is_down_ = false;
+  PathMask failed_paths_ = 0;
+  MtuSearch mtu_search_;
+  /// The first is not acknowledged.
+  GrowingRing<SentDatagram> datagrams_;
+  /// The position after the highest acknowledged one.
+  StreamPosition acknowledged_end_ = 0;
+  /// Earlier datagrams were sent before `is_down_` last changed, and cannot change it again.
+  StreamPosition state_position_ = 0;
+  /// Likewise for the last restart of the MTU search.
+  StreamPosition search_position_ = 0;
+  BootTime last_analysis_time_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,81 @@
+#include "path/path_quality.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "tag/constants.h"
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kInitialTimeout = 500ms;
+/// For jitter and scheduling. A false timeout costs only a resend.
+constexpr Duration kTimeoutMargin = 45ms;
+
+/// A window of the distance ends when it has both this duration and this many samples.
+constexpr Duration kDistanceWindow = 2s;
+constexpr std::uint32_t kDistanceSampleCount = 6;
+
+constexpr Duration kLossHalfLife = 500ms;
+constexpr float kMaxLossRatio = 0.004;
+/// Single losses move no flows.
+constexpr float kMinLostCount = 2.5;
+constexpr Duration kShareHoldTime = 1s;
+constexpr Duration kShareStepInterval = 375ms;
+
+}  // namespace
+
+void PathQuality::record_round_trip(Duration sample, BootTime now) noexcept {
+  if (!round_trip_) window_start_time_ = now;
+  round_trip_ = (round_trip_.value_or(sample) + sample) / 2;
+  if (window_sample_count_ >= kDistanceSampleCount && now >= window_start_time_ + kDistanceWindow) {
+    min_round_trips_ = {sample, min_round_trips_[0]};
+    window_start_time_ = now;
+    window_sample_count_ = 0;
+  }
+  ++window_sample_count_;
+  min_round_trips_[0] = std::min(min_round_trips_[0], sample);
+}
+
+void PathQuality::record_deliveries(std::uint32_t datagram_count, BootTime now) noexcept {
+  decay_counts(now);
+  delivered_count_ += datagram_count;
+}
+
+void PathQuality::record_loss(BootTime now) noexcept {
+  decay_counts(now);
+  if (++lost_count_ < std::max(kMinLostCount, kMaxLossRatio * delivered_count_)) return;
+  // The effect of the previous reduction shows after one timeout.
+  if (now < reduction_time_ + get_timeout()) return;
+  reduced_share_ = get_share(now) / 2;
+  reduction_time_ = now;
+}
+
+Duration PathQuality::get_timeout() const noexcept {
+  if (!round_trip_) return kInitialTimeout;
+  return std::min<Duration>(*round_trip_ * 9 / 8 + kMaxAcknowledgementDelay + kTimeoutMargin,
+                            kTimestampTolerance);
+}
+
+Duration PathQuality::get_distance() const noexcept { return std::ranges::min(min_round_trips_); }
+
+bool PathQuality::is_distance_known() const noexcept {
+  return window_sample_count_ >= kDistanceSampleCount || min_round_trips_[1] != Duration::max();
+}
+
+unsigned PathQuality::get_share(BootTime now) const noexcept {
+  const Duration recovery_time = std::max(now - reduction_time_ - kShareHoldTime, Duration::zero());
+  return std::min<std::int64_t>(reduced_share_ + recovery_time / kShareStepInterval, kFullShare);
+}
+
+void PathQuality::decay_counts(BootTime now) noexcept {
+  const float elapsed_ns = (now - std::exchange(decay_time_, now)).count();
+  const float factor = std::exp2(-elapsed_ns / kLossHalfLife.count());
+  delivered_count_ *= factor;
+  lost_count_ *= factor;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/time.h"
+
+namespace zanmere {
+
+/// The longest time for which a receiver delays an acknowledgement.
+constexpr Duration kMaxAcknowledgementDelay = std::chrono::milliseconds(20);
+/// It also acknowledges after this many datagrams, so several acknowledgements fit a replay window.
+constexpr std::uint32_t kMaxUnacknowledgedCount = 1024;
+
+/// A share is the number of eighths of its usual flows that a next hop gets.
+constexpr unsigned kFullShare = 8;
+
+/// The round trip to one peer and the loss on the way, as one worker has measured them.
+class PathQuality {
+ public:
+  void record_round_trip(Duration sample, BootTime now) noexcept;
+  void record_deliveries(std::uint32_t datagram_count, BootTime now) noexcept;
+  void record_loss(BootTime now) noexcept;
+
+  /// Returns how long a datagram may stay unacknowledged.
+  [[nodiscard]] Duration get_timeout() const noexcept;
+  [[nodiscard]] std::optional<Duration> get_round_trip() const noexcept { return round_trip_; }
+  /// Returns the lowest recent round trip, which omits jitter, or `Duration::max()`.
+  [[nodiscard]] Duration get_distance() const noexcept;
+  /// Returns whether there are enough samples to conclude that the peer is distant.
+  [[nodiscard]] bool is_distance_known() const noexcept;
+  /// Loss halves the share in each round trip. It is full again 4 s after the last loss.
+  [[nodiscard]] unsigned get_share(BootTime now) const noexcept;
+
+ private:
+  void decay_counts(BootTime now) noexcept;
+
+  std::optional<Duration> round_trip_;
+  /// The lowest samples of the current and of the previous window.
+  std::array<Duration, 2> min_round_trips_{Duration::max(), Duration::max()};
+  BootTime window_start_time_;
+  std::uint32_t window_sample_count_ = 0;
+
+  /// These counts decay exponentially.
+  float delivered_count_ = 0;
+  float lost_count_ = 0;
+  BootTime decay_time_;
+  unsigned reduced_share_ = kFullShare;
+  BootTime reduction_time_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <utility>
+
+namespace zanmere {
+
+/// Limits the resends to one participant to a quarter of the first transmissions, so that they
+/// cannot sustain an overload. Its reserve lets everything that is unacknowledged be resent once.
+class ResendBudget {
+ public:
+  void record_first_transmission() noexcept { debt_ -= debt_ > 0; }
+
+  void add_unacknowledged_packets(std::int64_t count) noexcept {
+    unacknowledged_count_ += count;
+    peak_count_ = std::max(peak_count_, unacknowledged_count_);
+  }
+  void remove_unacknowledged_packets(std::int64_t count) noexcept {
+    unacknowledged_count_ -= count;
+  }
+
+  [[nodiscard]] bool take_resend() noexcept {
+    is_idle_ = false;
+    if (debt_ >= kTransmissionsPerResend * (kMinReserve + peak_count_)) return false;
+    debt_ += kTransmissionsPerResend;
+    return true;
+  }
+
+  /// Lets the reserve follow falling traffic. Call it once per second.
+  void decay_reserve() noexcept {
+    peak_count_ -= (peak_count_ - unacknowledged_count_) / 2;
+    // Sparse traffic would otherwise take hours to earn its reserve again.
+    if (std::exchange(is_idle_, true)) debt_ /= 2;
+  }
+
+ private:
+  static constexpr std::int64_t kTransmissionsPerResend = 4;
+  static constexpr std::int64_t kMinReserve = 1024;
+
+  /// The first transmissions after which the reserve is full again.
+  std::int64_t debt_ = 0;
+  std::int64_t unacknowledged_count_ = 0;
+  std::int64_t peak_count_ = 0;
+  /// Nothing has needed a resend since the last decay.
+  bool is_idle_ = true;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "base/time.h"
+#include "path/block_pool.h"
+#include "path/growing_ring.h"
+#include "tag/constants.h"
+
+namespace zanmere {
+
+/// The stamped packets for one participant that wait until one of its routers answers.
+class WaitQueue {
+ public:
+  static constexpr Duration kMaxWaitTime = kTimestampTolerance;
+
+  [[nodiscard]] bool is_empty() const noexcept { return size_ == 0; }
+  /// Returns the total size of the packets.
+  [[nodiscard]] std::size_t get_size() const noexcept { return size_; }
+
+  void add_packet(const PooledBytes& packet, BootTime now) {
+    entries_.append_item({packet, now});
+    size_ += packet.size;
+  }
+
+  /// Returns the oldest packet if it has waited since `time` or longer.
+  [[nodiscard]] std::optional<PooledBytes> find_packet(BootTime time) const noexcept {
+    if (is_empty() || entries_.front().time > time) return std::nullopt;
+    return entries_.front().packet;
+  }
+
+  /// Removes the oldest packet, which the caller owns from then on.
+  void remove_packet() {
+    size_ -= entries_.front().packet.size;
+    entries_.pop_front();
+    entries_.shrink_if_empty();
+  }
+
+  /// Returns the argument of `find_packet` that empties the queue at four times the rate at which
+  /// it was filled. One burst would overflow the next router's queue. Requires a packet.
+  [[nodiscard]] BootTime advance_release_time(BootTime now) noexcept {
+    const Duration elapsed =
+        std::min(now - std::exchange(last_release_time_, now), kMaxReleaseInterval);
+    released_time_ = std::min(std::max(released_time_ + 4 * elapsed, entries_.front().time), now);
+    return released_time_;
+  }
+  /// Notes that the oldest packet cannot be sent yet.
+  void reset_release_time() noexcept { released_time_ = {}; }
+
+ private:
+  static constexpr Duration kMaxReleaseInterval = std::chrono::milliseconds(100);
+
+  struct Entry {
+    PooledBytes packet;
+    BootTime time;
+  };
+
+  std::size_t size_ = 0;
+  GrowingRing<Entry> entries_;
+  BootTime last_release_time_;
+  BootTime released_time_;
+};
+
+}  // namespace zanmere

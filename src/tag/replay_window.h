@@ -1,0 +1,30 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+namespace zanmere {
+
+/// Accepts each sequence number of one stream at most once (RFC 6479).
+class ReplayWindow {
+ public:
+  /// A sequence number that is at most this far below the highest one can still be accepted.
+  static constexpr std::uint32_t kSize = 8128;
+  static constexpr std::uint32_t kBlockBitCount = 64;
+  static constexpr std::uint32_t kBlockCount = kSize / kBlockBitCount + 1;
+
+  [[nodiscard]] bool accept_sequence(std::uint32_t sequence) noexcept;
+
+  [[nodiscard]] std::uint32_t get_highest_sequence() const noexcept { return highest_sequence_; }
+  /// Returns the accepted sequence numbers of the block that is `age` blocks before that of the
+  /// highest one, as bits from the least significant upwards. Requires `age < kBlockCount`.
+  [[nodiscard]] std::uint64_t get_block(std::uint32_t age) const noexcept {
+    return blocks_[(highest_sequence_ / kBlockBitCount - age) % kBlockCount];
+  }
+
+ private:
+  std::uint32_t highest_sequence_ = 0;
+  std::array<std::uint64_t, kBlockCount> blocks_{};
+};
+
+}  // namespace zanmere

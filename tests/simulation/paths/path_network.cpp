@@ -1,0 +1,248 @@
+#include "simulation/paths/path_network.h"
+
+#include "unit/forward/state_fixture.h"
+
+namespace zanmere::simulation {
+namespace {
+
+constexpr std::size_t kLastStage = kStageCount - 1;
+constexpr std::size_t kMaxQueueLength = 400;
+constexpr std::size_t kMaxBatchSize = 32;
+constexpr std::size_t kNumberOffset = 32;
+constexpr std::array<std::string_view, 2> kPrefixes{"10.1.0.0/16", "10.2.0.0/16"};
+constexpr std::array<std::string_view, 2> kAddresses{"10.1.0.1", "10.2.0.1"};
+
+/// Returns 0 for the routers that represent the first member, and otherwise 1.
+std::size_t get_end(std::size_t stage) { return stage / (kStageCount / 2); }
+
+}  // namespace
+
+PathNetwork::PathNetwork(std::uint64_t seed, const PathTopology& topology)
+    : scheduler(seed, false, event_counts), max_worker_count_(topology.max_worker_count) {
+  for (std::size_t stage = 0; stage < kStageCount; ++stage) {
+    for (std::size_t index = 0; index < topology.router_counts[stage]; ++index) {
+      PathRouter& router = routers.emplace_back();
+      const std::uint8_t number = routers.size();
+      router.stage = stage;
+      router.index = index;
+      router.inputs = {.signing_key = {number},
+                       .is_border = stage % kLastStage != 0,
+                       .exchange_keys = {make_router_key(number)}};
+      const Duration limit = topology.max_clock_error;
+      router.clock_error = std::array{-limit, Duration(), limit}[scheduler.draw_number(3)];
+    }
+  }
+  build_states();
+  for (PathRouter& router : routers) start_router(router);
+}
+
+// Alliance `i` joins the stages `i` and `i + 1`, and the middle one is the root.
+void PathNetwork::build_states() {
+  for (std::uint8_t first_stage = 0; first_stage < kLastStage; ++first_stage) {
+    AllianceState state{
+        .id = {first_stage},
+        .participants = {make_participant(Side::kUpper, ParticipantKind::kEdge, {})},
+        .protected_ranges = make_ranges({kPrefixes[0], kPrefixes[1]})};
+    std::vector<std::pair<PathRouter*, Side>> attachments;
+    for (const std::size_t stage : {first_stage + 0, first_stage + 1}) {
+      const std::size_t end = get_end(stage);
+      const bool is_edge =
+          get_end(first_stage) == get_end(first_stage + 1) && stage + end == first_stage + 1U;
+      Bytes numbers;
+      for (PathRouter& router : routers) {
+        if (router.stage != stage) continue;
+        numbers.push_back(router.inputs.signing_key[0]);
+        attachments.emplace_back(&router, is_edge ? Side::kLower : Side::kUpper);
+      }
+      const RangeSet owned = make_ranges({kPrefixes[end]});
+      if (is_edge) {
+        state.participants.front() =
+            make_participant(Side::kUpper, ParticipantKind::kEdge, numbers);
+        state.delegation = Delegation{.ranges = owned};
+      } else {
+        const auto kind =
+            stage % kLastStage == 0 ? ParticipantKind::kMember : ParticipantKind::kAlliance;
+        state.participants.push_back(make_participant(Side::kUpper, kind, numbers, owned));
+      }
+    }
+    const auto pointer = std::make_shared<SignedState>(SignedState{.state = state});
+    for (const auto& [router, side] : attachments) router->inputs.states[side] = pointer;
+  }
+}
+
+PathRouter& PathNetwork::get_router(std::size_t stage, std::size_t index) {
+  return *(std::ranges::find(routers, stage, &PathRouter::stage) + index);
+}
+
+void PathNetwork::start_router(PathRouter& router) {
+  router.inputs.first_epoch = {};
+  router.snapshot = {.authorization = {BootTime::max(), make_instant({}).get_wall_offset()},
+                     .process_start_time = read_clock(router).boot};
+  const std::uint32_t worker_count = 1 + scheduler.draw_number(max_worker_count_);
+  router.workers.clear();
+  for (std::uint32_t index = 0; index < worker_count; ++index) {
+    PathRouter::Worker& worker = router.workers.emplace_back();
+    const Forwarder::Seeds seeds{scheduler.draw_number(), scheduler.draw_number(),
+                                 static_cast<std::uint32_t>(scheduler.draw_number())};
+    worker.forwarder.emplace(
+        ForwarderConfig{.worker_index = index, .worker_count = worker_count, .reports_mtu = true},
+        seeds, worker.port, router.counters);
+    wake_worker(router, index, {});
+  }
+}
+
+void PathNetwork::remove_first_member(PathRouter& router) {
+  AllianceState state = router.inputs.states[Side::kLower]->state;
+  state.participants.pop_back();
+  router.inputs.states[Side::kLower] = std::make_shared<SignedState>(SignedState{.state = state});
+  router.inputs.first_epoch = {};
+}
+
+void PathNetwork::send_traffic(Duration duration, Duration interval) {
+  for (auto count = duration / interval; count > 0; --count) {
+    const std::uint32_t flow_index = scheduler.draw_number(kFlowCount);
+    packets.push_back({scheduler.get_time(), flow_index, scheduler.draw_element(packet_sizes)});
+    PathRouter& router = flow_index % 2 == 0 ? routers.front() : routers.back();
+    queue_input(router, flow_index / 2,
+                {Origin::kInside, make_numbered_packet(packets.size() - 1)});
+    // Some packets arrive together, so that they can be bundled.
+    if (count % 2 == 0 || interval > 10ms)
+      scheduler.run_for(interval > 10ms ? interval : 2 * interval);
+  }
+}
+
+std::size_t PathNetwork::count_lost_packets() {
+  scheduler.run_for(5s);
+  return std::ranges::count_if(packets, [](const PacketRecord& packet) { return !packet.delay; });
+}
+
+Duration PathNetwork::get_max_delay(Duration first_send_time) const {
+  Duration delay{};
+  for (const PacketRecord& packet : packets) {
+    if (packet.send_time >= first_send_time) delay = std::max(delay, packet.delay.value_or(delay));
+  }
+  return delay;
+}
+
+std::uint64_t PathNetwork::sum_counters(Counter ForwardingCounters::*counter) const {
+  std::uint64_t sum = 0;
+  for (const PathRouter& router : routers) sum += (router.counters.*counter).get_value();
+  return sum;
+}
+
+std::string PathNetwork::describe_drops() const {
+  std::string text;
+  for (const PathRouter& router : routers) {
+    for (std::size_t index = 0; index < kDropLabels.size(); ++index) {
+      if (const std::uint64_t count = router.counters.drop_counts[index].get_value()) {
+        text += fmt::format(" {}.{}:{}={}", router.stage, router.index, kDropLabels[index], count);
+      }
+    }
+  }
+  return text;
+}
+
+Instant PathNetwork::read_clock(const PathRouter& router) const {
+  return make_instant(scheduler.get_time(), router.clock_error);
+}
+
+void PathNetwork::queue_input(PathRouter& router, std::size_t worker_index,
+                              PathRouter::Input input) {
+  if (router.workers.empty()) return;
+  worker_index %= router.workers.size();
+  auto& queue = router.workers[worker_index]
+                    .queues[DatagramType{input.bytes[0]} != DatagramType::kAcknowledgement];
+  if (queue.size() < kMaxQueueLength) queue.push_back(std::move(input));
+  wake_worker(router, worker_index, {});
+}
+
+void PathNetwork::wake_worker(PathRouter& router, std::size_t worker_index, Duration time) {
+  PathRouter::Worker& worker = router.workers[worker_index];
+  time = std::max({time, scheduler.get_time(), router.paused_until, worker.busy_until});
+  if (time >= worker.wake_time) return;
+  worker.wake_time = time;
+  scheduler.call_after(time - scheduler.get_time(), [=, this, &router] {
+    if (worker_index >= router.workers.size() || router.workers[worker_index].wake_time != time)
+      return;
+    router.workers[worker_index].wake_time = Duration::max();
+    if (time < router.paused_until) return wake_worker(router, worker_index, {});
+    run_worker(router, worker_index);
+  });
+}
+
+void PathNetwork::run_worker(PathRouter& router, std::size_t worker_index) {
+  const Instant now = read_clock(router);
+  if (const Epoch epoch = compute_first_epoch(now.wall);
+      std::exchange(router.inputs.first_epoch, epoch) != epoch) {
+    router.snapshot.table =
+        std::make_shared<ForwardingTable>(router.inputs, router.snapshot.table.get());
+  }
+  PathRouter::Worker& worker = router.workers[worker_index];
+  worker.busy_until = scheduler.get_time();
+  for (std::deque<PathRouter::Input>& queue : worker.queues) {
+    std::vector<Frame> frames;
+    for (PathRouter::Input& input : queue) {
+      if (frames.size() == kMaxBatchSize || input.origin != queue.front().origin) break;
+      frames.push_back(make_frame(input.bytes, input.traffic_class));
+      if (!is_tagged_datagram(input.bytes)) continue;
+      const DatagramType type{input.bytes[0]};
+      if (type == DatagramType::kFragment) worker.busy_until += router.processing_time / 2;
+      if (type != DatagramType::kData) continue;
+      visit_stamped_packets(ByteView(input.bytes).subspan(kTagHeaderSize),
+                            [&](Stamp, ByteView) { worker.busy_until += router.processing_time; });
+    }
+    if (!frames.empty())
+      worker.forwarder->forward_batch(router.snapshot, now, {queue.front().origin, frames});
+    queue.erase(queue.begin(), queue.begin() + frames.size());
+  }
+  const Duration delay = worker.forwarder->poll(router.snapshot, now) - now.boot;
+  for (PortOutput& output : worker.port.take_outputs()) {
+    if (output.exit) {
+      check_delivery(router, output.bytes);
+    } else {
+      transmit_datagram(router, output);
+    }
+  }
+  const bool is_idle = worker.queues[0].empty() && worker.queues[1].empty();
+  wake_worker(router, worker_index,
+              scheduler.get_time() + (is_idle ? std::max<Duration>(delay, 10us) : 10us));
+}
+
+void PathNetwork::transmit_datagram(const PathRouter& sender, PortOutput& datagram) {
+  PathRouter& receiver = routers[datagram.destination.port - 1];
+  Transmission transmission{sender, receiver, datagram, {get_delay(sender, receiver)}};
+  for (const auto& apply_fault : faults) apply_fault(transmission);
+  for (const Duration delay : transmission.delays) {
+    scheduler.call_after(delay, [=, this, &receiver] {
+      queue_input(receiver, load_tag_header(datagram.bytes).queue_index,
+                  {Origin::kOutside, datagram.bytes, datagram.traffic_class});
+    });
+  }
+}
+
+void PathNetwork::check_delivery(const PathRouter& router, const Bytes& packet) {
+  if (packet[9] == IPPROTO_ICMP)
+    return reported_mtus.push_back(boost::endian::load_big_u16(&packet[26]));
+  const std::uint32_t number = boost::endian::load_big_u32(&packet[kNumberOffset]);
+  PacketRecord& record = packets.at(number);
+  require_that(!record.delay, "packet {} is delivered twice", number);
+  require_that(
+      packet == make_numbered_packet(number) && get_end(router.stage) != record.flow_index % 2,
+      "packet {} is changed or misrouted", number);
+  record.delay = scheduler.get_time() - record.send_time;
+  std::uint32_t& highest_number = highest_numbers_[record.flow_index];
+  reordered_count += number < highest_number;
+  highest_number = std::max(highest_number, number);
+}
+
+Bytes PathNetwork::make_numbered_packet(std::uint32_t number) const {
+  const PacketRecord& record = packets[number];
+  const std::size_t end = record.flow_index % 2;
+  Bytes packet = make_packet(kAddresses[end], kAddresses[1 - end], record.flow_index, record.size);
+  packet[6] = 0x40;  // Don't Fragment
+  boost::endian::store_big_u32(&packet[kNumberOffset], number);
+  packet.back() = number;
+  return packet;
+}
+
+}  // namespace zanmere::simulation

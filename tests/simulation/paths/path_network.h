@@ -1,0 +1,119 @@
+#pragma once
+
+#include <deque>
+
+#include "forward/forwarder.h"
+#include "simulation/scheduler.h"
+#include "support/memory_port.h"
+
+namespace zanmere::simulation {
+
+/// The routers in series: the first member, four alliances' borders and the last member.
+constexpr std::size_t kStageCount = 6;
+
+struct PathTopology {
+  /// By stage.
+  std::array<std::size_t, kStageCount> router_counts{1, 3, 3, 3, 3, 1};
+  /// Each process draws its worker count up to this value.
+  std::size_t max_worker_count = 1;
+  Duration max_clock_error = 400ms;
+};
+
+/// A router process with the production packet path, fixed states and an unlimited lease.
+struct PathRouter {
+  struct Input {
+    Origin origin;
+    Bytes bytes;
+    std::uint8_t traffic_class = 0;
+  };
+
+  struct Worker {
+    MemoryPort port;
+    std::optional<Forwarder> forwarder;
+    /// Acknowledgements, and then all other input.
+    std::array<std::deque<Input>, 2> queues;
+    Duration wake_time = Duration::max();
+    Duration busy_until{};
+  };
+
+  ForwardingCounters counters;
+  std::size_t stage = 0;
+  /// Within the stage.
+  std::size_t index = 0;
+  TableInputs inputs;
+  ForwardingSnapshot snapshot;
+  /// Empty while the process is dead.
+  std::deque<Worker> workers;
+  Duration clock_error{};
+  Duration paused_until{};
+  /// The time that a worker needs for each tagged packet.
+  Duration processing_time{};
+};
+
+/// What happens to one datagram. A fault may change any field.
+struct Transmission {
+  const PathRouter& sender;
+  const PathRouter& receiver;
+  PortOutput& datagram;
+  /// One for each copy that arrives.
+  std::vector<Duration> delays;
+};
+
+/// Runs the packet paths of a three-level federation in simulated time.
+class PathNetwork {
+ public:
+  struct PacketRecord {
+    Duration send_time;
+    std::uint32_t flow_index = 0;
+    std::uint16_t size = 0;
+    std::optional<Duration> delay;
+  };
+
+  /// Starts all routers. They are ready after 3 s.
+  PathNetwork(std::uint64_t seed, const PathTopology& topology);
+
+  [[nodiscard]] PathRouter& get_router(std::size_t stage, std::size_t index);
+  void start_router(PathRouter& router);
+  static void kill_router(PathRouter& router) { router.workers.clear(); }
+  /// Makes the router's table lack the participant of the first member.
+  static void remove_first_member(PathRouter& router);
+
+  /// Sends packets in both directions for `duration`, one per `interval`. Throws `Violation` as
+  /// soon as one is delivered twice, changed or at the wrong member.
+  void send_traffic(Duration duration, Duration interval);
+  /// Waits until no packet can arrive any more, and returns how many have not.
+  [[nodiscard]] std::size_t count_lost_packets();
+  [[nodiscard]] Duration get_max_delay(Duration first_send_time) const;
+  [[nodiscard]] std::uint64_t sum_counters(Counter ForwardingCounters::*counter) const;
+  [[nodiscard]] std::string describe_drops() const;
+
+  EventCounts event_counts;
+  Scheduler scheduler;
+  std::deque<PathRouter> routers;
+  /// The one-way delay without faults.
+  std::function<Duration(const PathRouter&, const PathRouter&)> get_delay =
+      [](const PathRouter&, const PathRouter&) { return 1ms; };
+  std::vector<std::function<void(Transmission&)>> faults;
+  std::vector<std::uint16_t> packet_sizes{64, 64, 64, 200, 576, 1400};
+  std::vector<PacketRecord> packets;
+  std::size_t reordered_count = 0;
+  /// The values of the Packet Too Big messages that the members have delivered.
+  std::vector<std::size_t> reported_mtus;
+
+ private:
+  static constexpr std::uint32_t kFlowCount = 512;
+
+  void build_states();
+  [[nodiscard]] Instant read_clock(const PathRouter& router) const;
+  void queue_input(PathRouter& router, std::size_t worker_index, PathRouter::Input input);
+  void wake_worker(PathRouter& router, std::size_t worker_index, Duration time);
+  void run_worker(PathRouter& router, std::size_t worker_index);
+  void transmit_datagram(const PathRouter& sender, PortOutput& datagram);
+  void check_delivery(const PathRouter& router, const Bytes& packet);
+  [[nodiscard]] Bytes make_numbered_packet(std::uint32_t number) const;
+
+  std::size_t max_worker_count_;
+  std::array<std::uint32_t, kFlowCount> highest_numbers_{};
+};
+
+}  // namespace zanmere::simulation

@@ -1,0 +1,217 @@
+// P2 and the absence of duplicates, for each kind of fault of a border or a path.
+
+#include <gtest/gtest.h>
+
+#include "simulation/paths/path_network.h"
+
+namespace zanmere::simulation {
+namespace {
+
+struct Fault {
+  const char* name;
+  /// Starts the fault at a border.
+  void (*start)(PathNetwork&, PathRouter&);
+  /// The delay is at most two round trips and 100 ms, and otherwise under 1 s.
+  bool is_process_fault = false;
+};
+
+template <typename Predicate>
+void drop_datagrams(PathNetwork& network, Predicate is_dropped) {
+  network.faults.emplace_back([=](Transmission& transmission) {
+    if (is_dropped(transmission)) transmission.delays.clear();
+  });
+}
+
+bool involves(const Transmission& transmission, const PathRouter& router) {
+  return &transmission.sender == &router || &transmission.receiver == &router;
+}
+
+template <unsigned Percent>
+void make_link_lossy(PathNetwork& network, PathRouter& border) {
+  drop_datagrams(network, [&](const auto& sent) {
+    return involves(sent, border) && network.scheduler.draw_boolean(Percent);
+  });
+}
+
+const Fault kFaults[] = {
+    {"Kill", [](PathNetwork&, PathRouter& border) { PathNetwork::kill_router(border); }, true},
+    {"Hang",
+     [](PathNetwork& network, PathRouter& border) {
+       border.paused_until =
+           network.scheduler.get_time() + network.scheduler.draw_duration(10ms, 2s);
+     },
+     true},
+    {"NoReception",
+     [](PathNetwork& network, PathRouter& border) {
+       drop_datagrams(network, [&](const auto& sent) { return &sent.receiver == &border; });
+     }},
+    {"NoTransmission",
+     [](PathNetwork& network, PathRouter& border) {
+       drop_datagrams(network, [&](const auto& sent) { return &sent.sender == &border; });
+     }},
+    {"HostWithoutReception",
+     [](PathNetwork& network, PathRouter& border) {
+       const auto is_on_host = [&](const PathRouter& router) {
+         return router.inputs.is_border && router.index == border.index;
+       };
+       drop_datagrams(network, [=](const auto& sent) {
+         return is_on_host(sent.receiver) && !is_on_host(sent.sender);
+       });
+     }},
+    {"CutFromNextStage",
+     [](PathNetwork& network, PathRouter& border) {
+       drop_datagrams(network, [&](const auto& sent) {
+         return &sent.sender == &border && sent.receiver.stage > border.stage;
+       });
+     }},
+    {"TwoBordersCutFromNextStage",
+     [](PathNetwork& network, PathRouter& border) {
+       drop_datagrams(network, [&](const auto& sent) {
+         return sent.sender.stage == border.stage && &sent.sender != &border &&
+                sent.receiver.stage > border.stage;
+       });
+     }},
+    {"BlockedSourcePort",
+     [](PathNetwork& network, PathRouter& border) {
+       drop_datagrams(network, [&](const auto& sent) {
+         return involves(sent, border) && sent.datagram.source_port_index == border.index;
+       });
+     }},
+    {"OnePercentLoss", make_link_lossy<1>},
+    {"TenPercentLoss", make_link_lossy<10>},
+    {"LowCapacity", [](PathNetwork&, PathRouter& border) { border.processing_time = 5ms; }},
+    {"ClockStep",
+     [](PathNetwork& network, PathRouter& border) {
+       border.clock_error += network.scheduler.draw_boolean(50) ? 1200ms : -1200ms;
+     }},
+    {"NarrowedPath",
+     [](PathNetwork& network, PathRouter& border) {
+       drop_datagrams(network, [&](const auto& sent) {
+         return involves(sent, border) && sent.datagram.bytes.size() > 1372;
+       });
+     }},
+};
+
+/// Each repetition under --gtest_repeat takes the next seeds.
+std::uint64_t take_seed() {
+  static std::map<std::string, std::uint64_t> run_counts;
+  return run_counts[testing::UnitTest::GetInstance()->current_test_info()->name()]++;
+}
+
+class FaultTest : public testing::TestWithParam<std::tuple<Fault, int>> {};
+
+TEST_P(FaultTest, LosesAndDuplicatesNothing) {
+  const auto& [fault, round_trip_ms] = GetParam();
+  const Duration round_trip = round_trip_ms * 1ms;
+  const std::uint64_t seed = 1000 * take_seed() + round_trip_ms + std::strlen(fault.name);
+  SCOPED_TRACE(fmt::format("seed={}", seed));
+  PathNetwork network(seed,
+                      {.router_counts = {1, 3, 3, 3, 3, 1 + seed / 7 % 2}, .max_worker_count = 3});
+  Scheduler& scheduler = network.scheduler;
+  PathRouter& border = network.get_router(1 + scheduler.draw_number(4), seed % 3);
+  // One hop of the border is the long one.
+  const std::size_t long_hop = 2 * border.stage + (scheduler.draw_boolean(50) ? 1 : -1);
+  network.get_delay = [&](const PathRouter& sender, const PathRouter& receiver) {
+    const Duration delay = sender.stage + receiver.stage == long_hop ? round_trip / 2 : 500us;
+    return delay + scheduler.draw_duration({}, delay / 20);
+  };
+  const Duration interval = scheduler.draw_boolean(25) ? Duration(30ms) : 700us;
+  scheduler.run_for(7s);
+  network.send_traffic(1s, interval);
+  const Duration start_time = scheduler.get_time();
+  network.send_traffic(300ms, interval);
+
+  fault.start(network, border);
+  network.send_traffic(2500ms, interval);
+
+  EXPECT_EQ(network.count_lost_packets(), 0)
+      << border.stage << '.' << border.index << network.describe_drops();
+  const Duration usual_delay = round_trip / 2 + 2ms;
+  EXPECT_LE((network.get_max_delay(start_time) - usual_delay) / 1ms,
+            fault.is_process_fault ? 2 * round_trip_ms + 100 : 999);
+}
+
+INSTANTIATE_TEST_SUITE_P(Recovery, FaultTest,
+                         testing::Combine(testing::ValuesIn(kFaults),
+                                          testing::Values(2, 20, 80, 200)),
+                         [](const auto& entry) {
+                           return std::get<0>(entry.param).name +
+                                  std::to_string(std::get<1>(entry.param));
+                         });
+
+TEST(RecoveryTest, TenBorderFailuresInOneMinuteLoseNothing) {
+  PathNetwork network(take_seed(), {.max_worker_count = 3});
+  network.get_delay = [](const PathRouter&, const PathRouter&) { return 20ms; };
+  network.scheduler.run_for(4s);
+  for (int count = 0; count < 10; ++count) {
+    PathRouter& border = network.routers[1 + network.scheduler.draw_number(12)];
+    PathNetwork::kill_router(border);
+    network.send_traffic(network.scheduler.draw_duration(0s, 2s), 4ms);
+    network.start_router(border);
+    network.send_traffic(4s, 4ms);
+  }
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+}
+
+class AttackTest : public testing::TestWithParam<int> {};
+
+TEST_P(AttackTest, DroppingDelayingAndReplayingDuplicatesNothing) {
+  PathNetwork network(
+      100 * take_seed() + GetParam(),
+      {.router_counts = {1, 3, 2, 2, 3, 2 + GetParam() % 2U}, .max_worker_count = 3});
+  Scheduler& scheduler = network.scheduler;
+  scheduler.run_for(4s);
+  for (int round = 0; round < 16; ++round) {
+    network.faults.resize(std::min<std::size_t>(network.faults.size(), scheduler.draw_number(3)));
+    const std::uint64_t selection = scheduler.draw_number();
+    network.faults.emplace_back([&, selection](Transmission& sent) {
+      const std::uint64_t choice =
+          mix_bits(selection + 64 * sent.sender.inputs.signing_key[0] +
+                   2 * sent.datagram.destination.port + sent.datagram.has_packets());
+      if (choice % 4 != 0) return;
+      if (scheduler.draw_boolean(choice / 4 % 3 * 50)) sent.delays.clear();
+      if (scheduler.draw_boolean(choice / 16 % 3 * 40))
+        sent.delays.push_back(scheduler.draw_duration(0s, 2400ms));
+    });
+    PathRouter& router = scheduler.draw_boolean(40) ? network.get_router(kStageCount - 1, round % 2)
+                                                    : scheduler.draw_element(network.routers);
+    if (scheduler.draw_boolean(25)) {
+      network.start_router(router);
+    } else {
+      router.paused_until = scheduler.get_time() + scheduler.draw_duration(0s, 1500ms);
+    }
+    network.send_traffic(scheduler.draw_duration(100ms, 1500ms), 3ms);
+  }
+  EXPECT_LT(network.count_lost_packets(), network.packets.size());
+  EXPECT_GT(network.sum_counters(&ForwardingCounters::duplicate_count), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Recovery, AttackTest, testing::Range(0, 8));
+
+TEST(RecoveryTest, FailureOfOneOfTwoMemberRoutersCostsUnderOneRoundTripAnd100Ms) {
+  PathNetwork network(take_seed(), {.router_counts = {1, 3, 3, 3, 3, 2}});
+  network.get_delay = [](const PathRouter&, const PathRouter&) { return 10ms; };
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 200us);
+  PathNetwork::kill_router(network.get_router(kStageCount - 1, 0));
+  network.send_traffic(1s, 200us);
+  // The router received a quarter of all packets.
+  EXPECT_LT(network.count_lost_packets(), 120ms / 200us / 4);
+}
+
+TEST(RecoveryTest, PacketsOfRemovedSenderAreNeitherResentNorCountedAsForwarded) {
+  PathNetwork network(take_seed(), {.router_counts = {1, 1, 1, 1, 1, 1}});
+  PathRouter& border = network.get_router(1, 0);
+  network.scheduler.run_for(4s);
+  drop_datagrams(network,
+                 [&](const auto& sent) { return sent.sender.stage + sent.receiver.stage == 3; });
+  network.send_traffic(100ms, 1ms);
+  PathNetwork::remove_first_member(border);
+  network.faults.clear();
+
+  EXPECT_EQ(network.count_lost_packets(), network.packets.size());
+  EXPECT_EQ(border.counters.forwarded_count.get_value(), 0);
+}
+
+}  // namespace
+}  // namespace zanmere::simulation

@@ -1,0 +1,160 @@
+// Which routers and datagram sizes carry the traffic.
+
+#include <gtest/gtest.h>
+
+#include "simulation/paths/path_network.h"
+
+namespace zanmere::simulation {
+namespace {
+
+/// Sends traffic, and returns the part of it that `router` forwards.
+double measure_share(PathNetwork& network, const PathRouter& router, Duration duration) {
+  const std::uint64_t initial_count = router.counters.forwarded_count.get_value();
+  network.send_traffic(duration, 250us);
+  return (router.counters.forwarded_count.get_value() - initial_count) / (duration / 250.0us);
+}
+
+/// Router `i` of each stage is in site `i`.
+Duration get_site_delay(const PathRouter& sender, const PathRouter& receiver) {
+  constexpr Duration kDelays[] = {{}, 10ms, 25ms, 40ms};
+  const auto get_site = [](const PathRouter& router) {
+    return router.stage == kStageCount - 1 ? 2 : router.index;
+  };
+  return get_site(sender) == get_site(receiver) ? 200us
+                                                : kDelays[get_site(sender) + get_site(receiver)];
+}
+
+TEST(SelectionTest, KeepsOrderAndResendsNothingWithoutFaults) {
+  PathNetwork network(0, {.router_counts = {1, 3, 3, 3, 3, 2}, .max_worker_count = 3});
+  network.packet_sizes.push_back(1500);
+  network.get_delay = [](const PathRouter& sender, const PathRouter& receiver) {
+    return 10ms + 300us * (sender.index + receiver.index);
+  };
+  network.scheduler.run_for(4s);
+  network.send_traffic(8s, 500us);
+
+  EXPECT_EQ(network.count_lost_packets(), 0);
+  EXPECT_EQ(network.reordered_count, 0);
+  EXPECT_EQ(network.sum_counters(&ForwardingCounters::resent_count), 0);
+  EXPECT_EQ(network.describe_drops(), "");
+}
+
+TEST(SelectionTest, PrefersNearBordersWithoutFlapping) {
+  PathNetwork network(0, {.max_worker_count = 2});
+  network.get_delay = [&](const PathRouter& sender, const PathRouter& receiver) {
+    const Duration delay = get_site_delay(sender, receiver);
+    return delay + network.scheduler.draw_duration({}, delay / 20);
+  };
+  network.scheduler.run_for(4s);
+  network.send_traffic(2s, 2ms);
+  const Duration start_time = network.scheduler.get_time();
+  network.send_traffic(20s, 2ms);
+
+  EXPECT_EQ(network.count_lost_packets(), 0);
+  EXPECT_LT(network.get_max_delay(start_time), 1.1 * (25ms + 4 * 200us));
+}
+
+TEST(SelectionTest, MovesOnlyTheExcessFromAnOverloadedNearBorder) {
+  PathNetwork network(0, {});
+  network.get_delay = get_site_delay;
+  PathRouter& border = network.get_router(1, 0);
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 250us);
+  // The border is offered half of all packets, and can forward a third.
+  border.processing_time = 750us;
+
+  EXPECT_GT(measure_share(network, border, 12s), 0.15);
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+}
+
+TEST(SelectionTest, LossyBorderLosesItsShareAndRegainsItWithinFiveSeconds) {
+  PathNetwork network(0, {});
+  const PathRouter& border = network.get_router(1, 0);
+  network.scheduler.run_for(4s);
+  const double usual_share = measure_share(network, border, 1s);
+  EXPECT_NEAR(usual_share, 1.0 / 3, 0.07);
+
+  network.faults.emplace_back([&](Transmission& sent) {
+    if (&sent.receiver == &border && network.scheduler.draw_boolean(10)) sent.delays.clear();
+  });
+  network.send_traffic(2s, 250us);
+  EXPECT_LT(measure_share(network, border, 3s), usual_share / 4);
+
+  network.faults.clear();
+  network.send_traffic(4500ms, 2ms);
+  EXPECT_GT(measure_share(network, border, 500ms), 0.9 * usual_share);
+}
+
+class OverloadTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(OverloadTest, BordersAtTwiceTheirCapacityStillDeliverNinetyPercentOfIt) {
+  const std::size_t border_count = GetParam();
+  PathNetwork network(0, {.router_counts = {1, 1, border_count, 1, 1, 1}});
+  network.packet_sizes = {64};
+  for (std::size_t index = 0; index < border_count; ++index)
+    network.get_router(2, index).processing_time = border_count * 200us;
+  network.scheduler.run_for(4s);
+  network.send_traffic(3s, 100us);
+  const std::size_t initial_count = network.packets.size();
+  const std::uint64_t initial_resent_count =
+      network.sum_counters(&ForwardingCounters::resent_count);
+  network.send_traffic(4s, 100us);
+  const std::size_t sent_count = network.packets.size() - initial_count;
+
+  EXPECT_LE(network.sum_counters(&ForwardingCounters::resent_count) - initial_resent_count,
+            sent_count / 4);
+  network.send_traffic(1s, 100us);
+  const auto is_delivered = [](const auto& packet) { return packet.delay.has_value(); };
+  EXPECT_GE(std::ranges::count_if(std::span(network.packets).subspan(initial_count, sent_count),
+                                  is_delivered),
+            0.9 * sent_count / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Selection, OverloadTest, testing::Values(1, 3));
+
+TEST(SelectionTest, EndpointThatNeverAcknowledgesGetsOnlyTests) {
+  PathNetwork network(0, {});
+  PathRouter& member = network.routers.back();
+  PathNetwork::kill_router(member);
+  std::size_t test_count = 0;
+  network.faults.emplace_back([&](const Transmission& sent) {
+    if (&sent.receiver != &member) return;
+    EXPECT_EQ(sent.datagram.bytes.size(), kTagHeaderSize);
+    ++test_count;
+  });
+  network.scheduler.run_for(4s);
+  network.send_traffic(2s, 500us);
+
+  EXPECT_GT(test_count, 0);
+  EXPECT_LT(test_count, 100);
+}
+
+class NarrowPathTest : public testing::TestWithParam<std::tuple<std::size_t, std::size_t>> {};
+
+TEST_P(NarrowPathTest, DeliversEverySizeAndReportsTheExactMtu) {
+  const std::size_t mtu = std::get<0>(GetParam());
+  const std::size_t first_stage = std::get<1>(GetParam());
+  PathNetwork network(mtu, {.max_worker_count = 2});
+  network.packet_sizes = {64, 200, 1300, 1400, 1452, 1500};
+  // Only half of the paths of one hop are narrow.
+  network.faults.emplace_back([&](Transmission& sent) {
+    if (sent.sender.stage + sent.receiver.stage == 2 * first_stage + 1 &&
+        sent.datagram.source_port_index / 2 % 2 == 1 &&
+        kIpv4HeaderSize + kUdpHeaderSize + sent.datagram.bytes.size() > mtu) {
+      sent.delays.clear();
+    }
+  });
+  network.scheduler.run_for(4s);
+  network.send_traffic(6s, 2ms);
+
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+  ASSERT_FALSE(network.reported_mtus.empty());
+  EXPECT_EQ(std::ranges::min(network.reported_mtus), mtu - 76);
+}
+
+INSTANTIATE_TEST_SUITE_P(Selection, NarrowPathTest,
+                         testing::Combine(testing::Values(1492, 1400, 1000),
+                                          testing::Values(0, 2)));
+
+}  // namespace
+}  // namespace zanmere::simulation

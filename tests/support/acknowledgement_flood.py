@@ -1,0 +1,29 @@
+"""Sends forged acknowledgements to one router of a lab, as fast as a thread can."""
+
+import socket
+import time
+
+from support import protocol
+from support.traffic import UDP_SEGMENT, BackgroundTask
+
+SEGMENT_COUNT = 64
+# Keeps the timestamp within the tolerance.
+REFRESH_INTERVAL_S = 0.1
+
+
+class AcknowledgementFlood(BackgroundTask):
+    """The acknowledgements pass every check before that of the tag, as coming from `peer`."""
+
+    def __init__(self, peer, router):
+        self._peer = peer
+        self._router = router
+
+    def _run(self):
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            while not self._stop_event.is_set():
+                datagram = self._peer.build_datagram(self._router, bytes(24))
+                batch = (bytes([protocol.ACKNOWLEDGEMENT]) + datagram[1:]) * SEGMENT_COUNT
+                sender.setsockopt(socket.SOL_UDP, UDP_SEGMENT, len(datagram))
+                refresh_time = time.monotonic() + REFRESH_INTERVAL_S
+                while time.monotonic() < refresh_time:
+                    sender.sendto(batch, self._router.outside)
