@@ -55,6 +55,10 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
     schedule_poll();
   }
 
+  void request_poll() override {
+    loop_.post([this] { schedule_poll(); });
+  }
+
   [[nodiscard]] TransportStatistics get_statistics() const override {
     TransportStatistics statistics = statistics_;
     for (const auto& [id, entry] : entries_) {

@@ -54,6 +54,8 @@ class TlsTransport : public Transport {
   /// Makes the event loop drive `node`. Call it once, before the loop runs. An `InputError` from
   /// `node.handle_message` fails that connection. `after_poll` follows each `node.poll`.
   virtual void start(ControlNode& node, EventLoop::Handler after_poll = {}) = 0;
+  /// Makes the event loop poll the node soon. Thread-safe.
+  virtual void request_poll() = 0;
 
   [[nodiscard]] virtual TransportStatistics get_statistics() const = 0;
 };

@@ -77,6 +77,7 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
     context_.send_message(connection, ChangeReply{ChangeStatus::kRefused, 0, cause});
     return clients_.close(connection);
   }
+  consensus_.announce_work(bytes.size());
   Message message = decode_message(bytes);
   if (client.role) {
     client.last_activity_time = now.boot;
@@ -224,7 +225,7 @@ void Replica::send_to_replica(std::size_t slot, Bytes message) {
   if (get_retirement_reason().empty()) mesh_.send_to_replica(slot, std::move(message));
 }
 
-void Replica::apply_command(ByteView command) {
+void Replica::apply_command(ByteView command, Archive& /*archive*/) {
   const ReplicaSet replicas = context_.ledger.state.replicas;
   const auto outcome = zanmere::apply_command(context_.ledger, decode_command(command));
   has_new_replica_ |= replicas != context_.ledger.state.replicas;

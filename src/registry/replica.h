@@ -48,7 +48,7 @@ class Replica final : public ControlNode, private ConsensusHost {
   using Client = ClientTable<Session>::Client;
 
   void send_to_replica(std::size_t slot, Bytes message) override;
-  void apply_command(ByteView command) override;
+  void apply_command(ByteView command, Archive& archive) override;
   Bytes save_snapshot() override;
   void restore_snapshot(ByteView snapshot) override;
   void complete_reads(std::uint64_t read_id) override;

@@ -4,7 +4,7 @@
 #include "platform/clock.h"
 #include "platform/log.h"
 #include "platform/random.h"
-#include "registry/consensus/sqlite_log_store.h"
+#include "registry/consensus/background_log_store.h"
 #include "registry/replica.h"
 #include "registry/replica_config.h"
 #include "service/node_metrics.h"
@@ -34,7 +34,8 @@ class ReplicaService final : public Service {
       : config_file_(std::move(config_file)),
         config_(std::move(config)),
         alliance_(read_own_alliance(config_.node, context.identity)),
-        store_(config_.node.data_directory),
+        store_(config_.node.data_directory,
+               [&transport = context.transport] { transport.request_poll(); }),
         replica_(alliance_, context.identity.signing_key, store_, context.transport,
                  generate_random<Secret>()) {
     context.transport.listen(config_.control);
@@ -70,6 +71,12 @@ class ReplicaService final : public Service {
     add_sample("zanmere_replica_commit_index", "Raft commit index.", consensus.commit_index);
     add_sample("zanmere_replica_storage_failed", "Whether the log cannot be written.",
                !consensus.storage_error.empty());
+    using Seconds = std::chrono::duration<double>;
+    add_sample("zanmere_replica_write_seconds", "Longest recent write to the log.",
+               Seconds(consensus.write_time).count());
+    add_sample("zanmere_replica_election_timeout_seconds",
+               "Election timeout, which grows when replicas stall.",
+               Seconds(consensus.election_timeout).count());
     add_sample("zanmere_replica_confirmed_revision", "Newest confirmed revision.",
                ledger.confirmed_revision);
     add_sample("zanmere_replica_settled_revision", "Newest settled revision.",
@@ -97,7 +104,7 @@ class ReplicaService final : public Service {
   Path config_file_;
   ReplicaConfig config_;
   AllianceDescriptor alliance_;
-  SqliteLogStore store_;
+  BackgroundLogStore store_;
   Replica replica_;
   TransitionLog role_log_;
 };

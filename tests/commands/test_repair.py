@@ -125,6 +125,7 @@ def test_recovery_refuses_unsafe_input(region, root, tmp_path):
     region.assert_refused("another alliance", *command)
     backup_file.write_bytes(backup_file.read_bytes().replace(b"north", b"forth"))
     region.assert_refused("checksum", *command)
+    backup_file.unlink()
     region.run("registry", "backup", backup_file)
     region.assert_refused("still has a leader", *command)
 

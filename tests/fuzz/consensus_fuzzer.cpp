@@ -21,7 +21,7 @@ constexpr std::uint8_t kTimeUnit = 8;
 
 struct NullHost final : ConsensusHost {
   void send_to_replica(std::size_t /*slot*/, Bytes /*message*/) override {}
-  void apply_command(ByteView /*command*/) override {}
+  void apply_command(ByteView /*command*/, Archive& /*archive*/) override {}
   Bytes save_snapshot() override { return {}; }
   void restore_snapshot(ByteView /*snapshot*/) override {}
   void complete_reads(std::uint64_t /*read_id*/) override {}

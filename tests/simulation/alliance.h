@@ -20,7 +20,7 @@ class ReplicaHost final : public Host {
   /// The descriptor in the host's configuration.
   AllianceDescriptor descriptor;
   MemoryLogStore store;
-  StoredLog backup;
+  DiskImage backup;
 
  private:
   ControlNode& create_node() override;

@@ -114,7 +114,7 @@ void FaultInjector::fill_disk(ReplicaHost& replica) {
   });
 }
 
-void FaultInjector::replace_disk(Alliance& alliance, ReplicaHost& replica, const StoredLog& log) {
+void FaultInjector::replace_disk(Alliance& alliance, ReplicaHost& replica, const DiskImage& log) {
   if (!alliance.begin_disk_fault(replica)) return;
   scheduler_.count_event("disks wiped or restored");
   scheduler_.trace_event("{} gets a disk of term {}", replica.name, log.vote.term);

@@ -27,7 +27,7 @@ class FaultInjector {
   void partition_hosts(const Hosts& hosts, const Hosts& other_hosts);
   void step_clock(Host& host);
   void fill_disk(ReplicaHost& replica);
-  void replace_disk(Alliance& alliance, ReplicaHost& replica, const StoredLog& log);
+  void replace_disk(Alliance& alliance, ReplicaHost& replica, const DiskImage& log);
 
   Federation& federation_;
   Scheduler& scheduler_;

@@ -1,5 +1,6 @@
-"""Faults of a stopped node's data directory."""
+"""Faults of a node's data directory."""
 
+import contextlib
 import errno
 import fcntl
 import os
@@ -40,6 +41,23 @@ def corrupt_disk(node):
             damaged = bytearray(content)
             damaged[random.randrange(len(damaged))] ^= 0xFF
             path.write_bytes(damaged)
+
+
+@contextlib.contextmanager
+def delay_syncs(nodes, delay_s):
+    """Makes every sync of the running `nodes` take `delay_s` longer."""
+    calls = "fsync,fdatasync"
+    command = ["strace", "--follow-forks", "--output=/dev/null", f"--trace={calls}",
+               f"--inject={calls}:delay_enter={delay_s}s",
+               *(f"--attach={node.pid}" for node in nodes)]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            for _ in nodes:
+                line = tracer.stderr.readline()
+                assert "attached" in line, line
+            yield
+        finally:
+            tracer.terminate()
 
 
 class Volume:

@@ -6,11 +6,17 @@
 
 namespace zanmere {
 
+struct DiskImage : StoredLog {
+  std::vector<ArchiveRecord> records;
+};
+
 /// A simulated disk. Assigning to `log` wipes or restores it.
 struct MemoryLogStore final : LogStore {
-  StoredLog log;
+  DiskImage log;
   bool is_full = false;
   std::size_t write_count = 0;
+  /// If set, takes each write, and completes it by calling it. Destroying it instead loses it.
+  std::function<void(std::packaged_task<void()>)> defer_write;
 
   StoredLog load_log() override { return log; }
 
@@ -26,7 +32,25 @@ struct MemoryLogStore final : LogStore {
     log.entries.insert(log.entries.end(), update.entries.begin(), update.entries.end());
     log.vote = update.vote;
     log.snapshot_position = update.snapshot_position;
-    if (update.snapshot) log.snapshot.assign(update.snapshot->begin(), update.snapshot->end());
+    if (update.snapshot) log.snapshot = *update.snapshot;
+    log.records.resize(update.archive_page.first_index);
+    std::ranges::copy(update.archive_page.records, std::back_inserter(log.records));
+    log.snapshot_record_count = update.snapshot_record_count;
+  }
+
+  void run_write(std::packaged_task<void()> write) override {
+    defer_write ? defer_write(std::move(write)) : write();
+  }
+
+  std::optional<Bytes> find_record(const Digest& key, std::uint64_t end_index) override {
+    const auto records = std::span(log.records).first(end_index);
+    const auto match = std::ranges::find(records, key, &ArchiveRecord::key);
+    return match == records.end() ? std::nullopt : std::optional(match->value);
+  }
+
+  void read_records(std::uint64_t first_index, std::uint64_t end_index,
+                    const RecordVisitor& visit) override {
+    while (first_index < end_index && visit(log.records.at(first_index))) ++first_index;
   }
 };
 

@@ -7,9 +7,12 @@
 
 namespace zanmere::consensus {
 
-BufferedLog::BufferedLog(LogStore& store) : store_(store), log_(store.load_log()) {
-  mark_durable();
-}
+BufferedLog::BufferedLog(LogStore& store)
+    : store_(store),
+      log_(store.load_log()),
+      archive_(store, log_.snapshot_record_count),
+      durable_(describe_write(0, log_.snapshot_record_count)),
+      started_(durable_) {}
 
 LogPosition BufferedLog::get_last_position() const {
   return get_position(log_.snapshot_position.index + log_.entries.size());
@@ -25,10 +28,14 @@ std::span<const LogEntry> BufferedLog::get_entries_after(std::uint64_t index) co
   return std::span(log_.entries).subspan(index - log_.snapshot_position.index);
 }
 
+void BufferedLog::set_vote(const Vote& vote) {
+  is_dirty_ |= std::exchange(log_.vote, vote) != vote;
+}
+
 void BufferedLog::replace_entries(std::uint64_t first_index, std::span<LogEntry> entries) {
   log_.entries.resize(first_index - 1 - log_.snapshot_position.index);
   std::ranges::move(entries, std::back_inserter(log_.entries));
-  clean_index_ = std::min(clean_index_, first_index - 1);
+  invalidate_entries(first_index - 1);
 }
 
 void BufferedLog::compact_entries(std::uint64_t index, Bytes snapshot) {
@@ -36,32 +43,76 @@ void BufferedLog::compact_entries(std::uint64_t index, Bytes snapshot) {
   log_.entries.erase(log_.entries.begin(), log_.entries.end() - get_entries_after(index).size());
   log_.snapshot_position = position;
   log_.snapshot = std::move(snapshot);
-  clean_index_ = std::max(clean_index_, index);
+  log_.snapshot_record_count = archive_.get_record_count();
+  is_dirty_ = true;
 }
 
-void BufferedLog::install_snapshot(LogPosition position, Bytes snapshot) {
-  log_ = {.vote = log_.vote, .snapshot_position = position, .snapshot = std::move(snapshot)};
-  clean_index_ = position.index;
+void BufferedLog::install_snapshot(LogPosition position, Bytes snapshot,
+                                   std::uint64_t record_count) {
+  log_ = {.vote = log_.vote,
+          .snapshot_position = position,
+          .snapshot = std::move(snapshot),
+          .snapshot_record_count = record_count};
+  invalidate_entries(0);
 }
 
-void BufferedLog::flush_changes() {
+bool BufferedLog::add_records(ArchivePage page) {
+  if (!archive_.add_page(std::move(page))) return false;
+  received_record_count_ = archive_.get_available_count();
+  is_dirty_ |= received_record_count_ > started_.record_count;
+  return true;
+}
+
+bool BufferedLog::start_write() {
+  if (is_writing() || !std::exchange(is_dirty_, false)) return false;
+  const std::uint64_t clean_index = std::max(durable_.matching_index, log_.snapshot_position.index);
+  const auto entries = get_entries_after(clean_index);
   LogUpdate update{.vote = log_.vote,
                    .snapshot_position = log_.snapshot_position,
-                   .first_index = clean_index_ + 1,
-                   .entries = get_entries_after(clean_index_)};
-  if (log_.snapshot_position != durable_snapshot_position_) update.snapshot = log_.snapshot;
-  if (update.vote == durable_vote_ && !update.snapshot && update.entries.empty()) return;
-  store_.save_update(update);
-  mark_durable();
+                   .first_index = clean_index + 1,
+                   .entries = {entries.begin(), entries.end()},
+                   .snapshot_record_count = log_.snapshot_record_count,
+                   .archive_page = {durable_.record_count}};
+  if (log_.snapshot_position != durable_.snapshot_position) update.snapshot = log_.snapshot;
+  if (update.snapshot || received_record_count_ > durable_.record_count)
+    update.archive_page = archive_.copy_unsaved_records();
+  started_ = describe_write(started_.number + 1, update.archive_page.get_end_index());
+  result_ = store_.start_update(std::move(update));
+  return true;
 }
 
-Bytes BufferedLog::release_snapshot() { return std::exchange(log_.snapshot, Bytes()); }
+bool BufferedLog::finish_write() {
+  if (!is_writing() || result_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+    return false;
+  try {
+    result_.get();
+  } catch (const StorageError&) {
+    is_dirty_ = true;
+    throw;
+  }
+  durable_ = started_;
+  archive_.mark_saved(durable_.record_count);
+  return true;
+}
 
-void BufferedLog::mark_durable() {
-  durable_vote_ = log_.vote;
-  durable_position_ = get_last_position();
-  durable_snapshot_position_ = log_.snapshot_position;
-  clean_index_ = durable_position_.index;
+void BufferedLog::release_snapshot() {
+  if (durable_.snapshot_position == log_.snapshot_position) log_.snapshot = Bytes();
+}
+
+BufferedLog::Write BufferedLog::describe_write(std::uint64_t number,
+                                               std::uint64_t record_count) const {
+  return {.number = number,
+          .vote = log_.vote,
+          .snapshot_position = log_.snapshot_position,
+          .last_position = get_last_position(),
+          .matching_index = get_last_position().index,
+          .record_count = record_count};
+}
+
+void BufferedLog::invalidate_entries(std::uint64_t index) {
+  for (Write* write : {&durable_, &started_})
+    write->matching_index = std::min(write->matching_index, index);
+  is_dirty_ = true;
 }
 
 }  // namespace zanmere::consensus

@@ -4,25 +4,15 @@
 #include <bitset>
 
 #include "base/error.h"
+#include "registry/consensus/log_applier.h"
+#include "registry/consensus/log_writer.h"
+#include "registry/consensus/outbox.h"
 #include "registry/consensus/raft_engine.h"
 #include "registry/consensus/restart_gate.h"
 
 namespace zanmere {
 
 using namespace consensus;
-
-namespace {
-
-/// The log is compacted when its applied entries reach either limit.
-constexpr std::size_t kCompactionEntryCount = 128;
-constexpr std::size_t kCompactionSize = std::size_t{2} << 20;
-/// Multiplies both limits at a leader while a follower still needs the entries.
-constexpr std::size_t kCatchUpFactor = 8;
-/// libraft repeats a snapshot with every heartbeat until the follower has been silent for
-/// `kElectionTimeout`, also while the first copy is still in transit.
-constexpr Duration kMinSnapshotInterval = kElectionTimeout + kHeartbeatInterval;
-
-}  // namespace
 
 class Consensus::Implementation {
  public:
@@ -31,14 +21,18 @@ class Consensus::Implementation {
         host_(host),
         random_seed_(random_seed),
         log_(store),
-        gate_(slot, random_seed) {}
+        gate_(slot, random_seed),
+        timing_(slot) {}
 
   void handle_message(std::size_t sender_slot, ByteView bytes, BootTime now) {
     if (sender_slot >= kReplicaCount || sender_slot == slot_) {
       throw InputError("sender_slot={} is not a peer of slot {}", sender_slot, slot_);
     }
     PeerMessage message = decode_peer_message(bytes);
-    update_engine(now);
+    timing_.set_time(now);
+    timing_.record_report(sender_slot, message.delays);
+    followers_[sender_slot].record_count = message.record_count;
+    update_engine();
     std::visit([&](auto& body) { this->handle_body(sender_slot, message.term, std::move(body)); },
                message.body);
   }
@@ -48,39 +42,62 @@ class Consensus::Implementation {
     is_replaced_.set(slot);
   }
 
-  void request_snapshot() { is_snapshot_requested_ = true; }
+  void request_snapshot() { applier_.request_snapshot(); }
   std::uint64_t request_read() { return ++reads_.requested_id; }
 
+  void announce_work(std::size_t size) {
+    if (!timing_.expect_work(size)) return;
+    for (const std::size_t slot : get_peer_slots(slot_))
+      outbox_.send_immediately(slot, {.body = DelayNotice{}});
+  }
+
   void propose_command(Bytes command) {
-    if (is_ready_leader()) proposals_.push_back({get_term(), std::move(command)});
+    if (!is_ready_leader()) return;
+    announce_work(command.size());
+    proposals_.push_back({get_term(), std::move(command)});
   }
 
   BootTime poll(BootTime now) {
-    update_engine(now);
-    BootTime deadline = query_peers(now);
+    timing_.set_time(now);
+    update_engine();
+    BootTime deadline = std::min(query_peers(now), now + ElectionTiming::kTickInterval);
     auto proposals = std::exchange(proposals_, {});
     if (!proposals.empty() && is_ready_leader()) engine_->submit_entries(std::move(proposals));
-    if (!storage_error_.empty() && (now < next_flush_time_ || !flush_log(now))) {
-      return std::min(deadline, next_flush_time_);
+    if (is_active()) {
+      const Duration offset = timing_.get_stalled_time();
+      deadline = std::min(deadline - offset, engine_->handle_timeout()) + offset;
     }
-    if (engine_) deadline = std::min(deadline, engine_->handle_timeout());
-    if (flush_log(now)) {
-      apply_log();
-      send_engine_messages(now);
-      announce_commit();
-      deadline = std::min(deadline, serve_reads(now));
-      compact_log(now);
+    deadline = std::min(deadline, writer_.poll());
+    if (!writer_.get_error().empty()) return deadline;
+
+    outbox_.release_messages();
+    const std::vector<std::size_t> lagging_slots = send_engine_messages();
+    const std::uint64_t commit_index = engine_ ? engine_->update_commit_index() : 0;
+    // Followers apply in parallel with the leader.
+    announce_commit(commit_index);
+    applier_.apply_log(commit_index);
+    for (const std::size_t slot : lagging_slots) {
+      if (now >= followers_[slot].next_transfer_time) transfer_state(slot);
     }
-    return storage_error_.empty() ? deadline : std::min(deadline, next_flush_time_);
+    const bool is_applied = applier_.get_position().index >= commit_index;
+    deadline = std::min(deadline, is_applied ? serve_reads(now) : now + Duration(1));
+    compact_log();
+    deadline = std::min(deadline, writer_.poll());
+    outbox_.release_messages();
+    return deadline;
   }
+
+  [[nodiscard]] const Archive& get_archive() { return log_.get_archive(); }
 
   [[nodiscard]] ConsensusStatus get_status() const {
     return {.is_leader = is_ready_leader(),
             .is_gated = !engine_,
             .leader_slot = is_active() ? engine_->get_leader_slot() : std::nullopt,
             .term = get_term(),
-            .commit_index = applied_position_.index,
-            .storage_error = storage_error_};
+            .commit_index = applier_.get_position().index,
+            .storage_error = writer_.get_error(),
+            .write_time = std::chrono::milliseconds(timing_.make_report().write_ms),
+            .election_timeout = timing_.compute_timeouts().leader};
   }
 
  private:
@@ -95,29 +112,29 @@ class Consensus::Implementation {
 
   struct Follower {
     std::uint64_t announced_commit_index = 0;
-    BootTime next_snapshot_time;
+    /// The archive records that it has reported, and that it will have after the page in transit.
+    std::uint64_t record_count = 0;
+    std::optional<std::uint64_t> expected_record_count;
+    BootTime next_transfer_time;
   };
 
   [[nodiscard]] std::uint64_t get_term() const { return log_.get_vote().term; }
 
   /// A replica that cannot write is silent, as if it were paused inside that write.
-  [[nodiscard]] bool is_active() const { return engine_ && storage_error_.empty(); }
+  [[nodiscard]] bool is_active() const { return engine_ && writer_.get_error().empty(); }
 
   [[nodiscard]] bool accepts_messages(std::size_t sender_slot) const {
     return is_active() && !is_replaced_[sender_slot];
   }
 
   [[nodiscard]] bool is_ready_leader() const {
-    return is_active() && engine_->is_leader() && applied_position_.term == get_term();
-  }
-
-  void send_message(std::size_t slot, const PeerMessage& message) {
-    host_.send_to_replica(slot, encode_peer_message(message));
+    return is_active() && engine_->is_leader() && applier_.get_position().term == get_term();
   }
 
   void handle_body(std::size_t sender_slot, std::uint64_t /*term*/, GateRequest request) {
-    send_message(sender_slot,
-                 {log_.get_durable_term(), GateReply{request.nonce, log_.get_durable_position()}});
+    outbox_.send_immediately(
+        sender_slot,
+        {log_.get_durable_term(), GateReply{request.nonce, outbox_.get_disclosed_position()}});
     // The peer has evidently started, so the next query need not wait.
     if (!gate_.has_report(sender_slot)) next_query_time_ = {};
   }
@@ -128,7 +145,7 @@ class Consensus::Implementation {
 
   void handle_body(std::size_t sender_slot, std::uint64_t term, ReadRequest request) {
     if (is_active() && term == get_term())
-      send_message(sender_slot, {term, ReadReply{request.read_id}});
+      outbox_.send_immediately(sender_slot, {term, ReadReply{request.read_id}});
   }
 
   /// One follower and the leader are a majority.
@@ -138,6 +155,32 @@ class Consensus::Implementation {
     reads_.confirmed_id = std::max(reads_.confirmed_id, reply.read_id);
   }
 
+  void handle_body(std::size_t sender_slot, std::uint64_t term, ArchiveRequest request) {
+    if (accepts_messages(sender_slot) && term == get_term() &&
+        engine_->get_leader_slot() == sender_slot && log_.add_records(std::move(request.page)))
+      outbox_.send_when_durable(sender_slot, {term, ArchiveReply{}});
+  }
+
+  void handle_body(std::size_t sender_slot, std::uint64_t term, ArchiveReply /*reply*/) {
+    const Follower& follower = followers_[sender_slot];
+    if (accepts_messages(sender_slot) && term == get_term() && engine_->is_leader() &&
+        follower.expected_record_count == follower.record_count)
+      transfer_state(sender_slot);
+  }
+
+  void handle_body(std::size_t sender_slot, std::uint64_t term, SnapshotRequest request) {
+    if (!accepts_messages(sender_slot)) return;
+    announce_work(request.snapshot.size());
+    try {
+      request.snapshot = host_.import_snapshot(request.snapshot);
+    } catch (const InputError&) {
+      return;
+    }
+    engine_->handle_message(sender_slot, term, std::move(request));
+  }
+
+  void handle_body(std::size_t /*sender_slot*/, std::uint64_t /*term*/, DelayNotice /*notice*/) {}
+
   template <typename RaftMessage>
   void handle_body(std::size_t sender_slot, std::uint64_t term, RaftMessage message) {
     if (accepts_messages(sender_slot))
@@ -145,14 +188,16 @@ class Consensus::Implementation {
   }
 
   /// Starts the engine whenever the gate opens, and passes it the time and the gate's reports.
-  void update_engine(BootTime now) {
+  void update_engine() {
+    const BootTime now = timing_.get_time() - timing_.get_stalled_time();
     const std::optional<Vote> vote = gate_.make_initial_vote(get_term());
     if (vote && (!engine_ || is_replaced_.any())) {
       log_.set_vote(*vote);
-      engine_.emplace(slot_, log_, applied_position_.index, random_seed_, now);
+      engine_.emplace(slot_, log_, applier_.get_position().index, random_seed_, now);
       is_replaced_.reset();
     }
-    if (engine_) engine_->set_context(now, gate_.get_required_position());
+    if (engine_)
+      engine_->set_context(now, gate_.get_required_position(), timing_.compute_timeouts());
   }
 
   BootTime query_peers(BootTime now) {
@@ -161,7 +206,7 @@ class Consensus::Implementation {
     for (const std::size_t peer_slot : get_peer_slots(slot_)) {
       if (!gate_.needs_report(peer_slot, log_.get_last_position())) continue;
       if (is_due) {
-        send_message(peer_slot, {.body = gate_.make_request()});
+        outbox_.send_immediately(peer_slot, {.body = gate_.make_request()});
         next_query_time_ = now + kHeartbeatInterval;
       }
       deadline = next_query_time_;
@@ -169,50 +214,42 @@ class Consensus::Implementation {
     return deadline;
   }
 
-  /// Returns whether the log is durable.
-  bool flush_log(BootTime now) {
-    try {
-      log_.flush_changes();
-      storage_error_.clear();
-    } catch (const StorageError& error) {
-      storage_error_ = error.what();
-      next_flush_time_ = now + kHeartbeatInterval;
-    }
-    return storage_error_.empty();
-  }
-
-  void apply_log() {
-    if (applied_position_.index < log_.get_snapshot_position().index) {
-      host_.restore_snapshot(log_.release_snapshot());
-      applied_position_ = log_.get_snapshot_position();
-    }
-    while (engine_ && applied_position_.index < engine_->get_commit_index()) {
-      const LogEntry& entry = log_.get_entries_after(applied_position_.index).front();
-      if (entry.command) host_.apply_command(*entry.command);
-      applied_position_ = {entry.term, applied_position_.index + 1};
-    }
-  }
-
-  void send_engine_messages(BootTime now) {
-    if (!engine_) return;
+  /// Returns the slots of the followers that need a snapshot.
+  std::vector<std::size_t> send_engine_messages() {
+    std::vector<std::size_t> lagging_slots;
+    if (!engine_) return lagging_slots;
     for (auto& [slot, message] : engine_->take_messages()) {
-      if (auto* request = std::get_if<SnapshotRequest>(&message.body)) {
-        if (message.term != get_term() || now < followers_[slot].next_snapshot_time) continue;
-        followers_[slot].next_snapshot_time = now + kMinSnapshotInterval;
-        *request = {applied_position_, host_.save_snapshot()};
+      if (!std::holds_alternative<SnapshotRequest>(message.body)) {
+        outbox_.send_when_durable(slot, std::move(message));
+      } else if (message.term == get_term()) {
+        lagging_slots.push_back(slot);
       }
-      send_message(slot, message);
     }
+    return lagging_slots;
+  }
+
+  /// Sends the next page of the archive or, after the last, the snapshot.
+  void transfer_state(std::size_t slot) {
+    Follower& follower = followers_[slot];
+    PeerMessage message = applier_.make_transfer_message(follower.record_count);
+    const auto* request = std::get_if<ArchiveRequest>(&message.body);
+    follower.expected_record_count =
+        request != nullptr ? std::optional(request->page.get_end_index()) : std::nullopt;
+    // libraft asks again after each timeout, also while the first copy is in transit or being
+    // written.
+    follower.next_transfer_time =
+        timing_.get_time() + timing_.compute_timeouts().candidate + kHeartbeatInterval;
+    outbox_.send_immediately(slot, std::move(message));
   }
 
   /// Sends an extra heartbeat to each follower that can now apply more of its log.
-  void announce_commit() {
-    if (!is_ready_leader()) return;
+  void announce_commit(std::uint64_t commit_index) {
+    if (!engine_ || !engine_->is_leader()) return;
     for (const std::size_t slot : get_peer_slots(slot_)) {
-      const std::uint64_t index = std::min(engine_->get_match_index(slot), applied_position_.index);
+      const std::uint64_t index = std::min(engine_->get_match_index(slot), commit_index);
       if (index < log_.get_snapshot_position().index) continue;
       if (std::exchange(followers_[slot].announced_commit_index, index) == index) continue;
-      send_message(slot, {get_term(), AppendRequest{log_.get_position(index), index}});
+      outbox_.send_immediately(slot, {get_term(), AppendRequest{log_.get_position(index), index}});
     }
   }
 
@@ -228,32 +265,21 @@ class Consensus::Implementation {
       reads_.sent_id = reads_.requested_id;
       reads_.retry_time = now + kHeartbeatInterval;
       for (const std::size_t slot : get_peer_slots(slot_)) {
-        send_message(slot, {get_term(), ReadRequest{reads_.sent_id}});
+        outbox_.send_immediately(slot, {get_term(), ReadRequest{reads_.sent_id}});
       }
     }
     return reads_.retry_time;
   }
 
-  [[nodiscard]] bool is_compaction_due() const {
-    const std::uint64_t snapshot_index = log_.get_snapshot_position().index;
-    const auto entries =
-        log_.get_entries_after(snapshot_index).first(applied_position_.index - snapshot_index);
-    if (entries.empty()) return false;
+  void compact_log() {
+    if (!engine_) return;
+    const std::uint64_t index = applier_.get_position().index;
     const bool is_follower_behind =
         engine_->is_leader() && std::ranges::any_of(get_peer_slots(slot_), [&](std::size_t slot) {
-          return engine_->get_match_index(slot) < applied_position_.index;
+          return engine_->get_match_index(slot) < index;
         });
-    const std::size_t factor = is_follower_behind ? kCatchUpFactor : 1;
-    std::size_t size = 0;
-    for (const LogEntry& entry : entries) size += entry.get_size();
-    return is_snapshot_requested_ || entries.size() >= factor * kCompactionEntryCount ||
-           size >= factor * kCompactionSize;
-  }
-
-  void compact_log(BootTime now) {
-    if (is_compaction_due()) engine_->compact_log(applied_position_.index, host_.save_snapshot());
-    is_snapshot_requested_ = false;
-    if (flush_log(now)) log_.release_snapshot();
+    if (applier_.is_compaction_due(is_follower_behind))
+      engine_->compact_log(index, applier_.start_compaction());
   }
 
   std::size_t slot_;
@@ -261,19 +287,19 @@ class Consensus::Implementation {
   std::uint64_t random_seed_;
   BufferedLog log_;
   RestartGate gate_;
+  ElectionTiming timing_;
+  LogWriter writer_{log_, timing_};
+  LogApplier applier_{log_, host_};
+  Outbox outbox_{log_, timing_, host_};
   /// Absent inside the restart gate.
   std::optional<RaftEngine> engine_;
   /// The slots whose replica has changed since the gate last opened.
   std::bitset<kReplicaCount> is_replaced_;
 
-  LogPosition applied_position_;
   std::vector<LogEntry> proposals_;
   Reads reads_;
   std::array<Follower, kReplicaCount> followers_;
-  bool is_snapshot_requested_ = false;
   BootTime next_query_time_;
-  std::string storage_error_;
-  BootTime next_flush_time_;
 };
 
 Consensus::Consensus(std::size_t slot, LogStore& store, ConsensusHost& host,
@@ -292,6 +318,8 @@ void Consensus::propose_command(Bytes command) {
   implementation_->propose_command(std::move(command));
 }
 
+void Consensus::announce_work(std::size_t size) { implementation_->announce_work(size); }
+
 std::uint64_t Consensus::request_read() { return implementation_->request_read(); }
 
 void Consensus::request_snapshot() { implementation_->request_snapshot(); }
@@ -299,5 +327,7 @@ void Consensus::request_snapshot() { implementation_->request_snapshot(); }
 BootTime Consensus::poll(BootTime now) { return implementation_->poll(now); }
 
 ConsensusStatus Consensus::get_status() const { return implementation_->get_status(); }
+
+const Archive& Consensus::get_archive() const { return implementation_->get_archive(); }
 
 }  // namespace zanmere

@@ -10,6 +10,7 @@
 
 namespace zanmere {
 
+class Archive;
 class LogStore;
 
 /// The replicated state machine and the network, as consensus sees them. No method may call back
@@ -20,9 +21,13 @@ class ConsensusHost {
 
   /// The message may be lost, delayed, duplicated or reordered.
   virtual void send_to_replica(std::size_t slot, Bytes message) = 0;
-  /// Applies a committed command. Commands arrive once each, in log order.
-  virtual void apply_command(ByteView command) = 0;
+  /// Applies a committed command. Commands arrive once each, in log order. What the host appends
+  /// to `archive` is replicated with the snapshots, but is no part of them.
+  virtual void apply_command(ByteView command, Archive& archive) = 0;
   virtual Bytes save_snapshot() = 0;
+  /// Returns what is to be stored and restored for a snapshot from a peer. Throws `InputError` to
+  /// refuse it.
+  virtual Bytes import_snapshot(ByteView snapshot) { return {snapshot.begin(), snapshot.end()}; }
   /// Replaces the state machine. It is called before the first command, because a group starts
   /// from a snapshot; with a snapshot on disk, during the first `poll`, inside the restart gate.
   virtual void restore_snapshot(ByteView snapshot) = 0;
@@ -40,6 +45,9 @@ struct ConsensusStatus {
   std::uint64_t commit_index = 0;
   /// Why the log cannot be written, such as a full disk; empty while it can.
   std::string storage_error;
+  /// The longest recent write, and the timeout that the stalls of the three replicas call for.
+  Duration write_time{};
+  Duration election_timeout{};
 };
 
 /// One replica of a Raft group of three, behind the restart gate. It is deterministic, and its only
@@ -61,6 +69,8 @@ class Consensus {
 
   /// Queues a command for the next `poll`. It may be lost if the replica stops leading.
   void propose_command(Bytes command);
+  /// The host is about to process `size` bytes. If that takes long, the peers are told to wait.
+  void announce_work(std::size_t size);
   /// Queues a linearizable read for the next `poll` and returns its identifier, which increases.
   /// The caller abandons it when `term` changes or `is_leader` becomes false.
   std::uint64_t request_read();
@@ -69,10 +79,12 @@ class Consensus {
   void request_snapshot();
 
   /// Writes the queued commands as one batch, starts the queued reads as one round, handles
-  /// timeouts, and returns the time of the next timeout.
+  /// timeouts, and returns the time of the next timeout. Call it also when a write of the store has
+  /// completed.
   BootTime poll(BootTime now);
 
   [[nodiscard]] ConsensusStatus get_status() const;
+  [[nodiscard]] const Archive& get_archive() const;
 
  private:
   class Implementation;

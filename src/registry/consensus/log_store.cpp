@@ -6,7 +6,14 @@
 
 namespace zanmere {
 
-void create_group(LogStore& store, ByteView snapshot) {
+std::future<void> LogStore::start_update(LogUpdate update) {
+  std::packaged_task<void()> task([this, update = std::move(update)] { save_update(update); });
+  std::future<void> result = task.get_future();
+  run_write(std::move(task));
+  return result;
+}
+
+void create_group(LogStore& store, ByteView snapshot, const ArchiveSource& read_records) {
   // libraft takes a snapshot at index 1 for a log entry, and never sends it to an empty follower.
   constexpr LogPosition kFirstPosition{.term = 1, .index = 2};
 
@@ -15,10 +22,18 @@ void create_group(LogStore& store, ByteView snapshot) {
     throw InputError("the data directory already holds a registry, with log index {}",
                      log.snapshot_position.index + log.entries.size());
   }
+  ArchivePage page;
+  while (read_records && !(page.records = read_records()).empty()) {
+    store.save_update({.vote = log.vote,
+                       .first_index = 1,
+                       .archive_page = std::exchange(page, {page.get_end_index()})});
+  }
   store.save_update({.vote = {.term = std::max(log.vote.term, kFirstPosition.term)},
                      .snapshot_position = kFirstPosition,
-                     .snapshot = snapshot,
-                     .first_index = kFirstPosition.index + 1});
+                     .snapshot = Bytes(snapshot.begin(), snapshot.end()),
+                     .first_index = kFirstPosition.index + 1,
+                     .snapshot_record_count = page.first_index,
+                     .archive_page = page});
 }
 
 }  // namespace zanmere

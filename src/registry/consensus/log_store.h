@@ -2,12 +2,15 @@
 
 #include <compare>
 #include <cstdint>
+#include <functional>
+#include <future>
 #include <optional>
 #include <span>
 #include <stdexcept>
 #include <vector>
 
 #include "base/bytes.h"
+#include "tag/keys.h"
 
 namespace zanmere {
 
@@ -36,7 +39,23 @@ struct LogEntry {
   bool operator==(const LogEntry&) const = default;
 };
 
-/// The content of a store. An empty store has the default values.
+/// See `Archive`.
+struct ArchiveRecord {
+  Digest key{};
+  Bytes value;
+
+  bool operator==(const ArchiveRecord&) const = default;
+};
+
+/// Consecutive records. The first record of an archive has index 0.
+struct ArchivePage {
+  std::uint64_t first_index = 0;
+  std::vector<ArchiveRecord> records;
+
+  [[nodiscard]] std::uint64_t get_end_index() const { return first_index + records.size(); }
+};
+
+/// The content of a store, without its archive. An empty store has the default values.
 struct StoredLog {
   Vote vote;
   /// The last entry that `snapshot` includes.
@@ -44,6 +63,8 @@ struct StoredLog {
   Bytes snapshot;
   /// The entries that follow `snapshot_position`.
   std::vector<LogEntry> entries;
+  /// The archive records that belong to `snapshot`. Later ones are from an unfinished transfer.
+  std::uint64_t snapshot_record_count = 0;
 
   bool operator==(const StoredLog&) const = default;
 };
@@ -53,11 +74,14 @@ struct LogUpdate {
   /// Entries up to this position are deleted.
   LogPosition snapshot_position;
   /// Present if `snapshot_position` has changed.
-  std::optional<ByteView> snapshot;
+  std::optional<Bytes> snapshot;
   /// `entries` replace all entries from `first_index`, which is greater than
   /// `snapshot_position.index` and leaves no gap.
   std::uint64_t first_index = 0;
-  std::span<const LogEntry> entries;
+  std::vector<LogEntry> entries;
+  std::uint64_t snapshot_record_count = 0;
+  /// Replaces all archive records from its first index, which leaves no gap.
+  ArchivePage archive_page;
 };
 
 /// A store cannot be read or written. The message names the file and the cause.
@@ -66,20 +90,39 @@ class StorageError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// The durable state of one replica. Both methods throw `StorageError`.
+/// The durable state of one replica. The methods throw `StorageError`.
 class LogStore {
  public:
+  /// Returns whether to continue with the next record.
+  using RecordVisitor = std::function<bool(ArchiveRecord)>;
+
   virtual ~LogStore() = default;
 
   [[nodiscard]] virtual StoredLog load_log() = 0;
   /// Applies `update` atomically and returns once it would survive a power loss. After an error the
   /// store holds the old or the new content, and the call can be repeated.
   virtual void save_update(const LogUpdate& update) = 0;
+  /// Calls `save_update`, possibly on another thread. Until the result is ready, only the two
+  /// methods below may be called, for records that `update` does not replace.
+  [[nodiscard]] std::future<void> start_update(LogUpdate update);
+
+  /// Returns the value of the first archive record with `key`, if its index is below `end_index`.
+  [[nodiscard]] virtual std::optional<Bytes> find_record(const Digest& key,
+                                                         std::uint64_t end_index) = 0;
+  /// Visits the archive records from `first_index` on whose index is below `end_index`.
+  virtual void read_records(std::uint64_t first_index, std::uint64_t end_index,
+                            const RecordVisitor& visit) = 0;
+
+ private:
+  virtual void run_write(std::packaged_task<void()> write) { write(); }
 };
 
-/// Creates a Raft group whose state machine starts as `snapshot`. Call it for one replica, or with
-/// equal bytes for several; the others start with empty stores. Throws `InputError` if `store`
-/// already belongs to a group.
-void create_group(LogStore& store, ByteView snapshot);
+/// Returns the next records of an archive, or none at its end.
+using ArchiveSource = std::function<std::vector<ArchiveRecord>()>;
+
+/// Creates a Raft group whose state machine starts as `snapshot`, with the archive from
+/// `read_records`. Call it for one replica, or with equal bytes for several; the others start with
+/// empty stores. Throws `InputError` if `store` already belongs to a group.
+void create_group(LogStore& store, ByteView snapshot, const ArchiveSource& read_records = {});
 
 }  // namespace zanmere

@@ -28,7 +28,20 @@ struct AppendRequest {
 struct SnapshotRequest {
   LogPosition position;
   Bytes snapshot;
+  /// The last archive records that belong to the snapshot.
+  ArchivePage archive_page;
 };
+
+/// Precedes a `SnapshotRequest` while the follower lacks more records than that can carry.
+struct ArchiveRequest {
+  ArchivePage page;
+};
+
+/// Asks for the records after `PeerMessage::record_count`, once the last page is written.
+struct ArchiveReply {};
+
+/// Only carries `PeerMessage::delays`, ahead of a long computation.
+struct DelayNotice {};
 
 /// Answers `AppendRequest` and `SnapshotRequest`.
 struct AppendReply {
@@ -47,7 +60,7 @@ struct ReadReply {
   std::uint64_t read_id = 0;
 };
 
-/// Asks for the receiver's durable term and log position.
+/// Asks for the receiver's durable term, and the log position that it has disclosed.
 struct GateRequest {
   std::uint64_t nonce = 0;
 };
@@ -57,12 +70,21 @@ struct GateReply {
   LogPosition last_position;
 };
 
+/// The longest recent or expected times in which a replica sends nothing, and of its writes.
+struct DelayReport {
+  std::uint32_t stall_ms = 0;
+  std::uint32_t write_ms = 0;
+};
+
 struct PeerMessage {
   /// The sender's term. In a pre-vote it is the term of the proposed election.
   std::uint64_t term = 0;
   std::variant<VoteRequest, VoteReply, AppendRequest, SnapshotRequest, AppendReply, ReadRequest,
-               ReadReply, GateRequest, GateReply>
+               ReadReply, GateRequest, GateReply, ArchiveRequest, ArchiveReply, DelayNotice>
       body;
+  DelayReport delays;
+  /// The number of archive records that the sender has.
+  std::uint64_t record_count = 0;
 };
 
 [[nodiscard]] Bytes encode_peer_message(const PeerMessage& message);

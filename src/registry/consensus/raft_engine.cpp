@@ -11,6 +11,8 @@ using std::chrono::milliseconds;
 
 /// An `AppendRequest` ends with the entry that reaches this many bytes.
 constexpr std::size_t kAppendSizeLimit = std::size_t{1} << 20;
+/// More bytes than this are sent again only after a rejection shows that they have not arrived.
+constexpr std::size_t kMaxRepeatedSize = std::size_t{64} << 10;
 constexpr unsigned kMaxInflightEntryCount = 1024;
 /// The first version of libraft's vote messages that has the pre-vote flag.
 constexpr unsigned char kVoteMessageVersion = 2;
@@ -71,7 +73,7 @@ void skip_compacted_entries(AppendRequest& request, LogPosition snapshot_positio
 
 RaftEngine::RaftEngine(std::size_t slot, BufferedLog& log, std::uint64_t commit_index,
                        unsigned random_seed, BootTime now)
-    : log_(log), now_(to_raft_time(now)) {
+    : log_(log), now_(to_raft_time(now)), commit_index_(commit_index) {
   const int result = raft_init(&raft_, nullptr, nullptr, to_server_id(slot), kAddresses[slot]);
   check_invariant(result == 0, "raft_init succeeds");
   raft_seed(&raft_, random_seed);
@@ -99,9 +101,15 @@ RaftEngine::RaftEngine(std::size_t slot, BufferedLog& log, std::uint64_t commit_
 
 RaftEngine::~RaftEngine() { raft_close(&raft_, nullptr); }
 
-void RaftEngine::set_context(BootTime now, LogPosition required_position) {
+void RaftEngine::set_context(BootTime now, LogPosition required_position,
+                             const ElectionTimeouts& timeouts) {
   now_ = std::max(now_, to_raft_time(now));
   required_position_ = required_position;
+  timeouts_ = timeouts;
+  adjust_election_timeout();
+  // Nobody can answer a vote or a candidacy before it is written.
+  if (!is_leader() && log_.is_writing() && !log_.is_vote_durable())
+    raft_.election_timer_start = now_;
 }
 
 void RaftEngine::handle_message(std::size_t sender_slot, std::uint64_t term,
@@ -163,10 +171,12 @@ void RaftEngine::handle_message(std::size_t sender_slot, std::uint64_t term,
 
 void RaftEngine::handle_message(std::size_t sender_slot, std::uint64_t term,
                                 SnapshotRequest request) {
-  if (request.position.index <= get_commit_index()) {
+  if (request.position.index <= raft_commit_index(&raft_)) {
     return handle_message(sender_slot, term, AppendRequest{.previous_position = request.position});
   }
-  if (!accept_leader_term(sender_slot, term)) return;
+  const std::uint64_t record_count = request.archive_page.get_end_index();
+  if (!accept_leader_term(sender_slot, term) || !log_.add_records(std::move(request.archive_page)))
+    return;
   const raft_snapshot_metadata metadata = make_metadata(request.position);
   const raft_update update = receive_message(
       sender_slot, {.type = RAFT_INSTALL_SNAPSHOT,
@@ -176,7 +186,7 @@ void RaftEngine::handle_message(std::size_t sender_slot, std::uint64_t term,
                                          .conf = metadata.configuration,
                                          .conf_index = metadata.configuration_index}});
   if ((update.flags & RAFT_UPDATE_SNAPSHOT) == 0) return;
-  log_.install_snapshot(request.position, std::move(request.snapshot));
+  log_.install_snapshot(request.position, std::move(request.snapshot), record_count);
   run_step({.type = RAFT_PERSISTED_SNAPSHOT,
             .persisted_snapshot = {.metadata = metadata, .last = true}});
 }
@@ -187,6 +197,7 @@ void RaftEngine::handle_message(std::size_t sender_slot, std::uint64_t term, App
     const std::uint64_t match_index = get_match_index(sender_slot);
     if (reply.rejected_index <= match_index) return;
     reply.last_index = std::max(reply.last_index, match_index);
+    sent_positions_[sender_slot] = {};
   }
   receive_message(sender_slot, {.type = RAFT_APPEND_ENTRIES_RESULT,
                                 .append_entries_result = {.term = term,
@@ -211,7 +222,12 @@ void RaftEngine::compact_log(std::uint64_t index, Bytes snapshot) {
 
 BootTime RaftEngine::handle_timeout() {
   if (!is_leader() && log_.get_last_position() < required_position_) return BootTime::max();
-  if (is_timeout_due()) run_step({.type = RAFT_TIMEOUT});
+  if (is_timeout_due()) {
+    // libraft repeats a failed election without a pre-vote, so a lone candidate's term keeps
+    // rising.
+    if (raft_.state == RAFT_CANDIDATE) raft_.candidate_state.in_pre_vote = true;
+    run_step({.type = RAFT_TIMEOUT});
+  }
   return BootTime(milliseconds(raft_timeout(&raft_)));
 }
 
@@ -219,6 +235,22 @@ std::optional<std::size_t> RaftEngine::get_leader_slot() const {
   if (is_leader()) return to_slot(raft_.id);
   if (raft_.state != RAFT_FOLLOWER || is_timeout_due()) return std::nullopt;
   return to_slot(raft_.follower_state.current_leader.id);
+}
+
+// libraft's commit index counts this replica's unwritten entries, which a crash would take back.
+std::uint64_t RaftEngine::update_commit_index() {
+  commit_index_ = std::max(commit_index_, log_.get_snapshot_position().index);
+  const auto [first_slot, second_slot] = get_peer_slots(*to_slot(raft_.id));
+  const std::uint64_t followers_index =
+      std::min(get_match_index(first_slot), get_match_index(second_slot));
+  const std::uint64_t assumed_index = raft_commit_index(&raft_);
+  const std::uint64_t index =
+      std::min(assumed_index, std::max(log_.get_durable_index(), followers_index));
+  // A majority does not commit an entry of an earlier term by itself.
+  if (index > commit_index_ &&
+      log_.get_position(index).term == log_.get_position(assumed_index).term)
+    commit_index_ = index;
+  return commit_index_;
 }
 
 std::uint64_t RaftEngine::get_match_index(std::size_t slot) const {
@@ -265,7 +297,7 @@ void RaftEngine::store_entries(const raft_update& update, std::span<LogEntry> en
 
 AppendRequest RaftEngine::make_append_request(std::size_t slot, std::uint64_t previous_index,
                                               std::size_t entry_count) {
-  AppendRequest request{log_.get_position(previous_index), get_commit_index()};
+  AppendRequest request{log_.get_position(previous_index), update_commit_index()};
   std::size_t size = 0;
   for (const LogEntry& entry : log_.get_entries_after(previous_index).first(entry_count)) {
     if (size >= kAppendSizeLimit) break;
@@ -276,7 +308,25 @@ AppendRequest RaftEngine::make_append_request(std::size_t slot, std::uint64_t pr
   if (request.entries.size() < entry_count) {
     truncation_indexes_[slot] = previous_index + request.entries.size();
   }
+  if (!request.entries.empty())
+    sent_positions_[slot] = {get_term(), previous_index + request.entries.size()};
   return request;
+}
+
+// If a follower misses one heartbeat, libraft repeats all its unacknowledged entries with each of
+// the next. A follower that is busy with a large entry would receive it again and again.
+AppendRequest RaftEngine::convert_request(std::size_t slot, const raft_append_entries& request) {
+  const std::uint64_t previous_index = request.prev_log_index;
+  const std::uint64_t last_index = previous_index + request.n_entries;
+  const LogPosition sent = sent_positions_[slot];
+  const std::uint64_t sent_index =
+      std::clamp(sent.term == get_term() ? sent.index : 0, previous_index, last_index);
+  std::size_t size = 0;
+  for (const LogEntry& entry :
+       log_.get_entries_after(previous_index).first(sent_index - previous_index))
+    size += entry.get_size();
+  const std::uint64_t start_index = size > kMaxRepeatedSize ? sent_index : previous_index;
+  return make_append_request(slot, start_index, last_index - start_index);
 }
 
 // libraft counts the omitted entries as sent, and would repeat them only after a rejected
@@ -301,11 +351,8 @@ PeerMessage RaftEngine::convert_message(const raft_message& message) {
       return {std::max<std::uint64_t>(reply.term, get_term()),
               VoteReply{reply.pre_vote, reply.vote_granted}};
     }
-    case RAFT_APPEND_ENTRIES: {
-      const auto& request = message.append_entries;
-      const std::size_t slot = *to_slot(message.server_id);
-      return {get_term(), make_append_request(slot, request.prev_log_index, request.n_entries)};
-    }
+    case RAFT_APPEND_ENTRIES:
+      return {get_term(), convert_request(*to_slot(message.server_id), message.append_entries)};
     case RAFT_APPEND_ENTRIES_RESULT: {
       const auto& reply = message.append_entries_result;
       return {get_term(), AppendReply{reply.rejected, reply.last_log_index}};
@@ -325,12 +372,17 @@ bool RaftEngine::accept_leader_term(std::size_t sender_slot, std::uint64_t term)
   return false;
 }
 
+milliseconds RaftEngine::select_election_timeout() const {
+  if (is_leader()) return timeouts_.leader;
+  if (raft_.state == RAFT_CANDIDATE) return timeouts_.candidate;
+  const raft_id leader = raft_.follower_state.current_leader.id;
+  const raft_id awaited = leader != 0 ? leader : raft_voted_for(&raft_);
+  return awaited == 0 || awaited == raft_.id ? kLeaderlessTimeout
+                                             : timeouts_.follower[*to_slot(awaited)];
+}
+
 void RaftEngine::adjust_election_timeout() {
-  const raft_id candidate = raft_voted_for(&raft_);
-  const bool is_leaderless = raft_.state == RAFT_FOLLOWER &&
-                             raft_.follower_state.current_leader.id == 0 &&
-                             (candidate == 0 || candidate == raft_.id);
-  const milliseconds timeout = is_leaderless ? kLeaderlessTimeout : kElectionTimeout;
+  const milliseconds timeout = select_election_timeout();
   if (raft_.election_timeout != timeout.count()) raft_set_election_timeout(&raft_, timeout.count());
 }
 

@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 #include "registry/consensus/buffered_log.h"
-#include "registry/consensus/group.h"
+#include "registry/consensus/election_timing.h"
 #include "registry/consensus/libraft.h"
 #include "registry/consensus/peer_messages.h"
 
@@ -17,9 +17,8 @@ struct OutgoingMessage {
 };
 
 /// Elections and log replication: libraft's `raft_step` over a `BufferedLog`. The engine reports
-/// every write to libraft as durable at once, so the caller must flush the log before it sends the
-/// messages or uses the commit index. Peer input that would break an assertion of libraft never
-/// reaches it.
+/// every write to libraft as durable at once, so the caller must send the messages through an
+/// `Outbox`. Peer input that would break an assertion of libraft never reaches it.
 class RaftEngine {
  public:
   RaftEngine(std::size_t slot, BufferedLog& log, std::uint64_t commit_index, unsigned random_seed,
@@ -28,8 +27,9 @@ class RaftEngine {
   RaftEngine& operator=(const RaftEngine&) = delete;
   ~RaftEngine();
 
-  /// Sets the time of the following calls, and the position below which a log gets no vote.
-  void set_context(BootTime now, LogPosition required_position);
+  /// Sets the time of the following calls, the position below which a log gets no vote, and the
+  /// timeouts.
+  void set_context(BootTime now, LogPosition required_position, const ElectionTimeouts& timeouts);
 
   /// These throw `InputError` for a message that no correct replica sends.
   void handle_message(std::size_t sender_slot, std::uint64_t term, const VoteRequest& request);
@@ -49,7 +49,8 @@ class RaftEngine {
 
   [[nodiscard]] bool is_leader() const { return raft_.state == RAFT_LEADER; }
   [[nodiscard]] std::optional<std::size_t> get_leader_slot() const;
-  [[nodiscard]] std::uint64_t get_commit_index() const { return raft_commit_index(&raft_); }
+  /// Returns the last index that is known to be committed by completed writes.
+  [[nodiscard]] std::uint64_t update_commit_index();
   /// Returns the last index that `slot` has acknowledged to this leader, or zero.
   [[nodiscard]] std::uint64_t get_match_index(std::size_t slot) const;
 
@@ -62,11 +63,14 @@ class RaftEngine {
   /// Returns a request for `slot` with `entry_count` entries, or fewer if they are too large.
   [[nodiscard]] AppendRequest make_append_request(std::size_t slot, std::uint64_t previous_index,
                                                   std::size_t entry_count);
+  /// Converts a request of libraft, without the large entries that `slot` has been sent already.
+  [[nodiscard]] AppendRequest convert_request(std::size_t slot, const raft_append_entries& request);
   /// Sends the following entries if `slot` has just acknowledged a truncated request.
   void continue_truncated_request(std::size_t slot);
   [[nodiscard]] PeerMessage convert_message(const raft_message& message);
   /// Returns whether a leader's request in `term` is current, and answers it if it is not.
   bool accept_leader_term(std::size_t sender_slot, std::uint64_t term);
+  [[nodiscard]] std::chrono::milliseconds select_election_timeout() const;
   void adjust_election_timeout();
   [[nodiscard]] bool is_timeout_due() const { return now_ >= raft_timeout(&raft_); }
   [[nodiscard]] std::uint64_t get_term() const { return raft_current_term(&raft_); }
@@ -75,9 +79,13 @@ class RaftEngine {
   raft raft_{};
   raft_time now_;
   LogPosition required_position_;
+  ElectionTimeouts timeouts_;
+  std::uint64_t commit_index_;
   std::vector<OutgoingMessage> outbox_;
   /// By slot: the last index in its newest `AppendRequest`, if that request was truncated.
   std::array<std::optional<std::uint64_t>, kReplicaCount> truncation_indexes_;
+  /// By slot: this leader's term and the last index that it has sent since the last rejection.
+  std::array<LogPosition, kReplicaCount> sent_positions_;
 };
 
 }  // namespace zanmere::consensus

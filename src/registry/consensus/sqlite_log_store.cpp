@@ -17,7 +17,6 @@ constexpr std::int64_t kSnapshotKey = 0;
 
 // The size limits keep an idle store at a few hundred KiB of disk and memory beyond its content.
 constexpr const char* kSetupSql = R"(
-  PRAGMA locking_mode = EXCLUSIVE;
   PRAGMA auto_vacuum = FULL;
   PRAGMA journal_mode = WAL;
   PRAGMA synchronous = FULL;
@@ -26,12 +25,16 @@ constexpr const char* kSetupSql = R"(
   PRAGMA cache_size = 32;
   CREATE TABLE IF NOT EXISTS records (
     key INTEGER PRIMARY KEY, checksum BLOB NOT NULL, value BLOB NOT NULL) STRICT;
+  CREATE TABLE IF NOT EXISTS archive (
+    id INTEGER PRIMARY KEY, checksum BLOB NOT NULL, key BLOB NOT NULL, value BLOB NOT NULL) STRICT;
+  CREATE INDEX IF NOT EXISTS archive_keys ON archive (key);
 )";
 
 struct Header {
   Vote vote;
   LogPosition snapshot_position;
   std::uint64_t last_index = 0;
+  std::uint64_t snapshot_record_count = 0;
 };
 
 [[noreturn]] void throw_corruption(sqlite3* database, std::string_view cause) {
@@ -56,7 +59,7 @@ void execute_sql(sqlite3* database, const std::string& sql) {
   check_result(database, sqlite3_exec(database, sql.c_str(), nullptr, nullptr, nullptr));
 }
 
-/// A prepared statement whose first parameter is a record's key.
+/// A prepared statement whose first parameter is a record's key or an index in the archive.
 class Statement {
  public:
   Statement(sqlite3* database, const char* sql, std::int64_t key) : database_(database) {
@@ -67,7 +70,13 @@ class Statement {
   Statement& operator=(const Statement&) = delete;
   ~Statement() { sqlite3_finalize(statement_); }
 
-  /// `bytes` must outlive the statement.
+  /// Prepares the statement for another execution, with `key` as its first parameter.
+  void restart(std::int64_t key) {
+    sqlite3_reset(statement_);
+    sqlite3_bind_int64(statement_, 1, key);
+  }
+
+  /// `bytes` must not be empty, and must outlive the execution.
   void bind_blob(int parameter, ByteView bytes) {
     check_result(database_, sqlite3_bind_blob64(statement_, parameter, bytes.data(), bytes.size(),
                                                 SQLITE_STATIC));
@@ -115,15 +124,53 @@ Value read_record(sqlite3* database, std::int64_t key) {
   }
 }
 
-sqlite3* open_database(const std::filesystem::path& data_directory) {
-  try {
-    create_private_directory(data_directory);
-  } catch (const std::system_error& error) {
-    throw StorageError(fmt::format("{}: {}", data_directory.string(), error.code().message()));
+Digest compute_checksum(const ArchiveRecord& record) {
+  return compute_digest(encode_value(kRecordFormatVersion, record));
+}
+
+void write_archive_page(sqlite3* database, const ArchivePage& page) {
+  Statement(database, "DELETE FROM archive WHERE id >= ?", page.first_index).execute_step();
+  if (page.records.empty()) return;
+  std::uint64_t index = page.first_index;
+  Statement statement(database, "INSERT INTO archive VALUES (?, ?, ?, ?)", index);
+  for (const ArchiveRecord& record : page.records) {
+    const Digest checksum = compute_checksum(record);
+    statement.bind_blob(2, checksum);
+    statement.bind_blob(3, record.key);
+    statement.bind_blob(4, record.value);
+    statement.execute_step();
+    statement.restart(++index);
   }
+}
+
+/// Converts the current row of `statement`, whose columns are the checksum, the key and the value.
+ArchiveRecord read_archive_record(sqlite3* database, const Statement& statement) {
+  const ByteView key = statement.get_blob(1);
+  const ByteView value = statement.get_blob(2);
+  ArchiveRecord record{.value = {value.begin(), value.end()}};
+  std::copy_n(key.begin(), std::min(key.size(), record.key.size()), record.key.begin());
+  if (!std::ranges::equal(statement.get_blob(0), compute_checksum(record)))
+    throw_corruption(database, "the checksum of an archive record does not match");
+  return record;
+}
+
+FileDescriptor lock_data_directory(const Path& data_directory) try {
+  create_private_directory(data_directory);
+  return lock_directory(data_directory, LockWait::kRefuse);
+} catch (const std::system_error& error) {
+  throw StorageError(fmt::format("{}: {}", data_directory.string(), error.code().message()));
+} catch (const InputError& error) {
+  throw StorageError(error.what());
+}
+
+sqlite3* open_database(const Path& data_directory) {
   const std::filesystem::path path = data_directory / "log.sqlite";
   sqlite3* database = nullptr;
-  if (const int result = sqlite3_open(path.c_str(), &database); result != SQLITE_OK) {
+  // This VFS excludes other processes, and so needs no shared-memory file, which a full disk
+  // refuses.
+  const int result = sqlite3_open_v2(path.c_str(), &database,
+                                     SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, "unix-excl");
+  if (result != SQLITE_OK) {
     sqlite3_close(database);
     throw StorageError(fmt::format("{}: {}", path.string(), sqlite3_errstr(result)));
   }
@@ -133,8 +180,11 @@ sqlite3* open_database(const std::filesystem::path& data_directory) {
 }  // namespace
 
 SqliteLogStore::SqliteLogStore(const std::filesystem::path& data_directory)
-    : database_(open_database(data_directory), sqlite3_close) {
+    : lock_(lock_data_directory(data_directory)),
+      database_(open_database(data_directory), sqlite3_close),
+      reader_(open_database(data_directory), sqlite3_close) {
   execute_sql(database_.get(), kSetupSql);
+  execute_sql(reader_.get(), "PRAGMA cache_size = 32");
 }
 
 StoredLog SqliteLogStore::load_log() {
@@ -143,7 +193,9 @@ StoredLog SqliteLogStore::load_log() {
     return {};
   }
   const auto header = read_record<Header>(database, kHeaderKey);
-  StoredLog log{.vote = header.vote, .snapshot_position = header.snapshot_position};
+  StoredLog log{.vote = header.vote,
+                .snapshot_position = header.snapshot_position,
+                .snapshot_record_count = header.snapshot_record_count};
   if (log.snapshot_position.index != 0) log.snapshot = read_record<Bytes>(database, kSnapshotKey);
   for (auto index = log.snapshot_position.index + 1; index <= header.last_index; ++index) {
     log.entries.push_back(read_record<LogEntry>(database, index));
@@ -161,8 +213,31 @@ void SqliteLogStore::save_update(const LogUpdate& update) {
   if (update.snapshot) write_record(database, kSnapshotKey, *update.snapshot);
   std::uint64_t last_index = update.first_index - 1;
   for (const LogEntry& entry : update.entries) write_record(database, ++last_index, entry);
-  write_record(database, kHeaderKey, Header{update.vote, update.snapshot_position, last_index});
+  write_archive_page(database, update.archive_page);
+  write_record(
+      database, kHeaderKey,
+      Header{update.vote, update.snapshot_position, last_index, update.snapshot_record_count});
   execute_sql(database, "COMMIT");
+}
+
+std::optional<Bytes> SqliteLogStore::find_record(const Digest& key, std::uint64_t end_index) {
+  Statement statement(
+      reader_.get(),
+      "SELECT checksum, key, value FROM archive WHERE id < ? AND key = ? ORDER BY id", end_index);
+  statement.bind_blob(2, key);
+  if (!statement.execute_step()) return std::nullopt;
+  return read_archive_record(reader_.get(), statement).value;
+}
+
+void SqliteLogStore::read_records(std::uint64_t first_index, std::uint64_t end_index,
+                                  const RecordVisitor& visit) {
+  Statement statement(reader_.get(), "SELECT checksum, key, value FROM archive WHERE id = ?",
+                      first_index);
+  for (std::uint64_t index = first_index; index < end_index; statement.restart(++index)) {
+    if (!statement.execute_step())
+      throw_corruption(reader_.get(), fmt::format("archive record {} is missing", index));
+    if (!visit(read_archive_record(reader_.get(), statement))) return;
+  }
 }
 
 }  // namespace zanmere

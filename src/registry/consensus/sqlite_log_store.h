@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "platform/files.h"
 #include "registry/consensus/log_store.h"
 
 struct sqlite3;
@@ -11,7 +12,7 @@ namespace zanmere {
 
 /// A `LogStore` in the SQLite database `log.sqlite`. Each record has a format version and a
 /// checksum.
-class SqliteLogStore final : public LogStore {
+class SqliteLogStore : public LogStore {
  public:
   /// Creates `data_directory` and an empty store if they are missing, and locks the store until
   /// destruction. Throws `StorageError` if it is locked, corrupt or inaccessible.
@@ -19,9 +20,18 @@ class SqliteLogStore final : public LogStore {
 
   [[nodiscard]] StoredLog load_log() override;
   void save_update(const LogUpdate& update) override;
+  [[nodiscard]] std::optional<Bytes> find_record(const Digest& key,
+                                                 std::uint64_t end_index) override;
+  void read_records(std::uint64_t first_index, std::uint64_t end_index,
+                    const RecordVisitor& visit) override;
 
  private:
-  std::unique_ptr<sqlite3, int (*)(sqlite3*)> database_;
+  using Connection = std::unique_ptr<sqlite3, int (*)(sqlite3*)>;
+
+  FileDescriptor lock_;
+  Connection database_;
+  /// Reads the archive without waiting for a write on `database_`.
+  Connection reader_;
 };
 
 }  // namespace zanmere

@@ -26,7 +26,7 @@ class ReplacementTest : public testing::Test {
   }
 
   /// Appoints and starts a replica of the root, with the first descriptor's version and with `log`.
-  const Replica& replace_replica(std::uint32_t slot, const StoredLog& log = {}) {
+  const Replica& replace_replica(std::uint32_t slot, const DiskImage& log = {}) {
     ReplicaHost& host = root.replica_hosts.emplace_back(
         federation.network, federation.generate_name("spare"), root.history);
     host.store.log = log;

@@ -12,7 +12,15 @@ void TestGroup::Node::send_to_replica(std::size_t receiver, Bytes message) {
   } while (std::bernoulli_distribution(group->duplication_probability)(group->random));
 }
 
-void TestGroup::Node::apply_command(ByteView command) {
+void TestGroup::Node::apply_command(ByteView command, Archive& archive) {
+  const auto make_key = [](std::uint64_t index) {
+    return compute_digest(as_bytes(std::to_string(index)));
+  };
+  const std::uint64_t index = archive.get_record_count();
+  EXPECT_FALSE(archive.find_record(make_key(index))) << "a record is visible before its command";
+  EXPECT_TRUE(index == 0 || archive.find_record(make_key(index / 2))) << "a record was lost";
+  archive.append_record({make_key(index), {command.begin(), command.end()}});
+  stall_end_time = std::max(stall_end_time, group->now) + group->choose_stall(slot, command);
   group->check_state(state += as_text(command));
 }
 
@@ -35,6 +43,12 @@ TestGroup::TestGroup(std::uint64_t seed) : random(seed) {
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
     nodes[slot].group = this;
     nodes[slot].slot = slot;
+    nodes[slot].store.defer_write = [this, slot](std::packaged_task<void()> write) {
+      const Duration duration = choose_write_time(slot);
+      if (duration == Duration()) return write();
+      nodes[slot].write = std::move(write);
+      nodes[slot].write_time = now + duration;
+    };
   }
 }
 
@@ -45,7 +59,13 @@ void TestGroup::start_new_group() {
   }
 }
 
+void TestGroup::stop_replica(std::size_t slot) {
+  nodes[slot].consensus.reset();
+  nodes[slot].write_time = BootTime::max();
+}
+
 void TestGroup::start_replica(std::size_t slot) {
+  stop_replica(slot);
   Node& node = nodes[slot];
   node.state.clear();
   node.pending_reads.clear();
@@ -53,7 +73,7 @@ void TestGroup::start_replica(std::size_t slot) {
   node.deadline = now;
 }
 
-void TestGroup::restart_with_log(std::size_t slot, StoredLog log) {
+void TestGroup::restart_with_log(std::size_t slot, DiskImage log) {
   nodes[slot].store.log = std::move(log);
   start_replica(slot);
 }
@@ -71,8 +91,8 @@ void TestGroup::request_read(std::size_t slot) {
 void TestGroup::inject_message(const Envelope& envelope) {
   Node& node = nodes[envelope.receiver];
   if (!node.consensus) return;
-  if (node.is_paused) {
-    messages_.emplace(now + kHeartbeatInterval, envelope);
+  if (node.is_paused || now < node.stall_end_time) {
+    messages_.emplace(node.is_paused ? now + kHeartbeatInterval : node.stall_end_time, envelope);
     return;
   }
   node.consensus->handle_message(envelope.sender, encode_peer_message(envelope.message), now);
@@ -102,8 +122,14 @@ bool TestGroup::run_until(const std::function<bool()>& condition, Duration timeo
     BootTime next_time = end_time;
     for (Node& node : nodes) {
       if (!node.consensus || node.is_paused) continue;
-      if (node.deadline <= now) poll_node(node);
-      next_time = std::min(next_time, node.deadline);
+      if (node.write_time <= now) {
+        node.write_time = BootTime::max();
+        node.write();
+        node.deadline = now;
+      }
+      if (std::max(node.deadline, node.stall_end_time) <= now) poll_node(node);
+      next_time =
+          std::min({next_time, std::max(node.deadline, node.stall_end_time), node.write_time});
     }
     if (condition()) return true;
     if (now == end_time) return false;
@@ -129,6 +155,13 @@ bool TestGroup::wait_for_state(std::string_view expected_state) {
     return std::ranges::all_of(
         nodes, [&](const Node& node) { return !node.consensus || node.state == expected_state; });
   });
+}
+
+std::string TestGroup::read_archive(std::size_t slot) const {
+  const ArchivePage page = nodes[slot].consensus->get_archive().read_page(0, SIZE_MAX);
+  std::string values;
+  for (const ArchiveRecord& record : page.records) values += as_text(record.value);
+  return values;
 }
 
 ConsensusStatus TestGroup::get_status(std::size_t slot) const {

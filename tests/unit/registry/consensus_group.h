@@ -4,6 +4,7 @@
 #include <map>
 #include <random>
 
+#include "registry/consensus/archive.h"
 #include "registry/consensus/consensus.h"
 #include "registry/consensus/group.h"
 #include "registry/consensus/peer_messages.h"
@@ -17,8 +18,8 @@ struct Envelope {
   PeerMessage message;
 };
 
-/// Three replicas in simulated time. Their state machine concatenates the commands. The test fails
-/// whenever two replicas diverge, a read is stale or a term has two leaders.
+/// Three replicas in simulated time. Their state machine concatenates the commands and archives
+/// each. The test fails whenever two replicas diverge, a read is stale or a term has two leaders.
 class TestGroup {
  public:
   struct Node final : ConsensusHost {
@@ -29,12 +30,17 @@ class TestGroup {
     std::optional<Consensus> consensus;
     bool is_paused = false;
     BootTime deadline;
+    /// The write in progress, and when it completes.
+    std::packaged_task<void()> write;
+    BootTime write_time = BootTime::max();
+    /// The replica is busy with a command until this time.
+    BootTime stall_end_time;
     std::string state;
     /// For each pending read, the size of the longest state when it was requested.
     std::map<std::uint64_t, std::size_t> pending_reads;
 
     void send_to_replica(std::size_t receiver, Bytes message) override;
-    void apply_command(ByteView command) override;
+    void apply_command(ByteView command, Archive& archive) override;
     Bytes save_snapshot() override;
     void restore_snapshot(ByteView snapshot) override;
     void complete_reads(std::uint64_t read_id) override;
@@ -45,8 +51,9 @@ class TestGroup {
   /// Creates the group with an empty state in all three stores, and starts the replicas.
   void start_new_group();
   void start_replica(std::size_t slot);
-  void stop_replica(std::size_t slot) { nodes[slot].consensus.reset(); }
-  void restart_with_log(std::size_t slot, StoredLog log);
+  /// Loses the write in progress.
+  void stop_replica(std::size_t slot);
+  void restart_with_log(std::size_t slot, DiskImage log);
 
   void propose_command(std::size_t slot, std::string_view command);
   void request_read(std::size_t slot);
@@ -65,6 +72,8 @@ class TestGroup {
   std::size_t wait_for_leader(std::optional<std::size_t> previous_leader = std::nullopt);
   /// Returns whether every running replica comes to have `expected_state`.
   bool wait_for_state(std::string_view expected_state);
+  /// Returns the concatenated values of the archive.
+  [[nodiscard]] std::string read_archive(std::size_t slot) const;
   [[nodiscard]] ConsensusStatus get_status(std::size_t slot) const;
 
   std::array<Node, kReplicaCount> nodes;
@@ -75,6 +84,11 @@ class TestGroup {
   /// Sees every message that is sent.
   std::function<bool(const Envelope&)> is_deliverable;
   std::function<Duration()> choose_delay = [] { return std::chrono::milliseconds(1); };
+  std::function<Duration(std::size_t slot)> choose_write_time = [](std::size_t) {
+    return Duration();
+  };
+  std::function<Duration(std::size_t slot, ByteView command)> choose_stall =
+      [](std::size_t, ByteView) { return Duration(); };
   double duplication_probability = 0;
 
  private:

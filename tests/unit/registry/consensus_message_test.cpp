@@ -91,6 +91,23 @@ TEST_F(ConsensusMessageTest, EntryOfEarlierTermOnMajorityWaitsForBarrier) {
   EXPECT_TRUE(get_status(0).is_leader);
 }
 
+TEST_F(ConsensusMessageTest, EntryOfEarlierTermWaitsUntilLeaderHasWrittenBarrier) {
+  send_message(1, {3, AppendRequest{kFirstPosition, 2, {make_entry(3, 'x')}}});
+  choose_write_time = [&](std::size_t) {
+    return std::chrono::seconds(nodes[0].store.log.vote.term > 3 ? 10 : 0);
+  };
+  send_message(1, {grant_election(), AppendReply{.last_index = 4}});
+  EXPECT_EQ(committed_state, "");
+  EXPECT_TRUE(wait_for_state("x"));
+}
+
+TEST_F(ConsensusMessageTest, VoteIsSentOnlyOnceItIsWritten) {
+  choose_write_time = [](std::size_t) { return std::chrono::seconds(2); };
+  EXPECT_FALSE(request_vote(1, 5));
+  EXPECT_TRUE(wait_for_message<VoteReply>().is_granted);
+  EXPECT_EQ(nodes[0].store.log.vote, (Vote{5, 1}));
+}
+
 TEST_F(ConsensusMessageTest, WipedReplicaDoesNotVoteTwiceInOneTerm) {
   ASSERT_TRUE(request_vote(1, 5));
   restart_with_log(0, {});

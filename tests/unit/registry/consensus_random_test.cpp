@@ -14,6 +14,13 @@ class RandomSchedule : TestGroup {
  public:
   using TestGroup::TestGroup;
 
+  /// A restart then also loses the write in progress.
+  void delay_writes() {
+    choose_write_time = [&](std::size_t) {
+      return 1ms * (random() % (random() % 8 == 0 ? 2000 : 30));
+    };
+  }
+
   /// Returns the number of commands that were committed during the faults.
   std::size_t run_faults() {
     start_new_group();
@@ -40,6 +47,7 @@ class RandomSchedule : TestGroup {
     const std::string expected_state = committed_state + "end";
     propose_command(wait_for_leader(), "end");
     EXPECT_TRUE(wait_for_state(expected_state));
+    for (const Node& node : nodes) EXPECT_EQ(read_archive(node.slot), expected_state);
   }
 
  private:
@@ -58,7 +66,7 @@ class RandomSchedule : TestGroup {
   }
 
   /// Does nothing while another disk is faulty, which it is until its replica has caught up.
-  void replace_disk(std::size_t slot, const StoredLog& log) {
+  void replace_disk(std::size_t slot, const DiskImage& log) {
     if (slot != faulty_slot_ && nodes[faulty_slot_].state.size() < healthy_state_size_) return;
     faulty_slot_ = slot;
     // Entries that are not yet committed may still be, by acknowledgements that are in transit.
@@ -84,16 +92,22 @@ class RandomSchedule : TestGroup {
   }
 
   std::array<std::array<bool, kReplicaCount>, kReplicaCount> is_cut_{};
-  std::array<StoredLog, kReplicaCount> backups_;
+  std::array<DiskImage, kReplicaCount> backups_;
   std::size_t faulty_slot_ = 0;
   std::size_t healthy_state_size_ = 0;
 };
 
-TEST(ConsensusRandomTest, LosesNothingAndConvergesUnderRandomFaults) {
+/// The parameter says whether writes take time.
+class ConsensusRandomTest : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Disks, ConsensusRandomTest, testing::Bool());
+
+TEST_P(ConsensusRandomTest, LosesNothingAndConvergesUnderRandomFaults) {
   std::size_t command_count = 0;
   for (std::uint64_t seed = 0; seed < kScheduleCount && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed=" + std::to_string(seed));
     RandomSchedule schedule(seed);
+    if (GetParam()) schedule.delay_writes();
     EXPECT_NO_THROW(command_count += schedule.run_faults());
     EXPECT_NO_THROW(schedule.expect_convergence());
   }

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "unit/registry/consensus_group.h"
+#include "unit/registry/consensus_fixture.h"
 
 namespace zanmere::consensus {
 namespace {
@@ -27,27 +27,6 @@ TEST_F(GroupCreationTest, EmptyReplicasWaitUntilOneIsInitialized) {
   start_replica(0);
   EXPECT_TRUE(wait_for_state("initial"));
 }
-
-class ConsensusTest : public testing::Test, protected TestGroup {
- protected:
-  ConsensusTest() {
-    start_new_group();
-    leader = wait_for_leader();
-    follower = get_peer_slots(leader)[0];
-    other_follower = get_peer_slots(leader)[1];
-    run_for(1s);
-  }
-
-  void commit_command(std::string_view command) {
-    const std::string expected_state = committed_state + std::string(command);
-    propose_command(wait_for_leader(), command);
-    ASSERT_TRUE(run_until([&] { return committed_state == expected_state; }));
-  }
-
-  std::size_t leader = 0;
-  std::size_t follower = 0;
-  std::size_t other_follower = 0;
-};
 
 TEST_F(ConsensusTest, BatchCostsOneWritePerReplica) {
   for (Node& node : nodes) node.store.write_count = 0;
@@ -161,7 +140,7 @@ TEST_F(ConsensusTest, RequestedSnapshotIsAppliedInsideGate) {
 }
 
 TEST_F(ConsensusTest, FollowerThatLostAcknowledgedEntriesCatchesUp) {
-  const StoredLog old_log = nodes[follower].store.log;
+  const DiskImage old_log = nodes[follower].store.log;
   commit_command("a");
   ASSERT_TRUE(wait_for_state("a"));
   restart_with_log(follower, old_log);
@@ -169,7 +148,7 @@ TEST_F(ConsensusTest, FollowerThatLostAcknowledgedEntriesCatchesUp) {
 }
 
 TEST_F(ConsensusTest, GroupWaitsForOnlyReplicaThatHasSavedChange) {
-  const StoredLog old_log = nodes[follower].store.log;
+  const DiskImage old_log = nodes[follower].store.log;
   stop_replica(other_follower);
   commit_command("a");
   stop_replica(leader);
@@ -182,7 +161,7 @@ TEST_F(ConsensusTest, GroupWaitsForOnlyReplicaThatHasSavedChange) {
 }
 
 TEST_F(ConsensusTest, RestoredReplicaSupportsNoCandidateBehindBestLog) {
-  const StoredLog old_log = nodes[follower].store.log;
+  const DiskImage old_log = nodes[follower].store.log;
   isolate_replica(other_follower);
   commit_command("a");
   is_deliverable = [&](const Envelope& envelope) {

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "registry/consensus/archive.h"
 #include "support/temporary_directory.h"
 
 namespace zanmere {
@@ -67,10 +68,31 @@ TEST_F(SqliteLogStoreTest, CompactionKeepsLaterEntriesAndFreesSpace) {
   EXPECT_LT(std::filesystem::file_size(directory / "log.sqlite"), 64 << 10);
 }
 
+TEST_F(SqliteLogStoreTest, FindsArchiveRecordsAfterReopeningAndReportsCorruptOnes) {
+  const ByteView value = as_bytes("second record");
+  const std::vector<ArchiveRecord> expected{{{1}, {7}}, {{2}, {value.begin(), value.end()}}};
+  store->save_update({.snapshot_position = {1, 2},
+                      .first_index = 3,
+                      .snapshot_record_count = 1,
+                      .archive_page = {0, expected}});
+  const StoredLog log = reopen_store();
+  EXPECT_EQ(log.snapshot_record_count, 1);
+  Archive archive(*store, expected.size());
+  archive.restore_record_count(2);
+  EXPECT_EQ(archive.read_page(0, SIZE_MAX).records, expected);
+  EXPECT_EQ(archive.read_page(0, 0).records, std::vector{expected[0]});
+  EXPECT_EQ(archive.find_record({2}), expected[1].value);
+  EXPECT_EQ(store->find_record({2}, 1), std::nullopt);
+
+  corrupt_text("second record");
+  EXPECT_THAT([&] { return store.emplace(directory).find_record({2}, 2); },
+              ThrowsMessage<StorageError>(HasSubstr("log.sqlite is corrupt")));
+}
+
 TEST_F(SqliteLogStoreTest, RefusesSecondUser) {
   store.emplace(directory);
   EXPECT_THAT([&] { SqliteLogStore second_store(directory); },
-              ThrowsMessage<StorageError>(HasSubstr("log.sqlite: database is locked")));
+              ThrowsMessage<StorageError>(HasSubstr("another process is using the directory")));
 }
 
 TEST_F(SqliteLogStoreTest, ReportsCorruptRecord) {

@@ -1,0 +1,66 @@
+#include "registry/consensus/log_applier.h"
+
+#include <algorithm>
+
+namespace zanmere::consensus {
+namespace {
+
+/// The log is compacted when its applied entries reach either limit. Both grow with the snapshot,
+/// so that its share in the cost of an entry does not.
+constexpr std::size_t kCompactionEntryCount = 128;
+constexpr std::size_t kCompactionSize = std::size_t{2} << 20;
+constexpr std::size_t kSnapshotSizePerEntry = std::size_t{4} << 10;
+/// Multiplies both constant limits at a leader while a follower still needs the entries.
+constexpr std::size_t kCatchUpFactor = 8;
+/// A replica that replays a long log sends heartbeats between batches of this many entries.
+constexpr std::size_t kMaxBatchEntryCount = 64;
+constexpr std::size_t kTransferPageSize = std::size_t{2} << 20;
+
+}  // namespace
+
+void LogApplier::apply_log(std::uint64_t commit_index) {
+  if (position_.index < log_.get_snapshot_position().index) {
+    log_.get_archive().restore_record_count(log_.get_snapshot_record_count());
+    host_.restore_snapshot(log_.get_snapshot());
+    position_ = log_.get_snapshot_position();
+    snapshot_size_ = log_.get_snapshot().size();
+    applied_size_ = 0;
+  }
+  log_.release_snapshot();
+  const std::uint64_t last_index = std::min(commit_index, position_.index + kMaxBatchEntryCount);
+  while (position_.index < last_index) {
+    const LogEntry& entry = log_.get_entries_after(position_.index).front();
+    if (entry.command) host_.apply_command(*entry.command, log_.get_archive());
+    applied_size_ += entry.get_size();
+    position_ = {entry.term, position_.index + 1};
+  }
+}
+
+bool LogApplier::is_compaction_due(bool is_follower_behind) const {
+  const std::uint64_t entry_count = position_.index - log_.get_snapshot_position().index;
+  const std::size_t factor = is_follower_behind ? kCatchUpFactor : 1;
+  return (is_snapshot_requested_ && entry_count > 0) ||
+         entry_count >=
+             std::max(factor * kCompactionEntryCount, snapshot_size_ / kSnapshotSizePerEntry) ||
+         applied_size_ >= std::max(factor * kCompactionSize, snapshot_size_);
+}
+
+Bytes LogApplier::start_compaction() {
+  Bytes snapshot = host_.save_snapshot();
+  snapshot_size_ = snapshot.size();
+  applied_size_ = 0;
+  is_snapshot_requested_ = false;
+  return snapshot;
+}
+
+PeerMessage LogApplier::make_transfer_message(std::uint64_t record_count) {
+  const Archive& archive = log_.get_archive();
+  ArchivePage page = archive.read_page(record_count, kTransferPageSize);
+  const bool is_oversized =
+      !page.records.empty() && page.records.front().value.size() > kTransferPageSize;
+  if (is_oversized || page.get_end_index() < archive.get_record_count())
+    return {log_.get_vote().term, ArchiveRequest{std::move(page)}};
+  return {log_.get_vote().term, SnapshotRequest{position_, host_.save_snapshot(), std::move(page)}};
+}
+
+}  // namespace zanmere::consensus
