@@ -40,6 +40,7 @@ class Process {
       log_warning(fmt::format("kept the old configuration: {}", error.what()));
     }
     check_readiness();
+    transport_->request_poll();
   }
 
   void stop_when_drained() {
