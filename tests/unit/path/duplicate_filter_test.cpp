@@ -1,0 +1,61 @@
+#include "path/duplicate_filter.h"
+
+#include <gtest/gtest.h>
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+using enum StampStatus;
+
+constexpr WallTime kStart{1'800'000'000s};
+
+struct DuplicateFilterTest : testing::Test {
+  StampStatus record_packet(std::uint32_t counter, std::uint64_t flags = 0,
+                            Duration stamp_time = {}) {
+    const Stamp stamp = Stamp::make_stamp(compute_time_slot(kStart + stamp_time), 0, counter);
+    return filter.record_packet({stamp.bits | flags}, packet, now);
+  }
+
+  Bytes packet = Bytes(20, 0x45);
+  WallTime now = kStart;
+  DuplicateFilter filter{1, /*max_entry_count=*/100};
+};
+
+TEST_F(DuplicateFilterTest, PassesOnlyTheFirstOfAnOriginalAndItsCopy) {
+  EXPECT_EQ(record_packet(1), kNew);
+  EXPECT_EQ(record_packet(1, Stamp::kResent), kDuplicate);
+  EXPECT_EQ(record_packet(2, Stamp::kResent | Stamp::kDiverted), kNew);
+  EXPECT_EQ(record_packet(2), kDuplicate);
+}
+
+TEST_F(DuplicateFilterTest, LetsNoSourceUseUpTheStampsOfAnother) {
+  EXPECT_EQ(record_packet(1, Stamp::kResent), kNew);
+  ++packet[15];
+  EXPECT_EQ(record_packet(1), kNew);
+}
+
+TEST_F(DuplicateFilterTest, AcceptsOnlyRecentStamps) {
+  EXPECT_EQ(record_packet(1, 0, -3020ms), kExpired);
+  EXPECT_EQ(record_packet(1, 0, -3s), kNew);
+  EXPECT_EQ(record_packet(1, 0, 1500ms), kNew);
+  EXPECT_EQ(record_packet(1, 0, 1520ms), kFuture);
+}
+
+TEST_F(DuplicateFilterTest, RefusesAForgottenSlotAfterTheClockStepsBack) {
+  EXPECT_EQ(record_packet(1), kNew);
+  filter.free_idle_slots(now + 4s);
+  EXPECT_EQ(filter.get_memory_size(), 0);
+  EXPECT_EQ(record_packet(1, Stamp::kResent), kExpired);
+}
+
+TEST_F(DuplicateFilterTest, ExpiresTheOldestSlotAtItsMemoryLimit) {
+  for (std::uint32_t counter = 0; counter < 150; ++counter) {
+    EXPECT_EQ(record_packet(counter, 0, counter < 75 ? -1s : 0s), kNew);
+  }
+  EXPECT_EQ(record_packet(0, Stamp::kResent, -1s), kExpired);
+  EXPECT_EQ(record_packet(75, Stamp::kResent), kDuplicate);
+}
+
+}  // namespace
+}  // namespace zanmere
