@@ -13,8 +13,6 @@ from support.traffic import Traffic
 from support.waiting import wait_until
 
 REGION = "/t0/r0"
-# Two for each of three borders, while their jitter allowances grow.
-MAX_FALSE_FAILOVER_COUNT = 6
 
 
 @pytest.mark.tsan
@@ -58,9 +56,9 @@ def test_overload_costs_no_lease_and_ends_with_the_load(lab):
 
 
 @pytest.mark.long
-def test_border_at_twice_its_capacity_keeps_its_leases_and_its_flows(lab):
-    lab.up("--shape", "1x2x1")
-    border, *siblings = lab.list_nodes("border", REGION)
+def test_border_at_twice_its_capacity_keeps_its_leases_and_gets_few_resends(lab):
+    lab.up("--shape", "1x2x1", "--borders", 1)
+    [border] = lab.list_nodes("border", REGION)
     # Without offload, its capacity is far below the generator's.
     path = lab.get_config_path(border)
     path.write_text(path.read_text().replace("use_offload = true", "use_offload = false"))
@@ -69,21 +67,20 @@ def test_border_at_twice_its_capacity_keeps_its_leases_and_its_flows(lab):
     [sender] = lab.list_nodes("member", REGION)
 
     with ThreadPoolExecutor() as executor:
-        load = executor.submit(lab.run, "load", "--rate", 2_000_000, "--from", sender,
+        load = executor.submit(lab.run, "load", "--rate", 1_000_000, "--from", sender,
                                "--duration", 2 * LEASE_S, "--json", expected_status=1)
         while not load.done():
             assert border.is_ready()
             time.sleep(0.2)
 
     report = json.loads(load.result().stdout)
-    offered_count = lab.get_node(sender).forwarded_count - sum(
-        lab.get_node(sibling).forwarded_count for sibling in siblings)
     border = lab.get_node(border)
-    failover_count = sender.fetch_metrics()["zanmere_failovers_total"]
-    print(f"{offered_count=} {border.forwarded_count=} {failover_count=}")
-    assert offered_count >= 2 * border.forwarded_count > 0
+    resent_count = sender.fetch_metrics()["zanmere_resent_packets_total"]
+    print(f"{report['sent_count']=} {report['received_count']=} {resent_count=}")
+    assert report["sent_count"] >= 2 * border.forwarded_count > 0
+    assert report["received_count"] >= 0.9 * border.forwarded_count
     assert border.drop_counts["no_lease"] == report["spoofed_count"] == 0
-    assert failover_count <= MAX_FALSE_FAILOVER_COUNT
+    assert resent_count <= report["sent_count"] / 4
 
 
 def test_new_seed_is_not_used_before_the_peer_has_it(lab, firewall):
