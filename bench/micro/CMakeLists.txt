@@ -3,6 +3,9 @@ find_package(benchmark REQUIRED)
 add_executable(mac_benchmark mac_benchmark.cpp)
 target_link_libraries(mac_benchmark zanmere_tag benchmark::benchmark)
 
+add_executable(drop_summary_benchmark drop_summary_benchmark.cpp)
+target_link_libraries(drop_summary_benchmark zanmere_forward benchmark::benchmark)
+
 add_executable(range_table_benchmark range_table_benchmark.cpp)
 target_include_directories(range_table_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(range_table_benchmark zanmere_config benchmark::benchmark)

@@ -17,6 +17,8 @@ struct DiagnosisOptions {
   std::string source;
   std::string destination;
   std::string output_file;
+  std::size_t row_limit = 10;
+  bool should_reset = false;
 };
 
 std::string query_router(const DiagnosisOptions& options, std::string_view target) {
@@ -73,6 +75,9 @@ Table tabulate_counters(const Json& status) {
   for (const auto& [reason, count] : status.at("drop_counts").items()) {
     if (count != 0) table.push_back({"dropped: " + reason, format_cell(count)});
   }
+  for (const auto& [reason, count] : status.at("would_drop_counts").items()) {
+    if (count != 0) table.push_back({"passed only on trial: " + reason, format_cell(count)});
+  }
   return table;
 }
 
@@ -127,6 +132,25 @@ void save_drop_samples(const DiagnosisOptions& options) {
   write_file(options.output_file, capture, Durability::kBuffered, FileAccess::kPrivate);
 }
 
+void print_top(const DiagnosisOptions& options) {
+  const std::string_view target = options.should_reset ? kTopResetTarget : kTopTarget;
+  const Json top =
+      Json::parse(query_router(options, fmt::format("{}{}", target, options.row_limit)));
+  if (options.use_json) return print_json(top);
+  for (const auto& [key, title] :
+       {std::pair("dropped", "Dropped"), std::pair("would_drop", "Passed only on trial")}) {
+    if (top.at(key).at("reasons").empty()) fmt::print("{}: no packets\n", title);
+    for (const auto& [name, rows] : top.at(key).items()) {
+      if (rows.empty()) continue;
+      std::string grouping = name;
+      std::ranges::replace(grouping, '_', ' ');
+      fmt::print("{}: {}\n", title, grouping);
+      print_table(tabulate_records(rows));
+      fmt::print("\n");
+    }
+  }
+}
+
 /// Call it after adding the command's other positional arguments.
 void add_config_option(CLI::App& command, DiagnosisOptions& options) {
   command.add_option("CONFIG", options.config_file, "The running router's configuration")
@@ -152,6 +176,18 @@ void add_drops_command(CLI::App& router) {
       ->required();
 }
 
+void add_top_command(CLI::App& router) {
+  auto [command, options] = add_command<DiagnosisOptions>(
+      router, "top",
+      "Show the sources, destinations and reasons of most of a running router's drops", print_top);
+  add_config_option(command, options);
+  command.add_option("--limit", options.row_limit, "Rows in each list of prefixes")
+      ->check(CLI::Range(1, 1000))
+      ->capture_default_str();
+  command.add_flag("--reset", options.should_reset, "Afterwards, count from zero");
+  command.add_flag("--json", options.use_json, "Print JSON");
+}
+
 void add_explain_command(CLI::App& app) {
   auto [command, options] = add_command<DiagnosisOptions>(
       app, "explain", "Show what a running router would do with a packet, and why",
@@ -167,6 +203,7 @@ void add_explain_command(CLI::App& app) {
 void add_diagnosis_commands(CLI::App& app) {
   add_status_command(*app.get_subcommand("router"));
   add_drops_command(*app.get_subcommand("router"));
+  add_top_command(*app.get_subcommand("router"));
   add_explain_command(app);
 }
 

@@ -6,9 +6,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/decimal.h"
+#include "base/error.h"
 #include "forward/explanation.h"
 #include "platform/clock.h"
 #include "platform/pcapng.h"
+#include "router/drop_report.h"
 
 namespace zanmere {
 namespace {
@@ -78,6 +81,13 @@ HttpResponse answer_diagnosis_request(std::string_view target, const RouterStatu
   }
   if (target == kDropsTarget) {
     return {HttpStatus::kOk, format_capture(data_plane.get_counters()), "application/x-pcapng"};
+  }
+  if (target.starts_with(kTopTarget)) {
+    const auto row_limit = parse_decimal<std::size_t>(target.substr(target.rfind('/') + 1));
+    if (!row_limit) throw InputError("target {} does not end with a row limit", quote_text(target));
+    std::string document = format_top_json(data_plane.get_counters(), *row_limit);
+    if (target.starts_with(kTopResetTarget)) reset_drop_summaries(data_plane.get_counters());
+    return {HttpStatus::kOk, std::move(document), "application/json"};
   }
   if (target.starts_with(kExplainTarget)) {
     const Path addresses = target.substr(kExplainTarget.size());

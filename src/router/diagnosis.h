@@ -14,6 +14,10 @@ constexpr std::string_view kStatusTarget = "/v1/status";
 constexpr std::string_view kPrefixesTarget = "/v1/prefixes";
 /// The drop samples as a pcapng file.
 constexpr std::string_view kDropsTarget = "/v1/drops";
+/// The largest groups of drops. Followed by the number of rows in each list.
+constexpr std::string_view kTopTarget = "/v1/top/";
+/// The same, and it then resets the counts.
+constexpr std::string_view kTopResetTarget = "/v1/top/reset/";
 /// Followed by "SOURCE/DESTINATION".
 constexpr std::string_view kExplainTarget = "/v1/explain/";
 

@@ -23,6 +23,7 @@ void read_sample(std::string_view line, NodeStatus& status) {
   if (name == kLeaderMetric) status.is_leader = value != 0;
   if (name == kPeerMetric) status.peer_count = value;
   if (name == kForwardedMetric) status.forwarded_count = value;
+  if (name == kWouldDropMetric) status.would_drop_count += static_cast<std::uint64_t>(value);
   if (name == kDroppedMetric) {
     const std::string_view reason = line.substr(line.find('"') + 1);
     status.drop_counts.emplace(reason.substr(0, reason.find('"')), value);

@@ -26,6 +26,7 @@ struct NodeStatus {
   std::uint64_t peer_count = 0;
   std::uint64_t forwarded_count = 0;
   std::map<std::string, std::uint64_t> drop_counts;
+  std::uint64_t would_drop_count = 0;
   /// The member's registered prefixes in the state that its router enforces, if it has one.
   std::optional<std::vector<Prefix>> prefixes;
 };

@@ -5,6 +5,7 @@
 #include "platform/http_server.h"
 #include "platform/random.h"
 #include "router/diagnosis.h"
+#include "router/drop_report.h"
 #include "router/host_monitor.h"
 #include "router/router_config.h"
 #include "router/router_status.h"
@@ -135,6 +136,7 @@ class RouterService final : public Service {
                         agent_.get_status(), installer_.has_cache_write_failed()};
     for (const TunStatistics& device : device_statistics_)
       status.device_drop_count += device.read_drop_count();
+    status.would_drop_counts = sum_would_drop_counts(data_plane_.get_counters());
     return status;
   }
 

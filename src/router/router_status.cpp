@@ -127,6 +127,10 @@ void add_router_metrics(Metrics& metrics, const RouterStatus& status) {
   metrics.add_sample("zanmere_device_dropped_packets_total",
                      "Packets that the kernel dropped from the queues of TUN devices.",
                      status.device_drop_count);
+  for (const auto& [reason, count] : status.would_drop_counts) {
+    metrics.add_sample(kWouldDropMetric, "Packets that passed only on trial, by reason.", count,
+                       {{"reason", reason}});
+  }
   add_peer_metrics(metrics, status.data_plane.peers);
   for (const AttachmentStatus& attachment : status.attachments) {
     add_attachment_metrics(metrics, attachment, status.time);
@@ -142,6 +146,7 @@ std::string format_status_json(const RouterStatus& status) {
                 {"unready_reason", data_plane.unready_reason},
                 {"forwarded_count", data_plane.forwarded_count},
                 {"drop_counts", data_plane.drop_counts},
+                {"would_drop_counts", status.would_drop_counts},
                 {"socket_drop_count", data_plane.socket_drop_count},
                 {"device_drop_count", status.device_drop_count},
                 {"alliances", Json::array()},

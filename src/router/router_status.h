@@ -12,6 +12,7 @@ namespace zanmere {
 constexpr std::string_view kPeerMetric = "zanmere_peers";
 constexpr std::string_view kForwardedMetric = "zanmere_forwarded_packets_total";
 constexpr std::string_view kDroppedMetric = "zanmere_dropped_packets_total";
+constexpr std::string_view kWouldDropMetric = "zanmere_would_drop_packets_total";
 
 [[nodiscard]] constexpr const char* get_side_name(Side side) noexcept {
   return side == Side::kLower ? "lower" : "upper";
@@ -26,6 +27,8 @@ struct RouterStatus {
   bool has_cache_write_failed = false;
   /// The sum over the router's TUN devices.
   std::uint64_t device_drop_count = 0;
+  /// By metric label: packets that passed only because an address is on trial.
+  std::map<std::string, std::uint64_t> would_drop_counts;
 };
 
 /// Anyone who reaches /metrics can read these, so they name no peer, participant or prefix.

@@ -1,6 +1,7 @@
 """Metrics, readiness and alert rules, as Prometheus's own tool sees them."""
 
 import http
+import json
 import re
 
 from support.program import REPOSITORY_ROOT
@@ -9,6 +10,7 @@ from support.waiting import wait_until
 
 PROMTOOL = REPOSITORY_ROOT / "build/tools/usr/bin/promtool"
 RULES_DIRECTORY = REPOSITORY_ROOT / "packaging/prometheus"
+DASHBOARD = REPOSITORY_ROOT / "packaging/grafana/dashboard.json"
 
 
 def find_metric_names(text):
@@ -17,6 +19,17 @@ def find_metric_names(text):
 
 def test_each_alert_fires_for_its_fault_only():
     assert "SUCCESS" in run_tool(PROMTOOL, "test", "rules", RULES_DIRECTORY / "alerts_test.yml")
+
+
+def test_dashboard_queries_are_valid(tmp_path):
+    rules = [{"record": f"panel_{panel['id']}_{target['refId']}",
+              "expr": target["expr"].replace("$__rate_interval", "1m")}
+             for panel in json.loads(DASHBOARD.read_text())["panels"]
+             for target in panel["targets"]]
+    rules_path = tmp_path / "rules.yml"
+    rules_path.write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
+
+    assert f"SUCCESS: {len(rules)} rules" in run_tool(PROMTOOL, "check", "rules", rules_path)
 
 
 def test_metrics_are_valid_documented_and_cover_the_alert_rules(lab):
@@ -28,6 +41,7 @@ def test_metrics_are_valid_documented_and_cover_the_alert_rules(lab):
         names |= find_metric_names(text)
 
     assert find_metric_names((RULES_DIRECTORY / "alerts.yml").read_text()) <= names
+    assert find_metric_names(DASHBOARD.read_text()) <= names
     assert find_metric_names((REPOSITORY_ROOT / "docs/monitoring.md").read_text()) == names
 
 
