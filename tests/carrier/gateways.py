@@ -13,6 +13,7 @@ from support.tools import run_tool
 
 SETUP_COMMAND = os.environ.get("ZANMERE_GATEWAY_COMMAND", gateways.GATEWAY_PROGRAM)
 OUTSIDE_PORT = 7100
+DEVICE_SETTINGS = {"inside_device": "zm-inside", "upstream_device": "zm-upstream"}
 
 
 class Gateway(abc.ABC):
@@ -24,6 +25,8 @@ class Gateway(abc.ABC):
     def __init__(self, router, uplink, downlink, upstream, outer_version):
         self.host = uplink.host
         self.router, self.uplink, self.downlink, self.upstream = router, uplink, downlink, upstream
+        # Whether `uplink` leads to the interior of a provider that is a member too.
+        self.has_interior_uplink = False
         router.settings |= {"member": {}}
         self.set_outside_address(uplink.addresses[outer_version])
 
@@ -46,9 +49,9 @@ class Gateway(abc.ABC):
 
 class TunGateway(Gateway):
     def set_up(self):
-        self.run_setup_command(self.downlink.name, self.uplink.name, "root")
-        self.router.settings["member"] |= {"inside_device": "zm-inside",
-                                           "upstream_device": "zm-upstream"}
+        self.run_setup_command(self.downlink.name, self.uplink.name, "root",
+                               *["--interior", self.uplink.name] * self.has_interior_uplink)
+        self.router.settings["member"] |= DEVICE_SETTINGS
 
     def tear_down(self):
         self.host.run(SETUP_COMMAND, "--undo", check=False)

@@ -151,9 +151,13 @@ class TcpConnection(BackgroundTask):
         """Sends one block of full-sized segments in each direction."""
         for sender, receiver in self._ends, reversed(self._ends):
             block = random.randbytes(TCP_BLOCK_SIZE)
-            sender.sendall(block)
-            with receiver.makefile("rb") as stream:
-                assert stream.read(len(block)) == block, f"{receiver} got other bytes than sent"
+            try:
+                sender.sendall(block)
+                with receiver.makefile("rb") as stream:
+                    assert stream.read(len(block)) == block, "the received bytes differ"
+            except (OSError, AssertionError) as error:
+                error.add_note(f"from {sender.getsockname()} to {receiver.getsockname()}")
+                raise
 
     def _run(self):
         with self._ends[0], self._ends[1]:

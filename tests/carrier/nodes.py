@@ -80,9 +80,12 @@ class NodeProcess(Node):
         self.config_path.write_text(format_toml(self.settings))
         self.host.run(BINARY, "config", "reload", self.config_path, self._process.pid)
 
+    def send_signal(self, signal_number):
+        self._process.send_signal(signal_number)
+
     def kill(self, signal_number=signal.SIGKILL):
         if self._process:
-            self._process.send_signal(signal_number)
+            self.send_signal(signal_number)
             self._process.wait()
             self._process = None
 
@@ -90,9 +93,16 @@ class NodeProcess(Node):
         with enter_network_namespace(self.host.namespace):
             return super().fetch_page(path)
 
+    def wait_until_started(self):
+        self._wait_until(lambda: self.host.run("ss", "-Hltn", f"sport = {self.metrics[1]}"),
+                         f"{self} serves its metrics")
+
     def wait_until_ready(self):
+        self._wait_until(self.is_ready, f"{self} is ready")
+
+    def _wait_until(self, predicate, description):
         try:
-            wait_until(self.is_ready, f"{self} is ready", READY_TIMEOUT_S)
+            wait_until(predicate, description, READY_TIMEOUT_S)
         except AssertionError as error:
             error.add_note(self._log_path.read_text())
             raise

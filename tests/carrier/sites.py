@@ -2,8 +2,6 @@
 
 from carrier.network import enable_forwarding, parse_networks
 
-OWN_PACKET_TABLE = 100
-
 
 class Site:
     """A network with the prefixes 10.N.0.0/16 and 2001:db8:N::/48.
@@ -36,29 +34,21 @@ class Site:
         return parse_networks(f"10.{self._number}.{index}.0/24",
                               f"2001:db8:{self._number}:{index}::/64")
 
-    def announce_prefix(self, prefix):
-        """Makes the rest of the testbed route `prefix` to `host`."""
-        for gateway in self.gateways:
+    def announce_prefix(self, prefix, gateways=None):
+        """Makes the rest of the testbed route `prefix` to `host`, by default on every path."""
+        for gateway in gateways or self.gateways:
             gateway.downlink.add_route(prefix)
             gateway.uplink.peer.add_route(prefix)
             gateway.upstream.announce_prefix(prefix)
 
-    def add_routes(self):
-        """Announces the prefixes, and spreads outgoing flows over the gateways."""
+    def route_through(self, *gateways):
+        """Announces the prefixes through `gateways`, and spreads outgoing flows over them."""
         for prefix in self.prefixes:
-            self.announce_prefix(prefix)
-            next_hops = [word for gateway in self.gateways
+            self.announce_prefix(prefix, gateways)
+            next_hops = [word for gateway in gateways
                          for word in ("nexthop", "via", gateway.downlink.addresses[prefix.version])]
             self.host.run("ip", f"-{prefix.version}", "route", "replace", "default",
                           "src", prefix[1], *next_hops)
-
-    def route_own_packets_through_gateway(self, customer_prefixes):
-        """Packets from `host` to a member that is its customer need a tag from the gateway."""
-        for prefix in customer_prefixes:
-            self.gateway.downlink.peer.add_route(prefix, "table", OWN_PACKET_TABLE,
-                                                 "src", self.host.addresses[prefix.version])
-            self.host.run("ip", f"-{prefix.version}", "rule", "add", "iif", "lo", "to", prefix,
-                          "table", OWN_PACKET_TABLE)
 
     def configure_routers(self, **member_settings):
         for gateway in self.gateways:

@@ -28,7 +28,6 @@ def test_tcp_udp_and_dns_cross_three_levels_under_a_spoofed_flood(testbed):
     alpha = testbed.add_site("alpha", testbed.west, testbed.east)
     provider = testbed.add_site("provider", testbed.east)
     customer = testbed.add_customer("customer", provider)
-    provider.route_own_packets_through_gateway(customer.prefixes)
     non_member = testbed.add_host("non-member", testbed.west)
     west_region.enrol(alpha)
     east_region.enrol(provider)

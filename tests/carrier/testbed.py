@@ -1,6 +1,7 @@
 """Builds carriers' networks and alliances around the transit routers."""
 
 import contextlib
+import itertools
 from typing import NamedTuple
 
 from carrier.alliances import Alliance
@@ -52,6 +53,7 @@ class CarrierTestbed(contextlib.ExitStack):
         self.outer_version = outer_version
         self._directory, self._gateway_class = directory, gateway_class
         self._site_count = 0
+        self._replica_ports = itertools.count(FIRST_REPLICA_PORT)
         self.network = Network(self)
         self.west, self.east = self.network.west, self.network.east
 
@@ -75,7 +77,7 @@ class CarrierTestbed(contextlib.ExitStack):
             gateway = self._gateway_class(router, uplink, downlink, upstream, self.outer_version)
             after_router_exit.callback(gateway.tear_down)
             site.gateways.append(gateway)
-        site.add_routes()
+        site.route_through(*site.gateways)
         return site
 
     def add_customer(self, name, provider, uplink_networks=None):
@@ -83,23 +85,36 @@ class CarrierTestbed(contextlib.ExitStack):
         site = self.add_site(name, provider, uplink_networks=uplink_networks)
         provider.configure_routers(customer_prefixes=site.prefixes + parse_networks(
             *site.gateway.uplink.addresses.values()))
+        site.configure_routers(interior_prefixes=provider.prefixes)
+        site.gateway.has_interior_uplink = True
         return site
 
     def create_alliance(self, name, upstream, replica_hosts=None):
         """Returns a root alliance. By default its replicas share a new host behind `upstream`."""
         hosts = replica_hosts or [self.add_host(f"{name}-registry", upstream)] * REPLICA_COUNT
         replicas = []
-        for port, host in enumerate(hosts, start=FIRST_REPLICA_PORT):
+        for host, port in zip(hosts, self._replica_ports):
             replica = self._create_node(f"{name}-replica-{port}", host, "replica", port)
             replica.settings["control"] = self._get_endpoint(host, port)
             replica.export_identity("--control", replica.settings["control"])
             replicas.append(replica)
         return Alliance(self._directory / name, replicas, upstream.host)
 
+    def create_border(self, name, host):
+        border = self._create_node(name, host, "router", OUTSIDE_PORT)
+        outside, control = (self._get_endpoint(host, port) for port in (OUTSIDE_PORT, WITNESS_PORT))
+        border.settings |= {"outside": outside, "border": {"control": control}}
+        border.export_identity("--name", name, "--outside", outside, "--control", control)
+        return border
+
     def add_child_alliance(self, name, parent, upstream, border_count=1):
         alliance = self.create_alliance(name, upstream)
-        alliance.attach(parent, [self._create_border(f"{name}-border-{index}", upstream)
-                                 for index in range(border_count)])
+        borders = []
+        for border_name in (f"{name}-border-{index}" for index in range(border_count)):
+            uplink = self.network.add_host(border_name, upstream)
+            borders.append(self.create_border(border_name, uplink.host))
+            self.configure_border(borders[-1], uplink)
+        alliance.attach(parent, borders)
         return alliance
 
     def build_pair(self, **router_settings):
@@ -136,13 +151,3 @@ class CarrierTestbed(contextlib.ExitStack):
     def _create_node(self, name, host, role, port):
         return self.enter_context(
             NodeProcess(self._directory / name, host, role, port + METRICS_PORT_OFFSET))
-
-    def _create_border(self, name, upstream):
-        uplink = self.network.add_host(name, upstream)
-        host = uplink.host
-        border = self._create_node(name, host, "router", OUTSIDE_PORT)
-        outside, control = (self._get_endpoint(host, port) for port in (OUTSIDE_PORT, WITNESS_PORT))
-        border.settings |= {"outside": outside, "border": {"control": control}}
-        border.export_identity("--name", name, "--outside", outside, "--control", control)
-        self.configure_border(border, uplink)
-        return border

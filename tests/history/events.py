@@ -60,7 +60,7 @@ class Membership:
 
 @dataclass
 class LifeCycle:
-    """The steps of one network, and for each flow of `log` its receiver after each step."""
+    """The steps of one network, and for each flow of `log` its allowed receivers after each."""
 
     changes: list = field(default_factory=list)
     expected_receivers: dict = field(default_factory=dict)

@@ -11,10 +11,10 @@ def list_intervals(cycle, receivers):
     end_times = [change.start_time for change in cycle.changes[1:]] + [cycle.end_time]
     for index, (change, end_time) in enumerate(zip(cycle.changes, end_times)):
         if index > 0:
-            yield (f"during {change}", set(receivers[index - 1:index + 1]),
+            yield (f"during {change}", receivers[index - 1] | receivers[index],
                    cycle.changes[index - 1].end_time, min(end_time, cycle.end_time))
         if change.status == COMPLETE:
-            yield (f"after {change}", {receivers[index]}, change.end_time,
+            yield (f"after {change}", receivers[index], change.end_time,
                    min(end_time, cycle.end_time))
 
 

@@ -35,23 +35,25 @@ def create_prefixes(index):
 
 
 def list_expected_receivers(member, prefixes, partner, observer):
-    """Yields (target, source, destination, the receiver after each of `STEPS`).
+    """Yields (target, source, destination, the allowed receivers after each of `STEPS`).
 
-    `partner` gets the shared and the transferred prefix. None means that nobody may deliver.
+    `partner` gets the shared and the transferred prefix. The receiver None stands for a drop.
     """
     kept, shared, transferred = (prefix[1] for prefix in prefixes)
     remote = observer.get_address(kept.version)
-    own, other, native = member.name, observer.name, f"{member}.upstream"
+    own, other, native, drop = {member.name}, {observer.name}, {f"{member}.upstream"}, {None}
+    # A router passes another network's source natively while that is announced or on trial.
+    tolerated = {f"{partner}.upstream"}
     yield member.inside, kept, remote, [other] * 5 + [native]
-    yield observer.inside, remote, kept, [own] * 5 + [f"{observer}.upstream"]
-    yield observer.outside, kept, remote, [other, None, None, None, None, other]
-    yield member.outside, remote, kept, [own, None, None, None, None, own]
-    yield partner.inside, shared, remote, [None, None, other, None, None, None]
-    yield partner.inside, kept, remote, [None] * 6
-    yield observer.inside, remote, transferred, [own] * 4 + [partner.name] * 2
-    yield partner.inside, transferred, remote, [None] * 4 + [other] * 2
-    yield member.inside, transferred, remote, [other] * 4 + [None, native]
-    yield observer.outside, transferred, remote, [other] + [None] * 5
+    yield observer.inside, remote, kept, [own] * 5 + [{f"{observer}.upstream"}]
+    yield observer.outside, kept, remote, [other, drop, drop, drop, drop, other]
+    yield member.outside, remote, kept, [own, drop, drop, drop, drop, own]
+    yield partner.inside, shared, remote, [tolerated, drop, other, drop, drop, tolerated | drop]
+    yield partner.inside, kept, remote, [tolerated, drop, drop, drop, drop, tolerated | drop]
+    yield observer.inside, remote, transferred, [own] * 4 + [{partner.name}] * 2
+    yield partner.inside, transferred, remote, [tolerated, drop, drop, drop, other, other]
+    yield member.inside, transferred, remote, [other] * 4 + [drop, native]
+    yield observer.outside, transferred, remote, [other] + [drop] * 5
 
 
 def create_expectations(member, prefixes, partner, observers):
@@ -59,7 +61,7 @@ def create_expectations(member, prefixes, partner, observers):
     for observer in observers:
         for target, source, destination, receivers in list_expected_receivers(
                 member, prefixes, partner, observer):
-            first, *others = list(dict.fromkeys(filter(None, receivers))) or [None]
+            first, *others = dict.fromkeys(filter(None, itertools.chain(*receivers)))
             flow = Flow(f"{source}>{destination} at {target}", target,
                         build_template(source, destination), first, tuple(others))
             expectations[flow] = receivers

@@ -123,7 +123,8 @@ def test_life_cycle_check_judges_a_step(receivers, delivered_seconds, is_valid):
     traffic = create_traffic_check(
         dict.fromkeys({*range(DURATION_S)} - {*delivered_seconds}, PACKET_RATE), [])
     changes = [Change("step", "/", "sender", *times, COMPLETE) for times in [(0, 0), (40, 50)]]
-    cycle = LifeCycle(changes, {FLOW: receivers}, traffic.report.logs[0], DURATION_S)
+    cycle = LifeCycle(changes, {FLOW: [{name} for name in receivers]}, traffic.report.logs[0],
+                      DURATION_S)
 
     assert (list(check_life_cycle(cycle, traffic)) == []) == is_valid
 

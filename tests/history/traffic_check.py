@@ -20,7 +20,8 @@ def check_windows(counter):
 
 def is_endpoint_fault(fault, flow):
     node = fault.nodes[0]
-    return is_outage(fault) and (flow.receiver == node.name or flow.target == node.inside)
+    return is_outage(fault) and (node.name in (flow.receiver, *flow.other_receivers)
+                                 or flow.target == node.inside)
 
 
 class TrafficCheck:

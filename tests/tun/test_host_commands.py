@@ -74,7 +74,6 @@ def test_only_an_interior_link_admits_the_providers_sources(testbed):
     pair = testbed.prepare_pair()
     provider = pair.beta
     customer = testbed.add_customer("customer", provider)
-    customer.configure_routers(interior_prefixes=provider.prefixes)
     pair.enrol()
     pair.alliance.enrol(customer)
     gateway, hosts = customer.gateway, (provider.host, customer.host)
