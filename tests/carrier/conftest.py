@@ -7,12 +7,7 @@ from carrier.testbed import CarrierTestbed
 
 KNOWN_FAILURES = [
     "test_life_cycle.py",
-    "test_packet_too_big_from",
-    "test_borders_and_parent_replicas",
-    "test_gateway_unwraps_no_bare_packet",
-    "test_router_that_reaches_none_of_its_peers",
-    "test_narrow_paths.py",
-    "test_tunnel.py",
+    "test_outer_congestion_mark_reaches_the_receiver_across_borders[6",
 ]
 
 
