@@ -9,6 +9,7 @@ from tabulate import tabulate  # type: ignore[import]
 
 from bench.scale.churn import measure_churn
 from bench.scale.cost import measure_cost, measure_running_lab
+from bench.scale.updates import measure_updates
 from scripts.lab_client import CommandError, Lab, open_temporary_lab
 
 
@@ -17,6 +18,8 @@ def main() -> None:
     mode = parser.add_mutually_exclusive_group()
     mode.add_argument("--churn", type=int, metavar="SECONDS",
                       help="check the promises under load, changes and failures")
+    mode.add_argument("--updates", type=int, metavar="COUNT",
+                      help="measure the CPU time and memory of this many one-prefix changes")
     mode.add_argument("--running", type=Path, metavar="DIR",
                       help="measure, and add members to, a lab that is up, as on several hosts")
     parser.add_argument("--rate", type=int, default=20_000, metavar="PPS",
@@ -29,6 +32,9 @@ def main() -> None:
             tables = measure_running_lab(Lab(arguments.running))
         elif arguments.churn:
             tables = measure_churn(lab, up_options, arguments.churn, arguments.rate)
+        elif arguments.updates:
+            lab.run("up", *up_options)
+            tables = measure_updates(lab, arguments.updates)
         else:
             tables = measure_cost(lab, up_options)
     arguments.output.write_text(json.dumps(tables, indent=2) + "\n")
