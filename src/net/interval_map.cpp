@@ -11,6 +11,9 @@
 namespace zanmere {
 namespace {
 
+/// The nodes of this many pages stay in the caches, so prefetching them would only cost time.
+constexpr std::size_t kMaxCachedPageCount = 256;
+
 // A comparer counts the `keys` that are less than `value`. The keys start at a cache line, all of
 // which may be read.
 
@@ -200,6 +203,13 @@ void IntervalMap<Value>::search_values(std::span<const Value> values,
   }
   std::array<const Leaf*, kMaxGroupSize> leaves;
   const PageReference* pages = pages_.data();
+  if (pages_.size() > kMaxCachedPageCount) {
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      const auto& keys = pages[ranks[index]].page->node.keys;
+      __builtin_prefetch(&keys.front());
+      __builtin_prefetch(&keys.back());
+    }
+  }
   for (std::size_t index = 0; index < values.size(); ++index) {
     const PageReference& reference = pages[ranks[index]];
     leaves[index] =
