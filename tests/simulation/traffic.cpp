@@ -63,6 +63,23 @@ void Traffic::check_connectivity() {
   }
 }
 
+const RouterHost* Traffic::send_packet(RouterHost& sender, const Address& source,
+                                       const Address& destination, RouterHost& native_receiver) {
+  const auto output =
+      forward_packet(sender, Origin::kInside, make_packet(++packet_count_, source, destination));
+  if (output && output->exit == Exit::kUpstream)
+    return accepts_untagged(native_receiver, source, destination) ? &native_receiver : nullptr;
+  const auto path = follow_datagram(sender, output);
+  return path.empty() ? nullptr : path.back();
+}
+
+bool Traffic::accepts_untagged(RouterHost& receiver, const Address& source,
+                               const Address& destination) {
+  return forward_packet(receiver, Origin::kOutside,
+                        make_packet(++packet_count_, source, destination))
+      .has_value();
+}
+
 std::optional<PortOutput> Traffic::forward_packet(RouterHost& router, Origin origin, ByteView input,
                                                   bool is_rogue) {
   std::optional<PortOutput> result;

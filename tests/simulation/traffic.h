@@ -15,6 +15,11 @@ class Traffic {
   void send_random_packet();
   /// Checks that every member reaches every other.
   void check_connectivity();
+  /// Returns the router that delivers a packet from the inside of `sender`, or null. If the packet
+  /// leaves natively, the Internet carries it to `native_receiver`.
+  const RouterHost* send_packet(RouterHost& sender, const Address& source,
+                                const Address& destination, RouterHost& native_receiver);
+  bool accepts_untagged(RouterHost& receiver, const Address& source, const Address& destination);
 
  private:
   /// Returns the output of `router` that has the packet at the end of `input`. Tests and
