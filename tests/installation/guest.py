@@ -179,7 +179,8 @@ def test_killed_process_is_restarted(unit):
     "systemctl restart systemd-networkd nftables & ip link delete zm-upstream; wait"])
 def test_host_tools_pass_nothing_spoofed_and_are_repaired(commands):
     def read_configuration():
-        return run_shell("ip rule; ip route show table all | grep zm- | sort; nft list tables")
+        return run_shell("ip rule; ip route show table all | grep zm- | sort;"
+                         "nft list tables | grep zanmere | sort")
 
     expected = read_configuration()
     with assert_nothing_spoofed_passes():

@@ -5,7 +5,7 @@
 set -euo pipefail
 
 readonly TEST_PACKAGES="--no-install-recommends \
-  curl iputils-ping nftables python3-pytest-timeout sudo"
+  curl iputils-ping nftables python3-cryptography python3-msgpack python3-pytest-timeout sudo"
 package=$(realpath "$1")
 repository=$(realpath "$(dirname "$0")/../..")
 mkdir -p "$2"
@@ -38,6 +38,9 @@ else
   zanmere lab load /root/lab --rate 200 --flood 200
   zanmere lab down /root/lab
   apt-get install -qq $TEST_PACKAGES > /dev/null
+  # These depend on details of the kernel.
+  ZANMERE_BINARY=/usr/bin/zanmere ZANMERE_GATEWAY_COMMAND=/usr/sbin/zanmere-gateway \\
+    python3 -m pytest -xv --tb=short --color=no tests/tun -k "filter or protected"
 fi
 python3 -m pytest --noconftest -xv --tb=short --color=no tests/installation/guest.py -k "\$selection"
 echo GUEST PASSED

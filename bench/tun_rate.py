@@ -1,0 +1,115 @@
+"""Measures the packet rates of a TUN gateway with one worker, on the carrier testbed. Needs root.
+
+A veth link runs the receiver's kernel on the sender's CPU. The host at the far end of the gateway's
+link therefore counts and drops each packet as it arrives.
+"""
+
+import argparse
+import contextlib
+import random
+import re
+import socket
+import statistics
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+from carrier.gateways import TunGateway
+from carrier.host_traffic import UDP_PORT, open_sender
+from carrier.network import Interface
+from carrier.testbed import CarrierTestbed
+from support.namespaces import enter_private_namespaces
+
+UDP_SEGMENT = 103
+# The UDP payload of a 64-byte IPv4 packet.
+PAYLOAD_SIZE = 36
+BURST_SIZE = 64
+GENERATOR_COUNT = 3
+FLOWS_PER_GENERATOR = 100
+MAX_LOSS_RATIO = 1e-4
+OVERLOAD_RATE = 750_000
+SATURATION_DURATION_S = 3
+RATE_DURATION_S = 22
+DRAIN_DURATION_S = 0.5
+
+
+class Result(NamedTuple):
+    delivered_rate: float
+    loss_ratio: float
+
+
+def run_generator(source: Interface, sink: Interface, rate: float, duration_s: int) -> int:
+    """Returns the number of packets sent. The link splits each burst into single frames."""
+    with contextlib.ExitStack() as stack:
+        flows = [stack.enter_context(open_sender(source.host, 4, source.addresses[4]))
+                 for _ in range(FLOWS_PER_GENERATOR)]
+        for flow in flows:
+            flow.setsockopt(socket.SOL_UDP, UDP_SEGMENT, PAYLOAD_SIZE)
+        sent_count, start_time = 0, time.monotonic()
+        while (elapsed_s := time.monotonic() - start_time) < duration_s:
+            if sent_count > elapsed_s * rate:
+                time.sleep(BURST_SIZE / rate)
+                continue
+            random.choice(flows).sendto(bytes(BURST_SIZE * PAYLOAD_SIZE),
+                                        (sink.addresses[4], UDP_PORT))
+            sent_count += BURST_SIZE
+    return sent_count
+
+
+def send_packets(source: Interface, sink: Interface, rate: float, duration_s: int) -> Result:
+    sink.host.run("nft", f"""table netdev sink {{ chain ingress {{
+        type filter hook ingress device {sink.name} priority 0; udp dport {UDP_PORT} counter drop
+    }}; }}""")
+    with ThreadPoolExecutor(GENERATOR_COUNT) as executor:
+        sent_count = sum(executor.map(
+            lambda _: run_generator(source, sink, rate / GENERATOR_COUNT, duration_s),
+            range(GENERATOR_COUNT)))
+    time.sleep(DRAIN_DURATION_S)
+    (count,) = re.findall(r"packets (\d+)", sink.host.run("nft", "list table netdev sink"))
+    sink.host.run("nft", "delete table netdev sink")
+    return Result(int(count) / duration_s, 1 - int(count) / sent_count)
+
+
+def measure_saturation(source: Interface, sink: Interface) -> float:
+    result = send_packets(source, sink, OVERLOAD_RATE, SATURATION_DURATION_S)
+    if result.loss_ratio < MAX_LOSS_RATIO:
+        raise RuntimeError(f"the generators do not saturate the gateway: {result}")
+    return result.delivered_rate
+
+
+def find_rate(source: Interface, sink: Interface, saturation: float) -> float:
+    """Returns the highest rate, in tenths of `saturation`, that stays below MAX_LOSS_RATIO."""
+    for tenths in range(9, 0, -1):
+        result = send_packets(source, sink, saturation * tenths / 10, RATE_DURATION_S)
+        if result.loss_ratio < MAX_LOSS_RATIO:
+            return result.delivered_rate
+    return 0
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--runs", type=int, default=5, help="saturation runs for each path")
+    parser.add_argument("--quick", action="store_true", help="measure only the saturation")
+    arguments = parser.parse_args()
+    if not enter_private_namespaces():
+        parser.error("creating network namespaces needs root")
+    with (tempfile.TemporaryDirectory() as directory,
+          CarrierTestbed(Path(directory), TunGateway, outer_version=4) as testbed):
+        pair = testbed.build_pair()
+        first, second = (site.gateway.downlink.peer for site in (pair.alpha, pair.beta))
+        non_member = pair.alpha.gateway.uplink.peer
+        for name, ends in {"member to member": (first, second),
+                           "member to non-member": (first, non_member),
+                           "non-member to member": (non_member, first)}.items():
+            rates = [measure_saturation(*ends) for _ in range(arguments.runs)]
+            saturation = statistics.median(rates)
+            line = f"{name}: saturation {saturation / 1e6:.3f} Mpps, worst {min(rates) / 1e6:.3f}"
+            if not arguments.quick:
+                line += f", rate {find_rate(*ends, saturation) / 1e6:.3f}"
+            print(line, flush=True)
+
+
+if __name__ == "__main__":
+    main()
