@@ -2,12 +2,11 @@
 
 #include <cstdint>
 
-// The names and numbers that a gateway occupies in its network namespace.
+#include "packet_io/tun/gateway_devices.h"
+
+// The numbers that a gateway occupies in its network namespace.
 
 namespace zanmere::gateway {
-
-constexpr const char* kInsideDevice = "zm-inside";
-constexpr const char* kUpstreamDevice = "zm-upstream";
 
 /// Routing tables whose only route leads into the device.
 constexpr std::uint32_t kInsideTable = 7301;

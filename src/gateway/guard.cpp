@@ -61,14 +61,18 @@ void set_policies(NetlinkSocket& socket, std::set<Policy> expected, Changes& cha
 
 }  // namespace
 
+bool is_forwarding_blocked(NetlinkSocket& socket) {
+  const auto replies =
+      socket.send_request({XFRM_MSG_GETDEFAULT, xfrm_userpolicy_default{}}, 0,
+                          "cannot read the default XFRM policy, which needs Linux 6.1 or later");
+  return replies.at(0).parse_payload<xfrm_userpolicy_default>().first.fwd == XFRM_USERPOLICY_BLOCK;
+}
+
 void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked, Changes& changes) {
-  const std::string context = "cannot set the default XFRM policy, which needs Linux 6.1 or later";
-  const xfrm_userpolicy_default expected{
-      .fwd =
-          static_cast<std::uint8_t>(is_blocked ? XFRM_USERPOLICY_BLOCK : XFRM_USERPOLICY_ACCEPT)};
-  const auto replies = socket.send_request({XFRM_MSG_GETDEFAULT, expected}, 0, context);
-  if (replies.at(0).parse_payload<xfrm_userpolicy_default>().first.fwd == expected.fwd) return;
-  socket.send_request({XFRM_MSG_SETDEFAULT, expected}, 0, context);
+  if (is_forwarding_blocked(socket) == is_blocked) return;
+  const std::uint8_t action = is_blocked ? XFRM_USERPOLICY_BLOCK : XFRM_USERPOLICY_ACCEPT;
+  socket.send_request({XFRM_MSG_SETDEFAULT, xfrm_userpolicy_default{.fwd = action}}, 0,
+                      "cannot set the default XFRM policy");
   changes.insert("default XFRM policy");
 }
 

@@ -11,6 +11,7 @@ namespace zanmere::gateway {
 
 /// Sets the default policy, which applies to packets from every link without `disable_policy`.
 void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked, Changes& changes);
+[[nodiscard]] bool is_forwarding_blocked(NetlinkSocket& socket);
 
 /// Lets packets be forwarded into the devices, and blocks those to a guarded address unless they
 /// have `kAdmitMark`. Requires both devices in `links`.

@@ -2,15 +2,24 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "gateway/constants.h"
 #include "gateway/guard.h"
 #include "gateway/routing.h"
 #include "gateway/sysctls.h"
+#include "platform/clock.h"
 
 namespace zanmere::gateway {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr std::uint32_t kMinIpv6Mtu = 1280;
+/// A running router attaches to a new device within 20 ms.
+constexpr auto kAttachTimeout = 500ms;
+/// Lets the router forward the packets that are still in the devices.
+constexpr auto kDrainDuration = 200ms;
 
 /// The devices pass whatever any upstream link does. The router limits the packets that it tags.
 std::uint32_t choose_device_mtu(const Settings& settings, const Links& links) {
@@ -19,6 +28,11 @@ std::uint32_t choose_device_mtu(const Settings& settings, const Links& links) {
     if (settings.upstream_links.contains(name)) mtu = std::max(mtu, link.mtu);
   }
   return mtu;
+}
+
+bool is_router_attached(const Links& links) {
+  return links.at(kInsideDevice).attached_queue_count > 0 &&
+         links.at(kUpstreamDevice).attached_queue_count > 0;
 }
 
 std::string find_link_fault(const Settings& settings, const Links& links) {
@@ -31,11 +45,7 @@ std::string find_link_fault(const Settings& settings, const Links& links) {
       return fmt::format("no {} link is up: {}", side, fmt::join(*names, ", "));
     }
   }
-  for (const char* device : {kInsideDevice, kUpstreamDevice}) {
-    if (links.at(device).attached_queue_count == 0) {
-      return fmt::format("no router is attached to {}", device);
-    }
-  }
+  if (!is_router_attached(links)) return "no router is attached to the TUN devices";
   return {};
 }
 
@@ -45,41 +55,58 @@ Host::Host(SettingsStore& store)
     : store_(store), route_socket_(NETLINK_ROUTE), xfrm_socket_(NETLINK_XFRM) {}
 
 HostStatus Host::apply_settings(Changes& changes) {
-  set_forwarding_blocked(xfrm_socket_, true, changes);
   Settings settings = store_.load_settings();
   if (settings.inside_links.empty()) return {.fault = "zanmere-gateway has been given no links"};
 
   Links links = list_links(route_socket_);
   configure_devices(route_socket_, links, settings.user_id, choose_device_mtu(settings, links),
                     changes);
-  const HostAddresses addresses = classify_addresses(route_socket_, links, settings);
-  std::string tables;
-  for (const Family family : list_kernel_families()) {
-    tables += format_firewall_table(family, settings, links, addresses);
-  }
-  // The tables come first, since they admit the genuine packets to a guarded address.
-  firewall_.load_tables(tables, changes);
-  configure_policies(xfrm_socket_, links, addresses, changes);
   configure_sysctls(links, settings, store_, changes);
-  copy_answer_sources(route_socket_, links, addresses, changes);
+  // A host that forwards natively keeps doing so until the rules lead into an attached router.
+  if (is_forwarding_enabled() && !is_forwarding_blocked(xfrm_socket_)) wait_for_router(links);
 
+  const HostAddresses addresses = classify_addresses(route_socket_, links, settings);
+  copy_answer_sources(route_socket_, links, addresses, changes);
   HostStatus status{find_link_fault(settings, links), addresses.non_upstream};
+  std::string tables;
   for (const Family family : list_kernel_families()) {
     const auto fault = configure_routing(route_socket_, family, settings, links, changes);
     if (!fault.empty()) status.fault = fault;
+    tables += format_firewall_table(family, settings, links, addresses);
   }
+  // The tables precede the policies, since they admit the genuine packets to a guarded address.
+  firewall_.load_tables(tables, changes);
+  configure_policies(xfrm_socket_, links, addresses, changes);
+  block_forwarding(changes);
+  enable_forwarding(links, settings, store_, changes);
   return status;
+}
+
+void Host::block_forwarding(Changes& changes) {
+  set_forwarding_blocked(xfrm_socket_, true, changes);
 }
 
 void Host::undo_settings() {
   Changes changes;
-  restore_sysctls(store_.load_settings().original_sysctls);
-  for (const Family family : list_kernel_families()) remove_routing(route_socket_, family);
-  delete_devices(route_socket_);
+  const SysctlValues original_sysctls = store_.load_settings().original_sysctls;
+  restore_forwarding(original_sysctls);
+  // If the host forwarded natively before, it does so again as soon as the rules are gone.
+  set_forwarding_blocked(xfrm_socket_, false, changes);
   remove_policies(xfrm_socket_);
   firewall_.delete_tables();
-  set_forwarding_blocked(xfrm_socket_, false, changes);
+  for (const Family family : list_kernel_families()) remove_routing(route_socket_, family);
+  std::this_thread::sleep_for(kDrainDuration);
+  delete_devices(route_socket_);
+  restore_sysctls(original_sysctls);
   store_.remove_directory();
+}
+
+void Host::wait_for_router(Links& links) {
+  const BootTime deadline = read_clocks().boot + kAttachTimeout;
+  while (!is_router_attached(links) && read_clocks().boot < deadline) {
+    std::this_thread::sleep_for(10ms);
+    links = list_links(route_socket_);
+  }
 }
 
 }  // namespace zanmere::gateway

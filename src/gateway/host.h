@@ -10,14 +10,20 @@ class Host {
  public:
   explicit Host(SettingsStore& store);
 
-  /// Changes whatever differs from the stored settings. Stopping at any point lets no packet bypass
-  /// the router. Without listed links it only blocks forwarding.
+  /// Stops all forwarding that does not pass the router. `apply_settings` does this too, late.
+  void block_forwarding(Changes& changes);
+
+  /// Changes whatever differs from the stored settings. No step lets a packet bypass the router
+  /// that could not before.
   HostStatus apply_settings(Changes& changes);
 
   /// Removes everything that `apply_settings` has added, and the store.
   void undo_settings();
 
  private:
+  /// Waits briefly for a running router to attach to the devices. Updates `links`.
+  void wait_for_router(Links& links);
+
   SettingsStore& store_;
   NetlinkSocket route_socket_;
   NetlinkSocket xfrm_socket_;

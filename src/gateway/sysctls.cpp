@@ -168,14 +168,24 @@ void configure_sysctls(const Links& links, Settings& settings, SettingsStore& st
   editor.keep_router_advertisements();
   editor.configure_policy_exemptions();
   editor.configure_devices();
-  editor.enable_forwarding();
 }
 
-void restore_sysctls(const SysctlValues& original_values) {
-  // The global forwarding values come first, since writing them overwrites others.
+void enable_forwarding(const Links& links, Settings& settings, SettingsStore& store,
+                       Changes& changes) {
+  SysctlEditor(links, settings, store, changes).enable_forwarding();
+}
+
+bool is_forwarding_enabled() {
+  return read_sysctl(kIpv4Forwarding) > 0 || read_sysctl(kIpv6Forwarding) > 0;
+}
+
+void restore_forwarding(const SysctlValues& original_values) {
   for (const auto& [name, value] : original_values) {
     if (name == kIpv4Forwarding || name == kIpv6Forwarding) write_sysctl(name, value);
   }
+}
+
+void restore_sysctls(const SysctlValues& original_values) {
   for (const auto& [name, value] : original_values) write_sysctl(name, value);
 }
 

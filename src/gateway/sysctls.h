@@ -13,11 +13,16 @@ namespace zanmere::gateway {
 /// Keeps the kernel from sending router solicitations into `device` when it comes up.
 void disable_link_local_address(const std::string& device);
 
-/// Sets the sysctls of a gateway, forwarding last. Before it first changes one, it adds the old
+/// Sets the sysctls of a gateway, except forwarding. Before it first changes one, it adds the old
 /// value to `settings` and saves them in `store`.
 void configure_sysctls(const Links& links, Settings& settings, SettingsStore& store,
                        Changes& changes);
+void enable_forwarding(const Links& links, Settings& settings, SettingsStore& store,
+                       Changes& changes);
+[[nodiscard]] bool is_forwarding_enabled();
 
+/// Must precede `restore_sysctls`, since the kernel overwrites other values with these.
+void restore_forwarding(const SysctlValues& original_values);
 void restore_sysctls(const SysctlValues& original_values);
 
 }  // namespace zanmere::gateway

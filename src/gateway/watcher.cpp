@@ -52,6 +52,7 @@ class Watcher {
     if (store_.is_removed()) return false;
     Changes changes;
     try {
+      host_.block_forwarding(changes);
       Settings settings = store_.load_settings();
       if (report_ && std::exchange(settings.router, *report_) != *report_) {
         store_.save_settings(settings);

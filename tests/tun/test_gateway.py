@@ -95,11 +95,11 @@ def test_traceroute_shows_both_gateways(network, version):
     assert source.subscriber.trace_route(expected[-1]) == expected
 
 
-def test_traceroute_with_non_member_has_no_gap(network, version):
+def test_traceroute_with_non_member_shows_the_gateway_once(network, version):
     hosts = [network.non_member, network.sites[0].subscriber]
     for source, destination in (hosts, reversed(hosts)):
         hops = source.trace_route(destination.addresses[version])
-        assert "*" not in hops and hops[-1] == destination.addresses[version]
+        assert "*" not in hops and hops[2:] == [destination.addresses[version]]
 
 
 def test_full_sized_packet_gets_packet_too_big_and_passes_in_fragments(network, version):

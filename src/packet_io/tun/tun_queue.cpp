@@ -8,8 +8,11 @@
 #include <sys/timerfd.h>
 #include <sys/uio.h>
 
+#include <cstring>
 #include <future>
 #include <sstream>
+
+#include "packet_io/tun/gateway_devices.h"
 
 namespace zanmere {
 namespace {
@@ -30,6 +33,10 @@ struct VirtioHeader {
   std::uint16_t transport_offset;
   std::uint16_t checksum_offset;
 };
+
+constexpr std::size_t kMaxFrameSize = sizeof(VirtioHeader) + kMaxOffloadedPacketSize;
+/// Up to this size, a copy and `write` cost less than `writev`.
+constexpr std::size_t kMaxCopiedPacketSize = 1500;
 
 VirtioHeader make_virtio_header(const CoalescedPacket& packet) {
   using enum VirtioHeader::SegmentType;
@@ -69,6 +76,12 @@ FileDescriptor attach_queue(const TunDevice& device, bool use_offload) {
   return queue;
 }
 
+FileDescriptor start_reattach_timer() {
+  FileDescriptor timer(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC));
+  timerfd_settime(timer.get(), 0, &kReattachDelay, nullptr);
+  return timer;
+}
+
 std::ifstream open_device_table(const TunDevice& device) {
   enter_namespace(device.network_namespace);
   return std::ifstream("/proc/thread-self/net/dev");
@@ -99,10 +112,14 @@ std::uint64_t TunStatistics::read_drop_count() const {
 TunQueue::TunQueue(const TunDevice& device, bool use_offload)
     : device_(device),
       use_offload_(use_offload),
-      descriptor_(open_queue()),
-      offloaded_packet_(std::make_unique_for_overwrite<std::uint8_t[]>(kMaxOffloadedPacketSize)),
+      restores_hop_limit_(device == TunDevice{gateway::kUpstreamDevice}),
+      offloaded_packet_(std::make_unique_for_overwrite<std::uint8_t[]>(kMaxFrameSize)),
       batch_buffer_(std::make_unique_for_overwrite<std::uint8_t[]>(kBatchBufferSize)) {
   batch_.reserve(kMaxBatchPacketCount);
+  // The router of a gateway may start first, and is not ready until its devices exist.
+  is_attached_ = !restores_hop_limit_ && device != TunDevice{gateway::kInsideDevice};
+  descriptor_ = is_attached_ ? open_queue() : start_reattach_timer();
+  if (!is_attached_) reattach_queue();
 }
 
 FileDescriptor TunQueue::open_queue() const {
@@ -114,9 +131,10 @@ void TunQueue::reattach_queue() {
   try {
     replacement = open_queue();
     is_attached_ = true;
-  } catch (const std::system_error&) {
-    replacement = FileDescriptor(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC));
-    timerfd_settime(replacement.get(), 0, &kReattachDelay, nullptr);
+    attach_log_.report_state("attached to " + device_.name);
+  } catch (const std::system_error& error) {
+    attach_log_.report_state(error.what(), /*is_healthy=*/false);
+    replacement = start_reattach_timer();
     is_attached_ = false;
   }
   dup3(replacement.get(), descriptor_.get(), O_CLOEXEC);
@@ -129,22 +147,22 @@ std::span<const ByteView> TunQueue::receive_packets() {
          used_size + kMaxOffloadedPacketSize <= kBatchBufferSize &&
          (segmenter_.has_next_packet() || read_offloaded_packet())) {
     batch_.push_back(segmenter_.write_next_packet(&batch_buffer_[used_size]));
+    if (restores_hop_limit_) increment_hop_limit({&batch_buffer_[used_size], batch_.back().size()});
     used_size += batch_.back().size();
   }
   return batch_;
 }
 
 bool TunQueue::read_offloaded_packet() {
-  VirtioHeader header{};
-  const std::array parts{iovec{&header, sizeof header},
-                         iovec{offloaded_packet_.get(), kMaxOffloadedPacketSize}};
-  const int size = readv(descriptor_.get(), parts.data(), parts.size());
+  const int size = read(descriptor_.get(), offloaded_packet_.get(), kMaxFrameSize);
   if (size < 0 && errno != EBADFD) return false;
   if (size < 0 || !is_attached_) {
     reattach_queue();
     return false;
   }
-  segmenter_ = PacketSegmenter({offloaded_packet_.get(), size - sizeof header},
+  VirtioHeader header{};
+  std::memcpy(&header, offloaded_packet_.get(), sizeof header);
+  segmenter_ = PacketSegmenter({&offloaded_packet_[sizeof header], size - sizeof header},
                                {.transport_offset = header.transport_offset,
                                 .checksum_offset = header.checksum_offset,
                                 .segment_size = header.segment_size});
@@ -155,20 +173,40 @@ std::size_t TunQueue::send_packets(std::span<const ByteView> packets) noexcept {
   std::size_t sent_count = 0;
   while (!packets.empty()) {
     CoalescedPacket coalesced = coalesce_packets(packets);
-    VirtioHeader header = make_virtio_header(coalesced);
-    std::array<iovec, 2 + kMaxCoalescedPacketCount> parts;
-    std::size_t part_count = 0;
-    parts[part_count++] = {&header, sizeof header};
-    parts[part_count++] = {coalesced.header.data(), coalesced.header_size};
-    for (const ByteView packet : packets.first(coalesced.packet_count)) {
-      const ByteView payload = packet.subspan(coalesced.header_size);
-      parts[part_count++] = {const_cast<std::uint8_t*>(payload.data()), payload.size()};
-    }
-    if (writev(descriptor_.get(), parts.data(), part_count) > 0)
-      sent_count += coalesced.packet_count;
+    const bool is_sent = coalesced.packet_count == 1 && packets[0].size() <= kMaxCopiedPacketSize
+                             ? write_copy(packets[0])
+                             : write_parts(coalesced, packets);
+    if (is_sent) sent_count += coalesced.packet_count;
     packets = packets.subspan(coalesced.packet_count);
   }
   return sent_count;
+}
+
+bool TunQueue::write_copy(ByteView packet) noexcept {
+  std::array<std::uint8_t, sizeof(VirtioHeader) + kMaxCopiedPacketSize> frame;
+  std::memset(frame.data(), 0, sizeof(VirtioHeader));
+  const std::span copy(&frame[sizeof(VirtioHeader)], packet.size());
+  std::copy(packet.begin(), packet.end(), copy.data());
+  if (restores_hop_limit_) increment_hop_limit(copy);
+  return write(descriptor_.get(), frame.data(), sizeof(VirtioHeader) + copy.size()) > 0;
+}
+
+bool TunQueue::write_parts(CoalescedPacket& coalesced, std::span<const ByteView> packets) noexcept {
+  VirtioHeader header = make_virtio_header(coalesced);
+  if (coalesced.packet_count == 1) {
+    coalesced.header_size = kMaxCoalescedHeaderSize;
+    std::copy_n(packets[0].begin(), coalesced.header_size, coalesced.header.data());
+  }
+  if (restores_hop_limit_) increment_hop_limit(coalesced.header);
+  std::array<iovec, 2 + kMaxCoalescedPacketCount> parts;
+  std::size_t part_count = 0;
+  parts[part_count++] = {&header, sizeof header};
+  parts[part_count++] = {coalesced.header.data(), coalesced.header_size};
+  for (const ByteView packet : packets.first(coalesced.packet_count)) {
+    const ByteView payload = packet.subspan(coalesced.header_size);
+    parts[part_count++] = {const_cast<std::uint8_t*>(payload.data()), payload.size()};
+  }
+  return writev(descriptor_.get(), parts.data(), part_count) > 0;
 }
 
 }  // namespace zanmere

@@ -9,6 +9,7 @@
 #include "packet_io/tun/offload.h"
 #include "platform/file_descriptor.h"
 #include "platform/files.h"
+#include "platform/log.h"
 
 namespace zanmere {
 
@@ -45,7 +46,7 @@ class TunStatistics {
 /// device exists.
 class TunQueue {
  public:
-  /// Throws `std::system_error`, also if the device does not exist.
+  /// Throws `std::system_error`, also if the device does not exist, unless it is a gateway's.
   TunQueue(const TunDevice& device, bool use_offload);
 
   /// Once `receive_packets` has returned nothing, `poll` on this descriptor waits for more.
@@ -63,9 +64,16 @@ class TunQueue {
   void reattach_queue();
   /// Returns whether `segmenter_` has got another packet.
   bool read_offloaded_packet();
+  bool write_copy(ByteView packet) noexcept;
+  /// Writes the leading `packets` that `coalesced` describes as one frame.
+  bool write_parts(CoalescedPacket& coalesced, std::span<const ByteView> packets) noexcept;
 
   TunDevice device_;
   bool use_offload_;
+  /// The kernel forwards each packet of a gateway's upstream device twice. Undoing one decrement
+  /// makes the host one hop, on which routing sessions through it depend.
+  bool restores_hop_limit_;
+  TransitionLog attach_log_;
   /// Unless `is_attached_`, it is a timer that becomes readable when the next attempt is due.
   FileDescriptor descriptor_;
   bool is_attached_ = true;
