@@ -9,12 +9,16 @@
 #include "alliance/node_ports.h"
 #include "gateway/constants.h"
 #include "gateway/sysctls.h"
+#include "net/ip_packet.h"
+#include "path/stamp.h"
+#include "tag/header.h"
 
 namespace zanmere::gateway {
 namespace {
 
 /// The most that the outer IP, UDP and tag headers add to a packet.
-constexpr std::uint32_t kMaxTagOverhead = 120;
+constexpr std::uint32_t kMaxTagOverhead =
+    kIpv6HeaderSize + kUdpHeaderSize + kTagHeaderSize + kStampSize;
 
 // Forwarded packets need none of these rules to pass, so `nft flush ruleset` loses none of them.
 constexpr const char* kTableFormat = R"(

@@ -127,7 +127,7 @@ void copy_answer_sources(NetlinkSocket& socket, const Links& links, const HostAd
 }
 
 void configure_devices(NetlinkSocket& socket, Links& links, std::uint32_t user_id,
-                       std::uint32_t upstream_mtu, Changes& changes) {
+                       std::uint32_t mtu, Changes& changes) {
   std::erase_if(links, [&](const auto& entry) {
     const auto& [name, link] = entry;
     const bool is_obsolete = link.tun_owner && (is_device_name(name) ? link.tun_owner != user_id
@@ -136,8 +136,6 @@ void configure_devices(NetlinkSocket& socket, Links& links, std::uint32_t user_i
     return is_obsolete;
   });
   for (const std::string name : {kInsideDevice, kUpstreamDevice}) {
-    const std::uint32_t mtu =
-        name == kInsideDevice ? std::max(upstream_mtu - 88, 1280U) : upstream_mtu;
     if (!links.contains(name)) {
       create_device(name, user_id);
     } else if (const Link& link = links.at(name); !link.tun_owner) {

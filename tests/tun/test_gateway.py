@@ -13,7 +13,7 @@ from support.hosts import DNS_ANSWER, DNS_NAME
 from support.namespaces import enter_network_namespace
 from support.waiting import wait_until
 
-DEVICE_MTU = 1412
+INNER_MTU = 1404
 DEVICE_QUEUE_LENGTH = 4096
 DISCARD_PORT = 9
 IPERF_PORT = 5201
@@ -106,7 +106,7 @@ def test_full_sized_packet_gets_packet_too_big_and_passes_in_fragments(network, 
     client, server = (site.subscriber for site in network.sites[:2])
     address = server.addresses[version]
     output = client.ping(address, "-M", "do", "-s", 1450, check=False)
-    assert re.search(rf"(Frag needed and DF set \(mtu = |Packet too big: mtu=){DEVICE_MTU}", output)
+    assert re.search(rf"(Frag needed and DF set \(mtu = |Packet too big: mtu=){INNER_MTU}", output)
     # An IPv6 server learns the MTU from the Packet Too Big for its first reply.
     client.ping(address, "-s", 1450, "-w", 20)
     if version == 4:

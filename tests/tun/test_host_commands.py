@@ -1,8 +1,13 @@
 """The command line of zanmere-gateway."""
 
+import time
+
 import pytest
 
-from carrier.host_traffic import check_flows, create_forbidden_flows, create_two_way_flows
+from carrier.host_traffic import (HostTraffic, check_flows, create_forbidden_flows,
+                                  create_two_way_flows)
+from carrier.network import enable_forwarding
+from support.waiting import wait_until
 
 
 def read_configuration(host):
@@ -86,3 +91,26 @@ def test_only_an_interior_link_admits_the_providers_sources(testbed):
     gateway.run_setup_command(gateway.downlink.name, "uplink")
     check_flows(spoofed_flows + create_forbidden_flows(*hosts, provider.host.addresses)
                 + create_two_way_flows(pair.non_member, customer.host))
+
+
+def test_forwarding_host_is_converted_and_restored_without_loss(testbed):
+    pair = testbed.build_pair()
+    gateway = pair.beta.gateway
+    gateway.router.kill()
+    gateway.run_setup_command("--undo")
+    enable_forwarding(gateway.host)
+    gateway.router.settings["member"]["deliver_bare_without_lease"] = True
+    gateway.router.start()
+    wait_until(lambda: "lease" in (gateway.router.config_path.parent / "node.log").read_text(),
+               "the router runs without its devices")
+
+    with HostTraffic(create_two_way_flows(pair.non_member, pair.beta.host), 500) as traffic:
+        gateway.set_up()
+        gateway.router.wait_until_ready()
+        time.sleep(0.5)
+        gateway.run_setup_command("--undo")
+        time.sleep(0.5)
+
+    traffic.assert_delivered()
+    assert gateway.router.fetch_metrics()["zanmere_forwarded_packets_total"] > 0
+    assert not gateway.router.is_ready()
