@@ -78,7 +78,7 @@ class TopologyBuilder {
     }
   }
 
-  /// Adds the peers and signs the state.
+  /// Adds the peers and encodes the state.
   void complete_alliance(Side side, AllianceState state, bool are_peers_sources) {
     for (std::size_t index = 0; index < parameters_.peer_count; ++index) {
       NeighborNetwork& peer = add_neighbor(are_peers_sources, allocate_endpoint());
@@ -91,8 +91,7 @@ class TopologyBuilder {
                                        *state.find_router(tested.config.signing_key), Epoch{}));
       }
     }
-    topology_.states[side] =
-        sign_state(std::move(state), make_signing_key(generate_random<Secret>()));
+    topology_.states[side] = std::make_shared<SignedState>(encode_state(std::move(state)));
   }
 
   RoleParameters parameters_;

@@ -16,6 +16,13 @@ bool is_own_change(const Participant& participant, const Change& change) {
          });
 }
 
+/// Requires that `is_own_change` holds for the router's participant.
+bool affects_sibling(const RouterLocation& location, const Change& change) {
+  const auto* update = std::get_if<UpdateRouter>(&change);
+  return update != nullptr ? update->name != location.router->descriptor.name
+                           : location.participant->routers.size() > 1;
+}
+
 Actor authorize_participant(const std::string& actor, const Participant* participant,
                             const ChangeRequest& request) {
   if (participant == nullptr || !std::ranges::all_of(request.changes, [&](const Change& change) {
@@ -65,7 +72,7 @@ void validate_request(const ChangeRequest& request) {
 }
 
 Actor authorize_request(const AllianceState& state, const PublicKey& key,
-                        const ChangeRequest& request) {
+                        const ChangeRequest& request, RouterScope router_scope) {
   validate_request(request);
   if (const Administrator* administrator = state.find_administrator(key)) {
     if (!administrator->participant) return {administrator->name};
@@ -73,7 +80,13 @@ Actor authorize_request(const AllianceState& state, const PublicKey& key,
                                  state.find_participant(*administrator->participant), request);
   }
   if (const auto location = state.find_router(key)) {
-    return authorize_participant(location->router->descriptor.name, location->participant, request);
+    const std::string& name = location->router->descriptor.name;
+    Actor actor = authorize_participant(name, location->participant, request);
+    const auto is_allowed = [&](const Change& change) {
+      return router_scope == RouterScope::kParticipant || !affects_sibling(*location, change);
+    };
+    if (std::ranges::all_of(request.changes, is_allowed)) return actor;
+    throw InputError("permission denied: the key of router {} may change only that router", name);
   }
   throw InputError("permission denied: the key may not change alliance {}", state.name);
 }

@@ -37,8 +37,15 @@ struct Actor {
   std::optional<ParticipantId> participant;
 };
 
+/// What a router's key may change.
+enum class RouterScope : std::uint8_t {
+  kRouter,
+  kParticipant,  ///< Also its siblings. Only in log entries of format version 1.
+};
+
 /// Returns the holder of `key`. Throws `InputError` unless it may make `request`.
 Actor authorize_request(const AllianceState& state, const PublicKey& key,
-                        const ChangeRequest& request);
+                        const ChangeRequest& request,
+                        RouterScope router_scope = RouterScope::kRouter);
 
 }  // namespace zanmere

@@ -88,6 +88,9 @@ struct Describer {
   }
   std::string operator()(const DetachParent& /*change*/) const { return "alliance detach"; }
   std::string operator()(const UpdateChild& change) const { return "member update " + change.name; }
+  std::string operator()(const SetRecoveryKey& change) const {
+    return "registry recovery-key " + (change.key ? format_hex(*change.key) : "--remove");
+  }
 };
 
 }  // namespace

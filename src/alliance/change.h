@@ -132,10 +132,15 @@ struct SetStage {
   Stage stage = Stage::kEnforced;
 };
 
+/// Sets, replaces or removes `AllianceState::recovery_key`.
+struct SetRecoveryKey {
+  std::optional<PublicKey> key;
+};
+
 using Change = std::variant<AddParticipant, RemoveParticipant, UpdatePrefixes, ReleasePrefix,
                             RotateSeed, AddRouter, RevokeRouter, UpdateRouter, DeclareWitness,
                             AddAdministrator, RevokeAdministrator, ReplaceReplica, AttachParent,
-                            DetachParent, UpdateChild, SetStage>;
+                            DetachParent, UpdateChild, SetStage, SetRecoveryKey>;
 
 /// Changes that are saved together in one revision, or refused together.
 struct ChangeRequest {

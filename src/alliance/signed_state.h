@@ -3,24 +3,23 @@
 #include <memory>
 #include <optional>
 
-#include "alliance/state.h"
+#include "alliance/certificate.h"
 
 namespace zanmere {
-
-/// A replica's statement that the state with `digest` is committed as `version` of `alliance`.
-struct StateCertificate {
-  AllianceId alliance{};
-  Version version;
-  Digest digest{};
-  PublicKey signer{};
-  Signature signature{};
-};
 
 /// A large chunk of an address list, with the digest and the size of its encoding.
 struct StateChunk {
   Digest digest{};
   std::size_t size = 0;
   AnyChunk elements;
+};
+
+/// What a certificate covers beside the state.
+struct StateAnnex {
+  /// The digest of the ledger's `ReplayGuard`.
+  Digest guard_digest{};
+  /// One per child alliance (see `compute_grant_digest`).
+  std::vector<Digest> grant_digests;
 };
 
 /// An immutable state with the exact bytes that were signed, so that any node can relay it.
@@ -31,6 +30,10 @@ struct SignedState {
   Bytes encoding;
   std::vector<StateChunk> chunks;
   AllianceState state;
+  StateAnnex annex;
+  Successions successions;
+  /// Only in a state from a file of format version 1: the one replica that has signed it.
+  std::optional<PublicKey> sole_signer;
 
   /// Returns the bytes of `encoding` and of the encoded chunks.
   [[nodiscard]] std::size_t get_size() const;
@@ -44,24 +47,26 @@ struct StateUpdate {
   std::optional<Digest> base_digest;
   /// A Zstandard frame of the encoding, compressed against that of the base.
   Bytes payload;
-  /// A frame of the chunks that the base lacks, compressed against those that only the base has.
-  /// Empty if there are none.
+  /// A frame of the encoded chunks that the base lacks, in order, compressed against those that
+  /// only the base has. Empty if there are none.
   Bytes chunk_payload;
+  /// Empty if they are those of the base.
+  Successions successions;
 };
 
-/// `previous`, if it is not null, supplies the digests of the chunks that it shares with `state`.
-[[nodiscard]] SignedStatePointer sign_state(AllianceState state, const SigningKey& key,
-                                            const SignedState* previous = nullptr);
+[[nodiscard]] Digest compute_grants_digest(const std::vector<Digest>& grant_digests);
+
+/// Returns `state` with a certificate that has no signature yet. `previous`, if it is not null,
+/// supplies the digests of the chunks that it shares with `state`.
+[[nodiscard]] SignedState encode_state(AllianceState state, StateAnnex annex = {},
+                                       const SignedState* previous = nullptr);
 
 /// Returns the delta from `base` to `target`, or the whole of `target` if `base` is null.
 [[nodiscard]] StateUpdate make_update(const SignedState& target, const SignedState* base);
 
-/// Returns the state in `update`. Throws `InputError` unless its signature is intact, it is whole
-/// or based on `base`, and the result has the signed digest. Does not decide whether the signer is
-/// trusted.
-[[nodiscard]] SignedStatePointer decode_update(const StateUpdate& update, const SignedState* base);
-
-/// Like `decode_update`, but also throws unless one of `trusted.replicas` signed for `trusted.id`.
+/// Returns the state in `update`. Throws `InputError` unless it is certified under `trusted` or its
+/// successors, it is whole or based on `base`, and the result has the signed digest. Decompresses
+/// only as many bytes as are signed for, and decodes only bytes whose digest is signed.
 [[nodiscard]] SignedStatePointer apply_update(const StateUpdate& update, const SignedState* base,
                                               const AllianceDescriptor& trusted);
 
@@ -69,8 +74,8 @@ struct StateUpdate {
 /// to append to a file whose last state is `stored`.
 [[nodiscard]] Bytes encode_state_file(const SignedState& state,
                                       const SignedState* stored = nullptr);
-/// Returns the state of the last complete record. Throws `InputError` unless its digests and its
-/// signature are intact. Does not decide whether the signer is trusted.
+/// Returns the state of the last complete record. Throws `InputError` if it is damaged. Does not
+/// decide whether the signers are trusted.
 [[nodiscard]] SignedStatePointer decode_state_file(ByteView bytes);
 
 }  // namespace zanmere

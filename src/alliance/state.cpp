@@ -14,6 +14,12 @@ std::optional<std::size_t> find_replica_slot(const ReplicaSet& replicas, const P
   return replica - replicas.data();
 }
 
+std::vector<PublicKey> list_replica_keys(const ReplicaSet& replicas) {
+  std::vector<PublicKey> keys(replicas.size());
+  std::ranges::transform(replicas, keys.begin(), &ServerAddress::key);
+  return keys;
+}
+
 std::optional<ReplicaConflict> find_replica_conflict(const ReplicaSet& replicas) {
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
     for (std::size_t earlier_slot = 0; earlier_slot < slot; ++earlier_slot) {
@@ -37,7 +43,9 @@ const Seed& Router::get_sending_seed() const noexcept {
 
 bool Router::is_settled() const noexcept { return get_sending_seed().phase == SeedPhase::kActive; }
 
-AllianceDescriptor AllianceState::get_descriptor() const { return {id, name, version, replicas}; }
+AllianceDescriptor AllianceState::get_descriptor() const {
+  return {id, name, version, replicas, recovery_key};
+}
 
 const Participant* AllianceState::find_participant(std::string_view participant_name) const {
   return find_by(participants, &Participant::name, participant_name);

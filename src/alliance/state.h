@@ -62,6 +62,8 @@ using ReplicaSet = std::array<ServerAddress, kReplicaCount>;
 [[nodiscard]] std::optional<std::size_t> find_replica_slot(const ReplicaSet& replicas,
                                                            const PublicKey& key);
 
+[[nodiscard]] std::vector<PublicKey> list_replica_keys(const ReplicaSet& replicas);
+
 struct ReplicaConflict {
   std::size_t earlier_slot;
   std::size_t slot;
@@ -77,6 +79,9 @@ struct AllianceDescriptor {
   std::string name;
   Version version;
   ReplicaSet replicas;
+  std::optional<PublicKey> recovery_key;
+  /// If known, the digest of the state of `version` (see `StateCertificate`).
+  std::optional<Digest> state_digest;
 
   bool operator==(const AllianceDescriptor&) const = default;
 };
@@ -386,6 +391,8 @@ struct AllianceState {
   /// snapshots, so each entry must give the result that it gave when it was written.
   std::uint8_t rule_version = 1;
   WitnessSelection witness_selection;
+  /// A key that is kept offline. It can certify a recovery in place of two replicas.
+  std::optional<PublicKey> recovery_key;
 
   bool operator==(const AllianceState&) const = default;
 

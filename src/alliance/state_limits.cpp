@@ -84,6 +84,7 @@ void validate_state(const AllianceState& state) {
         conflict->earlier_slot, conflict->slot);
   }
   for (const ServerAddress& replica : state.replicas) insert_key(replica.key, "a replica");
+  if (state.recovery_key) insert_key(*state.recovery_key, "the recovery identity");
   for (const auto& administrator : state.administrators)
     insert_key(administrator.key, administrator.name);
   for (const Participant& participant : state.participants) {

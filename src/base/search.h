@@ -11,4 +11,12 @@ template <typename Container, typename Field, typename Value>
   return match == container.end() ? nullptr : &*match;
 }
 
+/// Appends `element`, and drops the first one if there are then more than `limit`.
+template <typename Container>
+void append_bounded(Container& elements, typename Container::value_type element,
+                    std::size_t limit) {
+  elements.push_back(std::move(element));
+  if (elements.size() > limit) elements.erase(elements.begin());
+}
+
 }  // namespace zanmere

@@ -74,9 +74,10 @@ void export_descriptor(const RegistrySession& session, const Path& output_file) 
   const AllianceDescriptor& alliance = session.get_descriptor();
   require_replaceable(output_file, "the public file of alliance " + alliance.name,
                       [&] { return read_alliance_file(output_file).id == alliance.id; });
-  const AllianceState state = session.read_ledger({.address_scope = RangeSet()}).ledger.state;
-  write_alliance_file(output_file, state.get_descriptor());
-  print_written_file(output_file, state, session.uses_json());
+  const Ledger ledger =
+      session.read_ledger({.address_scope = RangeSet(), .needs_certificate = true}).ledger;
+  write_alliance_file(output_file, verify_chain(ledger.proof.chain, alliance));
+  print_written_file(output_file, ledger.state, session.uses_json());
 }
 
 void define_export(const RegistryGroup& group) {

@@ -27,6 +27,11 @@ void export_administrator(const ExportArguments& arguments) {
                            read_identity(arguments.identity_directory).signing_key.public_key);
 }
 
+void export_recovery_key(const ExportArguments& arguments) {
+  write_recovery_file(arguments.output_file,
+                      read_identity(arguments.identity_directory).signing_key.public_key);
+}
+
 void export_replica(const ExportArguments& arguments) {
   write_replica_file(arguments.output_file,
                      {read_identity(arguments.identity_directory).signing_key.public_key,
@@ -90,6 +95,7 @@ void add_identity_commands(CLI::App& app) {
 
   CLI::App& exports = add_group(group, "export", "Write the public file of an identity");
   define_export(exports, "admin", "For `alliance init` and `admin add`", export_administrator);
+  define_export(exports, "recovery", "For `registry recovery-key`", export_recovery_key);
   define_replica_export(exports);
   define_router_export(exports);
 }

@@ -157,6 +157,10 @@ void define_seed_rotation(const RegistryGroup& group) {
       "rotate", "Replace seeds without losing a packet", make_seed_rotation);
   command.add_option("NAME", arguments.name, "Name of the participant");
   command.add_flag("--all", arguments.includes_all, "Rotate the seed of every participant");
+  command.footer(
+      "This changes only public salts, so it does not help after a key is stolen.\n"
+      "After a stolen exchange key, run `router rotate-key` on that router.\n"
+      "After a stolen signing key or identity, run `router revoke`, and `router add` a new one.");
 }
 
 }  // namespace

@@ -4,7 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
 #include "cli/output.h"
+#include "ledger/audit_verifier.h"
 
 namespace zanmere {
 namespace {
@@ -76,21 +78,28 @@ void print_administrators(const AllianceState& state, bool use_json) {
   print_records("administrators", std::move(records), state.version.revision, use_json);
 }
 
-void print_audit_log(const Ledger& ledger, Revision first_revision, bool use_json) {
+void print_audit_log(const Ledger& ledger, const AuditOptions& options, bool use_json) {
+  AuditVerifier verifier(ledger.state.id);
+  std::size_t invalid_count = 0;
   Json records = Json::array();
   for (const AuditEntry& entry : ledger.audit_log) {
-    if (entry.revision < first_revision) continue;
+    if (entry.revision < options.first_revision) continue;
     Json record{{"revision", entry.revision},
                 {"time", format_time(entry.time)},
                 {"actor", entry.actor},
                 {"change", entry.description}};
-    if (use_json) {
-      record["actor_key"] = format_hex(entry.actor_key);
-      record["idempotency_key"] = entry.idempotency_key;
+    if (options.verifies_signatures) {
+      const SignatureStatus status = verifier.verify_entry(entry);
+      record["signature"] = to_string(status);
+      if (status == SignatureStatus::kInvalid) ++invalid_count;
     }
+    if (use_json || options.verifies_signatures) record["actor_key"] = format_hex(entry.actor_key);
+    if (use_json) record["idempotency_key"] = entry.idempotency_key;
     records.push_back(std::move(record));
   }
   print_records("entries", std::move(records), ledger.state.version.revision, use_json);
+  if (invalid_count > 0)
+    throw InputError("{} entries do not match their requester's signature", invalid_count);
 }
 
 void print_written_file(const Path& path, const AllianceState& state, bool use_json) {

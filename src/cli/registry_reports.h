@@ -18,8 +18,13 @@ void print_registry_status(const AllianceDescriptor& descriptor,
 
 void print_administrators(const AllianceState& state, bool use_json);
 
-/// Prints the entries whose revision is at least `first_revision`, oldest first.
-void print_audit_log(const Ledger& ledger, Revision first_revision, bool use_json);
+struct AuditOptions {
+  Revision first_revision = 0;
+  bool verifies_signatures = false;
+};
+
+/// Prints the entries, oldest first. Then throws `InputError` if a signature was found invalid.
+void print_audit_log(const Ledger& ledger, const AuditOptions& options, bool use_json);
 
 /// Says that `path` has been written from `state`.
 void print_written_file(const Path& path, const AllianceState& state, bool use_json);

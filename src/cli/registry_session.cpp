@@ -9,6 +9,7 @@
 #include "config/identity.h"
 #include "config/public_files.h"
 #include "platform/clock.h"
+#include "registry/query.h"
 
 namespace zanmere {
 namespace {
@@ -77,6 +78,13 @@ Duration RegistrySession::get_remaining_time() const {
 
 LedgerReply RegistrySession::read_ledger(const LedgerRequest& request) const {
   return client_.read_ledger(request, get_remaining_time());
+}
+
+std::vector<std::optional<Message>> RegistrySession::query_replicas(
+    const ReplicaSet& replicas) const {
+  return query_servers(
+      replicas, signing_key_, LedgerRequest{.address_scope = RangeSet()},
+      [](const Message&) { return true; }, kQueryTimeout);
 }
 
 ChangeResult RegistrySession::submit_request(const ChangeRequest& request) const {

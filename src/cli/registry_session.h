@@ -9,6 +9,9 @@
 
 namespace zanmere {
 
+/// Bounds the wait for one paused or unreachable server.
+constexpr std::chrono::seconds kQueryTimeout{2};
+
 /// The options that administration commands have in common.
 struct RegistryOptions {
   Path descriptor_file;
@@ -37,6 +40,10 @@ class RegistrySession {
   [[nodiscard]] Duration get_remaining_time() const;
 
   [[nodiscard]] LedgerReply read_ledger(const LedgerRequest& request = {}) const;
+
+  /// Returns each replica's answer to a read, by slot.
+  [[nodiscard]] std::vector<std::optional<Message>> query_replicas(
+      const ReplicaSet& replicas) const;
 
   /// Reports progress while the change is saved but not complete.
   [[nodiscard]] ChangeResult submit_request(const ChangeRequest& request) const;

@@ -12,6 +12,7 @@ constexpr std::string_view kAllianceFormat = "zanmere-alliance/1";
 constexpr std::string_view kRouterFormat = "zanmere-router/1";
 constexpr std::string_view kReplicaFormat = "zanmere-replica/1";
 constexpr std::string_view kAdministratorFormat = "zanmere-administrator/1";
+constexpr std::string_view kRecoveryFormat = "zanmere-recovery/1";
 
 template <typename Array>
 Array read_hex(const TomlReader& table, std::string_view key) {
@@ -31,6 +32,20 @@ std::string parse_name(const std::string& text) {
 std::string parse_alliance_name(const std::string& text) {
   std::ignore = parse_alliance_path(text);
   return text;
+}
+
+PublicKey read_key_file(const Path& path, std::string_view format) {
+  PublicKey key{};
+  read_toml_file(path, format,
+                 [&](const TomlReader& root) { key = read_hex<PublicKey>(root, "signing_key"); });
+  return key;
+}
+
+void write_key_file(const Path& path, std::string_view format, const PublicKey& signing_key,
+                    Durability durability) {
+  TomlWriter writer(path, format);
+  writer.add_string("signing_key", format_hex(signing_key));
+  writer.write_file(durability);
 }
 
 ServerAddress read_server(const TomlReader& table) {
@@ -74,6 +89,10 @@ AllianceDescriptor read_alliance_file(const Path& path) {
     alliance.id = read_hex<AllianceId>(root, "id");
     alliance.version.incarnation = root.get_integer("incarnation", 0, UINT32_MAX);
     alliance.version.revision = root.get_integer("revision", 0, INT64_MAX);
+    if (root.contains("recovery_key"))
+      alliance.recovery_key = read_hex<PublicKey>(root, "recovery_key");
+    if (root.contains("state_digest"))
+      alliance.state_digest = read_hex<Digest>(root, "state_digest");
     alliance.replicas = read_replicas(root);
   });
   return alliance;
@@ -86,6 +105,8 @@ void write_alliance_file(const Path& path, const AllianceDescriptor& alliance,
   writer.add_string("id", format_hex(alliance.id));
   writer.add_integer("incarnation", alliance.version.incarnation);
   writer.add_integer("revision", alliance.version.revision);
+  if (alliance.recovery_key) writer.add_string("recovery_key", format_hex(*alliance.recovery_key));
+  if (alliance.state_digest) writer.add_string("state_digest", format_hex(*alliance.state_digest));
   for (const ServerAddress& replica : alliance.replicas) {
     writer.start_array_element("replica");
     write_server(writer, replica);
@@ -130,17 +151,18 @@ void write_replica_file(const Path& path, const ServerAddress& replica, Durabili
 }
 
 PublicKey read_administrator_file(const Path& path) {
-  PublicKey key{};
-  read_toml_file(path, kAdministratorFormat,
-                 [&](const TomlReader& root) { key = read_hex<PublicKey>(root, "signing_key"); });
-  return key;
+  return read_key_file(path, kAdministratorFormat);
 }
 
 void write_administrator_file(const Path& path, const PublicKey& signing_key,
                               Durability durability) {
-  TomlWriter writer(path, kAdministratorFormat);
-  writer.add_string("signing_key", format_hex(signing_key));
-  writer.write_file(durability);
+  write_key_file(path, kAdministratorFormat, signing_key, durability);
+}
+
+PublicKey read_recovery_file(const Path& path) { return read_key_file(path, kRecoveryFormat); }
+
+void write_recovery_file(const Path& path, const PublicKey& signing_key) {
+  write_key_file(path, kRecoveryFormat, signing_key, Durability::kDurable);
 }
 
 }  // namespace zanmere

@@ -29,4 +29,7 @@ void write_replica_file(const Path& path, const ServerAddress& replica,
 void write_administrator_file(const Path& path, const PublicKey& signing_key,
                               Durability durability = Durability::kDurable);
 
+[[nodiscard]] PublicKey read_recovery_file(const Path& path);
+void write_recovery_file(const Path& path, const PublicKey& signing_key);
+
 }  // namespace zanmere

@@ -7,8 +7,7 @@
 
 #include "alliance/change.h"
 #include "alliance/signed_state.h"
-#include "ledger/command.h"
-#include "ledger/ledger.h"
+#include "ledger/signed_report.h"
 
 // The control protocol. Append new fields and alternatives only (see codec.h).
 
@@ -38,6 +37,8 @@ struct Acknowledgement {
 
 struct LeaseRequest {
   std::uint64_t nonce = 0;
+  /// The client gets its states from the leader, so a follower sends none until the next request.
+  bool has_leader = false;
 };
 
 struct LeaseReply {
@@ -46,9 +47,12 @@ struct LeaseReply {
   /// From the leader, the result of a linearizable read. From a witness, the revision that it
   /// attests. Absent if the server can do neither and only reports its time.
   std::optional<Version> version;
+  /// From a follower that hears a leader: the version that it has applied.
+  std::optional<Version> applied_version;
 };
 
-/// Leader to router: the router is not part of `version`.
+/// Replica to router: the router is not part of `version`. It counts once two replicas have sent
+/// it.
 struct Revocation {
   Version version;
   /// False if only this router was revoked, and its participant remains.
@@ -57,17 +61,24 @@ struct Revocation {
   bool has_left = false;
 };
 
-/// First message from one replica to another, repeated when the replica set changes.
+/// First message from one replica to another, repeated at intervals and when the replicas change.
 /// A follower also sends it to a child registry that may not have the state yet.
 struct ReplicaHello {
-  AllianceDescriptor descriptor;
+  AllianceId alliance{};
+  std::uint32_t incarnation = 0;
+  CertificateChain chain;
+};
+
+/// Replica to replica: the sender's signature on a state that it has computed.
+struct Endorsement {
+  StateCertificate certificate;
 };
 
 struct ConsensusMessage {
   Bytes payload;
 };
 
-/// Answers a `ChangeRequest` or `LedgerRequest` at a replica that does not lead, or no longer does.
+/// Answers a `SignedRequest` or `LedgerRequest` at a replica that does not lead, or no longer does.
 /// The change may still be saved: repeat it with the same idempotency key. A replica that stops
 /// leading also sends it to its watchers.
 struct Redirect {
@@ -98,12 +109,14 @@ struct ChangeReply {
   bool operator==(const ChangeReply&) const = default;
 };
 
-/// Asks for a linearizable read. A connection has one `LedgerRequest` or `ChangeRequest` at a time.
+/// Asks for a linearizable read. A connection has one `LedgerRequest` or `SignedRequest` at a time.
 struct LedgerRequest {
   /// Honoured for administrators of the whole alliance only.
   bool include_audit_log = false;
   /// If present, the reply's state has only these addresses (see `restrict_state`).
   std::optional<RangeSet> address_scope;
+  /// Delays the reply until `Ledger::proof` has the certificate of its state.
+  bool needs_certificate = false;
 };
 
 struct RouterProgress {
@@ -136,10 +149,11 @@ struct ReachabilityReply {
   std::uint64_t round = 0;
 };
 
-using Message = std::variant<Watch, StateUpdate, Confirmation, Acknowledgement, LeaseRequest,
-                             LeaseReply, Revocation, ChildReport, ReplicaHello, ConsensusMessage,
-                             Redirect, AccessDenied, ChangeRequest, ChangeReply, LedgerRequest,
-                             LedgerReply, RouterReport, ReachabilityRequest, ReachabilityReply>;
+using Message =
+    std::variant<Watch, StateUpdate, Confirmation, Acknowledgement, LeaseRequest, LeaseReply,
+                 Revocation, SignedReport, ReplicaHello, ConsensusMessage, Redirect, AccessDenied,
+                 SignedRequest, ChangeReply, LedgerRequest, LedgerReply, RouterReport,
+                 ReachabilityRequest, ReachabilityReply, Endorsement>;
 
 /// The versioned wire form of a message. Decoding throws `InputError`.
 [[nodiscard]] Bytes encode_message(const Message& message);

@@ -1,5 +1,7 @@
 #include "control/state_publisher.h"
 
+#include "alliance/state_encoding.h"
+#include "base/search.h"
 #include "control/messages.h"
 
 namespace zanmere {
@@ -17,13 +19,15 @@ void StateFeed::record_acknowledgement(Version peer_version, const Digest& peer_
   is_awaiting_acknowledgement = false;
 }
 
-StateCertificate StatePublisher::get_certificate() const {
-  return state_ ? state_->certificate : StateCertificate{};
+const StateCertificate& StatePublisher::get_certificate() const {
+  return get_state_or_empty(state_.get()).certificate;
 }
 
 void StatePublisher::set_state(SignedStatePointer state, bool keeps_history) {
-  if (keeps_history) history_.push_back(state);
-  if (history_.size() > kHistoryLength) history_.pop_front();
+  // The same version returns when it has gained a signature.
+  if (!history_.empty() && history_.back()->state.version == state->state.version)
+    history_.pop_back();
+  if (keeps_history) append_bounded(history_, state, kHistoryLength);
   state_ = std::move(state);
   updates_.clear();
 }

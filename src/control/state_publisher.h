@@ -37,7 +37,7 @@ class StatePublisher {
   /// Null until the first `set_state`.
   [[nodiscard]] const SignedStatePointer& get_state() const { return state_; }
   /// Has version zero until the first `set_state`.
-  [[nodiscard]] StateCertificate get_certificate() const;
+  [[nodiscard]] const StateCertificate& get_certificate() const;
   /// A server `keeps_history`, so that a new connection of a peer that lags also gets a delta.
   void set_state(SignedStatePointer state, bool keeps_history);
 

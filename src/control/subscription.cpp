@@ -117,15 +117,16 @@ void Subscription::dispatch_message(Server& server, Session& session, const Mess
     // Only a leader confirms, so this also announces the winner of an election.
     if (!session.is_leader) session.next_request_time = now;
   } else if (const auto* hello = std::get_if<ReplicaHello>(&message)) {
-    if (hello->descriptor.id != descriptor_.id) throw InputError("it serves another alliance");
-    if (hello->descriptor.version > descriptor_.version) descriptor_ = hello->descriptor;
+    validate_chain(hello->chain.successions, hello->chain.newest);
+    follow_successions(descriptor_, hello->chain.successions);
+    follow_certificate(descriptor_, hello->chain.newest);
     are_servers_current_ = false;
   } else if (const auto* request = std::get_if<ReachabilityRequest>(&message)) {
     reachability_request_ = {session.connection, *request};
   } else if (std::holds_alternative<Redirect>(message)) {
     session.is_leader = false;
   } else if (const auto* revocation = std::get_if<Revocation>(&message)) {
-    handle_revocation(session.connection, *revocation);
+    handle_revocation(server, *revocation);
     throw InputError("this router has been removed");
   } else {
     exchange_state(session.connection, session.feed, message);
@@ -145,7 +146,9 @@ void Subscription::handle_lease_reply(Server& server, Session& session, const Le
   } else if (!session.clock_offset) {
     session.next_request_time = now;
   }
-  if (reply.version) session.pending_evidence = {*reply.version, request_time};
+  const auto version = reply.version || server.is_witness ? reply.version : reply.applied_version;
+  if (version) session.pending_evidence = {*version, request_time, reply.version.has_value()};
+  session.can_vouch = version && !server.is_witness;
   session.is_leader = reply.version && !server.is_witness;
   if (!session.is_leader) return;
   for (Server& other : servers_) {
@@ -153,15 +156,15 @@ void Subscription::handle_lease_reply(Server& server, Session& session, const Le
   }
 }
 
-void Subscription::handle_revocation(ConnectionId connection, const Revocation& revocation) {
+void Subscription::handle_revocation(const Server& sender, const Revocation& revocation) {
   // A deposed leader may not know that the router has been added again.
   if (revocation.version < publisher_.get_certificate().version) return;
-  revocation_ = revocation;
-  read_time_.reset();
+  replica_evidence_.record_revocation(sender.address.key, revocation);
+  if (!is_revoked()) return;
   for (Server& server : servers_) {
     if (server.session) server.session->pending_evidence.reset();
   }
-  transport_.send(connection, encode_message(Acknowledgement{revocation.version}));
+  transport_.send(sender.session->connection, encode_message(Acknowledgement{revocation.version}));
 }
 
 void Subscription::apply_evidence() {
@@ -174,9 +177,9 @@ void Subscription::apply_evidence() {
     if (server.is_witness) {
       server.session->attestation_time = evidence.time;
     } else if (evidence.version.incarnation == descriptor_.version.incarnation) {
-      read_time_ = std::max(read_time_, std::optional(evidence.time));
-      revocation_.reset();
-      last_error_.clear();
+      const auto previous_time = get_read_time();
+      replica_evidence_.record_reply(server.address.key, evidence.time, evidence.is_read);
+      if (get_read_time() > previous_time) last_error_.clear();
     }
   }
 }
@@ -187,7 +190,7 @@ std::optional<BootTime> Subscription::get_attestation_time(BootTime now) const {
   std::vector<BootTime> times;
   for (const Router* witness : witnesses) {
     const PublicKey& key = witness->descriptor.signing_key;
-    if (key == own_key_ && read_time_) times.push_back(now);
+    if (key == own_key_ && get_read_time()) times.push_back(now);
     const Server* server = find_by(
         servers_, [](const Server& entry) { return entry.address.key; }, key);
     if (server != nullptr && server->session && server->session->attestation_time) {
@@ -205,12 +208,16 @@ BootTime Subscription::poll(BootTime now, bool needs_every_server) {
   const Session* leader = find_leader();
   const bool is_leader_responsive =
       leader != nullptr && (!leader->request || now < leader->request->time + kSlowReplyTime);
+  const Server* follower = find_follower(now);
+  const bool needs_every_replica = !is_leader_responsive || follower == nullptr;
+  const bool has_leader = !needs_every_server && !needs_every_replica;
   BootTime deadline = BootTime::max();
   for (Server& server : servers_) {
     const bool is_leader = server.session && server.session->is_leader;
-    if (needs_every_server || is_leader || (!server.is_witness && !is_leader_responsive)) {
+    if (needs_every_server || is_leader || &server == follower ||
+        (!server.is_witness && needs_every_replica)) {
       server.linger_deadline = now + kLingerTime;
-      deadline = std::min(deadline, poll_server(server, now));
+      deadline = std::min(deadline, poll_server(server, has_leader, now));
     } else if (now >= server.linger_deadline) {
       close_session(server);
     }
@@ -218,7 +225,19 @@ BootTime Subscription::poll(BootTime now, bool needs_every_server) {
   return deadline;
 }
 
-BootTime Subscription::poll_server(Server& server, BootTime now) {
+void Subscription::send_lease_request(Session& session, bool has_leader, BootTime now) {
+  // A follower that becomes the leader must not send a whole state to a node that has it.
+  const Version version = publisher_.get_certificate().version;
+  if (has_leader && !session.is_leader &&
+      std::exchange(session.announced_version, version) != version)
+    send_watch(session.connection);
+  if (now >= next_round_time_) next_round_time_ = now + add_jitter(kLeaseRenewalInterval, random_);
+  session.request = {++last_nonce_, now, now + kKeepAliveInterval};
+  session.next_request_time = next_round_time_;
+  transport_.send(session.connection, encode_message(LeaseRequest{last_nonce_, has_leader}));
+}
+
+BootTime Subscription::poll_server(Server& server, bool has_leader, BootTime now) {
   if (!server.session) {
     if (now < server.retry_time) return server.retry_time;
     server.session = Session{transport_.connect(server.address)};
@@ -228,9 +247,7 @@ BootTime Subscription::poll_server(Server& server, BootTime now) {
   if (server.is_witness) publisher_.send_update(session.connection, session.feed);
   if (!session.request) {
     if (now < session.next_request_time) return session.next_request_time;
-    session.request = {++last_nonce_, now, now + kKeepAliveInterval};
-    session.next_request_time = now + add_jitter(kLeaseRenewalInterval, random_);
-    transport_.send(session.connection, encode_message(LeaseRequest{last_nonce_}));
+    send_lease_request(session, has_leader, now);
   }
   Request& request = *session.request;
   if (now < request.time + kSlowReplyTime) return request.time + kSlowReplyTime;
@@ -265,6 +282,7 @@ void Subscription::update_servers() {
     }
   }
   servers_ = std::move(servers);
+  replica_evidence_.retain_replicas(descriptor_.replicas);
   are_servers_current_ = true;
 }
 
@@ -307,6 +325,19 @@ Subscription::Server* Subscription::find_server(ConnectionId connection) {
 const Subscription::Session* Subscription::find_leader() const {
   for (const Server& server : servers_) {
     if (server.session && server.session->is_leader) return &*server.session;
+  }
+  return nullptr;
+}
+
+const Subscription::Server* Subscription::find_follower(BootTime now) const {
+  const auto is_slow = [&](const auto& pending) {
+    return pending && now >= pending->time + kSlowReplyTime;
+  };
+  for (const Server& server : servers_) {
+    const std::optional<Session>& session = server.session;
+    if (session && session->can_vouch && !session->is_leader && !is_slow(session->request) &&
+        !is_slow(session->pending_evidence))
+      return &server;
   }
   return nullptr;
 }

@@ -7,12 +7,14 @@
 #include <vector>
 
 #include "control/messages.h"
+#include "control/replica_evidence.h"
 #include "control/state_publisher.h"
 
 namespace zanmere {
 
-/// Follows one alliance's state and collects evidence that it is current. It keeps one connection,
-/// to the leader. While that fails it connects to every replica, and on request to the witnesses.
+/// Follows one alliance's state and collects evidence that it is current. It keeps connections to
+/// the leader and to one follower. While either fails it connects to every replica, and on request
+/// to the witnesses.
 class Subscription {
  public:
   /// Called with each newer state before it is acknowledged.
@@ -43,11 +45,16 @@ class Subscription {
   [[nodiscard]] StatePublisher& get_publisher() { return publisher_; }
   [[nodiscard]] std::optional<ConnectionId> get_leader_connection() const;
   [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
-  [[nodiscard]] bool is_revoked() const { return revocation_.has_value(); }
-  [[nodiscard]] bool is_participant_removed() const {
-    return revocation_ && revocation_->is_participant_removed;
+  [[nodiscard]] const std::optional<Revocation>& get_revocation() const {
+    return replica_evidence_.get_revocation();
   }
-  [[nodiscard]] bool has_participant_left() const { return revocation_ && revocation_->has_left; }
+  [[nodiscard]] bool is_revoked() const { return get_revocation().has_value(); }
+  [[nodiscard]] bool is_participant_removed() const {
+    return is_revoked() && get_revocation()->is_participant_removed;
+  }
+  [[nodiscard]] bool has_participant_left() const {
+    return is_revoked() && get_revocation()->has_left;
+  }
   /// Returns when a leader last said that it does not know this node's key.
   [[nodiscard]] std::optional<BootTime> get_denial_time() const { return denial_time_; }
   /// Returns and forgets the last such request, with its connection.
@@ -55,8 +62,11 @@ class Subscription {
     return std::exchange(reachability_request_, {});
   }
 
-  /// Returns when the last linearizable read whose result is applied was requested.
-  [[nodiscard]] std::optional<BootTime> get_read_time() const { return read_time_; }
+  /// Returns a time since which the leader and another replica have had nothing newer than the
+  /// state.
+  [[nodiscard]] std::optional<BootTime> get_read_time() const {
+    return replica_evidence_.get_read_time();
+  }
   /// Returns the latest time at which more than half of the current state's witnesses had nothing
   /// newer than that state.
   [[nodiscard]] std::optional<BootTime> get_attestation_time(BootTime now) const;
@@ -76,6 +86,8 @@ class Subscription {
   struct Evidence {
     Version version;
     BootTime time;
+    /// False for the reply of a follower.
+    bool is_read;
   };
 
   struct Session {
@@ -88,6 +100,10 @@ class Subscription {
     std::optional<BootTime> attestation_time;
     std::optional<Duration> clock_offset;
     bool is_leader = false;
+    /// Whether the server is a replica whose last reply had a version.
+    bool can_vouch = false;
+    /// The node's version in its last `Watch`.
+    Version announced_version;
   };
 
   struct Server {
@@ -101,16 +117,19 @@ class Subscription {
 
   [[nodiscard]] Server* find_server(ConnectionId connection);
   [[nodiscard]] const Session* find_leader() const;
+  /// Returns a replica other than the leader that answers promptly, or null.
+  [[nodiscard]] const Server* find_follower(BootTime now) const;
   void update_servers();
   void close_session(Server& server);
   void fail_session(Server& server, std::string_view cause, BootTime now);
   void record_error(const Server& server, std::string_view cause);
   void dispatch_message(Server& server, Session& session, const Message& message, BootTime now);
   void handle_lease_reply(Server& server, Session& session, const LeaseReply& reply, BootTime now);
-  void handle_revocation(ConnectionId connection, const Revocation& revocation);
+  void handle_revocation(const Server& sender, const Revocation& revocation);
   void send_acknowledgement(ConnectionId connection, Revision confirmed_revision);
   void apply_evidence();
-  BootTime poll_server(Server& server, BootTime now);
+  BootTime poll_server(Server& server, bool has_leader, BootTime now);
+  void send_lease_request(Session& session, bool has_leader, BootTime now);
 
   PublicKey own_key_;
   AllianceDescriptor descriptor_;
@@ -121,8 +140,9 @@ class Subscription {
   std::vector<Server> servers_;
   bool are_servers_current_ = false;
   std::uint64_t last_nonce_;
-  std::optional<BootTime> read_time_;
-  std::optional<Revocation> revocation_;
+  /// All servers are asked at the same moment, which saves wake-ups.
+  BootTime next_round_time_ = BootTime::min();
+  ReplicaEvidence replica_evidence_;
   std::optional<BootTime> denial_time_;
   std::optional<std::pair<ConnectionId, ReachabilityRequest>> reachability_request_;
   std::string last_error_;

@@ -19,12 +19,6 @@ constexpr std::size_t kMaxAuditEntryCount = 100'000;
 constexpr std::size_t kMaxRefusalCount = 1'024;
 constexpr std::size_t kMaxRevokedKeyCount = 4'096;
 
-template <typename Element>
-void append_bounded(std::deque<Element>& elements, Element element, std::size_t limit) {
-  elements.push_back(std::move(element));
-  if (elements.size() > limit) elements.pop_front();
-}
-
 void record_removals(Ledger& ledger, const AllianceState& next) {
   const auto roles = list_client_roles(next);
   std::erase_if(ledger.revoked_keys, [&](const auto& entry) { return roles.contains(entry.key); });
@@ -89,11 +83,20 @@ const AuditEntry& save_request(Ledger& ledger, const SubmitRequest& command, con
   for (const AuditEntry& entry : ledger.audit_log) {
     if (entry.idempotency_key != request.idempotency_key || entry.actor_key != command.actor_key)
       continue;
-    if (entry.request_digest == digest) return entry;
+    // The digest in an unsigned entry is that of an earlier encoding.
+    if (entry.request_digest == digest ||
+        (!entry.request && entry.description == describe_changes(request.changes)))
+      return entry;
     throw InputError("idempotency key {} was used for another request: {}", entry.idempotency_key,
                      entry.description);
   }
-  const std::string actor = authorize_request(ledger.state, command.actor_key, request).name;
+  if (command.may_be_replay) {
+    throw InputError(
+        "the request may be a replay, because it was signed before a recovery or long before "
+        "other requests of its key: check this host's clock and use a new idempotency key");
+  }
+  const std::string actor =
+      authorize_request(ledger.state, command.actor_key, request, command.router_scope).name;
   const AllianceState previous =
       commit_revision(ledger, edit_state(ledger, request.changes, command.context));
 
@@ -110,7 +113,8 @@ const AuditEntry& save_request(Ledger& ledger, const SubmitRequest& command, con
   }
   append_bounded(ledger.audit_log,
                  {ledger.state.version.revision, command.context.time, actor, command.actor_key,
-                  describe_changes(request.changes), request.idempotency_key, digest, completion},
+                  describe_changes(request.changes), request.idempotency_key, digest, completion,
+                  command.signed_request},
                  kMaxAuditEntryCount);
   return ledger.audit_log.back();
 }

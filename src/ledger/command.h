@@ -3,9 +3,11 @@
 #include <optional>
 #include <variant>
 
+#include "alliance/access.h"
 #include "ledger/editor.h"
 
-// The entries of a registry's replicated log. Append new fields and alternatives only.
+// What the entries of a registry's log do, once their signatures are verified (see proposal.h).
+// Append new fields and alternatives only.
 
 namespace zanmere {
 
@@ -13,6 +15,10 @@ struct SubmitRequest {
   PublicKey actor_key{};
   ChangeRequest request;
   ChangeContext context;
+  std::optional<SignedRequest> signed_request;
+  /// The request is refused unless the audit log has it (see `ReplayGuard`).
+  bool may_be_replay = false;
+  RouterScope router_scope = RouterScope::kRouter;
 };
 
 struct SeedReference {
@@ -148,9 +154,5 @@ AllianceState commit_revision(Ledger& ledger, AllianceState next);
 /// Applies a committed command and all that follows from it. Deterministic. An obsolete or
 /// repeated command changes nothing.
 std::optional<RequestOutcome> apply_command(Ledger& ledger, const Command& command);
-
-/// The versioned form of a command in the log. Decoding throws `InputError`.
-[[nodiscard]] Bytes encode_command(const Command& command);
-[[nodiscard]] Command decode_command(ByteView bytes);
 
 }  // namespace zanmere

@@ -136,6 +136,8 @@ class Editor {
     state_.replicas[change.slot] = change.address;
   }
 
+  void operator()(const SetRecoveryKey& change) { state_.recovery_key = change.key; }
+
   void operator()(const AttachParent& change) {
     if (change.parent.id == state_.id ||
         state_.find_child(change.parent.replicas[0].key) != nullptr) {

@@ -1,24 +1,28 @@
-// The versioned encodings of commands and ledgers.
+// The versioned encodings of log entries and ledgers.
 
 #include "alliance/codec.h"
-#include "ledger/command.h"
-#include "ledger/ledger.h"
+#include "ledger/proposal.h"
 
 namespace zanmere {
 
 constexpr std::uint8_t kCommandFormatVersion = 1;
+constexpr std::uint8_t kProposalFormatVersion = 2;
 constexpr std::uint8_t kLedgerFormatVersion = 1;
 
-Bytes encode_command(const Command& command) {
-  return encode_value(kCommandFormatVersion, command);
+Bytes encode_proposal(const Proposal& proposal) {
+  return encode_value(kProposalFormatVersion, proposal);
 }
 
-Command decode_command(ByteView bytes) {
-  return decode_value<Command>(kCommandFormatVersion, bytes);
+std::variant<Proposal, Command> decode_log_entry(ByteView bytes) {
+  if (!bytes.empty() && bytes[0] == kCommandFormatVersion)
+    return decode_value<Command>(kCommandFormatVersion, bytes);
+  return decode_value<Proposal>(kProposalFormatVersion, bytes);
 }
 
 Digest compute_request_digest(const PublicKey& actor_key, const ChangeRequest& request) {
-  return compute_digest(encode_command(SubmitRequest{actor_key, request}));
+  return compute_digest(
+      encode_value(kCommandFormatVersion,
+                   std::pair<const PublicKey&, const ChangeRequest&>(actor_key, request)));
 }
 
 Bytes encode_ledger(const Ledger& ledger) { return encode_value(kLedgerFormatVersion, ledger); }

@@ -78,7 +78,7 @@ bool are_valid_replica_keys(const AllianceState& state, const Participant& child
   for (const PublicKey& key : child.replica_keys) roles.erase(key);
   return keys.size() == kReplicaCount && std::ranges::all_of(keys, [&](const PublicKey& key) {
            return roles.emplace(key, ClientRole::kChildReplica).second &&
-                  !find_replica_slot(state.replicas, key);
+                  !find_replica_slot(state.replicas, key) && key != state.recovery_key;
          });
 }
 
@@ -86,9 +86,9 @@ ChildReport make_report(const Ledger& ledger) {
   const AllianceState& state = ledger.state;
   ChildReport report{.child_version = state.version,
                      .settled_grant = ledger.settled_grant,
+                     .replica_keys = list_replica_keys(state.replicas),
                      .exclusions = collect_exclusions(state),
                      .unenforceable = collect_unenforceable_ranges(state)};
-  for (const ServerAddress& replica : state.replicas) report.replica_keys.push_back(replica.key);
   for (const Transition& transition : state.transitions) {
     if (transition.end != TransitionEnd::kAcknowledgement) continue;
     report.requests.push_back(

@@ -6,6 +6,7 @@
 #include "ledger/editor.h"
 #include "ledger/ownership.h"
 #include "ledger/seed_lifecycle.h"
+#include "tag/constants.h"
 
 namespace zanmere {
 namespace {
@@ -33,7 +34,7 @@ AllianceState make_empty_state(const AllianceSpecification& specification) {
 AuditEntry make_operator_entry(const AllianceState& state, WallTime time, std::string description) {
   return {.revision = state.version.revision,
           .time = time,
-          .actor = "@operator",
+          .actor = std::string(kOperatorName),
           .description = std::move(description)};
 }
 
@@ -48,7 +49,7 @@ WitnessSet make_witness_set(const AllianceState& state) {
 }
 
 Ledger copy_without_requests(const Ledger& ledger) {
-  static_assert(boost::pfr::tuple_size_v<Ledger> == 13, "copy each new field of Ledger here");
+  static_assert(boost::pfr::tuple_size_v<Ledger> == 15, "copy each new field of Ledger here");
   return {.state = ledger.state,
           .confirmed_revision = ledger.confirmed_revision,
           .settled_revision = ledger.settled_revision,
@@ -81,6 +82,7 @@ Ledger create_ledger(const AllianceSpecification& specification) {
   ledger.confirmed_revision = ledger.settled_revision = revision;
   if (state.delegation) ledger.settled_grant = state.delegation->version;
   ledger.witness_sets.push_back(make_witness_set(state));
+  ledger.guard.requires_signatures = true;
   ledger.audit_log.push_back(make_operator_entry(state, specification.time, "alliance init"));
   return ledger;
 }
@@ -118,6 +120,9 @@ Ledger recover_ledger(Ledger backup, const AllianceState& newest_state, const Re
   ledger.witness_sets.push_back(make_witness_set(state));
   // The current set may have served any earlier revision, so every confirmation needs it.
   ledger.witness_sets.back().first_revision = 0;
+  ledger.guard = std::move(backup.guard);
+  ledger.guard.requires_signatures = true;
+  ledger.guard.recovery_time = std::max(time - kTimestampTolerance, WallTime());
   ledger.audit_log.push_back(make_operator_entry(state, time, "registry recover"));
   return ledger;
 }

@@ -5,9 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "alliance/change.h"
-#include "alliance/state.h"
-#include "base/time.h"
+#include "alliance/signed_request.h"
+#include "ledger/replay_guard.h"
 
 // Everything that a registry replicates. Append new fields only (see codec.h).
 
@@ -32,7 +31,12 @@ struct AuditEntry {
   std::string idempotency_key;
   Digest request_digest{};
   Completion completion = Completion::kSaved;
+  /// Absent in an entry of `kOperatorName`, and in one from before requests were signed.
+  std::optional<SignedRequest> request;
 };
+
+/// The actor of the entries that offline commands write. It is not a valid user-supplied name.
+constexpr std::string_view kOperatorName = "@operator";
 
 /// A refused request. A delayed copy of it must not succeed after the client was told otherwise.
 struct Refusal {
@@ -67,6 +71,15 @@ struct ChildProgress {
   Revision settled_grant = 0;
 };
 
+/// Why a replica trusts its ledger. This is the one part that differs between replicas.
+struct LedgerProof {
+  CertificateChain chain;
+  /// The replicas that it trusts. If absent, those of the state.
+  std::optional<AllianceDescriptor> trusted;
+  /// The ledger has come from one other replica, and has not matched a certified state since.
+  bool is_unverified = false;
+};
+
 struct Ledger {
   AllianceState state;
   Revision confirmed_revision = 0;
@@ -89,9 +102,13 @@ struct Ledger {
   Revision revocation_revision = 0;
   /// Every lease of an earlier revision has ended. Advances only to pass `revocation_revision`.
   Revision oldest_leased_revision = 0;
+  ReplayGuard guard;
+  /// Up to date only in a snapshot, a backup or a `LedgerReply`.
+  LedgerProof proof;
 };
 
-/// Returns `ledger` without `audit_log` and `refusals`, which can be far larger than the rest.
+/// Returns `ledger` without `audit_log`, `refusals` and `guard`, which can be far larger than the
+/// rest.
 [[nodiscard]] Ledger copy_without_requests(const Ledger& ledger);
 
 /// The contents of a new alliance.

@@ -4,6 +4,7 @@
 
 #include "alliance/access.h"
 #include "base/search.h"
+#include "platform/clock.h"
 #include "platform/random.h"
 #include "platform/tls_transport.h"
 
@@ -173,7 +174,8 @@ ChangeResult RegistryClient::submit_change(const ChangeRequest& request, Duratio
                                            const ProgressHandler& report_progress) const {
   validate_request(request);
   ChangeResult result;
-  Call call(alliance_.replicas, key_, request, [&](const Message& message) {
+  const Message signed_request = sign_request(request, alliance_.id, read_clocks().wall, key_);
+  Call call(alliance_.replicas, key_, signed_request, [&](const Message& message) {
     const auto* reply = std::get_if<ChangeReply>(&message);
     return reply != nullptr && apply_reply(*reply, report_progress, result);
   });

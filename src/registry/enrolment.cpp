@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "config/public_files.h"
+#include "ledger/ledger_encoder.h"
 #include "platform/clock.h"
 #include "platform/random.h"
 #include "registry/consensus/sqlite_log_store.h"
@@ -57,7 +58,7 @@ void initialize_replica_store(const Path& data_directory, const Ledger& ledger) 
 
 void create_registry(const Ledger& ledger, const Path& data_directory, const Path& alliance_file) {
   if (exists(alliance_file)) throw InputError("{} already exists", alliance_file.string());
-  write_alliance_file(alliance_file, ledger.state.get_descriptor());
+  write_alliance_file(alliance_file, describe_first_ledger(ledger));
   try {
     initialize_replica_store(data_directory, ledger);
   } catch (const std::exception&) {

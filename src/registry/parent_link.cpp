@@ -40,7 +40,7 @@ const Participant* ParentLink::find_new_grant() const {
   const AllianceState& state = context_.ledger.state;
   for (const ServerAddress& replica : state.replicas) {
     const Participant* child = parent.find_child(replica.key);
-    if (child != nullptr &&
+    if (child != nullptr && are_keys_of_registry(child->replica_keys, state.replicas) &&
         Version{parent.version.incarnation, child->grant_revision} > state.get_grant_version())
       return child;
   }
@@ -57,10 +57,11 @@ void ParentLink::update_subscription() {
     subscription_->close_connections();
     subscription_.reset();
     proposed_base_.reset();
+    signed_report_.reset();
   }
   if (parent)
     subscription_.emplace(
-        own_key_, *parent, context_.transport, [](const auto& /*state*/) {}, random_seed_);
+        key_.public_key, *parent, context_.transport, [](const auto& /*state*/) {}, random_seed_);
 }
 
 void ParentLink::update_report() {
@@ -71,6 +72,13 @@ void ParentLink::update_report() {
   const ChildReport report = make_report(ledger);
   report_.child_version = report.child_version;
   if (std::exchange(report_, report) != report) next_report_time_ = BootTime::min();
+}
+
+void ParentLink::send_report(ConnectionId connection) {
+  if (!signed_report_ || signed_report_->report != report_)
+    signed_report_ = {report_, sign_report(report_, subscription_->get_descriptor().id, key_)};
+  signed_report_->successions = context_.certifier.get_chain().successions;
+  context_.send_message(connection, *signed_report_);
 }
 
 BootTime ParentLink::poll(BootTime now) {
@@ -84,18 +92,19 @@ BootTime ParentLink::poll(BootTime now) {
   const Participant* child = find_new_grant();
   if (!context_.is_leader || child == nullptr) {
     proposed_base_.reset();
-  } else if (proposed_base_ != state.get_grant_version()) {
+  } else if (proposed_base_ != state.get_grant_version() || now >= grant_retry_time_) {
     proposed_base_ = state.get_grant_version();
-    context_.propose_command(make_grant(state, subscription_->get_state()->state, *child));
+    grant_retry_time_ = now + kLeaseDuration;
+    context_.propose_command(make_grant_proposal(state, *subscription_->get_state(), *child));
   }
 
   // The report is repeated because the parent does not acknowledge it.
   update_report();
   const auto connection = subscription_->get_leader_connection();
-  if (!connection) {
+  if (!connection || !context_.certifier.is_verified()) {
     next_report_time_ = BootTime::min();
   } else if (now >= next_report_time_) {
-    context_.send_message(*connection, report_);
+    send_report(*connection);
     next_report_time_ = now + kLeaseRenewalInterval;
   }
   return deadline;

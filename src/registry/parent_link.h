@@ -9,13 +9,12 @@
 namespace zanmere {
 
 /// Follows the parent registry: it reports this alliance's progress upwards and, on the leader,
-/// proposes the parent's grants. Every replica reports, because the parent learns the key of a
-/// replacement from the others.
+/// proposes the parent's grants. Every replica reports, because a report needs two signatures.
 class ParentLink {
  public:
-  ParentLink(ReplicaContext& context, ReachabilityProbe& probe, const PublicKey& own_key,
+  ParentLink(ReplicaContext& context, ReachabilityProbe& probe, const SigningKey& key,
              std::uint64_t random_seed)
-      : context_(context), probe_(probe), own_key_(own_key), random_seed_(random_seed) {}
+      : context_(context), probe_(probe), key_(key), random_seed_(random_seed) {}
 
   /// These two return false if `connection` does not lead to the parent.
   bool handle_message(ConnectionId connection, ByteView bytes, BootTime now);
@@ -35,16 +34,21 @@ class ParentLink {
   [[nodiscard]] const Participant* find_new_grant() const;
   void update_subscription();
   void update_report();
+  void send_report(ConnectionId connection);
 
   ReplicaContext& context_;
   ReachabilityProbe& probe_;
-  PublicKey own_key_;
+  SigningKey key_;
   std::uint64_t random_seed_;
   std::optional<Subscription> subscription_;
   ChildReport report_;
+  /// The last report that was sent. A repetition needs no new signature.
+  std::optional<SignedReport> signed_report_;
   BootTime next_report_time_ = BootTime::min();
   /// The grant on which the last proposal was based. One proposal is in flight at a time.
   std::optional<Version> proposed_base_;
+  /// A proposal has no effect if the replicas of either registry change before it is applied.
+  BootTime grant_retry_time_;
 };
 
 }  // namespace zanmere

@@ -7,7 +7,8 @@
 
 #include "base/error.h"
 #include "base/search.h"
-#include "ledger/editor.h"
+#include "ledger/ledger_encoder.h"
+#include "ledger/proposal.h"
 #include "registry/query.h"
 
 namespace zanmere {
@@ -20,27 +21,36 @@ RecoveredState select_newest_state(const RecoverySources& sources) {
   RecoveredState newest;
   AllianceDescriptor trusted = sources.descriptor;
   const auto consider_state = [&](const std::string& origin, const AllianceState& state,
-                                  bool is_trusted) {
+                                  const Successions& successions, bool is_trusted) {
     if (state.id != trusted.id) {
       throw InputError("{} is of another alliance, {}", origin, quote_text(state.name));
     }
     if (!is_trusted) return;
     if (state.version > trusted.version) trusted = state.get_descriptor();
-    if (state.version > newest.state.version) newest = {origin, state};
+    if (state.version > newest.state.version) newest = {origin, state, successions};
   };
 
-  if (sources.backup) consider_state("the backup", *sources.backup, true);
+  if (sources.backup)
+    consider_state("the backup", *sources.backup, sources.backup_chain.successions, true);
   std::vector<StateCandidate> candidates = sources.signed_states;
   const auto get_version = [](const StateCandidate& entry) { return entry.state->state.version; };
   std::ranges::stable_sort(candidates, {}, get_version);
+  // Every genuine state with one signature is older than every certified one.
+  bool accepts_sole_signer = sources.backup_chain.newest.signatures.empty();
   for (const auto& [origin, state] : candidates) {
-    consider_state(origin, state->state,
-                   find_replica_slot(trusted.replicas, state->certificate.signer).has_value());
+    AllianceDescriptor successor = trusted;
+    follow_successions(successor, state->successions);
+    const bool has_certificate = is_certified(state->certificate, successor);
+    accepts_sole_signer &= !has_certificate;
+    consider_state(origin, state->state, state->successions,
+                   has_certificate || (accepts_sole_signer && state->sole_signer &&
+                                       find_replica_slot(trusted.replicas, *state->sole_signer)));
   }
 
   if (!candidates.empty() && get_version(candidates.back()) > newest.state.version) {
     throw InputError(
-        "{} has the newest state, but no trusted replica signed it: use a newer descriptor",
+        "{} has the newest state, but too few trusted replicas signed it: leave it out, or use a "
+        "newer descriptor",
         candidates.back().origin);
   }
   if (newest.origin.empty()) throw InputError("recovery needs a backup or a router's state file");
@@ -49,6 +59,7 @@ RecoveredState select_newest_state(const RecoverySources& sources) {
 
 /// Asks the witnesses of `state` that are not in `answers`. Returns the states that they send.
 std::vector<StateCandidate> ask_new_witnesses(const AllianceState& state,
+                                              const AllianceDescriptor& descriptor,
                                               const WitnessQuery& query_witnesses,
                                               WitnessAnswers& answers) {
   std::vector<std::string> names;
@@ -59,7 +70,8 @@ std::vector<StateCandidate> ask_new_witnesses(const AllianceState& state,
     names.push_back(router.name);
     addresses.push_back({router.signing_key, router.control.value()});
   }
-  const std::vector<SignedStatePointer> states = query_witnesses(addresses);
+  const std::vector<SignedStatePointer> states = query_witnesses(
+      addresses, state.version > descriptor.version ? state.get_descriptor() : descriptor);
   std::vector<StateCandidate> candidates;
   for (std::size_t index = 0; index < states.size(); ++index) {
     answers[addresses[index].key] = states[index] != nullptr;
@@ -94,7 +106,8 @@ RecoveredState find_newest_state(RecoverySources sources, const WitnessQuery& qu
   WitnessAnswers answers;
   while (true) {
     RecoveredState newest = select_newest_state(sources);
-    const auto candidates = ask_new_witnesses(newest.state, query_witnesses, answers);
+    const auto candidates =
+        ask_new_witnesses(newest.state, sources.descriptor, query_witnesses, answers);
     if (candidates.empty()) {
       newest.risk = assess_risk(newest.state, sources.descriptor, answers);
       return newest;
@@ -112,16 +125,36 @@ void appoint_administrator(Ledger& ledger, const Administrator& administrator) {
   ledger.audit_log.back().description += ": " + describe_changes(changes);
 }
 
+bool certify_recovery(Ledger& ledger, const AllianceDescriptor& previous,
+                      const std::vector<SigningKey>& keys) {
+  StateCertificate certificate = LedgerEncoder().encode_ledger_state(ledger)->certificate;
+  for (const SigningKey& key : keys) {
+    const bool is_known = find_replica_slot(previous.replicas, key.public_key) ||
+                          key.public_key == previous.recovery_key;
+    if (!is_known || find_by(certificate.signatures, &KeySignature::signer, key.public_key))
+      continue;
+    add_signature(certificate, key);
+    if (!is_certified(certificate, previous)) continue;
+    append_bounded(ledger.proof.chain.successions, certificate, kMaxSuccessionCount);
+    return true;
+  }
+  return are_keys_of_registry(list_replica_keys(previous.replicas), ledger.state.replicas);
+}
+
 std::vector<SignedStatePointer> fetch_witness_states(const std::vector<ServerAddress>& witnesses,
-                                                     const AllianceId& alliance,
+                                                     const AllianceDescriptor& trusted,
                                                      const SigningKey& key, Duration timeout) {
   const auto is_update = [](const Message& message) {
     return std::holds_alternative<StateUpdate>(message);
   };
   std::vector<SignedStatePointer> states;
-  for (const auto& answer : query_servers(witnesses, key, Watch{alliance}, is_update, timeout)) {
-    states.push_back(answer ? decode_update(std::get<StateUpdate>(*answer), /*base=*/nullptr)
-                            : nullptr);
+  for (const auto& answer : query_servers(witnesses, key, Watch{trusted.id}, is_update, timeout)) {
+    SignedStatePointer& state = states.emplace_back();
+    try {
+      if (answer) state = apply_update(std::get<StateUpdate>(*answer), /*base=*/nullptr, trusted);
+    } catch (const InputError&) {
+      // A faulty witness counts as silent, so that it cannot block a recovery.
+    }
   }
   return states;
 }

@@ -9,21 +9,23 @@
 
 namespace zanmere {
 
-/// A signed state whose digest and signature are intact, but whose signer is not yet trusted.
+/// A signed state whose digests are intact, but whose signatures are not yet verified.
 struct StateCandidate {
   /// A file or witness, for messages.
   std::string origin;
   SignedStatePointer state;
 };
 
-/// Returns the current state of each witness, or null for one that does not answer.
-using WitnessQuery =
-    std::function<std::vector<SignedStatePointer>(const std::vector<ServerAddress>& witnesses)>;
+/// Returns the current state of each witness, or null for one that sends none that is certified
+/// under `trusted`.
+using WitnessQuery = std::function<std::vector<SignedStatePointer>(
+    const std::vector<ServerAddress>& witnesses, const AllianceDescriptor& trusted)>;
 
 struct RecoverySources {
   AllianceDescriptor descriptor;
   /// The state of a backup, which is trusted as the descriptor is.
   std::optional<AllianceState> backup;
+  CertificateChain backup_chain;
   /// States from routers' disks.
   std::vector<StateCandidate> signed_states;
 };
@@ -31,15 +33,16 @@ struct RecoverySources {
 struct RecoveredState {
   std::string origin;
   AllianceState state;
+  Successions successions;
   /// Why a newer confirmed state may exist, whose loss could revive a removed member; else empty.
   std::string risk;
 };
 
 /// Returns the newest state among `sources` and the witnesses of the states that it finds.
 ///
-/// A signer is trusted if the newest of the descriptor, the backup and the older trusted states
-/// lists it as a replica. Throws `InputError` if there is no state, if one is of another alliance,
-/// or if the newest has no trusted signer.
+/// A state is trusted if it is certified under the newest of the descriptor, the backup and the
+/// older trusted states. Throws `InputError` if there is no state, if one is of another alliance,
+/// or if the newest is not trusted.
 [[nodiscard]] RecoveredState find_newest_state(RecoverySources sources,
                                                const WitnessQuery& query_witnesses);
 
@@ -47,9 +50,15 @@ struct RecoveredState {
 /// other of that name. Throws `InputError` if its name is invalid or its key has another role.
 void appoint_administrator(Ledger& ledger, const Administrator& administrator);
 
+/// Signs the first state of a recovered ledger with those of `keys` that `previous` names. Returns
+/// whether a node that trusts `previous` will follow the new registry: because of these signatures,
+/// or because two of its replicas remain.
+bool certify_recovery(Ledger& ledger, const AllianceDescriptor& previous,
+                      const std::vector<SigningKey>& keys);
+
 /// The `WitnessQuery` over the network. `key` must belong to an administrator or a router.
 [[nodiscard]] std::vector<SignedStatePointer> fetch_witness_states(
-    const std::vector<ServerAddress>& witnesses, const AllianceId& alliance, const SigningKey& key,
-    Duration timeout);
+    const std::vector<ServerAddress>& witnesses, const AllianceDescriptor& trusted,
+    const SigningKey& key, Duration timeout);
 
 }  // namespace zanmere

@@ -9,6 +9,8 @@ namespace zanmere {
 namespace {
 
 constexpr KeyLimits kAdministratorKeyLimits{.max_connection_count = 512};
+/// Certificates reach the log this much later, so that they add no write to a change.
+constexpr std::chrono::milliseconds kCertificateDelay{500};
 
 std::size_t get_own_slot(const AllianceDescriptor& descriptor, const PublicKey& key) {
   const auto slot = find_replica_slot(descriptor.replicas, key);
@@ -26,11 +28,13 @@ Replica::Replica(const AllianceDescriptor& descriptor, const SigningKey& key, Lo
     : own_key_(key.public_key),
       slot_(get_own_slot(descriptor, own_key_)),
       consensus_(slot_, store, *this, boost::endian::load_big_u64(&random_seed[0])),
-      context_{transport, consensus_},
-      mesh_(descriptor, slot_, transport, consensus_),
+      certifier_(descriptor, key),
+      context_{transport, consensus_, certifier_},
+      mesh_(certifier_, slot_, transport, consensus_),
       probe_(context_),
-      parent_(context_, probe_, own_key_, boost::endian::load_big_u64(&random_seed[8])),
-      watches_(context_, key),
+      parent_(context_, probe_, key, boost::endian::load_big_u64(&random_seed[8])),
+      watches_(context_),
+      reports_(context_),
       requests_(
           context_, parent_, probe_, [this] { return list_watchers(); }, random_seed),
       transitions_(context_),
@@ -85,6 +89,8 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
       transitions_.record_report(client.key, *report);
     } else if (const auto* reply = std::get_if<ReachabilityReply>(&message)) {
       probe_.handle_reply(client.key, client.probe, *reply);
+    } else if (auto* child_report = std::get_if<SignedReport>(&message)) {
+      reports_.handle_report(client.key, std::move(*child_report));
     } else if (!requests_.handle_message(connection, client.key, client.request, message, now)) {
       watches_.handle_message(client.key, client.watch, message);
     }
@@ -105,9 +111,11 @@ BootTime Replica::poll(Instant now) {
   }
   BootTime deadline = mesh_.poll(now.boot);
   consensus_.poll(now.boot);
+  update_certificates();
   update_roles();
   update_leadership();
-  deadline = std::min({deadline, parent_.poll(now.boot), watches_.poll(term_, now.boot),
+  deadline = std::min({deadline, propose_certificates(now.boot), parent_.poll(now.boot),
+                       reports_.poll(now.boot), watches_.poll(term_, now.boot),
                        transitions_.poll(term_, now.boot)});
   probe_.poll(term_);
   clients_.serve_clients(now.boot, [&](ConnectionId connection, Client& client) {
@@ -123,14 +131,34 @@ BootTime Replica::poll(Instant now) {
              : now.boot;
 }
 
+void Replica::update_certificates() {
+  certifier_.certify_states();
+  mesh_.follow_certifier();
+  // Inside the restart gate only the snapshot is applied, so it must name the current replicas.
+  const SnapshotEssentials essentials{context_.ledger.state.replicas,
+                                      certifier_.get_trusted().replicas, certifier_.is_verified()};
+  if (std::exchange(snapshot_essentials_, essentials).value_or(essentials) != essentials)
+    consensus_.request_snapshot();
+}
+
+BootTime Replica::propose_certificates(BootTime now) {
+  const CertificateChain& chain = certifier_.get_chain();
+  // A ledger from format version 1 needs any one proposal before its states are signed.
+  const bool needs_upgrade = !context_.ledger.guard.requires_signatures;
+  if (!context_.is_leader ||
+      (!needs_upgrade && chain.newest.version <= logged_certificate_version_))
+    return next_certificate_time_ = BootTime::max();
+  next_certificate_time_ = std::min(next_certificate_time_, now + kCertificateDelay);
+  if (now >= next_certificate_time_) {
+    context_.propose_command(CertificateProposal{chain});
+    next_certificate_time_ = now + kCertificateDelay;
+  }
+  return next_certificate_time_;
+}
+
 void Replica::update_roles() {
   const Ledger& ledger = context_.ledger;
   if (std::exchange(roles_version_, ledger.state.version) == ledger.state.version) return;
-  // A new replica's first snapshot can predate its appointment, and must not retire it.
-  was_listed_ |= ledger.state.replicas[slot_].key == own_key_;
-  if (was_listed_) mesh_.adopt_descriptor(ledger.state.get_descriptor());
-  // Inside the restart gate only the snapshot is applied, so it must name the current replicas.
-  if (std::exchange(has_new_replica_, false)) consensus_.request_snapshot();
   context_.roles = list_client_roles(ledger.state);
   for (auto& [connection, client] : clients_) client.role = context_.find_role(client.key);
   // A revoked witness's position matters until its revocation is confirmed.
@@ -153,6 +181,7 @@ void Replica::update_leadership() {
     }
   }
   context_.is_leader = status.is_leader;
+  context_.is_ready = context_.redirect.reason.empty();
   term_ = status.term;
 }
 
@@ -177,7 +206,7 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
 std::optional<Revocation> Replica::find_revocation(const PublicKey& key) const {
   const AllianceState& state = context_.ledger.state;
   const RevokedKey* revoked = find_by(context_.ledger.revoked_keys, &RevokedKey::key, key);
-  if (!context_.is_leader || revoked == nullptr) return std::nullopt;
+  if (!context_.is_ready || revoked == nullptr) return std::nullopt;
   return Revocation{state.version,
                     find_by(state.participants, &Participant::id, revoked->participant) == nullptr,
                     revoked->has_left};
@@ -211,7 +240,9 @@ std::string Replica::get_unready_reason() const {
   if (status.is_gated) return "the restart gate waits for both other replicas";
   const bool has_leader = status.is_leader || status.leader_slot.value_or(slot_) != slot_;
   if (!has_leader) return "no leader is elected";
-  return context_.ledger.state.version == Version{} ? "the replica waits for a snapshot" : "";
+  if (context_.ledger.state.version == Version{}) return "the replica waits for a snapshot";
+  if (certifier_.is_verified()) return {};
+  return "the replica's state is not one that both other replicas have signed";
 }
 
 ReplicaStatus Replica::get_status() const {
@@ -225,18 +256,53 @@ void Replica::send_to_replica(std::size_t slot, Bytes message) {
   if (get_retirement_reason().empty()) mesh_.send_to_replica(slot, std::move(message));
 }
 
-void Replica::apply_command(ByteView command, Archive& /*archive*/) {
-  const ReplicaSet replicas = context_.ledger.state.replicas;
-  const auto outcome = zanmere::apply_command(context_.ledger, decode_command(command));
-  has_new_replica_ |= replicas != context_.ledger.state.replicas;
-  if (!outcome) return;
-  for (auto& [connection, client] : clients_)
-    RequestService::handle_outcome(client.request, *outcome);
+void Replica::apply_command(ByteView command, Archive& /*archive*/) try {
+  auto entry = decode_log_entry(command);
+  if (const auto* proposal = std::get_if<Proposal>(&entry)) {
+    apply_proposal(*proposal);
+  } else {
+    apply_unsigned_command(context_.ledger, std::get<Command>(std::move(entry)));
+  }
+  certifier_.observe_ledger(context_.ledger);
+} catch (const InputError&) {
+  // Only a faulty leader commits a malformed or forged entry, and every replica skips it.
+  certifier_.observe_ledger(context_.ledger);
 }
 
-Bytes Replica::save_snapshot() { return encode_ledger(context_.ledger); }
+void Replica::apply_proposal(const Proposal& proposal) {
+  if (const auto outcome = zanmere::apply_proposal(context_.ledger, proposal)) {
+    for (auto& [connection, client] : clients_)
+      RequestService::handle_outcome(client.request, *outcome);
+  }
+  if (const auto* certificates = std::get_if<CertificateProposal>(&proposal)) {
+    certifier_.handle_chain(certificates->chain);
+    logged_certificate_version_ =
+        std::min(certificates->chain.newest.version, certifier_.get_chain().newest.version);
+  }
+}
 
-void Replica::restore_snapshot(ByteView snapshot) { context_.ledger = decode_ledger(snapshot); }
+Bytes Replica::save_snapshot() {
+  context_.ledger.proof = certifier_.make_proof();
+  return encode_ledger(context_.ledger);
+}
+
+bool Replica::is_snapshot_usable() const {
+  return context_.is_certified(context_.ledger.state.version.revision);
+}
+
+Bytes Replica::import_snapshot(ByteView snapshot) {
+  Ledger ledger = decode_ledger(snapshot);
+  validate_chain(ledger.proof.chain.successions, ledger.proof.chain.newest);
+  ledger.proof.trusted = certifier_.get_trusted();
+  ledger.proof.is_unverified = true;
+  return encode_ledger(ledger);
+}
+
+void Replica::restore_snapshot(ByteView snapshot) {
+  context_.ledger = decode_ledger(snapshot);
+  roles_version_ = {};
+  certifier_.restore_ledger(context_.ledger);
+}
 
 void Replica::complete_reads(std::uint64_t read_id) { context_.completed_read_id = read_id; }
 

@@ -5,6 +5,7 @@
 
 #include "control/client_table.h"
 #include "registry/replica_mesh.h"
+#include "registry/report_service.h"
 #include "registry/request_service.h"
 #include "registry/transition_driver.h"
 #include "registry/watch_service.h"
@@ -35,6 +36,7 @@ class Replica final : public ControlNode, private ConsensusHost {
   [[nodiscard]] ReplicaStatus get_status() const;
   /// Returns the applied ledger, which may be stale. Its version is zero before the first snapshot.
   [[nodiscard]] const Ledger& get_ledger() const { return context_.ledger; }
+  [[nodiscard]] const Certifier& get_certifier() const { return certifier_; }
 
  private:
   struct Session {
@@ -47,9 +49,20 @@ class Replica final : public ControlNode, private ConsensusHost {
   };
   using Client = ClientTable<Session>::Client;
 
+  /// What the stored snapshot must not lag behind.
+  struct SnapshotEssentials {
+    ReplicaSet applied_replicas;
+    ReplicaSet trusted_replicas;
+    bool is_verified;
+
+    bool operator==(const SnapshotEssentials&) const = default;
+  };
+
   void send_to_replica(std::size_t slot, Bytes message) override;
   void apply_command(ByteView command, Archive& archive) override;
   Bytes save_snapshot() override;
+  [[nodiscard]] bool is_snapshot_usable() const override;
+  Bytes import_snapshot(ByteView snapshot) override;
   void restore_snapshot(ByteView snapshot) override;
   void complete_reads(std::uint64_t read_id) override;
 
@@ -59,6 +72,11 @@ class Replica final : public ControlNode, private ConsensusHost {
   [[nodiscard]] std::optional<Revocation> find_revocation(const PublicKey& key) const;
   [[nodiscard]] std::map<PublicKey, Version> list_watchers() const;
   void dispatch_message(ConnectionId connection, Client& client, ByteView bytes, Instant now);
+  void apply_proposal(const Proposal& proposal);
+  /// Signs what consensus has applied, and follows the certified replicas.
+  void update_certificates();
+  /// Returns the time of the next timeout.
+  BootTime propose_certificates(BootTime now);
   void update_roles();
   void update_leadership();
   /// Returns false if the connection is to be closed.
@@ -67,18 +85,21 @@ class Replica final : public ControlNode, private ConsensusHost {
   PublicKey own_key_;
   std::size_t slot_;
   Consensus consensus_;
+  Certifier certifier_;
   ReplicaContext context_;
   ReplicaMesh mesh_;
   ReachabilityProbe probe_;
   ParentLink parent_;
   WatchService watches_;
+  ReportService reports_;
   RequestService requests_;
   TransitionDriver transitions_;
   ClientTable<Session> clients_;
   Version roles_version_;
-  bool has_new_replica_ = false;
-  /// Whether any ledger of this process has listed `own_key_`.
-  bool was_listed_ = false;
+  std::optional<SnapshotEssentials> snapshot_essentials_;
+  /// The version of the newest certificate in the log.
+  Version logged_certificate_version_;
+  BootTime next_certificate_time_ = BootTime::max();
   std::uint64_t term_ = 0;
 };
 

@@ -6,8 +6,9 @@
 #include "alliance/access.h"
 #include "control/messages.h"
 #include "control/transport.h"
-#include "ledger/command.h"
 #include "ledger/progress.h"
+#include "ledger/proposal.h"
+#include "registry/certifier.h"
 #include "registry/consensus/consensus.h"
 
 namespace zanmere {
@@ -16,11 +17,14 @@ namespace zanmere {
 struct ReplicaContext {
   Transport& transport;
   Consensus& consensus;
+  const Certifier& certifier;
   Ledger ledger;
   /// Derived from `ledger.state`.
   std::map<PublicKey, ClientRole> roles;
   RouterPositions positions;
   bool is_leader = false;
+  /// Whether the replica leads or hears a leader, and can vouch for its ledger.
+  bool is_ready = false;
   /// The answer to a request that needs the leader, while `is_leader` is false.
   Redirect redirect;
   std::uint64_t completed_read_id = 0;
@@ -34,8 +38,13 @@ struct ReplicaContext {
     transport.send(connection, encode_message(message));
   }
 
-  void propose_command(const Command& command) const {
-    consensus.propose_command(encode_command(command));
+  /// Returns whether the replica has a certified state of `revision` or a later one.
+  [[nodiscard]] bool is_certified(Revision revision) const {
+    return certifier.get_state() && certifier.get_state()->state.version.revision >= revision;
+  }
+
+  void propose_command(const Proposal& proposal) const {
+    consensus.propose_command(encode_proposal(proposal));
   }
 };
 

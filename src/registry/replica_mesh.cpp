@@ -15,15 +15,21 @@ constexpr Duration kHelloInterval = 2s;
 
 }  // namespace
 
-ReplicaMesh::ReplicaMesh(AllianceDescriptor descriptor, std::size_t own_slot, Transport& transport,
+ReplicaMesh::ReplicaMesh(Certifier& certifier, std::size_t own_slot, Transport& transport,
                          Consensus& consensus)
-    : descriptor_(std::move(descriptor)),
+    : certifier_(certifier),
+      descriptor_(certifier.get_trusted()),
       own_slot_(own_slot),
       transport_(transport),
       consensus_(consensus) {}
 
-void ReplicaMesh::adopt_descriptor(const AllianceDescriptor& descriptor) {
-  if (descriptor.id != descriptor_.id || descriptor.version <= descriptor_.version) return;
+void ReplicaMesh::follow_certifier() {
+  const Version endorsed_version = certifier_.get_endorsement().version;
+  if (std::exchange(endorsed_version_, endorsed_version) != endorsed_version) {
+    for (const Peer& peer : peers_) send_endorsement(peer);
+  }
+  const AllianceDescriptor& descriptor = certifier_.get_trusted();
+  if (descriptor == descriptor_) return;
   const AllianceDescriptor previous = std::exchange(descriptor_, descriptor);
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
     const bool is_unchanged = previous.replicas[slot] == descriptor.replicas[slot] &&
@@ -60,6 +66,8 @@ bool ReplicaMesh::handle_message(ConnectionId connection, ByteView bytes, BootTi
     const Message message = decode_message(bytes);
     if (const auto* hello = std::get_if<ReplicaHello>(&message)) {
       handle_hello(*peer, connection, *hello, now);
+    } else if (const auto* endorsement = std::get_if<Endorsement>(&message)) {
+      certifier_.handle_endorsement(peer - peers_.data(), endorsement->certificate);
     } else if (!std::holds_alternative<ConsensusMessage>(message)) {
       handle_close(connection, now);
     } else if (peer->incarnation == descriptor_.version.incarnation) {
@@ -74,15 +82,15 @@ bool ReplicaMesh::handle_message(ConnectionId connection, ByteView bytes, BootTi
 
 void ReplicaMesh::handle_hello(Peer& peer, ConnectionId connection, const ReplicaHello& hello,
                                BootTime now) {
-  if (hello.descriptor.id != descriptor_.id)
-    throw InputError("the replica serves another alliance");
+  if (hello.alliance != descriptor_.id) throw InputError("the replica serves another alliance");
   if (connection == peer.incoming) {
-    peer.incarnation = hello.descriptor.version.incarnation;
+    peer.incarnation = hello.incarnation;
     send_hello(connection);
   } else {
     peer.last_reply_time = now;
   }
-  adopt_descriptor(hello.descriptor);
+  certifier_.handle_chain(hello.chain);
+  follow_certifier();
 }
 
 bool ReplicaMesh::handle_close(ConnectionId connection, BootTime now) {
@@ -111,6 +119,7 @@ BootTime ReplicaMesh::poll(BootTime now) {
         peer.last_reply_time = now;
       }
       send_hello(*peer.outgoing);
+      send_endorsement(peer);
       peer.next_hello_time = now + kHelloInterval;
     }
     deadline = std::min(deadline, peer.next_hello_time);
@@ -131,7 +140,15 @@ ReplicaMesh::Peer* ReplicaMesh::find_peer(ConnectionId connection) {
 }
 
 void ReplicaMesh::send_hello(ConnectionId connection) {
-  transport_.send(connection, encode_message(ReplicaHello{descriptor_}));
+  transport_.send(connection,
+                  encode_message(ReplicaHello{descriptor_.id, descriptor_.version.incarnation,
+                                              certifier_.get_chain()}));
+}
+
+void ReplicaMesh::send_endorsement(const Peer& peer) {
+  const StateCertificate& endorsement = certifier_.get_endorsement();
+  if (peer.outgoing && !endorsement.signatures.empty())
+    transport_.send(*peer.outgoing, encode_message(Endorsement{endorsement}));
 }
 
 void ReplicaMesh::close_connection(std::optional<ConnectionId>& connection) {

@@ -5,20 +5,22 @@
 
 #include "control/messages.h"
 #include "control/transport.h"
+#include "registry/certifier.h"
 #include "registry/consensus/consensus.h"
 
 namespace zanmere {
 
 /// The connections between the replicas of one group. Each replica sends on a connection that it
-/// opens. They also exchange descriptors, so that one that lags learns of a replaced replica.
+/// opens. They also exchange signatures and certificates, from which one that lags learns of a
+/// replaced replica.
 class ReplicaMesh {
  public:
-  ReplicaMesh(AllianceDescriptor descriptor, std::size_t own_slot, Transport& transport,
+  ReplicaMesh(Certifier& certifier, std::size_t own_slot, Transport& transport,
               Consensus& consensus);
 
   [[nodiscard]] const AllianceDescriptor& get_descriptor() const { return descriptor_; }
-  /// Adopts a committed descriptor if it is newer than the current one.
-  void adopt_descriptor(const AllianceDescriptor& descriptor);
+  /// Sends the certifier's newest signature, and then switches to the replicas that it trusts.
+  void follow_certifier();
 
   /// These three return false if the connection does not belong to a replica of this group.
   bool handle_accept(ConnectionId connection, const PublicKey& key);
@@ -44,9 +46,12 @@ class ReplicaMesh {
   [[nodiscard]] Peer* find_peer(ConnectionId connection);
   void handle_hello(Peer& peer, ConnectionId connection, const ReplicaHello& hello, BootTime now);
   void send_hello(ConnectionId connection);
+  void send_endorsement(const Peer& peer);
   void close_connection(std::optional<ConnectionId>& connection);
 
+  Certifier& certifier_;
   AllianceDescriptor descriptor_;
+  Version endorsed_version_;
   std::size_t own_slot_;
   Transport& transport_;
   Consensus& consensus_;

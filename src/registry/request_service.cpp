@@ -18,12 +18,26 @@ constexpr std::size_t kMaxUnexaminedItemCount = 1'000;
 /// to fill the audit log.
 constexpr RateLimit kChangeRate{.burst_count = 64, .interval = std::chrono::minutes(1)};
 constexpr RateLimit kReadRate{.burst_count = 64, .interval = std::chrono::milliseconds(500)};
+/// A request from the future would later make `ReplayGuard` refuse its key's genuine requests.
+constexpr std::chrono::hours kMaxSigningTimeLead{24};
 
 std::string describe_excess(std::string_view subject, std::string_view events,
                             const RateLimit& limit) {
   return fmt::format("{} exceeds its limit of {} {} at once and then one every {:g} s", subject,
                      limit.burst_count, events,
                      std::chrono::duration<double>(limit.interval).count());
+}
+
+ChangeRequest verify_own_request(const SignedRequest& request, const PublicKey& client_key,
+                                 const AllianceId& alliance, WallTime now) {
+  if (request.signature.signer != client_key)
+    throw InputError("the request is not signed by the key of its connection");
+  RequestStatement statement = verify_request(request, alliance);
+  if (statement.time > now + kMaxSigningTimeLead) {
+    throw InputError("the requester's clock is more than {} h ahead of the registry's",
+                     kMaxSigningTimeLead.count());
+  }
+  return std::move(statement.request);
 }
 
 bool exceeds_delegation(const AllianceState& state, const ChangeRequest& request) {
@@ -59,7 +73,7 @@ std::optional<RequestSession::Question> find_question(const AllianceState& state
 
 bool RequestService::handle_message(ConnectionId connection, const PublicKey& client_key,
                                     RequestSession& session, Message& message, Instant now) {
-  auto* change = std::get_if<ChangeRequest>(&message);
+  auto* change = std::get_if<SignedRequest>(&message);
   const auto* read = std::get_if<LedgerRequest>(&message);
   if (change == nullptr && read == nullptr) return false;
   if (!std::holds_alternative<std::monostate>(session.phase))
@@ -82,16 +96,19 @@ void RequestService::start_read(ConnectionId connection, const PublicKey& client
     return context_.send_message(
         connection, Redirect{.reason = describe_excess("the key", "reads", kReadRate)});
   }
-  session.phase = RequestSession::Reading{
-      context_.consensus.request_read(),
-      {request.include_audit_log && is_administrator, request.address_scope}};
+  session.phase = RequestSession::Reading{context_.consensus.request_read(),
+                                          {request.include_audit_log && is_administrator,
+                                           request.address_scope, request.needs_certificate}};
 }
 
 void RequestService::start_change(ConnectionId connection, const PublicKey& client_key,
-                                  RequestSession& session, ChangeRequest request, Instant now) {
+                                  RequestSession& session, SignedRequest signed_request,
+                                  Instant now) {
+  ChangeRequest request;
   Actor actor;
   try {
-    // This check keeps unauthorized requests out of the log. The binding one is made on commit.
+    // These checks keep unauthorized requests out of the log. The binding ones are made on commit.
+    request = verify_own_request(signed_request, client_key, context_.ledger.state.id, now.wall);
     actor = authorize_request(context_.ledger.state, client_key, request);
   } catch (const InputError& error) {
     session.phase = RequestSession::Applied{{.refusal = error.what()}};
@@ -102,8 +119,9 @@ void RequestService::start_change(ConnectionId connection, const PublicKey& clie
     return context_.send_message(connection, ChangeReply{ChangeStatus::kThrottled, 0, cause});
   }
   const auto question = find_question(context_.ledger.state, request);
-  if (!question) return propose_request(client_key, session, std::move(request), {now.wall});
-  RequestSession::Asking asking{std::move(request), now.boot, *question};
+  VerifiedRequest verified{std::move(request), std::move(signed_request)};
+  if (!question) return propose_request(client_key, session, std::move(verified), {now.wall});
+  RequestSession::Asking asking{std::move(verified), now.boot, *question};
   if (question == RequestSession::Question::kReachability) {
     asking.round = probe_.start_round();
   } else {
@@ -125,7 +143,8 @@ bool RequestService::collect_answers(const RequestSession::Asking& asking,
 }
 
 void RequestService::propose_request(const PublicKey& client_key, RequestSession& session,
-                                     ChangeRequest request, ChangeContext change_context) {
+                                     VerifiedRequest verified, ChangeContext change_context) {
+  const ChangeRequest& request = verified.request;
   change_context.entropy = entropy_ = compute_digest(entropy_);
   change_context.checks_name_case = true;
   const auto watchers = list_watchers_();
@@ -142,7 +161,7 @@ void RequestService::propose_request(const PublicKey& client_key, RequestSession
     return context_.propose_command(RecordRefusal{{digest, error.what()}});
   }
   context_.propose_command(
-      SubmitRequest{client_key, std::move(request), std::move(change_context)});
+      RequestProposal{std::move(verified.signed_request), std::move(change_context)});
 }
 
 void RequestService::handle_outcome(RequestSession& session, const RequestOutcome& outcome) {
@@ -161,7 +180,10 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
                                    RequestSession& session, Instant now) {
   if (const auto* reading = std::get_if<RequestSession::Reading>(&session.phase)) {
     if (!context_.find_role(client_key)) return false;
-    if (reading->read_id > context_.completed_read_id) return true;
+    if (reading->read_id > context_.completed_read_id ||
+        (reading->request.needs_certificate &&
+         !context_.is_certified(context_.ledger.state.version.revision)))
+      return true;
     context_.send_message(connection, make_ledger_reply(reading->request));
     session = {};
   } else if (auto* asking = std::get_if<RequestSession::Asking>(&session.phase)) {
@@ -170,6 +192,8 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
         now.boot >= asking->arrival_time + kQuestionTimeout)
       propose_request(client_key, session, std::move(asking->request), std::move(change_context));
   } else if (auto* applied = std::get_if<RequestSession::Applied>(&session.phase)) {
+    // Routers get a change only with a second replica's signature.
+    if (!applied->outcome.refusal && !context_.is_certified(applied->outcome.revision)) return true;
     const ChangeReply reply = make_change_reply(applied->outcome);
     if (std::exchange(applied->last_reply, reply) != reply)
       context_.send_message(connection, reply);
@@ -189,6 +213,7 @@ ChangeReply RequestService::make_change_reply(const RequestOutcome& outcome) con
 LedgerReply RequestService::make_ledger_reply(const LedgerRequest& request) const {
   const Ledger& ledger = context_.ledger;
   LedgerReply reply{request.include_audit_log ? ledger : copy_without_requests(ledger)};
+  reply.ledger.proof = {context_.certifier.get_chain()};
   if (request.address_scope)
     reply.ledger.state = restrict_state(std::move(reply.ledger.state), *request.address_scope);
   const auto watchers = list_watchers_();

@@ -8,6 +8,12 @@
 
 namespace zanmere {
 
+/// A request whose signature the leader has verified.
+struct VerifiedRequest {
+  ChangeRequest request;
+  SignedRequest signed_request;
+};
+
 struct RequestSession {
   struct Reading {
     std::uint64_t read_id;
@@ -20,7 +26,7 @@ struct RequestSession {
   };
   /// The request is proposed once other registries have answered `question`, or have failed to.
   struct Asking {
-    ChangeRequest request;
+    VerifiedRequest request;
     BootTime arrival_time;
     Question question;
     /// For `kReachability`.
@@ -65,9 +71,9 @@ class RequestService {
   void start_read(ConnectionId connection, const PublicKey& client_key, RequestSession& session,
                   const LedgerRequest& request, BootTime now);
   void start_change(ConnectionId connection, const PublicKey& client_key, RequestSession& session,
-                    ChangeRequest request, Instant now);
-  void propose_request(const PublicKey& client_key, RequestSession& session, ChangeRequest request,
-                       ChangeContext change_context);
+                    SignedRequest signed_request, Instant now);
+  void propose_request(const PublicKey& client_key, RequestSession& session,
+                       VerifiedRequest verified, ChangeContext change_context);
   /// Writes the answers so far to `change_context`, and returns whether they are complete.
   bool collect_answers(const RequestSession::Asking& asking, ChangeContext& change_context) const;
   [[nodiscard]] ChangeReply make_change_reply(const RequestOutcome& outcome) const;

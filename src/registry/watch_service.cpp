@@ -6,8 +6,6 @@ namespace zanmere {
 
 /// Renewals share one linearizable read per interval, whatever the size of the alliance.
 constexpr std::chrono::milliseconds kRenewalRoundInterval{250};
-/// Bounds the log entries that one child causes. An excess report is delayed, not dropped.
-constexpr RateLimit kReportRate{.burst_count = 1024, .interval = std::chrono::milliseconds(20)};
 
 void WatchService::handle_message(const PublicKey& client_key, WatchSession& session,
                                   const Message& message) {
@@ -22,6 +20,7 @@ void WatchService::handle_message(const PublicKey& client_key, WatchSession& ses
     record_acknowledgement(client_key, *acknowledgement);
   } else if (const auto* request = std::get_if<LeaseRequest>(&message)) {
     session.lease = {request->nonce};
+    session.has_leader = request->has_leader;
     if (!context_.is_leader) {
       session.lease->read_id = 0;
     } else if (session.can_defer_lease) {
@@ -29,10 +28,6 @@ void WatchService::handle_message(const PublicKey& client_key, WatchSession& ses
     } else {
       session.lease->read_id = context_.consensus.request_read();
     }
-  } else if (const auto* report = std::get_if<ChildReport>(&message)) {
-    if (context_.ledger.state.find_child(client_key) == nullptr)
-      throw InputError("only a child registry may report");
-    pending_reports_[client_key] = *report;
   } else {
     throw InputError("unexpected message type {}", message.index());
   }
@@ -55,30 +50,31 @@ void WatchService::handle_leadership_loss(ConnectionId connection, WatchSession&
 }
 
 void WatchService::publish_state() {
-  const AllianceState& state = context_.ledger.state;
-  if (publisher_.get_certificate().version == state.version) return;
-  publisher_.set_state(sign_state(state, key_, publisher_.get_state().get()),
-                       /*keeps_history=*/true);
+  const SignedStatePointer& state = context_.certifier.get_state();
+  if (state != publisher_.get_state()) publisher_.set_state(state, /*keeps_history=*/true);
 }
 
 void WatchService::serve_session(ConnectionId connection, const PublicKey& client_key,
                                  ClientRole role, WatchSession& session, Instant now) {
   if (!session.feed.version) return;
   const Ledger& ledger = context_.ledger;
+  const bool is_confirmation_certified = context_.is_certified(ledger.confirmed_revision);
   // A child gets its first grant only once new blocks wait for it.
   if (role != ClientRole::kChildReplica ||
-      ledger.children.contains(ledger.state.find_child(client_key)->id)) {
-    publisher_.send_update(connection, session.feed);
+      (is_confirmation_certified &&
+       ledger.children.contains(ledger.state.find_child(client_key)->id))) {
+    if (context_.is_leader || !session.has_leader) publisher_.send_update(connection, session.feed);
   } else if (session.lease && !context_.is_leader) {
     // The child must report to the leader first, which may be a replacement that it does not know.
-    context_.send_message(connection, ReplicaHello{ledger.state.get_descriptor()});
+    context_.send_message(connection, ReplicaHello{.chain = context_.certifier.get_chain()});
   }
 
   // Routers acknowledge every confirmation. Other watchers need one, to find the leader.
   const bool needs_confirmation = role == ClientRole::kRouter
                                       ? session.sent_confirmation != ledger.confirmed_revision
                                       : !session.sent_confirmation;
-  if (context_.is_leader && needs_confirmation && !session.feed.is_awaiting_acknowledgement) {
+  if (context_.is_leader && needs_confirmation && is_confirmation_certified &&
+      !session.feed.is_awaiting_acknowledgement) {
     context_.send_message(connection, Confirmation{ledger.confirmed_revision});
     session.sent_confirmation = ledger.confirmed_revision;
     session.feed.is_awaiting_acknowledgement = true;
@@ -87,7 +83,11 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
   if (session.lease && !session.lease->read_id) session.lease->read_id = round_read_id_;
   if (session.lease && session.lease->read_id.value_or(UINT64_MAX) <= context_.completed_read_id) {
     LeaseReply reply{session.lease->nonce, now.wall};
-    if (session.lease->read_id != 0) reply.version = ledger.state.version;
+    if (session.lease->read_id != 0) {
+      reply.version = ledger.state.version;
+    } else if (context_.is_ready) {
+      reply.applied_version = ledger.state.version;
+    }
     context_.send_message(connection, reply);
     session.lease.reset();
     session.can_defer_lease = role == ClientRole::kRouter && reply.version;
@@ -101,33 +101,8 @@ BootTime WatchService::poll(std::uint64_t term, BootTime now) {
     round_read_id_ = context_.consensus.request_read();
     next_round_time_ = now + kRenewalRoundInterval;
   }
-  return std::min({propose_reports(now), propose_progress(term, now),
-                   has_deferred_leases_ ? next_round_time_ : BootTime::max()});
-}
-
-BootTime WatchService::propose_reports(BootTime now) {
-  if (!context_.is_leader) pending_reports_.clear();
-  std::erase_if(pending_reports_,
-                [&](const auto& entry) { return propose_report(entry.first, entry.second, now); });
-  return pending_reports_.empty() ? BootTime::max() : now + kReportRate.interval;
-}
-
-bool WatchService::propose_report(const PublicKey& client_key, const ChildReport& report,
-                                  BootTime now) {
-  const Participant* child = context_.ledger.state.find_child(client_key);
-  if (child == nullptr) return true;
-  const auto command = accept_report(context_.ledger, {child->id, report});
-  if (!command) return true;
-  // The first report of each grant's settlement is exempt: this registry sets the rate of grants.
-  const Revision grant = command->report.settled_grant.revision;
-  if (grant > exempted_grants_[child->id] && grant <= child->grant_revision &&
-      !changes_state(*child, command->report)) {
-    exempted_grants_[child->id] = grant;
-  } else if (!report_limiter_.take_token(child->id, kReportRate, now)) {
-    return false;
-  }
-  context_.propose_command(*command);
-  return true;
+  return std::min(propose_progress(term, now),
+                  has_deferred_leases_ ? next_round_time_ : BootTime::max());
 }
 
 BootTime WatchService::propose_progress(std::uint64_t term, BootTime now) {

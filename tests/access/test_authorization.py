@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from support.control import (CHANGE_REFUSED, Change, ControlConnection, Message, encode_prefix,
-                             encode_public_key)
+                             encode_public_key, sign_request)
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.asan
@@ -29,7 +29,9 @@ def query_leader(lab, alliance, key, request, reply_type):
 
 
 def is_change_saved(lab, alliance, key, change_type, *fields):
-    request = Message.CHANGE_REQUEST, uuid.uuid4().hex, [[change_type, fields]]
+    request = Message.CHANGE_REQUEST, *sign_request(
+        key or Ed25519PrivateKey.generate(), lab.read_alliance_id(alliance), uuid.uuid4().hex,
+        [[change_type, fields]])
     reply = query_leader(lab, alliance, key, request, Message.CHANGE_REPLY)
     return reply is not None and reply[0] != CHANGE_REFUSED
 
@@ -67,6 +69,21 @@ def test_member_changes_only_itself(lab):
         assert is_change_saved(lab, REGION, lab.read_administrator_key(), *change)
 
 
+def test_border_changes_only_itself_in_both_alliances(lab):
+    lab.up("--shape", "1x1x1")
+    border, sibling, _ = lab.list_nodes("border", REGION)
+    key = lab.read_key(border)
+    exchange_key = encode_public_key(X25519PrivateKey.generate())
+
+    for alliance, participant in ((REGION, "@edge"), ("/t0", "r0")):
+        assert not is_change_saved(lab, alliance, key, Change.ROTATE_SEED, participant)
+        for fields in ([None, None, None, True], [exchange_key], [None, UNUSED_ENDPOINT],
+                       [None, None, UNUSED_ENDPOINT]):
+            for router in (sibling, border):
+                change = Change.UPDATE_ROUTER, router.name, *fields
+                assert is_change_saved(lab, alliance, key, *change) == (router == border), change
+
+
 def test_outsider_reads_and_changes_nothing(lab):
     lab.up("--shape", "1x2x1")
     member, foreigner = lab.list_nodes("member")
@@ -91,7 +108,7 @@ def test_outsider_reads_and_changes_nothing(lab):
 
 @pytest.mark.parametrize("message", [
     (Message.REPLICA_HELLO,), (Message.CONSENSUS, b"\x01"), (Message.CONFIRMATION, 99),
-    (Message.REVOCATION, [9, 99]), (Message.CHILD_REPORT, [1, 99], [1, 99]),
+    (Message.REVOCATION, [9, 99]), (Message.CHILD_REPORT, [[1, 99], [1, 99]]),
 ], ids=lambda message: message[0].name)
 def test_member_that_poses_as_a_replica_is_disconnected(lab, message):
     lab.up("--shape", "1x1x1")

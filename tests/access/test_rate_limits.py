@@ -1,12 +1,13 @@
 """A participant with valid keys can neither flush the audit log nor keep a server busy."""
 
 import contextlib
+import itertools
 import time
 
 import pytest
 
 from support.administration import Alliance
-from support.control import ControlConnection, Message, encode_public_key
+from support.control import ControlConnection, Message, encode_public_key, sign_report
 from support.waiting import wait_until
 
 REGION = "/t0/r0"
@@ -86,6 +87,7 @@ def test_reports_of_a_child_are_limited_and_the_last_is_recorded(lab, members):
     replicas = lab.list_nodes("replica", REGION)
     keys = list(map(lab.read_key, replicas))
     public_keys = list(map(encode_public_key, keys))
+    parent_id = lab.read_alliance_id("/t0")
     lab.kill(*replicas)
     last_revision = 4 * REPORT_BURST_COUNT
 
@@ -103,10 +105,11 @@ def test_reports_of_a_child_are_limited_and_the_last_is_recorded(lab, members):
     with contextlib.ExitStack() as stack:
         links = [stack.enter_context(ControlConnection(endpoint, key)) for key in keys]
         for link in links:
-            link.send_watch(lab.read_alliance_id("/t0"))
-        for revision in range(1, last_revision + 1):
-            link = links[revision % len(links)]
-            link.send(Message.CHILD_REPORT, [1, revision], [1, revision], public_keys)
+            link.send_watch(parent_id)
+        for revision, (link, key) in itertools.product(range(1, last_revision + 1),
+                                                       zip(links[:2], keys)):
+            link.send(Message.CHILD_REPORT,
+                      *sign_report(key, parent_id, [1, revision], public_keys))
             # The reply shows that the leader has handled the report before the next supersedes it.
             link.send(Message.LEASE_REQUEST, revision)
             assert link.receive_reply(Message.LEASE_REPLY)[0] == Message.LEASE_REPLY

@@ -8,7 +8,7 @@ import resource
 import pytest
 
 from support.administration import create_identity
-from support.control import CHANGE_REFUSED, Change, ControlConnection, Message
+from support.control import CHANGE_REFUSED, Change, ControlConnection, Message, sign_request
 from support.program import run_zanmere
 
 MAX_PREFIX_COUNT = 750_000
@@ -96,9 +96,11 @@ def test_leader_replicates_no_request_past_the_limit(root, prefix_count):
     leader = root.lab.wait_for_leader("/")
     prefixes = [((24 << 32) + (32 << 24) + (index << 8)).to_bytes(5, "big")
                 for index in range(prefix_count)]
-    with ControlConnection(leader.find_control_endpoint(),
-                           root.lab.read_administrator_key()) as link:
-        link.send(Message.CHANGE_REQUEST, "key", [[Change.ADD_PARTICIPANT, ["large", prefixes]]])
+    key = root.lab.read_administrator_key()
+    request = sign_request(key, root.lab.read_alliance_id("/"), "key",
+                           [[Change.ADD_PARTICIPANT, ["large", prefixes]]])
+    with ControlConnection(leader.find_control_endpoint(), key) as link:
+        link.send(Message.CHANGE_REQUEST, *request)
         _, (status, _, detail, *_) = link.receive_reply(Message.CHANGE_REPLY)
     assert status == CHANGE_REFUSED and "exceed the limit" in detail
     assert 0 < count_received_bytes(set(root.list_nodes("replica")) - {leader}) < prefix_count

@@ -1,5 +1,7 @@
 #include "fuzz/example.h"
 
+#include "support/signing.h"
+
 namespace zanmere::fuzz {
 
 std::vector<Bytes> Example::make_messages() const {
@@ -24,17 +26,23 @@ std::vector<Bytes> Example::make_messages() const {
       AttachParent{child.descriptor},
       DetachParent{},
   };
+  const SignedStatePointer signed_state =
+      sign_state(state, {root.replicas[0]->key, root.replicas[1]->key});
+  const StateCertificate& certificate = signed_state->certificate;
   const Message messages[] = {
       Watch{state.id},
-      make_update(*sign_state(state, root.replicas[0]->key), nullptr),
+      make_update(*signed_state, nullptr),
       Confirmation{1},
       Acknowledgement{state.version, 1},
       LeaseRequest{1},
       LeaseReply{1, {}, state.version},
       Revocation{state.version},
-      ChildReport{state.version, state.version, state.participants[1].replica_keys,
-                  RangeSet(prefix)},
-      ReplicaHello{root.descriptor},
+      SignedReport{
+          {state.version, state.version, state.participants[1].replica_keys, RangeSet(prefix)},
+          {},
+          {certificate}},
+      ReplicaHello{state.id, state.version.incarnation, {{certificate}, certificate}},
+      Endorsement{sign_state(state, {root.replicas[0]->key})->certificate},
       ConsensusMessage{},
       Redirect{state.replicas[0]},
       AccessDenied{},
@@ -45,7 +53,8 @@ std::vector<Bytes> Example::make_messages() const {
   std::vector<Bytes> encodings;
   for (const Message& message : messages) encodings.push_back(encode_message(message));
   for (const Change& change : changes) {
-    encodings.push_back(encode_message(ChangeRequest{std::to_string(change.index()), {change}}));
+    encodings.push_back(encode_message(sign_request({std::to_string(change.index()), {change}},
+                                                    state.id, {}, root.administrator.key)));
   }
   return encodings;
 }

@@ -43,7 +43,12 @@ void run_input(ByteView input) {
        {network, addresses, replicas[0]->key},
        {network, addresses, make_signing_key({})}}};
   for (const auto& [selector, payload] : frames) {
-    senders[selector % kRoleCount].broadcast_message(payload);
+    simulation::SenderHost& sender = senders[selector % kRoleCount];
+    // A mutated request is signed again, so that it reaches the ledger.
+    Message message = decode_message(payload);
+    if (auto* request = std::get_if<SignedRequest>(&message))
+      request->signature = {sender.key.public_key, sign_message(sender.key, request->statement)};
+    sender.broadcast_message(encode_message(message));
     example.scheduler.run_for(20ms);
   }
 }

@@ -2,6 +2,7 @@
 
 #include "fuzz/example.h"
 #include "fuzz/fuzzer.h"
+#include "support/signing.h"
 
 namespace zanmere::fuzz {
 namespace {
@@ -43,8 +44,7 @@ void run_input(ByteView input) {
   --old_state.version.revision;
   NullEnvironment environment;
   RouterAgent agent(example.border.key.public_key,
-                    {{Side::kUpper, example.root.descriptor,
-                      sign_state(old_state, example.root.replicas[0]->key)},
+                    {{Side::kUpper, example.root.descriptor, sign_state(old_state, {})},
                      {Side::kLower, example.child.descriptor}},
                     environment, environment, 0);
   Instant now;

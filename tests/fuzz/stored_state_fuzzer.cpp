@@ -3,7 +3,9 @@
 #include "base/error.h"
 #include "fuzz/example.h"
 #include "fuzz/fuzzer.h"
+#include "ledger/proposal.h"
 #include "registry/backup_file.h"
+#include "support/signing.h"
 
 namespace zanmere::fuzz {
 
@@ -16,17 +18,17 @@ std::vector<Bytes> make_seeds() {
   const AllianceState& parent = example.root.get_state();
   const Path& backup_path = write_input_file({});
   write_backup_file(backup_path, decode_ledger(replica.store.log.snapshot));
-  return {
-      join_frames({{kLedger, replica.store.log.snapshot}}),
-      join_frames({{kStateFile, encode_state_file(*sign_state(state, replica.key))}}),
-      join_frames({{kBackupFile, encode_texts({read_file(backup_path)})[0]}}),
-      join_frames({{kCommand, encode_command(make_grant({}, parent, parent.participants[1]))}})};
+  return {join_frames({{kLedger, replica.store.log.snapshot}}),
+          join_frames({{kStateFile, encode_state_file(*sign_state(state, {replica.key}))}}),
+          join_frames({{kBackupFile, encode_texts({read_file(backup_path)})[0]}}),
+          join_frames({{kCommand, encode_proposal(make_grant_proposal({}, encode_state(parent),
+                                                                      parent.participants[1]))}})};
 }
 
 void run_input(ByteView input) {
   for (const auto& [selector, payload] : split_frames(input)) {
     if (selector == kBackupFile) std::ignore = read_backup_file(write_input_file(payload));
-    if (selector == kCommand) std::ignore = decode_command(payload);
+    if (selector == kCommand) std::ignore = decode_log_entry(payload);
     if (selector > kStateFile) continue;
     const Ledger backup = selector == kLedger ? decode_ledger(payload) : Ledger();
     const AllianceState state =

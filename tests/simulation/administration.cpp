@@ -1,6 +1,7 @@
 #include "simulation/administration.h"
 
 #include "base/search.h"
+#include "ledger/ledger_encoder.h"
 
 namespace zanmere::simulation {
 
@@ -236,10 +237,11 @@ void Administration::recover_registry(Alliance& alliance) {
     return;
   scheduler_.count_event("recoveries");
   scheduler_.trace_event("{} is recovered", alliance.descriptor.name);
-  const Ledger ledger = recover_ledger(alliance.history.get_newest_ledger(), alliance.get_state(),
-                                       alliance.descriptor.replicas, {});
+  Ledger ledger = recover_ledger(alliance.history.get_newest_ledger(), alliance.get_state(),
+                                 alliance.descriptor.replicas, {});
+  ledger.proof.chain.successions = alliance.history.successions;
   alliance.history.record_state(ledger.state);
-  alliance.descriptor = ledger.state.get_descriptor();
+  alliance.descriptor = describe_first_ledger(ledger);
   MemoryLogStore store;
   create_group(store, encode_ledger(ledger));
   for (ReplicaHost* replica : alliance.replicas) {
@@ -268,7 +270,13 @@ void Administration::replace_replica(Alliance& alliance) {
 
 void Administration::finish_replacement(Alliance& alliance, std::size_t slot, ReplicaHost& host) {
   // Operators update the configuration of the other replicas, which one with an empty disk needs.
-  const AllianceDescriptor descriptor = alliance.get_state().get_descriptor();
+  // `alliance export` gives them only a descriptor that is certified.
+  AllianceDescriptor descriptor = alliance.descriptor;
+  for (const ReplicaHost* replica : alliance.replicas) {
+    if (replica->descriptor.version > descriptor.version) descriptor = replica->descriptor;
+    const AllianceDescriptor& trusted = replica->get_replica().get_certifier().get_trusted();
+    if (trusted.version > descriptor.version) descriptor = trusted;
+  }
   for (ReplicaHost* replica : alliance.replicas) {
     const bool is_listed =
         find_by(descriptor.replicas, &ServerAddress::key, replica->key.public_key) != nullptr;

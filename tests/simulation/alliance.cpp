@@ -11,6 +11,8 @@ void ReplicaHost::inspect_node() {
   if (scheduler.is_tracing()) trace_status();
   const Ledger& ledger = replica_->get_ledger();
   history_.record_ledger(ledger, scheduler.get_time());
+  const Successions& successions = replica_->get_certifier().get_chain().successions;
+  if (successions.size() > history_.successions.size()) history_.successions = successions;
   if (std::exchange(recorded_version_, ledger.state.version) == ledger.state.version) return;
   scheduler.trace_event("{} applies revision {} (confirmed {}, settled {})", name,
                         recorded_version_.revision, ledger.confirmed_revision,
@@ -29,7 +31,7 @@ void ReplicaHost::trace_status() {
 Alliance::Alliance(Network& network, const std::string& name, Alliance* parent_alliance)
     : parent(parent_alliance),
       descriptor{.name = name},
-      administrator(network, name + ".admin", descriptor.replicas) {
+      administrator(network, name + ".admin", descriptor) {
   std::ranges::copy(name, descriptor.id.begin());
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
     replicas[slot] =

@@ -9,6 +9,11 @@ void ClientHost::send_request(const Message& request, ReplyHandler handle_reply)
   wake_node();
 }
 
+void ClientHost::send_request(const ChangeRequest& request, ReplyHandler handle_reply) {
+  send_request(sign_request(request, alliance_.id, read_clock().wall, key),
+               std::move(handle_reply));
+}
+
 void ClientHost::handle_message(ConnectionId connection, ByteView bytes, Instant now) {
   const Message reply = decode_message(bytes);
   if (!std::holds_alternative<ChangeReply>(reply) && !std::holds_alternative<LedgerReply>(reply)) {
@@ -30,7 +35,7 @@ BootTime ClientHost::poll(Instant now) {
   for (Call& call : calls_) {
     if (now.boot >= call.retry_time) {
       close(call.connection);
-      call.connection = connect(scheduler.draw_element(replicas_));
+      call.connection = connect(scheduler.draw_element(alliance_.replicas));
       send(call.connection, call.request);
       call.retry_time = now.boot + scheduler.draw_duration(1ms, 8s);
     }

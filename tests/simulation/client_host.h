@@ -12,11 +12,12 @@ class ClientHost final : public Host, private ControlNode {
   /// Takes a `ChangeReply` or `LedgerReply` and returns whether it is final.
   using ReplyHandler = std::function<bool(const Message&)>;
 
-  /// `replicas` is a reference to the alliance's current replicas.
-  ClientHost(Network& network, std::string host_name, const ReplicaSet& replicas)
-      : Host(network, std::move(host_name)), replicas_(replicas) {}
+  /// `alliance` is a reference to the alliance's current descriptor.
+  ClientHost(Network& network, std::string host_name, const AllianceDescriptor& alliance)
+      : Host(network, std::move(host_name)), alliance_(alliance) {}
 
   void send_request(const Message& request, ReplyHandler handle_reply);
+  void send_request(const ChangeRequest& request, ReplyHandler handle_reply);
   [[nodiscard]] bool is_idle() const { return calls_.empty(); }
 
  private:
@@ -33,7 +34,7 @@ class ClientHost final : public Host, private ControlNode {
   void handle_close(ConnectionId connection, Instant now) override;
   BootTime poll(Instant now) override;
 
-  const ReplicaSet& replicas_;
+  const AllianceDescriptor& alliance_;
   std::list<Call> calls_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "ledger/ledger_encoder.h"
 #include "simulation/invariants.h"
 
 namespace zanmere::simulation {
@@ -87,7 +88,7 @@ void Federation::create_registry(Alliance& alliance, std::vector<Change> changes
                      .parent = parent == nullptr ? nullptr : &parent->get_state()});
   alliance.history.record_state(ledger.state);
   alliance.history.record_ledger(ledger, scheduler.get_time());
-  alliance.descriptor = ledger.state.get_descriptor();
+  alliance.descriptor = describe_first_ledger(ledger);
   for (ReplicaHost* replica : alliance.replicas) {
     replica->descriptor = alliance.descriptor;
     create_group(replica->store, encode_ledger(ledger));

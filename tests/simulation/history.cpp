@@ -3,12 +3,14 @@
 namespace zanmere::simulation {
 
 void History::record_state(const AllianceState& state) {
+  if (is_frozen) return;
   require_that(states_.try_emplace(state.version, state).first->second == state,
                "P3: {} has two different states with revision {}", state.name,
                state.version.revision);
 }
 
 void History::record_ledger(const Ledger& ledger, Duration time) {
+  if (is_frozen) return;
   const Revision confirmed = ledger.confirmed_revision;
   if (confirmed != 0 && !get_confirmation_time(confirmed)) confirmation_times_[confirmed] = time;
   if (ledger.state.version > newest_ledger_.state.version) newest_ledger_ = ledger;

@@ -16,6 +16,11 @@ class History {
   [[nodiscard]] std::optional<Duration> get_confirmation_time(Revision revision) const;
   [[nodiscard]] const Ledger& get_newest_ledger() const { return newest_ledger_; }
 
+  /// The longest that a replica has had, which a recovery takes from a backup or a state file.
+  Successions successions;
+  /// Records nothing, because a faulty leader makes the replicas diverge.
+  bool is_frozen = false;
+
  private:
   std::map<Version, AllianceState> states_;
   /// Revisions continue through a recovery, which confirms the earlier ones again from 0.

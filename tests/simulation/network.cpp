@@ -36,8 +36,11 @@ ConnectionId Network::open_connection(Host& client, const ServerAddress& server)
 }
 
 void Network::send_message(ConnectionId connection, Bytes message) {
-  if (get_socket(connection).is_open)
-    send_segment(connection, SegmentType::kMessage, std::move(message));
+  if (!get_socket(connection).is_open) return;
+  if (!filter_message) return send_segment(connection, SegmentType::kMessage, std::move(message));
+  const Host& receiver = *get_socket(get_peer(connection)).host;
+  for (Bytes& replacement : filter_message(*get_socket(connection).host, receiver, message))
+    send_segment(connection, SegmentType::kMessage, std::move(replacement));
 }
 
 void Network::close_connection(ConnectionId connection) {

@@ -37,6 +37,9 @@ class Network {
   Links cut_links;
   Duration max_delay = 2ms;
   unsigned loss_percent = 0;
+  /// If set, returns the messages that are sent in place of one.
+  std::function<std::vector<Bytes>(const Host& sender, const Host& receiver, const Bytes& message)>
+      filter_message;
 
  private:
   enum class SegmentType { kOpen, kMessage, kClose };

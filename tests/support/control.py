@@ -6,6 +6,7 @@ import ipaddress
 import socket
 import ssl
 import tempfile
+import time
 
 import msgpack
 from cryptography import x509
@@ -37,6 +38,21 @@ def encode_prefix(text):
 def encode_public_key(private_key):
     return private_key.public_key().public_bytes(serialization.Encoding.Raw,
                                                  serialization.PublicFormat.Raw)
+
+
+def sign_request(signing_key, alliance_id, idempotency_key, changes):
+    """Returns the fields of a CHANGE_REQUEST."""
+    statement = FORMAT_VERSION + msgpack.packb(
+        ["zanmere request", alliance_id, time.time_ns(), [idempotency_key, changes]])
+    return statement, [encode_public_key(signing_key), signing_key.sign(statement)]
+
+
+def sign_report(signing_key, parent_id, version, replica_keys):
+    """Returns the fields of a CHILD_REPORT in which the grant of `version` is settled."""
+    no_addresses = [[], []]
+    report = [version, version, replica_keys, no_addresses, no_addresses, []]
+    statement = FORMAT_VERSION + msgpack.packb(["zanmere report", parent_id, report])
+    return report, signing_key.sign(statement)
 
 
 def encode_frame(message_type, *fields):

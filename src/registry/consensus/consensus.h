@@ -25,6 +25,8 @@ class ConsensusHost {
   /// to `archive` is replicated with the snapshots, but is no part of them.
   virtual void apply_command(ByteView command, Archive& archive) = 0;
   virtual Bytes save_snapshot() = 0;
+  /// While this is false, a follower could not use a snapshot, so the log is kept for longer.
+  [[nodiscard]] virtual bool is_snapshot_usable() const { return true; }
   /// Returns what is to be stored and restored for a snapshot from a peer. Throws `InputError` to
   /// refuse it.
   virtual Bytes import_snapshot(ByteView snapshot) { return {snapshot.begin(), snapshot.end()}; }

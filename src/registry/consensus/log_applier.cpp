@@ -38,8 +38,9 @@ void LogApplier::apply_log(std::uint64_t commit_index) {
 
 bool LogApplier::is_compaction_due(bool is_follower_behind) const {
   const std::uint64_t entry_count = position_.index - log_.get_snapshot_position().index;
-  const std::size_t factor = is_follower_behind ? kCatchUpFactor : 1;
-  return (is_snapshot_requested_ && entry_count > 0) ||
+  const bool is_usable = host_.is_snapshot_usable();
+  const std::size_t factor = is_follower_behind || !is_usable ? kCatchUpFactor : 1;
+  return (is_snapshot_requested_ && is_usable && entry_count > 0) ||
          entry_count >=
              std::max(factor * kCompactionEntryCount, snapshot_size_ / kSnapshotSizePerEntry) ||
          applied_size_ >= std::max(factor * kCompactionSize, snapshot_size_);

@@ -31,7 +31,7 @@ class OverloadTest : public testing::Test, public Transport {
         if (request == nullptr) continue;
         const bool is_leader = connection == ConnectionId{1};
         LeaseReply reply{request->nonce};
-        if (is_leader) reply.version = alliance.ledger.state.version;
+        (is_leader ? reply.version : reply.applied_version) = alliance.ledger.state.version;
         replies.insert({is_leader ? now + leader_delay : now, {connection, reply}});
       }
       while (!replies.empty() && replies.begin()->first <= now) {
@@ -52,18 +52,19 @@ class OverloadTest : public testing::Test, public Transport {
 };
 
 TEST_F(OverloadTest, SlowLeaderCausesNoRepeatedHandshakes) {
+  subscription.adopt_state(sign_state(alliance.ledger.state, {}));
   serve_subscription(60s, 20s);
   serve_subscription(60s, 2s);
   EXPECT_EQ(connection_count, kReplicaCount);
   serve_subscription(20s, 0s);
-  EXPECT_EQ(closed_count, kReplicaCount - 1);
+  EXPECT_EQ(closed_count, kReplicaCount - kRequiredSignatureCount);
 }
 
 TEST_F(OverloadTest, NewConnectionOfALaggingPeerGetsADelta) {
   StatePublisher publisher(*this);
   StateFeed feed;
   for (int index = 0; index < 10; ++index) {
-    publisher.set_state(sign_state(alliance.ledger.state, make_named_key("root-0")),
+    publisher.set_state(sign_state(alliance.ledger.state, {}),
                         /*keeps_history=*/true);
     const StateCertificate certificate = publisher.get_certificate();
     if (index == 0) feed.record_position(certificate.version, certificate.digest);

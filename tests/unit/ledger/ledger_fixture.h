@@ -2,8 +2,9 @@
 
 #include <fmt/core.h>
 
-#include "ledger/command.h"
 #include "ledger/ownership.h"
+#include "ledger/proposal.h"
+#include "support/signing.h"
 
 namespace zanmere {
 
@@ -48,8 +49,10 @@ struct TestAlliance {
   }
 
   RequestOutcome submit_request(const ChangeRequest& request, const std::string& actor = "admin") {
-    return *apply_command(ledger,
-                          decode_command(encode_command(SubmitRequest{get_key(actor), request})));
+    const WallTime time(std::chrono::seconds(ledger.state.version.revision));
+    const RequestProposal proposal{
+        sign_request(request, ledger.state.id, time, make_named_key(actor))};
+    return *apply_proposal(ledger, std::get<Proposal>(decode_log_entry(encode_proposal(proposal))));
   }
 
   RequestOutcome submit_change(const Change& change, const std::string& actor = "admin") {

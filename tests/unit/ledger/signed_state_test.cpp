@@ -1,6 +1,7 @@
 #include "alliance/signed_state.h"
 
 #include <gtest/gtest.h>
+#include <zstd.h>
 
 #include <random>
 
@@ -17,8 +18,10 @@ class SignedStateTest : public testing::Test {
   TestAlliance alliance{"root", {add_member("a", "10.0.0.0/8")}};
   const AllianceDescriptor descriptor = alliance.ledger.state.get_descriptor();
 
-  [[nodiscard]] SignedStatePointer sign_current_state(const std::string& signer = "root-0") const {
-    return sign_state(alliance.ledger.state, make_named_key(signer));
+  [[nodiscard]] SignedStatePointer sign_current_state(const std::string& signer = "root-0",
+                                                      const SignedState* previous = nullptr) const {
+    return sign_state(alliance.ledger.state, {make_named_key(signer), make_named_key("root-2")},
+                      previous);
   }
 };
 
@@ -34,12 +37,18 @@ class LargeStateTest : public SignedStateTest {
     alliance.settle_revision();
     base = sign_current_state();
     alliance.submit_change(add_member("b", "192.0.2.0/24"));
-    target = sign_state(alliance.ledger.state, make_named_key("root-0"), base.get());
+    target = sign_current_state("root-0", base.get());
   }
 
   SignedStatePointer base;
   SignedStatePointer target;
 };
+
+Bytes compress_zeros(std::size_t size) {
+  Bytes frame(ZSTD_compressBound(size));
+  frame.resize(ZSTD_compress(frame.data(), frame.size(), Bytes(size).data(), size, 1));
+  return frame;
+}
 
 std::ptrdiff_t count_unshared_chunks(const SignedState& state, const SignedState& previous) {
   return std::ranges::count_if(state.chunks, [&](const StateChunk& chunk) {
@@ -67,7 +76,29 @@ TEST_F(LargeStateTest, ReplicaThatRestoredASnapshotSignsTheSameDigest) {
 TEST_F(LargeStateTest, RefusesChunksOfAnotherRevision) {
   StateUpdate update = make_update(*target, nullptr);
   update.chunk_payload = make_update(*base, nullptr).chunk_payload;
-  EXPECT_INPUT_ERROR(apply_update(update, nullptr, descriptor), "missing or damaged");
+  EXPECT_INPUT_ERROR(apply_update(update, nullptr, descriptor), "signed size");
+}
+
+TEST_F(LargeStateTest, DecodesNoChunkWhoseSizeOrDigestIsNotSigned) {
+  StateUpdate update = make_update(*target, nullptr);
+  const std::size_t signed_size = target->get_size() - target->encoding.size();
+  const std::pair<std::size_t, const char*> test_cases[] = {
+      {signed_size, "does not match its digest"},
+      {signed_size + 1, "signed size"},
+      {kMaxMessageSize, "signed size"}};
+  for (const auto& [size, expected_error] : test_cases) {
+    update.chunk_payload = compress_zeros(size);
+    EXPECT_INPUT_ERROR(apply_update(update, nullptr, descriptor), expected_error);
+  }
+  update.payload = update.chunk_payload;
+  update.chunk_payload = make_update(*target, nullptr).chunk_payload;
+  EXPECT_INPUT_ERROR(apply_update(update, nullptr, descriptor), "signed size");
+}
+
+TEST_F(SignedStateTest, DoesNotReadUnusedChunks) {
+  StateUpdate update = make_update(*sign_current_state(), nullptr);
+  update.chunk_payload = compress_zeros(kMaxMessageSize);
+  EXPECT_EQ(apply_update(update, nullptr, descriptor)->state, alliance.ledger.state);
 }
 
 TEST_F(LargeStateTest, StateFileYieldsItsLastCompleteRecord) {
@@ -82,16 +113,36 @@ TEST_F(LargeStateTest, StateFileYieldsItsLastCompleteRecord) {
 }
 
 TEST_F(SignedStateTest, RefusesForgedStates) {
-  EXPECT_THROW(std::ignore = apply_update(make_update(*sign_current_state("a"), nullptr), nullptr,
-                                          descriptor),
-               InputError);
+  for (const char* second_signer : {"a", "root-2"}) {
+    const StateUpdate update = make_update(*sign_current_state(second_signer), nullptr);
+    EXPECT_INPUT_ERROR(apply_update(update, nullptr, descriptor), "not signed by 2 known replicas");
+  }
   const StateCertificate old_certificate = sign_current_state()->certificate;
   alliance.ledger.state.protected_ranges = {};
   StateUpdate update = make_update(*sign_current_state(), nullptr);
-  update.certificate.signature = old_certificate.signature;
+  update.certificate.signatures = old_certificate.signatures;
   EXPECT_THROW(std::ignore = apply_update(update, nullptr, descriptor), InputError);
   update.certificate = old_certificate;
   EXPECT_THROW(std::ignore = apply_update(update, nullptr, descriptor), InputError);
+}
+
+TEST_F(SignedStateTest, NewReplicasCountOnlyAfterTwoOldOnesHaveNamedThem) {
+  alliance.submit_change(ReplaceReplica{0, {get_key("new"), {.port = 9}}});
+  SignedState state = *sign_current_state("new");
+  state.successions = {state.certificate};
+  EXPECT_INPUT_ERROR(apply_update(make_update(state, nullptr), nullptr, descriptor), "not signed");
+  state.successions = {sign_current_state("root-1")->certificate};
+  EXPECT_EQ(apply_update(make_update(state, nullptr), nullptr, descriptor)->successions,
+            state.successions);
+}
+
+TEST_F(SignedStateTest, RecoveryKeyCertifiesOnlyALaterIncarnation) {
+  alliance.submit_change(SetRecoveryKey{get_key("offline")});
+  AllianceState state = alliance.ledger.state;
+  const AllianceDescriptor trusted = state.get_descriptor();
+  EXPECT_FALSE(is_certified(sign_state(state, {make_named_key("offline")})->certificate, trusted));
+  ++state.version.incarnation;
+  EXPECT_TRUE(is_certified(sign_state(state, {make_named_key("offline")})->certificate, trusted));
 }
 
 TEST_F(SignedStateTest, DetectsEveryCorruptByteOfStateFile) {

@@ -52,7 +52,10 @@ TEST_F(RegistryClientTest, RepeatsTheSameRequestThroughAnElection) {
 
   EXPECT_EQ(result.outcome, ChangeOutcome::kComplete);
   EXPECT_EQ(result.revision, 7);
-  EXPECT_EQ(replicas.back().get_events().messages, std::vector(3, encode_message(kRequest)));
+  const std::vector<Bytes> messages = replicas.back().get_events().messages;
+  EXPECT_EQ(messages, std::vector(3, messages.at(0)));
+  const auto request = std::get<SignedRequest>(decode_message(messages.at(0)));
+  EXPECT_EQ(verify_request(request, {}).request.idempotency_key, kRequest.idempotency_key);
 }
 
 TEST_F(RegistryClientTest, FollowsARedirectToAReplacementReplica) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "support/signing.h"
 
 namespace zanmere {
 namespace {
@@ -14,11 +15,17 @@ using testing::ThrowsMessage;
 
 SigningKey make_key(std::uint8_t number) { return make_signing_key(Secret{number}); }
 
-/// Returns a state whose only replica and whose witnesses have the keys with the given numbers.
+/// Returns the keys of the replicas of one of several disjoint groups.
+std::vector<SigningKey> make_group_keys(std::uint8_t group) {
+  return {make_signing_key({group, 1}), make_signing_key({group, 2}), make_signing_key({group, 3})};
+}
+
+/// Returns a state whose group of replicas and whose witnesses have the given numbers.
 AllianceState make_state(Revision revision, const std::vector<std::uint8_t>& witnesses = {},
-                         std::uint8_t replica = 1) {
+                         std::uint8_t group = 1) {
   AllianceState state{.id = {7}, .name = "north", .version = {1, revision}};
-  state.replicas.front().key = make_key(replica).public_key;
+  for (std::size_t slot = 0; slot < kReplicaCount; ++slot)
+    state.replicas[slot].key = make_group_keys(group)[slot].public_key;
   Participant edge{.name = std::string(kEdgeName), .kind = ParticipantKind::kEdge};
   for (const std::uint8_t number : witnesses) {
     edge.routers.push_back({.descriptor = {.name = fmt::format("w{}", number),
@@ -31,16 +38,17 @@ AllianceState make_state(Revision revision, const std::vector<std::uint8_t>& wit
 
 class RecoveryTest : public testing::Test {
  protected:
-  void add_state_file(const AllianceState& state, std::uint8_t signer = 1) {
-    sources.signed_states.push_back({"file", sign_state(state, make_key(signer))});
+  void add_state_file(const AllianceState& state, std::uint8_t group = 1) {
+    sources.signed_states.push_back({"file", sign_state(state, make_group_keys(group))});
   }
 
   void start_witness(std::uint8_t number, const AllianceState& state) {
-    witness_states_[make_key(number).public_key] = sign_state(state, make_key(1));
+    witness_states_[make_key(number).public_key] = sign_state(state, make_group_keys(1));
   }
 
   RecoveredState recover_state() {
-    return find_newest_state(sources, [this](const std::vector<ServerAddress>& witnesses) {
+    return find_newest_state(sources, [this](const std::vector<ServerAddress>& witnesses,
+                                             const AllianceDescriptor& /*trusted*/) {
       std::vector<SignedStatePointer> states(witnesses.size());
       std::ranges::transform(witnesses, states.begin(),
                              [this](const auto& witness) { return witness_states_[witness.key]; });
@@ -95,11 +103,44 @@ TEST_F(RecoveryTest, ReportsARiskWithoutWitnessesOrWithANewerDescriptor) {
 
 TEST_F(RecoveryTest, TrustFollowsReplicaReplacement) {
   add_state_file(make_state(5, {}, 2), 2);
-  expect_refusal("no trusted replica signed it");
+  expect_refusal("too few trusted replicas signed it");
   add_state_file(make_state(4, {}, 2), 1);
   EXPECT_EQ(recover_state().state.version.revision, 5);
   add_state_file(make_state(6), 1);
-  expect_refusal("no trusted replica signed it");
+  expect_refusal("too few trusted replicas signed it");
+}
+
+TEST_F(RecoveryTest, RefusesAStateThatOneReplicaHasSigned) {
+  sources.signed_states.push_back({"file", sign_state(make_state(9), {make_group_keys(1)[0]})});
+  expect_refusal("too few trusted replicas signed it");
+}
+
+TEST_F(RecoveryTest, AcceptsAFileOfFormatVersion1UnlessItClaimsToFollowACertifiedState) {
+  auto state = std::make_shared<SignedState>(encode_state(make_state(9)));
+  state->sole_signer = make_group_keys(1)[0].public_key;
+  sources.signed_states.push_back({"file", state});
+  EXPECT_EQ(recover_state().state.version.revision, 9);
+  add_state_file(make_state(4));
+  expect_refusal("too few trusted replicas signed it");
+}
+
+TEST(RecoveryCertificateTest, NeedsTwoReplicaKeysOrTheRecoveryKey) {
+  const std::vector<SigningKey> old_keys = make_group_keys(1);
+  AllianceState state = make_state(5);
+  state.recovery_key = make_key(9).public_key;
+  const std::pair<std::vector<SigningKey>, bool> test_cases[] = {
+      {{}, false},
+      {{old_keys[0], old_keys[0]}, false},
+      {make_group_keys(2), false},
+      {{old_keys[0], old_keys[2]}, true},
+      {{make_key(9)}, true}};
+  for (const auto& [keys, expected] : test_cases) {
+    Ledger ledger = recover_ledger({}, state, make_state(0, {}, 2).replicas, {});
+    AllianceDescriptor trusted = state.get_descriptor();
+    EXPECT_EQ(certify_recovery(ledger, trusted, keys), expected);
+    follow_successions(trusted, ledger.proof.chain.successions);
+    EXPECT_EQ(trusted.replicas == ledger.state.replicas, expected);
+  }
 }
 
 TEST_F(RecoveryTest, RefusesMissingAndForeignStates) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "support/loopback.h"
+#include "support/signing.h"
 #include "support/temporary_directory.h"
 
 namespace zanmere {
@@ -21,7 +22,7 @@ SignedStatePointer make_state(Revision revision) {
                      .version = {1, revision},
                      .participants = {edge},
                      .protected_ranges = {ranges, {}}},
-                    make_signing_key({}));
+                    {make_signing_key({})});
 }
 
 class StateCacheTest : public testing::Test {

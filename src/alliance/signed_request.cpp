@@ -1,0 +1,29 @@
+#include "alliance/signed_request.h"
+
+#include "alliance/codec.h"
+
+namespace zanmere {
+
+constexpr std::uint8_t kRequestFormatVersion = 1;
+constexpr std::string_view kRequestContext = "zanmere request";
+
+SignedRequest sign_request(const ChangeRequest& request, const AllianceId& alliance, WallTime time,
+                           const SigningKey& key) {
+  Bytes statement =
+      encode_value(kRequestFormatVersion,
+                   RequestStatement{std::string(kRequestContext), alliance, time, request});
+  const KeySignature signature{key.public_key, sign_message(key, statement)};
+  return {std::move(statement), signature};
+}
+
+RequestStatement verify_request(const SignedRequest& request, const AllianceId& alliance) {
+  const auto& [signer, signature] = request.signature;
+  if (!verify_signature(signer, request.statement, signature))
+    throw InputError("the request has no valid signature of key {}", format_hex(signer));
+  auto statement = decode_value<RequestStatement>(kRequestFormatVersion, request.statement);
+  if (statement.context != kRequestContext || statement.alliance != alliance)
+    throw InputError("the signed statement is no request to alliance {}", format_hex(alliance));
+  return statement;
+}
+
+}  // namespace zanmere

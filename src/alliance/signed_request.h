@@ -1,0 +1,36 @@
+#pragma once
+
+#include "alliance/certificate.h"
+#include "alliance/change.h"
+#include "base/time.h"
+
+namespace zanmere {
+
+/// A request as it travels, and as the log and the audit log keep it.
+struct SignedRequest {
+  /// The exact bytes that were signed, so that the signature outlasts new fields of a `Change`.
+  Bytes statement;
+  KeySignature signature;
+
+  bool operator==(const SignedRequest&) const = default;
+};
+
+/// What a requester signs.
+struct RequestStatement {
+  /// Separates the statement from the key's other uses.
+  std::string context;
+  AllianceId alliance{};
+  /// By the requester's clock (see `ReplayGuard`).
+  WallTime time;
+  ChangeRequest request;
+};
+
+[[nodiscard]] SignedRequest sign_request(const ChangeRequest& request, const AllianceId& alliance,
+                                         WallTime time, const SigningKey& key);
+
+/// Throws `InputError` unless the signature is valid and the request is addressed to `alliance`.
+/// Does not decide whether the signer may make the request.
+[[nodiscard]] RequestStatement verify_request(const SignedRequest& request,
+                                              const AllianceId& alliance);
+
+}  // namespace zanmere

@@ -1,0 +1,157 @@
+#include "cli/recovery_commands.h"
+
+#include "base/error.h"
+#include "cli/command_line.h"
+#include "cli/output.h"
+#include "cli/registry_reports.h"
+#include "config/identity.h"
+#include "config/public_files.h"
+#include "platform/clock.h"
+#include "registry/backup_file.h"
+#include "registry/enrolment.h"
+#include "registry/query.h"
+#include "registry/recovery.h"
+
+namespace zanmere {
+namespace {
+
+bool has_leader(const std::vector<std::optional<Message>>& answers) {
+  return std::ranges::any_of(answers, [](const std::optional<Message>& answer) {
+    if (!answer) return false;
+    const auto* denial = std::get_if<AccessDenied>(&*answer);
+    return denial != nullptr ? denial->is_leader : std::holds_alternative<LedgerReply>(*answer);
+  });
+}
+
+struct RecoverArguments {
+  std::vector<Path> state_files;
+  Path backup_file;
+  std::vector<Path> replica_files;
+  std::vector<Path> signer_directories;
+  std::pair<std::string, std::string> administrator;
+  Path data_directory;
+  Path output_file;
+  bool is_forced = false;
+};
+
+StateCandidate read_stored_state(const Path& path) {
+  const std::string contents = read_file(path);
+  try {
+    return {path.string(), decode_state_file(as_bytes(contents))};
+  } catch (const InputError& error) {
+    throw InputError("{}: {}", path.string(), error.what());
+  }
+}
+
+RecoveredState select_state(const RegistrySession& session, const RecoverArguments& arguments,
+                            const Ledger& backup) {
+  RecoverySources sources{
+      .descriptor = session.get_descriptor(),
+      .backup_chain = backup.proof.chain,
+      .signed_states = convert_arguments(arguments.state_files, read_stored_state)};
+  if (!arguments.backup_file.empty()) sources.backup = backup.state;
+  RecoveredState newest =
+      find_newest_state(std::move(sources), [&](const auto& witnesses, const auto& trusted) {
+        return fetch_witness_states(witnesses, trusted, session.get_signing_key(), kQueryTimeout);
+      });
+  report_progress(fmt::format("the newest state is revision {}, from {}",
+                              newest.state.version.revision, newest.origin));
+  if (has_leader(session.query_replicas(newest.state.replicas))) {
+    throw InputError("the registry still has a leader: use `replica replace`, or stop it first");
+  }
+  if (!newest.risk.empty() && !arguments.is_forced) {
+    throw InputError(
+        "{}, so recovery could revive a removed member. Pass the state file of every router that "
+        "you can reach with --state, and add --force",
+        newest.risk);
+  }
+  return newest;
+}
+
+void recover_registry(const RegistrySession& session, const RecoverArguments& arguments) {
+  Ledger backup =
+      arguments.backup_file.empty() ? Ledger{} : read_backup_file(arguments.backup_file);
+  RecoveredState newest = select_state(session, arguments, backup);
+  AllianceState& state = newest.state;
+  // An earlier recovery may have issued a descriptor whose state has reached no router.
+  state.version = std::max(state.version, session.get_descriptor().version);
+  const ReplicaSet replicas =
+      arguments.replica_files.empty() ? state.replicas : read_replica_set(arguments.replica_files);
+  Ledger ledger = recover_ledger(std::move(backup), state, replicas, read_clocks().wall);
+  if (const auto& [name, public_file] = arguments.administrator; !public_file.empty())
+    appoint_administrator(ledger, {name, read_administrator_file(public_file)});
+  ledger.proof.chain.successions = std::move(newest.successions);
+  const bool is_followed = certify_recovery(
+      ledger, state.get_descriptor(),
+      convert_arguments(arguments.signer_directories,
+                        [](const Path& path) { return read_identity(path).signing_key; }));
+  create_registry(ledger, arguments.data_directory, arguments.output_file);
+  print_written_file(arguments.output_file, ledger.state, session.uses_json());
+  if (is_followed) return;
+  report_progress(
+      "no node trusts the new registry yet, because neither two of the old replicas nor the "
+      "recovery key vouch for it (see --sign-with): each node's operator must install the new "
+      "public file");
+}
+
+void define_recover(const RegistryGroup& group) {
+  auto [command, arguments] = group.add_query<RecoverArguments>(
+      "recover",
+      "Start a new incarnation after the loss of replicas or of the last administrator's key",
+      recover_registry);
+  add_list_option(command, "--state", arguments.state_files,
+                  "A router's stored state of this alliance (upper.state or lower.state)")
+      ->type_name("FILE");
+  command.add_option("--backup", arguments.backup_file, "A backup, which also keeps the audit log")
+      ->type_name("FILE");
+  add_list_option(command, "--replica", arguments.replica_files,
+                  "Public file of a replica; give 3, in slot order (default: the same replicas)")
+      ->type_name("FILE");
+  add_list_option(command, "--sign-with", arguments.signer_directories,
+                  "Identity of the recovery key, or of each of two old replicas; needed if more "
+                  "than one replica changes")
+      ->type_name("DIR");
+  command
+      .add_option("--admin", arguments.administrator,
+                  "Add an administrator, or replace its lost key")
+      ->type_name("NAME FILE");
+  command
+      .add_option("--data-directory", arguments.data_directory,
+                  "Empty data directory of the replica on this host")
+      ->type_name("DIR")
+      ->required();
+  command.add_option("--output", arguments.output_file, "The alliance's new public file to create")
+      ->type_name("FILE")
+      ->required();
+  command.add_flag("--force", arguments.is_forced,
+                   "Proceed even if a newer state may exist, as when too few witnesses answer");
+}
+
+struct RecoveryKeyArguments {
+  Path public_file;
+  bool is_removal = false;
+};
+
+Change make_recovery_key_change(const RecoveryKeyArguments& arguments) {
+  if (arguments.public_file.empty() != arguments.is_removal)
+    throw CommandError(ExitStatus::kUsageError, "exactly one of FILE and --remove is required");
+  if (arguments.is_removal) return SetRecoveryKey{};
+  return SetRecoveryKey{read_recovery_file(arguments.public_file)};
+}
+
+void define_recovery_key(const RegistryGroup& group) {
+  auto [command, arguments] = group.add_change<RecoveryKeyArguments>(
+      "recovery-key", "Register an offline key that can certify a recovery",
+      make_recovery_key_change);
+  command.add_option("FILE", arguments.public_file, "Public file from `identity export recovery`");
+  command.add_flag("--remove", arguments.is_removal, "Remove the recovery key");
+}
+
+}  // namespace
+
+void add_recovery_commands(const RegistryGroup& group) {
+  define_recover(group);
+  define_recovery_key(group);
+}
+
+}  // namespace zanmere

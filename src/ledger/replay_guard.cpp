@@ -1,0 +1,32 @@
+#include "ledger/replay_guard.h"
+
+#include <algorithm>
+
+namespace zanmere {
+
+/// Twice the connections of one administrator, whose requests may overtake each other.
+constexpr std::size_t kRecentRequestCount = 1'024;
+
+bool ReplayGuard::may_be_replay(const RequestIdentity& request) const {
+  const auto expired = expired_times.find(request.key);
+  return request.signing_time < recovery_time ||
+         (expired != expired_times.end() && request.signing_time <= expired->second) ||
+         std::ranges::any_of(recent_requests, [&](const RequestIdentity& recent) {
+           return recent.key == request.key && recent.idempotency_key == request.idempotency_key;
+         });
+}
+
+void ReplayGuard::record_request(RequestIdentity request) {
+  recent_requests.push_back(std::move(request));
+  if (recent_requests.size() <= kRecentRequestCount) return;
+  WallTime& expired_time = expired_times[recent_requests.front().key];
+  expired_time = std::max(expired_time, recent_requests.front().signing_time);
+  recent_requests.pop_front();
+}
+
+Version ReplayGuard::get_report_version(ParticipantId child) const {
+  const auto entry = report_versions.find(child);
+  return entry == report_versions.end() ? Version{} : entry->second;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "alliance/signed_state.h"
+
+namespace zanmere {
+
+/// Returns `state` with the signature of each of `keys`.
+inline SignedStatePointer sign_state(AllianceState state, const std::vector<SigningKey>& keys,
+                                     const SignedState* previous = nullptr) {
+  auto result = std::make_shared<SignedState>(encode_state(std::move(state), {}, previous));
+  for (const SigningKey& key : keys) add_signature(result->certificate, key);
+  return result;
+}
+
+}  // namespace zanmere
