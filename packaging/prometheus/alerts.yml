@@ -79,6 +79,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The router forwards, but might not recover from a restart during a registry outage.
+      - alert: ZanmereMemberNotEnforced
+        expr: zanmere_member_stage{stage!="enforced"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Anybody can spoof some of the member's addresses. Silence this during a planned trial.
       - alert: ZanmereReloadFailed
         expr: zanmere_config_reload_failed == 1
         labels: {severity: warning}

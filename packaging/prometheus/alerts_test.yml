@@ -133,3 +133,12 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="ZanmereReloadFailed",instance="faulty"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'zanmere_member_stage{instance="faulty",stage="trial"}', values: '1x30'}
+      - {series: 'zanmere_member_stage{instance="healthy",stage="enforced"}', values: '1x30'}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="ZanmereMemberNotEnforced",instance="faulty"}', value: 1}

@@ -24,10 +24,10 @@ void read_sample(std::string_view line, NodeStatus& status) {
   if (name == kPeerMetric) status.peer_count = value;
   if (name == kForwardedMetric) status.forwarded_count = value;
   if (name == kWouldDropMetric) status.would_drop_count += static_cast<std::uint64_t>(value);
-  if (name == kDroppedMetric) {
-    const std::string_view reason = line.substr(line.find('"') + 1);
-    status.drop_counts.emplace(reason.substr(0, reason.find('"')), value);
-  }
+  std::string_view label = line.substr(line.find('"') + 1);
+  label = label.substr(0, label.find('"'));
+  if (name == kDroppedMetric) status.drop_counts.emplace(label, value);
+  if (name == kStageMetric) status.stage = label;
 }
 
 NodeStatus parse_metrics(const std::string& text) {

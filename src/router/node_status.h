@@ -27,6 +27,8 @@ struct NodeStatus {
   std::uint64_t forwarded_count = 0;
   std::map<std::string, std::uint64_t> drop_counts;
   std::uint64_t would_drop_count = 0;
+  /// Empty unless the router's member owns addresses.
+  std::string stage;
   /// The member's registered prefixes in the state that its router enforces, if it has one.
   std::optional<std::vector<Prefix>> prefixes;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "alliance/stage_lookup.h"
 #include "base/search.h"
 #include "service/node_metrics.h"
 #include "service/service.h"
@@ -25,6 +26,15 @@ LeaseSource get_lease_source(const AttachmentStatus& attachment, BootTime now) {
 std::optional<RouterLocation> find_own_router(const AttachmentStatus& attachment,
                                               const RouterStatus& status) {
   return attachment.state ? attachment.state->state.find_router(status.signing_key) : std::nullopt;
+}
+
+/// Returns the lowest stage of the addresses of the member that the router serves.
+std::optional<Stage> find_member_stage(const RouterStatus& status) {
+  const AttachmentStatus& attachment = status.attachments.front();
+  const auto location = find_own_router(attachment, status);
+  if (!location || location->participant->kind != ParticipantKind::kMember || attachment.is_removed)
+    return std::nullopt;
+  return find_lowest_stage(attachment.state->state, *location->participant);
 }
 
 void add_packet_metrics(Metrics& metrics, const DataPlaneStatus& status) {
@@ -131,6 +141,10 @@ void add_router_metrics(Metrics& metrics, const RouterStatus& status) {
     metrics.add_sample(kWouldDropMetric, "Packets that passed only on trial, by reason.", count,
                        {{"reason", reason}});
   }
+  if (const auto stage = find_member_stage(status)) {
+    metrics.add_sample(kStageMetric, "The lowest stage of the member's addresses.", 1,
+                       {{"stage", std::string(to_string(*stage))}});
+  }
   add_peer_metrics(metrics, status.data_plane.peers);
   for (const AttachmentStatus& attachment : status.attachments) {
     add_attachment_metrics(metrics, attachment, status.time);
@@ -142,8 +156,10 @@ void add_router_metrics(Metrics& metrics, const RouterStatus& status) {
 
 std::string format_status_json(const RouterStatus& status) {
   const DataPlaneStatus& data_plane = status.data_plane;
+  const auto stage = find_member_stage(status);
   Json document{{"ready", data_plane.unready_reason.empty()},
                 {"unready_reason", data_plane.unready_reason},
+                {"stage", stage ? Json(to_string(*stage)) : Json()},
                 {"forwarded_count", data_plane.forwarded_count},
                 {"drop_counts", data_plane.drop_counts},
                 {"would_drop_counts", status.would_drop_counts},

@@ -13,6 +13,7 @@ constexpr std::string_view kPeerMetric = "zanmere_peers";
 constexpr std::string_view kForwardedMetric = "zanmere_forwarded_packets_total";
 constexpr std::string_view kDroppedMetric = "zanmere_dropped_packets_total";
 constexpr std::string_view kWouldDropMetric = "zanmere_would_drop_packets_total";
+constexpr std::string_view kStageMetric = "zanmere_member_stage";
 
 [[nodiscard]] constexpr const char* get_side_name(Side side) noexcept {
   return side == Side::kLower ? "lower" : "upper";
