@@ -66,6 +66,7 @@ TEST(RangeTableTest, AgreesWithLinearScan) {
     std::ranges::shuffle(probes, random);
 
     std::vector<Bytes> buffers;
+    buffers.reserve(probes.size());
     for (const Address& probe : probes)
       buffers.push_back(make_empty_packet(probe, {probe.family, probe.value ^ 1}));
     const std::vector<ByteView> packets(buffers.begin(), buffers.end());
