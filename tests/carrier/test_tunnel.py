@@ -37,17 +37,19 @@ def test_outer_header_has_the_dscp_and_ecn_of_its_packets(testbed):
 @for_each_outer_version
 def test_outer_congestion_mark_reaches_the_receiver_across_borders(testbed):
     alpha, beta = testbed.add_site("alpha", testbed.west), testbed.add_site("beta", testbed.east)
-    for region, site in zip(testbed.build_hierarchy(), (alpha, beta)):
-        region.enrol(site)
-    add_filter(testbed.east.host, "forward", "iif core ip ecn ect0 ip ecn set ce",
-               "iif core ip6 ecn ect0 ip6 ecn set ce")
+    west_region, east_region = testbed.build_hierarchy()
+    west_region.enrol(alpha)
+    east_region.enrol(beta)
+    on_core = f"oif {testbed.west.core.name}"
+    add_filter(testbed.west.host, "forward", f"{on_core} ip ecn ect0 ip ecn set ce",
+               f"{on_core} ip6 ecn ect0 @nh,0,16 set @nh,0,16 | {CE << 4}")
     flows = create_flows(alpha.host, beta.host, traffic_class=EXPEDITED_FORWARDING | ECT_0)
 
-    with LinkCapture(beta.gateway.downlink) as capture:
+    with LinkCapture(testbed.east.core) as outer, LinkCapture(beta.gateway.downlink) as inner:
         check_flows(flows)
 
-    assert {packet.traffic_class for flow in flows
-            for packet in capture.list_packets(flow)} == {EXPEDITED_FORWARDING | CE}
+    assert [{packet.traffic_class for flow in flows for packet in capture.list_packets(flow)}
+            for capture in (outer, inner)] == [{EXPEDITED_FORWARDING | CE}] * 2
 
 
 @pytest.mark.parametrize("outer_version, field", [(4, "source"), (6, "source"), (6, "flow_label")])
