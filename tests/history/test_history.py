@@ -11,7 +11,6 @@ LOSS_CHECKS = {"P2", "border", "non-member"}
 
 
 @pytest.mark.timeout(3600)
-@pytest.mark.xfail(reason="routers do not resend lost packets")
 @pytest.mark.parametrize("workload", [
     pytest.param(Workload(seed=1, duration_s=120, packet_rate=1000), id="short"),
     pytest.param(Workload(seed=2, duration_s=1800, packet_rate=180_000), id="long",

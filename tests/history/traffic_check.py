@@ -24,12 +24,24 @@ def is_endpoint_fault(fault, flow):
                                  or flow.target == node.inside)
 
 
+def discard_native_packets_of_outages(deliveries, history):
+    """Until a restarted router has a lease, its cached state may not protect a new prefix."""
+    outages = {(f"{fault.nodes[0].name}.upstream", second)
+               for fault in filter(is_outage, history.faults)
+               for second in list_down_seconds(fault)}
+    for cycle in history.life_cycles:
+        for flow in cycle.expected_receivers:
+            deliveries[flow.template] = [item for item in deliveries[flow.template]
+                                         if (item.receiver, int(item.start_time)) not in outages]
+
+
 class TrafficCheck:
     def __init__(self, history):
         deliveries = defaultdict(list)
         for recording in history.recordings:
             for template, recorded in recording.items():
                 deliveries[template] += recorded
+        discard_native_packets_of_outages(deliveries, history)
         self.report = Report([*history.member_logs.values(), *history.non_member_logs.values(),
                               *history.other_logs], dict(deliveries))
         self._history = history
