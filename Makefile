@@ -11,7 +11,7 @@ PYTEST := $(PYTHON) -m pytest
 
 .PHONY: build build-sanitized build-tsan setup setup-test demo package lint test test-unit
 .PHONY: test-simulation test-release test-asan test-tsan test-long fuzz bench bench-report
-.PHONY: bench-scale bench-tun test-installation clean
+.PHONY: bench-scale bench-registry bench-tun test-installation clean
 .NOTPARALLEL:
 
 build: setup
@@ -93,6 +93,9 @@ bench: build
 LAB ?= --shape 5x12x50
 bench-scale: build
 	$(PYTHON) -m bench.scale --output build/bench-scale.json $(if $(CHURN),--churn $(CHURN)) $(LAB)
+
+bench-registry: build setup-test
+	PYTHONPATH=tests $(PYTHON) -m bench.registry_age
 
 bench-tun: build
 	@scripts/install-packages.sh scripts/packages-bench-tun.txt

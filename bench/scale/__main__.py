@@ -7,6 +7,7 @@ from pathlib import Path
 
 from tabulate import tabulate  # type: ignore[import]
 
+from bench.scale.blocks import measure_blocks
 from bench.scale.churn import measure_churn
 from bench.scale.cost import measure_cost, measure_running_lab
 from bench.scale.updates import measure_updates
@@ -20,10 +21,12 @@ def main() -> None:
                       help="check the promises under load, changes and failures")
     mode.add_argument("--updates", type=int, metavar="COUNT",
                       help="measure the CPU time and memory of this many one-prefix changes")
+    mode.add_argument("--blocks", type=int, metavar="SECONDS",
+                      help="add 10 new blocks per second under load")
     mode.add_argument("--running", type=Path, metavar="DIR",
                       help="measure, and add members to, a lab that is up, as on several hosts")
     parser.add_argument("--rate", type=int, default=20_000, metavar="PPS",
-                        help="genuine packets per second of --churn, and as many spoofed ones")
+                        help="genuine packets per second; --churn adds as many spoofed ones")
     parser.add_argument("--output", type=Path, required=True, help="JSON file to write")
     arguments, up_options = parser.parse_known_args()
 
@@ -35,13 +38,15 @@ def main() -> None:
         elif arguments.updates:
             lab.run("up", *up_options)
             tables = measure_updates(lab, arguments.updates)
+        elif arguments.blocks:
+            tables = measure_blocks(lab, up_options, arguments.blocks, arguments.rate)
         else:
             tables = measure_cost(lab, up_options)
     arguments.output.write_text(json.dumps(tables, indent=2) + "\n")
     for title, table in tables.items():
         rows = [{title: name} | figures for name, figures in table.items()]
         print(tabulate(rows, headers="keys", floatfmt=".6g"), end="\n\n")
-    if arguments.churn and not tables["promises"]["total"]["kept"]:
+    if "promises" in tables and not tables["promises"]["total"]["kept"]:
         sys.exit("A promise was broken.")
 
 
