@@ -31,7 +31,7 @@ Actor authorize_participant(const std::string& actor, const Participant* partici
     throw InputError(
         "permission denied: {} may change only its own member's seed, keys and endpoints", actor);
   }
-  // A full audit log of longer descriptions would make snapshots exceed `kMaxMessageSize`.
+  // The audit log keeps every request for ever.
   if (request.changes.size() > 1) {
     throw InputError("permission denied: {} may make only one change per request", actor);
   }

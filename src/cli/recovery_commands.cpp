@@ -68,9 +68,15 @@ RecoveredState select_state(const RegistrySession& session, const RecoverArgumen
   return newest;
 }
 
+/// Reads the file through once, so that damage at its end is found before anything is written.
+Backup open_intact_backup(const Path& path) {
+  if (path.empty()) return {};
+  open_backup_file(path).audit_reader.visit_records([](const auto& /*record*/) {});
+  return open_backup_file(path);
+}
+
 void recover_registry(const RegistrySession& session, const RecoverArguments& arguments) {
-  Ledger backup =
-      arguments.backup_file.empty() ? Ledger{} : read_backup_file(arguments.backup_file);
+  auto [backup, audit_reader] = open_intact_backup(arguments.backup_file);
   RecoveredState newest = select_state(session, arguments, backup);
   AllianceState& state = newest.state;
   // An earlier recovery may have issued a descriptor whose state has reached no router.
@@ -85,7 +91,7 @@ void recover_registry(const RegistrySession& session, const RecoverArguments& ar
       ledger, state.get_descriptor(),
       convert_arguments(arguments.signer_directories,
                         [](const Path& path) { return read_identity(path).signing_key; }));
-  create_registry(ledger, arguments.data_directory, arguments.output_file);
+  create_registry(ledger, arguments.data_directory, arguments.output_file, std::move(audit_reader));
   print_written_file(arguments.output_file, ledger.state, session.uses_json());
   if (is_followed) return;
   report_progress(

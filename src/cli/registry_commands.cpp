@@ -39,7 +39,10 @@ Ledger read_ledger_with_audit_log(const RegistrySession& session,
 }
 
 void show_audit_log(const RegistrySession& session, const AuditOptions& options) {
-  print_audit_log(read_ledger_with_audit_log(session, RangeSet()), options, session.uses_json());
+  const Ledger ledger = read_ledger_with_audit_log(session, RangeSet());
+  const std::uint64_t first_index = find_audit_start(ledger, options.first_revision);
+  print_audit_log(ledger, session.open_audit_chain(ledger.audit_head, first_index), options,
+                  session.uses_json());
 }
 
 void define_audit(const RegistryGroup& group) {
@@ -54,10 +57,10 @@ void define_audit(const RegistryGroup& group) {
 void write_backup(const RegistrySession& session, const Path& output_file) {
   const AllianceDescriptor& alliance = session.get_descriptor();
   require_replaceable(output_file, "a backup of alliance " + alliance.name,
-                      [&] { return read_backup_file(output_file).state.id == alliance.id; });
+                      [&] { return open_backup_file(output_file).ledger.state.id == alliance.id; });
   const Ledger ledger = read_ledger_with_audit_log(session, std::nullopt);
   verify_ledger(ledger, alliance);
-  write_backup_file(output_file, ledger);
+  write_backup_file(output_file, {ledger, session.open_audit_chain(ledger.audit_head, 0)});
   print_written_file(output_file, ledger.state, session.uses_json());
 }
 

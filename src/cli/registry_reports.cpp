@@ -78,12 +78,13 @@ void print_administrators(const AllianceState& state, bool use_json) {
   print_records("administrators", std::move(records), state.version.revision, use_json);
 }
 
-void print_audit_log(const Ledger& ledger, const AuditOptions& options, bool use_json) {
+void print_audit_log(const Ledger& ledger, AuditReader audit_reader, const AuditOptions& options,
+                     bool use_json) {
   AuditVerifier verifier(ledger.state.id);
   std::size_t invalid_count = 0;
   Json records = Json::array();
-  for (const AuditEntry& entry : ledger.audit_log) {
-    if (entry.revision < options.first_revision) continue;
+  const auto add_entry = [&](const AuditEntry& entry) {
+    if (entry.revision < options.first_revision) return;
     Json record{{"revision", entry.revision},
                 {"time", format_time(entry.time)},
                 {"actor", entry.actor},
@@ -96,7 +97,9 @@ void print_audit_log(const Ledger& ledger, const AuditOptions& options, bool use
     if (use_json || options.verifies_signatures) record["actor_key"] = format_hex(entry.actor_key);
     if (use_json) record["idempotency_key"] = entry.idempotency_key;
     records.push_back(std::move(record));
-  }
+  };
+  audit_reader.visit_records([&](const auto& record) { add_entry(record.entry); });
+  std::ranges::for_each(ledger.audit_log, add_entry);
   print_records("entries", std::move(records), ledger.state.version.revision, use_json);
   if (invalid_count > 0)
     throw InputError("{} entries do not match their requester's signature", invalid_count);

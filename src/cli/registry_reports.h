@@ -24,7 +24,8 @@ struct AuditOptions {
 };
 
 /// Prints the entries, oldest first. Then throws `InputError` if a signature was found invalid.
-void print_audit_log(const Ledger& ledger, const AuditOptions& options, bool use_json);
+void print_audit_log(const Ledger& ledger, AuditReader audit_reader, const AuditOptions& options,
+                     bool use_json);
 
 /// Says that `path` has been written from `state`.
 void print_written_file(const Path& path, const AllianceState& state, bool use_json);

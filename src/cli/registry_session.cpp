@@ -24,6 +24,11 @@ const Path& require_path(const Path& path, std::string_view option, std::string_
       fmt::format("{} or the environment variable {} is required", option, variable));
 }
 
+Duration get_timeout(const RegistryOptions& options) {
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(options.timeout_seconds));
+}
+
 std::string_view get_outcome_name(ChangeOutcome outcome) {
   constexpr std::array kNames{"complete", "refused", "saved", "unknown"};
   return kNames.at(static_cast<std::size_t>(outcome));
@@ -67,8 +72,7 @@ RegistrySession::RegistrySession(const RegistryOptions& options)
           read_identity(require_path(options.identity_directory, "--identity", "ZANMERE_IDENTITY"))
               .signing_key),
       client_(descriptor_, signing_key_),
-      deadline_(read_clocks().boot + std::chrono::duration_cast<Duration>(
-                                         std::chrono::duration<double>(options.timeout_seconds))) {
+      deadline_(read_clocks().boot + get_timeout(options)) {
   if (options_.idempotency_key.empty()) options_.idempotency_key = generate_idempotency_key();
 }
 
@@ -85,6 +89,14 @@ std::vector<std::optional<Message>> RegistrySession::query_replicas(
   return query_servers(
       replicas, signing_key_, LedgerRequest{.address_scope = RangeSet()},
       [](const Message&) { return true; }, kQueryTimeout);
+}
+
+AuditReader RegistrySession::open_audit_chain(const AuditHead& head,
+                                              std::uint64_t first_index) const {
+  return {head, first_index, [this](std::uint64_t index) {
+            const LedgerRequest request{.address_scope = RangeSet(), .audit_index = index};
+            return client_.read_ledger(request, get_timeout(options_)).audit_records;
+          }};
 }
 
 ChangeResult RegistrySession::submit_request(const ChangeRequest& request) const {

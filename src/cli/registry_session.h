@@ -40,6 +40,9 @@ class RegistrySession {
   [[nodiscard]] Duration get_remaining_time() const;
 
   [[nodiscard]] LedgerReply read_ledger(const LedgerRequest& request = {}) const;
+  /// Each page has the whole timeout. The session must outlive the result.
+  [[nodiscard]] AuditReader open_audit_chain(const AuditHead& head,
+                                             std::uint64_t first_index) const;
 
   /// Returns each replica's answer to a read, by slot.
   [[nodiscard]] std::vector<std::optional<Message>> query_replicas(

@@ -117,6 +117,8 @@ struct LedgerRequest {
   std::optional<RangeSet> address_scope;
   /// Delays the reply until `Ledger::proof` has the certificate of its state.
   bool needs_certificate = false;
+  /// Asks for a page of the audit chain from this index on. Honoured like `include_audit_log`.
+  std::optional<std::uint64_t> audit_index;
 };
 
 struct RouterProgress {
@@ -128,6 +130,7 @@ struct LedgerReply {
   Ledger ledger;
   /// The routers that are connected to the leader, with the state that each enforces.
   std::vector<RouterProgress> routers;
+  std::vector<Bytes> audit_records;
 };
 
 /// Member router to leader, on each new connection and whenever a field changes.

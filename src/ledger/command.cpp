@@ -15,7 +15,9 @@
 namespace zanmere {
 namespace {
 
-constexpr std::size_t kMaxAuditEntryCount = 100'000;
+/// Version 0.1 kept this many entries. Its log is replayed by that rule, so that replicas whose
+/// snapshots differ in age start the same audit chain.
+constexpr std::size_t kMaxUnsignedEntryCount = 100'000;
 constexpr std::size_t kMaxRefusalCount = 1'024;
 constexpr std::size_t kMaxRevokedKeyCount = 4'096;
 
@@ -78,17 +80,17 @@ void record_departure(Ledger& ledger, const Participant* member) {
 }
 
 /// Returns the audit entry of the request, which it saves unless it has done so before.
-const AuditEntry& save_request(Ledger& ledger, const SubmitRequest& command, const Digest& digest) {
+AuditEntry save_request(Ledger& ledger, const SubmitRequest& command, const Digest& digest,
+                        const AuditLookup& find_record) {
   const ChangeRequest& request = command.request;
-  for (const AuditEntry& entry : ledger.audit_log) {
-    if (entry.idempotency_key != request.idempotency_key || entry.actor_key != command.actor_key)
-      continue;
+  if (const auto entry =
+          find_audit_entry(ledger, find_record, command.actor_key, request.idempotency_key)) {
     // The digest in an unsigned entry is that of an earlier encoding.
-    if (entry.request_digest == digest ||
-        (!entry.request && entry.description == describe_changes(request.changes)))
-      return entry;
-    throw InputError("idempotency key {} was used for another request: {}", entry.idempotency_key,
-                     entry.description);
+    if (entry->request_digest == digest ||
+        (!entry->request && entry->description == describe_changes(request.changes)))
+      return *entry;
+    throw InputError("idempotency key {} was used for another request: {}", entry->idempotency_key,
+                     entry->description);
   }
   if (command.may_be_replay) {
     throw InputError(
@@ -115,17 +117,18 @@ const AuditEntry& save_request(Ledger& ledger, const SubmitRequest& command, con
                  {ledger.state.version.revision, command.context.time, actor, command.actor_key,
                   describe_changes(request.changes), request.idempotency_key, digest, completion,
                   command.signed_request},
-                 kMaxAuditEntryCount);
+                 command.signed_request ? SIZE_MAX : kMaxUnsignedEntryCount);
   return ledger.audit_log.back();
 }
 
-RequestOutcome apply_request(Ledger& ledger, const SubmitRequest& command) {
+RequestOutcome apply_request(Ledger& ledger, const SubmitRequest& command,
+                             const AuditLookup& find_record) {
   const Digest digest = compute_request_digest(command.actor_key, command.request);
   if (const Refusal* refusal = find_by(ledger.refusals, &Refusal::request_digest, digest)) {
     return {digest, refusal->cause};
   }
   try {
-    const AuditEntry& entry = save_request(ledger, command, digest);
+    const AuditEntry entry = save_request(ledger, command, digest, find_record);
     return {digest, std::nullopt, entry.revision, entry.completion};
   } catch (const InputError& error) {
     append_bounded(ledger.refusals, {digest, error.what()}, kMaxRefusalCount);
@@ -133,10 +136,14 @@ RequestOutcome apply_request(Ledger& ledger, const SubmitRequest& command) {
   }
 }
 
-RequestOutcome apply_refusal(Ledger& ledger, const Refusal& refusal) {
+RequestOutcome apply_refusal(Ledger& ledger, const RecordRefusal& command,
+                             const AuditLookup& find_record) {
+  const Refusal& refusal = command.refusal;
   const Digest& digest = refusal.request_digest;
   // Another copy of the request may have been in the log when the leader examined this one.
-  if (const AuditEntry* entry = find_by(ledger.audit_log, &AuditEntry::request_digest, digest))
+  const auto entry =
+      find_audit_entry(ledger, find_record, command.actor_key, command.idempotency_key);
+  if (entry && entry->request_digest == digest)
     return {digest, std::nullopt, entry->revision, entry->completion};
   append_bounded(ledger.refusals, refusal, kMaxRefusalCount);
   return {digest, refusal.cause};
@@ -225,12 +232,13 @@ AllianceState commit_revision(Ledger& ledger, AllianceState next) {
   return std::exchange(ledger.state, std::move(next));
 }
 
-std::optional<RequestOutcome> apply_command(Ledger& ledger, const Command& command) {
+std::optional<RequestOutcome> apply_command(Ledger& ledger, const Command& command,
+                                            const AuditLookup& find_record) {
   std::optional<RequestOutcome> outcome;
   if (const auto* request = std::get_if<SubmitRequest>(&command)) {
-    outcome = apply_request(ledger, *request);
+    outcome = apply_request(ledger, *request, find_record);
   } else if (const auto* record = std::get_if<RecordRefusal>(&command)) {
-    outcome = apply_refusal(ledger, record->refusal);
+    outcome = apply_refusal(ledger, *record, find_record);
   } else if (const auto* progress = std::get_if<RecordProgress>(&command)) {
     apply_progress(ledger, *progress);
   } else if (const auto* report = std::get_if<RecordReport>(&command)) {

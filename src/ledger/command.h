@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "alliance/access.h"
+#include "ledger/audit_log.h"
 #include "ledger/editor.h"
 
 // What the entries of a registry's log do, once their signatures are verified (see proposal.h).
@@ -89,6 +90,8 @@ struct ApplyGrant {
 /// Stands for a large request that the leader has found invalid, so that no follower receives it.
 struct RecordRefusal {
   Refusal refusal;
+  PublicKey actor_key{};
+  std::string idempotency_key;
 };
 
 struct RouterSetting {
@@ -153,6 +156,7 @@ AllianceState commit_revision(Ledger& ledger, AllianceState next);
 
 /// Applies a committed command and all that follows from it. Deterministic. An obsolete or
 /// repeated command changes nothing.
-std::optional<RequestOutcome> apply_command(Ledger& ledger, const Command& command);
+std::optional<RequestOutcome> apply_command(Ledger& ledger, const Command& command,
+                                            const AuditLookup& find_record = {});
 
 }  // namespace zanmere

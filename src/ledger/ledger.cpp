@@ -49,7 +49,7 @@ WitnessSet make_witness_set(const AllianceState& state) {
 }
 
 Ledger copy_without_requests(const Ledger& ledger) {
-  static_assert(boost::pfr::tuple_size_v<Ledger> == 15, "copy each new field of Ledger here");
+  static_assert(boost::pfr::tuple_size_v<Ledger> == 16, "copy each new field of Ledger here");
   return {.state = ledger.state,
           .confirmed_revision = ledger.confirmed_revision,
           .settled_revision = ledger.settled_revision,
@@ -120,6 +120,7 @@ Ledger recover_ledger(Ledger backup, const AllianceState& newest_state, const Re
   ledger.witness_sets.push_back(make_witness_set(state));
   // The current set may have served any earlier revision, so every confirmation needs it.
   ledger.witness_sets.back().first_revision = 0;
+  ledger.audit_head = backup.audit_head;
   ledger.guard = std::move(backup.guard);
   ledger.guard.requires_signatures = true;
   ledger.guard.recovery_time = std::max(time - kTimestampTolerance, WallTime());

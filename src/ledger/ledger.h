@@ -35,6 +35,13 @@ struct AuditEntry {
   std::optional<SignedRequest> request;
 };
 
+/// The end of the audit chain (see audit_log.h).
+struct AuditHead {
+  std::uint64_t record_count = 0;
+  /// Of the last record.
+  Digest digest{};
+};
+
 /// The actor of the entries that offline commands write. It is not a valid user-supplied name.
 constexpr std::string_view kOperatorName = "@operator";
 
@@ -94,7 +101,7 @@ struct Ledger {
   std::vector<UnsettledGrant> unsettled_grants;
   /// The newest grant from the parent that is settled in this alliance and all below it.
   Version settled_grant;
-  /// The most recent saved requests, oldest first.
+  /// The saved requests that follow `audit_head`, oldest first.
   std::deque<AuditEntry> audit_log;
   std::deque<Refusal> refusals;
   /// The newest revision that revoked a router of a remaining participant. That router acknowledges
@@ -105,9 +112,10 @@ struct Ledger {
   ReplayGuard guard;
   /// Up to date only in a snapshot, a backup or a `LedgerReply`.
   LedgerProof proof;
+  AuditHead audit_head;
 };
 
-/// Returns `ledger` without `audit_log`, `refusals` and `guard`, which can be far larger than the
+/// Returns `ledger` without its audit log, `refusals` and `guard`, which can be far larger than the
 /// rest.
 [[nodiscard]] Ledger copy_without_requests(const Ledger& ledger);
 

@@ -13,8 +13,8 @@ class ProposalApplier {
  public:
   using Result = std::optional<RequestOutcome>;
 
-  explicit ProposalApplier(Ledger& ledger)
-      : ledger_(ledger), initial_version_(ledger.state.version) {}
+  ProposalApplier(Ledger& ledger, const AuditLookup& find_record)
+      : ledger_(ledger), find_record_(find_record), initial_version_(ledger.state.version) {}
 
   Result operator()(const Command& command) const {
     if (std::holds_alternative<SubmitRequest>(command) ||
@@ -27,19 +27,21 @@ class ProposalApplier {
         std::max({progress->confirmed_revision, progress->settled_revision,
                   progress->oldest_leased_revision}) > initial_version_.revision)
       return std::nullopt;
-    return apply_command(ledger_, command);
+    return apply_command(ledger_, command, find_record_);
   }
 
   Result operator()(const RequestProposal& proposal) const {
     RequestStatement statement = verify_request(proposal.request, ledger_.state.id);
     const RequestIdentity identity{proposal.request.signature.signer,
                                    statement.request.idempotency_key, statement.time};
-    Result outcome = apply_command(
-        ledger_, SubmitRequest{.actor_key = identity.key,
-                               .request = std::move(statement.request),
-                               .context = proposal.context,
-                               .signed_request = proposal.request,
-                               .may_be_replay = ledger_.guard.may_be_replay(identity)});
+    Result outcome =
+        apply_command(ledger_,
+                      SubmitRequest{.actor_key = identity.key,
+                                    .request = std::move(statement.request),
+                                    .context = proposal.context,
+                                    .signed_request = proposal.request,
+                                    .may_be_replay = ledger_.guard.may_be_replay(identity)},
+                      find_record_);
     if (!outcome->refusal && outcome->revision > initial_version_.revision)
       ledger_.guard.record_request(identity);
     return outcome;
@@ -91,6 +93,7 @@ class ProposalApplier {
   }
 
   Ledger& ledger_;
+  const AuditLookup& find_record_;
   Version initial_version_;
 };
 
@@ -145,11 +148,12 @@ std::optional<AllianceDescriptor> verify_proposal(const Ledger& ledger,
   return trusted;
 }
 
-std::optional<RequestOutcome> apply_proposal(Ledger& ledger, const Proposal& proposal) {
+std::optional<RequestOutcome> apply_proposal(Ledger& ledger, const Proposal& proposal,
+                                             const AuditLookup& find_record) {
   // The new revision gives every router a state with two signatures, which it can relay.
   if (!std::exchange(ledger.guard.requires_signatures, true))
     commit_revision(ledger, begin_revision(ledger.state));
-  return std::visit(ProposalApplier(ledger), proposal);
+  return std::visit(ProposalApplier(ledger, find_record), proposal);
 }
 
 void apply_unsigned_command(Ledger& ledger, Command command) {

@@ -68,7 +68,8 @@ using Proposal = std::variant<Command, RequestProposal, ReportProposal, ChildSuc
 
 /// Applies a committed proposal. Deterministic. One without valid signatures changes nothing, and
 /// may throw `InputError`.
-std::optional<RequestOutcome> apply_proposal(Ledger& ledger, const Proposal& proposal);
+std::optional<RequestOutcome> apply_proposal(Ledger& ledger, const Proposal& proposal,
+                                             const AuditLookup& find_record = {});
 
 /// Applies a committed entry of format version 1, unless a proposal has preceded it.
 void apply_unsigned_command(Ledger& ledger, Command command);

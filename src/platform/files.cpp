@@ -33,22 +33,23 @@ void sync_directory(const Path& path) {
   check_write(directory && fsync(fileno(directory.get())) == 0, path);
 }
 
-void write_and_rename(const Path& path, std::string_view contents, Durability durability,
+void write_and_rename(const Path& path, const ContentWriter& write_contents, Durability durability,
                       FileAccess access, unsigned rename_flags) {
   std::string temporary_path = path.string() + ".XXXXXX";
   const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
   check_write(descriptor >= 0, path);
   const File file(fdopen(descriptor, "w"), std::fclose);
   try {
-    check_write(std::fwrite(contents.data(), 1, contents.size(), file.get()) == contents.size() &&
-                    std::fflush(file.get()) == 0,
-                path);
+    write_contents([&](std::string_view part) {
+      check_write(std::fwrite(part.data(), 1, part.size(), file.get()) == part.size(), path);
+    });
+    check_write(std::fflush(file.get()) == 0, path);
     if (access == FileAccess::kPublic) check_write(fchmod(descriptor, 0644) == 0, path);
     if (durability == Durability::kDurable) check_write(fsync(descriptor) == 0, path);
     check_write(
         renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), rename_flags) == 0,
         path);
-  } catch (const std::system_error&) {
+  } catch (const std::exception&) {
     unlink(temporary_path.c_str());
     throw;
   }
@@ -81,18 +82,26 @@ std::string read_text_file(const Path& path) {
 
 void write_file(const Path& path, std::string_view contents, Durability durability,
                 FileAccess access) {
+  write_file_in_parts(
+      path, [&](const FileAppender& append) { append(contents); }, durability, access);
+}
+
+void write_file_in_parts(const Path& path, const ContentWriter& write_contents,
+                         Durability durability, FileAccess access) {
   // Renaming would replace a device or pipe, such as /dev/stdout, instead of writing to it.
   if (is_other(path)) {
     throw std::system_error(std::make_error_code(std::errc::not_supported),
                             path.string() + " is not a regular file");
   }
-  write_and_rename(is_symlink(path) ? weakly_canonical(path) : path, contents, durability, access,
-                   0);
+  write_and_rename(is_symlink(path) ? weakly_canonical(path) : path, write_contents, durability,
+                   access, 0);
 }
 
 void create_file(const Path& path, std::string_view contents, Durability durability,
                  FileAccess access) {
-  write_and_rename(path, contents, durability, access, RENAME_NOREPLACE);
+  write_and_rename(
+      path, [&](const FileAppender& append) { append(contents); }, durability, access,
+      RENAME_NOREPLACE);
 }
 
 void require_replaceable(const Path& path, std::string_view kind,

@@ -37,6 +37,14 @@ void write_file(const Path& path, std::string_view contents,
                 Durability durability = Durability::kDurable,
                 FileAccess access = FileAccess::kPublic);
 
+using FileAppender = std::function<void(std::string_view part)>;
+using ContentWriter = std::function<void(const FileAppender& append)>;
+
+/// Like `write_file`, for contents that need not fit into memory. If `write_contents` throws,
+/// `path` stays as it was.
+void write_file_in_parts(const Path& path, const ContentWriter& write_contents,
+                         Durability durability, FileAccess access);
+
 /// Like `write_file`, but fails if `path` exists.
 void create_file(const Path& path, std::string_view contents, Durability durability,
                  FileAccess access);

@@ -1,16 +1,26 @@
 #pragma once
 
-#include "ledger/ledger.h"
+#include "ledger/audit_log.h"
 #include "platform/files.h"
 
-// A backup is a SHA-256 digest followed by the versioned ledger that it covers. It holds no secret.
+// A backup is the line "zanmere backup 2" and a sequence of frames, each after its size as a 32-bit
+// big-endian integer. The first frame is a SHA-256 digest and the versioned ledger that it covers.
+// The others are the records of the audit chain. A backup of version 1 is the content of the first
+// frame alone. A backup holds no secret.
 
 namespace zanmere {
 
-/// Replaces `path` atomically and durably, with mode 0600: only participants may read a registry.
-void write_backup_file(const Path& path, const Ledger& ledger);
+struct Backup {
+  Ledger ledger;
+  /// Reads the whole chain of `ledger`.
+  AuditReader audit_reader;
+};
 
-/// Throws `InputError` unless the file is an intact backup.
-[[nodiscard]] Ledger read_backup_file(const Path& path);
+/// Replaces `path` atomically and durably, with mode 0600: only participants may read a registry.
+void write_backup_file(const Path& path, Backup backup);
+
+/// Throws `InputError` unless the file has an intact ledger. Its reader throws if the rest is
+/// damaged.
+[[nodiscard]] Backup open_backup_file(const Path& path);
 
 }  // namespace zanmere

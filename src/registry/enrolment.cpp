@@ -47,20 +47,29 @@ Ledger create_first_ledger(const AllianceDescriptor& descriptor, std::vector<Cha
                         .parent = parent});
 }
 
-void initialize_replica_store(const Path& data_directory, const Ledger& ledger) {
+void initialize_replica_store(const Path& data_directory, const Ledger& ledger,
+                              AuditReader audit_reader) {
+  const auto read_records = [&] {
+    std::vector<ArchiveRecord> records;
+    for (auto& [encoding, entry] : audit_reader.read_page())
+      records.push_back(
+          {compute_audit_key(entry.actor_key, entry.idempotency_key), std::move(encoding)});
+    return records;
+  };
   SqliteLogStore store(data_directory);
   try {
-    create_group(store, encode_ledger(ledger));
+    create_group(store, encode_ledger(ledger), read_records);
   } catch (const InputError& error) {
     throw InputError("{}: {}", data_directory.string(), error.what());
   }
 }
 
-void create_registry(const Ledger& ledger, const Path& data_directory, const Path& alliance_file) {
+void create_registry(const Ledger& ledger, const Path& data_directory, const Path& alliance_file,
+                     AuditReader audit_reader) {
   if (exists(alliance_file)) throw InputError("{} already exists", alliance_file.string());
   write_alliance_file(alliance_file, describe_first_ledger(ledger));
   try {
-    initialize_replica_store(data_directory, ledger);
+    initialize_replica_store(data_directory, ledger, std::move(audit_reader));
   } catch (const std::exception&) {
     remove(alliance_file);
     throw;

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "ledger/ledger.h"
+#include "ledger/audit_log.h"
 #include "platform/files.h"
 
 // The offline steps that bring an alliance into being, for operators and the lab alike.
@@ -29,12 +29,15 @@ namespace zanmere {
                                          std::vector<Change> changes,
                                          const AllianceState* parent = nullptr);
 
-/// Writes `ledger` as the first snapshot of the replica that will use `data_directory`, which is
-/// created if necessary. Throws `InputError` if the directory already holds a registry's data.
-void initialize_replica_store(const Path& data_directory, const Ledger& ledger);
+/// Writes `ledger`, with its audit chain, as the first snapshot of the replica that will use
+/// `data_directory`, which is created if necessary. Throws `InputError` if the directory already
+/// holds a registry's data.
+void initialize_replica_store(const Path& data_directory, const Ledger& ledger,
+                              AuditReader audit_reader = {});
 
 /// Initializes one replica and creates the alliance's public file, or does neither. Throws
 /// `InputError` if `alliance_file` exists.
-void create_registry(const Ledger& ledger, const Path& data_directory, const Path& alliance_file);
+void create_registry(const Ledger& ledger, const Path& data_directory, const Path& alliance_file,
+                     AuditReader audit_reader = {});
 
 }  // namespace zanmere

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/search.h"
+#include "registry/consensus/archive.h"
 
 namespace zanmere {
 namespace {
@@ -19,6 +20,14 @@ std::size_t get_own_slot(const AllianceDescriptor& descriptor, const PublicKey& 
                      format_hex(key));
   }
   return *slot;
+}
+
+void archive_audit_log(Ledger& ledger, Archive& archive) {
+  for (AuditEntry& entry : ledger.audit_log) {
+    const Digest key = compute_audit_key(entry.actor_key, entry.idempotency_key);
+    archive.append_record({key, extend_audit_chain(ledger.audit_head, std::move(entry))});
+  }
+  ledger.audit_log.clear();
 }
 
 }  // namespace
@@ -256,10 +265,10 @@ void Replica::send_to_replica(std::size_t slot, Bytes message) {
   if (get_retirement_reason().empty()) mesh_.send_to_replica(slot, std::move(message));
 }
 
-void Replica::apply_command(ByteView command, Archive& /*archive*/) try {
+void Replica::apply_command(ByteView command, Archive& archive) try {
   auto entry = decode_log_entry(command);
   if (const auto* proposal = std::get_if<Proposal>(&entry)) {
-    apply_proposal(*proposal);
+    apply_proposal(*proposal, archive);
   } else {
     apply_unsigned_command(context_.ledger, std::get<Command>(std::move(entry)));
   }
@@ -269,11 +278,13 @@ void Replica::apply_command(ByteView command, Archive& /*archive*/) try {
   certifier_.observe_ledger(context_.ledger);
 }
 
-void Replica::apply_proposal(const Proposal& proposal) {
-  if (const auto outcome = zanmere::apply_proposal(context_.ledger, proposal)) {
+void Replica::apply_proposal(const Proposal& proposal, Archive& archive) {
+  const AuditLookup find_record = std::bind_front(&Archive::find_record, &archive);
+  if (const auto outcome = zanmere::apply_proposal(context_.ledger, proposal, find_record)) {
     for (auto& [connection, client] : clients_)
       RequestService::handle_outcome(client.request, *outcome);
   }
+  archive_audit_log(context_.ledger, archive);
   if (const auto* certificates = std::get_if<CertificateProposal>(&proposal)) {
     certifier_.handle_chain(certificates->chain);
     logged_certificate_version_ =

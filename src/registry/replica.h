@@ -37,6 +37,7 @@ class Replica final : public ControlNode, private ConsensusHost {
   /// Returns the applied ledger, which may be stale. Its version is zero before the first snapshot.
   [[nodiscard]] const Ledger& get_ledger() const { return context_.ledger; }
   [[nodiscard]] const Certifier& get_certifier() const { return certifier_; }
+  [[nodiscard]] const Archive& get_archive() const { return consensus_.get_archive(); }
 
  private:
   struct Session {
@@ -72,7 +73,7 @@ class Replica final : public ControlNode, private ConsensusHost {
   [[nodiscard]] std::optional<Revocation> find_revocation(const PublicKey& key) const;
   [[nodiscard]] std::map<PublicKey, Version> list_watchers() const;
   void dispatch_message(ConnectionId connection, Client& client, ByteView bytes, Instant now);
-  void apply_proposal(const Proposal& proposal);
+  void apply_proposal(const Proposal& proposal, Archive& archive);
   /// Signs what consensus has applied, and follows the certified replicas.
   void update_certificates();
   /// Returns the time of the next timeout.

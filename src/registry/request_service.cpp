@@ -6,6 +6,7 @@
 #include "ledger/additions.h"
 #include "ledger/ownership.h"
 #include "ledger/preview.h"
+#include "registry/consensus/archive.h"
 
 namespace zanmere {
 namespace {
@@ -14,8 +15,9 @@ namespace {
 constexpr std::chrono::seconds kQuestionTimeout{3};
 /// The leader tries a request with more changes and prefixes than this before it replicates it.
 constexpr std::size_t kMaxUnexaminedItemCount = 1'000;
-/// Administrators of the whole alliance are exempt from these limits. A participant needs 69 days
-/// to fill the audit log.
+constexpr std::size_t kAuditPageSize = std::size_t{4} << 20;
+/// Administrators of the whole alliance are exempt from these limits. A participant can add at
+/// most 1 MiB a day to the audit log.
 constexpr RateLimit kChangeRate{.burst_count = 64, .interval = std::chrono::minutes(1)};
 constexpr RateLimit kReadRate{.burst_count = 64, .interval = std::chrono::milliseconds(500)};
 /// A request from the future would later make `ReplayGuard` refuse its key's genuine requests.
@@ -96,9 +98,10 @@ void RequestService::start_read(ConnectionId connection, const PublicKey& client
     return context_.send_message(
         connection, Redirect{.reason = describe_excess("the key", "reads", kReadRate)});
   }
-  session.phase = RequestSession::Reading{context_.consensus.request_read(),
-                                          {request.include_audit_log && is_administrator,
-                                           request.address_scope, request.needs_certificate}};
+  session.phase = RequestSession::Reading{
+      context_.consensus.request_read(),
+      {request.include_audit_log && is_administrator, request.address_scope,
+       request.needs_certificate, is_administrator ? request.audit_index : std::nullopt}};
 }
 
 void RequestService::start_change(ConnectionId connection, const PublicKey& client_key,
@@ -158,7 +161,8 @@ void RequestService::propose_request(const PublicKey& client_key, RequestSession
     if (request.changes.size() + count_prefixes(request) > kMaxUnexaminedItemCount)
       preview_changes(context_.ledger, request.changes, change_context);
   } catch (const InputError& error) {
-    return context_.propose_command(RecordRefusal{{digest, error.what()}});
+    return context_.propose_command(
+        RecordRefusal{{digest, error.what()}, client_key, request.idempotency_key});
   }
   context_.propose_command(
       RequestProposal{std::move(verified.signed_request), std::move(change_context)});
@@ -214,6 +218,12 @@ LedgerReply RequestService::make_ledger_reply(const LedgerRequest& request) cons
   const Ledger& ledger = context_.ledger;
   LedgerReply reply{request.include_audit_log ? ledger : copy_without_requests(ledger)};
   reply.ledger.proof = {context_.certifier.get_chain()};
+  if (request.audit_index) {
+    ArchivePage page =
+        context_.consensus.get_archive().read_page(*request.audit_index, kAuditPageSize);
+    for (ArchiveRecord& record : page.records)
+      reply.audit_records.push_back(std::move(record.value));
+  }
   if (request.address_scope)
     reply.ledger.state = restrict_state(std::move(reply.ledger.state), *request.address_scope);
   const auto watchers = list_watchers_();

@@ -17,7 +17,11 @@ std::vector<Bytes> make_seeds() {
   const AllianceState& state = example.child.get_state();
   const AllianceState& parent = example.root.get_state();
   const Path& backup_path = write_input_file({});
-  write_backup_file(backup_path, decode_ledger(replica.store.log.snapshot));
+  Backup backup{decode_ledger(replica.store.log.snapshot)};
+  const Bytes record = extend_audit_chain(backup.ledger.audit_head, {});
+  backup.audit_reader = {backup.ledger.audit_head, 0,
+                         [&](std::uint64_t) { return std::vector<Bytes>{record}; }};
+  write_backup_file(backup_path, backup);
   return {join_frames({{kLedger, replica.store.log.snapshot}}),
           join_frames({{kStateFile, encode_state_file(*sign_state(state, {replica.key}))}}),
           join_frames({{kBackupFile, encode_texts({read_file(backup_path)})[0]}}),
@@ -27,7 +31,9 @@ std::vector<Bytes> make_seeds() {
 
 void run_input(ByteView input) {
   for (const auto& [selector, payload] : split_frames(input)) {
-    if (selector == kBackupFile) std::ignore = read_backup_file(write_input_file(payload));
+    if (selector == kBackupFile)
+      open_backup_file(write_input_file(payload))
+          .audit_reader.visit_records([](const auto& /*record*/) {});
     if (selector == kCommand) std::ignore = decode_log_entry(payload);
     if (selector > kStateFile) continue;
     const Ledger backup = selector == kLedger ? decode_ledger(payload) : Ledger();

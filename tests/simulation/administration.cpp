@@ -33,7 +33,10 @@ void Administration::start_random_operation() {
 void Administration::check_read(Alliance& alliance) {
   const auto check_reply = [this, outcomes = outcomes_[&alliance],
                             version = alliance.get_state().version](const Message& message) {
-    const Ledger& ledger = std::get<LedgerReply>(message).ledger;
+    const auto& reply = std::get<LedgerReply>(message);
+    Ledger ledger = reply.ledger;
+    AuditReader reader(ledger.audit_head, 0, [&](std::uint64_t) { return reply.audit_records; });
+    reader.visit_records([&](const auto& record) { ledger.audit_log.push_back(record.entry); });
     require_that(ledger.state.version >= version, "P3: a read of {} is stale", ledger.state.name);
     for (const auto& [key, expected_revision] : outcomes) {
       const AuditEntry* entry = find_by(ledger.audit_log, &AuditEntry::idempotency_key, key);
@@ -46,7 +49,8 @@ void Administration::check_read(Alliance& alliance) {
     scheduler_.count_event("reads");
     return true;
   };
-  alliance.administrator.send_request(LedgerRequest{.include_audit_log = true}, check_reply);
+  alliance.administrator.send_request(LedgerRequest{.include_audit_log = true, .audit_index = 0},
+                                      check_reply);
 }
 
 void Administration::switch_off_removed_routers() {
@@ -243,7 +247,8 @@ void Administration::recover_registry(Alliance& alliance) {
   alliance.history.record_state(ledger.state);
   alliance.descriptor = describe_first_ledger(ledger);
   MemoryLogStore store;
-  create_group(store, encode_ledger(ledger));
+  std::vector<ArchiveRecord> records = alliance.history.get_audit_records();
+  create_group(store, encode_ledger(ledger), [&] { return std::exchange(records, {}); });
   for (ReplicaHost* replica : alliance.replicas) {
     replica->stop_process();
     replica->descriptor = alliance.descriptor;

@@ -10,7 +10,7 @@ ControlNode& ReplicaHost::create_node() {
 void ReplicaHost::inspect_node() {
   if (scheduler.is_tracing()) trace_status();
   const Ledger& ledger = replica_->get_ledger();
-  history_.record_ledger(ledger, scheduler.get_time());
+  history_.record_ledger(ledger, replica_->get_archive(), scheduler.get_time());
   const Successions& successions = replica_->get_certifier().get_chain().successions;
   if (successions.size() > history_.successions.size()) history_.successions = successions;
   if (std::exchange(recorded_version_, ledger.state.version) == ledger.state.version) return;

@@ -87,7 +87,8 @@ void Federation::create_registry(Alliance& alliance, std::vector<Change> changes
                      .entropy = scheduler.draw_secret(),
                      .parent = parent == nullptr ? nullptr : &parent->get_state()});
   alliance.history.record_state(ledger.state);
-  alliance.history.record_ledger(ledger, scheduler.get_time());
+  MemoryLogStore empty_store;
+  alliance.history.record_ledger(ledger, Archive(empty_store, 0), scheduler.get_time());
   alliance.descriptor = describe_first_ledger(ledger);
   for (ReplicaHost* replica : alliance.replicas) {
     replica->descriptor = alliance.descriptor;

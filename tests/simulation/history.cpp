@@ -9,11 +9,14 @@ void History::record_state(const AllianceState& state) {
                state.version.revision);
 }
 
-void History::record_ledger(const Ledger& ledger, Duration time) {
+void History::record_ledger(const Ledger& ledger, const Archive& archive, Duration time) {
   if (is_frozen) return;
   const Revision confirmed = ledger.confirmed_revision;
   if (confirmed != 0 && !get_confirmation_time(confirmed)) confirmation_times_[confirmed] = time;
-  if (ledger.state.version > newest_ledger_.state.version) newest_ledger_ = ledger;
+  if (ledger.state.version <= newest_ledger_.state.version) return;
+  newest_ledger_ = ledger;
+  std::ranges::move(archive.read_page(audit_records_.size(), SIZE_MAX).records,
+                    std::back_inserter(audit_records_));
 }
 
 std::optional<Duration> History::get_confirmation_time(Revision revision) const {

@@ -32,7 +32,9 @@ TEST_F(RequestTest, DelayedCopyOfRefusedRequestIsRefused) {
 TEST_F(RequestTest, RefusalByLeaderBindsLaterCopiesAndUndoesNoEarlierCopy) {
   const auto refuse_request = [&](const ChangeRequest& request) {
     const Digest digest = compute_request_digest(get_key("admin"), request);
-    return *apply_command(alliance.ledger, RecordRefusal{{digest, "too large"}});
+    return *apply_command(
+        alliance.ledger,
+        RecordRefusal{{digest, "too large"}, get_key("admin"), request.idempotency_key});
   };
   const ChangeRequest refused{"refused", {RotateSeed{"a"}}};
   EXPECT_EQ(refuse_request(refused).refusal, "too large");
