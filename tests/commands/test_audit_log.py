@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 # More than the log keeps between two snapshots.
 SMALL_CHANGE_COUNT = 140
 # Together these requests are larger than the pages in which replicas and clients read the log.

@@ -43,7 +43,8 @@ def test_dry_run_refuses_what_the_registry_would(region, tmp_path):
     members_file, export_file = tmp_path / "members.csv", tmp_path / "export.json"
     members_file.write_text(HEADER + "/north,as64500,192.0.2.0/24\n")
     export_file.write_text(json.dumps({"roas": [{"asn": "AS64500", "prefix": "192.0.2.0/24"}]}))
-    for command in ["member", "apply", members_file], ["prefix", "import", "as64500", export_file]:
+    for command in (["member", "apply", members_file],
+                    ["prefix", "import", "as64500", export_file, "--force"]):
         region.assert_refused("not delegated", *command, "--prune", "--dry-run")
         region.assert_refused("not delegated", *command, "--prune")
 
