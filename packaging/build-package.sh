@@ -30,6 +30,7 @@ cd "$staging_directory"
 cp -r "$repository/docs" .
 cp "$program" zanmere
 cp "$program-gateway" zanmere-gateway
+cp "$program-dpdk" zanmere-dpdk
 sed -i "s/@VERSION@/$version/; s/@DATE@/$(date -R)/" debian/changelog
 { cat man/zanmere.md; print_commands; } | write_manual_page zanmere 1
 { cat man/zanmere-config.md; sed '1d; s/^##/#/' docs/configuration.md; } |
@@ -38,4 +39,5 @@ sed -i "s/@VERSION@/$version/; s/@DATE@/$(date -R)/" debian/changelog
   cat man/zanmere-gateway.md
   printf '```\n%s\n```\n' "$(./zanmere-gateway --help | sed -n '/^Usage/,$p' | fold -s -w 72)"
 } | write_manual_page zanmere-gateway 8
+{ cat man/zanmere-dpdk.md; sed '1d; s/^##/#/' docs/dpdk.md; } | write_manual_page zanmere-dpdk 1
 dpkg-buildpackage --build=binary --no-sign

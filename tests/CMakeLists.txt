@@ -15,3 +15,4 @@ endforeach()
 
 add_subdirectory(simulation)
 add_subdirectory(fuzz)
+add_subdirectory(dpdk)

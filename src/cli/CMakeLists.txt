@@ -3,3 +3,4 @@ target_compile_definitions(zanmere_cli PRIVATE ZANMERE_VERSION="${PROJECT_VERSIO
 
 add_executable(zanmere main.cpp)
 target_link_libraries(zanmere zanmere_cli)
+add_subdirectory(dpdk)

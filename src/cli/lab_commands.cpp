@@ -91,6 +91,8 @@ void add_specification_options(CLI::App& command, LabArguments& arguments) {
       ->check(CLI::Range(1024, 65'535));
   command.add_flag("--tun", settings.use_tun,
                    "Give each member a network namespace behind a TUN device (needs root)");
+  command.add_flag("--dpdk", settings.use_dpdk,
+                   "Forward through DPDK, on shared-memory links (needs zanmere-dpdk)");
 }
 
 LabSpecification read_specification(const LabArguments& arguments) {

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/output.h"
+#include "lab/dpdk_links.h"
 #include "lab/member_namespace.h"
 #include "lab/status.h"
 
@@ -38,6 +39,9 @@ Json make_node_json(const Lab& lab, const NodeReport& report) {
     fields["inside"] = get_endpoint(NodePort::kInside);
     fields["deliver"] = get_endpoint(NodePort::kDeliver);
     fields["upstream"] = get_endpoint(NodePort::kUpstream);
+    if (lab.manifest.settings.use_dpdk) {
+      fields["inside_memif"] = lab.is_local(node) ? Json(get_inside_memif(lab, node)) : Json();
+    }
   }
   if (has_namespace(lab, node)) {
     fields["namespace"] = get_namespace_name(node);

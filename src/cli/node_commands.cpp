@@ -1,7 +1,10 @@
+#include <unistd.h>
+
 #include "cli/commands.h"
 #include "cli/node_reload.h"
 #include "registry/replica_config.h"
 #include "registry/replica_service.h"
+#include "router/dpdk_config.h"
 #include "router/router_config.h"
 #include "router/router_service.h"
 
@@ -20,6 +23,14 @@ NodeConfig read_checked_config(const Path& file) {
 void check_config(const Path& file) {
   read_checked_config(file);
   fmt::print("{}: valid\n", file.string());
+}
+
+/// A DPDK router is another program, so that no other process loads DPDK.
+void start_router(const Path& file) {
+  if (!read_router_config(file).data_plane.dpdk) return run_router(file, open_kernel_ports);
+  const Path program = locate_dpdk_program();
+  check_system_call(execl(program.c_str(), program.c_str(), "run", file.c_str(), nullptr),
+                    program.c_str());
 }
 
 struct ReloadArguments {
@@ -53,7 +64,7 @@ void add_config_command(CLI::App& group, const std::string& name, const std::str
 void add_node_commands(CLI::App& app) {
   add_config_command(*app.get_subcommand("router"), "run",
                      "Run a router; SIGHUP reloads it, and SIGTERM drains and stops it",
-                     run_router);
+                     start_router);
   add_config_command(*app.get_subcommand("replica"), "run",
                      "Run a registry replica; SIGHUP reloads it, and SIGTERM stops it",
                      run_replica);

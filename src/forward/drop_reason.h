@@ -28,15 +28,18 @@ enum class DropReason : std::uint8_t {
   kPeerUnreachable,   ///< No router of the next participant answered while the packet waited.
   kUnacknowledged,    ///< The packet may not be resent again. It may have arrived nevertheless.
   kQueueTimeout,      ///< The packet waited in the router for more than the tolerance.
-  kSendFailed,        ///< The kernel refused the datagram.
+  kUnsupportedFrame,  ///< The rules cannot inspect the protocol of the Ethernet frame.
+  kSendFailed,        ///< The kernel or the device refused the datagram.
 };
 
 /// By reason. Alert rules match these labels, so renaming one is a breaking change.
 constexpr auto kDropLabels = std::to_array<std::string_view>(
-    {"malformed",         "no_lease",         "clock_invalid",  "missing_tag",      "wrong_queue",
-     "expired_timestamp", "future_timestamp", "before_restart", "unknown_peer",     "unknown_seed",
-     "tag_mismatch",      "stream_limit",     "replay",         "source_not_owned", "no_route",
-     "congestion",        "peer_unreachable", "unacknowledged", "queue_timeout",    "send_failed"});
+    {"malformed",        "no_lease",          "clock_invalid",    "missing_tag",
+     "wrong_queue",      "expired_timestamp", "future_timestamp", "before_restart",
+     "unknown_peer",     "unknown_seed",      "tag_mismatch",     "stream_limit",
+     "replay",           "source_not_owned",  "no_route",         "congestion",
+     "peer_unreachable", "unacknowledged",    "queue_timeout",    "unsupported_frame",
+     "send_failed"});
 static_assert(kDropLabels.size() == static_cast<std::size_t>(DropReason::kSendFailed) + 1);
 
 }  // namespace zanmere

@@ -79,10 +79,7 @@ Verdict Rules::classify_foreign_source(ByteView packet, PacketLabels labels) con
   if (!has_states_) return DropReason::kNoLease;
   const AddressClass& source = resolve_source(packet, labels);
   const AddressClass& destination = table_.get_class(labels.destination);
-  if (source.is_interior && !source.is_customer) {
-    // The provider's gateways have kept out packets with this source.
-    return classify_bare_packet(packet, {kNoLabel, labels.destination});
-  }
+  if (source.is_interior && !source.is_customer) return classify_interior_packet(packet, labels);
   const bool is_permitted = source.is_customer || table_.get_class(labels.source).is_customer ||
                             source.protection == kAnnounced;
   if (!is_permitted && source.protection != kTrial && !is_on_trial_)
@@ -92,6 +89,13 @@ Verdict Rules::classify_foreign_source(ByteView packet, PacketLabels labels) con
                               ? classify_bare_packet(packet, labels)
                               : Action::kUpstream;
   return is_permitted ? verdict : add_would_drop(verdict, DropReason::kSourceNotOwned);
+}
+
+Verdict Rules::classify_interior_packet(ByteView packet, PacketLabels labels) const noexcept {
+  // The provider's gateways have kept out packets with such a source.
+  const AddressClass& source = resolve_source(packet, labels);
+  if (source.is_interior && !source.is_customer) labels.source = kNoLabel;
+  return classify_bare_packet(packet, labels);
 }
 
 Verdict Rules::classify_bare_packet(ByteView packet, PacketLabels labels) const noexcept {

@@ -37,6 +37,9 @@ class Rules {
 
   [[nodiscard]] Verdict classify_inside_packet(ByteView packet, PacketLabels labels) const noexcept;
   [[nodiscard]] Verdict classify_bare_packet(ByteView packet, PacketLabels labels) const noexcept;
+  /// For a bare packet from an interior link of a provider.
+  [[nodiscard]] Verdict classify_interior_packet(ByteView packet,
+                                                 PacketLabels labels) const noexcept;
   /// Requires that the packet came in a datagram with a valid tag of a router of `sender`. That is
   /// `kOwnParticipant` for a packet that a sibling has validated and relays.
   [[nodiscard]] Verdict classify_tagged_packet(OwnerIndex sender, ByteView packet,

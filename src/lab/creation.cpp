@@ -10,8 +10,16 @@
 namespace zanmere {
 namespace {
 
+/// Manifests store the result, so it must not cover settings that were appended later.
 Digest compute_specification_digest(const LabSpecification& specification) {
-  return compute_digest(encode_value(/*format_version=*/1, specification));
+  const LabSettings& settings = specification.settings;
+  const struct {
+    std::uint64_t border_count, worker_count, skew_ms, seed, first_port;
+    bool use_tun;
+  } covered{settings.border_count, settings.worker_count, settings.skew_ms,
+            settings.seed,         settings.first_port,   settings.use_tun};
+  return compute_digest(
+      encode_value(/*format_version=*/1, std::pair(specification.topology, covered)));
 }
 
 /// The result has no endpoints yet.
@@ -78,7 +86,8 @@ Lab create_lab(const Path& directory, const LabSpecification& specification) {
     return lab;
   }
   Lab existing = read_lab(directory);
-  if (existing.manifest.specification_digest != lab.manifest.specification_digest) {
+  if (existing.manifest.specification_digest != lab.manifest.specification_digest ||
+      existing.manifest.settings != specification.settings) {
     throw InputError("{} holds a different lab; `lab up` without options resumes it",
                      directory.string());
   }

@@ -53,6 +53,8 @@ struct LabSettings {
   std::uint16_t first_port = 10'000;
   /// Gives each member a network namespace behind a TUN device.
   bool use_tun = false;
+  /// Makes every router forward through DPDK (see dpdk_links.h).
+  bool use_dpdk = false;
 
   bool operator==(const LabSettings&) const = default;
 };

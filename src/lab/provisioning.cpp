@@ -1,6 +1,7 @@
 #include "lab/provisioning.h"
 
 #include "config/public_files.h"
+#include "lab/dpdk_links.h"
 #include "lab/member_namespace.h"
 #include "lab/parallel.h"
 #include "registry/enrolment.h"
@@ -20,7 +21,8 @@ struct NewAlliance {
 
 using NewAlliances = std::map<std::string, NewAlliance>;
 
-void write_config(const Lab& lab, const LabNode& node, Durability durability) {
+void write_config(const Lab& lab, const LabNode& node, Durability durability,
+                  std::span<const LabNode> group) {
   const NodeConfig common{.identity_directory = lab.get_identity_directory(node),
                           .data_directory = lab.get_data_directory(node),
                           .alliance_file = lab.get_alliance_file(node.alliance),
@@ -46,6 +48,7 @@ void write_config(const Lab& lab, const LabNode& node, Durability durability) {
   if (has_namespace(lab, node)) {
     config.data_plane.member->deliver = TunDevice{kLabDeviceName, get_namespace_name(node)};
   }
+  if (lab.manifest.settings.use_dpdk) config.data_plane.dpdk = plan_dpdk_links(node, group);
   write_router_config(lab.get_config_file(node), config, durability);
 }
 
@@ -55,7 +58,7 @@ NewAlliances provision_nodes(const Lab& staging, std::span<const LabNode> nodes)
   // More threads would only contend for the locks of OpenSSL's key encoder.
   for (const LabNode& node : nodes) {
     const RouterDescriptor descriptor =
-        describe_node(node, provision_node(staging, node, Durability::kBuffered));
+        describe_node(node, provision_node(staging, node, Durability::kBuffered, nodes));
     NewAlliance& alliance = alliances[node.alliance];
     switch (node.kind) {
       case NodeKind::kReplica:
@@ -84,9 +87,10 @@ Lab locate_staging(const Path& directory, const LabSettings& settings, std::stri
   return {directory / fmt::format("{}.zanmere-staging", name), {.settings = settings}};
 }
 
-Identity provision_node(const Lab& staging, const LabNode& node, Durability durability) {
+Identity provision_node(const Lab& staging, const LabNode& node, Durability durability,
+                        std::span<const LabNode> group) {
   Identity identity = create_identity(staging.get_identity_directory(node), durability);
-  write_config(staging, node, durability);
+  write_config(staging, node, durability, group);
   return identity;
 }
 

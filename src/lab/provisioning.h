@@ -18,8 +18,9 @@ namespace zanmere {
 [[nodiscard]] Lab locate_staging(const Path& directory, const LabSettings& settings,
                                  std::string_view name = {});
 
-/// Writes the identity and the configuration of `node`.
-Identity provision_node(const Lab& staging, const LabNode& node, Durability durability);
+/// Writes the identity and the configuration of `node`, which is created together with `group`.
+Identity provision_node(const Lab& staging, const LabNode& node, Durability durability,
+                        std::span<const LabNode> group = {});
 
 /// Returns the public keys and endpoints of `node`.
 [[nodiscard]] RouterDescriptor describe_node(const LabNode& node, const Identity& identity);

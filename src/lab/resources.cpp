@@ -10,6 +10,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "router/dpdk_config.h"
 
 namespace zanmere {
 namespace {
@@ -24,6 +25,8 @@ constexpr double kMemoryBytesPerPrefix = 16;
 constexpr double kDiskBytesPerNode = 64 << 10;
 constexpr double kDiskBytesPerPeer = 256;
 constexpr double kDiskBytesPerPrefix = 3;
+constexpr double kCoresPerDpdkWorker = 0.05;
+constexpr double kMemoryMibPerDpdkWorker = 200;
 constexpr double kControlThreadsPerNode = 3;
 
 /// Returns the number that follows `label` in a file of the kernel.
@@ -68,6 +71,10 @@ Resources estimate_resources(const Manifest& manifest, std::span<const LabNode> 
         (kDiskBytesPerNode + peer_count * kDiskBytesPerPeer + prefix_count * kDiskBytesPerPrefix) /
         kBytesPerMebibyte;
     total.task_count += kControlThreadsPerNode + manifest.settings.worker_count;
+    if (manifest.settings.use_dpdk && node.kind != NodeKind::kReplica) {
+      total.core_count += kCoresPerDpdkWorker * manifest.settings.worker_count;
+      total.memory_mib += kMemoryMibPerDpdkWorker * manifest.settings.worker_count;
+    }
   }
   return total;
 }
@@ -90,6 +97,7 @@ void require_resources(const Resources& required, const Resources& available) {
 }
 
 void check_resources(const Lab& lab, std::span<const LabNode> nodes) {
+  if (lab.manifest.settings.use_dpdk) std::ignore = locate_dpdk_program();
   require_resources(estimate_resources(lab.manifest, nodes),
                     measure_available_resources(lab.directory));
 }

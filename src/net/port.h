@@ -15,6 +15,7 @@ namespace zanmere {
 enum class Origin : std::uint8_t {
   kInside,    ///< Bare IP packets from the member's own network.
   kUpstream,  ///< Bare IP packets from other networks.
+  kInterior,  ///< The same from a link on which the sources in `interior_prefixes` are genuine.
   kOutside,   ///< Payloads of UDP datagrams for the router's `outside` endpoint.
 };
 

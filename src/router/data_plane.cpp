@@ -32,12 +32,14 @@ PeerStatus describe_peer(const Peer& peer) {
 
 ForwarderConfig make_forwarder_config(const DataPlaneConfig& config, std::uint32_t worker_index) {
   const MemberEndpoints member = config.member.value_or(MemberEndpoints());
-  return {.worker_index = worker_index,
-          .worker_count = static_cast<std::uint32_t>(config.worker_count),
-          .path_mtu = config.path_mtu,
-          .use_bundles = config.use_offload,
-          .accepts_bare_datagrams = std::holds_alternative<Endpoint>(member.upstream),
-          .reports_mtu = std::holds_alternative<TunDevice>(member.deliver)};
+  return {
+      .worker_index = worker_index,
+      .worker_count = static_cast<std::uint32_t>(config.worker_count),
+      .path_mtu = config.path_mtu,
+      .use_bundles = config.use_offload,
+      .accepts_bare_datagrams =
+          config.uses_sockets() && std::holds_alternative<Endpoint>(member.upstream),
+      .reports_mtu = !config.uses_sockets() || std::holds_alternative<TunDevice>(member.deliver)};
 }
 
 /// Runs one worker's forwarder on the current snapshot.
@@ -141,9 +143,11 @@ class DataPlane::Implementation {
     const PortStatistics port_statistics = ports_->read_statistics();
     DataPlaneStatus status{.unready_reason = get_unready_reason(),
                            .socket_drop_count = port_statistics.overflow_count};
-    status.drop_counts[std::string(
-        kDropLabels[static_cast<std::size_t>(DropReason::kQueueTimeout)])] =
-        port_statistics.timeout_count;
+    for (const auto& [reason, count] :
+         {std::pair(DropReason::kQueueTimeout, port_statistics.timeout_count),
+          std::pair(DropReason::kUnsupportedFrame, port_statistics.unsupported_count)}) {
+      status.drop_counts[std::string(kDropLabels[static_cast<std::size_t>(reason)])] = count;
+    }
     for (const ForwardingCounters& counters : counters_) {
       status.forwarded_count += counters.forwarded_count.get_value();
       status.failover_count += counters.failover_count.get_value();
@@ -162,6 +166,8 @@ class DataPlane::Implementation {
     }
     return status;
   }
+
+  [[nodiscard]] const PortGroup& get_ports() const { return *ports_; }
 
   [[nodiscard]] std::span<const ForwardingCounters> get_counters() const { return counters_; }
 
@@ -209,6 +215,8 @@ void DataPlane::set_host_fault(std::string reason) {
   implementation_->update_snapshot(
       [&](ForwardingSnapshot& snapshot) { snapshot.host_fault = std::move(reason); });
 }
+
+void DataPlane::poll_links() { set_host_fault(implementation_->get_ports().get_fault()); }
 
 void DataPlane::start_drain() { implementation_->start_drain(); }
 

@@ -62,6 +62,8 @@ class DataPlane {
   void set_options(const DataPlaneOptions& options);
   /// A non-empty `reason` makes the router unready. It keeps forwarding what still reaches it.
   void set_host_fault(std::string reason);
+  /// Sets the host fault to that of the ports.
+  void poll_links();
 
   /// Tells peers to move their flows away, and keeps forwarding.
   void start_drain();

@@ -84,6 +84,7 @@ class LinkReader {
       if (!context_.is_member) table.reject_value("inside_device", "a border has no inside");
       link.inside = read_interface(table, "inside", link.prefixes);
     }
+    link.is_interior = table.get_boolean("is_interior", link.is_interior);
     link.vlan = table.get_integer("vlan", 0, kMaxVlan, link.vlan);
     link.mtu = table.get_integer("mtu", kMinMtu, kMaxMtu, link.mtu);
     link.max_queue_count = table.get_integer("max_queue_count", 1, UINT16_MAX, 0);
@@ -176,8 +177,8 @@ DpdkConfig read_dpdk_table(const TomlReader& table, const DpdkConfigContext& con
     has_both_sides |= link.inside && link.outside;
     has_route |= link.outside && !link.outside->routes.empty();
   }
-  if (config.links.empty()) table.reject_value("link", "expected at least one [[dpdk.link]]");
   if (config.use_sockets) return config;
+  if (config.links.empty()) table.reject_value("link", "expected at least one [[dpdk.link]]");
   if (!has_route) table.reject_value("link", "no outside_device has a route to other routers");
   if (context.is_member && !has_both_sides) {
     table.reject_value("link",
@@ -203,10 +204,18 @@ void write_dpdk_table(TomlWriter& writer, const DpdkConfig& config) {
     writer.add_strings("prefixes", format_values(link.prefixes, [](const Prefix& prefix) {
                          return to_string(prefix);
                        }));
+    writer.add_boolean("is_interior", link.is_interior);
     writer.add_integer("vlan", link.vlan);
     writer.add_integer("mtu", link.mtu);
     if (link.max_queue_count != 0) writer.add_integer("max_queue_count", link.max_queue_count);
   }
+}
+
+Path locate_dpdk_program() {
+  Path program = canonical(Path("/proc/self/exe")).replace_filename("zanmere-dpdk");
+  if (!exists(program))
+    throw InputError("{} is missing; install the package zanmere-dpdk", program.string());
+  return program;
 }
 
 }  // namespace zanmere

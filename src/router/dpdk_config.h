@@ -15,4 +15,8 @@ struct DpdkConfigContext {
 [[nodiscard]] DpdkConfig read_dpdk_table(const TomlReader& table, const DpdkConfigContext& context);
 void write_dpdk_table(TomlWriter& writer, const DpdkConfig& config);
 
+/// Returns `zanmere-dpdk`, which is beside the running program. Throws `InputError` if it is
+/// missing.
+[[nodiscard]] Path locate_dpdk_program();
+
 }  // namespace zanmere

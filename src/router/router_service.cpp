@@ -68,14 +68,15 @@ void report_lease(TransitionLog& log, const AttachmentStatus& attachment, BootTi
 
 class RouterService final : public Service {
  public:
-  RouterService(const ServiceContext& context, Path config_file, RouterConfig config)
+  RouterService(const ServiceContext& context, Path config_file, RouterConfig config,
+                const PortFactory& open_ports)
       : config_file_(std::move(config_file)),
         config_(std::move(config)),
         data_lock_(lock_data_directory_if_usable(config_.node.data_directory)),
         signing_key_(context.identity.signing_key.public_key),
         alliance_(read_alliance_file(config_.node.alliance_file)),
         data_plane_(add_signing_key(config_.data_plane, signing_key_),
-                    add_alliance(config_.options)),
+                    add_alliance(config_.options), open_ports),
         host_monitor_(context.loop, config_.data_plane, data_plane_),
         device_statistics_(open_device_statistics(config_.data_plane)),
         installer_(config_.node, context.identity, data_plane_),
@@ -83,6 +84,7 @@ class RouterService final : public Service {
                context.transport, installer_, generate_random<std::uint64_t>()) {
     if (config_.border) context.transport.listen(config_.border->control);
     start_diagnosis_server(context.loop);
+    if (!config_.data_plane.uses_sockets()) poll_links(context.loop);
     log_info(fmt::format("{} router started on {}", config_.border ? "border" : "member",
                          to_string(config_.data_plane.outside)));
   }
@@ -140,6 +142,11 @@ class RouterService final : public Service {
     return status;
   }
 
+  void poll_links(EventLoop& loop) {
+    data_plane_.poll_links();
+    loop.call_after(std::chrono::milliseconds(50), [this, &loop] { poll_links(loop); });
+  }
+
   /// The router forwards without its data directory, so a failure is only logged and retried.
   void start_diagnosis_server(EventLoop& loop) {
     const auto answer_request = [this](std::string_view target) {
@@ -173,10 +180,10 @@ class RouterService final : public Service {
 
 }  // namespace
 
-void run_router(const Path& config_file) {
+void run_router(const Path& config_file, const PortFactory& open_ports) {
   const RouterConfig config = read_router_config(config_file);
   run_service(config.node, [&](const ServiceContext& context) {
-    return std::make_unique<RouterService>(context, config_file, config);
+    return std::make_unique<RouterService>(context, config_file, config, open_ports);
   });
 }
 

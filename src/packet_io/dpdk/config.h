@@ -42,6 +42,8 @@ struct LinkConfig {
   std::string host_device;
   /// The subnets of the link itself.
   std::vector<Prefix> prefixes;
+  /// Whether `outside` leads to the interior of a provider (see `Origin::kInterior`).
+  bool is_interior = false;
   /// The VLAN of the frames that the router originates, or 0.
   std::uint16_t vlan = 0;
   std::uint16_t mtu = ETH_DATA_LEN;

@@ -29,6 +29,11 @@ struct Interface {
   [[nodiscard]] bool is_usable() const noexcept {
     return next_hop.load(std::memory_order_relaxed).is_usable;
   }
+  /// Returns the origin of the bare packets that arrive here.
+  [[nodiscard]] Origin get_origin() const noexcept {
+    if (side == Exit::kInside) return Origin::kInside;
+    return link.is_interior ? Origin::kInterior : Origin::kUpstream;
+  }
   /// Returns the header of frames for the next hop.
   [[nodiscard]] EthernetHeader get_header() const noexcept {
     return {next_hop.load(std::memory_order_relaxed).mac_address, device.get_mac_address(),

@@ -143,7 +143,7 @@ void LinkMonitor::publish_status() {
 }
 
 std::string LinkMonitor::describe_fault(Exit side) const {
-  if (side == Exit::kInside && table_.get_config().use_sockets) return {};
+  if (table_.get_config().use_sockets) return {};
   std::vector<std::string_view> faults;
   for (const InterfaceState& state : states_) {
     if (state.interface.side != side) continue;

@@ -2,17 +2,20 @@
 
 #include "packet_io/dpdk/environment.h"
 #include "packet_io/dpdk/grace_period.h"
-#include "packet_io/dpdk/worker_port.h"
+#include "packet_io/dpdk/mixed_port.h"
 
 namespace zanmere {
 namespace {
 
 class DpdkPortGroup final : public PortGroup {
  public:
-  DpdkPortGroup(const DpdkConfig& config, const Endpoint& outside, std::size_t worker_count)
+  DpdkPortGroup(const DpdkConfig& config, const Endpoint& outside, std::size_t worker_count,
+                std::unique_ptr<PortGroup> sockets)
       : table_(config, outside, worker_count,
                worker_count * DpdkWorkerPort::kMaxBufferCount + 2 * LinkMonitor::kQueueCapacity),
-        monitor_(table_) {
+        monitor_(table_),
+        sockets_(std::move(sockets)),
+        mixed_ports_(worker_count) {
     for (std::size_t index = 0; index < worker_count; ++index) {
       workers_.push_back(std::make_unique<DpdkWorkerPort>(table_, monitor_, index, workers_));
     }
@@ -22,11 +25,16 @@ class DpdkPortGroup final : public PortGroup {
     const std::span cpus = table_.get_config().worker_cpus;
     register_packet_thread(cpus.empty() ? cpus : cpus.subspan(worker_index, 1));
     resume_device_access();
-    return *workers_[worker_index];
+    if (sockets_ == nullptr) return *workers_[worker_index];
+    mixed_ports_[worker_index] = std::make_unique<MixedPort>(table_, *workers_[worker_index],
+                                                             sockets_->attach_worker(worker_index));
+    return *mixed_ports_[worker_index];
   }
 
   [[nodiscard]] PortStatistics read_statistics() const override {
-    PortStatistics statistics{.overflow_count = monitor_.get_status().overflow_count};
+    PortStatistics statistics =
+        sockets_ == nullptr ? PortStatistics() : sockets_->read_statistics();
+    statistics.overflow_count += monitor_.get_status().overflow_count;
     for (const auto& worker : workers_) worker->add_statistics(statistics);
     return statistics;
   }
@@ -37,13 +45,16 @@ class DpdkPortGroup final : public PortGroup {
   InterfaceTable table_;
   LinkMonitor monitor_;
   std::vector<std::unique_ptr<DpdkWorkerPort>> workers_;
+  std::unique_ptr<PortGroup> sockets_;
+  std::vector<std::unique_ptr<MixedPort>> mixed_ports_;
 };
 
 }  // namespace
 
 std::unique_ptr<PortGroup> open_dpdk_ports(const DpdkConfig& config, const Endpoint& outside,
-                                           std::size_t worker_count) {
-  return std::make_unique<DpdkPortGroup>(config, outside, worker_count);
+                                           std::size_t worker_count,
+                                           std::unique_ptr<PortGroup> sockets) {
+  return std::make_unique<DpdkPortGroup>(config, outside, worker_count, std::move(sockets));
 }
 
 }  // namespace zanmere

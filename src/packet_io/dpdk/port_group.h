@@ -8,8 +8,9 @@
 namespace zanmere {
 
 /// Starts DPDK and the devices of `config`. A process can do so once. Throws `std::runtime_error`.
-[[nodiscard]] std::unique_ptr<PortGroup> open_dpdk_ports(const DpdkConfig& config,
-                                                         const Endpoint& outside,
-                                                         std::size_t worker_count);
+/// `sockets` must be present if and only if `config.use_sockets` is set.
+[[nodiscard]] std::unique_ptr<PortGroup> open_dpdk_ports(
+    const DpdkConfig& config, const Endpoint& outside, std::size_t worker_count,
+    std::unique_ptr<PortGroup> sockets = nullptr);
 
 }  // namespace zanmere

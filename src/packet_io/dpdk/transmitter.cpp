@@ -12,7 +12,7 @@ Transmitter::Transmitter(const InterfaceTable& table, std::size_t worker_index)
 
 rte_mbuf* Transmitter::take_buffer(BatchBuffers batch, FrameIndex frame_index, ByteView bytes,
                                    std::size_t header_size) noexcept {
-  if (frame_index == kNoFrame) return nullptr;
+  if (frame_index >= batch.buffers.size()) return nullptr;
   const ByteView storage = get_storage(*batch.buffers[frame_index]);
   const bool has_room = bytes.data() >= storage.data() + header_size &&
                         bytes.data() + bytes.size() <= storage.data() + storage.size();
@@ -90,7 +90,7 @@ void Transmitter::queue_packet(const Interface& interface, const BarePacket& pac
     data = get_frame(*buffer).data() + header.get_size();
     std::memcpy(data, packet.data, packet.size);
   }
-  const std::uint16_t ether_type = packet.data[0] >> 4 == 4 ? ETH_P_IP : ETH_P_IPV6;
+  const std::uint16_t ether_type = get_ether_type({packet.data, packet.size});
   set_frame(*buffer, {header.prepend_to(data, ether_type), data + packet.size});
   buffer->ol_flags = 0;
   queues_[interface.index].push_back(buffer);

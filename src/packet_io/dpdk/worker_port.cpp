@@ -31,8 +31,7 @@ FrameBatch DpdkWorkerPort::receive_batch() {
     if (datagrams_.count != 0) return start_batch(Origin::kOutside, datagrams_, nullptr);
     if (packets_.count != 0) {
       const Interface& source = *interfaces[source_index_ - 1];
-      return start_batch(source.side == Exit::kInside ? Origin::kInside : Origin::kUpstream,
-                         packets_, source.opposite);
+      return start_batch(source.get_origin(), packets_, source.opposite);
     }
     if (source_index_ > interfaces.size()) break;
     if (source_index_ < interfaces.size()) {
@@ -143,15 +142,16 @@ void DpdkWorkerPort::hand_over_datagrams() noexcept {
   for (std::size_t index = 0, end = std::exchange(datagrams_.count, 0); index < end; ++index) {
     const Frame frame = datagrams_.frames[index];
     rte_mbuf* buffer = datagrams_.buffers[index];
-    DpdkWorkerPort& owner =
-        frame.size < kTagHeaderSize ? *this : *workers_[frame.data[1] % workers_.size()];
+    DpdkWorkerPort& owner = !is_tagged_datagram(frame.get_bytes())
+                                ? *this
+                                : *workers_[select_worker(frame.get_bytes(), workers_.size())];
     if (&owner == this) {
       datagrams_.add_frame(buffer, frame);
       continue;
     }
     set_frame(*buffer, frame.get_bytes());
     buffer->hash.usr = frame.traffic_class;
-    const bool is_acknowledgement = frame.data[0] == 0x21;
+    const bool is_acknowledgement = DatagramType{frame.data[0]} == DatagramType::kAcknowledgement;
     rings[count] = is_acknowledgement ? &owner.acknowledgement_ring_ : &owner.data_ring_;
     buffers[count++] = buffer;
   }

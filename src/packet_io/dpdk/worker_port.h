@@ -42,6 +42,9 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
     return transmitter_.send_packets(exit, packets, current_buffers_);
   }
 
+  /// Counts the current pass as busy, so that `wait` does not sleep.
+  void record_activity() noexcept { has_worked_ = true; }
+
   /// Thread-safe.
   void add_statistics(PortStatistics& statistics) const noexcept {
     statistics.overflow_count += overflow_count_;

@@ -6,6 +6,7 @@
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 
+#include "base/bytes.h"
 #include "net/address.h"
 
 namespace zanmere {
@@ -29,6 +30,10 @@ constexpr std::size_t kMaxEthernetHeaderSize = ETH_HLEN + kMaxVlanTagCount * kVl
 
 [[nodiscard]] constexpr std::uint16_t get_ether_type(Family family) noexcept {
   return family == Family::kIpv4 ? ETH_P_IP : ETH_P_IPV6;
+}
+
+[[nodiscard]] inline std::uint16_t get_ether_type(ByteView packet) noexcept {
+  return packet[0] >> 4 == 4 ? ETH_P_IP : ETH_P_IPV6;
 }
 
 /// The header of a frame that the router originates.
