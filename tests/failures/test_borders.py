@@ -1,8 +1,10 @@
 """P2 while border routers fail, drain and return."""
 
+import json
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -71,15 +73,39 @@ def test_border_failure_loses_nothing_at_a_high_rate(lab, alliance, fault, repai
     traffic.report.assert_delivered()
 
 
-def test_flood_of_forged_acknowledgements_does_not_disturb_recovery(lab):
+@pytest.mark.long
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_border_failure_delays_no_packet_by_over_100_ms(lab, fault):
+    lab.up("--shape", "2x1x1")
+    border = lab.list_nodes("border", "/t0")[0]
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(lab.run, "load", "--rate", 30_000, "--duration", 6, "--json")
+        wait_until(lambda: lab.get_node(border).forwarded_count > 10_000, "the border has traffic")
+        getattr(lab, fault)(border)
+
+    report = json.loads(load.result().stdout)
+    assert report["lost_count"] == 0
+    assert 50_000 < report["max_us"] <= 100_000
+
+
+def overflow_queue(router):
+    """Stalls the router, which otherwise reads faster than a flood is sent."""
+    os.kill(router.pid, signal.SIGSTOP)
+    time.sleep(0.5)
+    os.kill(router.pid, signal.SIGCONT)
+    return router.fetch_metrics()["zanmere_socket_dropped_datagrams_total"]
+
+
+@pytest.mark.parametrize("has_valid_tag", [False, True])
+def test_flood_of_acknowledgements_does_not_disturb_recovery(lab, has_valid_tag):
     with create_traffic(lab, packet_rate=10_000, shape="2x1x2") as traffic:
         sender, idle_member = lab.list_nodes("member", "/t0/r0")
         peer = Peer(lab, idle_member)
         border, *siblings = list_borders_by_load(lab, "/t0/r0")
         for router in sender, *siblings:
-            traffic.enter_context(AcknowledgementFlood(peer, router))
-            wait_until(lambda: lab.get_node(router).drop_counts["tag_mismatch"] > 100_000,
-                       f"the flood reaches {router}")
+            traffic.enter_context(AcknowledgementFlood(peer, router, has_valid_tag))
+        for sibling in siblings:
+            wait_until(lambda: overflow_queue(sibling), f"the flood overflows a queue of {sibling}")
         time.sleep(1)
         os.kill(border.pid, signal.SIGSTOP)
         time.sleep(4)

@@ -17,6 +17,11 @@ Bytes make_packet(std::uint16_t identifier, const Address& source, const Address
   return packet;
 }
 
+bool is_resent_copy(const PortOutput& output) {
+  return !output.exit &&
+         Stamp{boost::endian::load_big_u64(&output.bytes[kTagHeaderSize])}.has_flag(Stamp::kResent);
+}
+
 }  // namespace
 
 void Traffic::send_random_packet() {
@@ -29,7 +34,7 @@ void Traffic::send_random_packet() {
   if (!source || !destination) return;
   const Bytes packet = make_packet(++packet_count_, *source, *destination);
   send_bare_packet(receiver, *source, packet);
-  send_late_packet(sender, packet);
+  send_late_packet(sender, make_packet(++packet_count_, *source, *destination));
 
   const auto path = follow_datagram(
       sender, scheduler_.draw_boolean(30)
@@ -96,6 +101,8 @@ std::optional<PortOutput> Traffic::forward_packet(RouterHost& router, Origin ori
       pass_input(federation_.get_router(output.destination), Origin::kOutside, output.bytes);
     } else if (sender == &router && std::ranges::equal(ByteView(output.bytes).last(kIpv4HeaderSize),
                                                        input.last(kIpv4HeaderSize))) {
+      if (is_resent_copy(output)) continue;
+      require_that(!result, "{} forwards one packet twice", router.name);
       result = output;
     }
   }
@@ -139,13 +146,8 @@ void Traffic::expect_drop(const PortOutput& datagram, Duration delay,
   scheduler_.call_after(delay, [=, this] {
     scheduler_.count_event(description);
     RouterHost& router = federation_.get_router(datagram.destination);
-    // The router may be resending the packet, but must neither deliver it nor send a new original.
-    const auto output = forward_packet(router, Origin::kOutside, datagram.bytes);
-    require_that(
-        !output || (!output->exit &&
-                    Stamp{boost::endian::load_big_u64(&output->bytes[kTagHeaderSize])}.has_flag(
-                        Stamp::kResent)),
-        "P1: {} accepts {} after {:.3f} s", router.name, description, delay / 1.0s);
+    require_that(!forward_packet(router, Origin::kOutside, datagram.bytes),
+                 "P1: {} accepts {} after {:.3f} s", router.name, description, delay / 1.0s);
   });
 }
 
