@@ -12,8 +12,6 @@ constexpr std::size_t kGroupSize = 16;
 /// Only the acknowledgements of a slow channel without loss ride on data, and so share its queue.
 constexpr std::uint32_t kMaxAttachedDatagramCount = 8;
 
-constexpr std::uint64_t kAcknowledgementStreamOffset = std::uint64_t{1} << 47;
-
 void mark_acknowledged(Channel& channel, BootTime now) {
   channel.unacknowledged_count = 0;
   channel.acknowledgement_deadline = BootTime::max();
@@ -54,7 +52,7 @@ void DatagramEncoder::add_test(const BatchContext& context, Channel& channel, un
 
 void DatagramEncoder::add_acknowledgement(const BatchContext& context, Channel& channel,
                                           IncomingStream& stream) {
-  const std::uint8_t path_index = channel.outgoing.select_path(channel.acknowledgement_position,
+  const std::uint8_t path_index = channel.outgoing.select_path(channel.acknowledgement_count++,
                                                                channel.neighbor.get_path_count());
   add_datagram({.channel = &channel,
                 .type = DatagramType::kAcknowledgement,
@@ -175,10 +173,11 @@ StreamPosition DatagramEncoder::write_header(WallTime now, const Plan& plan,
                                              std::uint8_t* output) const {
   Channel& channel = *plan.channel;
   const bool is_acknowledgement = plan.type == DatagramType::kAcknowledgement;
-  const StreamPosition position =
-      is_acknowledgement ? channel.acknowledgement_position++ : channel.outgoing.take_position();
-  const std::uint64_t stream_number = channel.outgoing.get_stream_number() + (position >> 32) +
-                                      (is_acknowledgement ? kAcknowledgementStreamOffset : 0);
+  const StreamPosition position = is_acknowledgement ? channel.neighbor.acknowledgement_position++
+                                                     : channel.outgoing.take_position();
+  const std::uint64_t stream_number =
+      (position >> 32) + (is_acknowledgement ? channel.neighbor.acknowledgement_stream_number
+                                             : channel.outgoing.get_stream_number());
   TagHeader header =
       make_tag_header(channel.neighbor.peer->link, plan.type, channel.peer_worker_index, now);
   header.stream_id =

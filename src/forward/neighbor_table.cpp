@@ -69,7 +69,9 @@ void NeighborTable::remove_former_neighbors(const ForwardingTable& table, BootTi
 }
 
 void NeighborTable::add_neighbor(const Peer& peer) {
-  Neighbor& neighbor = neighbors_[{peer.side, peer.link.peer_id}];
+  const auto [entry, is_new] = neighbors_.try_emplace({peer.side, peer.link.peer_id});
+  Neighbor& neighbor = entry->second;
+  if (is_new) neighbor.acknowledgement_stream_number = next_stream_number_ += kStreamNumberSpacing;
   neighbor.peer = &peer;
   neighbor.endpoint = peer.link.endpoint;
   neighbor.route = &empty_route_;

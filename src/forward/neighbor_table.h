@@ -33,6 +33,8 @@ struct Channel {
   bool is_active = false;
   /// While the channel is down, tests take the paths in turn.
   std::uint8_t test_count = 0;
+  /// Acknowledgements always do.
+  std::uint8_t acknowledgement_count = 0;
   /// Received datagrams that no acknowledgement has covered yet.
   std::uint32_t unacknowledged_count = 0;
   BootTime acknowledgement_deadline = BootTime::max();
@@ -41,8 +43,6 @@ struct Channel {
   OutgoingStream outgoing;
   IncomingStreams incoming;
   std::array<BundlePath, kMaxPathCount> paths;
-  /// Acknowledgements overtake data, so they are a stream of their own.
-  StreamPosition acknowledgement_position = 0;
 };
 
 struct Neighbor {
@@ -74,6 +74,9 @@ struct Neighbor {
   /// When a channel went down, if the peer has acknowledged nothing since.
   std::optional<BootTime> failure_time;
   BootTime last_test_time;
+  /// Acknowledgements overtake data, so those of all channels form a stream of their own.
+  std::uint64_t acknowledgement_stream_number = 0;
+  StreamPosition acknowledgement_position = 0;
 };
 
 /// The way to another participant, or to one sibling.
