@@ -47,7 +47,7 @@ class DatagramDecoder {
   void decode_frames(const BatchContext& context, const FrameBatch& batch, FrameIndex first_index,
                      ReceivedPackets& packets);
 
-  /// Call it once per second.
+  /// Call it every few seconds.
   void release_idle_resources() { reassembler_.free_if_idle(); }
 
  private:

@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 /// The addresses of about this many packets are looked up together.
 constexpr std::size_t kLookupGroupSize = 64;
-constexpr Duration kSlowPollInterval = 1s;
+constexpr Duration kCleanupInterval = 1s;
 constexpr Duration kReadinessCheckInterval = 10ms;
 
 }  // namespace
@@ -193,9 +193,8 @@ void Forwarder::send_batch(const BatchContext& context) {
 }
 
 void Forwarder::run_timers(const BatchContext& context) {
-  if (context.now.boot >= next_slow_poll_time_) {
-    next_slow_poll_time_ = context.now.boot + kSlowPollInterval;
-    monitor_.poll_peers(context);
+  if (context.now.boot >= next_cleanup_time_) {
+    next_cleanup_time_ = context.now.boot + kCleanupInterval;
     neighbors_.release_idle_resources();
     decoder_.release_idle_resources();
     duplicate_filter_.free_idle_slots(context.now.wall);
@@ -203,6 +202,7 @@ void Forwarder::run_timers(const BatchContext& context) {
                                      neighbors_.wait_pool.get_memory_size() +
                                      duplicate_filter_.get_memory_size();
   }
+  monitor_.poll_peers(context);
   monitor_.poll_channels(context);
   next_release_time_ = dispatcher_.poll_packets(context);
   send_batch(context);

@@ -41,7 +41,8 @@ class Forwarder {
   void send_batch(const BatchContext& context);
   void run_timers(const BatchContext& context);
   [[nodiscard]] BootTime get_deadline() const noexcept {
-    return std::min({neighbors_.next_channel_deadline, next_release_time_, next_slow_poll_time_});
+    return std::min(
+        {neighbors_.next_channel_deadline, next_release_time_, monitor_.get_next_poll_time()});
   }
 
   ForwarderConfig config_;
@@ -65,7 +66,8 @@ class Forwarder {
   std::uint64_t snapshot_serial_number_ = 0;
   BootTime next_readiness_check_time_;
   BootTime next_release_time_ = BootTime::max();
-  BootTime next_slow_poll_time_;
+  /// The worker is not woken for this.
+  BootTime next_cleanup_time_;
 };
 
 }  // namespace zanmere

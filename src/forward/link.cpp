@@ -11,8 +11,17 @@ bool have_equal_material(const Seed& left, const Seed& right) {
   return left.exchange_key == right.exchange_key && left.salt == right.salt;
 }
 
-void derive_epoch_keys(const Link& link, PairSeed& seed) {
+/// Keeps the keys that `seed` has, if they start at `previous_epoch`.
+void derive_epoch_keys(const Link& link, PairSeed& seed,
+                       std::optional<Epoch> previous_epoch = std::nullopt) {
+  const std::uint64_t shift = previous_epoch ? static_cast<std::uint64_t>(link.first_epoch) -
+                                                   static_cast<std::uint64_t>(*previous_epoch)
+                                             : kLinkEpochCount;
   for (std::size_t index = 0; index < kLinkEpochCount; ++index) {
+    if (shift < kLinkEpochCount - index) {
+      seed.epoch_keys[index] = seed.epoch_keys[index + shift];
+      continue;
+    }
     const Epoch epoch{static_cast<std::uint64_t>(link.first_epoch) + index};
     seed.epoch_keys[index] = {
         derive_epoch_key(seed.secret, static_cast<std::uint32_t>(link.own_id), epoch),
@@ -26,7 +35,7 @@ std::optional<PairSeed> reuse_seed(const Link& link, const Link& previous, const
     if (!have_equal_material(seed.own, own) || !have_equal_material(seed.peer, peer)) continue;
     seed.own = own;
     seed.peer = peer;
-    if (link.first_epoch != previous.first_epoch) derive_epoch_keys(link, seed);
+    derive_epoch_keys(link, seed, previous.first_epoch);
     return seed;
   }
   return std::nullopt;
@@ -81,8 +90,9 @@ Link make_link(const AllianceId& alliance_id, const Router& own,
 }
 
 void advance_link(Link& link, Epoch first_epoch) {
-  if (std::exchange(link.first_epoch, first_epoch) == first_epoch) return;
-  for (PairSeed& seed : link.seeds) derive_epoch_keys(link, seed);
+  const Epoch previous_epoch = std::exchange(link.first_epoch, first_epoch);
+  if (previous_epoch == first_epoch) return;
+  for (PairSeed& seed : link.seeds) derive_epoch_keys(link, seed, previous_epoch);
 }
 
 }  // namespace zanmere

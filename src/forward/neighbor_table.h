@@ -155,7 +155,7 @@ class NeighborTable {
   /// earlier loss explains this one.
   bool expire_datagram(Channel& channel, BootTime now);
 
-  /// Call it once per second.
+  /// Call it every few seconds.
   void release_idle_resources();
 
   BlockPool retention_pool{kMaxRetainedSize};

@@ -10,6 +10,11 @@ using namespace std::chrono_literals;
 /// While a route has traffic, its failed and avoided paths are tested at this interval.
 constexpr Duration kTestInterval = 100ms;
 constexpr Duration kDistantTestInterval = 1s;
+/// Members are many, and one wake-up per second would be most of their idle cost.
+constexpr Duration kMemberPollInterval = 6s;
+constexpr Duration kBorderPollInterval = 2s;
+/// This interval applies while a peer has just failed, or none answers.
+constexpr Duration kFailurePollInterval = 600ms;
 constexpr Duration kMaxIdleTestInterval = 8s;
 /// A shorter silence, such as a stall, does not show in readiness and status.
 constexpr Duration kUnreachableTime = 500ms;
@@ -192,6 +197,7 @@ BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
       if (stream.get_mtu_search().is_round_due()) return now;
     } else if (!neighbor.failure_time) {
       neighbor.failure_time = now;
+      next_poll_time_ = std::min(next_poll_time_, now + kFailurePollInterval);
     } else if (now >= *neighbor.failure_time + kUnreachableTime) {
       store_if_changed(neighbor.peer->state->reachability, Reachability::kUnreachable);
     }
@@ -201,11 +207,15 @@ BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
 
 void PathMonitor::poll_peers(const BatchContext& context) {
   const BootTime now = context.now.boot;
+  if (now < next_poll_time_) return;
+  next_poll_time_ = now + (context.table.is_border() ? kBorderPollInterval : kMemberPollInterval);
   for (Neighbor* neighbor : neighbors_.get_neighbors()) {
     const bool is_unready = neighbor->worker_count > 0 &&
                             (!neighbor->is_ready || neighbor->get_health() == Health::kDown);
     if (!neighbor->failure_time && !is_unready) continue;
     const Duration outage = now - neighbor->failure_time.value_or(now);
+    if (neighbor->failure_time && outage < kUnreachableTime)
+      next_poll_time_ = now + kFailurePollInterval;
     if (now >=
         neighbor->last_test_time + std::clamp(outage / 4, kTestInterval, kMaxIdleTestInterval)) {
       test_neighbor(context, *neighbor);
@@ -236,6 +246,7 @@ void PathMonitor::poll_group(const BatchContext& context, PollGroup& group) {
     if (!was_silent) break;
   }
   group.is_silent = has_peers;
+  if (was_silent && has_peers) next_poll_time_ = context.now.boot + kFailurePollInterval;
 }
 
 PathMonitor::PollGroup& PathMonitor::get_poll_group(const Neighbor& neighbor) noexcept {

@@ -40,8 +40,9 @@ class PathMonitor {
   /// Adds the due acknowledgements and size tests to the encoder, and expires datagrams. Requires
   /// that all packets received so far have been sent on.
   void poll_channels(const BatchContext& context);
-  /// Tests some peers whatever the traffic, for readiness and status. Call it once per second.
+  /// Tests some peers whatever the traffic, for readiness and status.
   void poll_peers(const BatchContext& context);
+  [[nodiscard]] BootTime get_next_poll_time() const noexcept { return next_poll_time_; }
 
  private:
   /// The peers of one side, or the siblings.
@@ -72,6 +73,7 @@ class PathMonitor {
   DatagramEncoder& encoder_;
   ForwardingCounters& counters_;
   std::array<PollGroup, 3> poll_groups_;
+  BootTime next_poll_time_;
   /// No datagram expires before this time.
   BootTime grace_end_time_;
 };

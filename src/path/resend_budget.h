@@ -27,7 +27,7 @@ class ResendBudget {
     return true;
   }
 
-  /// Lets the reserve follow falling traffic. Call it once per second.
+  /// Lets the reserve follow falling traffic. Call it every few seconds.
   void decay_reserve() noexcept {
     peak_count_ -= (peak_count_ - unacknowledged_count_) / 2;
     // Sparse traffic would otherwise take hours to earn its reserve again.
