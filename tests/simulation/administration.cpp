@@ -267,6 +267,7 @@ void Administration::replace_replica(Alliance& alliance) {
   if (!alliance.begin_disk_fault(host)) return;
   const auto slot = static_cast<std::uint32_t>(scheduler_.draw_number(kReplicaCount));
   host.descriptor = alliance.descriptor;
+  host.descriptor.replicas = alliance.get_state().replicas;
   host.descriptor.replicas[slot] = host.get_address();
   scheduler_.call_after(scheduler_.draw_duration(0s, 3s), [&host] { host.set_enabled(true); });
   submit_change(alliance, ReplaceReplica{slot, host.get_address()});

@@ -19,6 +19,7 @@ struct MemoryLogStore final : LogStore {
   std::function<void(std::packaged_task<void()>)> defer_write;
 
   StoredLog load_log() override { return log; }
+  Bytes read_snapshot() override { return log.snapshot; }
 
   void save_update(const LogUpdate& update) override {
     if (is_full) throw StorageError("the disk is full");

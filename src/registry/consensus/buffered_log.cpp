@@ -95,6 +95,11 @@ bool BufferedLog::finish_write() {
   return true;
 }
 
+Bytes BufferedLog::read_snapshot() const {
+  return durable_.snapshot_position == log_.snapshot_position ? store_.read_snapshot()
+                                                              : log_.snapshot;
+}
+
 void BufferedLog::release_snapshot() {
   if (durable_.snapshot_position == log_.snapshot_position) log_.snapshot = Bytes();
 }

@@ -18,6 +18,8 @@ class BufferedLog {
   }
   /// Valid from construction, `compact_entries` or `install_snapshot` until `release_snapshot`.
   [[nodiscard]] ByteView get_snapshot() const { return log_.snapshot; }
+  /// Returns the snapshot, from the store if it has been released. Throws `StorageError`.
+  [[nodiscard]] Bytes read_snapshot() const;
   [[nodiscard]] LogPosition get_last_position() const;
   /// In both, `index` is at least that of the snapshot and at most that of the last entry.
   [[nodiscard]] LogPosition get_position(std::uint64_t index) const;

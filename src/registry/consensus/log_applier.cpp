@@ -55,13 +55,17 @@ Bytes LogApplier::start_compaction() {
 }
 
 PeerMessage LogApplier::make_transfer_message(std::uint64_t record_count) {
-  const Archive& archive = log_.get_archive();
-  ArchivePage page = archive.read_page(record_count, kTransferPageSize);
+  // The stored snapshot was usable when it was taken, which the current state may not be.
+  const std::uint64_t end_index = log_.get_snapshot_record_count();
+  ArchivePage page =
+      log_.get_archive().read_page(std::min(record_count, end_index), kTransferPageSize);
+  page.records.resize(std::min(page.get_end_index(), end_index) - page.first_index);
   const bool is_oversized =
       !page.records.empty() && page.records.front().value.size() > kTransferPageSize;
-  if (is_oversized || page.get_end_index() < archive.get_record_count())
+  if (is_oversized || page.get_end_index() < end_index)
     return {log_.get_vote().term, ArchiveRequest{std::move(page)}};
-  return {log_.get_vote().term, SnapshotRequest{position_, host_.save_snapshot(), std::move(page)}};
+  return {log_.get_vote().term,
+          SnapshotRequest{log_.get_snapshot_position(), log_.read_snapshot(), std::move(page)}};
 }
 
 }  // namespace zanmere::consensus

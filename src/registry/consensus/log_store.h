@@ -102,10 +102,12 @@ class LogStore {
   /// Applies `update` atomically and returns once it would survive a power loss. After an error the
   /// store holds the old or the new content, and the call can be repeated.
   virtual void save_update(const LogUpdate& update) = 0;
-  /// Calls `save_update`, possibly on another thread. Until the result is ready, only the two
-  /// methods below may be called, for records that `update` does not replace.
+  /// Calls `save_update`, possibly on another thread. Until the result is ready, only the
+  /// methods below may be called, for data that `update` does not replace.
   [[nodiscard]] std::future<void> start_update(LogUpdate update);
 
+  /// Requires that the store has a snapshot.
+  [[nodiscard]] virtual Bytes read_snapshot() = 0;
   /// Returns the value of the first archive record with `key`, if its index is below `end_index`.
   [[nodiscard]] virtual std::optional<Bytes> find_record(const Digest& key,
                                                          std::uint64_t end_index) = 0;

@@ -220,6 +220,8 @@ void SqliteLogStore::save_update(const LogUpdate& update) {
   execute_sql(database, "COMMIT");
 }
 
+Bytes SqliteLogStore::read_snapshot() { return read_record<Bytes>(reader_.get(), kSnapshotKey); }
+
 std::optional<Bytes> SqliteLogStore::find_record(const Digest& key, std::uint64_t end_index) {
   Statement statement(
       reader_.get(),

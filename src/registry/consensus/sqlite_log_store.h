@@ -20,6 +20,7 @@ class SqliteLogStore : public LogStore {
 
   [[nodiscard]] StoredLog load_log() override;
   void save_update(const LogUpdate& update) override;
+  [[nodiscard]] Bytes read_snapshot() override;
   [[nodiscard]] std::optional<Bytes> find_record(const Digest& key,
                                                  std::uint64_t end_index) override;
   void read_records(std::uint64_t first_index, std::uint64_t end_index,
@@ -30,7 +31,7 @@ class SqliteLogStore : public LogStore {
 
   FileDescriptor lock_;
   Connection database_;
-  /// Reads the archive without waiting for a write on `database_`.
+  /// Reads without waiting for a write on `database_`.
   Connection reader_;
 };
 

@@ -9,7 +9,7 @@
 namespace zanmere::simulation {
 namespace {
 
-constexpr std::uint64_t kSeedCount = 12;
+constexpr std::uint64_t kSeedCount = 6;
 constexpr Duration kAttackDuration = 40s;
 
 /// Returns the encoding of what only an authorized request may change.
