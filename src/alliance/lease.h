@@ -18,6 +18,10 @@ constexpr std::chrono::seconds kLeaseRenewalInterval{3};
 constexpr std::chrono::seconds kBorderRenewalInterval{1};
 constexpr std::chrono::seconds kBorderRenewalTimeout{3};
 
+[[nodiscard]] constexpr Duration get_renewal_interval(bool is_border) noexcept {
+  return is_border ? kBorderRenewalInterval : kLeaseRenewalInterval;
+}
+
 /// After this time, every peer's clock has passed a started router's restart timestamp.
 constexpr Duration kRouterStartDelay = 2 * kTimestampTolerance;
 

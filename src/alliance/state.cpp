@@ -77,17 +77,21 @@ std::optional<RouterLocation> AllianceState::find_router(const PublicKey& signin
   return std::nullopt;
 }
 
-std::vector<const Router*> AllianceState::list_witnesses() const {
+ParticipantKind AllianceState::get_witness_server_kind() const {
   const bool has_borders = !participants.empty() && !participants.front().routers.empty();
-  const auto kind = has_borders ? ParticipantKind::kEdge : ParticipantKind::kAlliance;
-  std::vector<const Router*> witnesses;
+  return has_borders ? ParticipantKind::kEdge : ParticipantKind::kAlliance;
+}
+
+std::vector<const Router*> AllianceState::list_witness_servers() const {
+  const ParticipantKind kind = get_witness_server_kind();
+  std::vector<const Router*> servers;
   for (const Participant& participant : participants) {
     if (participant.kind != kind) continue;
     for (const Router& router : participant.routers) {
-      if (!router.is_switched_off) witnesses.push_back(&router);
+      if (!router.is_switched_off) servers.push_back(&router);
     }
   }
-  return witnesses;
+  return servers;
 }
 
 void validate_name(std::string_view name, std::string_view subject) {

@@ -390,7 +390,8 @@ struct AllianceState {
   /// The rules by which the next revision is derived. Replicas replay log entries from different
   /// snapshots, so each entry must give the result that it gave when it was written.
   std::uint8_t rule_version = 1;
-  WitnessSelection witness_selection;
+  /// Absent in a state of release 0.1.0, until a leader makes the first selection.
+  std::optional<WitnessSelection> witness_selection;
   /// A key that is kept offline. It can certify a recovery in place of two replicas.
   std::optional<PublicKey> recovery_key;
 
@@ -407,9 +408,11 @@ struct AllianceState {
   [[nodiscard]] const Participant* find_child(const PublicKey& replica_key) const;
   [[nodiscard]] const Administrator* find_administrator(const PublicKey& key) const;
   [[nodiscard]] std::optional<RouterLocation> find_router(const PublicKey& signing_key) const;
-  /// Returns the edge's routers or, if it has none, those of the child alliances, without any
-  /// that is switched off.
-  [[nodiscard]] std::vector<const Router*> list_witnesses() const;
+  /// Returns `kEdge` if the edge has routers, and `kAlliance` otherwise.
+  [[nodiscard]] ParticipantKind get_witness_server_kind() const;
+  /// Returns the routers of the participants of that kind, without any that is switched off. Those
+  /// that are not dropped are the primary witnesses (see witnesses.h).
+  [[nodiscard]] std::vector<const Router*> list_witness_servers() const;
 };
 
 /// Calls `visit` with each `RangeSet` and each `PrefixList` of `state`.

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "alliance/stage_lookup.h"
+#include "alliance/witnesses.h"
 #include "base/error.h"
 #include "base/search.h"
 #include "cli/output.h"
@@ -218,7 +219,7 @@ const Participant& get_participant(const AllianceState& state, const std::string
 
 void print_routers(const LedgerReply& reply, bool use_json) {
   const AllianceState& state = reply.ledger.state;
-  const std::vector<const Router*> witnesses = state.list_witnesses();
+  const std::vector<Witness> witnesses = list_witnesses(state);
   Json records = Json::array();
   for (const Participant& participant : state.participants) {
     for (const Router& router : participant.routers) {
@@ -227,7 +228,7 @@ void print_routers(const LedgerReply& reply, bool use_json) {
           {{"name", router.descriptor.name},
            {"participant", participant.name},
            {"state", get_router_state(router)},
-           {"witness", std::ranges::count(witnesses, &router) > 0},
+           {"witness", std::ranges::count(witnesses, router.descriptor.name, &Witness::name) > 0},
            {"outside", to_string(router.descriptor.outside)},
            {"control", format_endpoint(router.descriptor.control)},
            {"enforced_revision", progress ? Json(progress->version.revision) : Json()}});

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "alliance/witnesses.h"
 #include "base/error.h"
 #include "cli/output.h"
 #include "ledger/audit_verifier.h"
@@ -41,7 +42,7 @@ Json summarize_ledger(const Ledger& ledger) {
           {"confirmed_revision", ledger.confirmed_revision},
           {"settled_revision", ledger.settled_revision},
           {"participant_count", state.participants.size() - 1},
-          {"witness_count", state.list_witnesses().size()},
+          {"witness_count", list_witnesses(state).size()},
           {"protected_range_count", state.protected_ranges.get_range_count()}};
 }
 

@@ -2,55 +2,84 @@
 
 #include <algorithm>
 
+#include "base/search.h"
+
 namespace zanmere {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// How long the registry has to answer, after a start and after its last renewal, before the
-/// witnesses are asked. The second value spares them during an ordinary election.
+/// How long the registry has to answer after a start, before the witnesses are asked.
 constexpr Duration kStartupRegistryTimeout = 1s;
-constexpr Duration kRegistryTimeout = 2 * kLeaseRenewalInterval;
 
 }  // namespace
 
-Attachment::Attachment(const PublicKey& own_key, const AttachmentConfig& config,
-                       Transport& transport, Enforcer& enforcer, std::uint64_t random_seed)
+Attachment::Attachment(const SigningKey& own_key, const AttachmentConfig& config,
+                       Duration renewal_interval, Transport& transport, Enforcer& enforcer,
+                       std::uint64_t random_seed)
     : own_key_(own_key),
       side_(config.side),
+      renewal_interval_(renewal_interval),
+      transport_(transport),
+      collector_(own_key, renewal_interval, random_seed),
       subscription_(
-          own_key, config.descriptor, transport,
+          own_key.public_key, config.descriptor, transport,
           [this, &enforcer](const SignedStatePointer& state) {
             enforcer.install_state(side_, state);
+            collector_.set_state(state->state);
             roles_.clear();
           },
           random_seed) {
+  subscription_.set_message_handler(std::bind_front(&Attachment::handle_witness_message, this));
   if (config.stored_state) subscription_.adopt_state(config.stored_state);
 }
 
 BootTime Attachment::poll(Instant now) {
-  if (!start_time_) start_time_ = now.boot;
+  if (!start_time_) start_time_ = attestations_.min_time = now.boot;
   const auto read_time = subscription_.get_read_time();
   const BootTime fallback_time =
-      read_time ? *read_time + kRegistryTimeout : *start_time_ + kStartupRegistryTimeout;
+      read_time ? *read_time + 2 * renewal_interval_ : *start_time_ + kStartupRegistryTimeout;
   const bool is_registry_overdue = now.boot >= fallback_time;
   const auto leader_offset = subscription_.get_leader_clock_offset();
   const bool is_clock_disputed =
       leader_offset && !are_clocks_close(*leader_offset, now.get_wall_offset());
-  const BootTime deadline = subscription_.poll(
-      now.boot, !subscription_.is_revoked() && (is_registry_overdue || is_clock_disputed));
+  const bool is_registered = !subscription_.is_revoked();
+  BootTime deadline = subscription_.poll(
+      now.boot, {.needs_every_server = is_registered && (is_registry_overdue || is_clock_disputed),
+                 .is_witness = is_registered && find_witness(own_key_.public_key) != nullptr,
+                 .renewal_interval = renewal_interval_});
 
-  const auto extend_lease = [&](std::optional<BootTime> start, LeaseSource source) {
-    if (!start || *start + kLeaseDuration <= lease_deadline_) return;
-    lease_deadline_ = *start + kLeaseDuration;
-    lease_source_ = source;
-  };
   extend_lease(subscription_.get_read_time(), LeaseSource::kRegistry);
-  if (is_registry_overdue)
-    extend_lease(subscription_.get_attestation_time(now.boot), LeaseSource::kWitnesses);
-  if (subscription_.is_revoked()) lease_deadline_ = BootTime::min();
+  if (subscription_.is_revoked()) {
+    lease_deadline_ = BootTime::min();
+  } else if (is_registry_overdue) {
+    deadline = std::min(deadline, ask_witnesses(fallback_time, now.boot));
+  } else {
+    deadline = std::min(deadline, fallback_time);
+  }
   if (now.boot >= lease_deadline_) lease_source_ = LeaseSource::kNone;
-  return is_registry_overdue ? deadline : std::min(deadline, fallback_time);
+  return deadline;
+}
+
+BootTime Attachment::ask_witnesses(BootTime start_time, BootTime now) {
+  std::vector<WitnessConnection> connections = subscription_.list_witness_connections();
+  const Witness* own = find_witness(own_key_.public_key);
+  if (own != nullptr && own->kind == WitnessKind::kPrimary)
+    connections.push_back({own->key, kLocalConnection});
+  const auto result = collector_.poll(connections, may_attest(), start_time, now);
+  if (result.request && result.connection == kLocalConnection) {
+    local_request_ = result.request;
+  } else if (result.request) {
+    transport_.send(result.connection, encode_message(*result.request));
+  }
+  extend_lease(result.quorum_time, LeaseSource::kWitnesses);
+  return result.next_deadline;
+}
+
+void Attachment::extend_lease(std::optional<BootTime> start_time, LeaseSource source) {
+  if (!start_time || *start_time + kLeaseDuration <= lease_deadline_) return;
+  lease_deadline_ = *start_time + kLeaseDuration;
+  lease_source_ = source;
 }
 
 AttachmentStatus Attachment::get_status() const {
@@ -60,7 +89,7 @@ AttachmentStatus Attachment::get_status() const {
           .lease_deadline = lease_deadline_,
           .lease_source = lease_source_,
           .is_registry_connected = subscription_.get_leader_connection().has_value(),
-          .is_attesting = get_attested_version().has_value(),
+          .is_attesting = may_attest() && find_witness(own_key_.public_key) != nullptr,
           .is_removed = subscription_.is_revoked(),
           .last_error = subscription_.get_last_error()};
 }
@@ -71,14 +100,30 @@ bool Attachment::is_authorized(const PublicKey& key) {
   return roles_.contains(key);
 }
 
-std::optional<Version> Attachment::get_attested_version() const {
-  // Before its first linearizable read, the process cannot know what its predecessor acknowledged.
-  if (!subscription_.get_read_time()) return std::nullopt;
-  const AllianceState& state = subscription_.get_state()->state;
-  const bool is_witness = std::ranges::any_of(state.list_witnesses(), [&](const Router* witness) {
-    return witness->descriptor.signing_key == own_key_;
-  });
-  return is_witness ? std::optional(state.version) : std::nullopt;
+const Witness* Attachment::find_witness(const PublicKey& key) const {
+  return find_by(collector_.get_witnesses(), &Witness::key, key);
+}
+
+std::optional<Version> Attachment::attest_version(const PublicKey& requester, BootTime now) {
+  if (!may_attest()) return std::nullopt;
+  attestations_.record_grant(requester, now);
+  return subscription_.get_state()->state.version;
+}
+
+bool Attachment::handle_witness_message(ConnectionId connection, const Message& message,
+                                        BootTime now) {
+  if (std::holds_alternative<WitnessQuery>(message)) {
+    transport_.send(connection, encode_message(make_witness_report(attestations_, now)));
+  } else if (const auto* request = std::get_if<AttestationRequest>(&message)) {
+    if (!attest_version(request->requester, now)) return true;
+    const AllianceState& state = subscription_.get_state()->state;
+    transport_.send(connection, encode_message(sign_attestation(*request, state, own_key_)));
+  } else if (const auto* attestation = std::get_if<Attestation>(&message)) {
+    collector_.handle_attestation(connection, *attestation);
+  } else {
+    return false;
+  }
+  return true;
 }
 
 }  // namespace zanmere

@@ -5,6 +5,7 @@
 
 #include "alliance/access.h"
 #include "alliance/lease.h"
+#include "control/attestation_collector.h"
 #include "control/subscription.h"
 
 namespace zanmere {
@@ -43,11 +44,11 @@ struct AttachmentStatus {
   std::string last_error;
 };
 
-/// A router's relation to one alliance: its state and its lease.
+/// A router's relation to one alliance: its state, its lease and its work as a witness.
 class Attachment {
  public:
-  Attachment(const PublicKey& own_key, const AttachmentConfig& config, Transport& transport,
-             Enforcer& enforcer, std::uint64_t random_seed);
+  Attachment(const SigningKey& own_key, const AttachmentConfig& config, Duration renewal_interval,
+             Transport& transport, Enforcer& enforcer, std::uint64_t random_seed);
   Attachment(const Attachment&) = delete;
   Attachment& operator=(const Attachment&) = delete;
 
@@ -58,12 +59,42 @@ class Attachment {
   [[nodiscard]] AttachmentStatus get_status() const;
   /// Returns whether the current state lets the holder of `key` read it.
   [[nodiscard]] bool is_authorized(const PublicKey& key);
-  /// Returns the version that this router may attest as a witness.
-  [[nodiscard]] std::optional<Version> get_attested_version() const;
+  [[nodiscard]] bool has_fresh_lease(Instant now) const {
+    return !Authorization{lease_deadline_}.is_renewal_overdue(now);
+  }
+  /// Returns the witness of the current state that has `key`, or null.
+  [[nodiscard]] const Witness* find_witness(const PublicKey& key) const;
+  /// Returns the version that this router attests to `requester`, and records that for the leader.
+  [[nodiscard]] std::optional<Version> attest_version(const PublicKey& requester, BootTime now);
+  /// Returns and forgets this router's request to the clients of its own witness server.
+  [[nodiscard]] std::optional<AttestationRequest> take_local_request() {
+    return std::exchange(local_request_, {});
+  }
+  /// Ignores an attestation that answers no such request.
+  void handle_local_attestation(const Attestation& attestation) {
+    collector_.handle_attestation(kLocalConnection, attestation);
+  }
 
  private:
-  PublicKey own_key_;
+  /// A new process does not know what its predecessor acknowledged. Its first lease shows that it
+  /// has every revision that was confirmed when it started.
+  [[nodiscard]] bool may_attest() const {
+    return lease_deadline_ != BootTime::min() && !subscription_.is_revoked();
+  }
+  /// The `Subscription::MessageHandler`.
+  bool handle_witness_message(ConnectionId connection, const Message& message, BootTime now);
+  /// The registry has been overdue since `start_time`. Returns the time of the next timeout.
+  BootTime ask_witnesses(BootTime start_time, BootTime now);
+  void extend_lease(std::optional<BootTime> start_time, LeaseSource source);
+
+  SigningKey own_key_;
   Side side_;
+  Duration renewal_interval_;
+  Transport& transport_;
+  AttestationCollector collector_;
+  std::optional<AttestationRequest> local_request_;
+  /// When this router last attested to each other one.
+  GrantTimes attestations_;
   Subscription subscription_;
   /// Built from the current state when first needed, which is never on a member router.
   std::map<PublicKey, ClientRole> roles_;

@@ -7,6 +7,7 @@
 
 #include "alliance/change.h"
 #include "alliance/signed_state.h"
+#include "control/witness_messages.h"
 #include "ledger/signed_report.h"
 
 // The control protocol. Append new fields and alternatives only (see codec.h).
@@ -20,6 +21,8 @@ struct Watch {
   /// The sender's state; zero if it has none.
   Version version;
   Digest digest{};
+  /// From a witness server, for a recovery: its last renewal is not overdue.
+  bool has_fresh_lease = false;
 };
 
 /// Leader to router: every revision up to `revision` is confirmed.
@@ -156,7 +159,8 @@ using Message =
     std::variant<Watch, StateUpdate, Confirmation, Acknowledgement, LeaseRequest, LeaseReply,
                  Revocation, SignedReport, ReplicaHello, ConsensusMessage, Redirect, AccessDenied,
                  SignedRequest, ChangeReply, LedgerRequest, LedgerReply, RouterReport,
-                 ReachabilityRequest, ReachabilityReply, Endorsement>;
+                 ReachabilityRequest, ReachabilityReply, Endorsement, Standby, AttestationRequest,
+                 Attestation, WitnessQuery, WitnessReport>;
 
 /// The versioned wire form of a message. Decoding throws `InputError`.
 [[nodiscard]] Bytes encode_message(const Message& message);

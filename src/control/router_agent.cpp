@@ -2,75 +2,35 @@
 
 #include <algorithm>
 
-#include "base/error.h"
-
 namespace zanmere {
 
-/// No message to a witness has a list. Decoding a member's long one would delay lease renewals.
-constexpr std::size_t kMaxElementCount = 256;
-
-RouterAgent::RouterAgent(const PublicKey& signing_key,
+RouterAgent::RouterAgent(const SigningKey& signing_key,
                          const std::vector<AttachmentConfig>& attachments, Transport& transport,
                          Enforcer& enforcer, std::uint64_t random_seed)
-    : transport_(transport), enforcer_(enforcer), clients_(transport) {
+    : transport_(transport), enforcer_(enforcer), witness_server_(attachments_, transport) {
+  const Duration renewal_interval = get_renewal_interval(/*is_border=*/attachments.size() > 1);
   for (const AttachmentConfig& config : attachments) {
-    attachments_.emplace_back(signing_key, config, transport, enforcer, random_seed++);
+    attachments_.emplace_back(signing_key, config, renewal_interval, transport, enforcer,
+                              random_seed++);
   }
 }
 
 void RouterAgent::handle_accept(ConnectionId connection, const PublicKey& key, Instant now) {
-  if (std::ranges::none_of(attachments_,
-                           [&](Attachment& attachment) { return attachment.is_authorized(key); })) {
-    return deny_access(connection);
-  }
-  transport_.admit(connection, kClientKeyLimits);
-  clients_.insert(connection, key, now.boot);
+  witness_server_.handle_accept(connection, key, now.boot);
 }
 
 void RouterAgent::handle_message(ConnectionId connection, ByteView message, Instant now) {
   for (Attachment& attachment : attachments_) {
     if (attachment.get_subscription().handle_message(connection, message, now.boot)) return;
   }
-  auto* client = clients_.find(connection);
-  if (client == nullptr) return;
-  client->last_activity_time = now.boot;
-  try {
-    serve_as_witness(connection, *client, decode_message(message, kMaxElementCount), now);
-  } catch (const InputError&) {
-    clients_.close(connection);
-  }
-}
-
-void RouterAgent::serve_as_witness(ConnectionId connection, WitnessClients::Client& client,
-                                   const Message& message, Instant now) {
-  const auto* watch = std::get_if<Watch>(&message);
-  if (watch != nullptr && client.attachment == nullptr) {
-    for (Attachment& attachment : attachments_) {
-      if (attachment.get_subscription().get_descriptor().id == watch->alliance)
-        client.attachment = &attachment;
-    }
-  }
-  if (client.attachment == nullptr || !client.attachment->is_authorized(client.key))
-    return deny_access(connection);
-  if (const auto* request = std::get_if<LeaseRequest>(&message)) {
-    const LeaseReply reply{request->nonce, now.wall, client.attachment->get_attested_version()};
-    return transport_.send(connection, encode_message(reply));
-  }
-  Subscription& subscription = client.attachment->get_subscription();
-  if (watch != nullptr) subscription.send_watch(connection);
-  subscription.exchange_state(connection, client.feed, message);
-}
-
-void RouterAgent::deny_access(ConnectionId connection) {
-  transport_.send(connection, encode_message(AccessDenied{}));
-  clients_.close(connection);
+  witness_server_.handle_message(connection, message, now);
 }
 
 void RouterAgent::handle_close(ConnectionId connection, Instant now) {
   for (Attachment& attachment : attachments_) {
     if (attachment.get_subscription().handle_close(connection, now.boot)) return;
   }
-  clients_.close(connection);
+  witness_server_.handle_close(connection);
 }
 
 BootTime RouterAgent::poll(Instant now) {
@@ -78,12 +38,7 @@ BootTime RouterAgent::poll(Instant now) {
   for (Attachment& attachment : attachments_) deadline = std::min(deadline, attachment.poll(now));
   update_authorization(now);
   if (attachments_.size() == 1) deadline = std::min(deadline, send_report(now.boot));
-  clients_.serve_clients(now.boot, [](ConnectionId connection, WitnessClients::Client& client) {
-    if (client.attachment == nullptr) return true;
-    if (!client.attachment->is_authorized(client.key)) return false;
-    client.attachment->get_subscription().get_publisher().send_update(connection, client.feed);
-    return true;
-  });
+  witness_server_.poll(now.boot);
   return deadline;
 }
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "control/attachment.h"
-#include "control/client_table.h"
+#include "control/witness_server.h"
 
 namespace zanmere {
 
@@ -13,7 +13,7 @@ namespace zanmere {
 class RouterAgent final : public ControlNode {
  public:
   /// Installs the stored states. `transport` and `enforcer` must outlive the agent.
-  RouterAgent(const PublicKey& signing_key, const std::vector<AttachmentConfig>& attachments,
+  RouterAgent(const SigningKey& signing_key, const std::vector<AttachmentConfig>& attachments,
               Transport& transport, Enforcer& enforcer, std::uint64_t random_seed);
 
   void handle_accept(ConnectionId connection, const PublicKey& key, Instant now) override;
@@ -26,16 +26,6 @@ class RouterAgent final : public ControlNode {
   void set_passes_until_enrolled(bool value) { report_.passes_until_enrolled = value; }
 
  private:
-  struct WitnessSession {
-    /// Null until the client has sent `Watch`.
-    Attachment* attachment = nullptr;
-    StateFeed feed;
-  };
-  using WitnessClients = ClientTable<WitnessSession>;
-
-  void serve_as_witness(ConnectionId connection, WitnessClients::Client& client,
-                        const Message& message, Instant now);
-  void deny_access(ConnectionId connection);
   void update_authorization(Instant now);
   /// Returns when the report will change by itself.
   BootTime send_report(BootTime now);
@@ -43,7 +33,7 @@ class RouterAgent final : public ControlNode {
   Transport& transport_;
   Enforcer& enforcer_;
   std::list<Attachment> attachments_;
-  WitnessClients clients_;
+  WitnessServer witness_server_;
   Authorization authorization_;
   RouterReport report_;
   std::pair<std::optional<ConnectionId>, RouterReport> sent_report_;

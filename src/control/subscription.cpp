@@ -22,6 +22,7 @@ constexpr Duration kKeepAliveInterval = 6s;
 constexpr Duration kLingerTime = 10s;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 1s;
+constexpr std::string_view kRemovedMessage = "this router has been removed";
 
 /// Returns between 90% and 100% of `duration`, so that routers do not act in step.
 Duration add_jitter(Duration duration, std::minstd_rand& random) {
@@ -73,10 +74,10 @@ void Subscription::exchange_state(ConnectionId connection, StateFeed& feed,
   }
 }
 
-void Subscription::send_watch(ConnectionId connection) {
+void Subscription::send_watch(ConnectionId connection, bool has_fresh_lease) {
   const StateCertificate current = publisher_.get_certificate();
-  transport_.send(connection,
-                  encode_message(Watch{descriptor_.id, current.version, current.digest}));
+  transport_.send(connection, encode_message(Watch{descriptor_.id, current.version, current.digest,
+                                                   has_fresh_lease}));
 }
 
 void Subscription::send_acknowledgement(ConnectionId connection, Revision confirmed_revision) {
@@ -104,11 +105,12 @@ bool Subscription::handle_close(ConnectionId connection, BootTime now) {
 
 void Subscription::dispatch_message(Server& server, Session& session, const Message& message,
                                     BootTime now) {
+  if (message_handler_ && message_handler_(session.connection, message, now)) return;
   if (const auto* reply = std::get_if<LeaseReply>(&message))
     return handle_lease_reply(server, session, *reply, now);
   if (const auto* denial = std::get_if<AccessDenied>(&message)) {
     if (denial->is_leader && !server.is_witness) denial_time_ = now;
-    throw InputError("this node's key is not registered");
+    throw InputError("{}", is_revoked() ? kRemovedMessage : "this node's key is not registered");
   }
   if (server.is_witness) return exchange_state(session.connection, session.feed, message);
 
@@ -127,7 +129,7 @@ void Subscription::dispatch_message(Server& server, Session& session, const Mess
     session.is_leader = false;
   } else if (const auto* revocation = std::get_if<Revocation>(&message)) {
     handle_revocation(server, *revocation);
-    throw InputError("this router has been removed");
+    record_error(server, kRemovedMessage);
   } else {
     exchange_state(session.connection, session.feed, message);
   }
@@ -156,15 +158,18 @@ void Subscription::handle_lease_reply(Server& server, Session& session, const Le
   }
 }
 
-void Subscription::handle_revocation(const Server& sender, const Revocation& revocation) {
+void Subscription::handle_revocation(Server& sender, const Revocation& revocation) {
   // A deposed leader may not know that the router has been added again.
   if (revocation.version < publisher_.get_certificate().version) return;
   replica_evidence_.record_revocation(sender.address.key, revocation);
+  sender.session->revocation_version = revocation.version;
   if (!is_revoked()) return;
   for (Server& server : servers_) {
-    if (server.session) server.session->pending_evidence.reset();
+    if (!server.session) continue;
+    server.session->pending_evidence.reset();
+    if (const auto version = std::exchange(server.session->revocation_version, {}))
+      transport_.send(server.session->connection, encode_message(Acknowledgement{*version}));
   }
-  transport_.send(sender.session->connection, encode_message(Acknowledgement{revocation.version}));
 }
 
 void Subscription::apply_evidence() {
@@ -184,25 +189,18 @@ void Subscription::apply_evidence() {
   }
 }
 
-std::optional<BootTime> Subscription::get_attestation_time(BootTime now) const {
-  if (!get_state() || is_revoked()) return std::nullopt;
-  const auto witnesses = get_state()->state.list_witnesses();
-  std::vector<BootTime> times;
-  for (const Router* witness : witnesses) {
-    const PublicKey& key = witness->descriptor.signing_key;
-    if (key == own_key_ && get_read_time()) times.push_back(now);
-    const Server* server = find_by(
-        servers_, [](const Server& entry) { return entry.address.key; }, key);
-    if (server != nullptr && server->session && server->session->attestation_time) {
-      times.push_back(*server->session->attestation_time);
-    }
+std::vector<WitnessConnection> Subscription::list_witness_connections() const {
+  std::vector<WitnessConnection> connections;
+  for (const Server& server : servers_) {
+    const std::optional<Session>& session = server.session;
+    if (server.is_witness && session && session->feed.version)
+      connections.push_back({server.address.key, session->connection, session->attestation_time});
   }
-  if (2 * times.size() <= witnesses.size()) return std::nullopt;
-  std::ranges::sort(times, std::greater{});
-  return times[witnesses.size() / 2];
+  return connections;
 }
 
-BootTime Subscription::poll(BootTime now, bool needs_every_server) {
+BootTime Subscription::poll(BootTime now, const SubscriptionMode& mode) {
+  renewal_interval_ = mode.renewal_interval;
   if (!are_servers_current_) update_servers();
   apply_evidence();
   const Session* leader = find_leader();
@@ -210,14 +208,16 @@ BootTime Subscription::poll(BootTime now, bool needs_every_server) {
       leader != nullptr && (!leader->request || now < leader->request->time + kSlowReplyTime);
   const Server* follower = find_follower(now);
   const bool needs_every_replica = !is_leader_responsive || follower == nullptr;
-  const bool has_leader = !needs_every_server && !needs_every_replica;
+  const bool has_leader = !mode.needs_every_server && !needs_every_replica;
   BootTime deadline = BootTime::max();
   for (Server& server : servers_) {
     const bool is_leader = server.session && server.session->is_leader;
-    if (needs_every_server || is_leader || &server == follower ||
+    if (mode.needs_every_server || is_leader || &server == follower ||
         (!server.is_witness && needs_every_replica)) {
       server.linger_deadline = now + kLingerTime;
       deadline = std::min(deadline, poll_server(server, has_leader, now));
+    } else if (mode.is_witness && server.is_witness) {
+      deadline = std::min(deadline, poll_standby(server, now));
     } else if (now >= server.linger_deadline) {
       close_session(server);
     }
@@ -231,19 +231,38 @@ void Subscription::send_lease_request(Session& session, bool has_leader, BootTim
   if (has_leader && !session.is_leader &&
       std::exchange(session.announced_version, version) != version)
     send_watch(session.connection);
-  if (now >= next_round_time_) next_round_time_ = now + add_jitter(kLeaseRenewalInterval, random_);
+  if (now >= next_round_time_) next_round_time_ = now + add_jitter(renewal_interval_, random_);
   session.request = {++last_nonce_, now, now + kKeepAliveInterval};
   session.next_request_time = next_round_time_;
   transport_.send(session.connection, encode_message(LeaseRequest{last_nonce_, has_leader}));
 }
 
-BootTime Subscription::poll_server(Server& server, bool has_leader, BootTime now) {
-  if (!server.session) {
-    if (now < server.retry_time) return server.retry_time;
+bool Subscription::open_session(Server& server, BootTime now) {
+  if (!server.session && now >= server.retry_time)
     server.session = Session{transport_.connect(server.address)};
-    send_watch(server.session->connection);
-  }
+  return server.session.has_value();
+}
+
+BootTime Subscription::poll_standby(Server& server, BootTime now) {
+  if (!open_session(server, now)) return server.retry_time;
   Session& session = *server.session;
+  // The server's last word is soon too old for a clock.
+  session.clock_offset.reset();
+  // The renewals cause enough polls, so the repetition needs no deadline.
+  if (std::exchange(session.is_watching, false) || now >= session.next_standby_time) {
+    transport_.send(session.connection, encode_message(Standby{descriptor_.id}));
+    session.next_standby_time = now + kKeepAliveInterval;
+  }
+  return BootTime::max();
+}
+
+BootTime Subscription::poll_server(Server& server, bool has_leader, BootTime now) {
+  if (!open_session(server, now)) return server.retry_time;
+  Session& session = *server.session;
+  if (!std::exchange(session.is_watching, true)) {
+    session.feed = {};
+    send_watch(session.connection);
+  }
   if (server.is_witness) publisher_.send_update(session.connection, session.feed);
   if (!session.request) {
     if (now < session.next_request_time) return session.next_request_time;
@@ -268,7 +287,7 @@ void Subscription::update_servers() {
   std::vector<Server> servers;
   for (const ServerAddress& replica : descriptor_.replicas) servers.push_back({replica});
   if (get_state()) {
-    for (const Router* witness : get_state()->state.list_witnesses()) {
+    for (const Router* witness : get_state()->state.list_witness_servers()) {
       const RouterDescriptor& router = witness->descriptor;
       if (router.signing_key != own_key_)
         servers.push_back({{router.signing_key, *router.control}, true});

@@ -6,11 +6,20 @@
 #include <string>
 #include <vector>
 
+#include "control/attestation_collector.h"
 #include "control/messages.h"
 #include "control/replica_evidence.h"
 #include "control/state_publisher.h"
 
 namespace zanmere {
+
+struct SubscriptionMode {
+  /// Sends lease requests to all replicas and witness servers.
+  bool needs_every_server = false;
+  /// Stays connected to the witness servers, through which other routers reach this one.
+  bool is_witness = false;
+  Duration renewal_interval = kLeaseRenewalInterval;
+};
 
 /// Follows one alliance's state and collects evidence that it is current. It keeps connections to
 /// the leader and to one follower. While either fails it connects to every replica, and on request
@@ -19,23 +28,26 @@ class Subscription {
  public:
   /// Called with each newer state before it is acknowledged.
   using StateHandler = std::function<void(const SignedStatePointer&)>;
+  /// Sees each message from a server first, and returns whether it has handled it.
+  using MessageHandler = std::function<bool(ConnectionId, const Message&, BootTime)>;
 
   Subscription(const PublicKey& own_key, AllianceDescriptor descriptor, Transport& transport,
                StateHandler state_handler, std::uint64_t random_seed);
+
+  void set_message_handler(MessageHandler handler) { message_handler_ = std::move(handler); }
 
   /// Adopts an authentic state if it belongs to this alliance and is newer than the current one.
   void adopt_state(const SignedStatePointer& state);
   /// Handles `Watch`, `StateUpdate` or `Acknowledgement` from a peer on any connection.
   /// Throws `InputError` for another message or an invalid one.
   void exchange_state(ConnectionId connection, StateFeed& feed, const Message& message);
-  void send_watch(ConnectionId connection);
+  void send_watch(ConnectionId connection, bool has_fresh_lease = false);
 
   /// These two return false if the subscription does not own `connection`.
   bool handle_message(ConnectionId connection, ByteView bytes, BootTime now);
   bool handle_close(ConnectionId connection, BootTime now);
 
-  /// `needs_every_server` keeps connections to all replicas and witnesses.
-  BootTime poll(BootTime now, bool needs_every_server);
+  BootTime poll(BootTime now, const SubscriptionMode& mode = {});
   /// Makes the next `poll` start a linearizable read.
   void request_read();
   void close_connections();
@@ -67,9 +79,7 @@ class Subscription {
   [[nodiscard]] std::optional<BootTime> get_read_time() const {
     return replica_evidence_.get_read_time();
   }
-  /// Returns the latest time at which more than half of the current state's witnesses had nothing
-  /// newer than that state.
-  [[nodiscard]] std::optional<BootTime> get_attestation_time(BootTime now) const;
+  [[nodiscard]] std::vector<WitnessConnection> list_witness_connections() const;
 
   /// Return the wall time of connected servers minus the local boot time.
   [[nodiscard]] std::vector<Duration> list_clock_offsets() const;
@@ -104,6 +114,11 @@ class Subscription {
     bool can_vouch = false;
     /// The node's version in its last `Watch`.
     Version announced_version;
+    /// Whether `Watch` has been sent, and no `Standby` after it.
+    bool is_watching = false;
+    BootTime next_standby_time = BootTime::min();
+    /// The version of a `Revocation` that is not yet acknowledged.
+    std::optional<Version> revocation_version;
   };
 
   struct Server {
@@ -125,9 +140,12 @@ class Subscription {
   void record_error(const Server& server, std::string_view cause);
   void dispatch_message(Server& server, Session& session, const Message& message, BootTime now);
   void handle_lease_reply(Server& server, Session& session, const LeaseReply& reply, BootTime now);
-  void handle_revocation(const Server& sender, const Revocation& revocation);
+  void handle_revocation(Server& sender, const Revocation& revocation);
   void send_acknowledgement(ConnectionId connection, Revision confirmed_revision);
   void apply_evidence();
+  /// Returns false if the server must not be tried yet.
+  bool open_session(Server& server, BootTime now);
+  BootTime poll_standby(Server& server, BootTime now);
   BootTime poll_server(Server& server, bool has_leader, BootTime now);
   void send_lease_request(Session& session, bool has_leader, BootTime now);
 
@@ -135,6 +153,8 @@ class Subscription {
   AllianceDescriptor descriptor_;
   Transport& transport_;
   StateHandler state_handler_;
+  MessageHandler message_handler_;
+  Duration renewal_interval_{};
   std::minstd_rand random_;
   StatePublisher publisher_;
   std::vector<Server> servers_;

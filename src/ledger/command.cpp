@@ -4,6 +4,7 @@
 
 #include "alliance/access.h"
 #include "alliance/state_limits.h"
+#include "alliance/witnesses.h"
 #include "base/error.h"
 #include "base/search.h"
 #include "ledger/hierarchy.h"
@@ -11,6 +12,7 @@
 #include "ledger/progress.h"
 #include "ledger/seed_lifecycle.h"
 #include "ledger/transition_progress.h"
+#include "ledger/witness_sets.h"
 
 namespace zanmere {
 namespace {
@@ -37,14 +39,6 @@ void record_removals(Ledger& ledger, const AllianceState& next) {
       if (!is_removed) ledger.revocation_revision = next.version.revision;
     }
   }
-}
-
-void record_witnesses(Ledger& ledger, AllianceState& next) {
-  WitnessSet set = make_witness_set(next);
-  if (ledger.witness_sets.back().witnesses != set.witnesses) {
-    ledger.witness_sets.push_back(std::move(set));
-  }
-  next.earlier_witness_sets.assign(ledger.witness_sets.begin(), ledger.witness_sets.end() - 1);
 }
 
 Completion get_completion(const Change& change) {
@@ -161,8 +155,12 @@ void apply_progress(Ledger& ledger, const RecordProgress& progress) {
   while (sets.size() > 1 && sets[1].first_revision <= ledger.confirmed_revision)
     sets.erase(sets.begin());
 
-  if (progress.expired_seeds.empty()) return;
+  const bool has_new_selection =
+      progress.witness_selection && progress.witness_selection != ledger.state.witness_selection;
+  if (progress.expired_seeds.empty() && !has_new_selection) return;
   AllianceState next = begin_revision(ledger.state);
+  if (has_new_selection)
+    next.witness_selection = limit_selection(next, *progress.witness_selection);
   std::size_t erased_count = 0;
   for (Participant& participant : next.participants) {
     for (Router& router : participant.routers) {
@@ -172,7 +170,7 @@ void apply_progress(Ledger& ledger, const RecordProgress& progress) {
       });
     }
   }
-  if (erased_count > 0) commit_revision(ledger, std::move(next));
+  if (erased_count > 0 || has_new_selection) commit_revision(ledger, std::move(next));
 }
 
 void settle_grants(Ledger& ledger) {

@@ -101,11 +101,14 @@ class Editor {
   void operator()(const DeclareWitness& change) {
     // A witness of an unconfirmed revision may already have left the state.
     const bool is_listed = std::ranges::any_of(ledger_.witness_sets, [&](const WitnessSet& set) {
-      return find_by(set.witnesses, &Witness::name, change.name) != nullptr;
+      return ledger_.confirmed_revision < ledger_.state.version.revision &&
+             find_by(set.witnesses, &Witness::name, change.name) != nullptr;
     });
     Router* router = find_router(change.name).second;
-    if (!is_listed && (router == nullptr || !router->is_switched_off)) {
-      throw InputError("{} is not a witness of alliance {}", quote_text(change.name), state_.name);
+    const bool is_server = std::ranges::count(state_.list_witness_servers(), router) > 0;
+    if (!is_listed && !is_server && (router == nullptr || !router->is_switched_off)) {
+      throw InputError("{} is not a witness for which alliance {} waits", quote_text(change.name),
+                       state_.name);
     }
     if (router != nullptr) router->is_switched_off = change.is_switched_off;
   }
@@ -238,7 +241,7 @@ class Editor {
       throw InputError("router {} has no sibling in service to take its traffic",
                        router.descriptor.name);
     }
-    const auto witnesses = state_.list_witnesses();
+    const auto witnesses = state_.list_witness_servers();
     const std::size_t remaining_count = std::ranges::count_if(witnesses, is_in_service);
     if (std::ranges::count(witnesses, &router) > 0 && 2 * remaining_count <= witnesses.size()) {
       throw InputError(

@@ -2,6 +2,7 @@
 
 #include <boost/pfr/tuple_size.hpp>
 
+#include "alliance/witnesses.h"
 #include "base/error.h"
 #include "ledger/editor.h"
 #include "ledger/ownership.h"
@@ -41,11 +42,7 @@ AuditEntry make_operator_entry(const AllianceState& state, WallTime time, std::s
 }  // namespace
 
 WitnessSet make_witness_set(const AllianceState& state) {
-  WitnessSet set{state.version.revision};
-  for (const Router* router : state.list_witnesses()) {
-    set.witnesses.push_back({router->descriptor.name, router->descriptor.signing_key});
-  }
-  return set;
+  return {state.version.revision, list_witnesses(state)};
 }
 
 Ledger copy_without_requests(const Ledger& ledger) {
@@ -79,6 +76,7 @@ Ledger create_ledger(const AllianceSpecification& specification) {
     if (participant.kind == ParticipantKind::kAlliance)
       ledger.children[participant.id].settled_grant = revision;
   }
+  state.witness_selection = select_witnesses(state, [](const Router& /*router*/) { return true; });
   ledger.confirmed_revision = ledger.settled_revision = revision;
   if (state.delegation) ledger.settled_grant = state.delegation->version;
   ledger.witness_sets.push_back(make_witness_set(state));

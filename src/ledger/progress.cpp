@@ -12,17 +12,6 @@ namespace {
 
 using Names = std::set<std::string_view>;
 
-RouterPosition get_position(const RouterPositions& positions, const PublicKey& key) {
-  const auto entry = positions.find(key);
-  return entry == positions.end() ? RouterPosition{} : entry->second;
-}
-
-/// A witness that is switched off attests nothing, like one that has applied every revision.
-Revision get_witness_revision(const RouterPositions& positions, const Witness& witness) {
-  return witness.is_switched_off ? UINT64_MAX
-                                 : get_position(positions, witness.key).applied_revision;
-}
-
 Names list_unsettled_children(const Ledger& ledger, Revision revision,
                               std::optional<ParticipantId> participant) {
   Names names;
@@ -53,7 +42,9 @@ std::string describe_confirmation(const Ledger& ledger, const RouterPositions& p
   Names names;
   for (const WitnessSet& set : ledger.witness_sets) {
     for (const Witness& witness : set.witnesses) {
-      if (get_witness_revision(positions, witness) < revision) names.insert(witness.name);
+      if (!witness.is_switched_off &&
+          get_position(positions, witness.key).applied_revision < revision)
+        names.insert(witness.name);
     }
   }
   if (names.empty()) return "the registry to record the confirmation";
@@ -122,33 +113,9 @@ std::string describe_unfinished_request(const Ledger& ledger, const RouterPositi
 
 }  // namespace
 
-Revision compute_confirmed_revision(const Ledger& ledger, const RouterPositions& positions) {
-  Revision confirmed = ledger.confirmed_revision;
-  Revision limit = ledger.state.version.revision;
-  for (const WitnessSet& set : ledger.witness_sets) {
-    // Revisions up to the first of this set depend on the earlier sets only.
-    if (&set != &ledger.witness_sets.front())
-      confirmed = std::max(confirmed, std::min(limit, set.first_revision));
-    std::vector<Revision> revisions;
-    revisions.reserve(set.witnesses.size());
-    for (const Witness& witness : set.witnesses)
-      revisions.push_back(get_witness_revision(positions, witness));
-    std::ranges::sort(revisions);
-    if (!revisions.empty()) limit = std::min(limit, revisions[revisions.size() / 2]);
-  }
-  return std::max(confirmed, limit);
-}
-
-Revision compute_settled_revision(const Ledger& ledger, const RouterPositions& positions) {
-  Revision settled = ledger.confirmed_revision;
-  for (const Participant& participant : ledger.state.participants) {
-    for (const Router& router : participant.routers) {
-      settled = std::min(settled,
-                         get_position(positions, router.descriptor.signing_key).confirmed_revision);
-      if (settled <= ledger.settled_revision) return ledger.settled_revision;
-    }
-  }
-  return settled;
+RouterPosition get_position(const RouterPositions& positions, const PublicKey& key) {
+  const auto entry = positions.find(key);
+  return entry == positions.end() ? RouterPosition{} : entry->second;
 }
 
 bool is_settled_below(const Ledger& ledger, Revision revision,

@@ -20,14 +20,7 @@ struct RouterPosition {
 /// By signing key.
 using RouterPositions = std::map<PublicKey, RouterPosition>;
 
-/// Returns the newest revision that at least half of the witnesses of each earlier one, back to the
-/// last confirmed one, have applied. No majority can then attest an earlier revision.
-[[nodiscard]] Revision compute_confirmed_revision(const Ledger& ledger,
-                                                  const RouterPositions& positions);
-
-/// Returns the newest revision whose confirmation every router has applied, or that is settled.
-[[nodiscard]] Revision compute_settled_revision(const Ledger& ledger,
-                                                const RouterPositions& positions);
+[[nodiscard]] RouterPosition get_position(const RouterPositions& positions, const PublicKey& key);
 
 /// Returns whether `revision` is settled in this alliance and below `participant`, or below every
 /// participant if that is absent, and no revoked router there can still use an earlier one.

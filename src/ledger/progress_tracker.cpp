@@ -1,16 +1,15 @@
 #include "ledger/progress_tracker.h"
 
 #include <algorithm>
+#include <utility>
 
-#include "alliance/lease.h"
+#include "ledger/lease_tracker.h"
 
 namespace zanmere {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// One lease on a router whose clock runs up to 1% slower than this one.
-constexpr Duration kSettlementTimeout = kLeaseDuration + 150ms;
 /// A superseded seed must be rejected within two rotation periods, even while a router is down.
 constexpr Duration kMaxSeedOverlap = 2 * kRotationPeriod - 2s;
 /// Exceeds every timeout that is measured from a history.
@@ -49,12 +48,13 @@ BootTime ProgressTracker::get_expiry_time(const Seed& seed, const Seed& replacem
 }
 
 ProgressTracker::Result ProgressTracker::compute_progress(const Ledger& ledger,
-                                                          const RouterPositions& positions,
+                                                          RecordProgress progress,
                                                           BootTime now) const {
-  const Revision oldest_leased_revision = confirmations_.get_revision(now - kSettlementTimeout);
-  RecordProgress progress{
-      compute_confirmed_revision(ledger, positions),
-      std::max(compute_settled_revision(ledger, positions), oldest_leased_revision)};
+  const Revision expired_revision = confirmations_.get_revision(now - kSettlementTimeout);
+  progress.settled_revision =
+      std::max({progress.settled_revision, ledger.settled_revision, expired_revision});
+  const Revision oldest_leased_revision =
+      std::max(std::exchange(progress.oldest_leased_revision, 0), expired_revision);
   const bool is_revocation_pending = ledger.oldest_leased_revision < ledger.revocation_revision;
   if (is_revocation_pending && oldest_leased_revision > ledger.oldest_leased_revision) {
     progress.oldest_leased_revision = oldest_leased_revision;

@@ -26,7 +26,7 @@ class RevisionHistory {
   std::deque<Entry> entries_;
 };
 
-/// Turns acknowledgements and timeouts into `RecordProgress` commands.
+/// Completes `RecordProgress` commands with what follows from timeouts.
 class ProgressTracker {
  public:
   struct Result {
@@ -37,8 +37,8 @@ class ProgressTracker {
 
   /// Every replica calls this, so that timeouts continue under a new leader.
   void observe_ledger(const Ledger& ledger, BootTime now);
-  /// Requires `observe_ledger` to have seen `ledger`.
-  [[nodiscard]] Result compute_progress(const Ledger& ledger, const RouterPositions& positions,
+  /// Requires `observe_ledger` to have seen `ledger`. `progress` is what routers have reported.
+  [[nodiscard]] Result compute_progress(const Ledger& ledger, RecordProgress progress,
                                         BootTime now) const;
 
  private:

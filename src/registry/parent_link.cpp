@@ -84,7 +84,7 @@ void ParentLink::send_report(ConnectionId connection) {
 BootTime ParentLink::poll(BootTime now) {
   update_subscription();
   if (!subscription_) return BootTime::max();
-  const BootTime deadline = subscription_->poll(now, false);
+  const BootTime deadline = subscription_->poll(now);
   if (const auto request = subscription_->take_reachability_request())
     probe_.handle_request(request->first, request->second);
 

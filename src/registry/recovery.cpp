@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "alliance/witness_quorum.h"
+#include "alliance/witnesses.h"
 #include "base/error.h"
 #include "base/search.h"
 #include "ledger/ledger_encoder.h"
@@ -14,8 +16,8 @@
 namespace zanmere {
 namespace {
 
-/// Whether each witness that has been asked has answered, by signing key.
-using WitnessAnswers = std::map<PublicKey, bool>;
+/// Has each witness server that has been asked, by signing key.
+using WitnessAnswers = std::map<PublicKey, WitnessAnswer>;
 
 RecoveredState select_newest_state(const RecoverySources& sources) {
   RecoveredState newest;
@@ -60,49 +62,53 @@ RecoveredState select_newest_state(const RecoverySources& sources) {
 /// Asks the witnesses of `state` that are not in `answers`. Returns the states that they send.
 std::vector<StateCandidate> ask_new_witnesses(const AllianceState& state,
                                               const AllianceDescriptor& descriptor,
-                                              const WitnessQuery& query_witnesses,
+                                              const WitnessFetcher& query_witnesses,
                                               WitnessAnswers& answers) {
   std::vector<std::string> names;
   std::vector<ServerAddress> addresses;
-  for (const Router* witness : state.list_witnesses()) {
+  for (const Router* witness : state.list_witness_servers()) {
     const RouterDescriptor& router = witness->descriptor;
     if (answers.contains(router.signing_key)) continue;
     names.push_back(router.name);
     addresses.push_back({router.signing_key, router.control.value()});
   }
-  const std::vector<SignedStatePointer> states = query_witnesses(
+  const std::vector<WitnessAnswer> new_answers = query_witnesses(
       addresses, state.version > descriptor.version ? state.get_descriptor() : descriptor);
   std::vector<StateCandidate> candidates;
-  for (std::size_t index = 0; index < states.size(); ++index) {
-    answers[addresses[index].key] = states[index] != nullptr;
-    if (states[index]) candidates.push_back({"witness " + names[index], states[index]});
+  for (std::size_t index = 0; index < new_answers.size(); ++index) {
+    const WitnessAnswer& answer = answers[addresses[index].key] = new_answers[index];
+    if (answer.state) candidates.push_back({"witness " + names[index], answer.state});
   }
   return candidates;
 }
 
-/// At least half of the witnesses hold a confirmed change, so more than half must answer.
+/// Every quorum of witnesses holds each confirmed change. Auxiliary witnesses cannot be asked, but
+/// a server's fresh lease shows that a quorum has attested its state.
 std::string assess_risk(const AllianceState& state, const AllianceDescriptor& descriptor,
                         const WitnessAnswers& answers) {
   if (state.version < descriptor.version) {
     return fmt::format("the descriptor is newer, at incarnation {} and revision {}",
                        descriptor.version.incarnation, descriptor.version.revision);
   }
-  const std::vector<const Router*> witnesses = state.list_witnesses();
+  const std::vector<const Router*> witnesses = state.list_witness_servers();
   if (witnesses.empty()) return "the alliance has no witness to vouch that no newer state exists";
   std::vector<std::string> silent_names;
+  bool has_quorum = is_quorum(list_witnesses(state), [&](const Witness& witness) {
+    return answers.contains(witness.key) && answers.at(witness.key).state;
+  });
   for (const Router* witness : witnesses) {
-    if (!answers.at(witness->descriptor.signing_key)) {
-      silent_names.push_back(witness->descriptor.name);
-    }
+    const WitnessAnswer& answer = answers.at(witness->descriptor.signing_key);
+    if (!answer.state) silent_names.push_back(witness->descriptor.name);
+    has_quorum |= answer.has_fresh_lease;
   }
-  if (2 * silent_names.size() < witnesses.size()) return {};
+  if (has_quorum && 2 * silent_names.size() < witnesses.size()) return {};
   return fmt::format("{} of {} witnesses sent no state ({})", silent_names.size(), witnesses.size(),
                      fmt::join(silent_names, ", "));
 }
 
 }  // namespace
 
-RecoveredState find_newest_state(RecoverySources sources, const WitnessQuery& query_witnesses) {
+RecoveredState find_newest_state(RecoverySources sources, const WitnessFetcher& query_witnesses) {
   WitnessAnswers answers;
   while (true) {
     RecoveredState newest = select_newest_state(sources);
@@ -141,22 +147,33 @@ bool certify_recovery(Ledger& ledger, const AllianceDescriptor& previous,
   return are_keys_of_registry(list_replica_keys(previous.replicas), ledger.state.replicas);
 }
 
-std::vector<SignedStatePointer> fetch_witness_states(const std::vector<ServerAddress>& witnesses,
-                                                     const AllianceDescriptor& trusted,
-                                                     const SigningKey& key, Duration timeout) {
+std::vector<WitnessAnswer> fetch_witness_states(const std::vector<ServerAddress>& witnesses,
+                                                const AllianceDescriptor& trusted,
+                                                const SigningKey& key, Duration timeout) {
   const auto is_update = [](const Message& message) {
     return std::holds_alternative<StateUpdate>(message);
   };
-  std::vector<SignedStatePointer> states;
+  std::vector<WitnessAnswer> answers;
   for (const auto& answer : query_servers(witnesses, key, Watch{trusted.id}, is_update, timeout)) {
-    SignedStatePointer& state = states.emplace_back();
+    SignedStatePointer& state = answers.emplace_back().state;
     try {
       if (answer) state = apply_update(std::get<StateUpdate>(*answer), /*base=*/nullptr, trusted);
     } catch (const InputError&) {
       // A faulty witness counts as silent, so that it cannot block a recovery.
     }
   }
-  return states;
+  const auto is_watch = [](const Message& message) {
+    return std::holds_alternative<Watch>(message);
+  };
+  for (std::size_t index = 0; index < answers.size(); ++index) {
+    if (!answers[index].state) continue;
+    const Watch request{trusted.id, answers[index].state->state.version};
+    const auto reply = query_servers({&witnesses[index], 1}, key, request, is_watch, timeout)[0];
+    const Watch* watch = reply ? &std::get<Watch>(*reply) : nullptr;
+    answers[index].has_fresh_lease =
+        watch != nullptr && watch->has_fresh_lease && watch->version == request.version;
+  }
+  return answers;
 }
 
 }  // namespace zanmere

@@ -16,9 +16,15 @@ struct StateCandidate {
   SignedStatePointer state;
 };
 
-/// Returns the current state of each witness, or null for one that sends none that is certified
-/// under `trusted`.
-using WitnessQuery = std::function<std::vector<SignedStatePointer>(
+struct WitnessAnswer {
+  /// Null if the witness sends no state that is certified under the trusted descriptor.
+  SignedStatePointer state;
+  /// As in `Watch`.
+  bool has_fresh_lease = false;
+};
+
+/// Returns the answer of each witness server.
+using WitnessFetcher = std::function<std::vector<WitnessAnswer>(
     const std::vector<ServerAddress>& witnesses, const AllianceDescriptor& trusted)>;
 
 struct RecoverySources {
@@ -44,7 +50,7 @@ struct RecoveredState {
 /// older trusted states. Throws `InputError` if there is no state, if one is of another alliance,
 /// or if the newest is not trusted.
 [[nodiscard]] RecoveredState find_newest_state(RecoverySources sources,
-                                               const WitnessQuery& query_witnesses);
+                                               const WitnessFetcher& query_witnesses);
 
 /// Makes `administrator` part of a ledger that `recover_ledger` has just returned, instead of any
 /// other of that name. Throws `InputError` if its name is invalid or its key has another role.
@@ -56,8 +62,8 @@ void appoint_administrator(Ledger& ledger, const Administrator& administrator);
 bool certify_recovery(Ledger& ledger, const AllianceDescriptor& previous,
                       const std::vector<SigningKey>& keys);
 
-/// The `WitnessQuery` over the network. `key` must belong to an administrator or a router.
-[[nodiscard]] std::vector<SignedStatePointer> fetch_witness_states(
+/// The `WitnessFetcher` over the network. `key` must belong to an administrator or a router.
+[[nodiscard]] std::vector<WitnessAnswer> fetch_witness_states(
     const std::vector<ServerAddress>& witnesses, const AllianceDescriptor& trusted,
     const SigningKey& key, Duration timeout);
 

@@ -101,10 +101,10 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
     } else if (auto* child_report = std::get_if<SignedReport>(&message)) {
       reports_.handle_report(client.key, std::move(*child_report));
     } else if (!requests_.handle_message(connection, client.key, client.request, message, now)) {
-      watches_.handle_message(client.key, client.watch, message);
+      watches_.handle_message(client.key, client.watch, message, now.boot);
     }
-  } else if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
-    watches_.record_acknowledgement(client.key, *acknowledgement);
+  } else {
+    watches_.handle_revoked_message(client.key, client.watch, message, now.boot);
   }
 }
 
@@ -198,18 +198,23 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
   // An administrator that has revoked its own key still gets the outcome.
   const bool has_request = requests_.serve_session(connection, client.key, client.request, now);
   if (client.role) {
+    // The router has been added again, and its messages in between were ignored.
+    if (client.is_revocation_sent) return false;
     if (has_request) client.last_activity_time = now.boot;
     watches_.serve_session(connection, client.key, *client.role, client.watch, now);
     if (client.role == ClientRole::kChildReplica) probe_.serve_session(connection, client.probe);
     return true;
   }
-  if (client.is_revocation_sent) return true;
-  // The connection of a revoked router stays open for its acknowledgement.
-  const auto revocation = find_revocation(client.key);
-  client.is_revocation_sent = revocation.has_value();
-  if (revocation) context_.send_message(connection, *revocation);
+  if (const auto revocation =
+          client.is_revocation_sent ? std::nullopt : find_revocation(client.key)) {
+    context_.send_message(connection, *revocation);
+    client.is_revocation_sent = true;
+  }
+  if (client.is_revocation_sent &&
+      watches_.serve_revoked_session(connection, client.key, client.watch))
+    return true;
   context_.send_message(connection, AccessDenied{context_.is_leader});
-  return client.is_revocation_sent;
+  return false;
 }
 
 std::optional<Revocation> Replica::find_revocation(const PublicKey& key) const {

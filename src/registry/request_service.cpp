@@ -151,7 +151,7 @@ void RequestService::propose_request(const PublicKey& client_key, RequestSession
   change_context.entropy = entropy_ = compute_digest(entropy_);
   change_context.checks_name_case = true;
   const auto watchers = list_watchers_();
-  for (const Router* witness : context_.ledger.state.list_witnesses()) {
+  for (const Router* witness : context_.ledger.state.list_witness_servers()) {
     if (!watchers.contains(witness->descriptor.signing_key))
       change_context.absent_witnesses.push_back(witness->id);
   }

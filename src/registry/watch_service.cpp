@@ -1,6 +1,7 @@
 #include "registry/watch_service.h"
 
 #include "base/error.h"
+#include "ledger/witness_sets.h"
 
 namespace zanmere {
 
@@ -8,16 +9,18 @@ namespace zanmere {
 constexpr std::chrono::milliseconds kRenewalRoundInterval{250};
 
 void WatchService::handle_message(const PublicKey& client_key, WatchSession& session,
-                                  const Message& message) {
+                                  const Message& message, BootTime now) {
   if (const auto* watch = std::get_if<Watch>(&message)) {
     if (watch->alliance != context_.ledger.state.id)
       throw InputError("the client watches another alliance");
     session.feed.record_position(watch->version, watch->digest);
     // A router that has the state from another server is sent no update that it would acknowledge.
-    record_acknowledgement(client_key, {watch->version});
+    record_acknowledgement(client_key, session, {watch->version});
   } else if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
     session.feed.record_acknowledgement(acknowledgement->version, acknowledgement->digest);
-    record_acknowledgement(client_key, *acknowledgement);
+    record_acknowledgement(client_key, session, *acknowledgement);
+  } else if (const auto* report = std::get_if<WitnessReport>(&message)) {
+    witnesses_.handle_report(client_key, session.witness, *report, now);
   } else if (const auto* request = std::get_if<LeaseRequest>(&message)) {
     session.lease = {request->nonce};
     session.has_leader = request->has_leader;
@@ -33,10 +36,25 @@ void WatchService::handle_message(const PublicKey& client_key, WatchSession& ses
   }
 }
 
-void WatchService::record_acknowledgement(const PublicKey& client_key,
+void WatchService::handle_revoked_message(const PublicKey& client_key, WatchSession& session,
+                                          const Message& message, BootTime now) {
+  if (std::holds_alternative<Acknowledgement>(message) ||
+      std::holds_alternative<WitnessReport>(message))
+    handle_message(client_key, session, message, now);
+}
+
+bool WatchService::serve_revoked_session(ConnectionId connection, const PublicKey& client_key,
+                                         WatchSession& session) {
+  if (!context_.is_leader || !is_listed_witness(context_.ledger, client_key)) return false;
+  witnesses_.serve_session(connection, client_key, session.witness);
+  return true;
+}
+
+void WatchService::record_acknowledgement(const PublicKey& client_key, WatchSession& session,
                                           const Acknowledgement& acknowledgement) {
   if (acknowledgement.version.incarnation != context_.ledger.state.version.incarnation) return;
   const Revision revision = acknowledgement.version.revision;
+  witnesses_.record_acknowledgement(client_key, session.witness, revision);
   RouterPosition& position = context_.positions[client_key];
   position.applied_revision = std::max(position.applied_revision, revision);
   position.confirmed_revision =
@@ -80,6 +98,10 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
     session.feed.is_awaiting_acknowledgement = true;
   }
 
+  if (role == ClientRole::kRouter) {
+    witnesses_.serve_session(connection, client_key, session.witness);
+    if (session.lease) witnesses_.record_lease_request(client_key, now.boot);
+  }
   if (session.lease && !session.lease->read_id) session.lease->read_id = round_read_id_;
   if (session.lease && session.lease->read_id.value_or(UINT64_MAX) <= context_.completed_read_id) {
     LeaseReply reply{session.lease->nonce, now.wall};
@@ -107,13 +129,14 @@ BootTime WatchService::poll(std::uint64_t term, BootTime now) {
 
 BootTime WatchService::propose_progress(std::uint64_t term, BootTime now) {
   tracker_.observe_ledger(context_.ledger, now);
+  const auto reported = witnesses_.poll(term, now);
   if (!context_.is_leader) return BootTime::max();
-  const auto result = tracker_.compute_progress(context_.ledger, context_.positions, now);
+  const auto result = tracker_.compute_progress(context_.ledger, reported.progress, now);
   if (result.command && proposal_ != std::pair(term, *result.command)) {
     proposal_ = {term, *result.command};
     context_.propose_command(*result.command);
   }
-  return result.next_deadline;
+  return std::min(result.next_deadline, reported.next_deadline);
 }
 
 }  // namespace zanmere

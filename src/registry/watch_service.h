@@ -5,6 +5,7 @@
 #include "control/state_publisher.h"
 #include "ledger/progress_tracker.h"
 #include "registry/replica_context.h"
+#include "registry/witness_service.h"
 
 namespace zanmere {
 
@@ -22,6 +23,7 @@ struct WatchSession {
   bool can_defer_lease = false;
   /// As in the last `LeaseRequest`.
   bool has_leader = false;
+  WitnessSession witness;
 };
 
 /// Serves routers and child registries: sends them states, grants leases, and records the
@@ -29,12 +31,17 @@ struct WatchSession {
 class WatchService {
  public:
   explicit WatchService(ReplicaContext& context)
-      : context_(context), publisher_(context.transport) {}
+      : context_(context), publisher_(context.transport), witnesses_(context) {}
 
   /// Throws `InputError` for a message that the client may not send.
-  void handle_message(const PublicKey& client_key, WatchSession& session, const Message& message);
-  /// Also accepts the acknowledgement of a `Revocation`.
-  void record_acknowledgement(const PublicKey& client_key, const Acknowledgement& acknowledgement);
+  void handle_message(const PublicKey& client_key, WatchSession& session, const Message& message,
+                      BootTime now);
+  /// Ignores all but the messages with which a revoked witness helps to confirm its revocation.
+  void handle_revoked_message(const PublicKey& client_key, WatchSession& session,
+                              const Message& message, BootTime now);
+  /// Returns whether a confirmation still needs the connection of a revoked router.
+  bool serve_revoked_session(ConnectionId connection, const PublicKey& client_key,
+                             WatchSession& session);
   void handle_leadership_loss(ConnectionId connection, WatchSession& session);
   /// Sends what is due to an authorized client.
   void serve_session(ConnectionId connection, const PublicKey& client_key, ClientRole role,
@@ -44,11 +51,14 @@ class WatchService {
   BootTime poll(std::uint64_t term, BootTime now);
 
  private:
+  void record_acknowledgement(const PublicKey& client_key, WatchSession& session,
+                              const Acknowledgement& acknowledgement);
   BootTime propose_progress(std::uint64_t term, BootTime now);
   void publish_state();
 
   ReplicaContext& context_;
   StatePublisher publisher_;
+  WitnessService witnesses_;
   ProgressTracker tracker_;
   /// The last proposal and its term, in which it cannot be lost.
   std::pair<std::uint64_t, RecordProgress> proposal_;

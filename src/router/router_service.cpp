@@ -80,8 +80,9 @@ class RouterService final : public Service {
         host_monitor_(context.loop, config_.data_plane, data_plane_),
         device_statistics_(open_device_statistics(config_.data_plane)),
         installer_(config_.node, context.identity, data_plane_),
-        agent_(signing_key_, installer_.load_stored_states(read_attachments(config_)),
-               context.transport, installer_, generate_random<std::uint64_t>()) {
+        agent_(context.identity.signing_key,
+               installer_.load_stored_states(read_attachments(config_)), context.transport,
+               installer_, generate_random<std::uint64_t>()) {
     if (config_.border) context.transport.listen(config_.border->control);
     start_diagnosis_server(context.loop);
     if (!config_.data_plane.uses_sockets()) poll_links(context.loop);

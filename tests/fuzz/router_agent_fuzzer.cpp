@@ -43,7 +43,7 @@ void run_input(ByteView input) {
   AllianceState old_state = example.root.get_state();
   --old_state.version.revision;
   NullEnvironment environment;
-  RouterAgent agent(example.border.key.public_key,
+  RouterAgent agent(example.border.key,
                     {{Side::kUpper, example.root.descriptor, sign_state(old_state, {})},
                      {Side::kLower, example.child.descriptor}},
                     environment, environment, 0);

@@ -12,8 +12,8 @@ Prefix make_block_prefix(unsigned block, unsigned block_count) {
   return make_prefix(address, 24 - std::countr_zero(block_count));
 }
 
-Federation::Federation(Scheduler& federation_scheduler)
-    : scheduler(federation_scheduler), network(scheduler) {
+Federation::Federation(Scheduler& federation_scheduler, unsigned min_border_count)
+    : scheduler(federation_scheduler), network(scheduler), min_border_count_(min_border_count) {
   populate_alliance(alliances.emplace_back(network, "root", nullptr), 0, kBlockCount);
 }
 
@@ -68,7 +68,8 @@ AddParticipant Federation::create_borders(Alliance& child) {
   AddParticipant participant{child.descriptor.name};
   for (const auto& replica : child.descriptor.replicas)
     participant.replica_keys.push_back(replica.key);
-  for (auto count = 1 + scheduler.draw_number(3); count > 0; --count) {
+  for (auto count = min_border_count_ + scheduler.draw_number(4 - min_border_count_); count > 0;
+       --count) {
     participant.routers.push_back(create_border(child).get_descriptor());
   }
   return participant;

@@ -14,7 +14,7 @@ constexpr unsigned kBlockCount = 64;
 /// A federation of random shape, with two or three levels. Its hosts start disabled.
 class Federation {
  public:
-  explicit Federation(Scheduler& federation_scheduler);
+  explicit Federation(Scheduler& federation_scheduler, unsigned min_border_count = 1);
 
   /// Both return a router that is neither registered nor started.
   RouterHost& create_member_router(Alliance& alliance, const std::string& member);
@@ -38,6 +38,7 @@ class Federation {
   void populate_alliance(Alliance& alliance, unsigned first_block, unsigned block_count);
   RouterHost& create_router(const std::string& participant, Alliance& upper, Alliance* lower);
 
+  unsigned min_border_count_;
   unsigned name_count_ = 0;
 };
 

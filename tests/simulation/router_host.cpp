@@ -71,8 +71,9 @@ ControlNode& RouterHost::create_node() {
   std::vector<AttachmentConfig> attachments;
   for (RouterSide& side : sides_) {
     if (!side.descriptor) side.descriptor = side.alliance->descriptor;
+    const std::size_t min_count = std::min<std::size_t>(may_lose_disk ? 1 : 2, side.states.size());
     if (scheduler.draw_boolean(50))
-      side.states.resize(1 + scheduler.draw_number(side.states.size()));
+      side.states.resize(std::max(min_count, 1 + scheduler.draw_number(side.states.size())));
     attachments.push_back({side.side, *side.descriptor, side.states.back()});
   }
   table_inputs_.states.clear();
@@ -82,7 +83,7 @@ ControlNode& RouterHost::create_node() {
                      Forwarder::Seeds{scheduler.draw_number(), 0,
                                       static_cast<std::uint32_t>(scheduler.draw_number())},
                      port_, counters_);
-  return agent_.emplace(key.public_key, attachments, *this, static_cast<Enforcer&>(*this),
+  return agent_.emplace(key, attachments, *this, static_cast<Enforcer&>(*this),
                         scheduler.draw_number());
 }
 

@@ -52,6 +52,8 @@ class RouterHost final : public Host, private Enforcer {
   /// The member or alliance that the router represents on its upper side.
   const std::string participant;
   bool is_revoked = false;
+  /// If false, the disk may be old after a restart, but not empty.
+  bool may_lose_disk = true;
   /// When an administrator was told that the router's removal is complete.
   std::optional<Duration> removal_time;
 

@@ -1,10 +1,11 @@
 #pragma once
 
+#include "control/messages.h"
 #include "simulation/host.h"
 
 namespace zanmere::simulation {
 
-/// Sends to every replica with another host's key, and ignores the replies.
+/// Sends to every replica with another host's key, and answers only the queries to a witness.
 class SenderHost final : public Host, private ControlNode {
  public:
   SenderHost(Network& network, const ReplicaSet& replicas, const SigningKey& signing_key)
@@ -21,7 +22,10 @@ class SenderHost final : public Host, private ControlNode {
  private:
   ControlNode& create_node() override { return *this; }
   void handle_accept(ConnectionId, const PublicKey&, Instant) override {}
-  void handle_message(ConnectionId, ByteView, Instant) override {}
+  void handle_message(ConnectionId connection, ByteView message, Instant) override {
+    if (std::holds_alternative<WitnessQuery>(decode_message(message)))
+      send(connection, encode_message(WitnessReport{}));
+  }
   void handle_close(ConnectionId, Instant) override {}
   BootTime poll(Instant) override { return BootTime::max(); }
 

@@ -25,7 +25,7 @@ class OverloadTest : public testing::Test, public Transport {
   /// Answers lease requests for `duration`. The first connection leads, and answers late.
   void serve_subscription(Duration duration, Duration leader_delay) {
     for (const BootTime end = now + duration; now < end; now += 100ms) {
-      subscription.poll(now, /*needs_every_server=*/false);
+      subscription.poll(now);
       for (const auto& [connection, message] : std::exchange(messages, {})) {
         const auto* request = std::get_if<LeaseRequest>(&message);
         if (request == nullptr) continue;

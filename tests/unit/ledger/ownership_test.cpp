@@ -4,6 +4,7 @@
 
 #include "alliance/state_limits.h"
 #include "ledger/transition_progress.h"
+#include "ledger/witness_sets.h"
 #include "support/input_error.h"
 #include "unit/ledger/ledger_fixture.h"
 
@@ -173,6 +174,8 @@ TEST_F(DelegationTest, IncrementalOwnershipAgreesWithAComputationForAllAddresses
       AllianceState expected = edit_state(previous, {change}, {});
       update_ownership_within(previous.state, expected, all_addresses);
       update_unfinished_requests(expected);
+      Ledger expected_ledger = previous;
+      record_witnesses(expected_ledger, expected);
       track_request(expected, {change});
       ASSERT_EQ(alliance.ledger.state, expected);
       ++saved_count;

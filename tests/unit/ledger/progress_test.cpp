@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "alliance/lease.h"
+#include "ledger/lease_tracker.h"
 #include "ledger/progress_tracker.h"
+#include "ledger/witness_sets.h"
 #include "unit/ledger/ledger_fixture.h"
 
 namespace zanmere {
@@ -15,9 +17,9 @@ AddRouter add_border(const std::string& name) {
 
 class ProgressTest : public testing::Test {
  protected:
-  TestAlliance alliance{
-      "root",
-      {add_border("w0"), add_border("w1"), add_border("w2"), add_member("a", "10.0.0.0/8")}};
+  TestAlliance alliance{"root",
+                        {add_border("w0"), add_border("w1"), add_border("w2"),
+                         add_member("a", "10.0.0.0/8"), add_member("z", "11.0.0.0/8")}};
   Ledger& ledger = alliance.ledger;
   RouterPositions positions;
   ProgressTracker tracker;
@@ -27,9 +29,19 @@ class ProgressTest : public testing::Test {
       positions[get_key(name)] = {ledger.state.version.revision, ledger.confirmed_revision};
   }
 
+  [[nodiscard]] Revision get_acknowledged_revision() const {
+    return compute_confirmed_revision(ledger, [&](const PublicKey& key) {
+      return get_position(positions, key).applied_revision;
+    });
+  }
+
   void record_progress(Duration time = {}) {
+    const RecordProgress progress{get_acknowledged_revision(),
+                                  LeaseTracker(BootTime(time))
+                                      .compute_settlement(ledger, positions, BootTime(time))
+                                      .settled_revision};
     tracker.observe_ledger(ledger, BootTime(time));
-    if (const auto command = tracker.compute_progress(ledger, positions, BootTime(time)).command)
+    if (const auto command = tracker.compute_progress(ledger, progress, BootTime(time)).command)
       apply_command(ledger, *command);
     tracker.observe_ledger(ledger, BootTime(time));
   }
@@ -39,9 +51,9 @@ class ProgressTest : public testing::Test {
   }
 };
 
-TEST_F(ProgressTest, RemovalIsConfirmedByHalfOfTheWitnesses) {
+TEST_F(ProgressTest, RemovalIsConfirmedByHalfOfTheWitnessesWithoutTheRemovedMember) {
   const auto outcome = alliance.submit_change(RemoveParticipant{"a"});
-  acknowledge_revision({"w0"});
+  acknowledge_revision({"w0", "a", "z"});
   record_progress();
   EXPECT_EQ(describe_wait(ledger, positions, outcome.revision, outcome.completion),
             "confirmation by witnesses w1, w2");
@@ -55,26 +67,26 @@ TEST_F(ProgressTest, RemovalIsConfirmedByHalfOfTheWitnesses) {
 TEST_F(ProgressTest, NewWitnessesCannotConfirmForEarlierOnes) {
   alliance.submit_request({"addition", {add_border("w3"), add_border("w4"), add_border("w5")}});
   alliance.submit_change(RemoveParticipant{"a"});
-  acknowledge_revision({"w2", "w3", "w4", "w5"});
-  EXPECT_EQ(compute_confirmed_revision(ledger, positions), 1U);
+  acknowledge_revision({"w2", "w3", "w4", "w5", "z"});
+  EXPECT_EQ(get_acknowledged_revision(), 1U);
   acknowledge_revision({"w1"});
-  EXPECT_EQ(compute_confirmed_revision(ledger, positions), 3U);
+  EXPECT_EQ(get_acknowledged_revision(), 3U);
 }
 
 TEST_F(ProgressTest, RecoveryKeepsUnconfirmedWitnessSets) {
   alliance.submit_request({"addition", {add_border("w3"), add_border("w4"), add_border("w5")}});
   ledger = recover_ledger({}, ledger.state, ledger.state.replicas, {});
-  acknowledge_revision({"w2", "w3", "w4", "w5"});
-  EXPECT_EQ(compute_confirmed_revision(ledger, positions), 0U);
+  acknowledge_revision({"w2", "w3", "w4", "w5", "z"});
+  EXPECT_EQ(get_acknowledged_revision(), 0U);
   acknowledge_revision({"w1"});
-  EXPECT_EQ(compute_confirmed_revision(ledger, positions), ledger.state.version.revision);
+  EXPECT_EQ(get_acknowledged_revision(), ledger.state.version.revision);
 }
 
 TEST_F(ProgressTest, AddressesMoveOnlyAfterTheLeaseOfARevokedRouter) {
   alliance.submit_change(RevokeRouter{"w2"});
   const auto outcome = alliance.submit_change(add_member("b", "10.1.0.0/16"));
   for (const auto time : {0s, 0s, 15s}) {
-    acknowledge_revision({"w0", "w1", "a", "b"});
+    acknowledge_revision({"w0", "w1", "a", "b", "z"});
     record_progress(time);
   }
   EXPECT_EQ(alliance.get_owner("10.1.0.1"), "protected");
@@ -88,13 +100,13 @@ TEST_F(ProgressTest, SilentRouterDelaysNewSeedByOneLeaseAndOldSeedExpiresWithinT
   const Salt old_salt = get_member_router().get_sending_seed().salt;
   alliance.submit_change(RotateSeed{"a"});
   for (const auto time : {0s, 15s}) {
-    acknowledge_revision({"w0", "w1", "a"});
+    acknowledge_revision({"w0", "w1", "a", "z"});
     record_progress(time);
     EXPECT_EQ(get_member_router().get_sending_seed().salt, old_salt);
   }
   record_progress(16s);
   EXPECT_NE(get_member_router().get_sending_seed().salt, old_salt);
-  acknowledge_revision({"w0", "w1", "a"});
+  acknowledge_revision({"w0", "w1", "a", "z"});
   record_progress(16s);
   EXPECT_EQ(get_member_router().seeds.size(), 2U);
   record_progress(19s);

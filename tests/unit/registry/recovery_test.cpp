@@ -42,14 +42,16 @@ class RecoveryTest : public testing::Test {
     sources.signed_states.push_back({"file", sign_state(state, make_group_keys(group))});
   }
 
-  void start_witness(std::uint8_t number, const AllianceState& state) {
-    witness_states_[make_key(number).public_key] = sign_state(state, make_group_keys(1));
+  void start_witness(std::uint8_t number, const AllianceState& state,
+                     bool has_fresh_lease = false) {
+    witness_states_[make_key(number).public_key] = {sign_state(state, make_group_keys(1)),
+                                                    has_fresh_lease};
   }
 
   RecoveredState recover_state() {
     return find_newest_state(sources, [this](const std::vector<ServerAddress>& witnesses,
                                              const AllianceDescriptor& /*trusted*/) {
-      std::vector<SignedStatePointer> states(witnesses.size());
+      std::vector<WitnessAnswer> states(witnesses.size());
       std::ranges::transform(witnesses, states.begin(),
                              [this](const auto& witness) { return witness_states_[witness.key]; });
       return states;
@@ -63,7 +65,7 @@ class RecoveryTest : public testing::Test {
   RecoverySources sources{.descriptor = make_state(1).get_descriptor()};
 
  private:
-  std::map<PublicKey, SignedStatePointer> witness_states_;
+  std::map<PublicKey, WitnessAnswer> witness_states_;
 };
 
 TEST_F(RecoveryTest, TakesTheNewestOfBackupAndFiles) {
@@ -91,6 +93,20 @@ TEST_F(RecoveryTest, ReportsARiskUnlessMoreThanHalfOfTheWitnessesAnswer) {
   start_witness(11, *sources.backup);
   EXPECT_EQ(recover_state().risk, "2 of 4 witnesses sent no state (w12, w13)");
   start_witness(12, *sources.backup);
+  EXPECT_EQ(recover_state().risk, "");
+}
+
+TEST_F(RecoveryTest, BordersThatAreNoQuorumNeedAFreshLease) {
+  AllianceState& state = sources.backup.emplace(make_state(2, {10, 11, 12}));
+  state.witness_selection.emplace();
+  for (const std::uint32_t number : {20, 21}) {
+    state.participants.push_back({.id = ParticipantId{number}, .routers = {{RouterId{number}}}});
+    state.witness_selection->auxiliary_routers.push_back(RouterId{number});
+  }
+  start_witness(10, state);
+  start_witness(11, state);
+  EXPECT_EQ(recover_state().risk, "1 of 3 witnesses sent no state (w12)");
+  start_witness(11, state, /*has_fresh_lease=*/true);
   EXPECT_EQ(recover_state().risk, "");
 }
 

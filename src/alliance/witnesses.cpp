@@ -1,0 +1,108 @@
+#include "alliance/witnesses.h"
+
+#include <algorithm>
+
+namespace zanmere {
+namespace {
+
+using Routers = std::vector<const Router*>;
+
+bool is_listed(const std::vector<RouterId>& identifiers, const Router& router) {
+  return std::ranges::count(identifiers, router.id) > 0;
+}
+
+Routers list_candidates(const Participant& participant, const RouterPredicate& is_candidate) {
+  Routers routers;
+  for (const Router& router : participant.routers) {
+    if (!router.is_switched_off && is_candidate(router)) routers.push_back(&router);
+  }
+  return routers;
+}
+
+/// Keeps at most `max_count` elements, and first those for which `is_preferred` holds.
+template <typename Element>
+void keep_preferred(std::vector<Element>& elements, std::size_t max_count,
+                    const auto& is_preferred) {
+  std::ranges::stable_partition(elements, is_preferred);
+  elements.resize(std::min(elements.size(), max_count));
+}
+
+std::vector<RouterId> select_dropped_routers(const AllianceState& state,
+                                             const std::vector<RouterId>& current,
+                                             const RouterPredicate& is_running) {
+  Routers routers = state.list_witness_servers();
+  const std::size_t max_count = routers.size() - std::min(routers.size(), kMinPrimaryWitnessCount);
+  std::erase_if(routers, [&](const Router* router) { return is_running(*router); });
+  keep_preferred(routers, max_count,
+                 [&](const Router* router) { return is_listed(current, *router); });
+  std::vector<RouterId> identifiers(routers.size());
+  std::ranges::transform(routers, identifiers.begin(), &Router::id);
+  std::ranges::sort(identifiers);
+  return identifiers;
+}
+
+std::vector<RouterId> select_auxiliary_routers(const AllianceState& state,
+                                               const std::vector<RouterId>& current,
+                                               const RouterPredicate& is_running) {
+  if (state.list_witness_servers().empty()) return {};
+  const auto is_current = [&](const Router* router) { return is_listed(current, *router); };
+  std::vector<Routers> voters;
+  for (const Participant& participant : state.participants) {
+    if (participant.kind == state.get_witness_server_kind()) continue;
+    Routers routers = list_candidates(participant, is_running);
+    keep_preferred(routers, kMaxAuxiliaryWitnessesPerVote, is_current);
+    if (!routers.empty()) voters.push_back(std::move(routers));
+  }
+  keep_preferred(voters, kMaxAuxiliaryVoteCount,
+                 [&](const Routers& routers) { return is_current(routers.front()); });
+  std::vector<RouterId> identifiers;
+  for (const Routers& routers : voters)
+    std::ranges::transform(routers, std::back_inserter(identifiers), &Router::id);
+  std::ranges::sort(identifiers);
+  return identifiers;
+}
+
+WitnessKind get_witness_kind(const AllianceState& state, const Participant& participant) {
+  if (participant.kind == state.get_witness_server_kind()) return WitnessKind::kPrimary;
+  return participant.kind == ParticipantKind::kMember ? WitnessKind::kMember : WitnessKind::kChild;
+}
+
+}  // namespace
+
+WitnessSelection limit_selection(const AllianceState& state, const WitnessSelection& selection) {
+  const std::vector<RouterId>& dropped = selection.dropped_routers;
+  const std::vector<RouterId>& auxiliary = selection.auxiliary_routers;
+  return {select_dropped_routers(state, dropped,
+                                 [&](const Router& router) { return !is_listed(dropped, router); }),
+          select_auxiliary_routers(state, auxiliary, [&](const Router& router) {
+            return is_listed(auxiliary, router);
+          })};
+}
+
+std::vector<Witness> list_witnesses(const AllianceState& state,
+                                    const std::optional<WitnessSelection>& selection) {
+  const WitnessSelection limited = limit_selection(state, selection.value_or(WitnessSelection{}));
+  std::vector<Witness> witnesses;
+  for (const Participant& participant : state.participants) {
+    const WitnessKind kind = get_witness_kind(state, participant);
+    const auto is_selected = [&](const Router& router) {
+      return kind == WitnessKind::kPrimary ? !is_listed(limited.dropped_routers, router)
+                                           : is_listed(limited.auxiliary_routers, router);
+    };
+    for (const Router* router : list_candidates(participant, is_selected)) {
+      witnesses.push_back(
+          {.name = router->descriptor.name, .key = router->descriptor.signing_key, .kind = kind});
+      if (selection && participant.kind != ParticipantKind::kEdge)
+        witnesses.back().participant = participant.id;
+    }
+  }
+  return witnesses;
+}
+
+WitnessSelection select_witnesses(const AllianceState& state, const RouterPredicate& is_running) {
+  const WitnessSelection current = state.witness_selection.value_or(WitnessSelection{});
+  return {select_dropped_routers(state, current.dropped_routers, is_running),
+          select_auxiliary_routers(state, current.auxiliary_routers, is_running)};
+}
+
+}  // namespace zanmere

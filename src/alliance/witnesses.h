@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "alliance/state.h"
+
+// Which routers are the witnesses of a state.
+
+namespace zanmere {
+
+/// With three borders that gives nine votes, of which two carriers have at most four.
+constexpr std::size_t kMaxAuxiliaryVoteCount = 6;
+constexpr std::size_t kMaxAuxiliaryWitnessesPerVote = 3;
+/// No more primary witnesses are dropped, because a single one would be a quorum by itself.
+constexpr std::size_t kMinPrimaryWitnessCount = 2;
+
+/// Returns `selection` without the routers that do not exist or exceed a limit.
+[[nodiscard]] WitnessSelection limit_selection(const AllianceState& state,
+                                               const WitnessSelection& selection);
+
+/// Returns the witnesses in the order of the participants. The result keeps the limits above,
+/// whatever `selection` is. Without a selection, each primary witness has a vote of its own.
+[[nodiscard]] std::vector<Witness> list_witnesses(const AllianceState& state,
+                                                  const std::optional<WitnessSelection>& selection);
+[[nodiscard]] inline std::vector<Witness> list_witnesses(const AllianceState& state) {
+  return list_witnesses(state, state.witness_selection);
+}
+
+using RouterPredicate = std::function<bool(const Router&)>;
+
+/// Returns the selection that keeps each witness for which `is_running` holds, drops the others
+/// and gives the free votes to participants with a running router.
+[[nodiscard]] WitnessSelection select_witnesses(const AllianceState& state,
+                                                const RouterPredicate& is_running);
+
+}  // namespace zanmere

@@ -1,0 +1,64 @@
+#include "control/witness_messages.h"
+
+#include "alliance/codec.h"
+
+namespace zanmere {
+namespace {
+
+constexpr std::uint8_t kStatementFormatVersion = 1;
+/// Keeps a report below `kMaxUnadmittedMessageSize`.
+constexpr std::size_t kMaxReportedRouterCount = 64;
+
+/// What a witness signs.
+struct AttestationStatement {
+  std::string context;
+  AllianceId alliance;
+  AttestationRequest request;
+  Version version;
+};
+
+Bytes encode_statement(const Attestation& attestation, const AllianceId& alliance) {
+  return encode_value(kStatementFormatVersion,
+                      AttestationStatement{"zanmere attestation", alliance, attestation.request,
+                                           attestation.version});
+}
+
+}  // namespace
+
+Attestation sign_attestation(const AttestationRequest& request, const AllianceState& state,
+                             const SigningKey& key) {
+  Attestation attestation{request, key.public_key, state.version};
+  attestation.signature = sign_message(key, encode_statement(attestation, state.id));
+  return attestation;
+}
+
+bool verify_attestation(const Attestation& attestation, const AllianceId& alliance) {
+  return verify_signature(attestation.witness, encode_statement(attestation, alliance),
+                          attestation.signature);
+}
+
+WitnessReport make_witness_report(GrantTimes attestations, BootTime now) {
+  attestations.raise_min_time(now - kSettlementTimeout);
+  if (attestations.times.size() > kMaxReportedRouterCount) {
+    std::vector<BootTime> times;
+    times.reserve(attestations.times.size());
+    for (const auto& [key, time] : attestations.times) times.push_back(time);
+    std::ranges::sort(times, std::greater<>());
+    attestations.raise_min_time(times[kMaxReportedRouterCount]);
+  }
+  const auto get_age_ms = [&](BootTime time) {
+    return static_cast<std::uint32_t>((now - time) / std::chrono::milliseconds(1));
+  };
+  WitnessReport report{get_age_ms(attestations.min_time)};
+  for (const auto& [key, time] : attestations.times) report.ages_ms[key] = get_age_ms(time);
+  return report;
+}
+
+GrantTimes read_witness_report(const WitnessReport& report, BootTime receive_time) {
+  GrantTimes attestations{receive_time - std::chrono::milliseconds(report.default_age_ms)};
+  for (const auto& [key, age_ms] : report.ages_ms)
+    attestations.times[key] = receive_time - std::chrono::milliseconds(age_ms);
+  return attestations;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "alliance/state.h"
+#include "ledger/lease_tracker.h"
+
+// The control messages of witnesses. Append new fields only (see codec.h).
+
+namespace zanmere {
+
+/// Witness to witness server: keeps the connection open for `AttestationRequest`s. No state is
+/// exchanged until the next `Watch`.
+struct Standby {
+  AllianceId alliance{};
+};
+
+/// Router to witness server, which passes it to every auxiliary witness that is connected to it.
+struct AttestationRequest {
+  /// The router's signing key. The server sets it.
+  PublicKey requester{};
+  /// Unpredictable, so that the server cannot obtain the answers in advance.
+  Digest challenge{};
+};
+
+/// Answers `request`, through the same server: the witness has nothing newer than `version`.
+struct Attestation {
+  AttestationRequest request;
+  PublicKey witness{};
+  Version version;
+  Signature signature{};
+};
+
+[[nodiscard]] Attestation sign_attestation(const AttestationRequest& request,
+                                           const AllianceState& state, const SigningKey& key);
+[[nodiscard]] bool verify_attestation(const Attestation& attestation, const AllianceId& alliance);
+
+/// Leader to witness. The answer shows that the process that has acknowledged still runs.
+struct WitnessQuery {};
+
+/// Answers `WitnessQuery` with lower bounds on the time since the last attestation to each router.
+struct WitnessReport {
+  /// Applies to the routers that `ages_ms` omits.
+  std::uint32_t default_age_ms = 0;
+  /// By signing key.
+  std::map<PublicKey, std::uint32_t> ages_ms;
+};
+
+/// The report lists as many of the newest attestations as fit into a router's message.
+[[nodiscard]] WitnessReport make_witness_report(GrantTimes attestations, BootTime now);
+[[nodiscard]] GrantTimes read_witness_report(const WitnessReport& report, BootTime receive_time);
+
+}  // namespace zanmere

@@ -1,0 +1,123 @@
+#include "control/witness_server.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace zanmere {
+
+/// No message to a witness has a long list. Decoding a member's would delay lease renewals.
+constexpr std::size_t kMaxElementCount = 256;
+/// Bounds the signatures that one key causes. A border can ask in two alliances.
+constexpr RateLimit kRequestRate{.burst_count = 8, .interval = std::chrono::milliseconds(250)};
+
+void WitnessServer::handle_accept(ConnectionId connection, const PublicKey& key, BootTime now) {
+  if (std::ranges::none_of(attachments_,
+                           [&](Attachment& attachment) { return attachment.is_authorized(key); })) {
+    return deny_access(connection);
+  }
+  transport_.admit(connection, kClientKeyLimits);
+  clients_.insert(connection, key, now);
+}
+
+void WitnessServer::handle_message(ConnectionId connection, ByteView message, Instant now) {
+  Client* client = clients_.find(connection);
+  if (client == nullptr) return;
+  client->last_activity_time = now.boot;
+  try {
+    dispatch_message(connection, *client, decode_message(message, kMaxElementCount), now);
+  } catch (const InputError&) {
+    clients_.close(connection);
+  }
+}
+
+void WitnessServer::dispatch_message(ConnectionId connection, Client& client,
+                                     const Message& message, Instant now) {
+  const auto* watch = std::get_if<Watch>(&message);
+  const auto* standby = std::get_if<Standby>(&message);
+  if (watch != nullptr || standby != nullptr) {
+    if (client.attachment == nullptr)
+      client.attachment = find_attachment(watch != nullptr ? watch->alliance : standby->alliance);
+    client.is_on_standby = standby != nullptr;
+  }
+  if (client.attachment == nullptr || !client.attachment->is_authorized(client.key))
+    return deny_access(connection);
+
+  if (const auto* request = std::get_if<LeaseRequest>(&message)) {
+    const LeaseReply reply{request->nonce, now.wall,
+                           client.attachment->attest_version(client.key, now.boot)};
+    transport_.send(connection, encode_message(reply));
+  } else if (const auto* attestation_request = std::get_if<AttestationRequest>(&message)) {
+    relay_request(client, attestation_request->challenge, now.boot);
+  } else if (const auto* attestation = std::get_if<Attestation>(&message)) {
+    relay_attestation(client, *attestation);
+  } else if (standby == nullptr) {
+    Subscription& subscription = client.attachment->get_subscription();
+    if (watch != nullptr)
+      subscription.send_watch(connection, client.attachment->has_fresh_lease(now));
+    subscription.exchange_state(connection, client.feed, message);
+  }
+}
+
+Attachment* WitnessServer::find_attachment(const AllianceId& alliance) {
+  for (Attachment& attachment : attachments_) {
+    if (attachment.get_subscription().get_descriptor().id == alliance) return &attachment;
+  }
+  return nullptr;
+}
+
+std::vector<PublicKey> WitnessServer::broadcast_request(const Attachment& attachment,
+                                                        const AttestationRequest& request) {
+  std::vector<PublicKey> keys;
+  for (const auto& [connection, client] : clients_) {
+    if (client.attachment != &attachment || client.key == request.requester) continue;
+    const Witness* witness = attachment.find_witness(client.key);
+    if (witness == nullptr || witness->kind == WitnessKind::kPrimary) continue;
+    transport_.send(connection, encode_message(request));
+    keys.push_back(client.key);
+  }
+  return keys;
+}
+
+void WitnessServer::relay_request(Client& requester, const Digest& challenge, BootTime now) {
+  if (!request_limiter_.take_token(requester.key, kRequestRate, now)) return;
+  for (const PublicKey& key :
+       broadcast_request(*requester.attachment, {requester.key, challenge})) {
+    int& awaited_count = requester.awaited_counts[key];
+    awaited_count = std::min(awaited_count + 1, kRequestRate.burst_count);
+  }
+}
+
+void WitnessServer::relay_attestation(const Client& witness, const Attestation& attestation) {
+  if (attestation.witness != witness.key) throw InputError("an attestation names another witness");
+  witness.attachment->handle_local_attestation(attestation);
+  for (auto& [connection, client] : clients_) {
+    if (client.key != attestation.request.requester || client.attachment != witness.attachment)
+      continue;
+    const auto awaited = client.awaited_counts.find(witness.key);
+    if (awaited == client.awaited_counts.end()) continue;
+    if (--awaited->second == 0) client.awaited_counts.erase(awaited);
+    transport_.send(connection, encode_message(attestation));
+  }
+}
+
+void WitnessServer::deny_access(ConnectionId connection) {
+  transport_.send(connection, encode_message(AccessDenied{}));
+  clients_.close(connection);
+}
+
+void WitnessServer::poll(BootTime now) {
+  for (Attachment& attachment : attachments_) {
+    if (const auto request = attachment.take_local_request())
+      broadcast_request(attachment, *request);
+  }
+  clients_.serve_clients(now, [](ConnectionId connection, Client& client) {
+    if (client.attachment == nullptr) return true;
+    if (!client.attachment->is_authorized(client.key)) return false;
+    if (!client.is_on_standby)
+      client.attachment->get_subscription().get_publisher().send_update(connection, client.feed);
+    return true;
+  });
+}
+
+}  // namespace zanmere

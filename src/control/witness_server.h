@@ -1,0 +1,54 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "control/attachment.h"
+#include "control/client_table.h"
+
+namespace zanmere {
+
+/// A border's service to the routers of its alliances: it relays states, attests its own, and
+/// relays the signed attestations of auxiliary witnesses, which accept no connections.
+class WitnessServer {
+ public:
+  /// `attachments` and `transport` must outlive the object.
+  WitnessServer(std::list<Attachment>& attachments, Transport& transport)
+      : attachments_(attachments), transport_(transport), clients_(transport) {}
+
+  void handle_accept(ConnectionId connection, const PublicKey& key, BootTime now);
+  void handle_message(ConnectionId connection, ByteView message, Instant now);
+  void handle_close(ConnectionId connection) { clients_.close(connection); }
+  /// Sends the router's own requests and newer states, and closes the connections that are idle or
+  /// no longer authorized.
+  void poll(BootTime now);
+
+ private:
+  struct Session {
+    /// Null until the client has sent `Watch` or `Standby`.
+    Attachment* attachment = nullptr;
+    StateFeed feed;
+    bool is_on_standby = false;
+    /// How many answers each auxiliary witness may still send to this client.
+    std::map<PublicKey, int> awaited_counts;
+  };
+  using Client = ClientTable<Session>::Client;
+
+  /// Throws `InputError` for a message that the client may not send.
+  void dispatch_message(ConnectionId connection, Client& client, const Message& message,
+                        Instant now);
+  [[nodiscard]] Attachment* find_attachment(const AllianceId& alliance);
+  /// Sends `request` to the connected auxiliary witnesses, and returns their keys.
+  std::vector<PublicKey> broadcast_request(const Attachment& attachment,
+                                           const AttestationRequest& request);
+  void relay_request(Client& requester, const Digest& challenge, BootTime now);
+  void relay_attestation(const Client& witness, const Attestation& attestation);
+  void deny_access(ConnectionId connection);
+
+  std::list<Attachment>& attachments_;
+  Transport& transport_;
+  ClientTable<Session> clients_;
+  RateLimiter<PublicKey> request_limiter_;
+};
+
+}  // namespace zanmere

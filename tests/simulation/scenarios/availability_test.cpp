@@ -1,0 +1,117 @@
+// Leases while carriers' hosts are gone or restart, and settlement while routers are silent.
+
+#include <gtest/gtest.h>
+
+#include "simulation/federation.h"
+
+namespace zanmere::simulation {
+namespace {
+
+/// The start delay of a router. A lease by then does not postpone its readiness.
+constexpr Duration kRestartTimeout = 3s;
+
+/// The parameter is the seed. It selects the federation's shape and one of its alliances.
+class AvailabilityTest : public testing::TestWithParam<int> {
+ protected:
+  AvailabilityTest() {
+    for (RouterHost& router : federation.routers) {
+      router.may_lose_disk = false;
+      if (std::ranges::count(router.get_sides(), &alliance, &RouterSide::alliance) > 0)
+        routers.push_back(&router);
+    }
+    for (const Router* router : alliance.get_state().list_witness_servers())
+      borders.push_back(&federation.get_router(router->descriptor.outside));
+    for (Host* host : federation.network.get_hosts()) host->set_enabled(true);
+    scheduler.run_for(8s);
+  }
+
+  void expect_leases_for(Duration duration) {
+    for (const Duration end = scheduler.get_time() + duration; scheduler.get_time() < end;) {
+      for (const RouterHost* router : routers)
+        ASSERT_EQ(router->has_lease(), router->is_running()) << router->name;
+      scheduler.run_for(100ms);
+    }
+  }
+
+  /// The hosts stay down for longer than a lease, and their routers return with any older state.
+  void restart_hosts(std::initializer_list<Host*> hosts) {
+    for (Host* host : hosts) host->stop_process();
+    expect_leases_for(kLeaseDuration + 1s);
+    for (Host* host : hosts) host->start_process();
+    scheduler.run_for(kRestartTimeout);
+    expect_leases_for(100ms);
+  }
+
+  void cut_off(const Host& host, const auto& other_hosts) {
+    for (const Host* other : other_hosts)
+      federation.network.cut_links.insert({{&host, other}, {other, &host}});
+  }
+
+  /// Returns how long a seed change takes to settle. The federation's invariants fail if a router
+  /// with a lease then lacks the seed.
+  Duration measure_settlement() {
+    const Duration start_time = scheduler.get_time();
+    const auto get_salt = [&] {
+      return alliance.get_state().list_witness_servers()[0]->get_sending_seed().salt;
+    };
+    const Salt salt = get_salt();
+    alliance.administrator.send_request(ChangeRequest{"key", {RotateSeed{}}},
+                                        [](const Message& /*reply*/) { return true; });
+    while (get_salt() == salt && scheduler.get_time() < start_time + 60s) scheduler.run_for(50ms);
+    return scheduler.get_time() - start_time;
+  }
+
+  EventCounts event_counts;
+  Scheduler scheduler{static_cast<std::uint64_t>(GetParam()), false, event_counts};
+  Federation federation{scheduler, /*min_border_count=*/3};
+  Alliance& alliance = federation.alliances[GetParam() % federation.alliances.size()];
+  std::vector<RouterHost*> routers;
+  /// The alliance's witness servers.
+  std::vector<RouterHost*> borders;
+};
+
+TEST_P(AvailabilityTest, LeasesSurviveTheLossOfOneHostAndTheRestartOfAnother) {
+  alliance.replicas[0]->stop_process();
+  borders[0]->stop_process();
+  expect_leases_for(scheduler.draw_duration(0s, 10s));
+  restart_hosts({alliance.replicas[1], borders[1]});
+  expect_leases_for(kLeaseDuration + 1s);
+}
+
+TEST_P(AvailabilityTest, LeasesSurviveARollingRestartWithoutTheRegistryAndOneBorder) {
+  for (ReplicaHost* replica : alliance.replicas) replica->stop_process();
+  borders[0]->stop_process();
+  for (RouterHost* router : routers) {
+    if (router != borders[0]) restart_hosts({router});
+  }
+  expect_leases_for(kLeaseDuration + 1s);
+}
+
+TEST_P(AvailabilityTest, RouterWithoutALeaseDelaysNoSettlement) {
+  scheduler.draw_element(routers)->stop_process();
+  scheduler.run_for(kLeaseDuration + 1s);
+  EXPECT_LT(measure_settlement(), 1s);
+}
+
+TEST_P(AvailabilityTest, SettlementWaitsForALeaseFromWitnessesThatHaveRestarted) {
+  RouterHost& router = *routers.back();
+  cut_off(router, alliance.replicas);
+  expect_leases_for(2 * kLeaseDuration);
+  cut_off(router, federation.network.get_hosts());
+  const bool restarts_witnesses = scheduler.draw_boolean(50);
+  for (RouterHost* witness : routers) {
+    if (witness == &router || !restarts_witnesses) continue;
+    witness->stop_process();
+    witness->start_process();
+  }
+  EXPECT_LT(measure_settlement(), kLeaseDuration + 1s);
+  for (const AttachmentStatus& status : router.get_status()) {
+    if (status.alliance_name != alliance.descriptor.name) continue;
+    EXPECT_LE(status.lease_deadline, router.read_clock().boot);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AvailabilityTest, testing::Range(0, 6));
+
+}  // namespace
+}  // namespace zanmere::simulation
