@@ -17,6 +17,7 @@ PYTEST := $(PYTHON) -m pytest
 build: setup
 	@test -f build/build.ninja || cmake -S . -B build -G Ninja
 	cmake --build build
+	@test -f build/bin/ipsec-secgw || bench/build-ipsec-gateway.sh build
 
 build-sanitized: setup
 	@test -f build/asan/build.ninja || cmake -S . -B build/asan -G Ninja -DSANITIZE=address,undefined

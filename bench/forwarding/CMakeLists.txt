@@ -1,4 +1,4 @@
-add_module(forwarding zanmere_cli boost_iostreams)
+add_module(forwarding zanmere_cli zanmere_dpdk boost_iostreams)
 target_include_directories(zanmere_forwarding PUBLIC ..)
 
 add_executable(zanmere-bench main.cpp)

@@ -21,14 +21,14 @@ std::vector<int> list_available_cpus() {
 }
 
 std::vector<int> assign_cpus(std::span<const int> cpus, std::size_t device_cpu_count,
-                             LoadOptions& options) {
+                             LoadOptions& options, std::size_t load_factor) {
   const auto device_cpus = cpus.last(std::clamp<std::size_t>(cpus.size() / 2, 1, device_cpu_count));
   if (cpus.size() > 1) cpus = cpus.first(cpus.size() - device_cpus.size());
 
   std::size_t used_count = 0;
   const auto place_threads = [&](std::size_t cpu_count, std::size_t max_per_device_cpu) {
-    ThreadPlacement placement{
-        std::clamp<std::size_t>(cpu_count, 1, max_per_device_cpu * device_cpus.size())};
+    ThreadPlacement placement{std::clamp<std::size_t>(
+        cpu_count, 1, load_factor * max_per_device_cpu * device_cpus.size())};
     while (placement.cpus.size() < placement.thread_count) {
       placement.cpus.push_back(cpus[used_count++ % cpus.size()]);
     }

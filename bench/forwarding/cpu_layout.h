@@ -15,8 +15,9 @@ namespace zanmere {
 /// Divides `cpus` between the device under test and the threads of `options`, and returns the
 /// device's: `device_cpu_count`, but at most half of `cpus`. Load threads share CPUs with each
 /// other only if too few are left, and with the device only if `cpus` has one element.
+/// `load_factor` multiplies the limit on load threads per CPU of the device.
 std::vector<int> assign_cpus(std::span<const int> cpus, std::size_t device_cpu_count,
-                             LoadOptions& options);
+                             LoadOptions& options, std::size_t load_factor = 1);
 
 /// Restricts `processes` to `cpus`, and each of their worker threads to one of these, in turn.
 void pin_processes(std::span<const pid_t> processes, std::span<const int> cpus);

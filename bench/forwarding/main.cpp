@@ -25,10 +25,13 @@ struct Selection {
   bool use_gso = true;
   bool use_gro = true;
   bool is_sink_polling = true;
+  WireParameters wire;
 };
 
 void add_selection_options(CLI::App& command, Selection& selection) {
-  command.add_option("--workload", selection.workload, "imix, small, fanout, plain or flood (all)");
+  command.add_option(
+      "--workload", selection.workload,
+      "wire, wire-small, wire-workers, wire-flood, wire-native, imix or plain (all)");
   command.add_option("--role", selection.role, "ingress, border or egress (all)");
   command.add_option("--data", selection.data_directory, "Directory with routing tables");
   command.add_option("--seed", selection.seed, "Seed of prefixes and flows (random)");
@@ -40,6 +43,12 @@ void add_selection_options(CLI::App& command, Selection& selection) {
   command.add_flag("!--no-gso", selection.use_gso, "The generator sends datagrams singly");
   command.add_flag("!--no-gro", selection.use_gro, "The sink receives datagrams singly");
   command.add_flag("!--blocking-sink", selection.is_sink_polling, "The router wakes the sink");
+  command
+      .add_option("--ring-exponent", selection.wire.ring_size_exponent,
+                  "Card queues have 2^N slots")
+      ->check(CLI::Range(9, 14));
+  command.add_flag("!--copy", selection.wire.use_zero_copy, "The driver copies each frame");
+  command.add_flag("!--no-flow-rules", selection.wire.has_flow_rules, "The card only hashes");
 }
 
 /// Returns the variants of each selected workload.
@@ -55,6 +64,7 @@ std::vector<std::vector<Workload>> select_workloads(const Selection& selection) 
     workload.load.use_gso &= selection.use_gso;
     workload.load.use_gro &= selection.use_gro;
     workload.load.is_sink_polling = selection.is_sink_polling;
+    if (workload.wire) workload.wire = selection.wire;
     if (groups.empty() || groups.back().back().name != workload.name) groups.emplace_back();
     groups.back().push_back(workload);
   }
@@ -79,22 +89,25 @@ Campaign make_campaign(const Selection& selection) {
 struct WorkloadsOptions {
   Selection selection;
   bool is_quick = false;
+  bool has_rates = true;
   Path output_file;
 };
 
 void run_workloads(const WorkloadsOptions& options) {
   Campaign campaign = make_campaign(options.selection);
   campaign.is_quick = options.is_quick;
+  campaign.has_rates = options.has_rates;
   std::vector<Measurement> measurements;
   for (const auto& variants : select_workloads(options.selection)) {
     std::ranges::move(measure_workload(variants, campaign), std::back_inserter(measurements));
   }
-  print_table(tabulate_measurements(measurements));
+  if (campaign.has_rates) print_table(tabulate_rates(measurements));
+  if (const Table table = tabulate_saturation(measurements); table.size() > 1) print_table(table);
   if (!options.output_file.empty()) {
     write_file(options.output_file, describe_measurements(measurements).dump(2) + "\n");
   }
   for (const Measurement& measurement : measurements) {
-    if (measurement.tagged.trial.violation_count == 0) continue;
+    if (measurement.devices.front().rate.trial.violation_count == 0) continue;
     throw std::runtime_error("the router delivered wrong or reordered packets");
   }
 }
@@ -108,13 +121,15 @@ struct TrialOptions {
 
 void run_trial(const TrialOptions& options) {
   const Campaign campaign = make_campaign(options.selection);
-  const RoleTestbed role_testbed(
-      select_workloads(options.selection).front().front(), campaign.roles.front(),
-      options.is_untagged ? Device::kUntagged : Device::kRouter, campaign.plan, campaign.seed);
+  RoleTestbed role_testbed(select_workloads(options.selection).front().front(),
+                           campaign.roles.front(),
+                           options.is_untagged ? DeviceKind::kUntagged : DeviceKind::kRouter,
+                           campaign.plan, campaign.seed);
   const Testbed& testbed = role_testbed.get_testbed();
   testbed.wait_until_forwarding();
   const auto duration = std::chrono::round<Duration>(options.duration_seconds * 1s);
   print_json(describe_trial(testbed.run_trial(options.rate_pps, duration)));
+  role_testbed.stop_routers();
 }
 
 struct TunnelOptions {
@@ -145,6 +160,7 @@ void add_commands(CLI::App& app) {
       app, "workloads", "Find the rates of the router and the untagged baseline", run_workloads);
   add_selection_options(workloads, workloads_options.selection);
   workloads.add_flag("--quick", workloads_options.is_quick, "Skip the long trials");
+  workloads.add_flag("!--saturation-only", workloads_options.has_rates, "Skip the rates");
   workloads.add_option("--output", workloads_options.output_file, "JSON file to write");
 
   auto [trial, trial_options] = add_command<TrialOptions>(

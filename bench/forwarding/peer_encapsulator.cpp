@@ -20,7 +20,8 @@ PeerEncapsulator::PeerEncapsulator(std::shared_ptr<const RoleTopology> topology,
     std::vector<Session>& sessions = sessions_.emplace_back();
     for (std::size_t index = 0; index < neighbor.links.size() * worker_count_; ++index) {
       const Link& link = neighbor.links[index / worker_count_];
-      sessions.push_back({DatagramSealer(link, generate_random<std::uint64_t>())});
+      // The seed's highest byte selects one of the peer's workers, of which there are 8.
+      sessions.push_back({DatagramSealer(link, generate_random<std::uint64_t>() >> 5)});
       sessions.back().path.destination = &link.endpoint;
     }
   }
@@ -37,6 +38,7 @@ void PeerEncapsulator::write_packets(std::span<const NetworkPorts> ports, std::s
   if (!topology_->neighbors[packets.front().source_index].is_peer()) {
     return Encapsulator::write_packets(ports, lane_index, packets, writer);
   }
+  if (!topology_->has_bundled_input) return write_single_packets(lane_index, packets, writer);
   const WallTime now = read_clocks().wall;
   for (const auto& [bytes, source_index] : packets) {
     const std::uint32_t flow_hash = hash_flow(bytes);
@@ -75,6 +77,24 @@ void PeerEncapsulator::write_packets(std::span<const NetworkPorts> ports, std::s
   }
   bundler_.clear();
   batch_sessions_.clear();
+}
+
+void PeerEncapsulator::write_single_packets(std::size_t lane_index,
+                                            std::span<const BurstPacket> packets,
+                                            DatagramWriter& writer) {
+  const WallTime now = read_clocks().wall;
+  const std::size_t offset = has_tags_ ? kTagHeaderSize + kStampSize : 0;
+  for (const auto& [bytes, source_index] : packets) {
+    const std::size_t sibling_index = lane_index % topology_->neighbors[source_index].router_count;
+    Session& session = get_session(source_index + sibling_index, 0, lane_index);
+    const DatagramBuffer datagram =
+        writer.append_datagram(*session.path.destination, offset + bytes.size());
+    std::memcpy(&datagram[offset], bytes.data(), bytes.size());
+    if (!has_tags_) continue;
+    const Stamp stamp = Stamp::make_stamp(compute_time_slot(now), lane_index, stamp_counter_++);
+    boost::endian::store_big_u64(&datagram[kTagHeaderSize], stamp.bits);
+    session.sealer.seal_datagrams(DatagramType::kData, lane_index, now, {&datagram, 1});
+  }
 }
 
 void PeerEncapsulator::extract_packets(std::uint32_t destination_index,
@@ -119,7 +139,7 @@ bool PeerEncapsulator::extract_tagged_packets(std::uint32_t neighbor_index, Byte
   return true;
 }
 
-void PeerEncapsulator::poll() {
+void PeerEncapsulator::poll(DatagramWriter& writer) {
   const Instant now = read_clocks();
   for (std::vector<Session>& sessions : sessions_) {
     for (Session& session : sessions) {
@@ -133,13 +153,12 @@ void PeerEncapsulator::poll() {
         const std::uint8_t worker_index = (&session - sessions.data()) % worker_count_;
         const Bytes datagram = session.sealer.seal_payload(DatagramType::kAcknowledgement,
                                                            worker_index, now.wall, payload);
-        std::ranges::copy(datagram, acknowledgement_sender_
-                                        .append_datagram(*session.path.destination, datagram.size())
-                                        .begin());
+        std::ranges::copy(
+            datagram, writer.append_datagram(*session.path.destination, datagram.size()).begin());
       }
     }
   }
-  acknowledgement_sender_.flush();
+  writer.flush();
 }
 
 }  // namespace zanmere

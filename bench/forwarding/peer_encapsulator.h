@@ -4,7 +4,6 @@
 #include "forwarding/role_topology.h"
 #include "lab/load/scenario.h"
 #include "packet_io/udp/datagram_layout.h"
-#include "packet_io/udp/udp_sender.h"
 #include "path/bundler.h"
 #include "path/incoming_streams.h"
 
@@ -21,7 +20,7 @@ class PeerEncapsulator final : public Encapsulator {
                      std::span<const BurstPacket> packets, DatagramWriter& writer) override;
   void extract_packets(std::uint32_t destination_index, std::span<const Frame> datagrams,
                        std::vector<ByteView>& packets) override;
-  void poll() override;
+  void poll(DatagramWriter& writer) override;
 
  private:
   /// The exchange between one neighbor and one worker of a tested router.
@@ -35,6 +34,9 @@ class PeerEncapsulator final : public Encapsulator {
 
   [[nodiscard]] Session& get_session(std::size_t neighbor_index, std::size_t router_index,
                                      std::size_t worker_index);
+  /// Keeps the order of the packets, as the wire from many peers would.
+  void write_single_packets(std::size_t lane_index, std::span<const BurstPacket> packets,
+                            DatagramWriter& writer);
   /// Returns false if the datagram is invalid.
   bool extract_tagged_packets(std::uint32_t neighbor_index, ByteView datagram, Instant now,
                               std::vector<ByteView>& packets);
@@ -50,7 +52,6 @@ class PeerEncapsulator final : public Encapsulator {
   /// By the bundler's path index.
   std::vector<Session*> batch_sessions_;
   std::uint32_t stamp_counter_;
-  UdpSender acknowledgement_sender_{{}, false};
 };
 
 }  // namespace zanmere

@@ -9,6 +9,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// By `DeviceKind`.
+constexpr std::array kDeviceNames{"tagged", "untagged", "peer"};
+
+std::string summarize_values(std::vector<double> values, double unit) {
+  std::ranges::sort(values);
+  return fmt::format("{:.2f} ({:.2f})", values[values.size() / 2] / unit, values.front() / unit);
+}
+
 std::string format_rate(const RateResult& result) {
   const std::string validity = get_validity(result);
   return fmt::format("{:.3f}{}", result.trial.offered_pps / 1e6,
@@ -35,34 +43,62 @@ Json describe_trial(const Trial& trial) {
 
 Json describe_measurements(std::span<const Measurement> measurements) {
   Json rows = Json::array();
-  for (const auto& [workload, role, worker_count, tagged, untagged] : measurements) {
-    rows.push_back({{"workload", workload},
-                    {"role", to_string(role)},
-                    {"workers", worker_count},
-                    {"cpu_cores", tagged.trial.cpu_cores},
-                    {"tagged_pps", std::llround(tagged.trial.offered_pps)},
-                    {"untagged_pps", std::llround(untagged.trial.offered_pps)},
-                    {"loss_ratio", tagged.trial.loss_ratio},
-                    {"spoofed_count", tagged.trial.spoofed_count},
-                    {"p99_us", tagged.trial.p99_latency / 1us},
-                    {"trial_seconds", tagged.trial.duration / 1.0s},
-                    {"tagged_validity", get_validity(tagged)},
-                    {"untagged_validity", get_validity(untagged)}});
+  for (const auto& [workload, role, worker_count, devices] : measurements) {
+    const Trial& trial = devices.front().rate.trial;
+    Json row{{"workload", workload},
+             {"role", to_string(role)},
+             {"workers", worker_count},
+             {"cpu_cores", trial.cpu_cores},
+             {"loss_ratio", trial.loss_ratio},
+             {"spoofed_count", trial.spoofed_count},
+             {"p99_us", trial.p99_latency / 1us},
+             {"trial_seconds", trial.duration / 1.0s}};
+    if (!devices.front().saturation_pps.empty()) row["peer_pps"] = nullptr;
+    for (std::size_t index = 0; index < devices.size(); ++index) {
+      const std::string name = kDeviceNames.at(index);
+      const auto& [rate, saturation_pps] = devices[index];
+      row[name + "_pps"] = std::llround(rate.trial.offered_pps);
+      row[name + "_validity"] = get_validity(rate);
+      for (const double pps : saturation_pps)
+        row[name + "_saturation_pps"].push_back(std::llround(pps));
+    }
+    rows.push_back(row);
   }
   return rows;
 }
 
-Table tabulate_measurements(std::span<const Measurement> measurements) {
-  Table table{{"WORKLOAD", "ROLE", "WORKERS", "CORES", "TAGGED MPPS", "UNTAGGED MPPS", "RATIO",
+Table tabulate_rates(std::span<const Measurement> measurements) {
+  Table table{{"WORKLOAD", "ROLE", "WORKERS", "CORES", "TAGGED MPPS", "UNTAGGED MPPS", "IPSEC MPPS",
                "LOSS", "SPOOFED", "P99 US"}};
-  for (const auto& [workload, role, worker_count, tagged, untagged] : measurements) {
+  for (const auto& [workload, role, worker_count, devices] : measurements) {
+    const Trial& trial = devices.front().rate.trial;
     table.push_back({workload, std::string(to_string(role)), fmt::to_string(worker_count),
-                     fmt::format("{:.2f}", tagged.trial.cpu_cores), format_rate(tagged),
-                     format_rate(untagged),
-                     fmt::format("{:.2f}", tagged.trial.offered_pps / untagged.trial.offered_pps),
-                     fmt::format("{:.4f}%", tagged.trial.loss_ratio * 100),
-                     fmt::to_string(tagged.trial.spoofed_count),
-                     fmt::to_string(tagged.trial.p99_latency / 1us)});
+                     fmt::format("{:.2f}", trial.cpu_cores), format_rate(devices[0].rate),
+                     format_rate(devices[1].rate),
+                     devices.size() > 2 ? format_rate(devices[2].rate) : "-",
+                     fmt::format("{:.4f}%", trial.loss_ratio * 100),
+                     fmt::to_string(trial.spoofed_count), fmt::to_string(trial.p99_latency / 1us)});
+  }
+  return table;
+}
+
+Table tabulate_saturation(std::span<const Measurement> measurements) {
+  Table table{{"SATURATION: MEDIAN (WORST)", "TAGGED MPPS", "UNTAGGED MPPS", "RATIO", "IPSEC MPPS",
+               "RATIO"}};
+  for (const auto& [workload, role, worker_count, devices] : measurements) {
+    const std::vector<double>& tagged_pps = devices.front().saturation_pps;
+    if (tagged_pps.empty()) continue;
+    std::vector row{fmt::format("{} {}", workload, to_string(role)),
+                    summarize_values(tagged_pps, 1e6)};
+    for (const DeviceResult& other : std::span(devices).subspan(1)) {
+      std::vector<double> ratios;
+      std::ranges::transform(tagged_pps, other.saturation_pps, std::back_inserter(ratios),
+                             std::divides());
+      row.insert(row.end(),
+                 {summarize_values(other.saturation_pps, 1e6), summarize_values(ratios, 1)});
+    }
+    row.resize(table.front().size(), "-");
+    table.push_back(row);
   }
   return table;
 }

@@ -1,10 +1,15 @@
 #include "forwarding/role_testbed.h"
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
+
+#include <csignal>
 
 #include "forwarding/cpu_layout.h"
 #include "forwarding/peer_encapsulator.h"
 #include "forwarding/untagged_router.h"
+#include "forwarding/wire/card_load.h"
+#include "forwarding/wire/ipsec_gateway.h"
+#include "packet_io/dpdk/port_group.h"
 #include "platform/clock.h"
 
 namespace zanmere {
@@ -14,10 +19,15 @@ constexpr std::uint32_t kFloodTargetCount = 32;
 /// The kernel spreads bare packets by a hash of their port, which is even only for many ports.
 constexpr std::size_t kMinLaneCountPerWorker = 64;
 
+std::unique_ptr<PortGroup> open_ports(const DataPlaneConfig& config) {
+  if (!config.dpdk) return open_kernel_ports(config);
+  return open_dpdk_ports(*config.dpdk, config.outside, config.worker_count);
+}
+
 /// The production data plane, with a lease that needs no registry.
 Bytes run_router(const RoleTopology& topology, const TestedRouter& router,
                  const std::function<void()>& wait_for_stop) {
-  DataPlane data_plane(router.config, {});
+  DataPlane data_plane(router.config, {}, open_ports);
   for (const auto& [side, state] : topology.states) {
     data_plane.install_state(side, state, {router.exchange_key});
   }
@@ -29,12 +39,16 @@ Bytes run_router(const RoleTopology& topology, const TestedRouter& router,
     }
   });
   wait_for_stop();
+  DataPlaneStatus status = data_plane.get_status();
+  std::erase_if(status.drop_counts, [](const auto& entry) { return entry.second == 0; });
+  fmt::print(stderr, "router: {} forwarded, {} resent, {} held, drops {}\n", status.forwarded_count,
+             status.resent_count, status.held_count, status.drop_counts);
   return {};
 }
 
 Bytes run_untagged_router(const RoleTopology& topology, const TestedRouter& router,
                           const std::function<void()>& wait_for_stop) {
-  const UntaggedRouter untagged_router(router.config, topology.neighbors);
+  const UntaggedRouter untagged_router(router.config, topology.neighbors, open_ports);
   wait_for_stop();
   return {};
 }
@@ -54,7 +68,7 @@ void add_flood_targets(const RoleTopology& topology, LoadScenario& scenario) {
   }
 }
 
-LoadScenario make_scenario(const std::shared_ptr<const RoleTopology>& topology, Device device,
+LoadScenario make_scenario(const std::shared_ptr<const RoleTopology>& topology, DeviceKind device,
                            std::size_t flow_count, std::uint64_t seed) {
   LoadScenario scenario{.flows = generate_role_flows(*topology, flow_count, seed)};
   const DataPlaneConfig& config = topology->routers.front().config;
@@ -63,22 +77,25 @@ LoadScenario make_scenario(const std::shared_ptr<const RoleTopology>& topology, 
         {neighbor.is_peer() ? config.outside : *config.member->inside, neighbor.endpoint});
   }
   // The baseline cannot tell a flood from genuine packets, so it gets none.
-  if (device == Device::kRouter) add_flood_targets(*topology, scenario);
+  if (device == DeviceKind::kRouter && !topology->is_native) add_flood_targets(*topology, scenario);
+  if (device == DeviceKind::kIpsecGateway) return scenario;
   scenario.make_encapsulator = [=] {
-    return std::make_unique<PeerEncapsulator>(topology, device == Device::kRouter);
+    return std::make_unique<PeerEncapsulator>(topology, device == DeviceKind::kRouter);
   };
   return scenario;
 }
 
 }  // namespace
 
-RoleTestbed::RoleTestbed(const Workload& workload, Role role, Device device,
+RoleTestbed::RoleTestbed(const Workload& workload, Role role, DeviceKind device,
                          const AddressPlan& plan, std::uint64_t seed)
     : testbed_{.options = workload.load} {
   RoleParameters parameters = workload.parameters;
+  parameters.is_wire = workload.wire.has_value();
   const std::size_t router_count = role == Role::kBorder ? parameters.border_count : 1;
   const std::vector<int> cpus =
-      assign_cpus(list_available_cpus(), router_count * parameters.worker_count, testbed_.options);
+      assign_cpus(list_available_cpus(), router_count * parameters.worker_count, testbed_.options,
+                  workload.wire ? 3 : 1);
   worker_count_ = parameters.worker_count = std::max<std::size_t>(cpus.size() / router_count, 1);
   if (role == Role::kIngress) {
     std::size_t& lane_count = testbed_.options.lane_count;
@@ -86,15 +103,64 @@ RoleTestbed::RoleTestbed(const Workload& workload, Role role, Device device,
   }
 
   const auto topology = std::make_shared<RoleTopology>(make_role_topology(role, parameters, plan));
-  for (const TestedRouter& router : topology->routers) {
-    const auto run_device = device == Device::kRouter ? run_router : run_untagged_router;
-    processes_.emplace_back(std::bind_front(run_device, std::cref(*topology), router));
-    testbed_.processes.push_back(processes_.back().get_pid());
-  }
-  pin_processes(testbed_.processes, cpus);
+  constexpr std::array kDeviceNames{"tagged", "untagged", "ipsec-secgw"};
   testbed_.name = fmt::format("{} {} {} x{}", workload.name, to_string(role),
-                              device == Device::kRouter ? "tagged" : "untagged", cpus.size());
+                              kDeviceNames[static_cast<std::size_t>(device)], cpus.size());
   testbed_.scenario = make_scenario(topology, device, workload.flow_count, seed);
+  if (workload.wire) {
+    start_wire_device(topology, device, *workload.wire, cpus);
+  } else {
+    start_routers(*topology, device);
+  }
+  for (const ForkedProcess& process : processes_) testbed_.processes.push_back(process.get_pid());
+  if (!workload.wire) pin_processes(testbed_.processes, cpus);
+}
+
+void RoleTestbed::stop_routers() {
+  for (ForkedProcess& process : processes_) std::ignore = process.collect_result();
+}
+
+void RoleTestbed::set_paused(bool is_paused) const {
+  for (const pid_t process : testbed_.processes) kill(process, is_paused ? SIGSTOP : SIGCONT);
+}
+
+void RoleTestbed::start_routers(const RoleTopology& topology, DeviceKind device) {
+  const auto run_device = device == DeviceKind::kRouter ? run_router : run_untagged_router;
+  for (const TestedRouter& router : topology.routers) {
+    processes_.emplace_back(std::bind_front(run_device, std::cref(topology), router));
+  }
+}
+
+void RoleTestbed::start_wire_device(const std::shared_ptr<RoleTopology>& topology,
+                                    DeviceKind device, const WireParameters& wire,
+                                    std::span<const int> cpus) {
+  const auto cards = std::make_shared<CardPair>();
+  const std::array devices{
+      cards->inside.make_device(0, wire.ring_size_exponent, wire.use_zero_copy),
+      cards->outside.make_device(1, wire.ring_size_exponent, wire.use_zero_copy)};
+  const std::uint16_t ring_size = 1 << wire.ring_size_exponent;
+  DataPlaneConfig& config = topology->routers.front().config;
+  if (device == DeviceKind::kIpsecGateway) {
+    processes_.emplace_back(ForkedProcess::Program{[&] {
+      execute_ipsec_gateway(devices, ring_size, topology->neighbors.size() - 1, cpus.front());
+    }});
+  } else {
+    LinkConfig link{.outside = {{devices[1], MacAddress(), {PeerRoute()}}}};
+    if (config.member) link.inside = {devices[0], MacAddress()};
+    config.dpdk = {.links = {link},
+                   .worker_cpus = {cpus.begin(), cpus.end()},
+                   .descriptor_count = ring_size,
+                   .use_huge_pages = false,
+                   .eal_arguments = {"--single-file-segments"}};
+    start_routers(*topology, device);
+  }
+  if (config.member) cards->inside.accept_client();
+  cards->outside.accept_client();
+  if (config.member) cards->inside.bring_link_up();
+  cards->outside.bring_link_up();
+  // A device that were paused during its handshake would give the connection up.
+  std::this_thread::sleep_for(std::chrono::milliseconds(150));
+  attach_cards(testbed_.scenario, cards, topology, device, wire);
 }
 
 }  // namespace zanmere

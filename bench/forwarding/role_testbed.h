@@ -9,26 +9,46 @@
 
 namespace zanmere {
 
+/// How the device is attached to virtual network cards through DPDK.
+struct WireParameters {
+  unsigned ring_size_exponent = 13;
+  /// The card reads and writes the device's own buffers, as a real one does.
+  bool use_zero_copy = true;
+  /// The card selects the queue of a tagged datagram by its source port, and not by a hash.
+  bool has_flow_rules = true;
+};
+
 struct Workload {
   std::string name;
   RoleParameters parameters;
   std::size_t flow_count = kDefaultFlowCount;
   LoadOptions load;
+  /// Absent for a device on UDP sockets.
+  std::optional<WireParameters> wire;
 };
 
-enum class Device : std::uint8_t { kRouter, kUntagged };
+enum class DeviceKind : std::uint8_t { kRouter, kUntagged, kIpsecGateway };
 
 /// A device in one role, as processes of its own on pinned CPUs, with a load for it.
 class RoleTestbed {
  public:
-  RoleTestbed(const Workload& workload, Role role, Device device, const AddressPlan& plan,
+  RoleTestbed(const Workload& workload, Role role, DeviceKind device, const AddressPlan& plan,
               std::uint64_t seed);
 
   [[nodiscard]] const Testbed& get_testbed() const noexcept { return testbed_; }
   /// Returns the workers per router for which there were CPUs.
   [[nodiscard]] std::size_t get_worker_count() const noexcept { return worker_count_; }
 
+  /// Devices that poll share their CPUs, so only one may run at a time.
+  void set_paused(bool is_paused) const;
+  /// Each router prints its counters.
+  void stop_routers();
+
  private:
+  void start_wire_device(const std::shared_ptr<RoleTopology>& topology, DeviceKind device,
+                         const WireParameters& wire, std::span<const int> cpus);
+  void start_routers(const RoleTopology& topology, DeviceKind device);
+
   Testbed testbed_;
   std::size_t worker_count_ = 0;
   std::deque<ForkedProcess> processes_;

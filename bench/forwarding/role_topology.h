@@ -19,13 +19,21 @@ enum class Role : std::uint8_t {
 [[nodiscard]] std::string_view to_string(Role role);
 
 struct RoleParameters {
-  /// Peers in each of the router's alliances.
+  /// Peer routers in each of the router's alliances.
   std::size_t peer_count = 3;
   /// For the border role: the siblings over which the peers spread their flows.
   std::size_t border_count = 1;
   std::size_t worker_count = 1;
   bool use_offload = true;
+  /// As on a real link, each alliance among the peers has three routers, and each datagram that
+  /// arrives has one packet.
+  bool is_wire = false;
+  /// For the ingress role: the destinations are not members.
+  bool is_native = false;
 };
+
+/// The port of each neighbor is this value plus its index.
+constexpr std::uint16_t kFirstNeighborPort = 10'000;
 
 /// A network beside the tested routers, which the generator and the sink stand in for.
 struct NeighborNetwork {
@@ -36,6 +44,9 @@ struct NeighborNetwork {
   Endpoint endpoint;
   /// From this neighbor to each tested router. Empty for a member's own network.
   std::vector<Link> links;
+  /// The routers of one participant are consecutive neighbors. The first stands for the network.
+  std::uint32_t network_index = 0;
+  std::uint32_t router_count = 1;
 
   [[nodiscard]] bool is_peer() const noexcept { return !links.empty(); }
 };
@@ -50,6 +61,9 @@ struct RoleTopology {
   std::vector<TestedRouter> routers;
   std::map<Side, SignedStatePointer> states;
   std::vector<NeighborNetwork> neighbors;
+  bool has_bundled_input = true;
+  /// If set, the last neighbor is the only destination, and no member.
+  bool is_native = false;
 };
 
 /// The neighbors share all of `plan`, so the lookup table has an owner for every prefix of a

@@ -74,6 +74,14 @@ RateResult Testbed::measure_rate(Duration time_limit) const {
   return time_limit > kLongTrialDuration ? confirm_rate(runner, estimate, deadline) : estimate;
 }
 
+double Testbed::measure_saturation(double estimate_pps, Duration duration) const {
+  for (double rate_pps = 1.4 * std::max(estimate_pps, 1e6);; rate_pps *= 1.5) {
+    const Trial trial = run_trial(rate_pps, duration);
+    if (trial.loss_ratio > 0.1 || trial.offered_pps < 0.8 * rate_pps)
+      return trial.get_delivered_pps();
+  }
+}
+
 void Testbed::wait_until_forwarding() const {
   const BootTime deadline = read_clocks().boot + kStartTimeout;
   while (read_clocks().boot < deadline) {

@@ -26,6 +26,10 @@ struct Testbed {
   /// Finds the rate with short trials, and confirms it if `time_limit` allows a long one.
   [[nodiscard]] RateResult measure_rate(Duration time_limit) const;
 
+  /// Returns what the device forwards when it is offered at least a tenth more, or if the generator
+  /// cannot offer that, a lower bound.
+  [[nodiscard]] double measure_saturation(double estimate_pps, Duration duration) const;
+
   /// Returns once a low rate arrives without loss. Throws `std::runtime_error` after a timeout.
   void wait_until_forwarding() const;
 };

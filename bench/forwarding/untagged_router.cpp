@@ -39,7 +39,8 @@ class UntaggedForwarder final : public BatchHandler {
     }
     route_pending_packets();
     send_bundles();
-    if (!bare_packets_.empty()) port_.send_packets(Exit::kInside, bare_packets_);
+    const Exit exit = batch.origin == Origin::kInside ? Exit::kUpstream : Exit::kInside;
+    if (!bare_packets_.empty()) port_.send_packets(exit, bare_packets_);
     bare_packets_.clear();
   }
 
@@ -61,10 +62,11 @@ class UntaggedForwarder final : public BatchHandler {
       if (labels[index] == kNoLabel) continue;
       const std::size_t neighbor_index = labels[index] - 1;
       const StampedPacket& packet = packets_[index];
-      if (neighbors_[neighbor_index].is_peer()) {
-        bundler_.add_packet(
-            paths_[neighbor_index * kMaxPathCount + packet.flow_hash % kMaxPathCount],
-            max_datagram_size_, packet);
+      if (const NeighborNetwork& neighbor = neighbors_[neighbor_index]; neighbor.is_peer()) {
+        const std::size_t path_index =
+            std::uint64_t{packet.flow_hash} * neighbor.router_count * kMaxPathCount >> 32;
+        bundler_.add_packet(paths_[neighbor_index * kMaxPathCount + path_index], max_datagram_size_,
+                            packet);
         if (bundler_.is_full()) send_bundles();
       } else {
         bare_packets_.push_back(packet.remove_stamp());

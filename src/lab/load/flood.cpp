@@ -2,7 +2,6 @@
 
 #include "forward/datagram_sealer.h"
 #include "lab/load/generator.h"
-#include "packet_io/udp/udp_sender.h"
 #include "platform/clock.h"
 #include "platform/random.h"
 
@@ -18,7 +17,7 @@ class Flooder final : public LoadTask {
  public:
   Flooder(const LoadContext& context, std::size_t thread_index)
       : context_(context),
-        sender_({}, context.options.use_gso),
+        writer_(context.open_writer()),
         next_sequence_(thread_index * context.scenario.host_count + context.scenario.host_index) {
     for (const FloodTarget& target : context.scenario.flood_targets) {
       if (!target.link.sending_seed_index) continue;
@@ -41,10 +40,10 @@ class Flooder final : public LoadTask {
     if (send_time >= refresh_time_) refresh_datagrams(send_time);
     for (; packet_count > 0; --packet_count) {
       const auto& [destination, bytes] = datagrams_[sent_count_++ / kRunLength % datagrams_.size()];
-      std::memcpy(sender_.append_datagram(destination, bytes.size()).data(), bytes.data(),
+      std::memcpy(writer_->append_datagram(destination, bytes.size()).data(), bytes.data(),
                   bytes.size());
     }
-    sender_.flush();
+    writer_->flush();
   }
 
   void refresh_datagrams(Duration send_time) {
@@ -69,7 +68,7 @@ class Flooder final : public LoadTask {
   }
 
   LoadContext context_;
-  UdpSender sender_;
+  std::unique_ptr<DatagramWriter> writer_;
   std::vector<std::pair<const FloodTarget*, DatagramSealer>> sealers_;
   std::vector<std::pair<Endpoint, Bytes>> datagrams_;
   /// The threads of all hosts interleave their numbers, because a sink counts a repeat as a replay.

@@ -55,6 +55,14 @@ ForkedProcess::ForkedProcess(const Body& body) {
   }
 }
 
+ForkedProcess::ForkedProcess(const Program& program) : pid_(check_system_call(fork(), "fork")) {
+  const auto execute = [&](const auto& /*wait_for_stop*/) {
+    program.execute();
+    return Bytes();
+  };
+  if (pid_ == 0) run_child(execute, /*socket=*/-1);
+}
+
 ForkedProcess::~ForkedProcess() { kill_child(pid_); }
 
 Bytes ForkedProcess::collect_result() {

@@ -19,6 +19,12 @@ class ForkedProcess {
 
   /// Returns once `body` has called `wait_for_stop`. Throws `std::runtime_error` if it fails first.
   explicit ForkedProcess(const Body& body);
+  /// Replaces the child with another program, or throws.
+  struct Program {
+    std::function<void()> execute;
+  };
+  /// Returns at once. The process has no result.
+  explicit ForkedProcess(const Program& program);
   ForkedProcess(const ForkedProcess&) = delete;
   ForkedProcess& operator=(const ForkedProcess&) = delete;
   /// Kills the process if it still runs.

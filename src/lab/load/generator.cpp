@@ -7,7 +7,6 @@
 #include <numeric>
 #include <thread>
 
-#include "packet_io/udp/udp_sender.h"
 #include "platform/clock.h"
 
 namespace zanmere {
@@ -22,7 +21,7 @@ constexpr Duration kMaxSleepDuration = 50ms;
 
 struct Lane {
   std::size_t index;
-  UdpSender sender;
+  std::unique_ptr<DatagramWriter> writer;
   std::vector<std::uint32_t> flow_indexes;
   IndexDistribution flow_distribution;
 };
@@ -66,7 +65,7 @@ class Generator final : public LoadTask {
   /// Returns the lane's share of all packets.
   double add_lane(std::size_t lane_index) {
     const auto& [scenario, options, codec, progress] = context_;
-    Lane& lane = lanes_.emplace_back(Lane{lane_index, UdpSender({}, options.use_gso)});
+    Lane& lane = lanes_.emplace_back(Lane{lane_index, context_.open_writer()});
     std::vector<double> weights;
     for (auto index = lane_index; index < scenario.flows.size(); index += options.lane_count) {
       if (!scenario.ports[scenario.flows[index].source_index].entry) continue;
@@ -106,8 +105,8 @@ class Generator final : public LoadTask {
     statistics_.get_second(send_time).counts.sent_count += packet_count;
     context_.progress.sent_count += packet_count;
     encapsulator_->write_packets(context_.scenario.ports, lane.index,
-                                 std::span(packets).first(packet_count), lane.sender);
-    lane.sender.flush();
+                                 std::span(packets).first(packet_count), *lane.writer);
+    lane.writer->flush();
   }
 
   LoadContext context_;

@@ -16,8 +16,6 @@ class LoadTask {
   [[nodiscard]] virtual LoadStatistics run_until_stopped(const std::stop_token& stop_token) = 0;
 };
 
-using LoadTasks = std::vector<std::unique_ptr<LoadTask>>;
-
 /// Runs tasks, each on a thread of its own. The destructor stops and joins them.
 class LoadThreads {
  public:

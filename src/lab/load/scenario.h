@@ -39,6 +39,8 @@ struct LoadOptions {
   std::size_t lane_count = 64;
   bool use_gso = true;
   bool use_gro = true;
+  /// Without GSO, a long burst would only add the generator's own delay to the latency.
+  std::size_t ungrouped_burst_size = 16;
   /// The sink polls on a timer, which adds up to 0.1 ms of latency. Otherwise it blocks, and over
   /// loopback the router pays for waking it, as it would not for a next hop on another host.
   bool is_sink_polling = true;
@@ -48,8 +50,9 @@ struct LoadOptions {
   ThreadPlacement flood;
   ThreadPlacement sink;
 
-  /// Without GSO, a long burst would only add the generator's own delay to the latency.
-  [[nodiscard]] std::size_t get_max_burst_size() const { return use_gso ? kMaxBurstSize : 16; }
+  [[nodiscard]] std::size_t get_max_burst_size() const {
+    return use_gso ? kMaxBurstSize : ungrouped_burst_size;
+  }
 };
 
 struct BurstPacket {
@@ -74,7 +77,7 @@ class Encapsulator {
   virtual void extract_packets(std::uint32_t destination_index, std::span<const Frame> datagrams,
                                std::vector<ByteView>& packets);
   /// A sink calls this after each batch, and every few milliseconds while none arrives.
-  virtual void poll() {}
+  virtual void poll(DatagramWriter& /*writer*/) {}
 
  private:
   BatchQueues<ByteView> queues_;
@@ -85,6 +88,10 @@ struct FloodTarget {
   Link link;
   std::uint32_t flow_index = 0;
 };
+
+struct LoadContext;
+class LoadTask;
+using LoadTasks = std::vector<std::unique_ptr<LoadTask>>;
 
 struct LoadScenario {
   std::vector<TrafficFlow> flows;
@@ -97,6 +104,9 @@ struct LoadScenario {
   std::function<std::unique_ptr<Encapsulator>()> make_encapsulator = [] {
     return std::make_unique<Encapsulator>();
   };
+  /// If these are empty, the datagrams enter and leave through UDP sockets.
+  std::function<std::unique_ptr<DatagramWriter>()> make_writer;
+  std::function<LoadTasks(const LoadContext&)> make_sink_tasks;
 };
 
 /// The variables that the generator and the sink process share.
@@ -112,6 +122,8 @@ struct LoadContext {
   const LoadOptions& options;
   const TestPacketCodec& codec;
   LoadProgress& progress;
+
+  [[nodiscard]] std::unique_ptr<DatagramWriter> open_writer() const;
 };
 
 }  // namespace zanmere

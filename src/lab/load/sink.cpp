@@ -45,10 +45,11 @@ class Sink {
     LoadStatistics statistics{.destinations =
                                   std::vector<DeliveryCounts>(context_.scenario.ports.size())};
     const std::unique_ptr<Encapsulator> encapsulator = context_.scenario.make_encapsulator();
+    const std::unique_ptr<DatagramWriter> writer = context_.open_writer();
     UdpReceiver receiver;
     std::vector<ByteView> packets;
     while (!stop_token.stop_requested()) {
-      encapsulator->poll();
+      encapsulator->poll(*writer);
       epoll_event event{};
       if (!wait_for_event(event)) continue;
       const auto& [descriptor, destination_index] = sockets_[event.data.u64];

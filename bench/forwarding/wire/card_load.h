@@ -1,0 +1,20 @@
+#pragma once
+
+#include "forwarding/role_testbed.h"
+#include "forwarding/wire/virtual_card.h"
+
+namespace zanmere {
+
+/// The ports of the device under test. A border leaves `inside` unconnected.
+struct CardPair {
+  VirtualCard inside;
+  VirtualCard outside;
+};
+
+/// Makes the generator and the sink of `scenario` exchange Ethernet frames with `device` through
+/// `cards`, in place of sockets.
+void attach_cards(LoadScenario& scenario, const std::shared_ptr<const CardPair>& cards,
+                  const std::shared_ptr<const RoleTopology>& topology, DeviceKind device,
+                  const WireParameters& parameters);
+
+}  // namespace zanmere

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "forwarding/wire/memif_ring.h"
+#include "platform/file_descriptor.h"
+
+namespace zanmere {
+
+/// Stands in for one port of a network card. It is a memif server, and the device under test is its
+/// client, with DPDK's driver. Like a card, and unlike DPDK's server, it lets many threads write
+/// and read the buffers of one queue, so that the load outruns any one core.
+class VirtualCard {
+ public:
+  VirtualCard();
+
+  /// Returns the DPDK device that connects to this card.
+  [[nodiscard]] std::string make_device(std::size_t device_index, unsigned ring_size_exponent,
+                                        bool use_zero_copy) const;
+
+  /// Waits for the client and maps its rings. Throws `std::runtime_error` after a timeout.
+  void accept_client();
+  /// Completes the handshake. A client without copies then closes the file of its buffers, so all
+  /// its cards must have accepted it before.
+  void bring_link_up() const;
+
+  /// By queue index. The client receives from the first and transmits to the second.
+  [[nodiscard]] std::span<const MemifRing> get_receive_rings() const { return rings_[0]; }
+  [[nodiscard]] std::span<const MemifRing> get_transmit_rings() const { return rings_[1]; }
+
+ private:
+  std::string socket_name_;
+  FileDescriptor listener_;
+  FileDescriptor connection_;
+  std::vector<std::shared_ptr<void>> mappings_;
+  std::array<std::vector<MemifRing>, 2> rings_;
+};
+
+}  // namespace zanmere
