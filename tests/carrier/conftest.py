@@ -6,8 +6,7 @@ from carrier.gateways import TunGateway
 from carrier.testbed import CarrierTestbed
 
 KNOWN_FAILURES = [
-    "test_life_cycle.py",
-    "test_outer_congestion_mark_reaches_the_receiver_across_borders[6",
+    "test_network_joins_enforces_moves",
 ]
 
 

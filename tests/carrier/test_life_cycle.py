@@ -1,6 +1,7 @@
 """A network with live traffic follows the procedures of docs/life-cycle.md."""
 
 import contextlib
+import json
 import signal
 import time
 import uuid
@@ -178,13 +179,12 @@ def test_forgotten_site_is_found_on_trial_and_passes_once_shared(federation):
     forgotten.configure_routers(customer_prefixes=subnets)
     forgotten.gateway.router.reload_config()
 
-    def list_heaviest_drops():
-        return run_zanmere("router", "top", "--json", receiver.gateway.router.config_path).stdout
-
     with HostTraffic([create_flow(Route(forgotten.host, receiver.host, *item))
                       for item in addresses.items()]) as traffic:
         join_on_trial(site, region)
-        print(list_heaviest_drops())
+        top = run_zanmere("router", "top", "--json", receiver.gateway.router.config_path)
+        assert {row["prefix"] for row in json.loads(top.stdout)["would_drop"]["sources"]} == {
+            str(subnets[0]), str(site.prefixes[1])}
         for alliance, participant in [*federation.east_region.list_delegations(),
                                       (federation.east_region, forgotten)]:
             alliance.administer("prefix", "share", participant, *subnets)
