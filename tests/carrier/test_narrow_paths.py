@@ -48,6 +48,16 @@ def test_bursts_of_small_packets_cross_a_narrow_path(testbed, mtu, is_icmp_dropp
                 **BURST_OPTIONS)
 
 
+@pytest.mark.parametrize("outer_version", [6])
+def test_control_connections_and_large_datagrams_cross_a_path_of_1280_bytes(testbed):
+    narrow_core_link(testbed, 1280)
+    pair = testbed.build_pair()
+
+    check_flows([flow for size in (1280, 1500, 4000)
+                 for flow in create_flows(pair.alpha.host, pair.beta.host, size)])
+    check_tcp(pair.alpha.host, pair.beta.host)
+
+
 def test_traffic_continues_when_a_path_between_borders_narrows(testbed):
     sites = testbed.add_site("alpha", testbed.west), testbed.add_site("beta", testbed.east)
     for region, site in zip(testbed.build_hierarchy(), sites):
