@@ -153,6 +153,18 @@ TEST(RecoveryTest, TenBorderFailuresInOneMinuteLoseNothing) {
   EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
 }
 
+TEST(RecoveryTest, ClockStepThatOnlyThePreviousRouterToleratesLosesNothing) {
+  PathNetwork network(take_seed(), {});
+  PathRouter& border = network.get_router(1, 0);
+  for (PathRouter& router : network.routers) router.clock_error = -400ms;
+  network.routers.front().clock_error = border.clock_error = 400ms;
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 1ms);
+  border.clock_error += 1050ms;
+  network.send_traffic(2s, 1ms);
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+}
+
 class AttackTest : public testing::TestWithParam<int> {};
 
 TEST_P(AttackTest, DroppingDelayingAndReplayingDuplicatesNothing) {

@@ -160,6 +160,27 @@ TEST_F(TaggedDatagramTest, RejectsEvictedStreamAfterClockStepsBack) {
   EXPECT_EQ(bob.get_outcome(kOutside, captured), "replay");
 }
 
+TEST_F(TaggedDatagramTest, RejectsPacketsThatWereDividedByAnotherWorkerCount) {
+  const Bytes datagram = alice.forward_datagrams(kInside, {packet}).at(0).bytes;
+  EXPECT_EQ(TestRouter(kBob, {.worker_count = 2}).get_outcome(kOutside, datagram), "wrong_queue");
+  EXPECT_EQ(TestRouter(kBob).get_outcome(kOutside, datagram), "deliver");
+}
+
+TEST_F(TaggedDatagramTest, BorderMarksEveryResentPacketAsDiverted) {
+  const Bytes original = sealer.seal_packet(0, alice.now.wall, make_packet("10.1.1.1", "10.2.0.1"));
+  Bytes payload(original.begin() + kTagHeaderSize, original.end());
+  payload[0] |= Stamp::kResent >> 56;
+  TestRouter border(kBorders[0]);
+  TestRouter remote_border(kRemoteBorder);
+  border.forward_datagrams(kOutside,
+                           {alice.make_sealer(kBorders[0])
+                                .seal_payload(DatagramType::kData, 0, alice.now.wall, payload)});
+
+  const Bytes output = border.exchange_control_datagrams(remote_border).at(0).bytes;
+  EXPECT_TRUE(
+      Stamp{boost::endian::load_big_u64(&output[kTagHeaderSize])}.has_flag(Stamp::kDiverted));
+}
+
 TEST_F(TaggedDatagramTest, BindsKeyToSourceAndSide) {
   struct Row {
     std::uint8_t sender;
