@@ -56,7 +56,7 @@ void pack_value(Packer& packer, const Prefix& prefix) {
   pack_binary(packer, {bytes.data(), 1 + get_bit_count(prefix.address.family) / 8});
 }
 
-Unpacker::Unpacker(ByteView bytes, std::span<const AnyChunk> external_chunks)
+Unpacker::Unpacker(ByteView bytes, std::span<ChunkReference> external_chunks)
     : bytes_(bytes),
       external_chunks_(external_chunks),
       memory_budget_(kBaseMemoryBudget + kMemoryPerInputByte * bytes.size()) {}

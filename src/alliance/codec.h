@@ -33,7 +33,7 @@ struct Output {
 
 struct Packer : msgpack::packer<Output> {
   using packer::packer;
-  std::vector<AnyChunk>* external_chunks = nullptr;
+  std::vector<ChunkReference>* external_chunks = nullptr;
 };
 
 using Object = msgpack::object;
@@ -54,7 +54,7 @@ void pack_chunk(Packer& packer, const Chunk<Element>& chunk);
 /// `InputError` or `msgpack::type_error`.
 class Unpacker {
  public:
-  Unpacker(ByteView bytes, std::span<const AnyChunk> external_chunks);
+  Unpacker(ByteView bytes, std::span<ChunkReference> external_chunks);
 
   [[nodiscard]] msgpack::object_handle parse_document(std::uint8_t format_version,
                                                       std::size_t max_element_count);
@@ -73,7 +73,7 @@ class Unpacker {
   void charge_memory(std::size_t size);
 
   ByteView bytes_;
-  std::span<const AnyChunk> external_chunks_;
+  std::span<ChunkReference> external_chunks_;
   std::size_t memory_budget_;
 };
 
@@ -166,10 +166,10 @@ void Unpacker::unpack_value(const Object& object, Value& value) {
 }  // namespace codec
 
 /// Returns the byte `format_version` followed by `value`. Equal values give equal bytes. If
-/// `external_chunks` is not null, the large chunks of lists are appended to it and encoded as nil.
+/// `external_chunks` is not null, the chunks of large lists are appended to it and encoded as nil.
 template <typename Value>
 [[nodiscard]] Bytes encode_value(std::uint8_t format_version, const Value& value,
-                                 std::vector<AnyChunk>* external_chunks = nullptr) {
+                                 std::vector<ChunkReference>* external_chunks = nullptr) {
   codec::Output output{{format_version}};
   codec::Packer packer(output);
   packer.external_chunks = external_chunks;
@@ -178,11 +178,12 @@ template <typename Value>
 }
 
 /// The inverse of `encode_value`. Throws `InputError` for another version, malformed bytes or
-/// arrays with more than `max_element_count` elements in total.
+/// arrays with more than `max_element_count` elements in total. Afterwards, `external_chunks` refer
+/// to the lists of the result. A list whose chunks are all those of an existing one shares it.
 template <typename Value>
 [[nodiscard]] Value decode_value(std::uint8_t format_version, ByteView bytes,
                                  std::size_t max_element_count = SIZE_MAX,
-                                 std::span<const AnyChunk> external_chunks = {}) {
+                                 std::span<ChunkReference> external_chunks = {}) {
   try {
     Value value{};
     codec::Unpacker unpacker(bytes, external_chunks);

@@ -8,8 +8,8 @@
 namespace zanmere::codec {
 namespace {
 
-/// A smaller chunk costs less to encode again than to refer to.
-constexpr std::size_t kMinExternalChunkSize = 32;
+/// A smaller list costs less to encode again than to refer to.
+constexpr std::size_t kMinExternalListSize = 32;
 /// Added to the length of an IPv6 prefix, so that one byte has the family and the length.
 constexpr unsigned kIpv6LengthOffset = 64;
 
@@ -70,14 +70,33 @@ void validate_neighbours(const Element& lower, const Element& upper, bool ends_c
 template <typename Element>
 void pack_list(Packer& packer, const ChunkedList<Element>& list) {
   packer.pack_array(list.get_chunks().size());
-  for (const Chunk<Element>& chunk : list.get_chunks()) {
-    if (packer.external_chunks != nullptr && chunk->size() >= kMinExternalChunkSize) {
-      packer.external_chunks->emplace_back(chunk);
+  for (std::size_t index = 0; const Chunk<Element>& chunk : list.get_chunks()) {
+    if (packer.external_chunks != nullptr && list.size() >= kMinExternalListSize) {
+      packer.external_chunks->push_back({list, index++});
       packer.pack_nil();
     } else {
       pack_chunk(packer, chunk);
     }
   }
+}
+
+template <typename Element>
+const ChunkedList<Element>& get_list(const ChunkReference& reference) {
+  const auto* list = std::get_if<ChunkedList<Element>>(&reference.list);
+  if (list == nullptr) throw msgpack::type_error();
+  return *list;
+}
+
+template <typename Element>
+const Chunk<Element>* locate_chunk(const ChunkReference& reference) {
+  return &get_list<Element>(reference).get_chunks()[reference.index];
+}
+
+/// Returns whether `references`, which must not be empty, are all chunks of one list in order.
+template <typename Element>
+bool is_whole_list(std::span<const ChunkReference> references) {
+  return std::ranges::equal(references, get_list<Element>(references.front()).get_chunks(), {},
+                            locate_chunk<Element>, [](const auto& chunk) { return &chunk; });
 }
 
 }  // namespace
@@ -100,13 +119,6 @@ void pack_chunk(Packer& packer, const Chunk<Element>& chunk) {
 
 template <typename Element>
 void Unpacker::unpack_chunk(const Object& object, Chunk<Element>& chunk) {
-  if (object.is_nil() && !external_chunks_.empty()) {
-    const auto* external_chunk = std::get_if<Chunk<Element>>(&external_chunks_.front());
-    if (external_chunk == nullptr) throw msgpack::type_error();
-    chunk = *external_chunk;
-    external_chunks_ = external_chunks_.subspan(1);
-    return;
-  }
   ByteView bytes = get_binary(object);
   std::vector<Element> elements(1);
   read_element(bytes, elements.front());
@@ -122,15 +134,44 @@ void Unpacker::unpack_chunk(const Object& object, Chunk<Element>& chunk) {
 
 template <typename Element>
 ChunkedList<Element> Unpacker::unpack_list(const Object& object) {
-  std::vector<Chunk<Element>> chunks;
-  for (const Object& item : get_array(object)) {
-    Chunk<Element> chunk;
-    unpack_chunk(item, chunk);
-    if (!chunks.empty())
-      validate_neighbours(chunks.back()->back(), chunk->front(), /*ends_chunk=*/true);
-    chunks.push_back(std::move(chunk));
+  const std::span items = get_array(object);
+  const std::size_t external_count = std::ranges::count_if(items, &Object::is_nil);
+  if (external_count > external_chunks_.size()) throw msgpack::type_error();
+  const std::span references = external_chunks_.first(external_count);
+  external_chunks_ = external_chunks_.subspan(external_count);
+  if (items.empty()) return {};
+  if (external_count == items.size() && is_whole_list<Element>(references)) {
+    return get_list<Element>(references.front());
   }
-  return ChunkedList<Element>(std::move(chunks));
+
+  // Counting a reference is a locked instruction, which would wait for each cache miss in turn.
+  for (const ChunkReference& reference : references)
+    __builtin_prefetch(locate_chunk<Element>(reference)->get());
+  std::vector<Chunk<Element>> chunks(items.size());
+  auto next_reference = references.begin();
+  const Chunk<Element>* successor = nullptr;
+  for (std::size_t index = 0; index < items.size(); ++index) {
+    // Neighbours in an existing list have been validated before.
+    bool is_order_valid = index == 0;
+    if (items[index].is_nil()) {
+      const ChunkReference& reference = *next_reference++;
+      const Chunk<Element>* chunk = locate_chunk<Element>(reference);
+      is_order_valid |= chunk == successor && reference.index > 0;
+      chunks[index] = *chunk;
+      successor = chunk + 1;
+    } else {
+      unpack_chunk(items[index], chunks[index]);
+      successor = nullptr;
+    }
+    if (!is_order_valid)
+      validate_neighbours(chunks[index - 1]->back(), chunks[index]->front(), /*ends_chunk=*/true);
+  }
+  ChunkedList<Element> list(std::move(chunks));
+  next_reference = references.begin();
+  for (std::size_t index = 0; index < items.size(); ++index) {
+    if (items[index].is_nil()) *next_reference++ = {list, index};
+  }
+  return list;
 }
 
 void Unpacker::unpack_value(const Object& object, RangeSet& set) {

@@ -7,11 +7,11 @@
 
 namespace zanmere {
 
-/// A large chunk of an address list, with the digest and the size of its encoding.
+/// A chunk of a large address list, with the digest and the size of its encoding.
 struct StateChunk {
   Digest digest{};
   std::size_t size = 0;
-  AnyChunk elements;
+  ChunkReference reference;
 };
 
 /// What a certificate covers beside the state.

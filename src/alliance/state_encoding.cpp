@@ -16,8 +16,42 @@ struct DigestHash {
   }
 };
 
-const void* get_address(const AnyChunk& elements) {
-  return std::visit([](const auto& chunk) -> const void* { return chunk.get(); }, elements);
+const void* get_address(const ChunkReference& reference) {
+  return std::visit(
+      [&](const auto& list) -> const void* { return list.get_chunks()[reference.index].get(); },
+      reference.list);
+}
+
+constexpr std::size_t kNoMatch = SIZE_MAX;
+
+/// Returns for each of `digests` the index of an equal one among `candidates`, or `kNoMatch`. No
+/// index occurs twice.
+std::vector<std::size_t> match_digests(const std::vector<Digest>& digests,
+                                       const std::vector<Digest>& candidates) {
+  // Consecutive revisions have nearly the same sequence, so few digests need the hash table.
+  constexpr std::size_t kLookaheadCount = 8;
+  std::vector<std::size_t> matches(digests.size(), kNoMatch);
+  std::vector<bool> is_matched(candidates.size());
+  for (std::size_t index = 0, next = 0; index < digests.size(); ++index) {
+    const auto end = candidates.begin() + std::min(next + kLookaheadCount, candidates.size());
+    const auto match = std::find(candidates.begin() + next, end, digests[index]);
+    if (match == end) continue;
+    matches[index] = match - candidates.begin();
+    is_matched[matches[index]] = true;
+    next = matches[index] + 1;
+  }
+  boost::unordered_flat_map<Digest, std::vector<std::size_t>, DigestHash> remaining;
+  for (std::size_t index = candidates.size(); index-- > 0;) {
+    if (!is_matched[index]) remaining[candidates[index]].push_back(index);
+  }
+  for (std::size_t index = 0; index < digests.size(); ++index) {
+    if (matches[index] != kNoMatch) continue;
+    const auto entry = remaining.find(digests[index]);
+    if (entry == remaining.end() || entry->second.empty()) continue;
+    matches[index] = entry->second.back();
+    entry->second.pop_back();
+  }
+  return matches;
 }
 
 }  // namespace
@@ -37,9 +71,16 @@ Bytes encode_chunk(const AnyChunk& elements) { return encode_value(kStateFormatV
 
 AnyChunk decode_chunk(ByteView bytes) { return decode_value<AnyChunk>(kStateFormatVersion, bytes); }
 
+ChunkReference make_chunk_reference(const AnyChunk& elements) {
+  const auto make_reference = []<typename Element>(const Chunk<Element>& chunk) {
+    return ChunkReference{ChunkedList<Element>(std::vector{chunk})};
+  };
+  return std::visit(make_reference, elements);
+}
+
 StateChunk digest_chunk(const AnyChunk& elements) {
   const Bytes encoding = encode_chunk(elements);
-  return {compute_digest(encoding), encoding.size(), elements};
+  return {compute_digest(encoding), encoding.size(), make_chunk_reference(elements)};
 }
 
 std::vector<Digest> list_digests(const std::vector<StateChunk>& chunks) {
@@ -50,11 +91,10 @@ std::vector<Digest> list_digests(const std::vector<StateChunk>& chunks) {
 
 std::vector<std::size_t> subtract_digests(const std::vector<Digest>& digests,
                                           const std::vector<Digest>& removed) {
-  boost::unordered_flat_map<Digest, int, DigestHash> counts(removed.size());
-  for (const Digest& digest : removed) ++counts[digest];
+  const std::vector<std::size_t> matches = match_digests(digests, removed);
   std::vector<std::size_t> indices;
   for (std::size_t index = 0; index < digests.size(); ++index) {
-    if (--counts[digests[index]] < 0) indices.push_back(index);
+    if (matches[index] == kNoMatch) indices.push_back(index);
   }
   return indices;
 }
@@ -66,15 +106,17 @@ Digest compute_grants_digest(const std::vector<Digest>& grant_digests) {
 SignedState encode_state(AllianceState state, StateAnnex annex, const SignedState* previous) {
   boost::unordered_flat_map<const void*, const StateChunk*> known;
   for (const StateChunk& chunk : get_state_or_empty(previous).chunks)
-    known.emplace(get_address(chunk.elements), &chunk);
-  std::vector<AnyChunk> external_chunks;
+    known.emplace(get_address(chunk.reference), &chunk);
+  std::vector<ChunkReference> external_chunks;
   StateEncoding parts{.body = encode_value(kStateFormatVersion, state, &external_chunks),
                       .annex = annex};
   std::vector<StateChunk> chunks;
   chunks.reserve(external_chunks.size());
-  for (const AnyChunk& elements : external_chunks) {
-    const auto match = known.find(get_address(elements));
-    chunks.push_back(match != known.end() ? *match->second : digest_chunk(elements));
+  for (ChunkReference& reference : external_chunks) {
+    const auto match = known.find(get_address(reference));
+    chunks.push_back(match != known.end() ? StateChunk{match->second->digest, match->second->size}
+                                          : digest_chunk(reference.get_chunk()));
+    chunks.back().reference = std::move(reference);
     parts.chunk_digests.push_back(chunks.back().digest);
     parts.chunk_sizes.push_back(chunks.back().size);
   }
@@ -102,20 +144,26 @@ StateEncoding verify_encoding(const StateCertificate& certificate, ByteView enco
 SignedStatePointer assemble_state(SignedState state, StateEncoding parts, const SignedState& base,
                                   const std::vector<StateChunk>& new_chunks) {
   const StateCertificate& certificate = state.certificate;
-  boost::unordered_flat_map<Digest, const StateChunk*, DigestHash> known(base.chunks.size());
-  for (const StateChunk& chunk : base.chunks) known.emplace(chunk.digest, &chunk);
-  for (const StateChunk& chunk : new_chunks) known.emplace(chunk.digest, &chunk);
+  std::vector<Digest> known_digests = list_digests(base.chunks);
+  for (const StateChunk& chunk : new_chunks) known_digests.push_back(chunk.digest);
 
-  std::vector<AnyChunk> external_chunks;
-  for (const Digest& digest : parts.chunk_digests) {
-    const auto match = known.find(digest);
-    if (match == known.end())
+  std::vector<ChunkReference> external_chunks;
+  external_chunks.reserve(parts.chunk_digests.size());
+  state.chunks.reserve(parts.chunk_digests.size());
+  for (const std::size_t index : match_digests(parts.chunk_digests, known_digests)) {
+    if (index == kNoMatch)
       throw InputError("a chunk of revision {} is missing or damaged",
                        certificate.version.revision);
-    external_chunks.push_back(state.chunks.emplace_back(*match->second).elements);
+    const std::size_t base_count = base.chunks.size();
+    state.chunks.push_back(index < base_count ? base.chunks[index]
+                                              : new_chunks[index - base_count]);
+    external_chunks.push_back(std::move(state.chunks.back().reference));
   }
   state.state =
       decode_value<AllianceState>(kStateFormatVersion, parts.body, SIZE_MAX, external_chunks);
+  for (std::size_t index = 0; index < external_chunks.size(); ++index) {
+    state.chunks[index].reference = std::move(external_chunks[index]);
+  }
   if (state.state.id != certificate.alliance || state.state.version != certificate.version) {
     throw InputError("revision {} does not match its certificate", certificate.version.revision);
   }

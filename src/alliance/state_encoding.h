@@ -20,6 +20,8 @@ struct StateEncoding {
 
 [[nodiscard]] Bytes encode_chunk(const AnyChunk& elements);
 [[nodiscard]] AnyChunk decode_chunk(ByteView bytes);
+/// Puts the chunk into a list of its own.
+[[nodiscard]] ChunkReference make_chunk_reference(const AnyChunk& elements);
 [[nodiscard]] StateChunk digest_chunk(const AnyChunk& elements);
 [[nodiscard]] std::vector<Digest> list_digests(const std::vector<StateChunk>& chunks);
 

@@ -75,7 +75,7 @@ Bytes encode_state_file(const SignedState& state, const SignedState* stored) {
   StateRecord record{chain, compute_checksum(chain), state.encoding};
   for (const std::size_t index : subtract_digests(
            list_digests(state.chunks), list_digests(get_state_or_empty(stored).chunks))) {
-    record.chunks.push_back(state.chunks[index].elements);
+    record.chunks.push_back(state.chunks[index].reference.get_chunk());
   }
   Bytes bytes = encode_value(kStateFileFormatVersion, record);
   bytes.insert(bytes.begin(), kRecordHeaderSize, 0);

@@ -49,7 +49,7 @@ Bytes decompress_encoding(ByteView payload, ByteView base, std::size_t signed_si
 Bytes concatenate_chunks(const SignedState& state, const std::vector<Digest>& excluded) {
   Bytes bytes;
   for (const std::size_t index : subtract_digests(list_digests(state.chunks), excluded)) {
-    const Bytes encoding = encode_chunk(state.chunks[index].elements);
+    const Bytes encoding = encode_chunk(state.chunks[index].reference.get_chunk());
     bytes.insert(bytes.end(), encoding.begin(), encoding.end());
   }
   return bytes;
@@ -75,7 +75,8 @@ std::vector<StateChunk> extract_chunks(const StateUpdate& update, const StateEnc
     remaining = remaining.subspan(encoding.size());
     if (compute_digest(encoding) != parts.chunk_digests[index])
       throw InputError("chunk {} of revision {} does not match its digest", index, revision);
-    chunks.push_back({parts.chunk_digests[index], encoding.size(), decode_chunk(encoding)});
+    chunks.push_back({parts.chunk_digests[index], encoding.size(),
+                      make_chunk_reference(decode_chunk(encoding))});
   }
   return chunks;
 }

@@ -123,8 +123,9 @@ class ChunkedList {
 
   ChunkedList() = default;
   /// Requires the division into chunks that `Builder` makes.
-  explicit ChunkedList(std::vector<Chunk<Element>> chunks) : chunks_(std::move(chunks)) {
-    for (const Chunk<Element>& chunk : chunks_) size_ += chunk->size();
+  explicit ChunkedList(std::vector<Chunk<Element>> chunks) {
+    for (const Chunk<Element>& chunk : chunks) size_ += chunk->size();
+    if (size_ > 0) chunks_ = std::make_shared<const std::vector<Chunk<Element>>>(std::move(chunks));
   }
   explicit ChunkedList(std::span<const Element> elements) {
     Builder builder;
@@ -133,17 +134,20 @@ class ChunkedList {
   }
   ChunkedList(std::initializer_list<Element> elements) : ChunkedList(std::span(elements)) {}
 
-  [[nodiscard]] Iterator begin() const { return Iterator(chunks_); }
+  [[nodiscard]] Iterator begin() const { return Iterator(get_chunks()); }
   [[nodiscard]] Iterator end() const { return {}; }
   [[nodiscard]] std::size_t size() const noexcept { return empty() ? 0 : size_; }
-  [[nodiscard]] bool empty() const noexcept { return chunks_.empty(); }
-  [[nodiscard]] const std::vector<Chunk<Element>>& get_chunks() const noexcept { return chunks_; }
+  [[nodiscard]] bool empty() const noexcept { return chunks_ == nullptr; }
+  [[nodiscard]] std::span<const Chunk<Element>> get_chunks() const noexcept {
+    return empty() ? std::span<const Chunk<Element>>() : *chunks_;
+  }
   [[nodiscard]] std::vector<Element> to_vector() const { return {begin(), end()}; }
 
   bool operator==(const ChunkedList& other) const {
-    return std::ranges::equal(chunks_, other.chunks_, [](const auto& left, const auto& right) {
-      return left == right || *left == *right;
-    });
+    if (chunks_ == other.chunks_) return true;
+    return std::ranges::equal(
+        get_chunks(), other.get_chunks(),
+        [](const auto& left, const auto& right) { return left == right || *left == *right; });
   }
 
   /// Returns the elements of either list. Visits every element of `added`.
@@ -178,7 +182,8 @@ class ChunkedList {
   }
 
  private:
-  std::vector<Chunk<Element>> chunks_;
+  /// Null in an empty list. Copies share it, so they take constant time.
+  std::shared_ptr<const std::vector<Chunk<Element>>> chunks_;
   /// Stale in a list that has been moved from.
   std::size_t size_ = 0;
 };

@@ -38,6 +38,16 @@ using Ipv4Range = Range<std::uint32_t>;
 using Ipv6Range = Range<Uint128>;
 using AnyChunk = std::variant<Chunk<Ipv4Range>, Chunk<Ipv6Range>, Chunk<Prefix>>;
 
+/// Identifies a chunk by its position, so copying the reference does not touch the chunk's memory.
+struct ChunkReference {
+  std::variant<ChunkedList<Ipv4Range>, ChunkedList<Ipv6Range>, PrefixList> list;
+  std::size_t index = 0;
+
+  [[nodiscard]] AnyChunk get_chunk() const {
+    return std::visit([&](const auto& owner) { return AnyChunk(owner.get_chunks()[index]); }, list);
+  }
+};
+
 /// A set of addresses, stored per family as sorted ranges that neither overlap nor touch.
 /// A set operation takes time for each range of the smaller operand and each chunk of the larger.
 /// The packet path uses its own lookup structure.

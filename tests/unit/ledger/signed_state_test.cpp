@@ -6,7 +6,6 @@
 #include <random>
 
 #include "base/error.h"
-#include "base/search.h"
 #include "support/input_error.h"
 #include "unit/ledger/ledger_fixture.h"
 
@@ -52,7 +51,9 @@ Bytes compress_zeros(std::size_t size) {
 
 std::ptrdiff_t count_unshared_chunks(const SignedState& state, const SignedState& previous) {
   return std::ranges::count_if(state.chunks, [&](const StateChunk& chunk) {
-    return find_by(previous.chunks, &StateChunk::elements, chunk.elements) == nullptr;
+    return std::ranges::none_of(previous.chunks, [&](const StateChunk& other) {
+      return other.reference.get_chunk() == chunk.reference.get_chunk();
+    });
   });
 }
 
