@@ -249,13 +249,29 @@ void define_attach(CLI::App& group) {
   add_timeout_option(command, arguments.options);
 }
 
+/// Adds the identities that `registry recover` can sign with to its `arguments`.
+void add_recovery_signers(const Lab& lab, const std::string& alliance,
+                          std::vector<std::string>& arguments) {
+  std::vector directories{lab.get_recovery_directory()};
+  for (const LabNode& node : lab.list_local_nodes()) {
+    if (node.kind == NodeKind::kReplica && node.alliance == alliance)
+      directories.push_back(lab.get_identity_directory(node));
+  }
+  for (const Path& directory : directories) {
+    if (exists(directory)) arguments.push_back("--sign-with=" + directory.string());
+  }
+}
+
 void define_admin(CLI::App& group) {
   const auto run_admin = [&group](const LabArguments& arguments) {
     const Lab lab = locate_lab(arguments.directory);
     const std::string alliance = parse_alliance_path(arguments.alliance);
     lab.require_alliance(alliance);
+    std::vector<std::string> command = group.get_subcommand("admin")->remaining();
+    if (!std::ranges::search(command, std::array{"registry", "recover"}).empty())
+      add_recovery_signers(read_lab(arguments.directory), alliance, command);
     run_administration_command(lab.get_alliance_file(alliance), lab.get_administrator_directory(),
-                               group.get_subcommand("admin")->remaining());
+                               command);
   };
   auto [command, arguments] =
       add_lab_command(group, "admin", "Run an administration command in one alliance", run_admin);

@@ -160,7 +160,9 @@ void define_seed_rotation(const RegistryGroup& group) {
   command.footer(
       "This changes only public salts, so it does not help after a key is stolen.\n"
       "After a stolen exchange key, run `router rotate-key` on that router.\n"
-      "After a stolen signing key or identity, run `router revoke`, and `router add` a new one.");
+      "After a stolen signing key or identity, run `router revoke`, and `router add` a new "
+      "one.\n\n" +
+      command.get_footer());
 }
 
 }  // namespace

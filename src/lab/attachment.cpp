@@ -2,7 +2,6 @@
 
 #include "base/error.h"
 #include "base/search.h"
-#include "config/identity.h"
 #include "lab/delegation.h"
 #include "lab/directory_lock.h"
 #include "lab/placement.h"
@@ -75,8 +74,7 @@ void create_alliance(const Path& directory, const std::string& alliance, const P
 
   const Lab staging = locate_staging(lab.directory, manifest.settings);
   remove_all(staging.directory);
-  provision_alliances(staging, topology, nodes,
-                      read_identity(lab.get_administrator_directory()).signing_key.public_key);
+  provision_alliances(staging, topology, nodes, lab);
   install_nodes(staging, lab, nodes);
   for (const auto& [path, prefixes] : topology.alliances) {
     install_alliance_file(staging, lab, path);

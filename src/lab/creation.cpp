@@ -36,7 +36,7 @@ Manifest plan_manifest(const LabSpecification& specification) {
 /// Other files may share the directory, but none is overwritten.
 void require_no_lab_files(const Lab& lab) {
   for (const Path& path :
-       {lab.get_manifest_file(), lab.get_administrator_directory(),
+       {lab.get_manifest_file(), lab.get_administrator_directory(), lab.get_recovery_directory(),
         lab.get_alliance_file(kRootAlliance).parent_path(), lab.get_node_directory({})}) {
     if (exists(path)) throw InputError("cannot create a lab, because {} exists", path.string());
   }
@@ -49,6 +49,7 @@ void install_lab(const Lab& staging, const Lab& lab) {
     install_alliance_file(staging, lab, alliance);
   }
   copy(staging.get_administrator_directory(), lab.get_administrator_directory());
+  copy(staging.get_recovery_directory(), lab.get_recovery_directory());
   sync_file_system(lab.directory);
   write_manifest(lab);
 }
@@ -60,9 +61,10 @@ void write_labs(const Path& directory, const Topology& topology, std::span<const
   const Lab staging = locate_staging(directory, manifest.settings);
   remove_all(staging.directory);
   try {
-    const Identity administrator =
-        create_identity(staging.get_administrator_directory(), Durability::kBuffered);
-    provision_alliances(staging, topology, manifest.nodes, administrator.signing_key.public_key);
+    for (const Path& path :
+         {staging.get_administrator_directory(), staging.get_recovery_directory()})
+      std::ignore = create_identity(path, Durability::kBuffered);
+    provision_alliances(staging, topology, manifest.nodes, staging);
   } catch (const std::exception&) {
     remove_all(staging.directory);
     throw;

@@ -82,6 +82,8 @@ struct Lab {
   [[nodiscard]] Path get_manifest_file() const { return directory / "manifest"; }
   /// Returns the identity directory of the administrator of every alliance.
   [[nodiscard]] Path get_administrator_directory() const { return directory / "administrator"; }
+  /// Returns that of their recovery key. A lab of release 0.1.0 has none.
+  [[nodiscard]] Path get_recovery_directory() const { return directory / "recovery"; }
   [[nodiscard]] Path get_alliance_file(std::string_view alliance) const;
   [[nodiscard]] Path get_node_directory(const LabNode& node) const;
   [[nodiscard]] Path get_config_file(const LabNode& node) const;

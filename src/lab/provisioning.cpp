@@ -4,6 +4,7 @@
 #include "lab/dpdk_links.h"
 #include "lab/member_namespace.h"
 #include "lab/parallel.h"
+#include "ledger/ledger_encoder.h"
 #include "registry/enrolment.h"
 #include "registry/replica_config.h"
 #include "router/router_config.h"
@@ -77,6 +78,16 @@ NewAlliances provision_nodes(const Lab& staging, std::span<const LabNode> nodes)
   return alliances;
 }
 
+/// Returns the changes that register the administrator and the recovery key of `lab`.
+std::vector<Change> make_key_changes(const Lab& lab) {
+  const auto read_key = [](const Path& path) { return read_identity(path).signing_key.public_key; };
+  std::vector<Change> changes{
+      AddAdministrator{{"lab", read_key(lab.get_administrator_directory())}}};
+  if (exists(lab.get_recovery_directory()))
+    changes.emplace_back(SetRecoveryKey{read_key(lab.get_recovery_directory())});
+  return changes;
+}
+
 NewAlliance* find_parent(NewAlliances& alliances, const std::string& path) {
   return path == alliances.begin()->first ? nullptr : &alliances.at(get_parent_alliance(path));
 }
@@ -104,14 +115,12 @@ RouterDescriptor describe_node(const LabNode& node, const Identity& identity) {
 }
 
 void provision_alliances(const Lab& staging, const Topology& topology,
-                         std::span<const LabNode> nodes, const PublicKey& administrator_key) {
+                         std::span<const LabNode> nodes, const Lab& key_source) {
+  const std::vector<Change> key_changes = make_key_changes(key_source);
   NewAlliances alliances = provision_nodes(staging, nodes);
   for (auto& [path, alliance] : alliances) {
     alliance.descriptor = create_descriptor(path, alliance.descriptor.replicas);
-    create_directories(staging.get_alliance_file(path).parent_path());
-    write_alliance_file(staging.get_alliance_file(path), alliance.descriptor,
-                        Durability::kBuffered);
-    alliance.changes.emplace_back(AddAdministrator{{"lab", administrator_key}});
+    std::ranges::copy(key_changes, std::back_inserter(alliance.changes));
     if (NewAlliance* parent = find_parent(alliances, path)) {
       parent->changes.emplace_back(make_child_admission(get_participant_name(path),
                                                         alliance.descriptor, alliance.borders,
@@ -122,6 +131,9 @@ void provision_alliances(const Lab& staging, const Topology& topology,
     const NewAlliance* parent = find_parent(alliances, path);
     alliance.ledger = create_first_ledger(alliance.descriptor, std::move(alliance.changes),
                                           parent != nullptr ? &parent->ledger.state : nullptr);
+    create_directories(staging.get_alliance_file(path).parent_path());
+    write_alliance_file(staging.get_alliance_file(path), describe_first_ledger(alliance.ledger),
+                        Durability::kBuffered);
   }
   run_in_parallel(nodes.size(), [&](std::size_t index) {
     const LabNode& node = nodes[index];

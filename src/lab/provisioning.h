@@ -28,7 +28,7 @@ Identity provision_node(const Lab& staging, const LabNode& node, Durability dura
 /// Provisions `nodes`, which are those of `topology`, and writes the public file and first ledger
 /// of each alliance. The uppermost alliance starts without a parent.
 void provision_alliances(const Lab& staging, const Topology& topology,
-                         std::span<const LabNode> nodes, const PublicKey& administrator_key);
+                         std::span<const LabNode> nodes, const Lab& key_source);
 
 /// Moves `nodes` from `staging` to `lab`, in place of any with the same names.
 void install_nodes(const Lab& staging, const Lab& lab, std::span<const LabNode> nodes);

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from support.administration import create_identity
+from support.program import run_zanmere
 from support.traffic import Traffic
 from support.waiting import wait_until
 
@@ -28,6 +29,16 @@ def replace_identity(alliance, replica):
                            alliance.read_config(replica)["control"])
 
 
+def replace_replica(alliance, slot):
+    replica = alliance.list_nodes("replica")[slot]
+    destroy_data(alliance, replica)
+    assert read_replica_states(alliance)[slot] == "unreachable"
+    alliance.run("replica", "replace", slot, replace_identity(alliance, replica))
+    alliance.run("alliance", "export", alliance.get_descriptor_file())
+    alliance.lab.start(replica)
+    alliance.lab.wait_until_ready(replica)
+
+
 def assert_delegation_works(root, region):
     """A new block needs both registries, their link and all their routers."""
     root.run("prefix", "add", "north", "192.0.2.0/24", "--timeout", 90)
@@ -38,16 +49,22 @@ def assert_delegation_works(root, region):
 def test_every_replica_is_replaced_in_turn_under_traffic(region, root):
     lab = region.lab
     with Traffic(lab.list_nodes("member")) as traffic:
-        for slot, replica in enumerate(region.list_nodes("replica")):
-            destroy_data(region, replica)
-            assert read_replica_states(region)[slot] == "unreachable"
-            region.run("replica", "replace", slot, replace_identity(region, replica))
-            region.run("alliance", "export", region.get_descriptor_file())
-            lab.start(replica)
-            lab.wait_until_ready(replica)
+        for slot in range(3):
+            replace_replica(region, slot)
         assert_delegation_works(root, region)
         assert sorted(read_replica_states(region)) == ["follower", "follower", "leader"]
     traffic.report.assert_delivered()
+
+
+def test_router_with_an_empty_disk_and_an_old_descriptor_follows_two_replacements(region):
+    lab, member = region.lab, region.lab.get_node("as64500")
+    old_descriptor = region.get_descriptor_file().read_text()
+    destroy_data(region, member)
+    for slot in range(2):
+        replace_replica(region, slot)
+    region.get_descriptor_file().write_text(old_descriptor)
+    lab.start(member)
+    lab.wait_until_ready(member)
 
 
 def test_replacement_with_the_endpoint_of_another_slot_is_refused(region, tmp_path):
@@ -81,9 +98,12 @@ def test_recovery_onto_new_replicas_from_a_state_file(region, root, tmp_path):
     state_file = lab.get_node("as64500").data_directory / "upper.state"
     wait_until(state_file.exists, "the router has stored its state")
     destroy_data(region, *replicas)
-    region.run("registry", "recover", "--state", state_file,
-               *(f"--replica={replace_identity(region, replica)}" for replica in replicas),
-               "--data-directory", replicas[0].data_directory, "--output", tmp_path / "north.toml")
+    shutil.rmtree(lab.directory / "recovery")
+    result = region.run(
+        "registry", "recover", "--state", state_file,
+        *(f"--replica={replace_identity(region, replica)}" for replica in replicas),
+        "--data-directory", replicas[0].data_directory, "--output", tmp_path / "north.toml")
+    assert "no node trusts the new registry" in result.stderr
     shutil.copy(tmp_path / "north.toml", region.get_descriptor_file())
     lab.start(*replicas)
     root.run("member", "update", "north", "--child", tmp_path / "north.toml")
@@ -92,6 +112,34 @@ def test_recovery_onto_new_replicas_from_a_state_file(region, root, tmp_path):
         lab.start(router)
     lab.wait_until_ready()
     assert_delegation_works(root, region)
+
+
+@pytest.mark.parametrize("signer", ["recovery key", "two replicas", "one replica"])
+def test_running_routers_follow_only_a_certified_recovery(region, tmp_path, signer):
+    lab, replicas = region.lab, region.list_nodes("replica")
+    region.run("registry", "recovery-key", create_identity(tmp_path / "offline", "recovery"))
+    region.run("registry", "backup", tmp_path / "backup")
+    shutil.copytree(region.get_identity_directory(replicas[1]), tmp_path / "old")
+    # `lab admin` adds the key of the replica that remains, and the lab's former recovery key.
+    signer_options = {"recovery key": ["--sign-with", tmp_path / "offline"],
+                      "two replicas": ["--sign-with", tmp_path / "old"]}.get(signer, [])
+    replica_files = [tmp_path / "remaining.toml"]
+    run_zanmere("identity", "export", "replica", region.get_identity_directory(replicas[0]),
+                *replica_files, "--control", region.read_config(replicas[0])["control"])
+
+    with Traffic(lab.list_nodes("member")) as traffic:
+        destroy_data(region, *replicas)
+        replica_files += [replace_identity(region, replica) for replica in replicas[1:]]
+        region.run("registry", "recover", "--backup", tmp_path / "backup", *signer_options,
+                   *(f"--replica={path}" for path in replica_files),
+                   "--data-directory", replicas[0].data_directory, "--output", tmp_path / "new")
+        shutil.copy(tmp_path / "new", region.get_descriptor_file())
+        lab.start(*replicas)
+        lab.wait_until_ready(*replicas)
+        # The routers confirm a change only if they have accepted its state.
+        result = region.read_json("seed", "rotate", "--all", "--timeout", 10, expected_status=None)
+        assert result["status"] == ("complete" if signer_options else "saved")
+    traffic.report.assert_delivered()
 
 
 def test_recovery_replaces_the_lost_key_of_the_last_administrator(region, tmp_path):

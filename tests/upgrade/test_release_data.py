@@ -67,7 +67,14 @@ def test_public_files_identities_and_idempotency_keys_stay_valid(lab, listings, 
     repetition = region.read_json("member", "remove", "departed",
                                   "--idempotency-key", removal["idempotency_key"])
     assert repetition["revision"] == removal["revision"]
+    # This request is in the snapshot, whereas the removal is in the log.
+    repetition = region.read_json("router", "drain", "t0-r0-border1",
+                                  "--idempotency-key", entries[1]["idempotency_key"])
+    assert repetition["revision"] == entries[1]["revision"]
     region.run("seed", "rotate", "t0-r0-m0", "--identity", public_directory / "admin")
+    verified_entries = region.read_json("registry", "audit", "--verify")["entries"]
+    signatures = [entry["signature"] for entry in verified_entries]
+    assert signatures == ["unsigned"] * len(entries) + ["valid"]
     region.run("member", "add", "departed", "--router", public_directory / "router.toml")
     expected_key = tomllib.loads((public_directory / "router.toml").read_text())["signing_key"]
     assert region.read_members()["departed"]["routers"][0]["signing_key"] == expected_key

@@ -157,6 +157,18 @@ TEST_P(FaultyHostTest, ChildReplicaChangesNothingAtItsParentAndBlocksNoReport) {
   make_history();
 }
 
+TEST_P(FaultyHostTest, LeaderAloneRenewsNoLease) {
+  const RouterHost& router = federation.routers.back();
+  const Host* leader = &find_replica(*router.get_sides().front().alliance, /*is_leader=*/true);
+  for (const Host* host : federation.network.get_hosts()) {
+    if (host != leader) federation.network.cut_links.emplace(&router, host);
+  }
+  ASSERT_TRUE(router.has_lease());
+  scheduler.run_for(kLeaseDuration);
+  EXPECT_TRUE(router.get_status().front().is_registry_connected);
+  EXPECT_FALSE(router.has_lease());
+}
+
 TEST_P(FaultyHostTest, BorderChangesNoOtherRouter) {
   Alliance& lower = draw_child_alliance();
   RouterHost& border =
