@@ -6,7 +6,6 @@ from carrier.gateways import TunGateway
 from carrier.testbed import CarrierTestbed
 
 KNOWN_FAILURES = [
-    "test_network_joins_enforces_moves",
     "a_path_of_1280_bytes",
     "leaves_a_congested_border",
 ]

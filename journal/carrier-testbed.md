@@ -1,0 +1,50 @@
+# A testbed that is deployed like a carrier's network
+
+## Problem
+
+The promises held in the lab, but a deployment from the manual could stop validating or lose traffic while
+`/readyz` answered 200. The lab has no transit routers and no kernel in the path, its nodes have no member's
+address, and it writes the registries without the enrolment commands. The older gateway tests took a lab
+apart and had one shape.
+
+## Decisions
+
+**Each test builds its own testbed.** Most cases damage a host or need an unusual address plan. One shared
+testbed would need a repair step for each, and a failed repair would fail the following tests. Two members in
+one alliance take about 4 s to build, of which 3 s are a router's start.
+
+**The tests know no datagram format and no kernel mechanism.** Both were being replaced. A capture finds a
+flow by its random payload. "Delete the rules" deletes every rule that a new namespace does not have. So the
+same tests run on `f7c78c7`, where each case failed.
+
+**Links carry single packets.** A veth pair passes a segmented send as one large packet, which hides padding
+and the true sizes. `gso_max_segs 1` makes the sender's kernel split it.
+
+**The flows, recorder and report are the lab tests'.** Only the sockets differ. So every case also fails on a
+duplicate or a changed byte.
+
+## What the tests showed on `f7c78c7`
+
+| Case | Result |
+|---|---|
+| Rules, routes or the nftables ruleset removed; a third link | Spoofed packets delivered |
+| A device set down and up | 606 of 808 packets lost while ready |
+| A bare packet in UDP; NAT64, 6to4 and Teredo sources | Delivered |
+| A path of 1,400 or 1,492 bytes | TCP stalls; half of the 200-byte packets in bursts lost |
+| A member behind a member | Nothing passes with non-members, or from the provider's hosts |
+| One of two inside links down | 1,080 of 1,920 packets lost after the 2 s |
+| Replicas in members' prefixes, 20 s transit outage | No router ready 40 s later |
+| Bytes on the wire for 740-byte packets | 1.87 times |
+| A forged datagram before each genuine one in an offloaded batch | 459 of 640 packets lost |
+
+The BGP test fails there only because its setting is unknown.
+
+## Wrong guesses
+
+- A provider's host reached its customer on `f7c78c7`, once the provider's interior router sent that traffic
+  through the gateway. That test proved nothing. The fault needs plain routing, which the test now has.
+- TCP crossed a 1,492-byte path on `f7c78c7` with an outer IPv4 header, because the inner MTU allowed for IPv6.
+- The congestion test blamed the product for losing an outer IPv6 mark. The kernel had ignored the one-byte
+  write of `ip6 ecn set ce`. The test now writes two bytes, and checks the outer header too.
+- The BGP test numbered a transit link from a member's prefix without telling that member, whose gateway then
+  routed its datagrams inwards.
