@@ -98,9 +98,10 @@ bench-scale: build
 bench-registry: build setup-test
 	PYTHONPATH=tests $(PYTHON) -m bench.registry_age
 
-bench-tun: build
+bench-tun: build setup-test
 	@scripts/install-packages.sh scripts/packages-bench-tun.txt
 	bench/tun-throughput.sh
+	PYTHONPATH=tests $(PYTHON) -m bench.tun_rate
 
 clean:
 	rm -rf build

@@ -1,4 +1,4 @@
-"""Measures the packet rates of a TUN gateway with one worker, on the carrier testbed. Needs root.
+"""Measures the packet rates of a TUN gateway, on the carrier testbed. Needs root.
 
 A veth link runs the receiver's kernel on the sender's CPU. The host at the far end of the gateway's
 link therefore counts and drops each packet as it arrives.
@@ -6,13 +6,14 @@ link therefore counts and drops each packet as it arrives.
 
 import argparse
 import contextlib
+import math
 import random
 import re
 import socket
 import statistics
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -26,10 +27,11 @@ UDP_SEGMENT = 103
 # The UDP payload of a 64-byte IPv4 packet.
 PAYLOAD_SIZE = 36
 BURST_SIZE = 64
-GENERATOR_COUNT = 3
+MAX_GENERATOR_RATE = 160_000
 FLOWS_PER_GENERATOR = 100
 MAX_LOSS_RATIO = 1e-4
-OVERLOAD_RATE = 750_000
+MIN_OVERLOAD_LOSS_RATIO = 0.05
+OVERLOAD_RATE_PER_WORKER = 480_000
 SATURATION_DURATION_S = 3
 RATE_DURATION_S = 22
 DRAIN_DURATION_S = 0.5
@@ -62,19 +64,20 @@ def send_packets(source: Interface, sink: Interface, rate: float, duration_s: in
     sink.host.run("nft", f"""table netdev sink {{ chain ingress {{
         type filter hook ingress device {sink.name} priority 0; udp dport {UDP_PORT} counter drop
     }}; }}""")
-    with ThreadPoolExecutor(GENERATOR_COUNT) as executor:
-        sent_count = sum(executor.map(
-            lambda _: run_generator(source, sink, rate / GENERATOR_COUNT, duration_s),
-            range(GENERATOR_COUNT)))
+    generator_count = math.ceil(rate / MAX_GENERATOR_RATE)
+    with ProcessPoolExecutor(generator_count) as executor:
+        generators = [executor.submit(run_generator, source, sink, rate / generator_count,
+                                      duration_s) for _ in range(generator_count)]
+        sent_count = sum(generator.result() for generator in generators)
     time.sleep(DRAIN_DURATION_S)
     (count,) = re.findall(r"packets (\d+)", sink.host.run("nft", "list table netdev sink"))
     sink.host.run("nft", "delete table netdev sink")
     return Result(int(count) / duration_s, 1 - int(count) / sent_count)
 
 
-def measure_saturation(source: Interface, sink: Interface) -> float:
-    result = send_packets(source, sink, OVERLOAD_RATE, SATURATION_DURATION_S)
-    if result.loss_ratio < MAX_LOSS_RATIO:
+def measure_saturation(source: Interface, sink: Interface, offered_rate: int) -> float:
+    result = send_packets(source, sink, offered_rate, SATURATION_DURATION_S)
+    if result.loss_ratio < MIN_OVERLOAD_LOSS_RATIO:
         raise RuntimeError(f"the generators do not saturate the gateway: {result}")
     return result.delivered_rate
 
@@ -91,19 +94,21 @@ def find_rate(source: Interface, sink: Interface, saturation: float) -> float:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runs", type=int, default=5, help="saturation runs for each path")
+    parser.add_argument("--workers", type=int, default=1, help="workers of each router")
     parser.add_argument("--quick", action="store_true", help="measure only the saturation")
     arguments = parser.parse_args()
     if not enter_private_namespaces():
         parser.error("creating network namespaces needs root")
     with (tempfile.TemporaryDirectory() as directory,
           CarrierTestbed(Path(directory), TunGateway, outer_version=4) as testbed):
-        pair = testbed.build_pair()
+        pair = testbed.build_pair(worker_count=arguments.workers)
         first, second = (site.gateway.downlink.peer for site in (pair.alpha, pair.beta))
         non_member = pair.alpha.gateway.uplink.peer
         for name, ends in {"member to member": (first, second),
                            "member to non-member": (first, non_member),
                            "non-member to member": (non_member, first)}.items():
-            rates = [measure_saturation(*ends) for _ in range(arguments.runs)]
+            rates = [measure_saturation(*ends, arguments.workers * OVERLOAD_RATE_PER_WORKER)
+                     for _ in range(arguments.runs)]
             saturation = statistics.median(rates)
             line = f"{name}: saturation {saturation / 1e6:.3f} Mpps, worst {min(rates) / 1e6:.3f}"
             if not arguments.quick:

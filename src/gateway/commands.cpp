@@ -125,7 +125,8 @@ void remove_link(const std::string& link) {
 }
 
 void undo_set_up() {
-  if (!is_set_up()) return;
+  NetlinkSocket socket(NETLINK_ROUTE);
+  if (!is_set_up() && !list_links(socket).contains(kInsideDevice)) return;
   SettingsStore store;
   const std::lock_guard lock(store);
   Host(store).undo_settings();

@@ -48,6 +48,7 @@ table {ip} zanmere {{
   chain prerouting {{
     type filter hook prerouting priority filter + 10
     iif {inside_device} {mark_for_answers} accept
+    iif {upstream_device} accept
     {ip} daddr {validated} iifname {upstream_links} goto redirect_input
     iifname {interior_links} {ip} saddr {interior} meta mark set meta mark | {redirect_mark}
   }}
@@ -87,10 +88,10 @@ table {ip} zanmere {{
   chain forward {{
     type filter hook forward priority mangle
     tcp flags syn jump clamp_segment_size
-    oif {inside_device} iifname {inside_links} accept
+    iif {inside_device} meta mark set meta mark & {without_redirect_mark} accept
     iif {upstream_device} accept
     oif {upstream_device} accept
-    iif {inside_device} meta mark set meta mark & {without_redirect_mark} accept
+    oif {inside_device} iifname {inside_links} accept
     oif {inside_device} iifname {interior_links} {ip} saddr {interior} accept
     counter drop
   }}

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/if.h>
 #include <linux/if_tun.h>
+#include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
 #include <sys/ioctl.h>
 
@@ -28,6 +29,13 @@ void create_device(const std::string& name, std::uint32_t user_id) {
   check_system_call(ioctl(queue.get(), TUNSETIFF, &request), context.c_str());
   check_system_call(ioctl(queue.get(), TUNSETOWNER, std::uintptr_t{user_id}), context.c_str());
   check_system_call(ioctl(queue.get(), TUNSETPERSIST, 1UL), context.c_str());
+}
+
+/// A TUN device has queues of its own, so a qdisc before them only costs time.
+void remove_qdisc(NetlinkSocket& socket, const Link& link) {
+  NetlinkMessage request(RTM_NEWQDISC, tcmsg{.tcm_ifindex = link.index, .tcm_parent = TC_H_ROOT});
+  request.add_string(TCA_KIND, "noqueue");
+  socket.send_request(request, NLM_F_CREATE | NLM_F_REPLACE | NLM_F_EXCL, "cannot replace a qdisc");
 }
 
 void delete_link(NetlinkSocket& socket, const std::string& name, const Link& link) {
@@ -153,6 +161,7 @@ void configure_devices(NetlinkSocket& socket, Links& links, std::uint32_t user_i
     disable_link_local_address(name);
     socket.send_request(request, 0, "cannot configure " + name);
     links = list_links(socket);
+    remove_qdisc(socket, links.at(name));
     changes.insert("device " + name);
   }
 }
