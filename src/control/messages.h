@@ -162,6 +162,9 @@ using Message =
                  ReachabilityRequest, ReachabilityReply, Endorsement, Standby, AttestationRequest,
                  Attestation, WitnessQuery, WitnessReport>;
 
+/// No message to a router has a long list. Decoding a faulty peer's would delay lease renewals.
+constexpr std::size_t kMaxRouterElementCount = 2'048;
+
 /// The versioned wire form of a message. Decoding throws `InputError`.
 [[nodiscard]] Bytes encode_message(const Message& message);
 [[nodiscard]] Message decode_message(ByteView bytes, std::size_t max_element_count = SIZE_MAX);

@@ -90,7 +90,7 @@ bool Subscription::handle_message(ConnectionId connection, ByteView bytes, BootT
   Server* server = find_server(connection);
   if (server == nullptr) return false;
   try {
-    dispatch_message(*server, *server->session, decode_message(bytes), now);
+    dispatch_message(*server, *server->session, decode_message(bytes, kMaxRouterElementCount), now);
   } catch (const InputError& error) {
     fail_session(*server, error.what(), now);
   }
@@ -140,6 +140,7 @@ void Subscription::handle_lease_reply(Server& server, Session& session, const Le
   if (!session.request || session.request->nonce != reply.nonce)
     throw InputError("a lease reply has an unknown nonce");
   const BootTime request_time = session.request->time;
+  const bool is_void = session.request->predates_revocation;
   session.request.reset();
   server.retry_delay = {};
   const Duration round_trip_time = now - request_time;
@@ -149,7 +150,8 @@ void Subscription::handle_lease_reply(Server& server, Session& session, const Le
     session.next_request_time = now;
   }
   const auto version = reply.version || server.is_witness ? reply.version : reply.applied_version;
-  if (version) session.pending_evidence = {*version, request_time, reply.version.has_value()};
+  if (version && !is_void)
+    session.pending_evidence = {*version, request_time, reply.version.has_value()};
   session.can_vouch = version && !server.is_witness;
   session.is_leader = reply.version && !server.is_witness;
   if (!session.is_leader) return;
@@ -167,6 +169,7 @@ void Subscription::handle_revocation(Server& sender, const Revocation& revocatio
   for (Server& server : servers_) {
     if (!server.session) continue;
     server.session->pending_evidence.reset();
+    if (server.session->request) server.session->request->predates_revocation = true;
     if (const auto version = std::exchange(server.session->revocation_version, {}))
       transport_.send(server.session->connection, encode_message(Acknowledgement{*version}));
   }

@@ -90,6 +90,8 @@ class Subscription {
     std::uint64_t nonce;
     BootTime time;
     BootTime keep_alive_time;
+    /// A late reply must not undo a revocation that the router has acknowledged.
+    bool predates_revocation = false;
   };
 
   /// A server had nothing newer than `version` at some moment after `time`.

@@ -6,8 +6,6 @@
 
 namespace zanmere {
 
-/// No message to a witness has a long list. Decoding a member's would delay lease renewals.
-constexpr std::size_t kMaxElementCount = 256;
 /// Bounds the signatures that one key causes. A border can ask in two alliances.
 constexpr RateLimit kRequestRate{.burst_count = 8, .interval = std::chrono::milliseconds(250)};
 
@@ -25,7 +23,7 @@ void WitnessServer::handle_message(ConnectionId connection, ByteView message, In
   if (client == nullptr) return;
   client->last_activity_time = now.boot;
   try {
-    dispatch_message(connection, *client, decode_message(message, kMaxElementCount), now);
+    dispatch_message(connection, *client, decode_message(message, kMaxRouterElementCount), now);
   } catch (const InputError&) {
     clients_.close(connection);
   }

@@ -47,17 +47,22 @@ class AvailabilityTest : public testing::TestWithParam<int> {
       federation.network.cut_links.insert({{&host, other}, {other, &host}});
   }
 
-  /// Returns how long a seed change takes to settle. The federation's invariants fail if a router
-  /// with a lease then lacks the seed.
+  /// Returns how long a saved seed change takes to settle. The federation's invariants fail if a
+  /// router with a lease then lacks the seed.
   Duration measure_settlement() {
-    const Duration start_time = scheduler.get_time();
+    Duration start_time = scheduler.get_time();
     const auto get_salt = [&] {
       return alliance.get_state().list_witness_servers()[0]->get_sending_seed().salt;
     };
     const Salt salt = get_salt();
     alliance.administrator.send_request(ChangeRequest{"key", {RotateSeed{}}},
-                                        [](const Message& /*reply*/) { return true; });
-    while (get_salt() == salt && scheduler.get_time() < start_time + 60s) scheduler.run_for(50ms);
+                                        [&](const Message& /*reply*/) {
+                                          start_time = scheduler.get_time();
+                                          return true;
+                                        });
+    while ((get_salt() == salt || !alliance.administrator.is_idle()) &&
+           scheduler.get_time() < start_time + 60s)
+      scheduler.run_for(50ms);
     return scheduler.get_time() - start_time;
   }
 

@@ -4,30 +4,16 @@
 #include "ledger/lease_tracker.h"
 #include "ledger/progress_tracker.h"
 #include "ledger/witness_sets.h"
-#include "unit/ledger/ledger_fixture.h"
+#include "unit/ledger/witness_fixture.h"
 
 namespace zanmere {
 namespace {
 
 using namespace std::chrono_literals;
 
-AddRouter add_border(const std::string& name) {
-  return {std::string(kEdgeName), make_router(name, true)};
-}
-
-class ProgressTest : public testing::Test {
+class ProgressTest : public WitnessFixture {
  protected:
-  TestAlliance alliance{"root",
-                        {add_border("w0"), add_border("w1"), add_border("w2"),
-                         add_member("a", "10.0.0.0/8"), add_member("z", "11.0.0.0/8")}};
-  Ledger& ledger = alliance.ledger;
-  RouterPositions positions;
   ProgressTracker tracker;
-
-  void acknowledge_revision(std::initializer_list<const char*> names) {
-    for (const char* name : names)
-      positions[get_key(name)] = {ledger.state.version.revision, ledger.confirmed_revision};
-  }
 
   [[nodiscard]] Revision get_acknowledged_revision() const {
     return compute_confirmed_revision(ledger, [&](const PublicKey& key) {
