@@ -143,6 +143,16 @@ struct Router {
   [[nodiscard]] bool is_settled() const noexcept;
 };
 
+/// What a child reports about the addresses that its parent prepares to transfer out of it.
+struct TransferObstacles {
+  /// They have several owners, or a further sender that an alliance in between would cut off.
+  RangeSet blocked;
+  /// They have a further sender, so the parent must share them with the child.
+  RangeSet shared;
+
+  bool operator==(const TransferObstacles&) const = default;
+};
+
 enum class ParticipantKind : std::uint8_t { kMember, kAlliance, kEdge };
 
 struct Participant {
@@ -186,6 +196,8 @@ struct Participant {
   RangeSet outgoing;
   /// `kAlliance` only: the addresses below the child that cannot be enforced yet.
   RangeSet reported_unenforceable;
+  /// `kAlliance` only.
+  TransferObstacles reported_obstacles;
   /// `kAlliance` only: the child's version of the newest `AddressRequest` that has been applied.
   Version request_version;
 
@@ -427,7 +439,8 @@ void visit_address_lists(auto& state, const auto& visit) {
     visit_each(participant.prefixes, participant.exclusions, participant.owned, participant.pending,
                participant.reported_exclusions, participant.sendable, participant.receivable,
                participant.shared, participant.incoming_prefixes, participant.accepted,
-               participant.outgoing, participant.reported_unenforceable);
+               participant.outgoing, participant.reported_unenforceable,
+               participant.reported_obstacles.blocked, participant.reported_obstacles.shared);
   }
   visit_each(state.stages.unenforced, state.stages.untagged, state.target_stages.unenforced,
              state.target_stages.untagged);

@@ -34,6 +34,8 @@ Json make_node_json(const Lab& lab, const NodeReport& report) {
   fields["forwarded_count"] = get_answer(&NodeStatus::forwarded_count);
   fields["drop_counts"] = get_answer(&NodeStatus::drop_counts);
   if (node.kind == NodeKind::kMember) {
+    fields["stage"] =
+        report.status && !report.status->stage.empty() ? Json(report.status->stage) : Json();
     fields["would_drop_count"] = get_answer(&NodeStatus::would_drop_count);
     fields["prefixes"] = format_prefixes(node.prefixes);
     fields["inside"] = get_endpoint(NodePort::kInside);

@@ -113,6 +113,19 @@ void release_portable_prefixes(const Registries& registries, std::span<const Lev
   registries.wait_until_settled(root, RangeSet(prefixes));
 }
 
+/// Shares with each alliance of `old_levels` what senders below it use, before it stops owning
+/// that.
+void keep_further_senders(const Registries& registries, const AllianceStates& states,
+                          std::span<const Level> old_levels) {
+  RangeSet shared;
+  for (auto level = old_levels.rbegin(); level != old_levels.rend(); ++level) {
+    if (!shared.empty())
+      submit_update(registries, *level, PrefixAction::kShare, shared.to_prefixes());
+    for (const Participant& sender : states.at(level->alliance).participants)
+      shared = shared | sender.shared;
+  }
+}
+
 }  // namespace
 
 void enforce_member(const Lab& lab, const Registries& registries, const std::string& member) {
@@ -188,6 +201,9 @@ void transfer_prefix(const Lab& lab, const Registries& registries, const Prefix&
                      to_string(prefix), to_string(registration.prefix),
                      registration.level.participant);
   }
+  keep_further_senders(
+      registries, states,
+      select_own_levels(list_levels(lab, registration.level.participant), levels.back().alliance));
   for (const Level& level : select_own_levels(levels, registration.level.alliance)) {
     submit_update(registries, level, PrefixAction::kTransfer, {prefix},
                   plan_nested_registrations(states, level.alliance, {prefix}, level.participant));

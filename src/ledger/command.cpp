@@ -196,7 +196,7 @@ void upgrade_rules(Ledger& ledger) {
 /// is due.
 bool apply_settlement(Ledger& ledger, const RecordObservations& observations = {}) {
   const auto has_ended = [&](const Quarantine& quarantine) {
-    return is_settled_below(ledger, quarantine.revision, quarantine.previous_owner);
+    return has_quarantine_ended(ledger, quarantine);
   };
   const auto has_settled_seed = [&](const Participant& participant) {
     return std::ranges::any_of(participant.routers, [&](const Router& router) {

@@ -57,6 +57,7 @@ struct ChildReport {
   std::vector<PublicKey> replica_keys;
   RangeSet exclusions;
   RangeSet unenforceable;
+  TransferObstacles obstacles;
   /// The requests that no grant has acknowledged yet, oldest first.
   std::vector<AddressRequest> requests;
 

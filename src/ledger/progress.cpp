@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/search.h"
+#include "ledger/senders.h"
 
 namespace zanmere {
 namespace {
@@ -97,10 +98,15 @@ std::string describe_unfinished_request(const Ledger& ledger, const RouterPositi
       return describe_transition(ledger, positions, transition);
   }
   const std::string& parent = state.parent ? state.parent->name : state.name;
+  if (const RangeSet blocked = request.incoming & find_blocked_transfers(state); !blocked.empty()) {
+    return fmt::format(
+        "an administrator to keep what the transfer of {} would cut off below its present owner: "
+        "nested prefixes with `prefix add`, and further senders with `prefix share`",
+        describe_ranges(blocked));
+  }
   if (request.unsettled.empty() && !request.incoming.empty()) {
     return fmt::format(
-        "an administrator in or above alliance {1} to offer {0} with `prefix transfer`, as exactly "
-        "that prefix",
+        "an administrator in or above alliance {1} to complete `prefix transfer` for exactly {0}",
         describe_ranges(request.incoming), parent);
   }
   if (request.unsettled.empty())

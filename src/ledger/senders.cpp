@@ -12,8 +12,9 @@ RangeSet get_external_transfers(const AllianceState& state) {
 
 bool can_move(const AllianceState& next, const Participant& receiver, const Prefix& prefix) {
   if (!receiver.accepted.contains(prefix)) return false;
-  if (!next.delegation) return true;
   const RangeSet ranges = predict_claim(next, {prefix});
+  if (ranges.overlaps(find_blocked_transfers(next))) return false;
+  if (!next.delegation) return true;
   return ranges.overlaps(next.delegation->ranges) && !ranges.overlaps(get_external_transfers(next));
 }
 
@@ -128,6 +129,34 @@ void start_right_transitions(const AllianceState& previous, AllianceState& next)
 }
 
 }  // namespace
+
+RangeSet find_blocked_transfers(const AllianceState& state) {
+  RangeSet ranges;
+  for (const Participant& child : state.participants) {
+    if (child.receivable.empty()) continue;
+    const auto& [blocked, shared] = child.reported_obstacles;
+    ranges = ranges | ((blocked | (shared - child.shared)) & child.receivable & child.owned);
+  }
+  return ranges;
+}
+
+TransferObstacles collect_transfer_obstacles(const AllianceState& state) {
+  if (!state.delegation || state.delegation->receivable.empty()) return {};
+  const RangeSet offered = state.delegation->receivable & state.delegation->ranges;
+  const PrefixList blocks(offered.to_prefixes());
+  TransferObstacles obstacles{.blocked = find_blocked_transfers(state) & offered};
+  RangeSet occupied;
+  for (const Participant& participant : state.participants) {
+    const RangeSet owned = participant.owned & offered;
+    const RangeSet own_blocks(owned.select_overlapping(blocks));
+    obstacles.blocked = obstacles.blocked | (own_blocks & occupied);
+    occupied = occupied | own_blocks;
+    const RangeSet shared = participant.shared & offered;
+    obstacles.shared =
+        obstacles.shared | (participant.kind == ParticipantKind::kMember ? shared - owned : shared);
+  }
+  return obstacles;
+}
 
 void advance_transfers(const AllianceState& previous, AllianceState& next) {
   for (Participant& participant : next.participants) {

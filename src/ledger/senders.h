@@ -10,6 +10,13 @@
 
 namespace zanmere {
 
+/// Returns the addresses whose transfer would cut off a third member or a further sender below the
+/// child that owns them.
+[[nodiscard]] RangeSet find_blocked_transfers(const AllianceState& state);
+
+/// Returns what the parent must know before it transfers addresses out of this alliance.
+[[nodiscard]] TransferObstacles collect_transfer_obstacles(const AllianceState& state);
+
 /// Moves each incoming prefix of `next` that is accepted and delegated to its new participant, and
 /// withdraws the prefixes that a transfer has taken out of the alliance since `previous`.
 void advance_transfers(const AllianceState& previous, AllianceState& next);

@@ -6,6 +6,7 @@
 #include "ledger/claims.h"
 #include "ledger/ownership.h"
 #include "ledger/progress.h"
+#include "ledger/senders.h"
 #include "ledger/transitions.h"
 
 namespace zanmere {
@@ -32,7 +33,8 @@ struct AddressCollector {
     // A withdrawal from a member is in force once it is confirmed, as P4 defines.
     if (change.action == PrefixAction::kRemove && is_member) return;
     concerned.emplace_back(change.prefixes);
-    if (change.action == PrefixAction::kTransfer && is_member) to_move.push_back(concerned.back());
+    if (change.action == PrefixAction::kTransfer || change.action == PrefixAction::kPrepareTransfer)
+      to_move.push_back(concerned.back());
     if (change.action == PrefixAction::kInclude) to_protect.push_back(concerned.back());
   }
 
@@ -71,6 +73,17 @@ struct AddressCollector {
 };
 
 }  // namespace
+
+bool has_quarantine_ended(const Ledger& ledger, const Quarantine& quarantine) {
+  // After a transfer or a share, routers below another participant may still use the addresses.
+  const auto is_unsettled = [&](const Transition& transition) {
+    return transition.participant && transition.version.revision <= quarantine.revision &&
+           transition.ranges.overlaps(quarantine.ranges) &&
+           !is_settled_below(ledger, transition.version.revision, transition.participant);
+  };
+  return is_settled_below(ledger, quarantine.revision, quarantine.previous_owner) &&
+         std::ranges::none_of(ledger.state.transitions, is_unsettled);
+}
 
 bool is_transition_due(const Ledger& ledger, const Transition& transition) {
   const AllianceState& state = ledger.state;
@@ -138,8 +151,8 @@ void update_unfinished_requests(AllianceState& next) {
   const RangeSet unsettled = collect_unsettled_ranges(next);
   for (UnfinishedRequest& request : next.unfinished_requests) {
     request.unsettled = (request.unsettled | request.unprotected | request.incoming) & unsettled;
-    request.incoming =
-        request.incoming & (merge_field(next.participants, &Participant::accepted) | unsettled);
+    request.incoming = request.incoming & (merge_field(next.participants, &Participant::accepted) |
+                                           find_blocked_transfers(next) | unsettled);
     request.unprotected = request.unprotected - next.protected_ranges;
     if (request.unprotected.empty()) continue;
     // A later request may have withdrawn or excluded the addresses again.

@@ -6,6 +6,8 @@
 
 namespace zanmere {
 
+[[nodiscard]] bool has_quarantine_ended(const Ledger& ledger, const Quarantine& quarantine);
+
 /// Returns whether only the leader's timer, if it has one, keeps `transition` of `ledger.state`
 /// from ending. Transitions that have an effect end after the earlier ones for the same addresses.
 [[nodiscard]] bool is_transition_due(const Ledger& ledger, const Transition& transition);

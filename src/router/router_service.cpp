@@ -84,6 +84,7 @@ class RouterService final : public Service {
                installer_.load_stored_states(read_attachments(config_)), context.transport,
                installer_, generate_random<std::uint64_t>()) {
     if (config_.border) context.transport.listen(config_.border->control);
+    agent_.set_passes_until_enrolled(config_.options.rules.pass_until_enrolled);
     start_diagnosis_server(context.loop);
     if (!config_.data_plane.uses_sockets()) poll_links(context.loop);
     log_info(fmt::format("{} router started on {}", config_.border ? "border" : "member",
@@ -120,6 +121,7 @@ class RouterService final : public Service {
           config_file_.string());
     }
     data_plane_.set_options(add_alliance(config.options));
+    agent_.set_passes_until_enrolled(config.options.rules.pass_until_enrolled);
     set_clock_offset(clock_offset);
   }
 

@@ -21,6 +21,13 @@ PublicKey RouterHost::generate_exchange_key() {
       .public_key;
 }
 
+void RouterHost::set_passes_until_enrolled(bool value) {
+  table_inputs_.rule_options.pass_until_enrolled = value;
+  if (!is_running()) return;
+  snapshot_.table = std::make_shared<ForwardingTable>(table_inputs_, snapshot_.table.get());
+  agent_->set_passes_until_enrolled(value);
+}
+
 std::vector<PortOutput> RouterHost::forward_datagram(Origin origin, ByteView bytes, bool is_rogue) {
   if (!is_running() || is_paused()) return {};
   const Instant now = read_clock();
@@ -83,8 +90,9 @@ ControlNode& RouterHost::create_node() {
                      Forwarder::Seeds{scheduler.draw_number(), 0,
                                       static_cast<std::uint32_t>(scheduler.draw_number())},
                      port_, counters_);
-  return agent_.emplace(key, attachments, *this, static_cast<Enforcer&>(*this),
-                        scheduler.draw_number());
+  agent_.emplace(key, attachments, *this, static_cast<Enforcer&>(*this), scheduler.draw_number());
+  agent_->set_passes_until_enrolled(table_inputs_.rule_options.pass_until_enrolled);
+  return *agent_;
 }
 
 void RouterHost::install_state(Side side, const SignedStatePointer& state) {

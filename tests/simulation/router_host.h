@@ -31,6 +31,8 @@ class RouterHost final : public Host, private Enforcer {
 
   /// Makes a new key the router's newest, and returns its public half.
   PublicKey generate_exchange_key();
+  /// Changes the configuration, and reloads it if the process runs.
+  void set_passes_until_enrolled(bool value);
 
   /// Returns what the packet path sends for one input. A rogue router ignores its lease.
   std::vector<PortOutput> forward_datagram(Origin origin, ByteView bytes, bool is_rogue = false);

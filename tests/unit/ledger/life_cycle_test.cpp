@@ -1,0 +1,141 @@
+#include <gmock/gmock.h>
+
+#include "alliance/stage_lookup.h"
+#include "ledger/progress.h"
+#include "unit/ledger/ledger_fixture.h"
+
+namespace zanmere {
+namespace {
+
+using testing::HasSubstr;
+using testing::Optional;
+
+class LifeCycleTest : public testing::Test {
+ protected:
+  /// Lets `children` exchange grants and reports with the root. Timers elapse at once.
+  void synchronize_children(std::initializer_list<TestAlliance*> children) {
+    for (int round = 0; round < 12; ++round) {
+      settle_transitions(root);
+      for (TestAlliance* child : children) {
+        child->synchronize_with(root);
+        settle_transitions(*child);
+      }
+    }
+  }
+
+  static void settle_transitions(TestAlliance& alliance) {
+    alliance.settle_revision();
+    RecordObservations observations;
+    for (const Transition& transition : alliance.ledger.state.transitions)
+      observations.elapsed_transitions.push_back(transition.get_key());
+    apply_command(alliance.ledger, observations);
+  }
+
+  static bool is_complete(const TestAlliance& alliance, const RequestOutcome& outcome) {
+    return !outcome.refusal &&
+           !describe_wait(alliance.ledger, {}, outcome.revision, outcome.completion);
+  }
+
+  [[nodiscard]] std::optional<Stage> get_stage(const Prefix& prefix) const {
+    return find_lowest_stage(root.ledger.state, RangeSet(prefix));
+  }
+
+  void report_request(const TestAlliance& child, const AddressRequest& request) {
+    ChildReport report = make_report(child.ledger);
+    report.requests = {request};
+    apply_command(
+        root.ledger,
+        RecordReport{root.ledger.state.find_participant(child.ledger.state.name)->id, report});
+  }
+
+  const Prefix owned = parse_prefix("10.1.0.0/16");
+  const Prefix portable = parse_prefix("198.51.100.0/24");
+  TestAlliance root{"root", {add_child("east", "10.0.0.0/8"), add_child("west", "11.0.0.0/8")}};
+  TestAlliance east{"east", {add_member("a", "10.1.0.0/16")}, &root};
+  TestAlliance west{"west", {add_member("b", "11.1.0.0/16")}, &root};
+};
+
+TEST_F(LifeCycleTest, EachStageWaitsUntilThePreviousOneIsSettledEverywhere) {
+  root.submit_change(UpdatePrefixes{"east", PrefixAction::kAdd, {portable}, {.is_trial = true}});
+  synchronize_children({&east});
+  const auto join =
+      east.submit_change(UpdatePrefixes{"a", PrefixAction::kAdd, {portable}, {.is_trial = true}});
+  EXPECT_THAT(east.submit_change(SetStage{"a"}).refusal,
+              Optional(HasSubstr("not started its trial")));
+  synchronize_children({&east});
+  EXPECT_EQ(get_stage(portable), Stage::kAnnounced);
+  EXPECT_FALSE(is_complete(east, join));
+  synchronize_children({&east, &west});
+  EXPECT_EQ(get_stage(portable), Stage::kTrial);
+  EXPECT_TRUE(is_complete(east, join));
+}
+
+TEST_F(LifeCycleTest, MemberLeavesOnlyOnceNoRouterTagsItsTraffic) {
+  const auto [stop_tagging, removal] = list_departure_steps("a");
+  east.submit_change(stop_tagging);
+  synchronize_children({&east});
+  EXPECT_EQ(get_stage(owned), Stage::kTrial);
+  EXPECT_THAT(east.submit_change(removal).refusal, Optional(HasSubstr("may still be tagged")));
+  synchronize_children({&east, &west});
+  EXPECT_FALSE(east.submit_change(removal).refusal);
+
+  synchronize_children({&east, &west});
+  AddParticipant rejoin = add_member("a", "10.1.0.0/16");
+  EXPECT_THAT(east.submit_change(rejoin).refusal, Optional(HasSubstr("router a has left")));
+  rejoin.options.is_trial = true;
+  EXPECT_FALSE(east.submit_change(rejoin).refusal);
+}
+
+TEST_F(LifeCycleTest, ReleasedAddressesOfADepartedMemberAreEnforcedForTheCoveringOwner) {
+  const Prefix nested = parse_prefix("10.1.1.0/24");
+  east.submit_change(add_member("nested", "10.1.1.0/24"));
+  for (const Change& change : list_departure_steps("nested")) {
+    synchronize_children({&east, &west});
+    east.submit_change(change);
+  }
+  EXPECT_EQ(get_stage(nested), Stage::kAnnounced);
+  east.submit_change(ReleasePrefix{nested});
+  synchronize_children({&east, &west});
+  EXPECT_EQ(get_stage(nested), Stage::kEnforced);
+}
+
+TEST_F(LifeCycleTest, RequestOfAChildAppliesOnceAndOnlyToItsOwnAddresses) {
+  const AddressRequest request{west.ledger.state.version, AddressAction::kRelax,
+                               RangeSet(parse_prefix("0.0.0.0/0"))};
+  report_request(west, request);
+  EXPECT_EQ(root.ledger.state.stages.unenforced, RangeSet(parse_prefix("11.0.0.0/8")));
+  root.submit_change(SetStage{"west"});
+  synchronize_children({&east, &west});
+  report_request(west, request);
+  EXPECT_EQ(root.ledger.state.target_stages, StageMap{});
+}
+
+TEST_F(LifeCycleTest, TransferredAddressesStayProtectedUntilTheirOldOwnerHasLostThem) {
+  root.submit_change(UpdatePrefixes{"west", PrefixAction::kTransfer, {owned}});
+  synchronize_children({&east, &west});
+  const auto transfer = west.submit_change(UpdatePrefixes{"b", PrefixAction::kTransfer, {owned}});
+  synchronize_children({&west});
+  EXPECT_EQ(west.get_owner("10.1.0.1"), "b");
+  EXPECT_FALSE(is_complete(west, transfer));
+
+  west.submit_change(UpdatePrefixes{"b", PrefixAction::kExclude, {owned}});
+  synchronize_children({&west});
+  EXPECT_EQ(root.get_owner("10.1.0.1"), "protected");
+  synchronize_children({&east, &west});
+  EXPECT_EQ(root.get_owner("10.1.0.1"), "unprotected");
+  EXPECT_TRUE(is_complete(west, transfer));
+}
+
+TEST_F(LifeCycleTest, UpgradeKeepsAnOrphanedExclusionAndForgetsAReleasedPrefix) {
+  for (TestAlliance* alliance : {&root, &east, &west}) alliance->ledger.state.rule_version = 1;
+  const Prefix excluded = parse_prefix("10.1.1.0/24");
+  east.submit_change(UpdatePrefixes{"a", PrefixAction::kExclude, {excluded}});
+  synchronize_children({&east, &west});
+  east.submit_change(RemoveParticipant{"a"});
+  east.ledger.state.orphaned = east.ledger.state.orphaned | RangeSet(portable);
+  apply_command(east.ledger, UpgradeRules{});
+  EXPECT_EQ(collect_exclusions(east.ledger.state), RangeSet(excluded));
+}
+
+}  // namespace
+}  // namespace zanmere
