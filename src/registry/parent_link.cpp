@@ -6,6 +6,15 @@
 #include "ledger/ownership.h"
 
 namespace zanmere {
+namespace {
+
+/// A withdrawal has a deadline, so it is never batched.
+bool has_withdrawal(const ApplyGrant& grant) {
+  return !grant.ranges.removed.empty() || !grant.sendable.removed.empty() ||
+         !grant.edge_sendable.removed.empty();
+}
+
+}  // namespace
 
 bool ParentLink::handle_message(ConnectionId connection, ByteView bytes, BootTime now) {
   return subscription_ && subscription_->handle_message(connection, bytes, now);
@@ -15,7 +24,8 @@ bool ParentLink::handle_close(ConnectionId connection, BootTime now) {
   return subscription_ && subscription_->handle_close(connection, now);
 }
 
-void ParentLink::request_read() {
+void ParentLink::request_read(BootTime now) {
+  awaited_time_ = now;
   if (subscription_) subscription_->request_read();
 }
 
@@ -81,6 +91,29 @@ void ParentLink::send_report(ConnectionId connection) {
   context_.send_message(connection, *signed_report_);
 }
 
+BootTime ParentLink::propose_grant(BootTime now) {
+  const AllianceState& state = context_.ledger.state;
+  const Participant* child = context_.is_leader ? find_new_grant() : nullptr;
+  if (child != nullptr && proposed_base_ == state.get_grant_version() && now < grant_retry_time_)
+    return grant_retry_time_;
+  proposed_base_.reset();
+  if (context_.ledger.unsettled_grants.empty()) pacer_.record_settlement(now);
+  if (awaited_time_ && has_grants_until(*awaited_time_)) awaited_time_.reset();
+  if (child == nullptr) return BootTime::max();
+
+  const SignedState& parent = *subscription_->get_state();
+  if (std::exchange(last_grant_revision_, child->grant_revision) != child->grant_revision) {
+    pacer_.record_arrival(now);
+    if (has_withdrawal(make_grant(state, parent.state, *child))) pacer_.expedite_grant();
+  }
+  if (!awaited_time_ && now < pacer_.get_due_time()) return pacer_.get_due_time();
+  pacer_.record_proposal(now);
+  proposed_base_ = state.get_grant_version();
+  grant_retry_time_ = now + kLeaseDuration;
+  context_.propose_command(make_grant_proposal(state, parent, *child));
+  return grant_retry_time_;
+}
+
 BootTime ParentLink::poll(BootTime now) {
   update_subscription();
   if (!subscription_) return BootTime::max();
@@ -88,15 +121,7 @@ BootTime ParentLink::poll(BootTime now) {
   if (const auto request = subscription_->take_reachability_request())
     probe_.handle_request(request->first, request->second);
 
-  const AllianceState& state = context_.ledger.state;
-  const Participant* child = find_new_grant();
-  if (!context_.is_leader || child == nullptr) {
-    proposed_base_.reset();
-  } else if (proposed_base_ != state.get_grant_version() || now >= grant_retry_time_) {
-    proposed_base_ = state.get_grant_version();
-    grant_retry_time_ = now + kLeaseDuration;
-    context_.propose_command(make_grant_proposal(state, *subscription_->get_state(), *child));
-  }
+  const BootTime grant_time = propose_grant(now);
 
   // The report is repeated because the parent does not acknowledge it.
   update_report();
@@ -107,7 +132,7 @@ BootTime ParentLink::poll(BootTime now) {
     send_report(*connection);
     next_report_time_ = now + kLeaseRenewalInterval;
   }
-  return deadline;
+  return std::min(deadline, grant_time);
 }
 
 }  // namespace zanmere

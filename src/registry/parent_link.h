@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "control/subscription.h"
+#include "registry/grant_pacer.h"
 #include "registry/reachability_probe.h"
 #include "registry/replica_context.h"
 
@@ -21,8 +22,8 @@ class ParentLink {
   bool handle_close(ConnectionId connection, BootTime now);
   BootTime poll(BootTime now);
 
-  /// Starts a linearizable read of the parent.
-  void request_read();
+  /// Starts a linearizable read of the parent, and lets no grant wait until it has completed.
+  void request_read(BootTime now);
   /// Returns whether the ledger has every grant that the parent had saved at `time`.
   [[nodiscard]] bool has_grants_until(BootTime time) const;
   /// Returns what the parent's leader has said about this alliance since `time`.
@@ -33,6 +34,8 @@ class ParentLink {
   /// Returns this alliance in the parent's state if its grant is newer than the ledger's.
   [[nodiscard]] const Participant* find_new_grant() const;
   void update_subscription();
+  /// Returns the time at which a waiting grant is due.
+  BootTime propose_grant(BootTime now);
   void update_report();
   void send_report(ConnectionId connection);
 
@@ -49,6 +52,10 @@ class ParentLink {
   std::optional<Version> proposed_base_;
   /// A proposal has no effect if the replicas of either registry change before it is applied.
   BootTime grant_retry_time_;
+  GrantPacer pacer_;
+  Revision last_grant_revision_ = 0;
+  /// A request waits for the grants that the parent had saved at this time.
+  std::optional<BootTime> awaited_time_;
 };
 
 }  // namespace zanmere

@@ -128,7 +128,7 @@ void RequestService::start_change(ConnectionId connection, const PublicKey& clie
   if (question == RequestSession::Question::kReachability) {
     asking.round = probe_.start_round();
   } else {
-    parent_.request_read();
+    parent_.request_read(now.boot);
   }
   session.phase = std::move(asking);
 }
