@@ -1,6 +1,7 @@
 #include "platform/stream_socket.h"
 
 #include <dirent.h>
+#include <netinet/tcp.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
@@ -17,6 +18,9 @@ namespace asio = boost::asio;
 using SocketEndpoint = StreamSocket::endpoint_type;
 
 constexpr std::chrono::milliseconds kAcceptRetryDelay{100};
+/// Fits into the smallest IPv6 MTU, so that no connection depends on ICMP to cross a narrow path. A
+/// listener announces its value to each client, so it limits both directions.
+constexpr int kMaxSegmentSize = 1220;
 constexpr unsigned kPortAttemptCount = 16;
 
 /// Calls `use` with a socket address that is valid during the call. A Unix socket is named through
@@ -102,6 +106,11 @@ StreamListener::StreamListener(EventLoop& loop, const StreamAddress& address)
     });
     using std::filesystem::perms;
     if (path != nullptr) permissions(*path, perms::owner_read | perms::owner_write);
+    if (path == nullptr) {
+      check_system_call(setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_MAXSEG,
+                                   &kMaxSegmentSize, sizeof kMaxSegmentSize),
+                        "TCP_MAXSEG");
+    }
     acceptor_.listen();
   } catch (const boost::system::system_error& error) {
     const std::string name = path != nullptr ? path->string() : to_string(get<Endpoint>(address));
