@@ -41,10 +41,12 @@ class ReplacementTest : public testing::Test {
 
   void force_election() {
     for (ReplicaHost* host : root.replicas) {
-      host->set_paused(host->get_replica().get_status().consensus.is_leader);
+      if (!host->get_replica().get_status().consensus.is_leader) continue;
+      for (const Host* peer : root.replicas)
+        federation.network.cut_links.insert({{host, peer}, {peer, host}});
     }
     scheduler.run_for(3s);
-    for (ReplicaHost* host : root.replicas) host->set_paused(false);
+    federation.network.cut_links.clear();
     scheduler.run_for(1s);
   }
 
