@@ -52,7 +52,9 @@ void ConfirmationTracker::update_round(const Ledger& ledger, const RouterPositio
 }
 
 Revision ConfirmationTracker::get_confirmed_revision(const Ledger& ledger) const {
-  std::set<QueryRound> rounds;
+  if (ledger.confirmed_revision == ledger.state.version.revision) return ledger.confirmed_revision;
+  // Sets without a running witness need no answer.
+  std::set<QueryRound> rounds{round_};
   for (const auto& [key, answer] : answers_) rounds.insert(answer.round);
   Revision confirmed = ledger.confirmed_revision;
   for (const QueryRound round : rounds) {

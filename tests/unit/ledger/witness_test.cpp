@@ -96,6 +96,12 @@ TEST_F(ConfirmationTrackerTest, NewerRoundsDoNotStarveAnOlderRevision) {
   EXPECT_EQ(answer_queries({"w1", "w2"}), 2U);
 }
 
+TEST_F(ConfirmationTrackerTest, AllianceWithoutWitnessesConfirmsWithoutAnswers) {
+  TestAlliance standalone{"standalone", {add_member("a", "10.0.0.0/8")}};
+  standalone.submit_change(RemoveParticipant{"a"});
+  EXPECT_EQ(tracker.get_confirmed_revision(standalone.ledger), 2U);
+}
+
 TEST_F(ConfirmationTrackerTest, MemberDoesNotConfirmTheWithdrawalOfItsPrefix) {
   alliance.submit_change(UpdatePrefixes{"a", PrefixAction::kRemove, {parse_prefix("10.0.0.0/8")}});
   acknowledge_on_connections({"w0", "w1", "a", "z"});
