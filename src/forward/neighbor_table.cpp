@@ -123,7 +123,7 @@ void NeighborTable::set_worker_count(Neighbor& neighbor, std::uint8_t worker_cou
   }
 }
 
-bool NeighborTable::expire_datagram(Channel& channel, BootTime now) {
+OutgoingStream::Loss NeighborTable::expire_datagram(Channel& channel, BootTime now) {
   const auto [datagram, is_unexpected] = channel.outgoing.expire_datagram(now);
   channel.neighbor.route->budget.remove_unacknowledged_packets(datagram.packet_count);
   if (datagram.packet_count == 0) {
@@ -132,7 +132,7 @@ bool NeighborTable::expire_datagram(Channel& channel, BootTime now) {
     lost_packets.push_back({datagram.packets, &retention_pool, datagram.packet_count,
                             datagram.send_time, &channel.neighbor});
   }
-  return is_unexpected;
+  return {datagram, is_unexpected};
 }
 
 void NeighborTable::release_idle_resources() {

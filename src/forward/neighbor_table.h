@@ -151,9 +151,8 @@ class NeighborTable {
   /// The channels that may have a deadline.
   [[nodiscard]] std::vector<Channel*>& get_active_channels() noexcept { return active_channels_; }
 
-  /// Moves the oldest unacknowledged datagram of `channel` to `lost_packets`. Returns whether no
-  /// earlier loss explains this one.
-  bool expire_datagram(Channel& channel, BootTime now);
+  /// Moves the packets of the oldest unacknowledged datagram of `channel` to `lost_packets`.
+  OutgoingStream::Loss expire_datagram(Channel& channel, BootTime now);
 
   /// Call it every few seconds.
   void release_idle_resources();

@@ -185,13 +185,12 @@ BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
     if (now < std::max(deadline, grace_end_time_)) return std::max(deadline, grace_end_time_);
 
     const bool was_usable = neighbor.get_health() != Health::kDown;
-    if (neighbors_.expire_datagram(channel, now)) {
-      neighbor.quality.record_loss(now);
-      if (stream.is_down()) {
-        counters_.failover_count.add(was_usable && neighbor.route->routers.size() > 1);
-        neighbor.route->next_check_time = neighbor.last_test_time = {};
-        neighbor.route->has_new_failure = true;
-      }
+    const auto [datagram, is_unexpected] = neighbors_.expire_datagram(channel, now);
+    if (datagram.packet_count > 0) neighbor.quality.record_loss(is_unexpected, now);
+    if (is_unexpected && stream.is_down()) {
+      counters_.failover_count.add(was_usable && neighbor.route->routers.size() > 1);
+      neighbor.route->next_check_time = neighbor.last_test_time = {};
+      neighbor.route->has_new_failure = true;
     }
     if (!stream.is_down()) {
       if (stream.get_mtu_search().is_round_due()) return now;

@@ -34,6 +34,10 @@ void NextHopSelector::update_candidates(std::span<const Candidate> candidates, B
                                  is_distant(index));
       });
     }
+    rating.is_lossier = std::ranges::any_of(candidates, [&](const Candidate& other) {
+      return other.health == candidate.health &&
+             quality.get_loss_ratio(now) > 4 * other.quality->get_loss_ratio(now) + 0.1;
+    });
     has_changed |= std::exchange(ratings_[index], rating) != rating;
   }
   if (!has_changed) return;
@@ -45,13 +49,17 @@ void NextHopSelector::update_candidates(std::span<const Candidate> candidates, B
 
 std::size_t NextHopSelector::find_best_router(std::size_t bucket,
                                               std::size_t avoided_index) const noexcept {
-  std::tuple<Health, bool, int, std::uint64_t, std::size_t> best{};
+  std::tuple<Health, int, int, std::uint64_t, std::size_t> best{};
   for (std::size_t index = 0; index < ratings_.size(); ++index) {
     const Rating& rating = ratings_[index];
     const std::uint64_t hash = mix_bits(mix_bits(rating.key) + bucket * 0x9e37'79b9'7f4a'7c15);
-    // Flows that no router's share includes are spread over all, whatever their distance.
-    const int preference = hash % kFullShare < rating.share ? 256 - rating.nearer_count : 0;
-    best = std::max(best, {rating.health, index != avoided_index, preference, hash, index});
+    // Flows that no router's share includes are spread over all but the lossier ones, whatever
+    // their distance. That happens under general overload, and if this router's own link is lossy.
+    const int preference =
+        hash % kFullShare < rating.share ? 257 - rating.nearer_count : !rating.is_lossier;
+    const int resend_preference =
+        avoided_index == SIZE_MAX ? 0 : 2 * !rating.is_lossier + (index != avoided_index);
+    best = std::max(best, {rating.health, resend_preference, preference, hash, index});
   }
   return std::get<4>(best);
 }

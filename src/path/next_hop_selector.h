@@ -33,7 +33,7 @@ class NextHopSelector {
   [[nodiscard]] std::size_t select_router(std::uint32_t flow_hash) const noexcept {
     return indexes_by_bucket_.empty() ? 0 : indexes_by_bucket_[get_bucket(flow_hash)];
   }
-  /// Returns `avoided_index` only if no other candidate is as healthy.
+  /// Returns `avoided_index` only if no other candidate is as healthy and loses as little.
   [[nodiscard]] std::size_t select_other_router(std::uint32_t flow_hash,
                                                 std::size_t avoided_index) const noexcept {
     return find_best_router(get_bucket(flow_hash), avoided_index);
@@ -52,6 +52,8 @@ class NextHopSelector {
     std::uint8_t share = 0;
     /// The number of equally healthy routers that are clearly nearer.
     std::uint8_t nearer_count = 0;
+    /// It loses far more than an equally healthy router.
+    bool is_lossier = false;
 
     bool operator==(const Rating&) const = default;
   };

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "tag/constants.h"
 
@@ -23,6 +22,7 @@ constexpr Duration kLossHalfLife = 500ms;
 constexpr float kMaxLossRatio = 0.004;
 /// Single losses move no flows.
 constexpr float kMinLostCount = 2.5;
+constexpr float kPriorDeliveredCount = 10;
 constexpr Duration kShareHoldTime = 1s;
 constexpr Duration kShareStepInterval = 375ms;
 
@@ -45,9 +45,12 @@ void PathQuality::record_deliveries(std::uint32_t datagram_count, BootTime now) 
   delivered_count_ += datagram_count;
 }
 
-void PathQuality::record_loss(BootTime now) noexcept {
+void PathQuality::record_loss(bool is_unexpected, BootTime now) noexcept {
   decay_counts(now);
-  if (++lost_count_ < std::max(kMinLostCount, kMaxLossRatio * delivered_count_)) return;
+  ++lost_count_;
+  if (!is_unexpected ||
+      ++unexpected_loss_count_ < std::max(kMinLostCount, kMaxLossRatio * delivered_count_))
+    return;
   // The effect of the previous reduction shows after one timeout.
   if (now < reduction_time_ + get_timeout()) return;
   reduced_share_ = get_share(now) / 2;
@@ -71,9 +74,19 @@ unsigned PathQuality::get_share(BootTime now) const noexcept {
   return std::min<std::int64_t>(reduced_share_ + recovery_time / kShareStepInterval, kFullShare);
 }
 
+float PathQuality::get_loss_ratio(BootTime now) const noexcept {
+  const float factor = get_decay_factor(now);
+  return factor * lost_count_ / (factor * (lost_count_ + delivered_count_) + kPriorDeliveredCount);
+}
+
+float PathQuality::get_decay_factor(BootTime now) const noexcept {
+  return std::exp2(-std::chrono::duration<float>(now - decay_time_) / kLossHalfLife);
+}
+
 void PathQuality::decay_counts(BootTime now) noexcept {
-  const float elapsed_ns = (now - std::exchange(decay_time_, now)).count();
-  const float factor = std::exp2(-elapsed_ns / kLossHalfLife.count());
+  const float factor = get_decay_factor(now);
+  decay_time_ = now;
+  unexpected_loss_count_ *= factor;
   delivered_count_ *= factor;
   lost_count_ *= factor;
 }

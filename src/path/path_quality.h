@@ -21,7 +21,8 @@ class PathQuality {
  public:
   void record_round_trip(Duration sample, BootTime now) noexcept;
   void record_deliveries(std::uint32_t datagram_count, BootTime now) noexcept;
-  void record_loss(BootTime now) noexcept;
+  /// A loss that a known failure explains does not reduce the share.
+  void record_loss(bool is_unexpected, BootTime now) noexcept;
 
   /// Returns how long a datagram may stay unacknowledged.
   [[nodiscard]] Duration get_timeout() const noexcept;
@@ -32,8 +33,11 @@ class PathQuality {
   [[nodiscard]] bool is_distance_known() const noexcept;
   /// Loss halves the share in each round trip. It is full again 4 s after the last loss.
   [[nodiscard]] unsigned get_share(BootTime now) const noexcept;
+  /// Returns the part of the recent datagrams that was lost. It tends to 0 without traffic.
+  [[nodiscard]] float get_loss_ratio(BootTime now) const noexcept;
 
  private:
+  [[nodiscard]] float get_decay_factor(BootTime now) const noexcept;
   void decay_counts(BootTime now) noexcept;
 
   std::optional<Duration> round_trip_;
@@ -45,6 +49,7 @@ class PathQuality {
   /// These counts decay exponentially.
   float delivered_count_ = 0;
   float lost_count_ = 0;
+  float unexpected_loss_count_ = 0;
   BootTime decay_time_;
   unsigned reduced_share_ = kFullShare;
   BootTime reduction_time_;
