@@ -44,6 +44,13 @@ std::vector<PortOutput> RouterHost::forward_datagram(Origin origin, ByteView byt
   return port_.take_outputs();
 }
 
+std::uint64_t RouterHost::count_rejected_datagrams() const {
+  std::uint64_t count = 0;
+  for (std::size_t index = 0; index <= static_cast<std::size_t>(DropReason::kReplay); ++index)
+    count += counters_.drop_counts[index].get_value();
+  return count;
+}
+
 std::optional<PortOutput> RouterHost::forge_datagram(ByteView packet) {
   if (!is_running() || snapshot_.table->get_peers().empty()) return std::nullopt;
   const Peer& peer = scheduler.draw_element(snapshot_.table->get_peers());

@@ -36,6 +36,8 @@ class RouterHost final : public Host, private Enforcer {
 
   /// Returns what the packet path sends for one input. A rogue router ignores its lease.
   std::vector<PortOutput> forward_datagram(Origin origin, ByteView bytes, bool is_rogue = false);
+  /// Returns the drops for all reasons up to that of a replay.
+  [[nodiscard]] std::uint64_t count_rejected_datagrams() const;
   /// Tags `packet` for a random peer with a valid key, whatever its addresses are.
   std::optional<PortOutput> forge_datagram(ByteView packet);
 

@@ -146,8 +146,13 @@ void Traffic::expect_drop(const PortOutput& datagram, Duration delay,
   scheduler_.call_after(delay, [=, this] {
     scheduler_.count_event(description);
     RouterHost& router = federation_.get_router(datagram.destination);
-    require_that(!forward_packet(router, Origin::kOutside, datagram.bytes),
-                 "P1: {} accepts {} after {:.3f} s", router.name, description, delay / 1.0s);
+    // A border can be releasing the same packet, if a sibling has relayed it back.
+    const std::uint64_t rejected_count = router.count_rejected_datagrams();
+    const auto output = forward_packet(router, Origin::kOutside, datagram.bytes);
+    const bool is_rejected = !router.is_running() || router.is_paused() ||
+                             router.count_rejected_datagrams() > rejected_count;
+    require_that(is_rejected && !(output && output->exit), "P1: {} accepts {} after {:.3f} s",
+                 router.name, description, delay / 1.0s);
   });
 }
 
