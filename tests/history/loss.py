@@ -46,7 +46,8 @@ class LossCounter:
         down_seconds = defaultdict(set)
         for fault in filter(is_outage, history.faults):
             down_seconds[fault.nodes[0].name].update(list_down_seconds(fault))
-        excluded_seconds = {}
+        # For each flow, the seconds in which one of its members is down.
+        self.excluded_seconds = excluded_seconds = {}
         for member, log in logs.items():
             for flow in log.list_genuine_flows():
                 excluded_seconds[flow] = down_seconds[member] | down_seconds[flow.receiver]

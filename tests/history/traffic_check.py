@@ -122,6 +122,15 @@ class TrafficCheck:
             yield from (time for time in times
                         if time < end_time - MAX_DELAY_S and int(time) not in down_seconds)
 
+    def list_delays(self):
+        """Yields (delay, send time) for the first packet of each delivery between live members."""
+        for log in self._history.member_logs.values():
+            for flow in log.list_genuine_flows():
+                for delivery in self.report.deliveries.get(flow.template, []):
+                    send_time = log.get_send_time(delivery.start_sequence)
+                    if int(send_time) not in self.member_loss.excluded_seconds[flow]:
+                        yield delivery.start_time - send_time, send_time
+
     def count_reordered(self):
         """Counts permanent members' packets that arrived after a later one of their flow."""
         count = 0

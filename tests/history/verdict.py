@@ -30,6 +30,7 @@ def summarize_history(history, traffic):
         "genuine_count": traffic.member_loss.sent_counts.total(),
         "lost_count": traffic.member_loss.lost_counts.total(),
         "reordered_count": traffic.count_reordered(),
+        "max_delay_s": max(traffic.list_delays(), default=[None])[0],
         "spoofed_count": sum(log.sequence_count * (len(log.flows) - len(log.list_genuine_flows()))
                              for log in traffic.report.logs),
         "max_loss_ratio": max(window.lost_count / max(1, window.sent_count) for window in windows),
