@@ -24,7 +24,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Only witnesses renew the lease. Do not restart borders until the registry is back.
+          summary: Only witnesses renew the lease. Restart routers only one at a time.
       - alert: ZanmereWitnessNotAttesting
         expr: zanmere_witness_attesting{side="lower"} == 0
         for: 2m

@@ -1,0 +1,97 @@
+# Witnesses that survive a carrier
+
+**Problem.** The witnesses were an alliance's three borders, and a restarted one attested only after a read from
+the registry. With one host gone and another restarted, the restart gate stopped the registry and one witness was
+left. Every lease ended 13 s later. Separately, one dead router delayed each settlement by 15 s, and a border
+without control connections dropped a new member's flows for up to 15 s.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Trust a restarted witness's disk | Rejected. An old disk cannot be told from a current one, and would undo a removal. |
+| Count replicas as witnesses | Rejected. They are on the same three hosts, two of which have lost their memory. |
+| Member routers listen for witness requests | Not built. It needs a new endpoint and firewall rule at every member, so an upgraded alliance would stay exposed. |
+| A border collects members' votes and grants leases | Not built. One stolen border key could renew a lease. |
+| Borders relay signed attestations | Chosen. It needs no configuration, and a border can only withhold. |
+| Every member votes | Not built. Members that are registered but not started would outvote the running ones, and the cost is quadratic. |
+| The leader appoints up to six running participants | Chosen. It also drops dead borders, which is the only help for a region of three hosts or a root with one child. |
+
+The details of the quorum each come from a case that a plain majority gets wrong.
+
+| Rule | Case |
+|---|---|
+| A quorum has a border | Otherwise five paused members block every removal, and five colluding ones keep an old revision. |
+| All borders are a quorum | Otherwise restarting the members of a small region during an outage ends leases that the borders kept before. |
+| A child votes with up to three borders | With one each, the loss of a carrier that hosts the first border of every child takes all auxiliary votes. |
+| A tie wins | Half of a root's witnesses restart; or a top alliance with one region loses two borders. |
+| ... but not with two members | In a region of three, one border and one member that are cut off would block the removal of another member. |
+| ... and not with one of two voters | One of two children could keep itself in the root. |
+
+The price is that some changes wait where they did not. In a region with one member, a border that fails less than
+3 s before that member's removal blocks the confirmation until it returns or is switched off.
+
+## The model
+
+The first idea was that a lease from a quorum makes a restarted witness current. That is wrong: a witness
+acknowledges, restarts with an old disk, gets a lease from two that lag, and then one of those acknowledges. The
+leader has two acknowledgements, and two witnesses attest the old revision. Hence the second round of queries.
+
+The model was run before the rule was built. No run violated a property, and omitting any one of its eight rules
+did. The test suite uses smaller bounds.
+
+| Witnesses | Restarts | States |
+|---|---|---|
+| 3 borders | 6 | 46,179 |
+| 3 borders, 1 member | 4 | 871,322 |
+| 3 borders, 2 members | 3 | 8,275,405 |
+| 3 borders, 3 members of which one lies | 2 | 1,135,397 |
+| A root with 2 children of 3 borders | 2 | 14,485,563 |
+| A border and a member are dropped | 1 | 803,534 |
+| Settlement: 3 borders, 1 member | 1 | 526,496 |
+| Settlement while a border is dropped | 1 | 4,068,241 |
+
+The model checks safety only, and the first implementation had two faults of progress. The simulation found both.
+The last running border asked only other borders to relay, and never its own clients. And an alliance without a
+running witness never confirmed, because no round had an answer.
+
+Each of these removals from the code was then detected:
+
+| Removed | Failures |
+|---|---|
+| A restarted witness waits for a lease | 4 of 100 random schedules |
+| A new leader assumes earlier grants | 12 of 100 |
+| The leader's own grants delay settlement | 22 of 100 |
+| A restarted witness assumes earlier attestations | No random schedule; 6 scripted scenarios |
+| A witness records its attestations | No random schedule; 2 scripted scenarios |
+| A lease from witnesses lets a witness attest | 6 scripted scenarios |
+
+## A stale border
+
+A border could learn of a join from its peers' datagrams, but a revision in a datagram would let one member make
+every border unready. Instead it renews every second and withdraws after 3 s without a renewal. A new router is
+ready only 3 s after its start, so the border has withdrawn by then. An isolated border was unready after 2.1 to
+2.8 s in four trials. A prefix that is added to a running member can still lose that border's share for up to 3 s.
+
+## Measurements
+
+All are from one shared machine of 32 cores under other load.
+
+| Shape | Killed for good | Killed and restarted | Ready after | Lost |
+|---|---|---|---|---|
+| `2x1x1` | A regional host | Another, at once | 3.06 s | 0 of 7,772 |
+| `2x2x3` | A top-level host | Another, at once | 3.03 s | 0 of 13,992 |
+| `1x1x3` | One host of every alliance | Another of each, after 8 s | 3.08 s | 0 of 15,756 |
+| `2x2x3` | One host of every alliance | Another of each, after 8 s | 3.17 s | 0 of 19,224 |
+| `3x3x8` | One host of every alliance | A top-level host and a root replica, at once | 3.03 s | 7 of 14,088 |
+
+In the last run twelve borders, several of them in series, died together.
+
+| `5x12x50` | Before | After |
+|---|---|---|
+| Join with new address space, ten routers dead for 16 s | 16.4 s, one join | 0.6 to 1.1 s, ten joins |
+| Idle CPU, in cores | 1.22 | 1.80 |
+| Every registry down | 3.4 | 3.7 |
+| And one border of every alliance | Not comparable: two alliances stop | 7.6 |
+
+The later column also has leases from two replicas and the new packet path. Their shares were not measured apart.
