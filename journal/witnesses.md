@@ -92,6 +92,6 @@ In the last run twelve borders, several of them in series, died together.
 | Join with new address space, ten routers dead for 16 s | 16.4 s, one join | 0.6 to 1.1 s, ten joins |
 | Idle CPU, in cores | 1.22 | 1.80 |
 | Every registry down | 3.4 | 3.7 |
-| And one border of every alliance | Not comparable: two alliances stop | 7.6 |
+| And one border of every alliance | Not comparable: a region with a second dead border stops | 7.6 |
 
 The later column also has leases from two replicas and the new packet path. Their shares were not measured apart.

@@ -13,7 +13,8 @@ REGION = "/t0/r0"
 LISTING_COMMANDS = ("member list --verbose", "prefix list", "router list", "admin list",
                     "registry audit")
 # These advance when a registry or router merely runs.
-VOLATILE_FIELDS = {"revision", "confirmed_revision", "settled_revision", "enforced_revision"}
+VOLATILE_FIELDS = {"revision", "confirmed_revision", "settled_revision", "enforced_revision",
+                   "witness"}
 
 
 def extract_files(directory):
