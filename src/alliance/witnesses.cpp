@@ -23,7 +23,7 @@ Routers list_candidates(const Participant& participant, const RouterPredicate& i
 template <typename Element>
 void keep_preferred(std::vector<Element>& elements, std::size_t max_count,
                     const auto& is_preferred) {
-  std::ranges::stable_partition(elements, is_preferred);
+  std::stable_partition(elements.begin(), elements.end(), is_preferred);
   elements.resize(std::min(elements.size(), max_count));
 }
 
