@@ -6,8 +6,7 @@ from carrier.gateways import TunGateway
 from carrier.testbed import CarrierTestbed
 
 KNOWN_FAILURES = [
-    "a_path_of_1280_bytes",
-    "leaves_a_congested_border",
+    "cannot_send_into_its_region[False",
 ]
 
 

@@ -60,6 +60,22 @@ def test_traffic_leaves_a_congested_border_although_every_path_is_lossy(regions,
     traffic.assert_delivered()
 
 
+@pytest.mark.parametrize("is_sibling_reachable", [True, False])
+def test_traffic_leaves_a_border_that_cannot_send_into_its_region(testbed, regions, sites,
+                                                                  is_sibling_reachable):
+    border, sibling = regions[1].borders
+    hosts = [gateway.host for gateway in sites[1].gateways]
+    hosts += [] if is_sibling_reachable else [sibling.host]
+
+    with HostTraffic(create_flows(sites[0].host, sites[1].host, count=8)) as traffic:
+        add_filter(testbed.east.host, "forward", *(
+            f"ip protocol udp ip saddr {border.host.addresses[4]} ip daddr {host.addresses[4]} drop"
+            for host in hosts))
+        time.sleep(FAULT_DURATION_S)
+
+    traffic.assert_delivered()
+
+
 def test_restart_of_one_gateway_loses_nothing(sites):
     active, restarted = sites[1].gateways
     sites[1].route_through(active)

@@ -1,5 +1,6 @@
 """P1, P2, P4 and P5. Each check yields descriptions of violations."""
 
+import itertools
 from collections import defaultdict
 
 from history.events import COMPLETE
@@ -26,13 +27,12 @@ def is_endpoint_fault(fault, flow):
 
 def discard_native_packets_of_outages(deliveries, history):
     """Until a restarted router has a lease, its cached state may not protect a new prefix."""
-    outages = {(f"{fault.nodes[0].name}.upstream", second)
-               for fault in filter(is_outage, history.faults)
-               for second in list_down_seconds(fault)}
-    for cycle in history.life_cycles:
-        for flow in cycle.expected_receivers:
-            deliveries[flow.template] = [item for item in deliveries[flow.template]
-                                         if (item.receiver, int(item.start_time)) not in outages]
+    templates = [flow.template for cycle in history.life_cycles
+                 for flow in cycle.expected_receivers]
+    for fault, template in itertools.product(filter(is_outage, history.faults), templates):
+        deliveries[template] = [item for item in deliveries[template]
+                                if item.receiver != f"{fault.nodes[0].name}.upstream"
+                                or not fault.end_time < item.start_time < fault.ready_time]
 
 
 class TrafficCheck:
