@@ -4,7 +4,7 @@
 
 namespace zanmere {
 
-constexpr std::uint8_t kMessageFormatVersion = 1;
+constexpr std::uint8_t kMessageFormatVersion = 2;
 
 Bytes encode_message(const Message& message) {
   return encode_value(kMessageFormatVersion, message);

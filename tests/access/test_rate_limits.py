@@ -97,7 +97,7 @@ def test_reports_of_a_child_are_limited_and_the_last_is_recorded(lab, members):
     def is_last_report_recorded():
         with ControlConnection(endpoint, lab.read_administrator_key()) as link:
             link.send(Message.LEDGER_REQUEST, False)
-            _, ((_, _, _, _, _, _, children, *_), _) = link.receive_reply(Message.LEDGER_REPLY)
+            _, ((_, _, _, _, _, _, children, *_), *_) = link.receive_reply(Message.LEDGER_REPLY)
         [(_, (_, settled_grant))] = children
         return settled_grant == last_revision
 

@@ -14,7 +14,8 @@ from cryptography.hazmat.primitives import serialization
 
 from support.waiting import DEFAULT_TIMEOUT_S
 
-FORMAT_VERSION = b"\x01"
+FORMAT_VERSION = b"\x02"
+STATEMENT_FORMAT_VERSION = b"\x01"
 LENGTH_SIZE = 4
 
 Message = enum.IntEnum("Message", """
@@ -42,7 +43,7 @@ def encode_public_key(private_key):
 
 def sign_request(signing_key, alliance_id, idempotency_key, changes):
     """Returns the fields of a CHANGE_REQUEST."""
-    statement = FORMAT_VERSION + msgpack.packb(
+    statement = STATEMENT_FORMAT_VERSION + msgpack.packb(
         ["zanmere request", alliance_id, time.time_ns(), [idempotency_key, changes]])
     return statement, [encode_public_key(signing_key), signing_key.sign(statement)]
 
@@ -51,7 +52,7 @@ def sign_report(signing_key, parent_id, version, replica_keys):
     """Returns the fields of a CHILD_REPORT in which the grant of `version` is settled."""
     no_addresses = [[], []]
     report = [version, version, replica_keys, no_addresses, no_addresses, []]
-    statement = FORMAT_VERSION + msgpack.packb(["zanmere report", parent_id, report])
+    statement = STATEMENT_FORMAT_VERSION + msgpack.packb(["zanmere report", parent_id, report])
     return report, signing_key.sign(statement)
 
 
