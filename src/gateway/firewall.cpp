@@ -23,6 +23,8 @@ constexpr std::uint32_t kMaxTagOverhead =
 // Forwarded packets need none of these rules to pass, so `nft flush ruleset` loses none of them.
 constexpr const char* kTableFormat = R"(
 table {ip} zanmere {{
+  counter entered {{}}
+  counter passed {{}}
   set control_connections {{
     type {address_type} . inet_service . inet_service; flags dynamic, timeout; timeout 5m
   }}
@@ -88,12 +90,16 @@ table {ip} zanmere {{
   chain forward {{
     type filter hook forward priority mangle
     tcp flags syn jump clamp_segment_size
-    iif {inside_device} meta mark set meta mark & {without_redirect_mark} accept
-    iif {upstream_device} accept
-    oif {upstream_device} accept
-    oif {inside_device} iifname {inside_links} accept
-    oif {inside_device} iifname {interior_links} {ip} saddr {interior} accept
+    iif {inside_device} meta mark set meta mark & {other_marks} counter name entered accept
+    iif {upstream_device} counter name entered accept
+    oif {upstream_device} counter name entered accept
+    oif {inside_device} iifname {inside_links} counter name entered accept
+    oif {inside_device} iifname {interior_links} {ip} saddr {interior} counter name entered accept
     counter drop
+  }}
+  chain after_forward {{
+    type filter hook forward priority 2147483647
+    counter name passed
   }}
   # Spares TCP between members a Packet Too Big, which a subscriber's firewall may drop. A delivered
   # SYN came with a tag unless it has just arrived natively. A wrong guess loses no packet.
@@ -224,7 +230,7 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "interior"_a = format_set(family, settings.router.interior_prefixes),
       "router_user"_a = settings.router.user_id, "ephemeral_ports"_a = read_ephemeral_ports(),
       "admit_mark"_a = kAdmitMark, "redirect_mark"_a = kRedirectMark,
-      "without_redirect_mark"_a = ~kRedirectMark,
+      "other_marks"_a = ~kRedirectMark,
       "mark_for_answers"_a = addresses.answer_sources.contains(family)
                                  ? fmt::format("meta mark set meta mark | {}", kRedirectMark)
                                  : "",
@@ -246,6 +252,30 @@ void Firewall::load_tables(const std::string& tables, Changes& changes) {
   verified_generation_ = read_generation();
   // After another program's transaction the listing may already be that of damaged tables.
   loaded_tables_ = verified_generation_ == generation + 1 ? tables : "";
+}
+
+bool Firewall::is_traffic_blocked() {
+  constexpr std::uint64_t kMinDropCount = 10;
+  const std::uint64_t entered_count = read_counter("entered");
+  const Progress progress{read_counter("passed"), verified_generation_};
+  if (std::exchange(progress_, progress) != progress) entered_count_at_progress_ = entered_count;
+  return entered_count >= entered_count_at_progress_ + kMinDropCount;
+}
+
+std::uint64_t Firewall::read_counter(const std::string& name) {
+  std::uint64_t packet_count = 0;
+  for (const Family family : list_kernel_families()) {
+    NetlinkMessage request(NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETOBJ,
+                           nfgenmsg{.nfgen_family = to_socket_family(family)});
+    request.add_string(NFTA_OBJ_TABLE, "zanmere");
+    request.add_string(NFTA_OBJ_NAME, name);
+    request.add_value(NFTA_OBJ_TYPE, htobe32(NFT_OBJECT_COUNTER));
+    const auto replies = socket_.send_request(request, 0, "cannot read an nftables counter");
+    const NetlinkAttributes counter =
+        replies.at(0).parse_payload<nfgenmsg>().second.get_nested(NFTA_OBJ_DATA);
+    packet_count += be64toh(counter.get_value<std::uint64_t>(NFTA_COUNTER_PACKETS));
+  }
+  return packet_count;
 }
 
 void Firewall::delete_tables() {

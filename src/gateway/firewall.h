@@ -18,7 +18,15 @@ class Firewall {
   void load_tables(const std::string& tables, Changes& changes);
   void delete_tables();
 
+  /// Returns whether other programs' chains have dropped several forwarded packets, and passed
+  /// none, since the last change of any table. Requires that `load_tables` has just succeeded.
+  [[nodiscard]] bool is_traffic_blocked();
+
  private:
+  /// The count of passed packets, and the generation.
+  using Progress = std::pair<std::uint64_t, std::uint32_t>;
+
+  std::uint64_t read_counter(const std::string& name);
   /// Returns a counter of the transactions of all programs.
   std::uint32_t read_generation();
 
@@ -27,6 +35,8 @@ class Firewall {
   /// How the kernel lists `loaded_tables_`, and the last generation in which it did so.
   std::string listing_;
   std::uint32_t verified_generation_ = 0;
+  Progress progress_;
+  std::uint64_t entered_count_at_progress_ = 0;
 };
 
 }  // namespace zanmere::gateway

@@ -79,6 +79,8 @@ HostStatus Host::apply_settings(Changes& changes) {
   configure_policies(xfrm_socket_, links, addresses, changes);
   block_forwarding(changes);
   enable_forwarding(links, settings, store_, changes);
+  if (firewall_.is_traffic_blocked())
+    status.fault = "the host's firewall drops every forwarded packet";
   return status;
 }
 

@@ -13,8 +13,8 @@
 namespace zanmere {
 namespace {
 
-/// A 1,500-byte link without IPv6, UDP and tag headers, as in `zanmere-gateway`.
-constexpr const char* kDeviceMtu = "1412";
+/// What a tagged path of 1,500 bytes leaves, with IPv6 outside.
+constexpr const char* kDeviceMtu = "1404";
 
 void run_ip(std::vector<std::string> arguments) {
   arguments.insert(arguments.begin(), "ip");

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from carrier.host_traffic import HostTraffic, Route, check_flows, create_flow
+from carrier.network import add_filter, remove_filters
 from support.waiting import wait_until
 
 REPAIR_TIMEOUT_S = 2
@@ -107,3 +108,16 @@ def test_rule_that_no_other_can_precede_ends_readiness(pair):
     gateway.host.run("ip", "rule", "delete", "priority", 0, "table", "main")
     gateway.router.wait_until_ready()
     check_flows(pair.create_flows())
+
+
+def test_firewall_ends_readiness_only_if_it_drops_everything(pair):
+    gateway, flows = pair.beta.gateway, pair.create_genuine_flows()
+    add_filter(gateway.host, "forward", "meta nfproto ipv6 drop")
+    check_flows([create_flow(flow.target, is_genuine=flow.target.version == 4) for flow in flows])
+
+    with HostTraffic([flow for flow in flows if flow.target.version == 4]):
+        assert gateway.router.is_ready()
+        add_filter(gateway.host, "forward", "drop")
+        wait_until(lambda: not gateway.router.is_ready(), "the router is not ready")
+        remove_filters(gateway.host)
+        gateway.router.wait_until_ready()
