@@ -34,6 +34,7 @@ MIN_OVERLOAD_LOSS_RATIO = 0.05
 OVERLOAD_RATE_PER_WORKER = 480_000
 SATURATION_DURATION_S = 3
 RATE_DURATION_S = 22
+BISECTION_STEP_COUNT = 3
 DRAIN_DURATION_S = 0.5
 
 
@@ -83,12 +84,16 @@ def measure_saturation(source: Interface, sink: Interface, offered_rate: int) ->
 
 
 def find_rate(source: Interface, sink: Interface, saturation: float) -> float:
-    """Returns the highest rate, in tenths of `saturation`, that stays below MAX_LOSS_RATIO."""
-    for tenths in range(9, 0, -1):
-        result = send_packets(source, sink, saturation * tenths / 10, RATE_DURATION_S)
+    """Returns the highest rate below `saturation` whose loss stays under MAX_LOSS_RATIO."""
+    lower_bound, upper_bound, best_rate = 0.0, saturation, 0.0
+    for _ in range(BISECTION_STEP_COUNT):
+        offered_rate = (lower_bound + upper_bound) / 2
+        result = send_packets(source, sink, offered_rate, RATE_DURATION_S)
         if result.loss_ratio < MAX_LOSS_RATIO:
-            return result.delivered_rate
-    return 0
+            lower_bound, best_rate = offered_rate, result.delivered_rate
+        else:
+            upper_bound = offered_rate
+    return best_rate
 
 
 def main() -> None:

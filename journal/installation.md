@@ -19,7 +19,7 @@ showed that a node works inside the sandbox, or that the maintainer scripts do.
 |---|---|---|
 | `make package` failed without `build-essential` | A clone in a minimal root | It installs that package |
 | Removing the package left 13 nodes running | The test | `prerm`; debhelper ignores instances of templates |
-| Nothing ran `zanmere-gateway` at boot | Writing the guide | A drop-in with `ExecStartPre=+`, which also recreates a deleted device |
+| Nothing ran `zanmere-gateway` at boot | Writing the guide | A drop-in with `ExecStartPre=+` |
 | An unprivileged router got 208 KiB socket buffers | Reading the unit | A sysctl file. `CAP_NET_ADMIN` would also do it, but would let a router change the rules that make its host fail closed. |
 | With `Type=exec`, a start succeeds before the node reads its configuration | Reading the unit | `Type=notify` |
 

@@ -36,7 +36,7 @@ def test_systemd_accepts_the_units_and_rates_them_as_sandboxed(root):
     (root / "lib/systemd/system/sysinit.target").write_text("[Unit]\n")
 
     run_tool("systemd-analyze", "verify", f"--root={root}", "--man=no", "--recursive-errors=no",
-             *UNITS)
+             *UNITS, "zanmere-gateway.service")
     report = run_tool("systemd-analyze", "security", f"--root={root}", "--offline=yes", *UNITS)
 
     levels = re.findall(r"Overall exposure level for \S+: ([\d.]+)", report)

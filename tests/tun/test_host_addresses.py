@@ -1,11 +1,14 @@
 """The traffic of a gateway's own addresses."""
 
+import shutil
 import signal
 
-from carrier.host_traffic import (check_flows, check_tcp, create_flows, create_forbidden_flows,
-                                  create_two_way_flows)
+from carrier.host_traffic import (TcpConnection, check_flows, check_tcp, create_flows,
+                                  create_forbidden_flows, create_two_way_flows)
 from carrier.network import parse_networks
 from support.hosts import Host
+
+BGP_PORT = 179
 
 
 def add_loopback_addresses(gateway, *addresses):
@@ -54,3 +57,50 @@ def test_unlisted_link_reaches_its_own_address_but_no_inside_address(testbed, pa
             operator, gateway.get_inside_host(), pair.alpha.host.addresses))
         gateway.signal_watcher(signal.SIGKILL)
         gateway.host.run("nft", "flush ruleset")
+
+
+def test_router_connects_from_a_protected_loopback_address(testbed):
+    pair = testbed.prepare_pair()
+    gateway = pair.beta.gateway
+    loopback = add_loopback_addresses(gateway, "10.2.255.1", "2001:db8:2:ff::1")
+    gateway.uplink.add_route(*parse_networks("0.0.0.0/0"), "src", loopback.addresses[4])
+    gateway.set_outside_address(loopback.addresses[4])
+
+    pair.enrol()
+
+    check_flows(pair.create_flows()
+                + create_forbidden_flows(pair.non_member, loopback, pair.alpha.host.addresses))
+    assert "10.2.255.1:6" in gateway.host.run("ss", "-Htn", "state", "established")
+
+
+def test_replicas_run_on_the_protected_addresses_of_gateways(testbed):
+    sites = [testbed.add_site(name, testbed.west) for name in ("alpha", "beta", "gamma")]
+    alliance = testbed.create_alliance("federation", testbed.west,
+                                       [site.gateway.get_inside_host() for site in sites])
+    for site in sites:
+        alliance.enrol(site)
+
+    routers = [site.gateway.router for site in sites]
+    for router in routers:
+        router.kill()
+        shutil.rmtree(router.data_directory)
+    for router in routers:
+        router.start()
+
+    for router in routers:
+        router.wait_until_ready()
+    check_flows(create_two_way_flows(sites[0].host, sites[1].host))
+
+
+def test_routing_session_with_a_protected_address_of_the_host_needs_no_tag(testbed):
+    alpha = testbed.add_site("alpha", testbed.west)
+    beta = testbed.add_site("beta", testbed.east, uplink_networks=alpha.get_subnets(9))
+    loopback = add_loopback_addresses(beta.gateway, "10.2.255.1", "2001:db8:2:ff::1")
+    neighbor = Host(testbed.east.host.namespace, beta.gateway.uplink.peer.addresses.values())
+    beta.configure_routers(
+        routing_peers=[*loopback.addresses.values(), *neighbor.addresses.values()])
+    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
+
+    for host in loopback, beta.gateway.host:
+        with TcpConnection(host, neighbor, 4, BGP_PORT), TcpConnection(neighbor, host, 6, BGP_PORT):
+            pass
