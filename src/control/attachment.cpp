@@ -46,6 +46,7 @@ BootTime Attachment::poll(Instant now) {
   const bool is_registered = !subscription_.is_revoked();
   BootTime deadline = subscription_.poll(
       now.boot, {.needs_every_server = is_registered && (is_registry_overdue || is_clock_disputed),
+                 .uses_witnesses = is_registered,
                  .is_witness = is_registered && find_witness(own_key_.public_key) != nullptr,
                  .renewal_interval = renewal_interval_});
 

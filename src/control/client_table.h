@@ -15,6 +15,8 @@ class ClientTable {
   struct Client : Session {
     PublicKey key{};
     BootTime last_activity_time;
+    /// See `Standby`. The transport closes such a connection when its peer is gone.
+    bool is_on_standby = false;
   };
 
   explicit ClientTable(Transport& transport) : transport_(transport) {}
@@ -39,7 +41,8 @@ class ClientTable {
   void serve_clients(BootTime now, Serve serve) {
     for (auto entry = clients_.begin(); entry != clients_.end();) {
       auto& [connection, client] = *entry++;
-      if (!serve(connection, client) || now > client.last_activity_time + kLeaseDuration)
+      if (!serve(connection, client) ||
+          (!client.is_on_standby && now > client.last_activity_time + kLeaseDuration))
         close(connection);
     }
   }

@@ -16,10 +16,6 @@ constexpr Duration kSlowReplyTime = 1s;
 /// A client that waits for a reply repeats its `Watch` at this interval, so that the transport
 /// tests the path and the server does not close the connection as idle.
 constexpr Duration kKeepAliveInterval = 6s;
-/// How long a connection that is no longer needed stays open, without requests. Otherwise each slow
-/// reply of an overloaded leader would cost new handshakes with every other server. It is less than
-/// the lease after which a server closes a silent connection.
-constexpr Duration kLingerTime = 10s;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr std::string_view kRemovedMessage = "this router has been removed";
@@ -217,11 +213,11 @@ BootTime Subscription::poll(BootTime now, const SubscriptionMode& mode) {
     const bool is_leader = server.session && server.session->is_leader;
     if (mode.needs_every_server || is_leader || &server == follower ||
         (!server.is_witness && needs_every_replica)) {
-      server.linger_deadline = now + kLingerTime;
       deadline = std::min(deadline, poll_server(server, has_leader, now));
-    } else if (mode.is_witness && server.is_witness) {
-      deadline = std::min(deadline, poll_standby(server, now));
-    } else if (now >= server.linger_deadline) {
+    } else if (mode.uses_witnesses || !server.is_witness) {
+      deadline =
+          std::min(deadline, poll_standby(server, mode.is_witness && server.is_witness, now));
+    } else {
       close_session(server);
     }
   }
@@ -246,15 +242,19 @@ bool Subscription::open_session(Server& server, BootTime now) {
   return server.session.has_value();
 }
 
-BootTime Subscription::poll_standby(Server& server, BootTime now) {
-  if (!open_session(server, now)) return server.retry_time;
+BootTime Subscription::poll_standby(Server& server, bool is_monitored, BootTime now) {
+  // The renewals cause enough polls, so most steps here need no deadline.
+  if (!open_session(server, now)) return is_monitored ? server.retry_time : BootTime::max();
   Session& session = *server.session;
   // The server's last word is soon too old for a clock.
   session.clock_offset.reset();
-  // The renewals cause enough polls, so the repetition needs no deadline.
-  if (std::exchange(session.is_watching, false) || now >= session.next_standby_time) {
+  session.can_vouch = false;
+  // A replica answers nothing after `Standby`.
+  if (session.request && !server.is_witness) return BootTime::max();
+  if (std::exchange(session.is_watching, false) || !session.standby_time ||
+      (is_monitored && now >= *session.standby_time + kKeepAliveInterval)) {
     transport_.send(session.connection, encode_message(Standby{descriptor_.id}));
-    session.next_standby_time = now + kKeepAliveInterval;
+    session.standby_time = now;
   }
   return BootTime::max();
 }
@@ -314,12 +314,12 @@ void Subscription::close_session(Server& server) {
 }
 
 void Subscription::fail_session(Server& server, std::string_view cause, BootTime now) {
+  if (server.session->is_watching) record_error(server, cause);
   close_session(server);
   server.retry_delay = is_revoked()
                            ? kLeaseRenewalInterval
                            : std::clamp(2 * server.retry_delay, kMinRetryDelay, kMaxRetryDelay);
   server.retry_time = now + add_jitter(server.retry_delay, random_);
-  record_error(server, cause);
 }
 
 void Subscription::record_error(const Server& server, std::string_view cause) {

@@ -16,14 +16,16 @@ namespace zanmere {
 struct SubscriptionMode {
   /// Sends lease requests to all replicas and witness servers.
   bool needs_every_server = false;
-  /// Stays connected to the witness servers, through which other routers reach this one.
+  /// Stays connected to the witness servers too.
+  bool uses_witnesses = false;
+  /// Tests those connections regularly, because other routers reach this one through them.
   bool is_witness = false;
   Duration renewal_interval = kLeaseRenewalInterval;
 };
 
-/// Follows one alliance's state and collects evidence that it is current. It keeps connections to
-/// the leader and to one follower. While either fails it connects to every replica, and on request
-/// to the witnesses.
+/// Follows one alliance's state and collects evidence that it is current. It asks the leader and
+/// one follower; while either fails, every replica; and on request the witnesses. Its connections
+/// to the other servers stay open and silent, so that a starved registry causes no handshakes.
 class Subscription {
  public:
   /// Called with each newer state before it is acknowledged.
@@ -118,7 +120,8 @@ class Subscription {
     Version announced_version;
     /// Whether `Watch` has been sent, and no `Standby` after it.
     bool is_watching = false;
-    BootTime next_standby_time = BootTime::min();
+    /// When `Standby` was last sent.
+    std::optional<BootTime> standby_time;
     /// The version of a `Revocation` that is not yet acknowledged.
     std::optional<Version> revocation_version;
   };
@@ -129,7 +132,6 @@ class Subscription {
     std::optional<Session> session;
     BootTime retry_time = BootTime::min();
     Duration retry_delay{};
-    BootTime linger_deadline = BootTime::min();
   };
 
   [[nodiscard]] Server* find_server(ConnectionId connection);
@@ -147,7 +149,7 @@ class Subscription {
   void apply_evidence();
   /// Returns false if the server must not be tried yet.
   bool open_session(Server& server, BootTime now);
-  BootTime poll_standby(Server& server, BootTime now);
+  BootTime poll_standby(Server& server, bool is_monitored, BootTime now);
   BootTime poll_server(Server& server, bool has_leader, BootTime now);
   void send_lease_request(Session& session, bool has_leader, BootTime now);
 

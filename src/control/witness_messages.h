@@ -10,8 +10,8 @@
 
 namespace zanmere {
 
-/// Witness to witness server: keeps the connection open for `AttestationRequest`s. No state is
-/// exchanged until the next `Watch`.
+/// Client to replica or witness server: keeps the connection open without traffic, apart from
+/// `AttestationRequest`s to a witness. No state is exchanged until the next `Watch`.
 struct Standby {
   AllianceId alliance{};
 };

@@ -28,7 +28,6 @@ class WitnessServer {
     /// Null until the client has sent `Watch` or `Standby`.
     Attachment* attachment = nullptr;
     StateFeed feed;
-    bool is_on_standby = false;
     /// How many answers each auxiliary witness may still send to this client.
     std::map<PublicKey, int> awaited_counts;
   };

@@ -94,7 +94,10 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
   Message message = decode_message(bytes);
   if (client.role) {
     client.last_activity_time = now.boot;
-    if (const auto* report = std::get_if<RouterReport>(&message)) {
+    if (std::holds_alternative<Watch>(message)) client.is_on_standby = false;
+    if (std::holds_alternative<Standby>(message)) {
+      client.is_on_standby = true;
+    } else if (const auto* report = std::get_if<RouterReport>(&message)) {
       transitions_.record_report(client.key, *report);
     } else if (const auto* reply = std::get_if<ReachabilityReply>(&message)) {
       probe_.handle_reply(client.key, client.probe, *reply);
@@ -201,6 +204,7 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
     // The router has been added again, and its messages in between were ignored.
     if (client.is_revocation_sent) return false;
     if (has_request) client.last_activity_time = now.boot;
+    if (client.is_on_standby) return true;
     watches_.serve_session(connection, client.key, *client.role, client.watch, now);
     if (client.role == ClientRole::kChildReplica) probe_.serve_session(connection, client.probe);
     return true;
@@ -229,7 +233,8 @@ std::optional<Revocation> Replica::find_revocation(const PublicKey& key) const {
 std::map<PublicKey, Version> Replica::list_watchers() const {
   std::map<PublicKey, Version> watchers;
   for (const auto& [connection, client] : clients_) {
-    if (client.watch.feed.version) watchers[client.key] = *client.watch.feed.version;
+    if (client.watch.feed.version && !client.is_on_standby)
+      watchers[client.key] = *client.watch.feed.version;
   }
   return watchers;
 }

@@ -1,11 +1,14 @@
 """Slow disks and large changes delay a registry's changes, but cause no election."""
 
 import ipaddress
+import subprocess
+import time
 
 import pytest
 
 from support.administration import Alliance
 from support.disks import delay_syncs
+from support.promises import LEASE_S
 from support.traffic import Traffic
 
 SYNC_DELAY_S = 2
@@ -13,7 +16,7 @@ SYNC_DELAY_S = 2
 
 @pytest.fixture(autouse=True)
 def assert_no_loss(lab):
-    lab.up("--shape", "1x1x2", "--borders", 1)
+    lab.up("--shape", "1x1x2")
     with Traffic(lab.list_nodes("member")) as traffic:
         yield
     traffic.report.assert_delivered()
@@ -42,6 +45,23 @@ def test_dead_leader_is_replaced_on_slow_disks(lab):
     with delay_syncs(set(region.list_nodes("replica")) - {leader}, SYNC_DELAY_S):
         lab.kill(leader)
         region.run("seed", "rotate", "--all", "--timeout", 90)
+
+
+def list_connections(node):
+    rows = subprocess.check_output(["ss", "--tcp", "--numeric", "--processes"], text=True)
+    return {tuple(row.split()[3:5]) for row in rows.splitlines() if f"pid={node.pid}," in row}
+
+
+def test_starved_registry_causes_no_new_connection(lab):
+    member, replicas = lab.list_nodes("member")[0], lab.list_nodes("replica", "/t0/r0")
+    time.sleep(LEASE_S + 1)
+    expected = list_connections(member)
+    lab.pause(*replicas)
+    time.sleep(LEASE_S + 1)
+    assert list_connections(member) == expected
+    lab.resume(*replicas)
+    lab.administer("/t0/r0", "seed", "rotate", "--all")
+    assert list_connections(member) == expected
 
 
 def test_full_routing_table_is_applied_without_an_election(lab, tmp_path):

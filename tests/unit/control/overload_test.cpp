@@ -57,7 +57,7 @@ TEST_F(OverloadTest, SlowLeaderCausesNoRepeatedHandshakes) {
   serve_subscription(60s, 2s);
   EXPECT_EQ(connection_count, kReplicaCount);
   serve_subscription(20s, 0s);
-  EXPECT_EQ(closed_count, kReplicaCount - kRequiredSignatureCount);
+  EXPECT_EQ(closed_count, 0);
 }
 
 TEST_F(OverloadTest, NewConnectionOfALaggingPeerGetsADelta) {
