@@ -12,7 +12,7 @@ namespace zanmere {
 class GrantPacer {
  public:
   /// No grant waits for longer than this after the previous one was applied.
-  static constexpr Duration kMaxInterval = std::chrono::seconds(3);
+  static constexpr Duration kMaxInterval = std::chrono::seconds(5);
 
   void record_arrival(BootTime now);
   /// Makes the waiting grant due at once.
