@@ -24,8 +24,8 @@ RangeSet find_withdrawn_ranges(const AllianceState& previous, const AllianceStat
   return merge_sets(withdrawn);
 }
 
-void quarantine_lost_ranges(const AllianceState& previous, AllianceState& next) {
-  const RangeSet transferred = find_transferred_ranges(previous, next);
+void quarantine_lost_ranges(const AllianceState& previous, AllianceState& next,
+                            const RangeSet& transferred) {
   next.orphaned = next.orphaned - transferred;
   for (const Participant& before : previous.participants) {
     const auto* after = next.find_participant(before.id);
@@ -64,7 +64,8 @@ void update_grant_revisions(const AllianceState& previous, AllianceState& next) 
 }
 
 /// Requires both states to be restricted to `scope`.
-void derive_ownership(const AllianceState& previous, AllianceState& next, const RangeSet& scope) {
+void derive_ownership(const AllianceState& previous, AllianceState& next, const RangeSet& scope,
+                      const RangeSet& moved) {
   const auto claims = resolve_claims(next, previous, scope);
   next.orphaned = (next.orphaned | find_withdrawn_ranges(previous, next, claims, scope)) -
                   merge_field(claims, &Claim::changed_ranges);
@@ -75,7 +76,8 @@ void derive_ownership(const AllianceState& previous, AllianceState& next, const 
     participant.owned = claims[index].ranges - get_excluded_ranges(participant) - next.orphaned;
     if (next.delegation) participant.owned = participant.owned & next.delegation->ranges;
   }
-  quarantine_lost_ranges(previous, next);
+  const RangeSet transferred = find_transferred_ranges(previous, next, moved);
+  quarantine_lost_ranges(previous, next, transferred);
   if (!next.delegation) update_protection(next, claims);
 
   const RangeSet quarantined = merge_field(next.quarantines, &Quarantine::ranges);
@@ -83,7 +85,7 @@ void derive_ownership(const AllianceState& previous, AllianceState& next, const 
     participant.pending = participant.owned & quarantined;
     participant.owned = participant.owned - quarantined;
   }
-  update_senders(previous, next, claims);
+  update_senders(previous, next, claims, transferred);
   update_exclusions(previous, next);
   update_grant_revisions(previous, next);
 }
@@ -158,14 +160,14 @@ AllianceState restrict_state(AllianceState state, const RangeSet& scope) {
 }
 
 void update_ownership(const AllianceState& previous, AllianceState& next) {
-  advance_transfers(previous, next);
-  update_ownership_within(previous, next, find_changed_addresses(previous, next));
+  const RangeSet moved = advance_transfers(previous, next);
+  update_ownership_within(previous, next, find_changed_addresses(previous, next), moved);
 }
 
 void update_ownership_within(const AllianceState& previous, AllianceState& next,
-                             const RangeSet& scope) {
+                             const RangeSet& scope, const RangeSet& moved) {
   AllianceState part = restrict_state(next, scope);
-  derive_ownership(restrict_state(previous, scope), part, scope);
+  derive_ownership(restrict_state(previous, scope), part, scope, moved);
   const auto replace_scope = [&](RangeSet& set, const RangeSet& derived) {
     set = apply_delta(set, {derived, scope});
   };

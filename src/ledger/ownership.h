@@ -9,9 +9,10 @@ namespace zanmere {
 /// Throws `InputError` if two participants have an equal prefix.
 void update_ownership(const AllianceState& previous, AllianceState& next);
 /// Does the same for the addresses in `scope`, which must include every address that the revision
-/// concerns. `update_ownership` finds those, so its cost follows the size of the change.
+/// concerns. `update_ownership` finds those, so its cost follows the size of the change. `moved` is
+/// the result of `advance_transfers`.
 void update_ownership_within(const AllianceState& previous, AllianceState& next,
-                             const RangeSet& scope);
+                             const RangeSet& scope, const RangeSet& moved = {});
 
 /// Returns `state` with only the addresses in `scope`, and the prefixes that overlap it.
 [[nodiscard]] AllianceState restrict_state(AllianceState state, const RangeSet& scope);

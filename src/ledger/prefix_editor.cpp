@@ -148,6 +148,8 @@ void add_prefixes(const AllianceState& previous, const AllianceState& next,
   if (next.delegation && !added.empty())
     validate_delegated(next, *next.delegation, added, previous.version.revision == 0);
   participant.prefixes = participant.prefixes.add_elements(added);
+  participant.incoming_prefixes = participant.incoming_prefixes.subtract_elements(added);
+  participant.accepted = participant.accepted & RangeSet(participant.incoming_prefixes);
 }
 
 void update_prefixes(const AllianceState& previous, AllianceState& next, Participant& participant,

@@ -18,17 +18,18 @@ bool can_move(const AllianceState& next, const Participant& receiver, const Pref
   return ranges.overlaps(next.delegation->ranges) && !ranges.overlaps(get_external_transfers(next));
 }
 
-void move_accepted_prefixes(AllianceState& next, Participant& receiver) {
+RangeSet move_accepted_prefixes(AllianceState& next, Participant& receiver) {
   PrefixList::Builder builder;
   for (const Prefix& prefix : receiver.incoming_prefixes) {
     if (can_move(next, receiver, prefix)) builder.append_element(prefix);
   }
   const PrefixList moved = builder.finish_list();
-  if (moved.empty()) return;
+  if (moved.empty()) return {};
   const PrefixList exclusions = receiver.exclusions;
   for (Participant& participant : next.participants) withdraw_prefixes(participant, moved);
   receiver.prefixes = receiver.prefixes.add_elements(moved);
   receiver.exclusions = exclusions;
+  return predict_claim(next, moved);
 }
 
 void withdraw_departed_prefixes(AllianceState& next, const Delegation& delegation,
@@ -158,28 +159,30 @@ TransferObstacles collect_transfer_obstacles(const AllianceState& state) {
   return obstacles;
 }
 
-void advance_transfers(const AllianceState& previous, AllianceState& next) {
+RangeSet advance_transfers(const AllianceState& previous, AllianceState& next) {
+  RangeSet moved;
   for (Participant& participant : next.participants) {
-    if (!participant.accepted.empty()) move_accepted_prefixes(next, participant);
+    if (!participant.accepted.empty()) moved = moved | move_accepted_prefixes(next, participant);
   }
-  if (!previous.delegation || !next.delegation) return;
+  if (!previous.delegation || !next.delegation) return moved;
   const RangeSet departed = get_external_transfers(next) & previous.delegation->ranges;
   if (!departed.empty()) withdraw_departed_prefixes(next, *next.delegation, departed);
+  return moved;
 }
 
-RangeSet find_transferred_ranges(const AllianceState& previous, const AllianceState& next) {
+RangeSet find_transferred_ranges(const AllianceState& previous, const AllianceState& next,
+                                 const RangeSet& moved) {
   RangeSet ranges = get_external_transfers(next);
   for (const Participant& before : previous.participants) {
     if (before.receivable.empty()) continue;
     if (const Participant* after = next.find_participant(before.id))
-      ranges = ranges | (before.receivable & after->owned);
+      ranges = ranges | (before.receivable & after->owned & moved);
   }
   return ranges;
 }
 
 void update_senders(const AllianceState& previous, AllianceState& next,
-                    const std::vector<Claim>& claims) {
-  const RangeSet transferred = find_transferred_ranges(previous, next);
+                    const std::vector<Claim>& claims, const RangeSet& transferred) {
   const RangeSet owned = merge_field(next.participants, &Participant::owned);
   end_obsolete_shares(previous, next, claims, transferred);
   update_outgoing(previous, next, transferred, owned);

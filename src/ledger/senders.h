@@ -19,15 +19,16 @@ namespace zanmere {
 
 /// Moves each incoming prefix of `next` that is accepted and delegated to its new participant, and
 /// withdraws the prefixes that a transfer has taken out of the alliance since `previous`.
-void advance_transfers(const AllianceState& previous, AllianceState& next);
+/// Returns the addresses of the moved prefixes.
+[[nodiscard]] RangeSet advance_transfers(const AllianceState& previous, AllianceState& next);
 
-/// Returns the addresses that can change owner without a quarantine, because their owner in `next`
-/// could receive them in `previous`.
+/// Returns the addresses that can change owner without a quarantine, because every router knows
+/// that they are in a transfer. `moved` is the result of `advance_transfers`.
 [[nodiscard]] RangeSet find_transferred_ranges(const AllianceState& previous,
-                                               const AllianceState& next);
+                                               const AllianceState& next, const RangeSet& moved);
 
 /// Derives the shared, outgoing, receivable and sendable addresses of `next` from its owned ones.
 void update_senders(const AllianceState& previous, AllianceState& next,
-                    const std::vector<Claim>& claims);
+                    const std::vector<Claim>& claims, const RangeSet& transferred);
 
 }  // namespace zanmere

@@ -126,6 +126,16 @@ TEST_F(LifeCycleTest, TransferredAddressesStayProtectedUntilTheirOldOwnerHasLost
   EXPECT_TRUE(is_complete(west, transfer));
 }
 
+TEST_F(LifeCycleTest, TakeoverOfAnOfferedPrefixHasAQuarantine) {
+  root.submit_change(UpdatePrefixes{"west", PrefixAction::kTransfer, {owned}});
+  root.submit_change(UpdatePrefixes{"west", PrefixAction::kAdd, {owned}});
+  synchronize_children({&west});
+  EXPECT_EQ(root.get_owner("10.1.0.1"), "protected");
+  synchronize_children({&east, &west});
+  EXPECT_EQ(root.get_owner("10.1.0.1"), "west");
+  EXPECT_TRUE(root.ledger.state.find_participant("west")->receivable.empty());
+}
+
 TEST_F(LifeCycleTest, UpgradeKeepsAnOrphanedExclusionAndForgetsAReleasedPrefix) {
   for (TestAlliance* alliance : {&root, &east, &west}) alliance->ledger.state.rule_version = 1;
   const Prefix excluded = parse_prefix("10.1.1.0/24");
