@@ -265,8 +265,7 @@ std::string Replica::get_unready_reason() const {
 }
 
 ReplicaStatus Replica::get_status() const {
-  ReplicaStatus status{consensus_.get_status(), get_unready_reason(), list_watchers().size(),
-                       parent_.is_connected()};
+  ReplicaStatus status{consensus_.get_status(), get_unready_reason(), parent_.is_connected()};
   if (!get_retirement_reason().empty()) status.consensus.is_leader = false;
   return status;
 }

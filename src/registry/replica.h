@@ -16,7 +16,6 @@ struct ReplicaStatus {
   ConsensusStatus consensus;
   /// Why the replica is not ready; empty once it has passed the gate and knows a leader.
   std::string unready_reason;
-  std::size_t watcher_count = 0;
   bool is_parent_connected = false;
 };
 
@@ -34,6 +33,8 @@ class Replica final : public ControlNode, private ConsensusHost {
   BootTime poll(Instant now) override;
 
   [[nodiscard]] ReplicaStatus get_status() const;
+  /// Returns the version that each watching client has acknowledged, by signing key.
+  [[nodiscard]] std::map<PublicKey, Version> list_watchers() const;
   /// Returns the applied ledger, which may be stale. Its version is zero before the first snapshot.
   [[nodiscard]] const Ledger& get_ledger() const { return context_.ledger; }
   [[nodiscard]] const Certifier& get_certifier() const { return certifier_; }
@@ -71,7 +72,6 @@ class Replica final : public ControlNode, private ConsensusHost {
   [[nodiscard]] std::string get_retirement_reason() const;
   [[nodiscard]] std::string get_unready_reason() const;
   [[nodiscard]] std::optional<Revocation> find_revocation(const PublicKey& key) const;
-  [[nodiscard]] std::map<PublicKey, Version> list_watchers() const;
   void dispatch_message(ConnectionId connection, Client& client, ByteView bytes, Instant now);
   void apply_proposal(const Proposal& proposal, Archive& archive);
   /// Signs what consensus has applied, and follows the certified replicas.

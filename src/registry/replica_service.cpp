@@ -82,7 +82,7 @@ class ReplicaService final : public Service {
     add_sample("zanmere_replica_settled_revision", "Newest settled revision.",
                ledger.settled_revision);
     add_sample("zanmere_replica_watchers", "Routers and child registries that watch the replica.",
-               status.watcher_count);
+               replica_.list_watchers().size());
     if (consensus.is_leader && ledger.state.parent) {
       add_sample("zanmere_replica_parent_connected",
                  "Whether the leader is connected to the parent registry.",
