@@ -17,7 +17,8 @@ run in a deterministic simulation.
 | Entries kept after compaction | A fixed tail, or none | None. A leader instead postpones compaction up to eightfold while a follower is behind. |
 | Timeouts | One election timeout, or two | 1 to 2 s while there is a leader or candidate; 150 to 300 ms when there is neither, as after the gate. Pre-vote makes an early attempt harmless. |
 
-The alternatives were rejected on paper and not built.
+The alternatives were rejected on paper and not built. Writes later moved to their own thread, and
+timeouts became adaptive: see [elections.md](elections.md).
 
 ## What libraft 0.22.1 needs around it
 

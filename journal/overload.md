@@ -57,3 +57,5 @@ caused it. At 30,000 members on 160 cores (20 to 60% busy when idle), the four c
 took 53 s. One sampled machine's network tunnel, which shares its cores, had dropped a fifth of the
 packets. Starting that lab took 133 s, against 47 s with the earlier code on other machines; the cause
 was not isolated. An election timeout that grows with each failed term is untried.
+
+Both causes were removed later: see [elections.md](elections.md).

@@ -17,7 +17,7 @@ constexpr std::chrono::seconds kQuestionTimeout{3};
 constexpr std::size_t kMaxUnexaminedItemCount = 1'000;
 constexpr std::size_t kAuditPageSize = std::size_t{4} << 20;
 /// Administrators of the whole alliance are exempt from these limits. A participant can add at
-/// most 1 MiB a day to the audit log.
+/// most 7 MiB a day to the audit log.
 constexpr RateLimit kChangeRate{.burst_count = 64, .interval = std::chrono::minutes(1)};
 constexpr RateLimit kReadRate{.burst_count = 64, .interval = std::chrono::milliseconds(500)};
 /// A request from the future would later make `ReplayGuard` refuse its key's genuine requests.

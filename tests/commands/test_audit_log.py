@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 # More than the log keeps between two snapshots.
 SMALL_CHANGE_COUNT = 140
 # Together these requests are larger than the pages in which replicas and clients read the log.
@@ -18,6 +20,14 @@ def fill_audit_log(root, directory):
         root.run("member", "apply", directory / "members.csv", "--alliance", "/", "--prune")
     for _ in range(SMALL_CHANGE_COUNT):
         root.run("seed", "rotate", "first")
+
+
+@pytest.mark.tsan
+def test_reader_of_the_audit_log_runs_beside_the_writer(region):
+    expected_count = len(region.read_audit_log()) + SMALL_CHANGE_COUNT // 2
+    for index in range(SMALL_CHANGE_COUNT // 2):
+        region.run("member", "add", f"member{index}")
+    assert len(region.read_audit_log()) == expected_count
 
 
 def test_audit_log_survives_the_loss_of_each_replica_and_then_of_all(root, tmp_path):

@@ -54,6 +54,12 @@ TEST_F(ConsensusDelayTest, ElectionSucceedsOnDisksThatHaveJustBecomeSlow) {
   EXPECT_LE(count_elections(), 3);
 }
 
+TEST_F(ConsensusDelayTest, ElectionOnEquallySlowDisksTakesThreeWrites) {
+  choose_write_time = [](std::size_t) { return 3s; };
+  EXPECT_TRUE(replace_leader(kFailoverTime + 3 * 3s));
+  EXPECT_EQ(count_elections(), 1);
+}
+
 TEST_F(ConsensusDelayTest, FastCandidateWaitsForSlowVoter) {
   isolate_replica(follower);
   commit_command("a");

@@ -101,6 +101,14 @@ TEST_F(ConsensusMessageTest, EntryOfEarlierTermWaitsUntilLeaderHasWrittenBarrier
   EXPECT_TRUE(wait_for_state("x"));
 }
 
+TEST_F(ConsensusMessageTest, EntryThatIsReplacedDuringItsWriteIsWrittenAgain) {
+  choose_write_time = [](std::size_t) { return std::chrono::milliseconds(100); };
+  send_message(1, {3, AppendRequest{kFirstPosition, 2, {make_entry(3, 'x')}}});
+  send_message(2, {4, AppendRequest{kFirstPosition, 2, {make_entry(4, 'y')}}});
+  run_for(kHeartbeatInterval);
+  EXPECT_EQ(nodes[0].store.log.entries, std::vector{make_entry(4, 'y')});
+}
+
 TEST_F(ConsensusMessageTest, VoteIsSentOnlyOnceItIsWritten) {
   choose_write_time = [](std::size_t) { return std::chrono::seconds(2); };
   EXPECT_FALSE(request_vote(1, 5));
