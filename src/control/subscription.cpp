@@ -230,7 +230,12 @@ void Subscription::send_lease_request(Session& session, bool has_leader, BootTim
   if (has_leader && !session.is_leader &&
       std::exchange(session.announced_version, version) != version)
     send_watch(session.connection);
-  if (now >= next_round_time_) next_round_time_ = now + add_jitter(renewal_interval_, random_);
+  if (now >= next_round_time_) {
+    // A follower answers at once, so its clock offset is more exact than the leader's.
+    const Server* follower = find_follower(now);
+    const auto offset = follower != nullptr ? follower->session->clock_offset : std::nullopt;
+    next_round_time_ = schedule_.get_next_time(now, offset.value_or(0s), renewal_interval_);
+  }
   session.request = {++last_nonce_, now, now + kKeepAliveInterval};
   session.next_request_time = next_round_time_;
   transport_.send(session.connection, encode_message(LeaseRequest{last_nonce_, has_leader}));

@@ -8,6 +8,7 @@
 
 #include "control/attestation_collector.h"
 #include "control/messages.h"
+#include "control/renewal_schedule.h"
 #include "control/replica_evidence.h"
 #include "control/state_publisher.h"
 
@@ -166,6 +167,7 @@ class Subscription {
   std::uint64_t last_nonce_;
   /// All servers are asked at the same moment, which saves wake-ups.
   BootTime next_round_time_ = BootTime::min();
+  RenewalSchedule schedule_{descriptor_.id, static_cast<std::uint16_t>(random_())};
   ReplicaEvidence replica_evidence_;
   std::optional<BootTime> denial_time_;
   std::optional<std::pair<ConnectionId, ReachabilityRequest>> reachability_request_;
