@@ -33,7 +33,8 @@ local fields = {
   reports_mtu = ProtoField.bool("zanmere.stamp.reports_mtu", "Report MTU", 24, nil, 0x100000),
   relays = ProtoField.uint24("zanmere.stamp.relays", "Relay count", base.DEC, nil, 0x0C0000),
   resends = ProtoField.uint24("zanmere.stamp.resends", "Resend count", base.DEC, nil, 0x038000),
-  slot = ProtoField.uint24("zanmere.stamp.slot", "Time slot", base.DEC, nil, 0x007FFF),
+  returned = ProtoField.bool("zanmere.stamp.returned", "Returned", 24, nil, 0x004000),
+  slot = ProtoField.uint24("zanmere.stamp.slot", "Time slot", base.DEC, nil, 0x003FFF),
   lane = ProtoField.uint8("zanmere.stamp.lane", "Lane"),
   counter = ProtoField.uint32("zanmere.stamp.counter", "Counter"),
   ready = ProtoField.uint8("zanmere.acknowledgement.ready", "Ready"),
@@ -94,7 +95,8 @@ local function add_packet(root, parent, range, packet_info)
   local size = range:len() > STAMP_SIZE and get_packet_size(range(STAMP_SIZE)) or 0
   if size == 0 then return 0 end
   local tree = parent:add(range(0, STAMP_SIZE), "Stamp")
-  for _, name in ipairs({"resent", "diverted", "reports_mtu", "relays", "resends", "slot"}) do
+  for _, name in ipairs({"resent", "diverted", "reports_mtu", "relays", "resends", "returned",
+                         "slot"}) do
     tree:add(fields[name], range(0, 3))
   end
   tree:add(fields.lane, range(3, 1))

@@ -132,7 +132,7 @@ ByteView DatagramDecoder::accept_packets(const BatchContext& context, const Neig
           return counters_.record_drop(DropReason::kCongestion, /*is_from_inside=*/false,
                                        context.now, packet);
         }
-        packets.add_packet(packet, {stamp, kNoFrame, sender.peer->owner});
+        packets.add_packet(packet, {stamp, kNoFrame, &sender});
       });
   if (packets.details.size() == previous_count + 1) packets.details.back().frame_index = index;
   return rest;

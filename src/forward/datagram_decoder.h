@@ -11,7 +11,7 @@ struct ReceivedPackets {
     /// Valid for a tagged packet only, like `sender`.
     Stamp stamp;
     FrameIndex frame_index = kNoFrame;
-    OwnerIndex sender = 0;
+    const Neighbor* sender = nullptr;
 
     [[nodiscard]] bool is_tagged() const noexcept { return stamp.has_flag(Stamp::kMarker); }
   };

@@ -22,6 +22,13 @@ StampedPacket load_stamped_packet(const PooledBytes& bytes) {
   return {packet, Stamp{boost::endian::load_big_u64(bytes.data)}, hash_flow(packet)};
 }
 
+/// Classifies a packet that this router has validated before, without knowing its sender.
+Verdict classify_own_packet(const BatchContext& context, ByteView packet, bool was_tagged) {
+  const PacketLabels labels = context.table.get_addresses().find_labels(packet);
+  return was_tagged ? context.rules.classify_tagged_packet(kOwnParticipant, packet, labels)
+                    : context.rules.classify_inside_packet(packet, labels);
+}
+
 }  // namespace
 
 // The siblings form a ring, so a packet visits each at most once.
@@ -34,16 +41,58 @@ bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& r
     return false;
   }
   packet.stamp.set_relay_count(relay_count + 1);
+  bool is_any_sibling_down = false;
   const std::size_t first_index = neighbors_.count_preceding_siblings();
   for (std::size_t offset = 0; offset < siblings.size(); ++offset) {
     const Neighbor& sibling = *siblings[(first_index + offset) % siblings.size()];
     if (sibling.route->routers.empty()) continue;
     monitor_.check_route(context, *sibling.route);
     if (sibling.is_untested()) return false;
-    if (sibling.get_health() == Health::kReady)
-      return try_send_packet(context, sibling, packet, path_offset);
+    const Health health = sibling.get_health();
+    is_any_sibling_down |= health == Health::kDown;
+    if (health != Health::kReady) continue;
+    sibling.route->budget.record_first_transmission();
+    return try_send_packet(context, sibling, packet, path_offset);
   }
-  return false;
+  return is_any_sibling_down && try_return_packet(context, router.peer->side, packet);
+}
+
+// One link can lead to both the next hops and the siblings. The previous hop then acts as the
+// relay.
+bool Dispatcher::try_return_packet(const BatchContext& context, Side next_side,
+                                   StampedPacket packet) {
+  if (packet.stamp.has_flag(Stamp::kReturned)) return false;
+  const AddressClass& source = context.rules.resolve_source(
+      packet.bytes, context.table.get_addresses().find_labels(packet.bytes));
+  const OwnerIndex sender =
+      source.get_users(next_side == Side::kUpper ? Side::kLower : Side::kUpper).sender;
+  if (sender == kNoOwner) return false;
+  Route& route = neighbors_.get_route(sender);
+  if (route.routers.empty()) return false;
+  monitor_.check_route(context, route);
+  const Neighbor& router = *route.routers[route.selector.select_router(packet.flow_hash)];
+  if (router.get_health() == Health::kDown) return false;
+  route.budget.record_first_transmission();
+  packet.stamp.bits |= Stamp::kReturned;
+  return try_send_packet(context, router, packet, 0);
+}
+
+// The border gains nothing by this that it could not do by relaying the packet itself.
+bool Dispatcher::accept_returned_packet(const BatchContext& context, const Neighbor& sender,
+                                        StampedPacket packet) {
+  Route& route = *sender.route;
+  const Verdict verdict = classify_own_packet(context, packet.bytes, context.table.is_border());
+  if (verdict.action != Action::kTag || verdict.next_owner != sender.peer->owner ||
+      route.is_member || route.routers.empty()) {
+    return false;
+  }
+  packet.stamp.set_relay_count(0);
+  packet.stamp.set_resend_count(0);
+  route.budget.record_first_transmission();
+  monitor_.check_route(context, route);
+  if (!try_send_packet(context, route.select_other_router(packet.flow_hash, &sender), packet, 0))
+    hold_packet(context, route, packet);
+  return true;
 }
 
 // A border that can send but not receive still gets, and acknowledges, the packets that were in
@@ -105,27 +154,25 @@ BootTime Dispatcher::poll_packets(const BatchContext& context) {
 
 void Dispatcher::resend_packet(const BatchContext& context, const LostPackets& lost,
                                StampedPacket packet) {
-  Route* route =
-      reclassify_packet(context, lost.neighbor != nullptr ? lost.neighbor->route : nullptr, packet);
+  Route* previous_route = lost.neighbor != nullptr ? lost.neighbor->route : nullptr;
+  Route* route = reclassify_packet(context, previous_route, packet);
   if (route == nullptr) return;
+  ResendBudget& budget = (previous_route != nullptr ? previous_route : route)->budget;
   const unsigned resend_count = packet.stamp.get_resend_count() + 1;
   if (resend_count > kMaxResendCount || context.now.boot > lost.send_time + kMaxResendAge ||
-      !route->budget.take_resend()) {
+      !budget.take_resend()) {
     return drop_packet(context, DropReason::kUnacknowledged, packet);
   }
   monitor_.check_route(context, *route);
-  const std::size_t previous_index =
-      std::ranges::find(route->routers, lost.neighbor) - route->routers.begin();
   // A copy for another router of a member must pass all of them, which fails if one is down.
-  const bool keeps_router = route->is_member && previous_index < route->routers.size() &&
+  const bool keeps_router = route->is_member && previous_route == route &&
                             lost.neighbor->find_usable_channel(packet.stamp.get_lane()) != nullptr;
   const Neighbor& router =
-      keeps_router
-          ? *lost.neighbor
-          : *route->routers[route->selector.select_other_router(packet.flow_hash, previous_index)];
-  // A relay that was lost does not count.
-  if (context.table.is_border() && lost.neighbor != nullptr && lost.neighbor->route->is_sibling) {
-    packet.stamp.set_relay_count(packet.stamp.get_relay_count() - 1);
+      keeps_router ? *lost.neighbor : route->select_other_router(packet.flow_hash, lost.neighbor);
+  // A relay or a return that was lost does not count.
+  if (previous_route != nullptr && previous_route != route) {
+    packet.stamp.set_relay_count(std::max(packet.stamp.get_relay_count(), 1U) - 1);
+    if (!previous_route->is_sibling) packet.stamp.bits &= ~Stamp::kReturned;
   }
   packet.stamp.bits |= keeps_router ? Stamp::kResent : Stamp::kResent | Stamp::kDiverted;
   packet.stamp.set_resend_count(resend_count);
@@ -135,8 +182,8 @@ void Dispatcher::resend_packet(const BatchContext& context, const LostPackets& l
 
   // Repeated loss means that the own link is lossy, and further round trips would take too long.
   packet.stamp.set_resend_count(Stamp::kRedundantCopy);
-  for (unsigned index = 1; index < 1U << (resend_count - 1) && route->budget.take_resend();
-       ++index) {
+  for (unsigned index = 1;
+       index < 1U << (resend_count - 1) && budget.has_surplus() && budget.take_resend(); ++index) {
     counters_.resent_count.add(try_send_packet(context, router, packet, resend_count + index));
   }
 }
@@ -173,11 +220,8 @@ Route* Dispatcher::reclassify_packet(const BatchContext& context, Route* previou
                                      const StampedPacket& packet) {
   const bool is_border = context.table.is_border();
   const bool is_for_own_member = !is_border && previous != nullptr && previous->is_sibling;
-  const PacketLabels labels = context.table.get_addresses().find_labels(packet.bytes);
   const Verdict verdict =
-      is_border || is_for_own_member
-          ? context.rules.classify_tagged_packet(kOwnParticipant, packet.bytes, labels)
-          : context.rules.classify_inside_packet(packet.bytes, labels);
+      classify_own_packet(context, packet.bytes, is_border || is_for_own_member);
   const std::optional<DropReason> tag_drop_reason = context.header_checker.get_tag_drop_reason();
   if (tag_drop_reason || verdict.action == Action::kDrop) {
     drop_packet(context, tag_drop_reason.value_or(verdict.drop_reason), packet);

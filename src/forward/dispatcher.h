@@ -23,6 +23,11 @@ class Dispatcher {
     }
   }
 
+  /// Sends a packet that the border `sender` could not forward to one of its siblings. Returns
+  /// false unless this router's rules would send the packet to their participant.
+  bool accept_returned_packet(const BatchContext& context, const Neighbor& sender,
+                              StampedPacket packet);
+
   /// Resends `NeighborTable::lost_packets`, and sends or drops the waiting packets that are due.
   /// Returns when to call it again for the others.
   BootTime poll_packets(const BatchContext& context);
@@ -63,6 +68,7 @@ class Dispatcher {
 
   bool try_relay_packet(const BatchContext& context, const Neighbor& router, StampedPacket packet,
                         unsigned path_offset);
+  bool try_return_packet(const BatchContext& context, Side next_side, StampedPacket packet);
   bool try_send_unacknowledged_copy(const BatchContext& context, Route& route,
                                     StampedPacket packet);
   void hold_packet(const BatchContext& context, Route& route, StampedPacket packet);

@@ -94,13 +94,18 @@ void Forwarder::route_packet(const BatchContext& context, Origin origin, std::si
   const bool is_from_inside = origin == Origin::kInside;
   const Rules& rules = context.rules;
   Verdict verdict =
-      is_from_inside        ? rules.classify_inside_packet(bytes, labels_[index])
-      : details.is_tagged() ? rules.classify_tagged_packet(details.sender, bytes, labels_[index])
+      is_from_inside ? rules.classify_inside_packet(bytes, labels_[index])
+      : details.is_tagged()
+          ? rules.classify_tagged_packet(details.sender->peer->owner, bytes, labels_[index])
       : origin == Origin::kInterior ? rules.classify_interior_packet(bytes, labels_[index])
                                     : rules.classify_bare_packet(bytes, labels_[index]);
   if (verdict.action == Action::kTag && bytes.size() > kMaxStampedPacketSize)
     verdict = DropReason::kMalformed;
   if (verdict.action == Action::kDrop) {
+    if (details.stamp.has_flag(Stamp::kReturned) &&
+        dispatcher_.accept_returned_packet(context, *details.sender,
+                                           {bytes, details.stamp, hash_flow(bytes)}))
+      return;
     return counters_.record_drop(verdict.drop_reason, is_from_inside, context.now, bytes);
   }
   if (verdict.would_drop)
@@ -109,7 +114,7 @@ void Forwarder::route_packet(const BatchContext& context, Origin origin, std::si
     replace_icmp_source({const_cast<std::uint8_t*>(bytes.data()), bytes.size()});
 
   StampedPacket packet{bytes, details.stamp, hash_flow(bytes), details.frame_index};
-  const bool is_from_sibling = details.is_tagged() && details.sender == kOwnParticipant;
+  const bool is_from_sibling = details.is_tagged() && details.sender->peer->is_sibling();
   packet.stamp.set_resend_count(0);
   if (!is_from_sibling) packet.stamp.set_relay_count(0);
   if (verdict.action == Action::kTag) {

@@ -81,6 +81,13 @@ struct Neighbor {
 
 /// The way to another participant, or to one sibling.
 struct Route {
+  /// Returns `avoided`, which may be null, only if no other router is as good.
+  [[nodiscard]] const Neighbor& select_other_router(std::uint32_t flow_hash,
+                                                    const Neighbor* avoided) const noexcept {
+    return *routers[selector.select_other_router(
+        flow_hash, std::ranges::find(routers, avoided) - routers.begin())];
+  }
+
   /// The routers for which this one has a sending key.
   std::vector<Neighbor*> routers;
   NextHopSelector selector;

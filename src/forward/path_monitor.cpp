@@ -91,6 +91,12 @@ void PathMonitor::update_route(const BatchContext& context, Route& route) {
 
   // The cause may affect all routers, and finding that out one by one would take a timeout each.
   const bool tests_all = std::exchange(route.has_new_failure, false);
+  if (tests_all && !route.is_sibling && context.table.is_border()) {
+    for (Neighbor* sibling : neighbors_.get_siblings()) {
+      if (now >= sibling->last_test_time + kMaxAcknowledgementDelay)
+        test_neighbor(context, *sibling);
+    }
+  }
   for (std::size_t index = 0; index < route.routers.size(); ++index) {
     Neighbor& router = *route.routers[index];
     const Duration idle_time = now - router.last_test_time;

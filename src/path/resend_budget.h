@@ -27,6 +27,11 @@ class ResendBudget {
     return true;
   }
 
+  /// Returns whether so little is being resent that redundant copies displace no needed one.
+  [[nodiscard]] bool has_surplus() const noexcept {
+    return debt_ < kTransmissionsPerResend * kMinReserve / 2;
+  }
+
   /// Lets the reserve follow falling traffic. Call it every few seconds.
   void decay_reserve() noexcept {
     peak_count_ -= (peak_count_ - unacknowledged_count_) / 2;

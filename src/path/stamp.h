@@ -24,6 +24,8 @@ struct Stamp {
   static constexpr std::uint64_t kDiverted = std::uint64_t{1} << 61;
   /// The packet comes from a real host, which can act on Packet Too Big.
   static constexpr std::uint64_t kReportsMtu = std::uint64_t{1} << 60;
+  /// A border has passed the packet back, for one of its siblings. That happens at most once.
+  static constexpr std::uint64_t kReturned = std::uint64_t{1} << 54;
 
   static constexpr unsigned kMaxRelayCount = 3;
   /// The resend count of a redundant copy, which is neither resent nor counted.
@@ -40,9 +42,7 @@ struct Stamp {
   }
   [[nodiscard]] constexpr std::uint8_t get_lane() const noexcept { return bits >> 32; }
   /// Returns the bits that all copies of the packet share.
-  [[nodiscard]] constexpr std::uint64_t get_identity() const noexcept {
-    return bits % (std::uint64_t{1} << kResendCountShift);
-  }
+  [[nodiscard]] constexpr std::uint64_t get_identity() const noexcept { return bits % kReturned; }
 
   /// Returns the slot with the stamp's low bits that is nearest to `current_slot`.
   [[nodiscard]] constexpr TimeSlot get_slot(TimeSlot current_slot) const noexcept {
@@ -72,7 +72,7 @@ struct Stamp {
   static constexpr unsigned kRelayCountShift = 58;
   static constexpr unsigned kResendCountShift = 55;
   static constexpr unsigned kSlotShift = 40;
-  static constexpr std::uint64_t kSlotMask = 0x7fff;
+  static constexpr std::uint64_t kSlotMask = 0x3fff;
 };
 
 constexpr std::size_t kStampSize = sizeof(Stamp);

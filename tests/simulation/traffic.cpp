@@ -111,8 +111,8 @@ std::optional<PortOutput> Traffic::forward_packet(RouterHost& router, Origin ori
 
 std::vector<const RouterHost*> Traffic::follow_datagram(const RouterHost& sender,
                                                         std::optional<PortOutput> datagram) {
-  // The borders of each of four alliances can relay the packet.
-  constexpr std::size_t kMaxHopCount = 6 + 4 * Stamp::kMaxRelayCount;
+  // The borders of each of four alliances can relay the packet, and one of them can return it.
+  constexpr std::size_t kMaxHopCount = 8 + 5 * Stamp::kMaxRelayCount;
   std::vector<const RouterHost*> path{&sender};
   while (datagram && datagram->exit != Exit::kUpstream) {
     if (datagram->exit == Exit::kInside) return path;

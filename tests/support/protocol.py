@@ -59,7 +59,7 @@ def derive_epoch_key(pair_seed, sender_id, timestamp_ns):
 
 
 def build_stamp(timestamp_ns, lane, counter, flags=0):
-    slot = (timestamp_ns >> 24) % 2**15
+    slot = (timestamp_ns >> 24) % 2**14
     return struct.pack("!Q", 1 << 63 | flags | slot << 40 | lane << 32 | counter)
 
 

@@ -71,6 +71,13 @@ const Fault kFaults[] = {
                 sent.receiver.stage > border.stage;
        });
      }},
+    {"CutFromNextStageAndSiblings",
+     [](PathNetwork& network, PathRouter& border) {
+       drop_datagrams(network, [&](const auto& sent) {
+         return involves(sent, border) &&
+                sent.sender.stage + sent.receiver.stage >= 2 * border.stage;
+       });
+     }},
     {"BlockedSourcePort",
      [](PathNetwork& network, PathRouter& border) {
        drop_datagrams(network, [&](const auto& sent) {

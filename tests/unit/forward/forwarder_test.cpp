@@ -65,7 +65,7 @@ struct TaggedDatagramTest : testing::Test {
 };
 
 TEST_F(TaggedDatagramTest, MatchesDocumentedTestVector) {
-  const std::string payload = "8077bd00000000014500001400000000001100000a0101010a010201";
+  const std::string payload = "8037bd00000000014500001400000000001100000a0101010a010201";
   Bytes bytes(payload.size() / 2);
   parse_hex(payload, bytes);
   const Link& link = sealer.get_link(alice.now.wall);
@@ -76,7 +76,7 @@ TEST_F(TaggedDatagramTest, MatchesDocumentedTestVector) {
             "be00946d6f3324cab4c999fd4892d31e8679b5e8b101aaa08a41efeadcef0ec9");
   EXPECT_EQ(format_hex(datagram),
             "200000000000000218fae277bdb9f200010003040506070800000000"
-            "aaa31960bb1d4fde5d4cb49c" +
+            "4d20630789386196b6184d0f" +
                 payload);
 }
 
@@ -179,6 +179,23 @@ TEST_F(TaggedDatagramTest, BorderMarksEveryResentPacketAsDiverted) {
   const Bytes output = border.exchange_control_datagrams(remote_border).at(0).bytes;
   EXPECT_TRUE(
       Stamp{boost::endian::load_big_u64(&output[kTagHeaderSize])}.has_flag(Stamp::kDiverted));
+}
+
+TEST_F(TaggedDatagramTest, TakesBackOnlyOwnPacketsFromTheirNextAlliance) {
+  const auto return_packet = [&](std::uint8_t sender, const char* source, const char* destination) {
+    DatagramSealer returner = TestRouter(sender).make_sealer(kAlice);
+    const Bytes datagram =
+        returner.seal_packet(0, alice.now.wall, make_packet(source, destination));
+    Bytes payload(datagram.begin() + kTagHeaderSize, datagram.end());
+    payload[1] |= Stamp::kReturned >> 48;
+    return TestRouter(kAlice).get_outcome(
+        kOutside, returner.seal_payload(DatagramType::kData, 0, alice.now.wall, payload));
+  };
+  EXPECT_EQ(return_packet(kBorders[0], "10.1.1.1", "10.2.0.1"), "tag");
+  EXPECT_EQ(return_packet(kBorders[0], "10.1.1.1", "10.1.2.1"), "source_not_owned");
+  EXPECT_EQ(return_packet(kBorders[0], "10.1.2.1", "10.2.0.1"), "source_not_owned");
+  EXPECT_EQ(return_packet(kBob, "10.1.1.1", "10.2.0.1"), "source_not_owned");
+  EXPECT_EQ(return_packet(kBob, "10.1.1.1", "10.1.2.1"), "source_not_owned");
 }
 
 TEST_F(TaggedDatagramTest, BindsKeyToSourceAndSide) {
