@@ -7,9 +7,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr unsigned kMaxResendCount = 3;
+constexpr unsigned kMaxResendCount = 6;
+/// Later resends keep this distance, which gives the traffic time to leave a congested link.
+constexpr unsigned kMaxPromptResendCount = 2;
+constexpr Duration kResendBackoff = 200ms;
 /// Only a pause of this process makes a retained packet this old.
 constexpr Duration kMaxResendAge = kTimestampTolerance + 500ms;
+constexpr unsigned kMaxCopyCount = 4;
+constexpr float kMaxRandomLossRatio = 0.25;
 constexpr Duration kMaxFlightTime = 250ms;
 constexpr Duration kReleaseInterval = 1ms;
 /// Once half of the memory for waiting packets is in use, a route gets no more than this.
@@ -130,18 +135,16 @@ void Dispatcher::hold_packet(const BatchContext& context, Route& route, StampedP
 }
 
 BootTime Dispatcher::poll_packets(const BatchContext& context) {
-  for (const LostPackets& lost : neighbors_.lost_packets) {
-    if (lost.packets.data == nullptr)
-      counters_.count_drops(DropReason::kUnacknowledged, lost.packet_count);
-    visit_stamped_packets(lost.packets.get_bytes(), [&](Stamp stamp, ByteView packet) {
-      if (stamp.get_resend_count() == Stamp::kRedundantCopy) return;
-      resend_packet(context, lost, {packet, stamp, hash_flow(packet)});
-    });
-    temporaries_.emplace_back(lost.pool, lost.packets);
-  }
+  for (const LostPackets& lost : neighbors_.lost_packets) resend_packets(context, lost);
   neighbors_.lost_packets.clear();
+  GrowingRing<LostPackets>& postponed = neighbors_.postponed_packets;
+  for (; !postponed.empty() && context.now.boot >= postponed.front().send_time + kResendBackoff;
+       postponed.pop_front()) {
+    resend_packets(context, postponed.front());
+  }
 
-  BootTime deadline = BootTime::max();
+  BootTime deadline =
+      postponed.empty() ? BootTime::max() : postponed.front().send_time + kResendBackoff;
   // A released packet can make another route wait.
   std::vector<Route*>& routes = neighbors_.waiting_routes;
   for (std::size_t index = 0; index < routes.size(); ++index) {
@@ -150,6 +153,23 @@ BootTime Dispatcher::poll_packets(const BatchContext& context) {
   for (Route* route : routes) route->is_waiting = !route->wait_queue.is_empty();
   std::erase_if(routes, [](const Route* route) { return !route->is_waiting; });
   return deadline;
+}
+
+void Dispatcher::resend_packets(const BatchContext& context, const LostPackets& lost) {
+  if (lost.packets.data == nullptr)
+    counters_.count_drops(DropReason::kUnacknowledged, lost.packet_count);
+  visit_stamped_packets(lost.packets.get_bytes(), [&](Stamp stamp, ByteView bytes) {
+    if (stamp.get_resend_count() == Stamp::kRedundantCopy) return;
+    const StampedPacket packet{bytes, stamp, hash_flow(bytes)};
+    const bool is_due = stamp.get_resend_count() < kMaxPromptResendCount ||
+                        context.now.boot >= lost.send_time + kResendBackoff;
+    const PooledBytes copy =
+        is_due ? PooledBytes() : copy_stamped_packet(packet, neighbors_.wait_pool);
+    if (copy.data == nullptr) return resend_packet(context, lost, packet);
+    neighbors_.postponed_packets.append_item(
+        {copy, &neighbors_.wait_pool, 1, lost.send_time, lost.neighbor});
+  });
+  temporaries_.emplace_back(lost.pool, lost.packets);
 }
 
 void Dispatcher::resend_packet(const BatchContext& context, const LostPackets& lost,
@@ -181,9 +201,12 @@ void Dispatcher::resend_packet(const BatchContext& context, const LostPackets& l
     return hold_packet(context, *route, packet);
 
   // Repeated loss means that the own link is lossy, and further round trips would take too long.
+  // Heavy loss means congestion instead, which more copies would add to.
+  if (router.quality.get_loss_ratio(context.now.boot) > kMaxRandomLossRatio) return;
   packet.stamp.set_resend_count(Stamp::kRedundantCopy);
-  for (unsigned index = 1;
-       index < 1U << (resend_count - 1) && budget.has_surplus() && budget.take_resend(); ++index) {
+  for (unsigned index = 1; index < std::min(1U << (resend_count - 1), kMaxCopyCount) &&
+                           budget.has_surplus() && budget.take_resend();
+       ++index) {
     counters_.resent_count.add(try_send_packet(context, router, packet, resend_count + index));
   }
 }

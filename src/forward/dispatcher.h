@@ -72,6 +72,7 @@ class Dispatcher {
   bool try_send_unacknowledged_copy(const BatchContext& context, Route& route,
                                     StampedPacket packet);
   void hold_packet(const BatchContext& context, Route& route, StampedPacket packet);
+  void resend_packets(const BatchContext& context, const LostPackets& lost);
   void resend_packet(const BatchContext& context, const LostPackets& lost, StampedPacket packet);
   /// Returns when to call it again.
   BootTime release_waiting_packets(const BatchContext& context, Route& route);

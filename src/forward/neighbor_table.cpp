@@ -53,6 +53,9 @@ void NeighborTable::remove_former_neighbors(const ForwardingTable& table, BootTi
       neighbor.worker_count = 0;
       neighbor.quality = {};
       neighbor.failure_time.reset();
+      for (LostPackets& lost : postponed_packets) {
+        if (lost.neighbor == &neighbor) lost.neighbor = nullptr;
+      }
       for (std::size_t index = 0; index < neighbor.channels.size(); ++index) {
         const std::unique_ptr<Channel> channel = std::move(neighbor.channels[index]);
         if (!channel) continue;
@@ -138,6 +141,7 @@ OutgoingStream::Loss NeighborTable::expire_datagram(Channel& channel, BootTime n
 void NeighborTable::release_idle_resources() {
   retention_pool.free_idle_blocks();
   wait_pool.free_idle_blocks();
+  postponed_packets.shrink_if_empty();
   for (auto& [key, route] : routes_) route.budget.decay_reserve();
   for (const Neighbor* neighbor : neighbors_by_peer_) {
     for (const auto& channel : neighbor->channels) {

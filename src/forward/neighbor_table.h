@@ -168,6 +168,8 @@ class NeighborTable {
   /// Separate, because a waiting packet would pin a whole block of retained ones.
   BlockPool wait_pool{kMaxWaitingSize};
   std::vector<LostPackets> lost_packets;
+  /// Single packets whose next resend is not due yet.
+  GrowingRing<LostPackets> postponed_packets;
   /// Exactly the routes with waiting packets.
   std::vector<Route*> waiting_routes;
   BootTime next_channel_deadline = BootTime::max();

@@ -192,7 +192,9 @@ BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
 
     const bool was_usable = neighbor.get_health() != Health::kDown;
     const auto [datagram, is_unexpected] = neighbors_.expire_datagram(channel, now);
+    const unsigned share = neighbor.quality.get_share(now);
     if (datagram.packet_count > 0) neighbor.quality.record_loss(is_unexpected, now);
+    if (neighbor.quality.get_share(now) != share) neighbor.route->next_check_time = {};
     if (is_unexpected && stream.is_down()) {
       counters_.failover_count.add(was_usable && neighbor.route->routers.size() > 1);
       neighbor.route->next_check_time = neighbor.last_test_time = {};
