@@ -42,8 +42,9 @@ class Registry:
                     self._send_change(link, action, f"10.1.{index}.0/24")
                 for link in links:
                     wait_for_completion(link)
-            self.change_count += round_count * client_count
-            return round_count * client_count / (time.monotonic() - start_time)
+            duration_s = time.monotonic() - start_time
+        self.change_count += round_count * client_count
+        return round_count * client_count / duration_s
 
     def _send_change(self, link: ControlConnection, action: int, prefix: str) -> None:
         change = [Change.UPDATE_PREFIXES, ["first", action, [encode_prefix(prefix)]]]

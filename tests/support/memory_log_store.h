@@ -16,7 +16,7 @@ struct MemoryLogStore final : LogStore {
   bool is_full = false;
   std::size_t write_count = 0;
   /// If set, takes each write, and completes it by calling it. Destroying it instead loses it.
-  std::function<void(std::packaged_task<void()>)> defer_write;
+  std::function<void(WriteTask)> defer_write;
 
   StoredLog load_log() override { return log; }
   Bytes read_snapshot() override { return log.snapshot; }
@@ -39,7 +39,7 @@ struct MemoryLogStore final : LogStore {
     log.snapshot_record_count = update.snapshot_record_count;
   }
 
-  void run_write(std::packaged_task<void()> write) override {
+  void run_write(WriteTask write) override {
     defer_write ? defer_write(std::move(write)) : write();
   }
 

@@ -16,7 +16,7 @@ class BackgroundLogStore final : public SqliteLogStore {
       : SqliteLogStore(data_directory), notify_completion_(std::move(notify_completion)) {}
 
  private:
-  void run_write(std::packaged_task<void()> write) override {
+  void run_write(WriteTask write) override {
     boost::asio::post(writer_, [this, write = std::move(write)]() mutable {
       write();
       notify_completion_();

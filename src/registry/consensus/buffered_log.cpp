@@ -84,11 +84,9 @@ bool BufferedLog::start_write() {
 bool BufferedLog::finish_write() {
   if (!is_writing() || result_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
     return false;
-  try {
-    result_.get();
-  } catch (const StorageError&) {
+  if (const std::string error = result_.get(); !error.empty()) {
     is_dirty_ = true;
-    throw;
+    throw StorageError(error);
   }
   durable_ = started_;
   archive_.mark_saved(durable_.record_count);

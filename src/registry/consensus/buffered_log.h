@@ -77,7 +77,7 @@ class BufferedLog {
   Archive archive_;
   Write durable_;
   Write started_;
-  std::future<void> result_;
+  std::future<std::string> result_;
   bool is_dirty_ = false;
   /// The records below this index have come from the leader, and cannot wait for a snapshot.
   std::uint64_t received_record_count_ = 0;

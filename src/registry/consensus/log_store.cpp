@@ -6,9 +6,16 @@
 
 namespace zanmere {
 
-std::future<void> LogStore::start_update(LogUpdate update) {
-  std::packaged_task<void()> task([this, update = std::move(update)] { save_update(update); });
-  std::future<void> result = task.get_future();
+std::future<std::string> LogStore::start_update(LogUpdate update) {
+  WriteTask task([this, update = std::move(update)]() -> std::string {
+    try {
+      save_update(update);
+      return {};
+    } catch (const StorageError& error) {
+      return error.what();
+    }
+  });
+  std::future<std::string> result = task.get_future();
   run_write(std::move(task));
   return result;
 }

@@ -90,6 +90,9 @@ class StorageError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// Returns the message of the `StorageError` with which a write has failed, or an empty string.
+using WriteTask = std::packaged_task<std::string()>;
+
 /// The durable state of one replica. The methods throw `StorageError`.
 class LogStore {
  public:
@@ -102,9 +105,9 @@ class LogStore {
   /// Applies `update` atomically and returns once it would survive a power loss. After an error the
   /// store holds the old or the new content, and the call can be repeated.
   virtual void save_update(const LogUpdate& update) = 0;
-  /// Calls `save_update`, possibly on another thread. Until the result is ready, only the
-  /// methods below may be called, for data that `update` does not replace.
-  [[nodiscard]] std::future<void> start_update(LogUpdate update);
+  /// Calls `save_update` in a `WriteTask`, possibly on another thread. Until the result is ready,
+  /// only the methods below may be called, for data that `update` does not replace.
+  [[nodiscard]] std::future<std::string> start_update(LogUpdate update);
 
   /// Requires that the store has a snapshot.
   [[nodiscard]] virtual Bytes read_snapshot() = 0;
@@ -116,7 +119,7 @@ class LogStore {
                             const RecordVisitor& visit) = 0;
 
  private:
-  virtual void run_write(std::packaged_task<void()> write) { write(); }
+  virtual void run_write(WriteTask write) { write(); }
 };
 
 /// Returns the next records of an archive, or none at its end.

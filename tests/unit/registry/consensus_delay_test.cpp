@@ -175,8 +175,8 @@ TEST_F(ConsensusDelayTest, SendsLargeEntryOnceToBusyFollowerAndAgainIfItIsLost) 
 
 TEST_F(ConsensusDelayTest, ArchiveTransferContinuesUnderNextLeaderAndSendsEachRecordOnce) {
   constexpr std::size_t kCommandCount = 24;
-  for (char letter = 'a'; letter < 'a' + static_cast<int>(kCommandCount); ++letter)
-    commit_command(std::string(512 << 10, letter));
+  for (std::size_t index = 0; index < kCommandCount; ++index)
+    commit_command(std::string(512 << 10, static_cast<char>('a' + index)));
   std::size_t record_count = 0;
   // The follower derives later records from the log.
   std::size_t snapshot_record_count = 0;

@@ -43,7 +43,7 @@ TestGroup::TestGroup(std::uint64_t seed) : random(seed) {
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
     nodes[slot].group = this;
     nodes[slot].slot = slot;
-    nodes[slot].store.defer_write = [this, slot](std::packaged_task<void()> write) {
+    nodes[slot].store.defer_write = [this, slot](WriteTask write) {
       const Duration duration = choose_write_time(slot);
       if (duration == Duration()) return write();
       nodes[slot].write = std::move(write);

@@ -31,7 +31,7 @@ class TestGroup {
     bool is_paused = false;
     BootTime deadline;
     /// The write in progress, and when it completes.
-    std::packaged_task<void()> write;
+    WriteTask write;
     BootTime write_time = BootTime::max();
     /// The replica is busy with a command until this time.
     BootTime stall_end_time;
