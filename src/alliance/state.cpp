@@ -31,11 +31,6 @@ std::optional<ReplicaConflict> find_replica_conflict(const ReplicaSet& replicas)
   return std::nullopt;
 }
 
-std::string_view to_string(Stage stage) {
-  if (stage == Stage::kAnnounced) return "announced";
-  return stage == Stage::kTrial ? "trial" : "enforced";
-}
-
 const Seed& Router::get_sending_seed() const noexcept {
   const Seed* active_seed = find_by(seeds, &Seed::phase, SeedPhase::kActive);
   return active_seed != nullptr ? *active_seed : seeds.front();

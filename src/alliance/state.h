@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "alliance/identifiers.h"
+#include "alliance/life_cycle.h"
 #include "net/address.h"
 #include "net/range_set.h"
 #include "tag/keys.h"
@@ -34,19 +36,6 @@ constexpr std::string_view kEdgeName = "@edge";
 
 using AllianceId = std::array<std::uint8_t, 16>;
 using Salt = std::array<std::uint8_t, 16>;
-using Revision = std::uint64_t;
-
-/// Identifiers are positive, local to one alliance and never reused in it.
-enum class RouterId : std::uint32_t {};
-enum class ParticipantId : std::uint32_t {};
-
-/// Orders the states of one alliance. `incarnation` increases when an operator recovers the group.
-struct Version {
-  std::uint32_t incarnation = 0;
-  Revision revision = 0;
-
-  auto operator<=>(const Version&) const = default;
-};
 
 /// Where a control server listens, and the signing key with which it must authenticate.
 struct ServerAddress {
@@ -143,16 +132,6 @@ struct Router {
   [[nodiscard]] bool is_settled() const noexcept;
 };
 
-/// What a child reports about the addresses that its parent prepares to transfer out of it.
-struct TransferObstacles {
-  /// They have several owners, or a further sender that an alliance in between would cut off.
-  RangeSet blocked;
-  /// They have a further sender, so the parent must share them with the child.
-  RangeSet shared;
-
-  bool operator==(const TransferObstacles&) const = default;
-};
-
 enum class ParticipantKind : std::uint8_t { kMember, kAlliance, kEdge };
 
 struct Participant {
@@ -240,97 +219,6 @@ struct Delegation {
 constexpr std::array kDelegatedSets{&Delegation::ranges,        &Delegation::assignable,
                                     &Delegation::sendable,      &Delegation::receivable,
                                     &Delegation::edge_sendable, &Delegation::unsettled};
-
-/// Addresses that get no owner until `revision` is settled here and below `previous_owner`.
-struct Quarantine {
-  Revision revision = 0;
-  /// Absent for newly protected addresses, which must be settled below every participant.
-  std::optional<ParticipantId> previous_owner;
-  RangeSet ranges;
-
-  bool operator==(const Quarantine&) const = default;
-};
-
-/// The life cycle of a protected address. Routers that are one stage apart lose no packet.
-enum class Stage : std::uint8_t {
-  kAnnounced,  ///< Its traffic is native, and tags are accepted.
-  kTrial,      ///< Its traffic is tagged, and untagged packets are delivered and counted.
-  kEnforced,   ///< Untagged packets between enforced addresses are dropped.
-};
-
-/// Returns "announced", "trial" or "enforced".
-[[nodiscard]] std::string_view to_string(Stage stage);
-
-/// The stage of each protected address.
-struct StageMap {
-  /// Announced or on trial.
-  RangeSet unenforced;
-  /// Announced. A subset of `unenforced`.
-  RangeSet untagged;
-
-  bool operator==(const StageMap&) const = default;
-};
-
-/// What an alliance asks of the alliances above it.
-enum class AddressAction : std::uint8_t {
-  kNone,            ///< Only to take note of its exclusions.
-  kAnnounce,        ///< To announce those addresses that are not protected yet.
-  kStartTrial,      ///< To put those addresses on trial that are announced.
-  kStopTagging,     ///< To make the addresses announced, from any stage.
-  kRelax,           ///< To put the addresses on trial, from any stage.
-  kEnforce,         ///< To enforce the addresses, from any stage.
-  kEndShares,       ///< To withdraw all rights to send, because the owner is gone.
-  kAcceptTransfer,  ///< To move prefixes whose transfer is prepared.
-};
-
-/// What ends a `Transition`.
-enum class TransitionEnd : std::uint8_t {
-  kSettlement,       ///< Its revision is settled here and below `participant`.
-  kDrain,            ///< That, and the packets of earlier revisions have arrived.
-  kRouterStart,      ///< That, and a router of `participant` accepts tags.
-  kAcknowledgement,  ///< The parent has applied `action`.
-};
-
-/// Transitions with equal keys wait for the same timer.
-struct TransitionKey {
-  Version version;
-  TransitionEnd end = TransitionEnd::kSettlement;
-  std::optional<ParticipantId> participant;
-
-  auto operator<=>(const TransitionKey&) const = default;
-};
-
-/// A change of some addresses that is not yet in force everywhere.
-struct Transition {
-  Version version;
-  TransitionEnd end = TransitionEnd::kSettlement;
-  RangeSet ranges;
-  /// Absent for every participant.
-  std::optional<ParticipantId> participant;
-  /// Performed here at the end of the transition or, for `kAcknowledgement`, by the parent.
-  AddressAction action = AddressAction::kNone;
-
-  bool operator==(const Transition&) const = default;
-
-  [[nodiscard]] TransitionKey get_key() const { return {version, end, participant}; }
-  /// Returns whether it ends only on an observation of the leader.
-  [[nodiscard]] bool has_timer() const {
-    return end == TransitionEnd::kDrain || end == TransitionEnd::kRouterStart;
-  }
-};
-
-/// The addresses for which the request that made `revision` is not yet in force.
-struct UnfinishedRequest {
-  Revision revision = 0;
-  /// They have been unsettled ever since.
-  RangeSet unsettled;
-  /// The request is meant to protect them.
-  RangeSet unprotected;
-  /// The request is meant to move them to a member.
-  RangeSet incoming;
-
-  bool operator==(const UnfinishedRequest&) const = default;
-};
 
 enum class WitnessKind : std::uint8_t {
   kPrimary,  ///< A border of the edge or, if the edge has none, of a child. Routers connect to it.

@@ -83,33 +83,31 @@ void unshare_prefixes(Participant& sender, const PrefixList& prefixes) {
   sender.shared = sender.shared - RangeSet(prefixes);
 }
 
-/// Returns whether `prefix` has addresses that a transfer would bring to `receiver`.
-bool needs_transfer(const AllianceState& next, const Participant& receiver, const Prefix& prefix) {
-  const RangeSet ranges = predict_claim(next, {prefix});
+/// Returns those `prefixes` whose transfer would bring addresses to `receiver`.
+PrefixList select_transferable_prefixes(const AllianceState& next, const Participant& receiver,
+                                        const PrefixList& prefixes) {
+  const RangeSet ranges = predict_claim(next, prefixes);
   for (const Participant& other : next.participants) {
-    if (other.id != receiver.id && ranges.overlaps(predict_claim(next, other.incoming_prefixes))) {
-      throw InputError("{} is being transferred to {}; `prefix remove` cancels that",
-                       to_string(prefix), other.name);
-    }
+    if (other.id == receiver.id) continue;
+    const RangeSet contested = ranges & predict_claim(next, other.incoming_prefixes);
+    if (contested.empty()) continue;
+    throw InputError("{} is being transferred to {}; `prefix remove` cancels that",
+                     describe_ranges(contested), other.name);
   }
   RangeSet available = find_owned_ranges(next, ranges);
   if (next.delegation) available = available | (next.delegation->receivable & ranges);
-  if (available.empty()) {
-    throw InputError("no participant of alliance {} owns {}; {}", next.name, to_string(prefix),
-                     next.delegation && !ranges.overlaps(next.delegation->ranges)
-                         ? "transfer it to this alliance in the parent first"
-                         : "use `prefix add`");
-  }
-  return !(available - receiver.owned).empty();
+  const PrefixList unavailable = prefixes.subtract_elements(available.select_overlapping(prefixes));
+  if (unavailable.empty()) return (available - receiver.owned).select_overlapping(prefixes);
+  const Prefix& prefix = *unavailable.begin();
+  throw InputError("no participant of alliance {} owns {}; {}", next.name, to_string(prefix),
+                   next.delegation && !next.delegation->ranges.overlaps(RangeSet(prefix))
+                       ? "transfer it to this alliance in the parent first"
+                       : "use `prefix add`");
 }
 
 void transfer_prefixes(AllianceState& next, Participant& receiver, const PrefixList& prefixes,
                        bool prepares_only) {
-  PrefixList::Builder builder;
-  for (const Prefix& prefix : prefixes) {
-    if (needs_transfer(next, receiver, prefix)) builder.append_element(prefix);
-  }
-  const PrefixList incoming = builder.finish_list();
+  const PrefixList incoming = select_transferable_prefixes(next, receiver, prefixes);
   receiver.incoming_prefixes = receiver.incoming_prefixes.add_elements(incoming);
   check_limit(receiver.incoming_prefixes.size(), kMaxRequestedRangeCount, "incoming prefixes");
   if (receiver.kind != ParticipantKind::kMember) return;

@@ -10,20 +10,19 @@ RangeSet get_external_transfers(const AllianceState& state) {
   return state.delegation ? state.delegation->receivable - state.delegation->ranges : RangeSet();
 }
 
-bool can_move(const AllianceState& next, const Participant& receiver, const Prefix& prefix) {
-  if (!receiver.accepted.contains(prefix)) return false;
-  const RangeSet ranges = predict_claim(next, {prefix});
-  if (ranges.overlaps(find_blocked_transfers(next))) return false;
-  if (!next.delegation) return true;
-  return ranges.overlaps(next.delegation->ranges) && !ranges.overlaps(get_external_transfers(next));
+PrefixList select_movable_prefixes(const AllianceState& next, const Participant& receiver) {
+  const PrefixList& incoming = receiver.incoming_prefixes;
+  const PrefixList accepted = incoming.subtract_elements(
+      (RangeSet(incoming) - receiver.accepted).select_overlapping(incoming));
+  const RangeSet ranges = predict_claim(next, accepted);
+  const RangeSet present = next.delegation ? ranges & next.delegation->ranges : ranges;
+  const RangeSet awaited = ranges & (find_blocked_transfers(next) | get_external_transfers(next));
+  return present.select_overlapping(accepted).subtract_elements(
+      awaited.select_overlapping(accepted));
 }
 
 RangeSet move_accepted_prefixes(AllianceState& next, Participant& receiver) {
-  PrefixList::Builder builder;
-  for (const Prefix& prefix : receiver.incoming_prefixes) {
-    if (can_move(next, receiver, prefix)) builder.append_element(prefix);
-  }
-  const PrefixList moved = builder.finish_list();
+  const PrefixList moved = select_movable_prefixes(next, receiver);
   if (moved.empty()) return {};
   const PrefixList exclusions = receiver.exclusions;
   for (Participant& participant : next.participants) withdraw_prefixes(participant, moved);
@@ -34,14 +33,17 @@ RangeSet move_accepted_prefixes(AllianceState& next, Participant& receiver) {
 
 void withdraw_departed_prefixes(AllianceState& next, const Delegation& delegation,
                                 const RangeSet& departed) {
-  PrefixList withdrawn;
-  for (const Participant& participant : next.participants) {
-    for (const Prefix& prefix : departed.select_overlapping(participant.prefixes)) {
-      const RangeSet ranges = predict_claim(next, {prefix});
-      if (ranges.overlaps(departed) && !ranges.overlaps(delegation.ranges))
-        withdrawn = withdrawn.add_elements({prefix});
-    }
+  PrefixList candidates;
+  for (const Participant& participant : next.participants)
+    candidates = candidates.add_elements(departed.select_overlapping(participant.prefixes));
+  // Of a prefix that is still partly delegated, only other prefixes nested in it may be left.
+  PrefixList::Builder kept;
+  for (const Prefix& prefix : delegation.ranges.select_overlapping(candidates)) {
+    const RangeSet ranges = predict_claim(next, {prefix});
+    if (!ranges.overlaps(departed) || ranges.overlaps(delegation.ranges))
+      kept.append_element(prefix);
   }
+  const PrefixList withdrawn = candidates.subtract_elements(kept.finish_list());
   for (Participant& participant : next.participants) withdraw_prefixes(participant, withdrawn);
 }
 

@@ -142,3 +142,22 @@ def test_departed_router_passes_traffic_only_on_the_statement_of_its_registry(fe
     assert not accepts_untagged(federation, source, router)
     federation.start(*replicas)
     wait_until(lambda: accepts_untagged(federation, source, router), "the router passes traffic")
+
+
+@pytest.mark.parametrize("origin, target", [("/", "/a/b/c/d"), ("/a/b/c/d", "/a"), ("/", "/")])
+def test_life_cycle_works_at_any_depth(lab, tmp_path, origin, target):
+    path = tmp_path / "members.csv"
+    path.write_text("alliance,member,prefix\n"
+                    f"{origin},near,10.1.0.0/16\n{target},far,10.2.0.0/16\n")
+    lab.up("--members", path, "--borders", "1")
+    lab.run("join", "new", "--alliance", origin, "--prefix", PREFIXES[0], "--trial")
+    near, far, new = members = lab.list_nodes("member")
+    flow = create_bare_flow(near.inside, near.get_address(), ADDRESS, new.name)
+    with create_live_traffic(members, [flow._replace(other_receivers=(far.name,))]) as traffic:
+        lab.run("enforce", new)
+        for receiver in (far, new):
+            lab.run("transfer", PREFIXES[0], "--to", receiver)
+        lab.run("leave", new)
+        traffic.wait_for_delivery()
+    traffic.report.assert_delivered()
+    assert lab.read_registry("/", "--verbose")["protected"] == ["10.1.0.0/16", "10.2.0.0/16"]

@@ -114,7 +114,10 @@ void CommandChecker::check_effect(const std::string& key, const Request& request
     missed = select_owned(addition->name) &
              (addition->options.is_trial ? stages.untagged : stages.unenforced);
   } else if (const auto* update = std::get_if<UpdatePrefixes>(&request.change)) {
-    if (update->action >= PrefixAction::kShare) check_rights(key, request);
+    // A concurrent removal undoes the right, although it could not name the addresses.
+    if (update->action >= PrefixAction::kShare &&
+        state.find_participant(update->participant) != nullptr)
+      check_rights(key, request);
   }
   require_that(missed.empty(), "{} is complete without an effect on {}", key,
                describe_ranges(missed));

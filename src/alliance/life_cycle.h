@@ -1,0 +1,115 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "alliance/identifiers.h"
+#include "net/range_set.h"
+
+// The parts of an alliance's state that describe addresses between two owners or stages. Append new
+// fields only (see codec.h).
+
+namespace zanmere {
+
+/// Addresses that get no owner until `revision` is settled here and below `previous_owner`.
+struct Quarantine {
+  Revision revision = 0;
+  /// Absent for newly protected addresses, which must be settled below every participant.
+  std::optional<ParticipantId> previous_owner;
+  RangeSet ranges;
+
+  bool operator==(const Quarantine&) const = default;
+};
+
+/// The life cycle of a protected address. Routers that are one stage apart lose no packet.
+enum class Stage : std::uint8_t {
+  kAnnounced,  ///< Its traffic is native, and tags are accepted.
+  kTrial,      ///< Its traffic is tagged, and untagged packets are delivered and counted.
+  kEnforced,   ///< Untagged packets between enforced addresses are dropped.
+};
+
+/// Returns "announced", "trial" or "enforced".
+[[nodiscard]] std::string_view to_string(Stage stage);
+
+/// The stage of each protected address.
+struct StageMap {
+  /// Announced or on trial.
+  RangeSet unenforced;
+  /// Announced. A subset of `unenforced`.
+  RangeSet untagged;
+
+  bool operator==(const StageMap&) const = default;
+};
+
+/// What an alliance asks of the alliances above it.
+enum class AddressAction : std::uint8_t {
+  kNone,            ///< Only to take note of its exclusions.
+  kAnnounce,        ///< To announce those addresses that are not protected yet.
+  kStartTrial,      ///< To put those addresses on trial that are announced.
+  kStopTagging,     ///< To make the addresses announced, from any stage.
+  kRelax,           ///< To put the addresses on trial, from any stage.
+  kEnforce,         ///< To enforce the addresses, from any stage.
+  kEndShares,       ///< To withdraw all rights to send, because the owner is gone.
+  kAcceptTransfer,  ///< To move prefixes whose transfer is prepared.
+};
+
+/// What ends a `Transition`.
+enum class TransitionEnd : std::uint8_t {
+  kSettlement,       ///< Its revision is settled here and below `participant`.
+  kDrain,            ///< That, and the packets of earlier revisions have arrived.
+  kRouterStart,      ///< That, and a router of `participant` accepts tags.
+  kAcknowledgement,  ///< The parent has applied `action`.
+};
+
+/// Transitions with equal keys wait for the same timer.
+struct TransitionKey {
+  Version version;
+  TransitionEnd end = TransitionEnd::kSettlement;
+  std::optional<ParticipantId> participant;
+
+  auto operator<=>(const TransitionKey&) const = default;
+};
+
+/// A change of some addresses that is not yet in force everywhere.
+struct Transition {
+  Version version;
+  TransitionEnd end = TransitionEnd::kSettlement;
+  RangeSet ranges;
+  /// Absent for every participant.
+  std::optional<ParticipantId> participant;
+  /// Performed here at the end of the transition or, for `kAcknowledgement`, by the parent.
+  AddressAction action = AddressAction::kNone;
+
+  bool operator==(const Transition&) const = default;
+
+  [[nodiscard]] TransitionKey get_key() const { return {version, end, participant}; }
+  /// Returns whether it ends only on an observation of the leader.
+  [[nodiscard]] bool has_timer() const {
+    return end == TransitionEnd::kDrain || end == TransitionEnd::kRouterStart;
+  }
+};
+
+/// The addresses for which the request that made `revision` is not yet in force.
+struct UnfinishedRequest {
+  Revision revision = 0;
+  /// They have been unsettled ever since.
+  RangeSet unsettled;
+  /// The request is meant to protect them.
+  RangeSet unprotected;
+  /// The request is meant to move them to a member.
+  RangeSet incoming;
+
+  bool operator==(const UnfinishedRequest&) const = default;
+};
+
+/// What a child reports about the addresses that its parent prepares to transfer out of it.
+struct TransferObstacles {
+  /// They have several owners, or a further sender that an alliance in between would cut off.
+  RangeSet blocked;
+  /// They have a further sender, so the parent must share them with the child.
+  RangeSet shared;
+
+  bool operator==(const TransferObstacles&) const = default;
+};
+
+}  // namespace zanmere
