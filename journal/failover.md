@@ -1,5 +1,7 @@
 # Border failover
 
+This design was replaced by [recovery](recovery.md).
+
 ## Problem
 
 A failed border with a third of the traffic may cost 18 ms of it. The budget does not grow as the

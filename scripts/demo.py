@@ -4,6 +4,7 @@ import contextlib
 import ipaddress
 import os
 import selectors
+import signal
 import socket
 import struct
 import sys
@@ -89,7 +90,9 @@ class Demonstration:
                                     self.server["name"]) as report:
             self._send_flood(tagged_datagram)
             self._join_and_remove_member()
-            print("\n4. Genuine traffic between all members since step 2, through two rotations")
+            self._join_on_trial()
+            self._kill_border()
+            print("\n6. Genuine traffic between all members since step 2, through two rotations")
             time.sleep(max(0, end_time - time.monotonic()))
         self._check_traffic(report)
 
@@ -100,10 +103,10 @@ class Demonstration:
     def _send(self, datagram: bytes, endpoint: str) -> None:
         self._sender.sendto(datagram, parse_endpoint(endpoint))
 
-    def _is_delivered(self, source: Node) -> bool:
-        """Sends one genuine packet to the server."""
+    def _is_delivered(self, source: Node, entry: str | None = None) -> bool:
+        """Sends one packet to the server, by default through the router of `source`."""
         packet = build_query(source, self.server)
-        self._send(packet, source["inside"])
+        self._send(packet, entry or source["inside"])
         time.sleep(0.1)
         return bool(self._deliveries.find_records(packet))
 
@@ -185,8 +188,28 @@ class Demonstration:
         self._check(delay_s < limit_s and not any(self._is_delivered(member) for _ in range(20)),
                     f"as64500 was rejected {delay_s:.1f} s after its removal (limit: {limit_s} s)")
 
+    def _join_on_trial(self) -> None:
+        print("\n4. A network joins on trial, and a site that it has forgotten sends without tags")
+        self.lab.run("join", "as64501", "--alliance", "/t1/r0", "--prefix", "203.0.113.0/24",
+                     "--trial")
+        member = self.lab.fetch_nodes()["as64501"]
+        self._check(self._is_delivered(member, self.server["outside"])
+                    and self.lab.fetch_nodes()[self.server["name"]]["would_drop_count"] == 1,
+                    "on trial, the site's packet was delivered, and counted as one to be dropped")
+        self.lab.run("enforce", member["name"])
+        self._check(not self._is_delivered(member, self.server["outside"]),
+                    "after `lab enforce`, the site's packet was dropped")
+
+    def _kill_border(self) -> None:
+        print("\n5. A border router fails")
+        border = max((node for node in self.lab.fetch_nodes().values() if node["kind"] == "border"),
+                     key=lambda node: int(node["forwarded_count"]))
+        os.kill(border["pid"], signal.SIGKILL)
+        print("   killed {name}, which had forwarded {forwarded_count:,} packets".format(**border))
+        time.sleep(1)
+
     def _check_traffic(self, report: dict[str, Any]) -> None:
-        self._check(report["has_passed"] and report["sent_count"] > 0,
+        self._check(report["has_passed"] and report["received_count"] == report["sent_count"] > 0,
                     "{sent_count:,} sent, {received_count:,} received, {lost_count} lost, "
                     "{duplicate_count} duplicated, {corrupt_count} changed".format(**report))
 
