@@ -16,8 +16,8 @@ struct StateChunk {
 
 /// What a certificate covers beside the state.
 struct StateAnnex {
-  /// The digest of the ledger's `ReplayGuard`.
-  Digest guard_digest{};
+  /// The digest of the ledger's `ReplayGuard` and of its audit log.
+  Digest history_digest{};
   /// One per child alliance (see `compute_grant_digest`).
   std::vector<Digest> grant_digests;
 };

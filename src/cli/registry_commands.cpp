@@ -23,23 +23,25 @@ void show_status(const RegistrySession& session, std::monostate /*arguments*/) {
   }
 }
 
-Ledger read_ledger_with_audit_log(const RegistrySession& session,
-                                  const std::optional<RangeSet>& address_scope) {
+/// Only a ledger that `is_verified` has its addresses.
+Ledger read_ledger_with_audit_log(const RegistrySession& session, bool is_verified) {
+  const auto address_scope = is_verified ? std::nullopt : std::optional(RangeSet());
   Ledger ledger = session
                       .read_ledger({.include_audit_log = true,
                                     .address_scope = address_scope,
-                                    .needs_certificate = !address_scope})
+                                    .needs_certificate = is_verified})
                       .ledger;
   const Administrator* reader =
       ledger.state.find_administrator(session.get_signing_key().public_key);
   if (!reader || reader->participant) {
     throw InputError("only an administrator of the whole alliance may read the audit log");
   }
+  if (is_verified) verify_ledger(ledger, session.get_descriptor());
   return ledger;
 }
 
 void show_audit_log(const RegistrySession& session, const AuditOptions& options) {
-  const Ledger ledger = read_ledger_with_audit_log(session, RangeSet());
+  const Ledger ledger = read_ledger_with_audit_log(session, options.verifies_signatures);
   const std::uint64_t first_index = find_audit_start(ledger, options.first_revision);
   print_audit_log(ledger, session.open_audit_chain(ledger.audit_head, first_index), options,
                   session.uses_json());
@@ -58,8 +60,7 @@ void write_backup(const RegistrySession& session, const Path& output_file) {
   const AllianceDescriptor& alliance = session.get_descriptor();
   require_replaceable(output_file, "a backup of alliance " + alliance.name,
                       [&] { return open_backup_file(output_file).ledger.state.id == alliance.id; });
-  const Ledger ledger = read_ledger_with_audit_log(session, std::nullopt);
-  verify_ledger(ledger, alliance);
+  const Ledger ledger = read_ledger_with_audit_log(session, /*is_verified=*/true);
   write_backup_file(output_file, {ledger, session.open_audit_chain(ledger.audit_head, 0)});
   print_written_file(output_file, ledger.state, session.uses_json());
 }

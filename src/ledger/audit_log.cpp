@@ -23,6 +23,9 @@ std::optional<AuditEntry> find_audit_entry(const Ledger& ledger, const AuditLook
 }
 
 Bytes extend_audit_chain(AuditHead& head, AuditEntry entry) {
+  // The digest of an unsigned request depends on the release that has applied it, and every replica
+  // must derive the same chain.
+  if (!entry.request) entry.request_digest = {};
   Bytes record = encode_value(kAuditFormatVersion, AuditRecord{head.digest, std::move(entry)});
   head = {head.record_count + 1, compute_digest(record)};
   return record;

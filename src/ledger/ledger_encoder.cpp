@@ -1,6 +1,7 @@
 #include "ledger/ledger_encoder.h"
 
 #include "alliance/codec.h"
+#include "ledger/audit_log.h"
 #include "ledger/ownership.h"
 
 namespace zanmere {
@@ -30,6 +31,13 @@ Digest digest_value(const auto& value) {
   return compute_digest(encode_value(kDigestFormatVersion, value));
 }
 
+Digest digest_history(const Ledger& ledger) {
+  // The result must not depend on whether the last entries have been archived yet.
+  AuditHead head = ledger.audit_head;
+  for (const AuditEntry& entry : ledger.audit_log) std::ignore = extend_audit_chain(head, entry);
+  return digest_value(std::pair(digest_value(ledger.guard), head));
+}
+
 }  // namespace
 
 Digest compute_grant_digest(const AllianceState& child,
@@ -57,7 +65,7 @@ std::vector<Digest> LedgerEncoder::list_grant_digests(const AllianceState& state
 }
 
 SignedStatePointer LedgerEncoder::encode_ledger_state(const Ledger& ledger) {
-  StateAnnex annex{digest_value(ledger.guard), list_grant_digests(ledger.state)};
+  StateAnnex annex{digest_history(ledger), list_grant_digests(ledger.state)};
   previous_ = std::make_shared<const SignedState>(
       encode_state(ledger.state, std::move(annex), previous_.get()));
   return previous_;

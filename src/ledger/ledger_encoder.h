@@ -32,7 +32,7 @@ class LedgerEncoder {
   std::map<ParticipantId, DelegationDigest> delegation_digests_;
 };
 
-/// Throws `InputError` unless `ledger.proof` certifies the state of `ledger` under `trusted`.
+/// Throws `InputError` unless `ledger.proof` certifies the state and the audit log under `trusted`.
 void verify_ledger(const Ledger& ledger, const AllianceDescriptor& trusted);
 
 /// Returns the descriptor of a new or recovered registry. It names the first state by its digest,

@@ -51,7 +51,7 @@ def sign_request(signing_key, alliance_id, idempotency_key, changes):
 def sign_report(signing_key, parent_id, version, replica_keys):
     """Returns the fields of a CHILD_REPORT in which the grant of `version` is settled."""
     no_addresses = [[], []]
-    report = [version, version, replica_keys, no_addresses, no_addresses, []]
+    report = [version, version, replica_keys, no_addresses, no_addresses, [no_addresses] * 2, []]
     statement = STATEMENT_FORMAT_VERSION + msgpack.packb(["zanmere report", parent_id, report])
     return report, signing_key.sign(statement)
 

@@ -58,6 +58,14 @@ def test_replica_with_an_empty_disk_catches_up_during_the_upgrade(lab, listings)
     lab.administer(REGION, "member", "remove", "portable")
 
 
+def test_replicas_with_different_snapshots_sign_the_same_state_and_audit_log(lab):
+    lab.up()
+    for path in ALLIANCE_PATHS:
+        lab.kill(lab.list_nodes("replica", path)[0])
+        lab.administer(path, "seed", "rotate", "--all")
+        lab.administer(path, "registry", "audit", "--verify")
+
+
 def test_public_files_identities_and_idempotency_keys_stay_valid(lab, listings, tmp_path):
     lab.up()
     region, public_directory = Alliance(lab, REGION), tmp_path / "public"

@@ -4,6 +4,7 @@ Usage, in tests/: ZANMERE_BINARY=PROGRAM python3 -m upgrade.write_release_data d
 """
 
 import json
+import shutil
 import sys
 import tarfile
 import tempfile
@@ -53,6 +54,16 @@ def write_log_entries(lab, public_directory):
     lab.join("joined", "/t0/r1")
 
 
+def renew_snapshots(lab):
+    """Gives the last replica of each alliance a snapshot of what the others have in their logs."""
+    replicas = [lab.list_nodes("replica", path)[-1] for path in ALLIANCE_PATHS]
+    lab.kill(*replicas)
+    for replica in replicas:
+        shutil.rmtree(replica.data_directory)
+    lab.start(*replicas)
+    lab.wait_until_ready()
+
+
 def clear_owner(entry):
     entry.uid = entry.gid = 0
     entry.uname = entry.gname = ""
@@ -66,6 +77,7 @@ def write_release_data(output_directory, directory):
         fill_snapshot(region)
         (directory / "public").mkdir()
         write_log_entries(lab, directory / "public")
+        renew_snapshots(lab)
         time.sleep(SETTLEMENT_TIME_S)
         region.run("registry", "backup", directory / "region.backup")
         listings = {path: read_listings(lab, path) for path in ALLIANCE_PATHS}

@@ -168,6 +168,9 @@ TEST_F(ProposalTest, LedgerFromTheLeaderMustBeTheCertifiedOne) {
   EXPECT_THROW(verify_ledger(root.ledger, trusted), InputError);
   root.ledger.proof.chain = make_signed_grant({"root-0", "root-2"}).chain;
   verify_ledger(root.ledger, trusted);
+  Ledger shortened = root.ledger;
+  shortened.audit_log.pop_back();
+  EXPECT_THROW(verify_ledger(shortened, trusted), InputError);
   root.ledger.state.administrators.push_back({"accomplice", get_key("accomplice")});
   EXPECT_THROW(verify_ledger(root.ledger, trusted), InputError);
 }
