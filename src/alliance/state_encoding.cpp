@@ -1,7 +1,10 @@
 #include "alliance/state_encoding.h"
 
+#include <bit>
+#include <boost/endian/arithmetic.hpp>
 #include <boost/endian/conversion.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <cstring>
 
 #include "alliance/codec.h"
 
@@ -9,6 +12,21 @@ namespace zanmere {
 namespace {
 
 constexpr std::uint8_t kStateFormatVersion = 1;
+
+/// A `StateEncoding` as it is signed.
+struct PackedEncoding {
+  Bytes body;
+  /// Only a state file of format version 1 has these, in place of `chunk_records`.
+  std::vector<Digest> chunk_digests;
+  /// One string, which decodes much faster than an array of thousands of elements.
+  Bytes chunk_records;
+  StateAnnex annex;
+};
+
+struct ChunkRecord {
+  Digest digest;
+  boost::endian::big_uint32_t size;
+};
 
 struct DigestHash {
   std::size_t operator()(const Digest& digest) const {
@@ -108,8 +126,8 @@ SignedState encode_state(AllianceState state, StateAnnex annex, const SignedStat
   for (const StateChunk& chunk : get_state_or_empty(previous).chunks)
     known.emplace(get_address(chunk.reference), &chunk);
   std::vector<ChunkReference> external_chunks;
-  StateEncoding parts{.body = encode_value(kStateFormatVersion, state, &external_chunks),
-                      .annex = annex};
+  PackedEncoding parts{.body = encode_value(kStateFormatVersion, state, &external_chunks),
+                       .annex = annex};
   std::vector<StateChunk> chunks;
   chunks.reserve(external_chunks.size());
   for (ChunkReference& reference : external_chunks) {
@@ -117,8 +135,9 @@ SignedState encode_state(AllianceState state, StateAnnex annex, const SignedStat
     chunks.push_back(match != known.end() ? StateChunk{match->second->digest, match->second->size}
                                           : digest_chunk(reference.get_chunk()));
     chunks.back().reference = std::move(reference);
-    parts.chunk_digests.push_back(chunks.back().digest);
-    parts.chunk_sizes.push_back(chunks.back().size);
+    const auto record = std::bit_cast<std::array<std::uint8_t, sizeof(ChunkRecord)>>(
+        ChunkRecord{chunks.back().digest, chunks.back().size});
+    parts.chunk_records.insert(parts.chunk_records.end(), record.begin(), record.end());
   }
 
   Bytes encoding = encode_value(kStateFormatVersion, parts);
@@ -138,7 +157,17 @@ StateEncoding verify_encoding(const StateCertificate& certificate, ByteView enco
   if (compute_digest(encoding) != certificate.digest) {
     throw InputError("revision {} does not match its digest", certificate.version.revision);
   }
-  return decode_value<StateEncoding>(kStateFormatVersion, encoding);
+  auto [body, digests, records, annex] =
+      decode_value<PackedEncoding>(kStateFormatVersion, encoding);
+  std::vector<std::uint32_t> sizes(records.size() / sizeof(ChunkRecord));
+  digests.reserve(sizes.size());
+  for (std::size_t index = 0; index < sizes.size(); ++index) {
+    ChunkRecord record{};
+    std::memcpy(&record, &records[index * sizeof record], sizeof record);
+    digests.push_back(record.digest);
+    sizes[index] = record.size;
+  }
+  return {std::move(body), std::move(digests), std::move(sizes), std::move(annex)};
 }
 
 SignedStatePointer assemble_state(SignedState state, StateEncoding parts, const SignedState& base,

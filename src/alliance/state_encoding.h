@@ -6,7 +6,7 @@
 
 namespace zanmere {
 
-/// The structure of `SignedState::encoding`.
+/// The content of `SignedState::encoding`.
 struct StateEncoding {
   /// An `AllianceState` with external chunks.
   Bytes body;
