@@ -85,7 +85,9 @@ std::optional<WitnessSelection> WitnessService::find_better_selection(BootTime n
   WitnessSelection selection = select_witnesses(state, is_running);
   if (state.witness_selection && list_witnesses(state, selection) == witnesses) return std::nullopt;
   const auto is_silent = [&](const Witness& witness) {
-    return !is_running(*state.find_router(witness.key)->router);
+    // A faulty leader's snapshot can name a witness that is no router.
+    const std::optional<RouterLocation> location = state.find_router(witness.key);
+    return !location || !is_running(*location->router);
   };
   if (is_quorum(witnesses, is_silent)) return std::nullopt;
   return selection;

@@ -9,21 +9,26 @@ add_executable(simulation EXCLUDE_FROM_ALL main.cpp)
 target_link_libraries(simulation simulation_core)
 add_dependencies(unit_tests simulation)
 
+# Lets CTest run the cases of one GoogleTest program in parallel.
+function(add_sharded_test program)
+  foreach(shard RANGE 15)
+    add_test(NAME ${program}_${shard} COMMAND ${program})
+    set_tests_properties(${program}_${shard} PROPERTIES ENVIRONMENT
+                         "GTEST_TOTAL_SHARDS=16;GTEST_SHARD_INDEX=${shard}")
+  endforeach()
+endfunction()
+
 file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cpp)
 add_executable(scenario_test EXCLUDE_FROM_ALL ${scenario_sources})
 target_link_libraries(scenario_test simulation_core GTest::gtest_main)
 add_dependencies(unit_tests scenario_test)
-add_test(NAME scenario COMMAND scenario_test)
+add_sharded_test(scenario_test)
 
 file(GLOB path_sources CONFIGURE_DEPENDS paths/*.cpp)
 add_executable(path_simulation EXCLUDE_FROM_ALL ${path_sources})
 target_link_libraries(path_simulation simulation_core GTest::gtest_main)
 add_dependencies(simulation path_simulation)
-foreach(shard RANGE 15)
-  add_test(NAME path_simulation_${shard} COMMAND path_simulation)
-  set_tests_properties(path_simulation_${shard} PROPERTIES ENVIRONMENT
-                       "GTEST_TOTAL_SHARDS=16;GTEST_SHARD_INDEX=${shard}")
-endforeach()
+add_sharded_test(path_simulation)
 
 # Several tests, so that CTest runs them in parallel. A schedule is far slower under sanitizers.
 set(schedule_count 50)
