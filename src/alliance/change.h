@@ -16,7 +16,8 @@ struct AdditionOptions {
   /// New address space is announced, and a member's goes on trial once its router runs. Otherwise
   /// every address that the participant gains is enforced.
   bool is_trial = false;
-  /// Refuses a prefix that takes addresses from another participant.
+  /// Refuses a prefix that takes addresses from another participant, and prefixes that are all
+  /// excluded.
   bool refuses_takeover = false;
   /// Refuses a prefix that is shorter than any real network's.
   bool refuses_short_prefix = false;

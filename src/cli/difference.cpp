@@ -8,6 +8,7 @@
 
 #include "alliance/access.h"
 #include "cli/output.h"
+#include "ledger/claims.h"
 #include "ledger/preview.h"
 #include "ledger/transitions.h"
 
@@ -61,11 +62,12 @@ void refuse_excess(const Ledger& ledger, const std::vector<Change>& changes) try
 }  // namespace
 
 Difference compare_prefixes(const Participant& participant, const std::vector<Prefix>& prefixes) {
-  const MemberDifference difference{
+  MemberDifference difference{
       .name = participant.name,
-      .added = subtract_prefixes(subtract_prefixes(prefixes, participant.prefixes.to_vector()),
-                                 participant.exclusions.to_vector()),
+      .added = subtract_prefixes(prefixes, participant.prefixes.to_vector()),
       .withdrawn = subtract_prefixes(participant.prefixes.to_vector(), prefixes)};
+  const RangeSet excluded = get_excluded_ranges(participant);
+  std::erase_if(difference.added, [&](const Prefix& prefix) { return excluded.contains(prefix); });
   if (difference.added.empty() && difference.withdrawn.empty()) return {};
   return {difference};
 }

@@ -43,6 +43,16 @@ void refuse_short_prefixes(const std::vector<Prefix>& prefixes) {
   }
 }
 
+void refuse_excluded_prefixes(const Participant* participant, const RangeSet& ranges) {
+  if (participant == nullptr || ranges.empty() ||
+      !(ranges - get_excluded_ranges(*participant)).empty())
+    return;
+  throw InputError(
+      "{} is excluded for {}{}, so it would stay unprotected; use `prefix include` there",
+      describe_ranges(ranges), participant->name,
+      participant->kind == ParticipantKind::kMember ? "" : " or below it");
+}
+
 void refuse_unreachable_children(const AllianceState& state, const ChangeContext& context) {
   std::vector<std::string_view> names;
   for (const ParticipantId id : context.unreachable_children) {
@@ -116,6 +126,7 @@ void apply_additions(const AllianceState& previous, AllianceState& next,
   for (const auto& [name, prefixes, options] : additions) {
     if (options.refuses_short_prefix) refuse_short_prefixes(prefixes);
     const RangeSet ranges(prefixes);
+    if (options.refuses_takeover) refuse_excluded_prefixes(previous.find_participant(name), ranges);
     scopes.push_back(options.is_trial || options.refuses_takeover ? ranges : ranges & weakened);
   }
   const RangeSet scope = merge_sets(scopes);

@@ -8,6 +8,7 @@
 #include "ledger/additions.h"
 #include "ledger/prefix_editor.h"
 #include "ledger/seed_lifecycle.h"
+#include "ledger/transitions.h"
 
 namespace zanmere {
 namespace {
@@ -272,6 +273,7 @@ AllianceState edit_state(const Ledger& ledger, const std::vector<Change>& change
   for (const Change& change : changes) std::visit(editor, change);
   validate_state(next);
   apply_additions(ledger.state, next, changes, context);
+  validate_requested_stages(ledger.state, next);
   if (context.checks_name_case) validate_new_names(ledger.state, next);
   return next;
 }

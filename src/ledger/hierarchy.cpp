@@ -5,12 +5,11 @@
 #include "alliance/access.h"
 #include "ledger/ownership.h"
 #include "ledger/senders.h"
+#include "ledger/stages.h"
 #include "ledger/transitions.h"
 
 namespace zanmere {
 namespace {
-
-constexpr std::size_t kMaxUnenforcedRangeCount = 4 * kMaxRequestedRangeCount;
 
 /// Corresponds to `kDelegatedSets`.
 constexpr std::array kDelegatedDeltas{&ApplyGrant::ranges,        &ApplyGrant::assignable,
@@ -40,20 +39,13 @@ bool are_exclusions_within_limits(const AllianceState& state, const Participant&
          total_count <= kMaxAcceptedExclusionCount;
 }
 
-/// Every router of the federation holds the unenforced ranges, and any request can add to them.
 bool are_requests_within_limits(const AllianceState& state,
                                 const std::vector<AddressRequest>& requests) {
-  RangeSet unenforced = state.stages.unenforced;
-  std::size_t requested_count = 0;
-  for (const AddressRequest& request : requests) {
-    if (request.action == AddressAction::kEnforce) {
-      unenforced = unenforced - request.ranges;
-    } else {
-      requested_count += request.ranges.get_range_count();
-    }
-  }
-  return unenforced.get_range_count() + requested_count <=
-         std::max(kMaxUnenforcedRangeCount, state.stages.unenforced.get_range_count());
+  StageMap target = state.delegation ? state.stages : state.target_stages;
+  const std::size_t limit = std::max(kMaxUnenforcedRangeCount, count_ranges(target));
+  for (const AddressRequest& request : requests)
+    set_target_stage(target, state.protected_ranges, request.action, request.ranges);
+  return count_ranges(target) <= limit;
 }
 
 /// Removes from `report` what has been applied, and what exceeds a limit.

@@ -49,9 +49,13 @@ void advance_stages(AllianceState& root) {
 
 }  // namespace
 
-void set_target_stage(AllianceState& root, AddressAction action, const RangeSet& ranges) {
-  StageMap& target = root.target_stages;
-  if (action == AddressAction::kAnnounce) announce_ranges(target, ranges - root.protected_ranges);
+std::size_t count_ranges(const StageMap& stages) {
+  return std::max(stages.unenforced.get_range_count(), stages.untagged.get_range_count());
+}
+
+void set_target_stage(StageMap& target, const RangeSet& protected_ranges, AddressAction action,
+                      const RangeSet& ranges) {
+  if (action == AddressAction::kAnnounce) announce_ranges(target, ranges - protected_ranges);
   if (action == AddressAction::kStopTagging) announce_ranges(target, ranges);
   if (action == AddressAction::kStartTrial) target.untagged = target.untagged - ranges;
   if (action == AddressAction::kRelax) target.unenforced = target.unenforced | ranges;

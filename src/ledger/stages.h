@@ -6,8 +6,14 @@
 
 namespace zanmere {
 
-/// Applies an `action` that concerns stages to `root.target_stages`, and ignores any other.
-void set_target_stage(AllianceState& root, AddressAction action, const RangeSet& ranges);
+/// The limit on `count_ranges`. Every router of the federation holds these ranges.
+constexpr std::size_t kMaxUnenforcedRangeCount = 4 * kMaxRequestedRangeCount;
+
+[[nodiscard]] std::size_t count_ranges(const StageMap& stages);
+
+/// Applies an `action` that concerns stages to `target`, and ignores any other.
+void set_target_stage(StageMap& target, const RangeSet& protected_ranges, AddressAction action,
+                      const RangeSet& ranges);
 
 /// Protects the addresses that participants are entitled to, which their `owned` must hold, and
 /// keeps protecting old ones until no router has them as owned. Then moves each address whose last

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "alliance/state_limits.h"
 #include "base/error.h"
 #include "base/search.h"
 #include "ledger/claims.h"
@@ -46,7 +47,7 @@ void perform_action(AllianceState& next, AddressAction action, const RangeSet& r
   if (action == AddressAction::kStopTagging || action == AddressAction::kEnforce)
     cancel_trial_start(next, ranges);
   if (next.delegation) return request_from_parent(next, action, ranges);
-  set_target_stage(next, action, ranges);
+  set_target_stage(next.target_stages, next.protected_ranges, action, ranges);
 }
 
 void apply_child_request(AllianceState& next, const Participant& child, AddressAction action,
@@ -96,6 +97,17 @@ RangeSet collect_unenforceable_ranges(const AllianceState& state) {
   for (const Participant& participant : state.participants)
     sets.push_back(find_unenforceable_ranges(state, participant));
   return merge_sets(sets);
+}
+
+void validate_requested_stages(const AllianceState& previous, const AllianceState& next) {
+  if (next.transitions == previous.transitions && next.target_stages == previous.target_stages)
+    return;
+  StageMap target = next.delegation ? next.stages : next.target_stages;
+  for (const Transition& transition : next.transitions)
+    set_target_stage(target, next.protected_ranges, transition.action, transition.ranges);
+  check_limit(count_ranges(target),
+              std::max(kMaxUnenforcedRangeCount, count_ranges(previous.stages)),
+              "unenforced ranges");
 }
 
 void validate_enforceable(const Participant& member, const RangeSet& ranges) {

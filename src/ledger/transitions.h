@@ -30,6 +30,9 @@ void cancel_trial_start(AllianceState& next, const RangeSet& ranges);
                                                  const Participant& participant);
 [[nodiscard]] RangeSet collect_unenforceable_ranges(const AllianceState& state);
 
+/// Throws `InputError` if the stages that `next` asks for would have too many ranges.
+void validate_requested_stages(const AllianceState& previous, const AllianceState& next);
+
 /// Throws `InputError` if `ranges` has an address and a router of `member` has
 /// `pass_until_enrolled`.
 void validate_enforceable(const Participant& member, const RangeSet& ranges);

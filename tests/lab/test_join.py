@@ -119,6 +119,15 @@ def test_removed_member_joins_another_alliance_with_its_prefixes(federation):
     assert_mesh_delivers(federation.list_nodes("member"))
 
 
+def test_rejoin_around_a_nested_prefix_needs_no_other_registry(federation):
+    federation.join("outer", "/t0/r0", PORTABLE_PREFIXES[0])
+    federation.join("nested", "/t1/r0", "198.51.100.128/25")
+    federation.administer("/t0/r0", "member", "remove", "outer")
+    federation.pause(*(replica for replica in federation.list_nodes("replica")
+                       if replica.alliance != "/t0/r0"))
+    federation.join("outer", "/t0/r0", PORTABLE_PREFIXES[0])
+
+
 def test_alliance_without_free_space_gets_a_new_delegation(lab, write_members_file):
     lab.up("--members", write_members_file(["/", "/a/b"]), "--borders", "1")
     lab.join("upper", "/")

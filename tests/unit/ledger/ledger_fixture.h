@@ -32,6 +32,14 @@ inline AddParticipant add_child(const std::string& name, const char* prefix) {
   return {name, {parse_prefix(prefix)}, {}, list_replica_keys(name)};
 }
 
+/// Returns `count` single addresses of `block`, no two of which are adjacent.
+inline std::vector<Prefix> list_isolated_addresses(const char* block, std::size_t count) {
+  std::vector<Prefix> prefixes;
+  for (Address address = parse_prefix(block).address; prefixes.size() < count; address.value += 2)
+    prefixes.push_back(make_prefix(address, get_bit_count(address.family)));
+  return prefixes;
+}
+
 /// A ledger to which a test applies commands directly.
 struct TestAlliance {
   Ledger ledger;

@@ -2,6 +2,7 @@
 
 #include "alliance/stage_lookup.h"
 #include "ledger/progress.h"
+#include "ledger/stages.h"
 #include "unit/ledger/ledger_fixture.h"
 
 namespace zanmere {
@@ -134,6 +135,30 @@ TEST_F(LifeCycleTest, TakeoverOfAnOfferedPrefixHasAQuarantine) {
   synchronize_children({&east, &west});
   EXPECT_EQ(root.get_owner("10.1.0.1"), "west");
   EXPECT_TRUE(root.ledger.state.find_participant("west")->receivable.empty());
+}
+
+TEST_F(LifeCycleTest, UndoingAPendingBlockWaitsForEveryAlliance) {
+  root.submit_change(UpdatePrefixes{"east", PrefixAction::kAdd, {portable}});
+  const auto removal =
+      root.submit_change(UpdatePrefixes{"east", PrefixAction::kRemove, {portable}});
+  const auto release = root.submit_change(ReleasePrefix{portable});
+  synchronize_children({&east});
+  EXPECT_FALSE(is_complete(root, removal) || is_complete(root, release));
+  synchronize_children({&east, &west});
+  EXPECT_TRUE(is_complete(root, removal) && is_complete(root, release));
+  EXPECT_EQ(east.get_owner("198.51.100.1"), "unprotected");
+}
+
+TEST_F(LifeCycleTest, UnenforcedRangesBeyondTheLimitAreRefusedAndNotAcceptedFromAChild) {
+  const auto excess = list_isolated_addresses("10.0.0.0/8", kMaxUnenforcedRangeCount + 1);
+  report_request(east, {east.ledger.state.version, AddressAction::kRelax, RangeSet(excess)});
+  EXPECT_EQ(root.ledger.state.stages, StageMap{});
+  const UpdatePrefixes trial{"east",
+                             PrefixAction::kAdd,
+                             list_isolated_addresses("12.0.0.0/8", excess.size()),
+                             {.is_trial = true}};
+  EXPECT_EQ(root.submit_change(trial).refusal,
+            "262145 unenforced ranges exceed the limit of 262144");
 }
 
 TEST_F(LifeCycleTest, UpgradeKeepsAnOrphanedExclusionAndForgetsAReleasedPrefix) {

@@ -11,14 +11,6 @@
 namespace zanmere {
 namespace {
 
-/// Returns `count` single addresses of `block`, no two of which are adjacent.
-std::vector<Prefix> list_isolated_addresses(const char* block, std::size_t count) {
-  std::vector<Prefix> prefixes;
-  for (Address address = parse_prefix(block).address; prefixes.size() < count; address.value += 2)
-    prefixes.push_back(make_prefix(address, get_bit_count(address.family)));
-  return prefixes;
-}
-
 TEST(OwnershipTest, NestedRangeMovesOnlyAfterWithdrawalIsSettled) {
   TestAlliance root("root", {add_member("a", "10.0.0.0/8")});
   EXPECT_EQ(root.submit_change(add_member("b", "10.1.0.0/16")).completion, Completion::kAssigned);

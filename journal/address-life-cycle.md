@@ -1,0 +1,80 @@
+# The address life cycle
+
+**Problem.** A join dropped a network's traffic from the gateway's set-up until `member add`, and a move
+lost 17 s. A prefix could have one sender. Commands that need the root, such as `prefix include`, reported
+success when only their own registry had confirmed them.
+
+The options were compared on paper, and only the chosen ones were built.
+
+## Who holds the stage
+
+1. *Each level has a trial flag, and an address is enforced once no level has it.* Then `prefix enforce` at
+   one level cannot be in force when it returns, and two administrators wait for each other.
+2. *Only the root's administrator sets stages.* That is simple, but 3,000 carriers would queue there.
+3. *Children report a lasting wish.* A stale report then overrides a newer command of the root. And a
+   `relax` that is still travelling can arrive after a later `enforce` has returned.
+4. *The root holds the stage, and children send ordered requests that each parent applies once.* Chosen. One
+   command at any level is enough.
+
+## When a command is complete
+
+A barrier through the whole federation for each command would make a join inside an old block depend on every
+registry. Instead each grant carries the child's addresses that are unsettled further up, together with the
+acknowledgement of its requests. A command waits only if its own addresses are unsettled.
+
+`prefix enforce` makes the round trip even if its addresses look enforced. A region that is cut off may not
+know that the root has relaxed them.
+
+A released prefix stayed unprotected after its next delegation, because a region reported every withdrawn and
+unprotected address as excluded. Exclusions that outlive their member are now stored as such.
+
+## New address space while an alliance is unreachable
+
+| Option | Cost |
+|---|---|
+| Use the children's periodic reports | They are up to 3 s old at each level. |
+| Announce first, and save once that is settled | A second wave through all routers, and a refusal leaves a change behind. |
+| Ask every leader, without writing (chosen) | One round trip per level, and 3 s until a refusal. |
+
+An ended exclusion needs no probe. It goes through the stages, so an unreachable alliance costs it no packet.
+That added 1.5 s to `prefix include`, for the packets in flight.
+
+## Transfers
+
+Changing the owner level by level leaves a gap or a loop in either order, because a border's two states change
+at different moments. With both directions valid in each alliance of the path, the order no longer matters.
+The same window, held open by `--prepare`, lets an operator move the native routes. A share alone was not
+enough for that: the new gateway would drop what non-members send to the prefix.
+
+Three first versions were wrong, and the simulation found each:
+
+| Fault | Frequency | Fix |
+|---|---|---|
+| An accepted transfer whose offer had gone kept its addresses unsettled, so other commands never completed. | 6 of 500 schedules | Only the transfer's own request waits. |
+| A quarantine right after a transfer waited for the new owner alone, while the old one still had the addresses. | 1 of 1,000 | It also waits for earlier transitions. |
+| `prefix add` of an offered prefix counted as a transfer before the old owner knew of the offer. | 1 seen | Only an accepted move skips the quarantine. |
+
+The first version also examined each prefix against all others. A transfer of 30,000 prefixes took 50.6 s,
+and takes 3.2 s with set operations.
+
+A transfer at first took nested members' prefixes along, and ended the rights of senders in the old region.
+Letting that region keep the rights by itself would let it use addresses outside its delegation. So it only
+reports both as obstacles, and the administrator above decides.
+
+## The gateway that has left
+
+Storing the statement on the router's disk would make an old disk unsafe: restored after a new join, it would
+pass spoofed packets. The statement is therefore part of the revocation and lives in memory. The cost is that
+a restarted router needs its registry once more.
+
+## Checks
+
+Each row removes one check, and counts the failures.
+
+| Removed | Unit tests | Scripted life cycles, of 10 | Random schedules, of 100 |
+|---|---|---|---|
+| A step waits for the previous one | 0 | 0 | 34 |
+| Grants carry unsettled addresses | 2 | 10 | 80 |
+| The old owner keeps its rights until the end | 0 | 10 | 11 |
+| A quarantine waits for earlier transitions | 1 | 0 | 0 |
+| A child decides only on its own addresses | 1 | 0 | 0 |
