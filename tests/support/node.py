@@ -46,12 +46,15 @@ class Node:
         networks = map(ipaddress.ip_network, self.prefixes)
         return next(network[1] for network in networks if network.version == version)
 
+    def list_endpoints(self, protocol):
+        """Returns the endpoints of the node's listening "tcp" or unconnected "udp" sockets."""
+        command = ["ss", f"--{protocol}", "--listening", "--numeric", "--processes"]
+        rows = subprocess.check_output(command, text=True).splitlines()
+        return {parse_endpoint(row.split()[3]) for row in rows if f"pid={self.pid}," in row}
+
     def find_control_endpoint(self):
         """Returns where a running replica or border listens for control connections."""
-        rows = subprocess.check_output(["ss", "--tcp", "--listening", "--numeric", "--processes"],
-                                       text=True).splitlines()
-        endpoints = {parse_endpoint(row.split()[3]) for row in rows if f"pid={self.pid}," in row}
-        (endpoint,) = endpoints - {self.metrics}
+        (endpoint,) = self.list_endpoints("tcp") - {self.metrics}
         return endpoint
 
     def fetch_page(self, path):
