@@ -5,16 +5,6 @@ import pytest
 from carrier.gateways import TunGateway
 from carrier.testbed import CarrierTestbed
 
-KNOWN_FAILURES = [
-    "cannot_send_into_its_region[False",
-]
-
-
-@pytest.fixture(autouse=True)
-def expect_known_failure(request):
-    if any(name in request.node.nodeid for name in KNOWN_FAILURES):
-        request.applymarker(pytest.mark.xfail(reason="the product has this fault"))
-
 
 @pytest.fixture
 def gateway_class():

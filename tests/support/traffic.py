@@ -164,7 +164,7 @@ class Traffic(contextlib.ExitStack):
 
     def __exit__(self, *exception):
         super().__exit__(*exception)
-        self.report = Report([sender.log for sender in self._senders], self.recorder.deliveries)
+        self.report = self._create_report()
 
     def start_sender(self, sender):
         self._senders.append(sender)
@@ -178,9 +178,12 @@ class Traffic(contextlib.ExitStack):
             wait_until(lambda: self.recorder.has_delivered(flow, sequence), f"{flow} is delivered",
                        self.delivery_timeout_s)
 
+    def _create_report(self):
+        return Report([sender.log for sender in self._senders], dict(self.recorder.deliveries))
+
     def _drain_packets(self):
+        """Waits for every recent packet, because a resent one arrives after the last."""
+        start_time = time.time() - DRAIN_TIMEOUT_S
         deadline = time.monotonic() + DRAIN_TIMEOUT_S
-        while time.monotonic() < deadline and not all(
-                self.recorder.has_delivered(flow, sender.log.sequence_count - 1)
-                for sender in self._senders for flow in sender.log.list_genuine_flows()):
+        while time.monotonic() < deadline and self._create_report().count_lost(None, start_time):
             time.sleep(0.05)
