@@ -8,14 +8,16 @@ the UDP side.
 
 ## The kernel does the routing
 
-We chose two persistent devices and policy routing by incoming link. The kernel then provides
-Packet Too Big, fragmentation, Time Exceeded and MSS clamping, and the router needs no privilege.
+We chose two persistent devices and policy routing by incoming link. The kernel then provides routing,
+neighbour discovery and Time Exceeded, and the router needs no privilege. [gateway.md](gateway.md) says
+what keeps the host closed.
 These options were rejected on paper:
 
 - *The router creates its devices.* They would vanish with the process, their routes with them, and
   the main routing table would forward unvalidated traffic.
 - *One device for both sides.* The rules depend on the side from which a packet arrives.
-- *ICMP generated by the router.* It would repeat the kernel's rate limits and address selection.
+- *ICMP generated by the router.* It would repeat the kernel's rate limits and address selection. Packet Too
+  Big later moved into the router after all, since only it knows the MTU of a tagged path.
 
 The price is that non-member traffic passes the kernel's forwarding path twice.
 
@@ -40,6 +42,47 @@ so finely interleaved flows gain nothing. UDP segmentation offload was not built
 
 Through two routers a stream reaches 5.53 Gbit/s, 7.8 times Debian's wireguard-go in the same run.
 
+## Small packets
+
+The target was 0.35 Mpps for one worker at 64 bytes, to members and to non-members. It is missed. These are
+saturation rates in Mpps, as the median and range of three alternating runs on a quiet machine:
+
+| Path | f7c78c7 | Now, with recovery and two filters | Now, 4 workers |
+|---|---|---|---|
+| Member to member | 0.266 (0.222 to 0.274) | 0.285 (0.265 to 0.294) | 0.91 |
+| Member to non-member | 0.178 (0.167 to 0.187) | 0.189 (0.157 to 0.206) | 0.59 |
+| Non-member to member | 0.159 (0.157 to 0.176) | 0.184 (0.160 to 0.194) | 0.63 |
+
+The ranges overlap, so no gain is proven. The profile of a worker with non-member traffic is flat:
+
+| Work | Share |
+|---|---|
+| Reading from the device; half of it touches memory that another CPU has written | 26% |
+| Writing to the device, up to the IP layer | 19% |
+| The kernel's second forwarding pass | 37% |
+| The next hop's receive path, which veth runs on the same CPU | 15% |
+| The router's own code | 3% |
+
+Each variant ran on its own gateway, in nine shuffled rounds on a busy machine. The table has the median
+and range of the worker's CPU time for one packet. All rows after the second include its change.
+
+| Variant | Time, µs | Kept |
+|---|---|---|
+| `readv` and `writev` | 5.8 (5.1 to 6.9) | |
+| `read` and `write` on one buffer | 5.5 (4.9 to 6.3) | Yes |
+| No qdisc on the devices | 5.3 (4.9 to 6.1) | Yes. The sending CPU went from 4.7 to 4.3 µs. |
+| Writes batched with io_uring | 5.2 (4.7 to 5.8) | No. Entering the kernel was only 5% of the time, and containers often forbid io_uring. |
+| Reads batched as well | 5.5 (4.8 to 6.1) | No |
+| No nftables tables | 5.0 (4.5 to 5.9) | No, they are the second filter. Their rules now accept transit packets first. |
+| Receive packet steering on the devices | 4.4 (3.2 to 5.9) | No. It moves the work to other CPUs, which further workers use better. |
+
+Our first benchmark received in NAPI threads, to keep the next hop off the worker's CPU. Waking those
+threads then took 42% of the worker, so the sink now drops in an ingress hook.
+
+Only a fast path in the kernel would spare non-member packets the second pass. We did not build one. It
+would be a second implementation of the rules, which every change of state and every lease would have to
+reach in time, and one more exception in the filters. The DPDK back end needs neither.
+
 ## Failures
 
 - Traceroute from a non-member had a gap in IPv4. The gateway's Time Exceeded returned from the
@@ -52,7 +95,6 @@ Through two routers a stream reaches 5.53 Gbit/s, 7.8 times Debian's wireguard-g
 
 | Removed | Test that failed |
 |---|---|
-| The blackhole routes | `test_dead_router_fails_closed`, with deleted devices |
 | The input filter | `test_inside_address_of_gateway_receives_no_spoofed_packet` |
 | MSS clamping | `test_tcp_fits_the_path_by_mss_clamping` |
 | The routing of the kernel's answers | `test_traceroute_shows_both_gateways` |

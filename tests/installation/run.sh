@@ -40,7 +40,7 @@ else
   apt-get install -qq $TEST_PACKAGES > /dev/null
   # These depend on details of the kernel.
   ZANMERE_BINARY=/usr/bin/zanmere ZANMERE_GATEWAY_COMMAND=/usr/sbin/zanmere-gateway \\
-    python3 -m pytest -xv --tb=short --color=no tests/tun -k "filter or protected"
+    python3 -m pytest -xv --tb=short --color=no tests/tun -k "filter or subscribers"
 fi
 python3 -m pytest --noconftest -xv --tb=short --color=no tests/installation/guest.py -k "\$selection"
 echo GUEST PASSED
