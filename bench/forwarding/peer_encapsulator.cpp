@@ -104,6 +104,7 @@ void PeerEncapsulator::extract_packets(std::uint32_t destination_index,
     return Encapsulator::extract_packets(destination_index, datagrams, packets);
   }
   const Instant now = read_clocks();
+  reassembled_packets_.clear();
   for (const Frame& datagram : datagrams) {
     const bool is_valid =
         has_tags_ ? extract_tagged_packets(destination_index, datagram.get_bytes(), now, packets)
@@ -117,7 +118,7 @@ void PeerEncapsulator::extract_packets(std::uint32_t destination_index,
 bool PeerEncapsulator::extract_tagged_packets(std::uint32_t neighbor_index, ByteView datagram,
                                               Instant now, std::vector<ByteView>& packets) {
   if (!is_tagged_datagram(datagram)) return false;
-  const TagHeader header = load_tag_header(datagram);
+  TagHeader header = load_tag_header(datagram);
   if (header.type == DatagramType::kAcknowledgement) return true;
   const std::vector<Link>& links = topology_->neighbors[neighbor_index].links;
   const Link* link = find_by(links, &Link::peer_id, RouterId{header.sender_id.value()});
@@ -130,10 +131,20 @@ bool PeerEncapsulator::extract_tagged_packets(std::uint32_t neighbor_index, Byte
   const MacJob job = make_mac_job(*key, datagram, expected_tag.data());
   compute_tags({&job, 1});
   if (expected_tag != header.tag) return false;
+  ByteView payload = datagram.subspan(kTagHeaderSize);
+  if (header.type == DatagramType::kFragment) {
+    const auto whole = reassembler_.add_fragment(datagram, 0);
+    if (!whole || whole->bytes.empty()) return whole.has_value();
+    payload = reassembled_packets_.emplace_back(whole->bytes.begin(), whole->bytes.end());
+    header.sequence = whole->sequence;
+  }
+  const std::uint32_t interval = header.sequence / kMaxUnacknowledgedCount;
+  if (std::exchange(session.acknowledged_interval, interval) != interval)
+    session.acknowledgement_time = {};
   // The checker finds duplicates itself, and the sink's threads can reorder beyond the window.
   std::ignore = session.incoming.record_datagram(header, now);
-  if (header.type != DatagramType::kData) return true;
-  visit_stamped_packets(datagram.subspan(kTagHeaderSize), [&](Stamp stamp, ByteView packet) {
+  if (!header.carries_packets()) return true;
+  visit_stamped_packets(payload, [&](Stamp stamp, ByteView packet) {
     if (!stamp.has_flag(Stamp::kResent)) packets.push_back(packet);
   });
   return true;
@@ -144,9 +155,8 @@ void PeerEncapsulator::poll(DatagramWriter& writer) {
   for (std::vector<Session>& sessions : sessions_) {
     for (Session& session : sessions) {
       for (IncomingStream& stream : session.incoming.get_streams()) {
-        const std::uint32_t min_count =
-            now.boot >= session.acknowledgement_time ? 1 : kMaxUnacknowledgedCount;
-        if (stream.get_unacknowledged_count() < min_count) continue;
+        if (stream.get_unacknowledged_count() == 0 || now.boot < session.acknowledgement_time)
+          continue;
         session.acknowledgement_time = now.boot + kMaxAcknowledgementDelay;
         Bytes payload(stream.measure_acknowledgement());
         stream.write_acknowledgement({.is_ready = 1, .worker_count = 1}, now.boot, payload.data());

@@ -6,6 +6,7 @@
 #include "packet_io/udp/datagram_layout.h"
 #include "path/bundler.h"
 #include "path/incoming_streams.h"
+#include "path/reassembler.h"
 
 namespace zanmere {
 
@@ -30,6 +31,8 @@ class PeerEncapsulator final : public Encapsulator {
     BundlePath path;
     IncomingStreams incoming;
     BootTime acknowledgement_time;
+    /// This thread may see only a part of the stream, so it cannot just count the datagrams.
+    std::uint32_t acknowledged_interval = 0;
   };
 
   [[nodiscard]] Session& get_session(std::size_t neighbor_index, std::size_t router_index,
@@ -47,6 +50,9 @@ class PeerEncapsulator final : public Encapsulator {
   std::uint16_t max_datagram_size_;
   /// By neighbor index. Empty for a member's own network.
   std::vector<std::vector<Session>> sessions_;
+  Reassembler reassembler_;
+  /// The results of the last call of `extract_packets` that are not in its datagrams.
+  std::vector<Bytes> reassembled_packets_;
   Bundler bundler_;
   DatagramLayout layout_;
   /// By the bundler's path index.
