@@ -134,6 +134,7 @@ void RoleTestbed::start_routers(const RoleTopology& topology, DeviceKind device)
 void RoleTestbed::start_wire_device(const std::shared_ptr<RoleTopology>& topology,
                                     DeviceKind device, const WireParameters& wire,
                                     std::span<const int> cpus) {
+  testbed_.options.generator.max_rate_pps = testbed_.options.sink.max_rate_pps = 1.2e6;
   const auto cards = std::make_shared<CardPair>();
   const std::array devices{
       cards->inside.make_device(0, wire.ring_size_exponent, wire.use_zero_copy),

@@ -11,7 +11,7 @@ namespace zanmere {
 
 /// How the device is attached to virtual network cards through DPDK.
 struct WireParameters {
-  unsigned ring_size_exponent = 13;
+  unsigned ring_size_exponent = 14;
   /// The card reads and writes the device's own buffers, as a real one does.
   bool use_zero_copy = true;
   /// The card selects the queue of a tagged datagram by its source port, and not by a hash.

@@ -26,6 +26,12 @@ Duration read_total_cpu_time(std::span<const pid_t> processes) {
 LoadOptions make_trial_options(LoadOptions options, double rate_pps, Duration duration) {
   options.rate_pps = rate_pps;
   options.duration = duration;
+  // Each generator thread is one more stream of each peer, and each busy thread disturbs the
+  // device.
+  for (ThreadPlacement* threads : {&options.generator, &options.sink}) {
+    threads->thread_count =
+        std::min<double>(threads->thread_count, 1 + rate_pps / threads->max_rate_pps);
+  }
   options.drain_timeout = kDrainTimeout;
   options.seed = generate_random<std::uint64_t>();
   return options;
@@ -75,7 +81,7 @@ RateResult Testbed::measure_rate(Duration time_limit) const {
 }
 
 double Testbed::measure_saturation(double estimate_pps, Duration duration) const {
-  for (double rate_pps = 1.4 * std::max(estimate_pps, 1e6);; rate_pps *= 1.5) {
+  for (double rate_pps = 1.25 * std::max(estimate_pps, 1e6);; rate_pps *= 1.25) {
     const Trial trial = run_trial(rate_pps, duration);
     if (trial.loss_ratio > 0.1 || trial.offered_pps < 0.8 * rate_pps)
       return trial.get_delivered_pps();

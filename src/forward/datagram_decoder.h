@@ -17,8 +17,8 @@ struct ReceivedPackets {
   };
 
   void add_packet(ByteView packet, const Details& packet_details) {
-    bytes.push_back(packet);
-    details.push_back(packet_details);
+    bytes.emplace_back() = packet;
+    details.emplace_back() = packet_details;
   }
 
   /// They refer to mutable memory.

@@ -2,6 +2,8 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "base/cache.h"
+
 namespace zanmere {
 namespace {
 
@@ -11,6 +13,17 @@ constexpr std::size_t kGroupSize = 16;
 
 /// Only the acknowledgements of a slow channel without loss ride on data, and so share its queue.
 constexpr std::uint32_t kMaxAttachedDatagramCount = 8;
+
+constexpr std::size_t kPrefetchDistance = 4;
+
+/// Also copies the end of the header before `packets`, to get whole units.
+PooledBytes retain_packets(ByteView packets, BlockPool& pool) {
+  const std::uint32_t padding_size = -packets.size() % kUncachedCopyUnit;
+  const PooledBytes copy = pool.allocate_bytes(padding_size + packets.size());
+  if (copy.data == nullptr) return copy;
+  copy_without_caching({packets.data() - padding_size, copy.size}, copy.data);
+  return {copy.data + padding_size, copy.size - padding_size, copy.block_index};
+}
 
 void mark_acknowledged(Channel& channel, BootTime now) {
   channel.unacknowledged_count = 0;
@@ -82,6 +95,11 @@ void DatagramEncoder::add_datagram(const Plan& plan, std::size_t payload_size,
   boost::container::static_vector<MacJob, kGroupSize> jobs;
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
     const OutgoingDatagram& datagram = datagrams[index];
+    // A single packet may be in its buffer already.
+    if (const std::size_t next = index + kPrefetchDistance;
+        next < datagrams.size() && datagrams[next].packet_count > 1) {
+      prefetch_bytes</*kIsWrite=*/true>({datagrams[next].data, datagrams[next].size});
+    }
     const Plan& plan = plans_[index];
     Channel& channel = *plan.channel;
     Neighbor& neighbor = channel.neighbor;
@@ -151,8 +169,7 @@ PooledBytes DatagramEncoder::write_payload(const BatchContext& context, std::siz
   PooledBytes retained;
   if (plan.type == DatagramType::kData) {
     const ByteView packets = bundler_.write_packets(index);
-    retained = neighbors_.retention_pool.allocate_bytes(packets.size());
-    if (retained.data != nullptr) std::memcpy(retained.data, packets.data(), packets.size());
+    retained = retain_packets(packets, neighbors_.retention_pool);
     output += packets.size();
   }
   if (IncomingStream* stream = plan.acknowledged_stream) {
@@ -178,12 +195,12 @@ StreamPosition DatagramEncoder::write_header(WallTime now, const Plan& plan,
   const std::uint64_t stream_number =
       (position >> 32) + (is_acknowledgement ? channel.neighbor.acknowledgement_stream_number
                                              : channel.outgoing.get_stream_number());
-  TagHeader header =
-      make_tag_header(channel.neighbor.peer->link, plan.type, channel.peer_worker_index, now);
+  // A copy of a new header would wait until all earlier stores have reached the cache.
+  TagHeader& header = *new (output) TagHeader(
+      make_tag_header(channel.neighbor.peer->link, plan.type, channel.peer_worker_index, now));
   header.stream_id =
       make_stream_id(config_.worker_index, channel.neighbor.worker_count, stream_number);
   header.sequence = position;
-  std::memcpy(output, &header, sizeof header);
   return position;
 }
 

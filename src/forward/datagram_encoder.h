@@ -27,7 +27,8 @@ class DatagramEncoder {
     } else {
       const std::size_t index = bundler_.add_packet(channel.paths[path_index], max_size, packet);
       if (index == plans_.size()) {
-        plans_.push_back({&channel, DatagramType::kData, static_cast<std::uint8_t>(path_index)});
+        plans_.emplace_back() = {&channel, DatagramType::kData,
+                                 static_cast<std::uint8_t>(path_index)};
       }
       plans_[index].packet_count += packet.stamp.get_resend_count() != Stamp::kRedundantCopy;
     }

@@ -1,5 +1,8 @@
 #include "lab/dpdk_links.h"
 
+#include <algorithm>
+#include <bit>
+
 #include "base/error.h"
 #include "lab/topology.h"
 
@@ -11,7 +14,9 @@ constexpr std::string_view kPeerSocket = "peers.sock";
 /// A point-to-point link needs no address resolution, and no router checks this address.
 constexpr MacAddress kNextHop{2, 0, 0, 0, 0, 1};
 /// The binary logarithm of the slots of each ring between routers, which take 2 KiB each.
-constexpr unsigned kRingSizeExponent = 12;
+/// It falls with the number of a router's links.
+constexpr int kMaxRingSizeExponent = 14;
+constexpr int kMinRingSizeExponent = 11;
 
 /// The driver needs an absolute path of at most 107 bytes, and a router runs in its node's
 /// directory.
@@ -48,14 +53,19 @@ DpdkConfig plan_dpdk_links(const LabNode& router, std::span<const LabNode> nodes
         {.inside = {{make_memif_device(0, kInsideSocket, "role=server,id=0"), kNextHop}},
          .max_queue_count = 1});
   }
+  const std::size_t link_count =
+      std::ranges::count_if(nodes, [&](const LabNode& node) { return is_linked(router, node); });
   for (const LabNode& peer : nodes) {
     if (!is_linked(router, peer)) continue;
     // The router with the lower port is the server, and the client's port identifies the link.
     const bool is_server = router.first_endpoint < peer.first_endpoint;
     const std::string device = make_memif_device(
         config.links.size(), fmt::format("../{}/{}", (is_server ? router : peer).name, kPeerSocket),
-        fmt::format("role={},id={},rsize={}", is_server ? "server" : "client",
-                    (is_server ? peer : router).first_endpoint.port, kRingSizeExponent));
+        fmt::format(
+            "role={},id={},rsize={}", is_server ? "server" : "client",
+            (is_server ? peer : router).first_endpoint.port,
+            std::max(kMaxRingSizeExponent - static_cast<int>(std::bit_width(link_count / 3)),
+                     kMinRingSizeExponent)));
     const auto [address, port] = peer.get_endpoint(NodePort::kOutside);
     const PeerRoute route{make_prefix(address, get_bit_count(address.family)), port};
     config.links.push_back({.outside = {{device, kNextHop, {route}}}});

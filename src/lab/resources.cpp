@@ -26,7 +26,7 @@ constexpr double kDiskBytesPerNode = 64 << 10;
 constexpr double kDiskBytesPerPeer = 256;
 constexpr double kDiskBytesPerPrefix = 3;
 constexpr double kCoresPerDpdkWorker = 0.05;
-constexpr double kMemoryMibPerDpdkWorker = 200;
+constexpr double kMemoryMibPerDpdkWorker = 350;
 constexpr double kControlThreadsPerNode = 3;
 
 /// Returns the number that follows `label` in a file of the kernel.

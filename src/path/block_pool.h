@@ -5,6 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "base/cache.h"
+
 namespace zanmere {
 
 struct PooledBytes {
@@ -25,13 +27,15 @@ class BlockPool {
   explicit BlockPool(std::size_t max_size) : max_block_count_(max_size / kBlockSize) {}
 
   /// Returns no allocation if the pool is exhausted. Requires `0 < size <= kBlockSize`.
+  /// The result is aligned for `copy_without_caching`.
   [[nodiscard]] PooledBytes allocate_bytes(std::uint32_t size) {
     if (used_size_ + size > kBlockSize && !open_block()) [[unlikely]]
       return {};
     Block& block = blocks_[current_index_];
     ++block.allocation_count;
-    used_size_ += size;
-    return {&block.memory[used_size_ - size], size, current_index_};
+    const std::size_t offset = used_size_;
+    used_size_ += size + -size % kUncachedCopyUnit;
+    return {&block.memory[offset], size, current_index_};
   }
 
   void release_bytes(const PooledBytes& bytes) {

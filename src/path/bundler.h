@@ -80,8 +80,8 @@ class Bundler {
              datagrams_[index].traffic_class == traffic_class;
     };
     const std::uint32_t packet_index = packets_.size();
-    packets_.push_back(
-        {packet.bytes.data(), packet.stamp, static_cast<std::uint32_t>(packet.bytes.size())});
+    packets_.emplace_back() = {packet.bytes.data(), packet.stamp,
+                               static_cast<std::uint32_t>(packet.bytes.size())};
 
     const bool fills_gap = can_append(path.gap_index_) && (path.later_flows_ & flow_bit) == 0;
     std::size_t index = fills_gap ? path.gap_index_ : path.newest_index_;
@@ -168,12 +168,12 @@ class Bundler {
 
   std::size_t append_datagram(const BundlePath& path, std::uint16_t size, std::uint16_t max_size,
                               std::uint8_t traffic_class) {
-    datagrams_.push_back({.destination = path.destination,
-                          .size = size,
-                          .max_size = max_size,
-                          .path_index = path.path_index_,
-                          .source_port_index = path.source_port_index,
-                          .traffic_class = traffic_class});
+    datagrams_.emplace_back() = {.destination = path.destination,
+                                 .size = size,
+                                 .max_size = max_size,
+                                 .path_index = path.path_index_,
+                                 .source_port_index = path.source_port_index,
+                                 .traffic_class = traffic_class};
     packet_lists_.emplace_back();
     return datagrams_.size() - 1;
   }

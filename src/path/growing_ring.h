@@ -12,7 +12,9 @@ class GrowingRing : public boost::circular_buffer<Item> {
   void append_item(const Item& item) {
     if (this->full()) [[unlikely]]
       this->set_capacity(std::max(2 * this->capacity(), kMinCapacity));
-    this->push_back(item);
+    // `push_back(item)` would pass through the stack, and wait for all earlier stores.
+    this->push_back();
+    this->back() = item;
   }
 
   void shrink_if_empty() {

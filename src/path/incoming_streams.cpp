@@ -48,7 +48,8 @@ void IncomingStream::write_acknowledgement(AcknowledgementHeader header, BootTim
 
 Freshness IncomingStreams::record_datagram(const TagHeader& header, Instant now) {
   if (header.get_timestamp() <= newest_evicted_timestamp_) return Freshness::kReplay;
-  auto stream = std::ranges::find(streams_, header.stream_id.value(), &IncomingStream::get_id);
+  auto stream = std::ranges::find(streams_, header.stream_id.value(),
+                                  [](const IncomingStream& item) { return item.get_id(); });
   if (stream == streams_.end()) {
     evict_expired_streams(now.wall);
     if (streams_.size() == kMaxStreamCount) return Freshness::kStreamLimit;

@@ -160,7 +160,7 @@ DpdkConfig read_dpdk_table(const TomlReader& table, const DpdkConfigContext& con
     }
   }
   config.descriptor_count =
-      table.get_integer("descriptor_count", 64, 32'768, config.descriptor_count);
+      table.get_integer("descriptor_count", 64, 16'384, config.descriptor_count);
   if (!std::has_single_bit(config.descriptor_count)) {
     table.reject_value("descriptor_count", "must be a power of 2");
   }

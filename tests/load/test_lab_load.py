@@ -39,8 +39,9 @@ def test_reports_the_loss_of_a_dead_member(lab):
 
 @pytest.mark.parametrize("device", [[], ["--untagged"]])
 @pytest.mark.parametrize("role", ["ingress", "border", "egress"])
-def test_benchmark_testbed_forwards(role, device):
-    command = [BINARY.with_name("zanmere-bench"), "trial", "--workload=fanout", f"--role={role}",
-               "--rate=1000", "--duration=0.2", *device]
+@pytest.mark.parametrize("workload", ["imix", "wire"])
+def test_benchmark_testbed_forwards(workload, role, device):
+    command = [BINARY.with_name("zanmere-bench"), "trial", f"--workload={workload}",
+               f"--role={role}", "--workers=2", "--rate=1000", "--duration=0.2", *device]
     trial = json.loads(subprocess.check_output(command))
     assert trial["delivered_pps"] > 0 and trial["violation_count"] == 0

@@ -19,9 +19,9 @@ std::string make_config(std::size_t peer_count) {
   const auto make_association = [](std::string_view direction, std::size_t identifier) {
     return fmt::format(
         "sa {} {} cipher_algo null auth_algo aes-gmac auth_key {:02x} mode ipv4-tunnel "
-        "src 198.18.0.1 dst 198.18.1.{}{}\n",
+        "src 198.18.0.1 dst 198.18.1.{}\n",
         direction, identifier, fmt::join(generate_random<std::array<std::uint8_t, 20>>(), ":"),
-        identifier % 256, getenv("CPUC") ? " type cpu-crypto" : "");
+        identifier % 256);
   };
   // The unprotected port requires an inbound association, although it receives nothing.
   std::string text =

@@ -22,6 +22,8 @@ struct ThreadPlacement {
   std::size_t thread_count = 1;
   /// If not empty, thread `i` is pinned to `cpus[i % cpus.size()]`.
   std::vector<int> cpus;
+  /// A benchmark uses fewer threads if that leaves each with less than this rate.
+  double max_rate_pps = 1;
 };
 
 struct LoadOptions {

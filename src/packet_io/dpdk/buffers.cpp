@@ -1,5 +1,7 @@
 #include "packet_io/dpdk/buffers.h"
 
+#include <rte_ethdev.h>
+
 #include <atomic>
 
 #include "packet_io/dpdk/environment.h"
@@ -18,6 +20,9 @@ std::size_t compute_storage_size(std::size_t mtu) {
   return RTE_PKTMBUF_HEADROOM + RTE_ALIGN_CEIL(mtu + kMaxEthernetHeaderSize + ETH_FCS_LEN, 1024);
 }
 
+/// Virtual devices are created after the pool.
+bool has_cards() { return rte_eth_dev_count_avail() > 0; }
+
 }  // namespace
 
 std::size_t BufferPool::estimate_memory_size(std::size_t buffer_count, std::size_t mtu) {
@@ -27,12 +32,16 @@ std::size_t BufferPool::estimate_memory_size(std::size_t buffer_count, std::size
   return buffer_count * RTE_ALIGN_CEIL(compute_storage_size(mtu) + kMetadataSize, kPageSize);
 }
 
-BufferPool::BufferPool(std::size_t buffer_count, std::size_t mtu, int numa_node)
+BufferPool::BufferPool(std::size_t buffer_count, std::size_t mtu)
     : max_frame_size_(compute_storage_size(mtu) - RTE_PKTMBUF_HEADROOM),
-      pool_(
-          rte_pktmbuf_pool_create(generate_name().c_str(), buffer_count, RTE_MEMPOOL_CACHE_MAX_SIZE,
-                                  /*priv_size=*/0, compute_storage_size(mtu), numa_node),
-          rte_mempool_free) {
+      pool_(rte_mempool_create(
+                generate_name().c_str(), buffer_count, sizeof(rte_mbuf) + compute_storage_size(mtu),
+                RTE_MEMPOOL_CACHE_MAX_SIZE, sizeof(rte_pktmbuf_pool_private), rte_pktmbuf_pool_init,
+                nullptr, rte_pktmbuf_init, nullptr,
+                has_cards() ? rte_eth_dev_socket_id(0) : SOCKET_ID_ANY,
+                // Otherwise each small page holds one buffer, and all share a few cache sets.
+                has_cards() ? 0 : RTE_MEMPOOL_F_NO_IOVA_CONTIG),
+            rte_mempool_free) {
   check_dpdk_object(pool_.get(),
                     "cannot allocate " + std::to_string(buffer_count) + " packet buffers");
 }

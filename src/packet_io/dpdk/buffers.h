@@ -40,7 +40,7 @@ class BufferPool {
   /// Returns an upper bound on the memory of a pool, in bytes.
   [[nodiscard]] static std::size_t estimate_memory_size(std::size_t buffer_count, std::size_t mtu);
 
-  BufferPool(std::size_t buffer_count, std::size_t mtu, int numa_node = SOCKET_ID_ANY);
+  BufferPool(std::size_t buffer_count, std::size_t mtu);
 
   [[nodiscard]] rte_mempool* get_handle() const noexcept { return pool_.get(); }
 

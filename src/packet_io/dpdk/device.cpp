@@ -130,6 +130,8 @@ bool Device::poll_link(BootTime now) {
   rte_eth_link link{};
   const bool is_up = is_started_ && rte_eth_link_get_nowait(port_id_, &link) == 0 &&
                      link.link_status == RTE_ETH_LINK_UP && has_kernel_carrier();
+  if (is_up && !was_link_up_) populate_memif_regions();
+  was_link_up_ = is_up;
   if (is_up) reconnect_time_ = {};
   if (!is_up && is_memif_client_ && now >= reconnect_time_) {
     is_started_ = false;

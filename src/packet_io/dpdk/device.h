@@ -76,6 +76,7 @@ class Device {
   BufferRing deferred_frames_;
   std::atomic<std::uint64_t> deferred_drop_count_ = 0;
 
+  bool was_link_up_ = false;
   bool is_memif_client_;
   BootTime reconnect_time_;
   /// The kernel's interface behind a virtual device, such as `net_af_xdp`, or 0.

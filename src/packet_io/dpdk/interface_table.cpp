@@ -48,9 +48,7 @@ InterfaceTable::InterfaceTable(DpdkConfig config, const Endpoint& outside, std::
   const std::size_t mtu = std::ranges::max(devices, {}, &DeviceConfig::mtu).mtu;
   start_environment(config_, specifications,
                     kBaseMemorySize + BufferPool::estimate_memory_size(buffer_count, mtu));
-  // Only PCI devices exist at this point.
-  pool_.emplace(buffer_count, mtu,
-                rte_eth_dev_count_avail() > 0 ? rte_eth_dev_socket_id(0) : SOCKET_ID_ANY);
+  pool_.emplace(buffer_count, mtu);
   for (const DeviceConfig& device : devices) {
     devices_.push_back(std::make_unique<Device>(device, *pool_));
   }

@@ -4,10 +4,12 @@
 #include <rte_alarm.h>
 #include <rte_ethdev.h>
 #include <rte_interrupts.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
 #include <filesystem>
+#include <fstream>
 #include <future>
 
 #include "packet_io/dpdk/grace_period.h"
@@ -43,6 +45,16 @@ void remove_stale_socket(const std::string& device) {
   if (connect(probe.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) < 0 &&
       errno == ECONNREFUSED) {
     std::filesystem::remove(path);
+  }
+}
+
+void populate_memif_regions() {
+  std::ifstream mappings("/proc/self/maps");
+  for (std::string line; std::getline(mappings, line);) {
+    if (line.find("memfd:memif_region") == std::string::npos) continue;
+    const std::uintptr_t begin = std::stoull(line, nullptr, 16);
+    const std::uintptr_t end = std::stoull(line.substr(line.find('-') + 1), nullptr, 16);
+    madvise(reinterpret_cast<void*>(begin), end - begin, MADV_POPULATE_WRITE);
   }
 }
 

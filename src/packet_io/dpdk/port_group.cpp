@@ -1,11 +1,23 @@
 #include "packet_io/dpdk/port_group.h"
 
+#include <malloc.h>
+
 #include "packet_io/dpdk/environment.h"
 #include "packet_io/dpdk/grace_period.h"
 #include "packet_io/dpdk/mixed_port.h"
 
 namespace zanmere {
 namespace {
+
+/// Maps the heap in which the calling worker will retain packets. Page faults at the start of a
+/// burst would otherwise halve its capacity.
+void populate_heap() {
+  constexpr std::size_t kChunkSize = 1 << 20;
+  constexpr std::size_t kChunkCount = 56;
+  mallopt(M_MMAP_THRESHOLD, 2 * kChunkSize);
+  mallopt(M_TRIM_THRESHOLD, 2 * kChunkCount * kChunkSize);
+  const std::vector chunks(kChunkCount, Bytes(kChunkSize));
+}
 
 class DpdkPortGroup final : public PortGroup {
  public:
@@ -24,6 +36,7 @@ class DpdkPortGroup final : public PortGroup {
   PacketPort& attach_worker(std::size_t worker_index) override {
     const std::span cpus = table_.get_config().worker_cpus;
     register_packet_thread(cpus.empty() ? cpus : cpus.subspan(worker_index, 1));
+    populate_heap();
     resume_device_access();
     if (sockets_ == nullptr) return *workers_[worker_index];
     mixed_ports_[worker_index] = std::make_unique<MixedPort>(table_, *workers_[worker_index],

@@ -6,7 +6,8 @@ Transmitter::Transmitter(const InterfaceTable& table, std::size_t worker_index)
     : table_(table),
       worker_index_(worker_index),
       outer_header_(table.get_outside().address),
-      queues_(table.get_interfaces().size()) {
+      queues_(table.get_interfaces().size()),
+      headers_(queues_.size()) {
   for (auto& queue : queues_) queue.reserve(PacketPort::kMaxDatagramCount);
 }
 
@@ -35,6 +36,8 @@ void Transmitter::allocate_datagrams(std::span<OutgoingDatagram> datagrams,
 
 void Transmitter::send_datagrams(std::span<const OutgoingDatagram> datagrams) noexcept {
   const std::uint16_t ether_type = get_ether_type(outer_header_.get_family());
+  for (const auto& interface : table_.get_interfaces())
+    headers_[interface->index] = interface->get_header();
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
     const OutgoingDatagram& datagram = datagrams[index];
     rte_mbuf* buffer = datagram_buffers_[index];
@@ -47,7 +50,7 @@ void Transmitter::send_datagrams(std::span<const OutgoingDatagram> datagrams) no
     }
     const bool is_checksum_offloaded = interface->device.is_udp_checksum_offloaded();
     std::uint8_t* packet = outer_header_.prepend_to(datagram, is_checksum_offloaded);
-    std::uint8_t* frame = interface->get_header().prepend_to(packet, ether_type);
+    std::uint8_t* frame = headers_[interface->index].prepend_to(packet, ether_type);
     set_frame(*buffer, {frame, datagram.data + datagram.size});
     buffer->ol_flags = 0;
     if (is_checksum_offloaded) {
@@ -65,23 +68,23 @@ std::size_t Transmitter::send_packets(Exit exit, std::span<const BarePacket> pac
   const bool is_transit = batch.opposite != nullptr && batch.opposite->side == exit;
   const Interface* interface = is_transit ? batch.opposite : table_.find_exit(exit);
   if (interface == nullptr) return 0;
+  const EthernetHeader header = interface->get_header();
   std::vector<rte_mbuf*>& queue = queues_[interface->index];
   std::size_t sent_count = 0;
   for (const BarePacket& packet : packets) {
     if (is_transit && packet.frame_index != kNoFrame) {
       queue.push_back(std::exchange(batch.buffers[packet.frame_index], nullptr));
     } else if (interface->is_usable()) {
-      queue_packet(*interface, packet, batch);
+      queue_packet(*interface, header, packet, batch);
     }
     if (queue.size() == kBurstSize) sent_count += flush_queues();
   }
   return sent_count + flush_queues();
 }
 
-void Transmitter::queue_packet(const Interface& interface, const BarePacket& packet,
-                               BatchBuffers batch) noexcept {
+void Transmitter::queue_packet(const Interface& interface, const EthernetHeader& header,
+                               const BarePacket& packet, BatchBuffers batch) noexcept {
   if (packet.size > interface.link.mtu) return;
-  const EthernetHeader header = interface.get_header();
   auto* data = const_cast<std::uint8_t*>(packet.data);
   rte_mbuf* buffer = take_buffer(batch, packet.frame_index, {data, packet.size}, header.get_size());
   if (buffer == nullptr) {

@@ -26,8 +26,8 @@ class Transmitter {
   /// Returns the buffer of `frame_index` if it holds `bytes` and `header_size` bytes before them.
   static rte_mbuf* take_buffer(BatchBuffers batch, FrameIndex frame_index, ByteView bytes,
                                std::size_t header_size) noexcept;
-  void queue_packet(const Interface& interface, const BarePacket& packet,
-                    BatchBuffers batch) noexcept;
+  void queue_packet(const Interface& interface, const EthernetHeader& header,
+                    const BarePacket& packet, BatchBuffers batch) noexcept;
   /// Returns the number of frames that the devices accepted.
   std::size_t flush_queues() noexcept;
 
@@ -38,6 +38,8 @@ class Transmitter {
   std::array<rte_mbuf*, PacketPort::kMaxDatagramCount> datagram_buffers_{};
   /// By interface index.
   std::vector<std::vector<rte_mbuf*>> queues_;
+  /// Copies of `Interface::get_header`, by interface index.
+  std::vector<EthernetHeader> headers_;
   Bytes scratch_ = Bytes(UINT16_MAX);
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/cache.h"
 #include "packet_io/dpdk/grace_period.h"
 #include "tag/header.h"
 
@@ -17,6 +18,14 @@ constexpr int kIdleTimePerSleepTime = 4;
 constexpr Duration kMaxSleepDuration = 1ms;
 
 constexpr std::size_t kPrefetchDistance = 8;
+
+/// The headers will be rewritten, and the rest read for a tag.
+void prefetch_frame(ByteView frame) noexcept {
+  constexpr std::size_t kHeaderSize = 2 * RTE_CACHE_LINE_SIZE;
+  __builtin_prefetch(frame.data(), /*rw=*/1);
+  __builtin_prefetch(frame.data() + RTE_CACHE_LINE_SIZE, /*rw=*/1);
+  if (frame.size() > kHeaderSize) prefetch_bytes(frame.subspan(kHeaderSize));
+}
 
 bool is_addressed_to(const Device& device, ByteView frame) noexcept {
   return frame.size() >= ETH_HLEN && load_mac_address(frame.data()) == device.get_mac_address();
@@ -80,12 +89,16 @@ void DpdkWorkerPort::receive_from_workers() noexcept {
 
 void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept {
   std::array<rte_mbuf*, kBurstSize> storage;
-  const std::span buffers = interface.device.receive_frames(worker_index_, storage);
+  const std::span buffers = receive_queues_[interface.index].receive_frames(storage);
   if (buffers.empty()) return;
   has_worked_ = true;
   for (std::size_t index = 0; index < buffers.size(); ++index) {
+    if (index + 2 * kPrefetchDistance < buffers.size()) {
+      rte_mbuf_prefetch_part1(buffers[index + 2 * kPrefetchDistance]);
+      rte_mbuf_prefetch_part2(buffers[index + 2 * kPrefetchDistance]);
+    }
     if (index + kPrefetchDistance < buffers.size()) {
-      rte_prefetch0(get_frame(*buffers[index + kPrefetchDistance]).data());
+      prefetch_frame(get_frame(*buffers[index + kPrefetchDistance]));
     }
     rte_mbuf* buffer = buffers[index];
     const std::span bytes = get_frame(*buffer);
@@ -113,7 +126,7 @@ void DpdkWorkerPort::handle_control_frame(const Interface& interface, rte_mbuf* 
   const auto send_copy = [&](Device& device) {
     rte_mbuf* copy = table_.get_pool().copy_frame(frame);
     if (copy == nullptr || device.transmit_frames(worker_index_, {&copy, 1}) == 0) {
-      ++overflow_count_;
+      ++totals_.overflow_count;
     }
   };
   Device* host_device = interface.host_device;
@@ -168,7 +181,7 @@ void DpdkWorkerPort::hand_over_datagrams() noexcept {
       count += !is_selected;
     }
     const std::size_t pushed_count = ring->push_buffers({selected.data(), selected_count});
-    if (pushed_count != selected_count) overflow_count_ += selected_count - pushed_count;
+    if (pushed_count != selected_count) totals_.overflow_count += selected_count - pushed_count;
   }
 }
 
@@ -180,7 +193,7 @@ void DpdkWorkerPort::transmit_foreign_frames() noexcept {
     const std::span buffers = interface->host_device->receive_frames(0, storage);
     if (buffers.empty()) continue;
     has_worked_ = true;
-    overflow_count_ += buffers.size() - interface->device.transmit_frames(0, buffers);
+    totals_.overflow_count += buffers.size() - interface->device.transmit_frames(0, buffers);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "packet_io/dpdk/link_monitor.h"
+#include "packet_io/dpdk/receive_queue.h"
 #include "packet_io/dpdk/transmitter.h"
 
 namespace zanmere {
@@ -15,9 +16,9 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   static constexpr std::size_t kDataRingCapacity = 4096;
   static constexpr std::size_t kAcknowledgementRingCapacity = 512;
   /// The most buffers that a port holds.
-  static constexpr std::size_t kMaxBufferCount = kDataRingCapacity + kAcknowledgementRingCapacity +
-                                                 kMaxDatagramCount + 2 * kBurstSize +
-                                                 kMaxCachedBufferCount;
+  static constexpr std::size_t kMaxBufferCount =
+      kDataRingCapacity + kAcknowledgementRingCapacity + kMaxDatagramCount + 2 * kBurstSize +
+      kMaxCachedBufferCount + ReceiveQueue::kMaxBacklogCount;
 
   /// `workers` has the ports of all workers by the time that any is used.
   DpdkWorkerPort(const InterfaceTable& table, LinkMonitor& monitor, std::size_t worker_index,
@@ -26,7 +27,11 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
         monitor_(monitor),
         worker_index_(worker_index),
         workers_(workers),
-        transmitter_(table, worker_index) {}
+        transmitter_(table, worker_index) {
+    for (const auto& interface : table.get_interfaces()) {
+      receive_queues_.emplace_back(*interface, worker_index, totals_);
+    }
+  }
 
   [[nodiscard]] FrameBatch receive_batch() override;
   void wait(BootTime now, BootTime deadline) override;
@@ -47,7 +52,7 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
 
   /// Thread-safe.
   void add_statistics(PortStatistics& statistics) const noexcept {
-    statistics.overflow_count += overflow_count_;
+    statistics.overflow_count += totals_.overflow_count;
     statistics.unsupported_count += unsupported_count_;
   }
 
@@ -81,6 +86,8 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   BufferRing acknowledgement_ring_{kAcknowledgementRingCapacity};
 
   alignas(RTE_CACHE_LINE_SIZE) Transmitter transmitter_;
+  /// By interface index.
+  std::vector<ReceiveQueue> receive_queues_;
   /// The next source in the current pass: an interface, or after them the other workers.
   std::size_t source_index_ = 0;
   Batch datagrams_;
@@ -88,7 +95,7 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   BatchBuffers current_buffers_;
   bool has_worked_ = false;
   BootTime idle_start_time_;
-  std::atomic<std::uint64_t> overflow_count_ = 0;
+  ReceiveQueue::Totals totals_;
   std::atomic<std::uint64_t> unsupported_count_ = 0;
 };
 

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstring>
+
+#include "base/bytes.h"
+
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
+// Control of the processor's caches, for the packet path (journal/wire-tuning.md).
+
+namespace zanmere {
+
+/// Starts to load each cache line of `bytes`, for writing if `kIsWrite` is set.
+template <bool kIsWrite = false>
+void prefetch_bytes(ByteView bytes) noexcept {
+  constexpr std::uintptr_t kLineSize = 64;
+  const auto begin = reinterpret_cast<std::uintptr_t>(bytes.data());
+  for (std::uintptr_t line = begin & -kLineSize; line < begin + bytes.size(); line += kLineSize) {
+    __builtin_prefetch(reinterpret_cast<const void*>(line), kIsWrite, /*locality=*/2);
+  }
+}
+
+constexpr std::size_t kUncachedCopyUnit = 16;
+
+/// Copies bytes that are unlikely to be read, and so should evict nothing from the caches. `output`
+/// and the size must be multiples of `kUncachedCopyUnit`. Only this thread may read the copy.
+inline void copy_without_caching(ByteView bytes, std::uint8_t* output) noexcept {
+#ifdef __SSE2__
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kUncachedCopyUnit) {
+    _mm_stream_si128(reinterpret_cast<__m128i*>(output + offset),
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(&bytes[offset])));
+  }
+#else
+  std::memcpy(output, bytes.data(), bytes.size());
+#endif
+}
+
+}  // namespace zanmere
