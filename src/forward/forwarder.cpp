@@ -56,6 +56,7 @@ BatchContext Forwarder::start_batch(const ForwardingSnapshot& snapshot, Instant 
   if (std::exchange(snapshot_serial_number_, snapshot.serial_number) != snapshot.serial_number ||
       now.boot >= next_readiness_check_time_) {
     next_readiness_check_time_ = now.boot + kReadinessCheckInterval;
+    can_deliver_ = snapshot.can_deliver;
     const bool is_ready = snapshot.get_unready_reason(now).empty();
     if (std::exchange(is_ready_, is_ready) != is_ready) monitor_.announce_readiness(now.boot);
   }
@@ -157,6 +158,8 @@ void Forwarder::deliver_tagged_packet(const BatchContext& context, const Stamped
     case StampStatus::kNew:
       if (successor != nullptr)
         return dispatcher_.dispatch_packet(context, *successor->route, packet);
+      if (!can_deliver_ && try_delegate_delivery(context, packet)) [[unlikely]]
+        return;
       return bare_packets_[static_cast<std::size_t>(Exit::kInside)].push_back(
           packet.remove_stamp());
     case StampStatus::kDuplicate:
@@ -166,6 +169,24 @@ void Forwarder::deliver_tagged_packet(const BatchContext& context, const Stamped
     case StampStatus::kFuture:
       return drop_packet(DropReason::kFutureTimestamp);
   }
+}
+
+// Peers fall back to an unready router, and diverted packets pass it, so it cannot refuse them. The
+// packet gets a new stamp, because the sibling may have recorded the old one.
+[[gnu::cold, gnu::noinline]] bool Forwarder::try_delegate_delivery(const BatchContext& context,
+                                                                   StampedPacket packet) {
+  if (packet.stamp.get_relay_count() > 0) return false;
+  for (const Neighbor* sibling : neighbors_.get_siblings()) {
+    const Reachability reachability = sibling->peer->state->reachability;
+    if (reachability == Reachability::kUnreachable || reachability == Reachability::kUnready ||
+        sibling->route->routers.empty())
+      continue;
+    packet.stamp = make_stamp(context, packet.flow_hash);
+    packet.stamp.set_relay_count(1);
+    dispatcher_.dispatch_packet(context, *sibling->route, packet);
+    return true;
+  }
+  return false;
 }
 
 void Forwarder::route_mtu_reports(const BatchContext& context) {

@@ -37,6 +37,8 @@ class Forwarder {
   [[nodiscard]] Stamp make_stamp(const BatchContext& context, std::uint32_t flow_hash) noexcept;
   void deliver_tagged_packet(const BatchContext& context, const StampedPacket& packet,
                              bool is_from_sibling);
+  /// Has a sibling deliver `packet`. Returns false if none can.
+  bool try_delegate_delivery(const BatchContext& context, StampedPacket packet);
   void route_mtu_reports(const BatchContext& context);
   void send_batch(const BatchContext& context);
   void run_timers(const BatchContext& context);
@@ -63,6 +65,7 @@ class Forwarder {
 
   std::optional<Duration> wall_offset_;
   bool is_ready_ = false;
+  bool can_deliver_ = true;
   std::uint64_t snapshot_serial_number_ = 0;
   BootTime next_readiness_check_time_;
   BootTime next_release_time_ = BootTime::max();

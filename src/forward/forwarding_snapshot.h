@@ -18,6 +18,8 @@ struct ForwardingSnapshot {
   bool is_draining = false;
   /// Why the host cannot carry the member's traffic; empty if it can.
   std::string host_fault;
+  /// False if that fault is known to lose the packets that the router delivers.
+  bool can_deliver = true;
   /// Changes with each snapshot.
   std::uint64_t serial_number = 0;
 

@@ -210,13 +210,18 @@ void DataPlane::set_options(const DataPlaneOptions& options) {
   implementation_->update_table([&](TableInputs& inputs) { inputs.rule_options = options.rules; });
 }
 
-void DataPlane::set_host_fault(std::string reason) {
+void DataPlane::set_host_fault(std::string reason, bool can_deliver) {
   if (reason == implementation_->get_snapshot().host_fault) return;
-  implementation_->update_snapshot(
-      [&](ForwardingSnapshot& snapshot) { snapshot.host_fault = std::move(reason); });
+  implementation_->update_snapshot([&](ForwardingSnapshot& snapshot) {
+    snapshot.host_fault = std::move(reason);
+    snapshot.can_deliver = can_deliver;
+  });
 }
 
-void DataPlane::poll_links() { set_host_fault(implementation_->get_ports().get_fault()); }
+void DataPlane::poll_links() {
+  const std::string fault = implementation_->get_ports().get_fault();
+  set_host_fault(fault, fault.empty());
+}
 
 void DataPlane::start_drain() { implementation_->start_drain(); }
 

@@ -61,7 +61,8 @@ class DataPlane {
   void advance_keys();
   void set_options(const DataPlaneOptions& options);
   /// A non-empty `reason` makes the router unready. It keeps forwarding what still reaches it.
-  void set_host_fault(std::string reason);
+  /// Unless `can_deliver`, a sibling delivers its tagged packets.
+  void set_host_fault(std::string reason, bool can_deliver);
   /// Sets the host fault to that of the ports.
   void poll_links();
 

@@ -35,7 +35,7 @@ class HostMonitor::Implementation {
     if (!client_.send_request(report_) || ++unanswered_count_ > kMaxUnansweredCount) {
       fault_ = gateway::kNoWatcherFault;
     }
-    data_plane_.set_host_fault(fault_);
+    data_plane_.set_host_fault(fault_, fault_.empty() || fault_ == gateway::kNoWatcherFault);
     loop_.call_after(kRequestInterval, [this] { poll_watcher(); });
   }
 

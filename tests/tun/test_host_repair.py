@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from carrier.host_traffic import HostTraffic, Route, check_flows, create_flow
+from carrier.host_traffic import HostTraffic, Route, check_flows, create_flow, create_flows
 from carrier.network import add_filter, remove_filters
 from support.waiting import wait_until
 
@@ -121,3 +121,22 @@ def test_firewall_ends_readiness_only_if_it_drops_everything(pair):
         wait_until(lambda: not gateway.router.is_ready(), "the router is not ready")
         remove_filters(gateway.host)
         gateway.router.wait_until_ready()
+
+
+@pytest.mark.parametrize("broken_index", [0, 1])
+def test_gateway_without_inside_link_loses_nothing_while_its_sibling_stalls(testbed, broken_index):
+    alpha = testbed.add_site("alpha", testbed.west)
+    beta = testbed.add_site("beta", testbed.east, testbed.west)
+    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
+    broken, healthy = beta.gateways[broken_index], beta.gateways[1 - broken_index]
+    broken.downlink.peer.set_link("down")
+    wait_until(lambda: not broken.router.is_ready(), "the router is not ready")
+
+    with HostTraffic(create_flows(alpha.host, beta.host, count=8), rate_per_flow=20) as traffic:
+        time.sleep(1)
+        start_time = time.time()
+        for signal_number, duration_s in (signal.SIGSTOP, 0.3), (signal.SIGCONT, 2):
+            healthy.router.send_signal(signal_number)
+            time.sleep(duration_s)
+
+    traffic.assert_delivered(start_time=start_time)
