@@ -6,8 +6,6 @@
 
 namespace zanmere {
 
-constexpr std::size_t kHistoryLength = 16;
-
 void StateFeed::record_position(Version peer_version, const Digest& peer_digest) {
   if (version > peer_version) return;
   version = peer_version;
@@ -23,11 +21,11 @@ const StateCertificate& StatePublisher::get_certificate() const {
   return get_state_or_empty(state_.get()).certificate;
 }
 
-void StatePublisher::set_state(SignedStatePointer state, bool keeps_history) {
+void StatePublisher::set_state(SignedStatePointer state, std::size_t history_length) {
   // The same version returns when it has gained a signature.
   if (!history_.empty() && history_.back()->state.version == state->state.version)
     history_.pop_back();
-  if (keeps_history) append_bounded(history_, state, kHistoryLength);
+  if (history_length > 0) append_bounded(history_, state, history_length);
   state_ = std::move(state);
   updates_.clear();
 }

@@ -29,6 +29,10 @@ struct StateFeed {
   void record_acknowledgement(Version peer_version, const Digest& peer_digest);
 };
 
+constexpr std::size_t kReplicaHistoryLength = 16;
+/// Each state takes up to 1 MiB, and a border serves states only while the registry does not.
+constexpr std::size_t kBorderHistoryLength = 4;
+
 /// Holds the newest state and sends it to peers. Each distinct delta is computed once.
 class StatePublisher {
  public:
@@ -38,8 +42,9 @@ class StatePublisher {
   [[nodiscard]] const SignedStatePointer& get_state() const { return state_; }
   /// Has version zero until the first `set_state`.
   [[nodiscard]] const StateCertificate& get_certificate() const;
-  /// A server `keeps_history`, so that a new connection of a peer that lags also gets a delta.
-  void set_state(SignedStatePointer state, bool keeps_history);
+  /// A server keeps `history_length` states, so that a new connection of a peer that lags also gets
+  /// a delta.
+  void set_state(SignedStatePointer state, std::size_t history_length);
 
   /// Sends an update if the peer is behind and has acknowledged the previous message.
   void send_update(ConnectionId connection, StateFeed& feed);

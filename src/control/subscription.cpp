@@ -45,7 +45,7 @@ void Subscription::adopt_state(const SignedStatePointer& state) {
     return;
   state_handler_(state);
   const std::optional<RouterLocation> own = state->state.find_router(own_key_);
-  publisher_.set_state(state, /*keeps_history=*/own && own->router->descriptor.control);
+  publisher_.set_state(state, own && own->router->descriptor.control ? kBorderHistoryLength : 0);
   if (certificate.version >= descriptor_.version) descriptor_ = state->state.get_descriptor();
   are_servers_current_ = false;
 }

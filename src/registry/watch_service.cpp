@@ -69,7 +69,7 @@ void WatchService::handle_leadership_loss(ConnectionId connection, WatchSession&
 
 void WatchService::publish_state() {
   const SignedStatePointer& state = context_.certifier.get_state();
-  if (state != publisher_.get_state()) publisher_.set_state(state, /*keeps_history=*/true);
+  if (state != publisher_.get_state()) publisher_.set_state(state, kReplicaHistoryLength);
 }
 
 void WatchService::serve_session(ConnectionId connection, const PublicKey& client_key,

@@ -1,5 +1,7 @@
 #include "router/router_service.h"
 
+#include <malloc.h>
+
 #include "config/public_files.h"
 #include "platform/clock.h"
 #include "platform/http_server.h"
@@ -184,6 +186,11 @@ class RouterService final : public Service {
 }  // namespace
 
 void run_router(const Path& config_file, const PortFactory& open_ports) {
+  // By default glibc raises both thresholds after a large state, and keeps megabytes of free
+  // memory.
+  constexpr int kReleaseThreshold = 1 << 20;
+  mallopt(M_MMAP_THRESHOLD, kReleaseThreshold);
+  mallopt(M_TRIM_THRESHOLD, kReleaseThreshold);
   const RouterConfig config = read_router_config(config_file);
   run_service(config.node, [&](const ServiceContext& context) {
     return std::make_unique<RouterService>(context, config_file, config, open_ports);

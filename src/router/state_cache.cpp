@@ -1,5 +1,7 @@
 #include "router/state_cache.h"
 
+#include <malloc.h>
+
 #include <fstream>
 #include <functional>
 
@@ -63,7 +65,11 @@ void StateCache::write_unsaved_state(std::unique_lock<std::mutex>& lock) {
   const SignedStatePointer state = unsaved_state_;
   lock.unlock();
   try {
-    if (!append_state(*state)) replace_file(*state);
+    if (!append_state(*state)) {
+      replace_file(*state);
+      // Receiving, indexing and writing a whole state takes several times its size for a moment.
+      malloc_trim(0);
+    }
     saved_state_ = state;
     if (has_write_failed_.exchange(false)) log_info("resumed writing " + path_.string());
   } catch (const std::system_error& error) {

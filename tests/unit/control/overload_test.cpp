@@ -64,8 +64,7 @@ TEST_F(OverloadTest, NewConnectionOfALaggingPeerGetsADelta) {
   StatePublisher publisher(*this);
   StateFeed feed;
   for (int index = 0; index < 10; ++index) {
-    publisher.set_state(sign_state(alliance.ledger.state, {}),
-                        /*keeps_history=*/true);
+    publisher.set_state(sign_state(alliance.ledger.state, {}), kReplicaHistoryLength);
     const StateCertificate certificate = publisher.get_certificate();
     if (index == 0) feed.record_position(certificate.version, certificate.digest);
     alliance.submit_change(RotateSeed{});
