@@ -46,13 +46,14 @@ at different moments. With both directions valid in each alliance of the path, t
 The same window, held open by `--prepare`, lets an operator move the native routes. A share alone was not
 enough for that: the new gateway would drop what non-members send to the prefix.
 
-Three first versions were wrong, and the simulation found each:
+Four first versions were wrong, and the simulation found each:
 
 | Fault | Frequency | Fix |
 |---|---|---|
 | An accepted transfer whose offer had gone kept its addresses unsettled, so other commands never completed. | 6 of 500 schedules | Only the transfer's own request waits. |
 | A quarantine right after a transfer waited for the new owner alone, while the old one still had the addresses. | 1 of 1,000 | It also waits for earlier transitions. |
 | `prefix add` of an offered prefix counted as a transfer before the old owner knew of the offer. | 1 seen | Only an accepted move skips the quarantine. |
+| A border that retries a packet infers its direction from the addresses. With both in a transfer, it can reverse the packet, which the previous hop took for a returned one and sent again. | 2 of 4,000 | Such a packet is never taken as returned. A direction bit in the stamp would remove the ambiguity. |
 
 The first version also examined each prefix against all others. A transfer of 30,000 prefixes took 50.6 s,
 and takes 3.2 s with set operations.

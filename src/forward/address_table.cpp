@@ -124,7 +124,8 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
                    .is_customer = has_role(kCustomer),
                    .is_interior = has_role(kInterior),
                    .is_node = has_role(kNode),
-                   .embeds_ipv4 = has_role(kEmbedding)});
+                   .embeds_ipv4 = has_role(kEmbedding),
+                   .is_in_transfer = has_role(kReceivable)});
   for (const auto& [role, participant] : sets) {
     if (participant == kNoOwner || (role == kProtected && has_role(kDelegated))) continue;
     if (participant == kOwnParticipant) {

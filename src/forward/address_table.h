@@ -45,6 +45,7 @@ struct AddressClass {
   bool is_node = false;
   /// They are among `get_embedding_addresses`.
   bool embeds_ipv4 = false;
+  bool is_in_transfer = false;
   std::array<Users, 2> users_by_side;
   /// The senders after the first of each side.
   std::vector<OwnerIndex> further_senders;

@@ -27,6 +27,15 @@ StampedPacket load_stamped_packet(const PooledBytes& bytes) {
   return {packet, Stamp{boost::endian::load_big_u64(bytes.data)}, hash_flow(packet)};
 }
 
+/// During a transfer, a border that retries a packet may send it towards the other owner. Taking
+/// such a packet for a returned one would put it in a loop.
+bool may_be_reversed(const BatchContext& context, ByteView packet, Side side) {
+  const AddressTable& addresses = context.table.get_addresses();
+  const PacketLabels labels = addresses.find_labels(packet);
+  return addresses.get_class(labels.destination).is_in_transfer &&
+         context.rules.resolve_source(packet, labels).get_users(side).sender != kNoOwner;
+}
+
 /// Classifies a packet that this router has validated before, without knowing its sender.
 Verdict classify_own_packet(const BatchContext& context, ByteView packet, bool was_tagged) {
   const PacketLabels labels = context.table.get_addresses().find_labels(packet);
@@ -88,7 +97,8 @@ bool Dispatcher::accept_returned_packet(const BatchContext& context, const Neigh
   Route& route = *sender.route;
   const Verdict verdict = classify_own_packet(context, packet.bytes, context.table.is_border());
   if (verdict.action != Action::kTag || verdict.next_owner != sender.peer->owner ||
-      route.is_member || route.routers.empty()) {
+      route.is_member || route.routers.empty() ||
+      may_be_reversed(context, packet.bytes, sender.peer->side)) {
     return false;
   }
   packet.stamp.set_relay_count(0);
