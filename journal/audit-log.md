@@ -46,3 +46,8 @@ match one random index page per change, written to the write-ahead log and to th
   index, which is normally a file that a full disk refuses. The `unix-excl` VFS keeps it in memory.
 - Readers verify the chain, but followers do not verify the pages that they receive. A faulty leader can
   thus damage the copy of a replica that it fills. That is detected on the next read, not prevented.
+
+## Upgrade
+
+Release 0.1.0 filled a registry with 101,000 changes and then wrote 1,053 KiB per change. After the upgrade
+it had the same 100,000 entries and wrote about 50 KiB per change. A wiped replica was ready again in 4 s.

@@ -29,3 +29,11 @@ Only the last was built. A withdrawal and a grant for which a local request wait
 Without packets the two intervals used 5.5 and 5.3 cores, of which 1.65 and 1.9 were the idle cost. The
 gain is smaller than the ratio of the intervals, because a member router still installed a revision every
 3 s.
+
+## The cost of one grant in a large table
+
+With 726,973 prefixes in one region, a new block cost the leaders of the three levels 58, 120 and 57 ms of
+CPU on a loaded machine. A third of that converted all prefixes of the child to ranges, and another third
+encoded and digested whole address sets for the grant's signature. Both now reuse the chunks of the previous
+value, which leaves 17, 27 and 18 ms. A sixth of the remainder compares the parent's copy of a set with the
+child's, which share no chunks.

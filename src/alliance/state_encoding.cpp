@@ -121,22 +121,30 @@ Digest compute_grants_digest(const std::vector<Digest>& grant_digests) {
   return compute_digest(encode_value(kStateFormatVersion, grant_digests));
 }
 
-SignedState encode_state(AllianceState state, StateAnnex annex, const SignedState* previous) {
+std::vector<StateChunk> digest_chunks(std::vector<ChunkReference> references,
+                                      const std::vector<StateChunk>& known_chunks) {
   boost::unordered_flat_map<const void*, const StateChunk*> known;
-  for (const StateChunk& chunk : get_state_or_empty(previous).chunks)
-    known.emplace(get_address(chunk.reference), &chunk);
-  std::vector<ChunkReference> external_chunks;
-  PackedEncoding parts{.body = encode_value(kStateFormatVersion, state, &external_chunks),
-                       .annex = annex};
+  for (const StateChunk& chunk : known_chunks) known.emplace(get_address(chunk.reference), &chunk);
   std::vector<StateChunk> chunks;
-  chunks.reserve(external_chunks.size());
-  for (ChunkReference& reference : external_chunks) {
+  chunks.reserve(references.size());
+  for (ChunkReference& reference : references) {
     const auto match = known.find(get_address(reference));
     chunks.push_back(match != known.end() ? StateChunk{match->second->digest, match->second->size}
                                           : digest_chunk(reference.get_chunk()));
     chunks.back().reference = std::move(reference);
+  }
+  return chunks;
+}
+
+SignedState encode_state(AllianceState state, StateAnnex annex, const SignedState* previous) {
+  std::vector<ChunkReference> external_chunks;
+  PackedEncoding parts{.body = encode_value(kStateFormatVersion, state, &external_chunks),
+                       .annex = annex};
+  std::vector<StateChunk> chunks =
+      digest_chunks(std::move(external_chunks), get_state_or_empty(previous).chunks);
+  for (const StateChunk& chunk : chunks) {
     const auto record = std::bit_cast<std::array<std::uint8_t, sizeof(ChunkRecord)>>(
-        ChunkRecord{chunks.back().digest, chunks.back().size});
+        ChunkRecord{chunk.digest, chunk.size});
     parts.chunk_records.insert(parts.chunk_records.end(), record.begin(), record.end());
   }
 

@@ -23,6 +23,9 @@ struct StateEncoding {
 /// Puts the chunk into a list of its own.
 [[nodiscard]] ChunkReference make_chunk_reference(const AnyChunk& elements);
 [[nodiscard]] StateChunk digest_chunk(const AnyChunk& elements);
+/// Takes the digest of a chunk from `known_chunks` if they share it.
+[[nodiscard]] std::vector<StateChunk> digest_chunks(std::vector<ChunkReference> references,
+                                                    const std::vector<StateChunk>& known_chunks);
 [[nodiscard]] std::vector<Digest> list_digests(const std::vector<StateChunk>& chunks);
 
 /// Returns the indices of the `digests` that remain after one is removed for each of `removed`.

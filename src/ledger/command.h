@@ -145,9 +145,9 @@ struct RequestOutcome {
 [[nodiscard]] bool are_valid_replica_keys(const AllianceState& state, const Participant& child,
                                           const std::vector<PublicKey>& keys);
 
-/// Returns the command that brings `state` up to what `parent` grants its participant `child`.
+/// Returns the command that brings `state` up to `target`, which `parent` delegates to it.
 [[nodiscard]] ApplyGrant make_grant(const AllianceState& state, const AllianceState& parent,
-                                    const Participant& child);
+                                    const Delegation& target);
 
 /// Returns the next revision of `state` with `grant` applied and ownership not yet updated.
 [[nodiscard]] AllianceState make_granted_state(const AllianceState& state, const ApplyGrant& grant);

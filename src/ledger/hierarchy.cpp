@@ -144,9 +144,8 @@ void apply_report(Ledger& ledger, const RecordReport& command) {
 }
 
 ApplyGrant make_grant(const AllianceState& state, const AllianceState& parent,
-                      const Participant& child) {
+                      const Delegation& target) {
   const GrantedValues base = get_grant_base(state);
-  const Delegation target = derive_delegation(parent, child);
   ApplyGrant grant{
       .parent = parent.get_descriptor(),
       .base = state.get_grant_version(),

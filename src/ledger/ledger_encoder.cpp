@@ -38,12 +38,19 @@ Digest digest_history(const Ledger& ledger) {
   return digest_value(std::pair(digest_value(ledger.guard), head));
 }
 
+Digest digest_value(const auto& value, ValueDigester& digester) {
+  std::vector<ChunkReference> chunks;
+  Bytes encoding = encode_value(kDigestFormatVersion, value, &chunks);
+  return digester.digest_encoding(std::move(encoding), std::move(chunks));
+}
+
 }  // namespace
 
-Digest compute_grant_digest(const AllianceState& child,
-                            const std::vector<PublicKey>& replica_keys) {
-  return digest_value(GrantSummary{replica_keys, digest_value(get_address_space(child)),
-                                   digest_value(child.delegation)});
+Digest GrantDigester::digest_grant(const AllianceState& child,
+                                   const std::vector<PublicKey>& replica_keys) {
+  return digest_value(GrantSummary{replica_keys,
+                                   digest_value(get_address_space(child), address_space_digester_),
+                                   digest_value(child.delegation, delegation_digester_)});
 }
 
 std::vector<Digest> LedgerEncoder::list_grant_digests(const AllianceState& state) {
@@ -54,10 +61,16 @@ std::vector<Digest> LedgerEncoder::list_grant_digests(const AllianceState& state
   std::vector<Digest> digests;
   for (const Participant& child : state.participants) {
     if (child.kind != ParticipantKind::kAlliance) continue;
-    if (!address_space_digest_) address_space_digest_ = digest_value(get_address_space(state));
-    DelegationDigest& delegation = delegation_digests_[child.id] = known_digests[child.id];
-    if (delegation.grant_revision != child.grant_revision)
-      delegation = {child.grant_revision, digest_value(derive_delegation(state, child))};
+    if (!address_space_digest_)
+      address_space_digest_ = digest_value(get_address_space(state), address_space_digester_);
+    DelegationDigest& delegation = delegation_digests_[child.id] =
+        std::move(known_digests[child.id]);
+    if (delegation.grant_revision != child.grant_revision) {
+      const RangeSet& registered = delegation.coverage.convert_prefixes(child.prefixes);
+      delegation.grant_revision = child.grant_revision;
+      delegation.digest =
+          digest_value(derive_delegation(state, child, registered), delegation.digester);
+    }
     digests.push_back(
         digest_value(GrantSummary{child.replica_keys, *address_space_digest_, delegation.digest}));
   }

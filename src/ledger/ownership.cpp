@@ -203,7 +203,11 @@ void update_ownership_within(const AllianceState& previous, AllianceState& next,
 }
 
 Delegation derive_delegation(const AllianceState& state, const Participant& child) {
-  const RangeSet registered(child.prefixes);
+  return derive_delegation(state, child, RangeSet(child.prefixes));
+}
+
+Delegation derive_delegation(const AllianceState& state, const Participant& child,
+                             const RangeSet& registered) {
   Delegation delegation{
       .version = {state.version.incarnation, child.grant_revision},
       .ranges = child.owned,
@@ -214,8 +218,12 @@ Delegation derive_delegation(const AllianceState& state, const Participant& chil
                    (registered | RangeSet(child.incoming_prefixes) | child.sendable),
       .request_version = child.request_version,
       .node_endpoints = list_hosted_nodes(state, child)};
-  if (state.delegation)
-    delegation.assignable = delegation.assignable & state.delegation->assignable;
+  if (state.delegation) {
+    // Unlike an intersection, this keeps the chunks that lose nothing.
+    delegation.assignable =
+        delegation.assignable -
+        compute_delta(state.delegation->assignable, delegation.assignable).added;
+  }
   for (const Participant& sender : state.participants) {
     if (sender.id != child.id && !sender.sendable.empty())
       delegation.edge_sendable = delegation.edge_sendable | (sender.sendable & child.owned);

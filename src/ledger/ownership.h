@@ -19,6 +19,9 @@ void update_ownership_within(const AllianceState& previous, AllianceState& next,
 
 /// Returns the address space that `state` grants to its participant `child`.
 [[nodiscard]] Delegation derive_delegation(const AllianceState& state, const Participant& child);
+/// The same, for a caller that has `registered`, which is `RangeSet(child.prefixes)`.
+[[nodiscard]] Delegation derive_delegation(const AllianceState& state, const Participant& child,
+                                           const RangeSet& registered);
 
 /// Returns the addresses that this alliance asks its parent to leave to non-members.
 [[nodiscard]] RangeSet collect_exclusions(const AllianceState& state);

@@ -13,8 +13,11 @@ class ProposalApplier {
  public:
   using Result = std::optional<RequestOutcome>;
 
-  ProposalApplier(Ledger& ledger, const AuditLookup& find_record)
-      : ledger_(ledger), find_record_(find_record), initial_version_(ledger.state.version) {}
+  ProposalApplier(Ledger& ledger, const AuditLookup& find_record, GrantDigester& grant_digester)
+      : ledger_(ledger),
+        find_record_(find_record),
+        grant_digester_(grant_digester),
+        initial_version_(ledger.state.version) {}
 
   Result operator()(const Command& command) const {
     if (std::holds_alternative<SubmitRequest>(command) ||
@@ -87,13 +90,15 @@ class ProposalApplier {
     const AllianceState& state = ledger_.state;
     return are_keys_of_registry(proposal.replica_keys, state.replicas) &&
            compute_grants_digest(proposal.grant_digests) == proposal.chain.newest.grants_digest &&
-           std::ranges::count(proposal.grant_digests,
-                              compute_grant_digest(make_granted_state(state, proposal.command),
-                                                   proposal.replica_keys)) > 0;
+           std::ranges::count(
+               proposal.grant_digests,
+               grant_digester_.digest_grant(make_granted_state(state, proposal.command),
+                                            proposal.replica_keys)) > 0;
   }
 
   Ledger& ledger_;
   const AuditLookup& find_record_;
+  GrantDigester& grant_digester_;
   Version initial_version_;
 };
 
@@ -106,9 +111,9 @@ bool are_keys_of_registry(const std::vector<PublicKey>& keys, const ReplicaSet& 
   return count >= kRequiredSignatureCount;
 }
 
-GrantProposal make_grant_proposal(const AllianceState& state, const SignedState& parent,
+GrantProposal make_grant_proposal(ApplyGrant grant, const SignedState& parent,
                                   const Participant& child) {
-  return {make_grant(state, parent.state, child),
+  return {std::move(grant),
           {parent.successions, parent.certificate},
           parent.annex.grant_digests,
           child.replica_keys};
@@ -149,11 +154,15 @@ std::optional<AllianceDescriptor> verify_proposal(const Ledger& ledger,
 }
 
 std::optional<RequestOutcome> apply_proposal(Ledger& ledger, const Proposal& proposal,
-                                             const AuditLookup& find_record) {
+                                             const AuditLookup& find_record,
+                                             GrantDigester* grant_digester) {
   // The new revision gives every router a state with two signatures, which it can relay.
   if (!std::exchange(ledger.guard.requires_signatures, true))
     commit_revision(ledger, begin_revision(ledger.state));
-  return std::visit(ProposalApplier(ledger, find_record), proposal);
+  GrantDigester new_digester;
+  return std::visit(ProposalApplier(ledger, find_record,
+                                    grant_digester != nullptr ? *grant_digester : new_digester),
+                    proposal);
 }
 
 void apply_unsigned_command(Ledger& ledger, Command command) {

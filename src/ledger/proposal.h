@@ -12,6 +12,8 @@
 
 namespace zanmere {
 
+class GrantDigester;
+
 struct RequestProposal {
   SignedRequest request;
   ChangeContext context;
@@ -52,9 +54,8 @@ using Proposal = std::variant<Command, RequestProposal, ReportProposal, ChildSuc
 [[nodiscard]] bool are_keys_of_registry(const std::vector<PublicKey>& keys,
                                         const ReplicaSet& replicas);
 
-/// Returns the proposal that brings `state` up to what `parent` grants its participant `child`.
-[[nodiscard]] GrantProposal make_grant_proposal(const AllianceState& state,
-                                                const SignedState& parent,
+/// Returns the proposal of `grant`, which `parent` makes to its participant `child`.
+[[nodiscard]] GrantProposal make_grant_proposal(ApplyGrant grant, const SignedState& parent,
                                                 const Participant& child);
 
 /// Returns the command of `proposal`, or `std::nullopt` unless two replicas of the child have
@@ -68,8 +69,10 @@ using Proposal = std::variant<Command, RequestProposal, ReportProposal, ChildSuc
 
 /// Applies a committed proposal. Deterministic. One without valid signatures changes nothing, and
 /// may throw `InputError`.
+/// A `grant_digester` that has seen the previous grant only saves time.
 std::optional<RequestOutcome> apply_proposal(Ledger& ledger, const Proposal& proposal,
-                                             const AuditLookup& find_record = {});
+                                             const AuditLookup& find_record = {},
+                                             GrantDigester* grant_digester = nullptr);
 
 /// Applies a committed entry of format version 1, unless a proposal has preceded it.
 void apply_unsigned_command(Ledger& ledger, Command command);

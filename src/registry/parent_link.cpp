@@ -102,15 +102,20 @@ BootTime ParentLink::propose_grant(BootTime now) {
   if (child == nullptr) return BootTime::max();
 
   const SignedState& parent = *subscription_->get_state();
+  const auto derive_grant = [&] {
+    return make_grant(
+        state, parent.state,
+        derive_delegation(parent.state, *child, coverage_.convert_prefixes(child->prefixes)));
+  };
   if (std::exchange(last_grant_revision_, child->grant_revision) != child->grant_revision) {
     pacer_.record_arrival(now);
-    if (has_withdrawal(make_grant(state, parent.state, *child))) pacer_.expedite_grant();
+    if (now < pacer_.get_due_time() && has_withdrawal(derive_grant())) pacer_.expedite_grant();
   }
   if (!awaited_time_ && now < pacer_.get_due_time()) return pacer_.get_due_time();
   pacer_.record_proposal(now);
   proposed_base_ = state.get_grant_version();
   grant_retry_time_ = now + kLeaseDuration;
-  context_.propose_command(make_grant_proposal(state, parent, *child));
+  context_.propose_command(make_grant_proposal(derive_grant(), parent, *child));
   return grant_retry_time_;
 }
 

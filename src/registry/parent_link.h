@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "control/subscription.h"
+#include "net/prefix_coverage.h"
 #include "registry/grant_pacer.h"
 #include "registry/reachability_probe.h"
 #include "registry/replica_context.h"
@@ -52,6 +53,7 @@ class ParentLink {
   std::optional<Version> proposed_base_;
   /// A proposal has no effect if the replicas of either registry change before it is applied.
   BootTime grant_retry_time_;
+  PrefixCoverage coverage_;
   GrantPacer pacer_;
   Revision last_grant_revision_ = 0;
   /// A request waits for the grants that the parent had saved at this time.

@@ -16,6 +16,7 @@ std::vector<Bytes> make_seeds() {
   const simulation::ReplicaHost& replica = *example.child.replicas[0];
   const AllianceState& state = example.child.get_state();
   const AllianceState& parent = example.root.get_state();
+  const ApplyGrant grant = make_grant({}, parent, state.delegation.value());
   const Path& backup_path = write_input_file({});
   Backup backup{decode_ledger(replica.store.log.snapshot)};
   const Bytes record = extend_audit_chain(backup.ledger.audit_head, {});
@@ -25,7 +26,7 @@ std::vector<Bytes> make_seeds() {
   return {join_frames({{kLedger, replica.store.log.snapshot}}),
           join_frames({{kStateFile, encode_state_file(*sign_state(state, {replica.key}))}}),
           join_frames({{kBackupFile, encode_texts({read_file(backup_path)})[0]}}),
-          join_frames({{kCommand, encode_proposal(make_grant_proposal({}, encode_state(parent),
+          join_frames({{kCommand, encode_proposal(make_grant_proposal(grant, encode_state(parent),
                                                                       parent.participants[1]))}})};
 }
 

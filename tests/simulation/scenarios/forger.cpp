@@ -2,6 +2,7 @@
 
 #include "alliance/codec.h"
 #include "ledger/ledger_encoder.h"
+#include "ledger/ownership.h"
 #include "simulation/federation.h"
 
 namespace zanmere::simulation {
@@ -156,8 +157,9 @@ Proposal Forger::forge_grant(const Alliance& alliance) {
   const auto child = std::ranges::find(parent.state.participants, state.name, &Participant::name);
   child->owned = RangeSet(std::array{make_block_prefix(0, kBlockCount)});
   child->grant_revision = parent.state.version.revision;
-  GrantProposal proposal = make_grant_proposal(
-      state, forge_signatures(*LedgerEncoder().encode_ledger_state(parent)), *child);
+  GrantProposal proposal =
+      make_grant_proposal(make_grant(state, parent.state, derive_delegation(parent.state, *child)),
+                          forge_signatures(*LedgerEncoder().encode_ledger_state(parent)), *child);
   if (const auto* genuine = find_last_proposal<GrantProposal>()) {
     if (scheduler_.draw_boolean(60)) proposal.chain = genuine->chain;
     if (scheduler_.draw_boolean(40)) proposal.grant_digests = genuine->grant_digests;

@@ -75,7 +75,8 @@ struct TestAlliance {
   /// Applies the parent's grant, settles it and reports that to the parent.
   void synchronize_with(TestAlliance& parent) {
     const Participant& child = *parent.ledger.state.find_participant(ledger.state.name);
-    apply_command(ledger, make_grant(ledger.state, parent.ledger.state, child));
+    apply_command(ledger, make_grant(ledger.state, parent.ledger.state,
+                                     derive_delegation(parent.ledger.state, child)));
     settle_revision();
     apply_command(parent.ledger, RecordReport{child.id, make_report(ledger)});
   }

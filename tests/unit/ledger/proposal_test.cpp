@@ -37,7 +37,9 @@ class ProposalTest : public testing::Test {
                                                 std::string_view child = "east") const {
     SignedState state = *LedgerEncoder().encode_ledger_state(root.ledger);
     for (const auto& signer : signers) add_signature(state.certificate, make_named_key(signer));
-    return make_grant_proposal(east.ledger.state, state, get_child(child));
+    const Delegation delegation = derive_delegation(state.state, get_child(child));
+    return make_grant_proposal(make_grant(east.ledger.state, state.state, delegation), state,
+                               get_child(child));
   }
 
   /// Returns a report of `east` that excludes `prefix`. Each signer has a revision of its own.
@@ -120,7 +122,7 @@ TEST_F(ProposalTest, GrantNeedsTheParentsCertificateForThisChild) {
   EXPECT_FALSE(has_effect(east, make_signed_grant({"root-0", "east-0"})));
   EXPECT_FALSE(has_effect(east, make_signed_grant({"root-0", "root-1"}, "west")));
   EXPECT_FALSE(has_effect(east, altered));
-  altered.grant_digests = {compute_grant_digest(
+  altered.grant_digests = {GrantDigester().digest_grant(
       make_granted_state(east.ledger.state, altered.command), altered.replica_keys)};
   EXPECT_FALSE(has_effect(east, altered));
   EXPECT_TRUE(has_effect(east, grant));

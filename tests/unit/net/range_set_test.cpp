@@ -7,6 +7,9 @@
 #include <bitset>
 #include <map>
 #include <random>
+#include <set>
+
+#include "net/prefix_coverage.h"
 
 namespace zanmere {
 namespace {
@@ -43,6 +46,22 @@ std::vector<Address> list_window_addresses() {
 bool is_covered(const std::vector<Prefix>& prefixes, const Address& address) {
   return std::ranges::any_of(prefixes,
                              [&](const Prefix& prefix) { return prefix.contains(address); });
+}
+
+TEST(RangeSetTest, CoverageOfAChangingListAgreesWithConversion) {
+  const auto generate_list = [] {
+    const std::vector<Prefix> prefixes = generate_prefixes();
+    const std::set<Prefix> sorted(prefixes.begin(), prefixes.end());
+    return PrefixList(std::vector(sorted.begin(), sorted.end()));
+  };
+  EXPECT_TRUE(rc::check([&] {
+    PrefixCoverage coverage;
+    PrefixList prefixes;
+    for (int step = 0; step < 10; ++step) {
+      prefixes = prefixes.add_elements(generate_list()).subtract_elements(generate_list());
+      RC_ASSERT(coverage.convert_prefixes(prefixes) == RangeSet(prefixes));
+    }
+  }));
 }
 
 TEST(RangeSetTest, OperationsAgreeWithLinearScan) {
