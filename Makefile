@@ -10,7 +10,7 @@ HEAVY_TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) / 8 + 1)
 PYTEST := $(PYTHON) -m pytest
 
 .PHONY: build build-sanitized build-tsan setup setup-test demo package lint test test-unit
-.PHONY: test-simulation test-release test-asan test-tsan test-long fuzz bench bench-report
+.PHONY: test-simulation test-release test-asan test-tsan test-long fuzz bench
 .PHONY: bench-scale bench-registry bench-tun test-installation clean
 .NOTPARALLEL:
 
@@ -82,10 +82,6 @@ fuzz: setup
 	cmake --build build/fuzz --target fuzz
 
 BENCH_OPTIONS = $(if $(filter 1,$(QUICK)),--quick) $(if $(DATA),--data "$(DATA)")
-
-bench-report: build
-	@scripts/install-packages.sh scripts/packages-bench.txt
-	$(PYTHON) -m bench.report --output build/bench-report.json $(BENCH_OPTIONS)
 
 bench: build
 	build/bin/zanmere-bench workloads --output build/bench.json $(BENCH_OPTIONS) \

@@ -48,7 +48,6 @@ void add_selection_options(CLI::App& command, Selection& selection) {
                   "Card queues have 2^N slots")
       ->check(CLI::Range(9, 14));
   command.add_flag("!--copy", selection.wire.use_zero_copy, "The driver copies each frame");
-  command.add_flag("!--no-flow-rules", selection.wire.has_flow_rules, "The card only hashes");
 }
 
 /// Returns the variants of each selected workload.
@@ -108,7 +107,7 @@ void run_workloads(const WorkloadsOptions& options) {
   }
   for (const Measurement& measurement : measurements) {
     if (measurement.devices.front().rate.trial.violation_count == 0) continue;
-    throw std::runtime_error("the router delivered wrong or reordered packets");
+    throw std::runtime_error("the router delivered wrong packets");
   }
 }
 
@@ -132,29 +131,6 @@ void run_trial(const TrialOptions& options) {
   role_testbed.stop_routers();
 }
 
-struct TunnelOptions {
-  std::string endpoint;
-  std::vector<pid_t> processes;
-  bool is_quick = false;
-};
-
-void run_tunnel(const TunnelOptions& options) {
-  constexpr std::size_t kTunnelCpuCount = 8;
-  const auto seed = generate_random<std::uint64_t>();
-  const auto addresses = partition_addresses(generate_address_plan(seed), 2);
-  const TrafficNetwork networks[] = {{addresses[0], true, false}, {addresses[1], false, true}};
-  const Endpoint endpoint = parse_endpoint(options.endpoint);
-  Testbed testbed{.name = "tunnel",
-                  .scenario = {.flows = generate_flows(networks, kDefaultFlowCount, seed),
-                               .ports = {{.entry = endpoint}, {.exit = endpoint}}},
-                  .options = {.use_gso = false, .use_gro = false},
-                  .processes = options.processes};
-  pin_processes(options.processes,
-                assign_cpus(list_available_cpus(), kTunnelCpuCount, testbed.options));
-  testbed.wait_until_forwarding();
-  print_json(describe_trial(testbed.measure_rate(options.is_quick ? 10s : 120s).trial));
-}
-
 void add_commands(CLI::App& app) {
   auto [workloads, workloads_options] = add_command<WorkloadsOptions>(
       app, "workloads", "Find the rates of the router and the untagged baseline", run_workloads);
@@ -169,12 +145,6 @@ void add_commands(CLI::App& app) {
   trial.add_option("--rate", trial_options.rate_pps, "Packets per second")->required();
   trial.add_option("--duration", trial_options.duration_seconds, "Seconds");
   trial.add_flag("--untagged", trial_options.is_untagged, "Load the untagged baseline");
-
-  auto [tunnel, tunnel_options] = add_command<TunnelOptions>(
-      app, "tunnel", "Find the IMIX rate of a tunnel that this host routes through", run_tunnel);
-  tunnel.add_option("ENDPOINT", tunnel_options.endpoint, "Local end of the route")->required();
-  tunnel.add_option("--pid", tunnel_options.processes, "The tunnel's processes")->required();
-  tunnel.add_flag("--quick", tunnel_options.is_quick, "Skip the long trials");
 }
 
 }  // namespace

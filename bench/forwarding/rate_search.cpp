@@ -45,7 +45,7 @@ double Trial::get_delivered_pps() const {
 
 bool Trial::has_passed() const {
   return !is_aborted && loss_ratio < kMaxLossRatio && violation_count == 0 &&
-         median_latency < duration * kMaxQueueShare;
+         reordered_count == 0 && median_latency < duration * kMaxQueueShare;
 }
 
 RateResult find_rate(const TrialRunner& run_trial, Duration trial_duration, BootTime deadline) {

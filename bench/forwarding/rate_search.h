@@ -22,8 +22,10 @@ struct Trial {
   double cpu_cores = 0;
   Bottleneck bottleneck = Bottleneck::kNone;
   std::uint64_t spoofed_count = 0;
-  /// Spoofed, corrupt, misdelivered, duplicate and reordered packets.
+  /// Spoofed, corrupt, misdelivered and duplicate packets.
   std::uint64_t violation_count = 0;
+  /// Recovery from an overload reorders packets, so this only fails the trial.
+  std::uint64_t reordered_count = 0;
   /// The trial ended before its requested duration.
   bool is_aborted = false;
 

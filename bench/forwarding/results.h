@@ -16,7 +16,7 @@ namespace zanmere {
 [[nodiscard]] Table tabulate_saturation(std::span<const Measurement> measurements);
 
 /// Returns "valid", or why the rate is no measurement of the device: "generator" or "sink" (it is a
-/// lower bound), "loss" (no trial passed in time) or "violation" (a wrong or reordered delivery).
+/// lower bound), "loss" (no trial passed in time) or "violation" (a wrong delivery).
 [[nodiscard]] std::string get_validity(const RateResult& result);
 
 }  // namespace zanmere

@@ -161,7 +161,7 @@ void RoleTestbed::start_wire_device(const std::shared_ptr<RoleTopology>& topolog
   cards->outside.bring_link_up();
   // A device that were paused during its handshake would give the connection up.
   std::this_thread::sleep_for(std::chrono::milliseconds(150));
-  attach_cards(testbed_.scenario, cards, topology, device, wire);
+  attach_cards(testbed_.scenario, cards, topology, device);
 }
 
 }  // namespace zanmere

@@ -14,8 +14,6 @@ struct WireParameters {
   unsigned ring_size_exponent = 14;
   /// The card reads and writes the device's own buffers, as a real one does.
   bool use_zero_copy = true;
-  /// The card selects the queue of a tagged datagram by its source port, and not by a hash.
-  bool has_flow_rules = true;
 };
 
 struct Workload {

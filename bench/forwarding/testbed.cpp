@@ -61,7 +61,8 @@ Trial Testbed::run_trial(double rate_pps, Duration duration) const {
       .cpu_cores = 1.0 * (read_total_cpu_time(processes) - initial_cpu_time) / report.duration,
       .bottleneck = find_bottleneck(statistics),
       .spoofed_count = statistics.spoofed_count,
-      .violation_count = statistics.count_wrong_deliveries() + statistics.reordered_count,
+      .violation_count = statistics.count_wrong_deliveries(),
+      .reordered_count = statistics.reordered_count,
       .is_aborted = report.duration < duration};
   fmt::print(stderr,
              "{}: {:.3f} Mpps for {:.2f} s, loss {:.4f}%, p99 {} us, {:.2f} cores, "

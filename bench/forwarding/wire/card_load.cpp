@@ -17,7 +17,6 @@ struct Wiring {
   std::shared_ptr<const CardPair> cards;
   std::shared_ptr<const RoleTopology> topology;
   DeviceKind device;
-  WireParameters parameters;
 };
 
 /// Puts each datagram into a frame, and selects its queue as a card would.
@@ -63,9 +62,7 @@ class CardWriter final : public DatagramWriter {
     if (!is_tagged_datagram(payload)) return mix_bits(hash_flow(payload));
     const TagHeader header = load_tag_header(payload);
     // Receive-side scaling hashes the sender's address and source port.
-    return wiring_.parameters.has_flow_rules
-               ? header.queue_index
-               : mix_bits(header.stream_id + header.sender_id + header.queue_index);
+    return mix_bits(header.stream_id + header.sender_id + header.queue_index);
   }
 
   static ByteView wrap_packet(std::span<std::uint8_t> packet) {
@@ -84,8 +81,8 @@ class CardWriter final : public DatagramWriter {
   Wiring wiring_;
   Endpoint outside_;
   Endpoint destination_;
-  std::unique_ptr<std::uint8_t[]> storage_ =
-      std::make_unique_for_overwrite<std::uint8_t[]>(kCapacity * ETH_FRAME_LEN);
+  std::unique_ptr<std::uint8_t[]> storage_ = std::make_unique_for_overwrite<std::uint8_t[]>(
+      kCapacity * ETH_FRAME_LEN + MemifRing::kLineSize);
   std::size_t used_size_ = 0;
   std::array<DatagramBuffer, kCapacity> payloads_;
   std::size_t count_ = 0;
@@ -238,9 +235,8 @@ LoadTasks make_card_sinks(const Wiring& wiring, const LoadContext& context) {
 }  // namespace
 
 void attach_cards(LoadScenario& scenario, const std::shared_ptr<const CardPair>& cards,
-                  const std::shared_ptr<const RoleTopology>& topology, DeviceKind device,
-                  const WireParameters& parameters) {
-  const Wiring wiring{cards, topology, device, parameters};
+                  const std::shared_ptr<const RoleTopology>& topology, DeviceKind device) {
+  const Wiring wiring{cards, topology, device};
   scenario.make_writer = [=] { return std::make_unique<CardWriter>(wiring); };
   scenario.make_sink_tasks = std::bind_front(make_card_sinks, wiring);
 }

@@ -14,7 +14,6 @@ struct CardPair {
 /// Makes the generator and the sink of `scenario` exchange Ethernet frames with `device` through
 /// `cards`, in place of sockets.
 void attach_cards(LoadScenario& scenario, const std::shared_ptr<const CardPair>& cards,
-                  const std::shared_ptr<const RoleTopology>& topology, DeviceKind device,
-                  const WireParameters& parameters);
+                  const std::shared_ptr<const RoleTopology>& topology, DeviceKind device);
 
 }  // namespace zanmere

@@ -1,7 +1,8 @@
 #include "forwarding/wire/memif_ring.h"
 
-#include <cstring>
 #include <thread>
+
+#include "base/cache.h"
 
 namespace zanmere {
 
@@ -12,13 +13,14 @@ void MemifRing::push_frames(std::span<const ByteView> frames) const noexcept {
     count = std::min<MemifSlot>(header_->head - first_slot, frames.size());
     if (count == 0) return;
   } while (!header_->reserved_tail.compare_exchange_weak(first_slot, first_slot + count));
+  // Like a card's writes, these go to memory and not to the cache of this core.
   for (MemifSlot index = 0; index < count; ++index) {
-    __builtin_prefetch(get_frame(first_slot + index).data(), 1);
+    const ByteView frame = frames[index];
+    copy_without_caching({frame.data(), frame.size() + -frame.size() % kLineSize},
+                         get_frame(first_slot + index).data());
+    get_descriptor(first_slot + index).size = frame.size();
   }
-  for (MemifSlot index = 0; index < count; ++index) {
-    std::memcpy(get_frame(first_slot + index).data(), frames[index].data(), frames[index].size());
-    get_descriptor(first_slot + index).size = frames[index].size();
-  }
+  std::atomic_thread_fence(std::memory_order_seq_cst);
   while (header_->tail != first_slot) std::this_thread::yield();
   header_->tail = first_slot + count;
 }

@@ -15,6 +15,8 @@ using MemifSlot = std::uint16_t;
 
 class MemifRing {
  public:
+  static constexpr std::size_t kLineSize = 64;
+
   MemifRing(std::uint8_t* address, unsigned size_exponent, std::vector<std::uint8_t*> regions)
       : header_(reinterpret_cast<Header*>(address)),
         descriptors_(reinterpret_cast<Descriptor*>(header_ + 1), std::size_t{1} << size_exponent),
@@ -23,7 +25,8 @@ class MemifRing {
   [[nodiscard]] std::size_t get_size() const noexcept { return descriptors_.size(); }
 
   /// For a ring to the client: copies the frames that fit into its buffers, and drops the others.
-  /// Threads of several processes may call it at once.
+  /// Threads of several processes may call it at once. It reads up to `kLineSize` bytes beyond each
+  /// frame.
   void push_frames(std::span<const ByteView> frames) const noexcept;
 
   // The following are for a ring from the client.
