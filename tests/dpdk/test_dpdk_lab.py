@@ -139,6 +139,15 @@ def test_alliance_that_needs_too_many_devices_is_refused(lab):
 
 
 @pytest.mark.long
+def test_overloaded_border_loses_no_acknowledgements():
+    log = subprocess.run([program.BINARY.with_name("zanmere-bench"), "trial", "--workload=wire",
+                          "--role=border", "--rate=6e6"], check=True, capture_output=True).stderr
+
+    forwarded_count, resent_count = re.search(rb"(\d+) forwarded, (\d+) resent", log).groups()
+    assert int(resent_count) < int(forwarded_count) / 100
+
+
+@pytest.mark.long
 def test_six_routers_carry_2_mpps_during_a_seed_change_and_then_idle(lab):
     rate, duration_s = 2_000_000, 2 * PERIOD_S + 2
     lab.up("--shape", "2x1x1", "--borders", 1, "--dpdk")
