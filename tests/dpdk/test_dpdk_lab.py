@@ -27,7 +27,7 @@ def send_load(lab, rate, duration_s, *options):
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as client:
         try:
             assert client.stdout.readline() == "started\n"
-            result = {"client": client}
+            result = {}
             yield result
             result |= json.loads(client.stdout.read() or "{}")
             print(result)
@@ -89,7 +89,7 @@ def test_udp_endpoints_and_joins_work_as_in_any_lab(lab):
     traffic.report.assert_delivered()
 
 
-def test_routers_outlive_clients_that_are_killed_under_load(lab):
+def test_routers_outlive_clients_that_disconnect_under_load(lab):
     lab.up("--shape", "1x1x2", "--borders", 1, "--dpdk")
     for index, member in enumerate(lab.list_nodes("member")):
         # DPDK's interrupt thread then preempts the worker in the middle of a burst.
@@ -97,10 +97,15 @@ def test_routers_outlive_clients_that_are_killed_under_load(lab):
         for thread_id in os.listdir(f"/proc/{member.pid}/task"):
             os.sched_setaffinity(int(thread_id), [cpus[index % len(cpus)]])
 
-    for _ in range(6):
-        with send_load(lab, 4_000_000, 10) as result:
-            time.sleep(0.2)
-            result["client"].kill()
+    # The routers must be sending to each client when it disconnects.
+    command = [program.BINARY, "lab", "load", lab.directory, "--rate=2e6", "--duration=600"]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as load:
+        try:
+            for _ in range(8):
+                with send_load(lab, 1, 0):
+                    pass
+        finally:
+            load.kill()
 
     with send_load(lab, 5000, 1) as result:
         pass
