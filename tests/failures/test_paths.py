@@ -12,7 +12,8 @@ import pytest
 from support.administration import create_identity
 from support.firewall import format_set
 from support.flows import create_flows
-from support.link_faults import REPLAY_DELAYS_S, Replayer, drop_datagrams, match_datagrams
+from support.link_faults import (REPLAY_DELAYS_S, Replayer, drop_datagrams, find_data_ports,
+                                 match_datagrams)
 from support.node import Node
 from support.program import BINARY, SANITIZER_ENVIRONMENT
 from support.traffic import Traffic
@@ -66,8 +67,7 @@ def test_one_way_cut_loses_nothing(lab, alliance, receiver_kind, receiver_allian
 def test_blocked_source_ports_lose_nothing(lab, kind, port_count):
     with create_traffic(lab) as traffic:
         senders = lab.list_nodes(kind)
-        ports = [port for sender in senders for _, port
-                 in sorted(sender.list_endpoints("udp"), reverse=True)[:port_count]]
+        ports = [port for sender in senders for port in find_data_ports(sender, port_count)]
         match = match_datagrams(senders, list_routers(lab))
         inject_fault(senders, f"{match} udp sport {format_set(ports)}")
 

@@ -7,10 +7,12 @@ import socket
 import struct
 import time
 
+from support import protocol
 from support.firewall import format_set, run_nft
 from support.packets import IP_HEADER_SIZES, UDP_HEADER_SIZE
 from support.sockets import MAX_DATAGRAM_SIZE
 from support.traffic import BackgroundTask
+from support.waiting import wait_until
 
 TABLE = "inet zanmere_link_faults"
 ETH_P_IP = 0x0800
@@ -23,6 +25,22 @@ def match_datagrams(senders, receivers):
     source_ports = [port for sender in senders for _, port in sender.list_endpoints("udp")]
     return (f"udp sport {format_set(source_ports)} "
             f"udp dport {format_set(receiver.outside[1] for receiver in receivers)}")
+
+
+def find_data_ports(router, port_count):
+    """Returns the first `port_count` source ports from which a running router sends packets."""
+    own_ports = {port for _, port in router.list_endpoints("udp")}
+    data_ports = set()
+
+    def capture_datagram():
+        segment = capture.recv(MAX_DATAGRAM_SIZE)[IP_HEADER_SIZES[4]:]
+        if segment[UDP_HEADER_SIZE] == protocol.DATA:
+            data_ports.update(own_ports & {int.from_bytes(segment[:2], "big")})
+        return len(data_ports) == port_count
+
+    with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP) as capture:
+        wait_until(capture_datagram, f"{router} uses {port_count=} source ports", interval_s=0)
+    return data_ports
 
 
 @contextlib.contextmanager
