@@ -76,7 +76,8 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
   PeerState& state = *neighbor.peer->state;
   store_if_changed(state.reachability,
                    neighbor.is_ready ? Reachability::kReady : Reachability::kUnready);
-  state.clock_offset.store(timestamp - now.wall, std::memory_order_relaxed);
+  state.clock_offset.store(timestamp - now.wall + header.clock_step_ms.value() * 1ms,
+                           std::memory_order_relaxed);
   state.round_trip.store(neighbor.quality.get_round_trip().value_or(0s), std::memory_order_relaxed);
 }
 

@@ -6,7 +6,7 @@
 
 namespace zanmere {
 
-/// Limits the resends to one participant to a quarter of the first transmissions, so that they
+/// Limits the resends to one participant to a sixth of the first transmissions, so that they
 /// cannot sustain an overload. Its reserve lets everything that is unacknowledged be resent once.
 class ResendBudget {
  public:
@@ -40,7 +40,7 @@ class ResendBudget {
   }
 
  private:
-  static constexpr std::int64_t kTransmissionsPerResend = 4;
+  static constexpr std::int64_t kTransmissionsPerResend = 6;
   static constexpr std::int64_t kMinReserve = 1024;
 
   /// The first transmissions after which the reserve is full again.
