@@ -51,8 +51,14 @@ Failing runs of the simulation when one rule is removed:
 - **Three quick resends are enough.** A border capped at 10 Mbit/s used them up on its own full link in
   3 of 6 trials. With six resends and a back-off it lost nothing in 6. At 0.7 Mbit/s it still lost 23 of
   86,399 (71 before), because its senders see little loss while its output is congested.
+- **A border's senders can tell when it is congested.** Letting it announce itself as unready after a second
+  resend did not help at 0.7 Mbit/s (28 lost against 23), and was removed.
+- **A packet that a border has sent is safe from that border's failure.** Between virtual machines, power loss
+  also destroyed the datagrams in flight: 114 to 173 packets at 200 ms. Keeping 300 ms of acknowledged packets
+  everywhere would multiply the retained memory on short links. Each border instead states its longest round trip.
 - **A budget that refills with time is harmless.** Resends then added 26% under overload. Acknowledgements
-  that rode on data into an overloaded queue raised that to 38%. Both are gone.
+  that rode on data into an overloaded queue raised that to 38%. Both are gone. A quarter per packet plus the
+  reserve still gave 27% to 33% over 15 s on real processes, so the budget is a sixth.
 - **One acknowledgement stream per pair of workers.** The simulation exceeded the receiver's stream limit.
 
 ## Path MTU

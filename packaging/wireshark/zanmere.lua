@@ -3,7 +3,7 @@
 
 local HEADER_SIZE = 40
 local STAMP_SIZE = 8
-local ACKNOWLEDGEMENT_SIZE = 26
+local ACKNOWLEDGEMENT_SIZE = 27
 local FRAGMENT_HEADER_SIZE = 4
 local IPV4_HEADER_SIZE = 20
 local IPV6_HEADER_SIZE = 40
@@ -43,6 +43,7 @@ local fields = {
   acknowledged_stream = ProtoField.uint64("zanmere.acknowledgement.stream", "Stream", base.HEX),
   echo = ProtoField.uint64("zanmere.acknowledgement.echo_ns", "Echo (ns)"),
   clock_step = ProtoField.int16("zanmere.acknowledgement.clock_step_ms", "Clock step (ms)"),
+  flight_time = ProtoField.uint8("zanmere.acknowledgement.flight_time", "Flight time (4 ms)"),
   blocks = ProtoField.bytes("zanmere.acknowledgement.blocks", "Blocks"),
   total_size = ProtoField.uint16("zanmere.fragment.total_size", "Total size"),
   fragment_index = ProtoField.uint8("zanmere.fragment.index", "Fragment index"),
@@ -77,6 +78,7 @@ local function add_acknowledgement(parent, range)
   tree:add(fields.acknowledged_stream, range(8, 8))
   tree:add(fields.echo, range(16, 8))
   tree:add(fields.clock_step, range(24, 2))
+  tree:add(fields.flight_time, range(26, 1))
   if size > ACKNOWLEDGEMENT_SIZE then
     tree:add(fields.blocks, range(ACKNOWLEDGEMENT_SIZE, size - ACKNOWLEDGEMENT_SIZE))
   end

@@ -178,7 +178,8 @@ PooledBytes DatagramEncoder::write_payload(const BatchContext& context, std::siz
         context.clock_step / std::chrono::milliseconds(1), INT16_MIN, INT16_MAX);
     stream->write_acknowledgement({.is_ready = context.is_ready,
                                    .worker_count = static_cast<std::uint8_t>(config_.worker_count),
-                                   .clock_step_ms = clock_step_ms},
+                                   .clock_step_ms = clock_step_ms,
+                                   .flight_time = neighbors_.flight_time},
                                   context.now.boot, output);
     output += size;
   }

@@ -8,9 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr unsigned kMaxResendCount = 6;
-/// Later resends keep this distance, which gives the traffic time to leave a congested link.
+/// Later resends wait for `kResendBackoff`, which gives the traffic time to leave a congested link.
 constexpr unsigned kMaxPromptResendCount = 2;
-constexpr Duration kResendBackoff = 200ms;
 /// Only a pause of this process makes a retained packet this old.
 constexpr Duration kMaxResendAge = kTimestampTolerance + 500ms;
 constexpr unsigned kMaxCopyCount = 4;
@@ -171,6 +170,7 @@ void Dispatcher::resend_packets(const BatchContext& context, const LostPackets& 
   visit_stamped_packets(lost.packets.get_bytes(), [&](Stamp stamp, ByteView bytes) {
     if (stamp.get_resend_count() == Stamp::kRedundantCopy) return;
     const StampedPacket packet{bytes, stamp, hash_flow(bytes)};
+    if (lost.was_acknowledged) return resend_acknowledged_packet(context, lost.neighbor, packet);
     const bool is_due = stamp.get_resend_count() < kMaxPromptResendCount ||
                         context.now.boot >= lost.send_time + kResendBackoff;
     const PooledBytes copy =
@@ -180,6 +180,19 @@ void Dispatcher::resend_packets(const BatchContext& context, const LostPackets& 
         {copy, &neighbors_.wait_pool, 1, lost.send_time, lost.neighbor});
   });
   temporaries_.emplace_back(lost.pool, lost.packets);
+}
+
+void Dispatcher::resend_acknowledged_packet(const BatchContext& context,
+                                            const Neighbor* failed_router, StampedPacket packet) {
+  const Verdict verdict = classify_own_packet(context, packet.bytes, context.table.is_border());
+  if (verdict.action != Action::kTag) return;
+  Route& route = neighbors_.get_route(verdict.next_owner);
+  if (route.routers.empty()) return;
+  monitor_.check_route(context, route);
+  packet.stamp.bits |= Stamp::kResent | Stamp::kDiverted;
+  packet.stamp.set_resend_count(Stamp::kRedundantCopy);
+  counters_.resent_count.add(try_send_packet(
+      context, route.select_other_router(packet.flow_hash, failed_router), packet, 0));
 }
 
 void Dispatcher::resend_packet(const BatchContext& context, const LostPackets& lost,

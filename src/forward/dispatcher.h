@@ -73,6 +73,8 @@ class Dispatcher {
                                     StampedPacket packet);
   void hold_packet(const BatchContext& context, Route& route, StampedPacket packet);
   void resend_packets(const BatchContext& context, const LostPackets& lost);
+  void resend_acknowledged_packet(const BatchContext& context, const Neighbor* failed_router,
+                                  StampedPacket packet);
   void resend_packet(const BatchContext& context, const LostPackets& lost, StampedPacket packet);
   /// Returns when to call it again.
   BootTime release_waiting_packets(const BatchContext& context, Route& route);

@@ -221,7 +221,7 @@ void Forwarder::send_batch(const BatchContext& context) {
 void Forwarder::run_timers(const BatchContext& context) {
   if (context.now.boot >= next_cleanup_time_) {
     next_cleanup_time_ = context.now.boot + kCleanupInterval;
-    neighbors_.release_idle_resources();
+    neighbors_.release_idle_resources(context.now.boot);
     decoder_.release_idle_resources();
     duplicate_filter_.free_idle_slots(context.now.wall);
     counters_.recovery_memory_size = neighbors_.retention_pool.get_memory_size() +

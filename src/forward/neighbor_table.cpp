@@ -60,6 +60,7 @@ void NeighborTable::remove_former_neighbors(const ForwardingTable& table, BootTi
         const std::unique_ptr<Channel> channel = std::move(neighbor.channels[index]);
         if (!channel) continue;
         while (channel->outgoing.get_oldest_send_time()) expire_datagram(*channel, now);
+        channel->outgoing.release_acknowledged_packets(BootTime::max(), retention_pool);
         std::erase(active_channels_, channel.get());
         if (peer == nullptr) continue;
         neighbor.endpoint = peer->link.endpoint;
@@ -138,14 +139,31 @@ OutgoingStream::Loss NeighborTable::expire_datagram(Channel& channel, BootTime n
   return {datagram, is_unexpected};
 }
 
-void NeighborTable::release_idle_resources() {
+void NeighborTable::rewind_channel(Channel& channel, BootTime now) {
+  std::optional<BootTime> first_time;
+  channel.outgoing.take_acknowledged_packets(
+      BootTime::max(), [&](const PooledBytes& packets, BootTime time) {
+        if (time < now - kTimestampTolerance) return retention_pool.release_bytes(packets);
+        // They leave at four times their original rate, and not in one burst.
+        first_time = first_time.value_or(time);
+        postponed_packets.append_item({.packets = packets,
+                                       .pool = &retention_pool,
+                                       .send_time = now + (time - *first_time) / 4 - kResendBackoff,
+                                       .neighbor = &channel.neighbor,
+                                       .was_acknowledged = true});
+      });
+}
+
+void NeighborTable::release_idle_resources(BootTime now) {
   retention_pool.free_idle_blocks();
   wait_pool.free_idle_blocks();
   postponed_packets.shrink_if_empty();
   for (auto& [key, route] : routes_) route.budget.decay_reserve();
   for (const Neighbor* neighbor : neighbors_by_peer_) {
     for (const auto& channel : neighbor->channels) {
-      if (channel) channel->outgoing.shrink_if_empty();
+      if (!channel) continue;
+      channel->outgoing.release_acknowledged_packets(now - kTimestampTolerance, retention_pool);
+      channel->outgoing.shrink_if_empty();
     }
   }
 }

@@ -102,6 +102,8 @@ struct Route {
   bool is_member = false;
 };
 
+constexpr Duration kResendBackoff = std::chrono::milliseconds(200);
+
 /// Stamped packets that must be routed again.
 struct LostPackets {
   PooledBytes packets;
@@ -111,6 +113,8 @@ struct LostPackets {
   BootTime send_time;
   /// Where they were sent; null if that is no longer a peer.
   Neighbor* neighbor = nullptr;
+  /// They were acknowledged just before the neighbor failed, and have probably arrived.
+  bool was_acknowledged = false;
 };
 
 class NeighborTable {
@@ -161,17 +165,22 @@ class NeighborTable {
   /// Moves the packets of the oldest unacknowledged datagram of `channel` to `lost_packets`.
   OutgoingStream::Loss expire_datagram(Channel& channel, BootTime now);
 
+  /// Schedules one more copy of the packets that a failed border may have taken with it.
+  void rewind_channel(Channel& channel, BootTime now);
+
   /// Call it every few seconds.
-  void release_idle_resources();
+  void release_idle_resources(BootTime now);
 
   BlockPool retention_pool{kMaxRetainedSize};
   /// Separate, because a waiting packet would pin a whole block of retained ones.
   BlockPool wait_pool{kMaxWaitingSize};
   std::vector<LostPackets> lost_packets;
-  /// Single packets whose next resend is not due yet.
+  /// Packets whose resend is due `kResendBackoff` after their `send_time`.
   GrowingRing<LostPackets> postponed_packets;
   /// Exactly the routes with waiting packets.
   std::vector<Route*> waiting_routes;
+  /// The value for acknowledgements: on a border, the longest round trip to a peer.
+  std::uint8_t flight_time = 0;
   BootTime next_channel_deadline = BootTime::max();
 
  private:

@@ -27,6 +27,11 @@ void store_if_changed(std::atomic<Value>& variable, Value value) {
   if (variable.load(std::memory_order_relaxed) != value) variable = value;
 }
 
+std::uint8_t compute_flight_time(const BatchContext& context, const Neighbor& neighbor) {
+  if (!context.table.is_border() || !neighbor.quality.get_round_trip()) return 0;
+  return std::min<std::int64_t>(neighbor.quality.get_distance() / kFlightTimeUnit, UINT8_MAX);
+}
+
 }  // namespace
 
 void PathMonitor::announce_readiness(BootTime now) {
@@ -66,6 +71,8 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
     const WallTime echo{Duration(header.echo_ns)};
     if (echo <= now.wall && echo >= now.wall - 2 * kTimestampTolerance) {
       neighbor.quality.record_round_trip(now.wall - echo, now.boot);
+      neighbors_.flight_time =
+          std::max(neighbors_.flight_time, compute_flight_time(context, neighbor));
     }
     neighbor.failure_time.reset();
     get_poll_group(neighbor).is_silent = false;
@@ -200,6 +207,8 @@ BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
       counters_.failover_count.add(was_usable && neighbor.route->routers.size() > 1);
       neighbor.route->next_check_time = neighbor.last_test_time = {};
       neighbor.route->has_new_failure = true;
+      // Silence after loss is congestion, which more copies would add to.
+      if (share == kFullShare) neighbors_.rewind_channel(channel, now);
     }
     if (!stream.is_down()) {
       if (stream.get_mtu_search().is_round_due()) return now;
@@ -217,7 +226,10 @@ void PathMonitor::poll_peers(const BatchContext& context) {
   const BootTime now = context.now.boot;
   if (now < next_poll_time_) return;
   next_poll_time_ = now + (context.table.is_border() ? kBorderPollInterval : kMemberPollInterval);
+  neighbors_.flight_time = 0;
   for (Neighbor* neighbor : neighbors_.get_neighbors()) {
+    neighbors_.flight_time =
+        std::max(neighbors_.flight_time, compute_flight_time(context, *neighbor));
     const bool is_unready = neighbor->worker_count > 0 &&
                             (!neighbor->is_ready || neighbor->get_health() == Health::kDown);
     if (!neighbor->failure_time && !is_unready) continue;

@@ -14,6 +14,7 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
   Progress progress{.is_current = highest >= std::max(acknowledged_end_, state_position_)};
   acknowledged_end_ = std::max(acknowledged_end_, highest + 1);
   if (progress.is_current && std::exchange(is_down_, false)) state_position_ = next_position_;
+  release_acknowledged_packets(now - header.flight_time * kFlightTimeUnit, pool);
 
   const StreamPosition lowest =
       highest - std::min<std::uint32_t>(header.highest_sequence,
@@ -24,7 +25,11 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
   for (; datagram != datagrams_.end() && datagram->position <= highest; ++datagram) {
     if (datagram->is_acknowledged || !acknowledgement.contains(datagram->position)) continue;
     datagram->is_acknowledged = true;
-    pool.release_bytes(datagram->packets);
+    if (header.flight_time == 0 || datagram->packet_count == 0) {
+      pool.release_bytes(datagram->packets);
+    } else {
+      in_flight_.append_item({datagram->packets, now});
+    }
     failed_paths_ &= ~(1U << datagram->path_index);
     ++progress.datagram_count;
     progress.packet_count += datagram->packet_count;

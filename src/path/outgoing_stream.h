@@ -72,6 +72,20 @@ class OutgoingStream {
   /// Declares the oldest unacknowledged datagram lost. Requires that there is one.
   [[nodiscard]] Loss expire_datagram(BootTime now);
 
+  /// Calls `take(packets, acknowledgement_time)` for the acknowledged datagrams that are still
+  /// kept, up to those of `end_time`. It passes their ownership.
+  template <typename Function>
+  void take_acknowledged_packets(BootTime end_time, const Function& take) {
+    for (; !in_flight_.empty() && in_flight_.front().second <= end_time; in_flight_.pop_front()) {
+      take(in_flight_.front().first, in_flight_.front().second);
+    }
+  }
+  void release_acknowledged_packets(BootTime end_time, BlockPool& pool) {
+    take_acknowledged_packets(end_time, [&](const PooledBytes& packets, BootTime /*time*/) {
+      pool.release_bytes(packets);
+    });
+  }
+
   /// Returns whether the peer's worker has stopped answering on all paths that were tried.
   [[nodiscard]] bool is_down() const noexcept { return is_down_; }
   /// Returns those of the first `path_count` paths that have not failed, or all if each has.
@@ -88,7 +102,10 @@ class OutgoingStream {
   }
 
   [[nodiscard]] MtuSearch& get_mtu_search() noexcept { return mtu_search_; }
-  void shrink_if_empty() { datagrams_.shrink_if_empty(); }
+  void shrink_if_empty() {
+    datagrams_.shrink_if_empty();
+    in_flight_.shrink_if_empty();
+  }
 
  private:
   /// Updates the state of the paths, and returns `Loss::is_unexpected`.
@@ -106,6 +123,8 @@ class OutgoingStream {
   MtuSearch mtu_search_;
   /// The first is not acknowledged.
   GrowingRing<SentDatagram> datagrams_;
+  /// Acknowledged packets that may not have reached the router after the peer yet.
+  GrowingRing<std::pair<PooledBytes, BootTime>> in_flight_;
   /// The position after the highest acknowledged one.
   StreamPosition acknowledged_end_ = 0;
   /// Earlier datagrams were sent before `is_down_` last changed, and cannot change it again.

@@ -30,6 +30,8 @@ std::span<Byte> visit_stamped_packets(std::span<Byte> payload, const Visitor& vi
   return payload;
 }
 
+constexpr Duration kFlightTimeUnit = std::chrono::milliseconds(4);
+
 struct AcknowledgementHeader {
   static constexpr std::uint8_t kRecordType = 1;
 
@@ -45,6 +47,8 @@ struct AcknowledgementHeader {
   boost::endian::big_int64_t echo_ns = 0;
   /// The sender's wall clock minus the clock of its timestamps, for monitoring.
   boost::endian::big_int16_t clock_step_ms = 0;
+  /// How long acknowledged packets can still be lost with this router, in `kFlightTimeUnit`.
+  std::uint8_t flight_time = 0;
 
   [[nodiscard]] std::size_t get_record_size() const noexcept {
     return sizeof(AcknowledgementHeader) + block_count * sizeof(std::uint64_t);

@@ -46,6 +46,8 @@ struct PathRouter {
   std::deque<Worker> workers;
   Duration clock_error{};
   Duration paused_until{};
+  /// Datagrams that the router has sent no longer arrive, as if they had waited in its host.
+  bool has_lost_power = false;
   /// The time that a worker needs for each tagged packet.
   Duration processing_time{};
 };

@@ -172,6 +172,26 @@ TEST(RecoveryTest, ClockStepThatOnlyThePreviousRouterToleratesLosesNothing) {
   EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
 }
 
+class PowerLossTest : public testing::TestWithParam<int> {};
+
+TEST_P(PowerLossTest, LosesNoPacketThatTheBorderHasAcknowledged) {
+  PathNetwork network(take_seed(), {.max_worker_count = 2});
+  network.get_delay = [](const PathRouter& sender, const PathRouter& receiver) {
+    return sender.stage + receiver.stage == kStageCount - 1 ? GetParam() * 500us : 500us;
+  };
+  network.scheduler.run_for(4s);
+  network.send_traffic(2s, 500us);
+  PathNetwork::kill_router(network.get_router(2, 0));
+  network.get_router(2, 0).has_lost_power = true;
+  const Duration failure_time = network.scheduler.get_time();
+  network.send_traffic(1s, 500us);
+
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+  EXPECT_LT(network.get_max_delay(failure_time - 500ms), 1s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Recovery, PowerLossTest, testing::Values(20, 80, 200));
+
 class AttackTest : public testing::TestWithParam<int> {};
 
 TEST_P(AttackTest, DroppingDelayingAndReplayingDuplicatesNothing) {
