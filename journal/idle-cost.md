@@ -33,3 +33,23 @@ takes 16 ms. Readiness follows after 3 s, which the replay rule requires.
 
 Linking libsystemd raised the private memory of an empty program from 108 to 244 KiB, or 450 MiB over
 3,400 processes. Readiness depends on other hosts and has `/readyz`, so the units use `Type=exec`.
+
+## A second replica for each lease
+
+A lease needs the reply of a follower too ([signatures.md](signatures.md)). The estimate was 20% more idle
+CPU time, but the follower woke for each router, and then cost as much as the leader.
+
+These are medians of 3 runs of `5x12x50` on an otherwise idle 32-core machine, from `schedstat` over 12 s.
+Each version alternated with release 0.1.0, and also has the other changes since then.
+
+| Cores | Replicas | Borders | Members | All | Release 0.1.0 |
+|---|---|---|---|---|---|
+| Each router renews at its own time | 1.14 | 0.25 | 0.54 | 1.92 | 1.13 |
+| An alliance's routers share one slot per second | 0.53 | 0.29 | 0.56 | 1.40 | 1.06 |
+
+With shared slots a region's leader runs 19 times per second instead of 38, and its follower 13 instead of 33.
+A member router still costs twice as much as in 0.1.0, because it sends two requests and wakes for two
+replies.
+
+Two options were not built. Asking the follower every 6 s would take 3 s from the margin of each lease.
+Letting the leader relay a signed reply would replace the router's wake-up by a signature verification.
