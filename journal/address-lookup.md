@@ -1,5 +1,7 @@
 # Address lookup: a static B+ tree over intervals
 
+The tree has since been divided into pages, so that it can be updated (`table-updates.md`).
+
 ## Problem
 
 Each packet needs the owners of its source and its destination. The first version, a binary search,
