@@ -39,6 +39,15 @@ duplicate or a changed byte.
 
 The BGP test fails there only because its setting is unknown.
 
+## What the tests found afterwards
+
+| Finding | Fix |
+|---|---|
+| Converting a forwarding host lost 150 ms of traffic, and undoing that 140 ms | The router can start before its devices exist |
+| A provider's reduced inside MTU stopped the full-sized tagged datagrams of its customer | The inside device has the full MTU |
+| Control connections stalled on a narrow path without ICMP, so a router got no lease | They use small segments |
+| A host firewall dropped all transit traffic while the router was ready | That ends readiness |
+
 ## Wrong guesses
 
 - A provider's host reached its customer on `f7c78c7`, once the provider's interior router sent that traffic

@@ -31,7 +31,7 @@ failure a minute would halve the coverage. Now a window counts its costliest fai
 
 That follows the failover budget, which gives a minute's whole 0.01% to one failure. It is weaker than the
 words of P2, which hold for any 60 s. So the summary also has the plain sum, the manual publishes it, and
-the README states the limit.
+the README stated the limit. Recovery has since made that rule [unnecessary](#checking-recovery-and-the-life-cycle).
 
 ## An audit of the checker
 
@@ -147,6 +147,39 @@ down, it would have exceeded P2.
 
 The same script paused each member for 8, 3 and 1 s on six machines. With `7be5c4d` the other members lost
 2,628 packets, up to 24 ms per pause and none after 1 s. With `dee1b41` and `787b2de` they lost none.
+
+## Checking recovery and the life cycle
+
+Routers now resend, so a window adds up all its loss, and a fault of a border may cost no packet at all. The plan
+gained link faults and a host that stays down. A drop in the output hook fails the sender's system call, which a
+real link does not, so outgoing datagrams are sent to a closed port instead.
+
+The life cycle check is a table: for each of ten kinds of flow, who may deliver it after each step. One rule then
+finds an untagged delivery, a command that returns early and a loss during a step.
+
+| Build, at 1,000 packets/s per member | Violations |
+|---|---|
+| Failover by detection, 300 s | P2 in all 242 windows: 18,623 of 961,448 packets lost |
+| No duplicate filter, 120 s | P1: 618 duplicates |
+| A transition does not wait for the alliances below, 120 s | Life cycle: 6 |
+
+These runs had 10,000 packets/s per member. Those on one machine shared its 32 cores at load averages of 50 to 135.
+
+| Seed | Machines | Minutes | Lost | Finding |
+|---|---|---|---|---|
+| 4 | 1 | 10 | 2,178 of 18.6 million | A member whose own link lost 1% kept sending to a border with a 1 Mbit/s link. |
+| 5 | 1 | 10 | 653 of 18.5 million | A border that could not send on its lower side acknowledged for 0.6 s, and dropped those packets. |
+| 6 | 1 | 10 | 0 of 18.5 million | |
+| 7 | 1 | 15 | 0 of 28.0 million | The longest delay was 1.09 s. |
+| 8 | 6, in three sites | 9 | 0 of 16.8 million | |
+
+Both findings needed a combination that no directed test had. Each is fixed, and is now a test in
+`tests/carrier/test_multihoming.py`.
+
+The life cycle table was wrong three times. A router passes another network's source natively during that
+network's trial. A restarted router sends natively to a prefix that its cached state lacks. So does a router that
+has been cut off for longer than its lease, since settlement no longer waits for it. The first exception for the
+restart discarded whole seconds of deliveries, and so invented losses at their edges.
 
 ## What went wrong
 

@@ -4,7 +4,7 @@ import itertools
 from collections import defaultdict
 
 from history.events import COMPLETE
-from history.loss import LossCounter, is_outage, list_down_seconds
+from history.loss import MIN_REMAINING_LEASE_S, LossCounter, is_outage, list_down_seconds
 from support.promises import MAX_LOSS_RATIO, MEMBERSHIP_DEADLINE_S, RECOVERY_DEADLINE_S
 from support.report import Report
 
@@ -26,13 +26,14 @@ def is_endpoint_fault(fault, flow):
 
 
 def discard_native_packets_of_outages(deliveries, history):
-    """Until a restarted router has a lease, its cached state may not protect a new prefix."""
+    """A router without a lease may not know a new prefix, and then sends to it natively."""
     templates = [flow.template for cycle in history.life_cycles
                  for flow in cycle.expected_receivers]
     for fault, template in itertools.product(filter(is_outage, history.faults), templates):
+        start_time = min(fault.end_time, fault.start_time + MIN_REMAINING_LEASE_S)
         deliveries[template] = [item for item in deliveries[template]
                                 if item.receiver != f"{fault.nodes[0].name}.upstream"
-                                or not fault.end_time < item.start_time < fault.ready_time]
+                                or not start_time < item.start_time < fault.ready_time]
 
 
 class TrafficCheck:
