@@ -1,9 +1,11 @@
 #include "tag/pair_seed.h"
 
-#include <openssl/hmac.h>
+#include <openssl/core_names.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
 #include <boost/endian/arithmetic.hpp>
+#include <memory>
 #include <string>
 
 #include "base/error.h"
@@ -16,11 +18,30 @@ void append_integer(std::string& output, BigEndian value) {
   output += as_text({value.data(), sizeof value});
 }
 
+using HmacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
+
+HmacContext make_hmac_context() {
+  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> algorithm(
+      EVP_MAC_fetch(nullptr, "HMAC", nullptr), EVP_MAC_free);
+  HmacContext context(algorithm ? EVP_MAC_CTX_new(algorithm.get()) : nullptr, EVP_MAC_CTX_free);
+  char digest[] = "SHA256";
+  const OSSL_PARAM parameters[] = {
+      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest, 0),
+      OSSL_PARAM_construct_end()};
+  check_invariant(context && EVP_MAC_CTX_set_params(context.get(), parameters) == 1,
+                  "HMAC is available");
+  return context;
+}
+
 /// HKDF-Extract, and HKDF-Expand of one block, are each one HMAC (RFC 5869).
 Secret compute_hmac(ByteView key, ByteView message) {
   Secret result{};
-  check_invariant(HMAC(EVP_sha256(), key.data(), key.size(), message.data(), message.size(),
-                       result.data(), nullptr) != nullptr,
+  // Creating a context costs several times as much as using it.
+  thread_local const HmacContext context = make_hmac_context();
+  std::size_t size = 0;
+  check_invariant(EVP_MAC_init(context.get(), key.data(), key.size(), nullptr) == 1 &&
+                      EVP_MAC_update(context.get(), message.data(), message.size()) == 1 &&
+                      EVP_MAC_final(context.get(), result.data(), &size, result.size()) == 1,
                   "HMAC succeeds");
   return result;
 }
