@@ -6,6 +6,7 @@ PROMTOOL := build/tools/usr/bin/promtool
 
 # Process-level tests mostly wait, so even a small machine runs several at once.
 TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) '*' 3 / 4 + 2)
+ASAN_TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) / 3 + 2)
 HEAVY_TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) / 8 + 1)
 PYTEST := $(PYTHON) -m pytest
 
@@ -60,7 +61,7 @@ test-release: build setup-test
 	$(PYTEST) -n $(TEST_PROCESS_COUNT) -m 'not long'
 
 test-asan: build-sanitized setup-test
-	ZANMERE_BINARY=build/asan/bin/zanmere $(PYTEST) -n $(TEST_PROCESS_COUNT) -m 'asan and not long'
+	ZANMERE_BINARY=build/asan/bin/zanmere $(PYTEST) -n $(ASAN_TEST_PROCESS_COUNT) -m 'asan and not long'
 
 test-tsan: build-tsan setup-test
 	ZANMERE_BINARY=build/tsan/bin/zanmere $(PYTEST) -n $(HEAVY_TEST_PROCESS_COUNT) -m 'tsan and not long'

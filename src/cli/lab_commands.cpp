@@ -268,7 +268,8 @@ void define_admin(CLI::App& group) {
     const std::string alliance = parse_alliance_path(arguments.alliance);
     lab.require_alliance(alliance);
     std::vector<std::string> command = group.get_subcommand("admin")->remaining();
-    if (!std::ranges::search(command, std::array{"registry", "recover"}).empty())
+    const std::array words{"registry", "recover"};
+    if (std::search(command.begin(), command.end(), words.begin(), words.end()) != command.end())
       add_recovery_signers(read_lab(arguments.directory), alliance, command);
     run_administration_command(lab.get_alliance_file(alliance), lab.get_administrator_directory(),
                                command);

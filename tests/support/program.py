@@ -10,7 +10,8 @@ BINARY = Path(os.environ.get("ZANMERE_BINARY", REPOSITORY_ROOT / "build/bin/zanm
 
 # The default status of a sanitizer is 1, which the program uses for a refusal.
 SANITIZER_ENVIRONMENT = {
-    "ASAN_OPTIONS": "exitcode=66",
+    # Hundreds of processes run at once, and the default quarantine is 256 MiB for each.
+    "ASAN_OPTIONS": "exitcode=66:quarantine_size_mb=8",
     "UBSAN_OPTIONS": "exitcode=66:print_stacktrace=1",
     "TSAN_OPTIONS": "exitcode=66:halt_on_error=1",
 }
