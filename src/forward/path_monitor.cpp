@@ -29,7 +29,8 @@ void store_if_changed(std::atomic<Value>& variable, Value value) {
 
 std::uint8_t compute_flight_time(const BatchContext& context, const Neighbor& neighbor) {
   if (!context.table.is_border() || !neighbor.quality.get_round_trip()) return 0;
-  return std::min<std::int64_t>(neighbor.quality.get_distance() / kFlightTimeUnit, kMaxFlightTime);
+  return std::min<std::int64_t>(neighbor.quality.get_distance() / kFlightTimeUnit,
+                                kMaxFlightTimeUnits);
 }
 
 }  // namespace

@@ -14,8 +14,8 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
   Progress progress{.is_current = highest >= std::max(acknowledged_end_, state_position_)};
   acknowledged_end_ = std::max(acknowledged_end_, highest + 1);
   if (progress.is_current && std::exchange(is_down_, false)) state_position_ = next_position_;
-  release_acknowledged_packets(now - std::min(header.flight_time, kMaxFlightTime) * kFlightTimeUnit,
-                               pool);
+  release_acknowledged_packets(
+      now - std::min(header.flight_time, kMaxFlightTimeUnits) * kFlightTimeUnit, pool);
 
   const StreamPosition lowest =
       highest - std::min<std::uint32_t>(header.highest_sequence,

@@ -32,7 +32,7 @@ std::span<Byte> visit_stamped_packets(std::span<Byte> payload, const Visitor& vi
 
 constexpr Duration kFlightTimeUnit = std::chrono::milliseconds(4);
 /// Keeps one slow peer from making all senders retain and resend a second of traffic.
-constexpr std::uint8_t kMaxFlightTime = 62;
+constexpr std::uint8_t kMaxFlightTimeUnits = 62;
 
 struct AcknowledgementHeader {
   static constexpr std::uint8_t kRecordType = 1;
