@@ -65,6 +65,8 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
   neighbor.route->budget.remove_unacknowledged_packets(progress->packet_count);
   neighbor.quality.record_deliveries(progress->datagram_count, now.boot);
   neighbor.is_ready = header.is_ready != 0;
+  // An overloaded peer acknowledges late, but is not unreachable.
+  if (neighbor.failure_time) neighbor.failure_time = now.boot;
   if (progress->is_current) {
     // The pending packets were divided by the previous count.
     if (header.worker_count != neighbor.worker_count) encoder_.send_batch(context);

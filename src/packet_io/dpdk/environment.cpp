@@ -44,10 +44,10 @@ void redirect_log() {
     log_warning(fmt::format("DPDK: {}", message.substr(0, message.find_last_not_of('\n') + 1)));
     return size;
   };
-  FILE* stream = fopencookie(nullptr, "w", {.write = write_message});
-  // A buffer would be flushed at exit, after the logger is gone.
-  setvbuf(stream, nullptr, _IONBF, 0);
-  rte_openlog_stream(stream);
+  rte_openlog_stream(fopencookie(nullptr, "w", {.write = write_message}));
+  // DPDK's threads outlive the logger. A handler runs before the destructor of any older object.
+  log_info("starting DPDK");
+  std::atexit([] { rte_openlog_stream(stderr); });
 }
 
 std::vector<std::string> list_arguments(const DpdkConfig& config,
