@@ -15,6 +15,9 @@ class PathMonitor {
 
   /// Follows each datagram that `channel` accepts, except an acknowledgement.
   void schedule_acknowledgement(Channel& channel, DatagramType type, BootTime now) {
+    // A peer sends data only while it gets acknowledgements, so it is at worst overloaded.
+    std::optional<BootTime>& failure_time = channel.neighbor.failure_time;
+    if (failure_time && type == DatagramType::kData) failure_time = now;
     if (++channel.unacknowledged_count >= kMaxUnacknowledgedCount || type == DatagramType::kTest) {
       set_acknowledgement_deadline(channel, now);
     } else if (channel.unacknowledged_count == 1) {
