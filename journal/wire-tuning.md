@@ -57,3 +57,13 @@ The router installs no such flow rule, because no available device could test it
 
 The border misses 2 Mpps on the slow machine. Untried: huge pages for the buffers, flattening the pointers from
 route to neighbour, channel and stream, and appending only small packets to a bundle.
+
+## Targets
+
+| Target | Status |
+|---|---|
+| `wire`: each role holds 2 Mpps, and saturates at 4 | **Missed.** Only egress has held 2 Mpps for 22 s. On the fast machine, short trials saturated ingress at 3.4, a border at 1.6 to 2.9 and egress at 2.8. |
+| `wire`: 0.7 of untagged, and 1.5 times ipsec-secgw | **Missed**: 0.44 to 0.60, and 0.98 |
+| 4 workers give 3.5 times one | **Missed**: 1.9 times at a border. Most datagrams arrive at another worker than their own. |
+| 1 Mpps beside the flood on 2 cores | Met by ingress in a 2 s trial. **Missed** by a border, which lost 47%. |
+| Six DPDK routers at 2 Mpps: under 0.01% loss, p99 under 0.5 ms | **Missed**: 8.6% loss on the slow machine |
