@@ -30,7 +30,7 @@ class Registry:
         self._alliance_id = lab.read_alliance_id(ALLIANCE)
 
     def make_changes(self, client_count: int, change_count: int) -> float:
-        """Has each client add and remove its own prefix in turn. Returns the changes per second."""
+        """Each client adds and removes its own prefix in a loop. Returns the changes per second."""
         endpoint = self.lab.wait_for_leader(ALLIANCE).find_control_endpoint()
         round_count = 2 * -(-change_count // (2 * client_count))
         with contextlib.ExitStack() as stack:

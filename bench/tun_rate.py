@@ -35,7 +35,7 @@ OVERLOAD_RATE_PER_WORKER = 480_000
 SATURATION_DURATION_S = 3
 RATE_DURATION_S = 22
 BISECTION_STEP_COUNT = 3
-DRAIN_DURATION_S = 0.5
+ARRIVAL_TIMEOUT_S = 0.5
 
 
 class Result(NamedTuple):
@@ -70,7 +70,7 @@ def send_packets(source: Interface, sink: Interface, rate: float, duration_s: in
         generators = [executor.submit(run_generator, source, sink, rate / generator_count,
                                       duration_s) for _ in range(generator_count)]
         sent_count = sum(generator.result() for generator in generators)
-    time.sleep(DRAIN_DURATION_S)
+    time.sleep(ARRIVAL_TIMEOUT_S)
     (count,) = re.findall(r"packets (\d+)", sink.host.run("nft", "list table netdev sink"))
     sink.host.run("nft", "delete table netdev sink")
     return Result(int(count) / duration_s, 1 - int(count) / sent_count)

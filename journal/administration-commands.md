@@ -76,7 +76,7 @@ Each listed test failed in a build without its check. A build disabled several c
 | Truncated last row | `PrefixFileTest.ReportsFileLineAndCause` |
 | The old key stays until no seed names it | `test_key_rotation_under_traffic_loses_nothing` |
 | Owner of the identity directory | `test_key_rotation_writes_no_key_that_the_router_could_not_read` |
-| Witnesses' states are used | `test_recovery_from_an_old_backup_revives_no_removed_member` |
+| Witnesses' states are used | `test_recovery_from_an_old_backup_readmits_no_removed_member` |
 | More than half of the witnesses | `RecoveryTest.ReportsARiskUnlessMoreThanHalfOfTheWitnessesAnswer` |
 | Trusted signer | `RecoveryTest.TrustFollowsReplicaReplacement` |
 | The old registry has no leader | `test_recovery_refuses_unsafe_input` |

@@ -55,7 +55,7 @@ Prefix draw_prefix(const Prefix& pool, unsigned length, TrafficRandom& random) {
 
 }  // namespace
 
-AddressPlan read_address_plan(const Path& data_directory, std::uint64_t seed) {
+AddressPlan read_address_plan(const Path& data_directory, std::uint64_t random_seed) {
   std::unordered_map<std::string, std::vector<Prefix>> systems;
   for (const Path& path : list_routing_tables(data_directory)) {
     const auto text =
@@ -66,7 +66,7 @@ AddressPlan read_address_plan(const Path& data_directory, std::uint64_t seed) {
   }
   std::vector<std::pair<std::string, std::vector<Prefix>>> members;
   std::sample(systems.begin(), systems.end(), std::back_inserter(members), kMemberCount,
-              TrafficRandom(seed));
+              TrafficRandom(random_seed));
   AddressPlan plan;
   for (std::size_t index = 0; index < members.size(); ++index) {
     for (const Prefix& prefix : members[index].second) plan.push_back({prefix, index});
@@ -74,11 +74,11 @@ AddressPlan read_address_plan(const Path& data_directory, std::uint64_t seed) {
   return normalize_plan(std::move(plan));
 }
 
-AddressPlan generate_address_plan(std::uint64_t seed) {
+AddressPlan generate_address_plan(std::uint64_t random_seed) {
   constexpr std::size_t kIpv4PrefixCount = 13 * kMemberCount;
   const Prefix ipv4_pool = parse_prefix("0.0.0.0/0");
   const Prefix ipv6_pool = parse_prefix("2000::/4");
-  TrafficRandom random(seed);
+  TrafficRandom random(random_seed);
   AddressPlan plan;
   for (std::size_t index = 0; index < kIpv4PrefixCount; ++index) {
     plan.push_back({draw_prefix(ipv4_pool, 19 + random() % 6, random), index % kMemberCount});

@@ -19,7 +19,7 @@ namespace zanmere {
 std::vector<int> assign_cpus(std::span<const int> cpus, std::size_t device_cpu_count,
                              LoadOptions& options, std::size_t load_factor = 1);
 
-/// Restricts `processes` to `cpus`, and each of their worker threads to one of these, in turn.
+/// Restricts `processes` to `cpus`, and each of their worker threads to one of these, round-robin.
 void pin_processes(std::span<const pid_t> processes, std::span<const int> cpus);
 
 }  // namespace zanmere

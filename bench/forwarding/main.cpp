@@ -17,7 +17,7 @@ struct Selection {
   std::string workload;
   std::string role;
   Path data_directory;
-  std::uint64_t seed = generate_random<std::uint32_t>();
+  std::uint64_t random_seed = generate_random<std::uint32_t>();
   std::optional<std::size_t> border_count;
   std::optional<std::size_t> worker_count;
   std::optional<std::size_t> flow_count;
@@ -34,7 +34,7 @@ void add_selection_options(CLI::App& command, Selection& selection) {
       "wire, wire-small, wire-workers, wire-flood, wire-native, imix or plain (all)");
   command.add_option("--role", selection.role, "ingress, border or egress (all)");
   command.add_option("--data", selection.data_directory, "Directory with routing tables");
-  command.add_option("--seed", selection.seed, "Seed of prefixes and flows (random)");
+  command.add_option("--seed", selection.random_seed, "Random seed of prefixes and flows (random)");
   const CLI::Range count_range(1, 1 << 22);
   command.add_option("--borders", selection.border_count, "Sibling borders")->check(count_range);
   command.add_option("--workers", selection.worker_count, "Workers")->check(count_range);
@@ -72,16 +72,16 @@ std::vector<std::vector<Workload>> select_workloads(const Selection& selection) 
 }
 
 Campaign make_campaign(const Selection& selection) {
-  Campaign campaign{.seed = selection.seed};
+  Campaign campaign{.random_seed = selection.random_seed};
   for (const Role role : {Role::kIngress, Role::kBorder, Role::kEgress}) {
     if (selection.role.empty() || selection.role == to_string(role)) campaign.roles.push_back(role);
   }
   if (campaign.roles.empty()) throw InputError("unknown role {}", quote_text(selection.role));
   campaign.plan = selection.data_directory.empty()
-                      ? generate_address_plan(selection.seed)
-                      : read_address_plan(selection.data_directory, selection.seed);
-  report_progress(fmt::format("seed {}, {} prefixes, {} CPUs", selection.seed, campaign.plan.size(),
-                              list_available_cpus().size()));
+                      ? generate_address_plan(selection.random_seed)
+                      : read_address_plan(selection.data_directory, selection.random_seed);
+  report_progress(fmt::format("seed {}, {} prefixes, {} CPUs", selection.random_seed,
+                              campaign.plan.size(), list_available_cpus().size()));
   return campaign;
 }
 
@@ -123,7 +123,7 @@ void run_trial(const TrialOptions& options) {
   RoleTestbed role_testbed(select_workloads(options.selection).front().front(),
                            campaign.roles.front(),
                            options.is_untagged ? DeviceKind::kUntagged : DeviceKind::kRouter,
-                           campaign.plan, campaign.seed);
+                           campaign.plan, campaign.random_seed);
   const Testbed& testbed = role_testbed.get_testbed();
   testbed.wait_until_forwarding();
   const auto duration = std::chrono::round<Duration>(options.duration_seconds * 1s);

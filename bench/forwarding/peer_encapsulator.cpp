@@ -20,7 +20,7 @@ PeerEncapsulator::PeerEncapsulator(std::shared_ptr<const RoleTopology> topology,
     std::vector<Session>& sessions = sessions_.emplace_back();
     for (std::size_t index = 0; index < neighbor.links.size() * worker_count_; ++index) {
       const Link& link = neighbor.links[index / worker_count_];
-      // The seed's highest byte selects one of the peer's workers, of which there are 8.
+      // The random seed's highest byte selects one of the peer's workers, of which there are 8.
       sessions.push_back({DatagramSealer(link, generate_random<std::uint64_t>() >> 5)});
       sessions.back().path.destination = &link.endpoint;
     }

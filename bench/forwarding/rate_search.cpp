@@ -18,8 +18,8 @@ constexpr double kMaxStep = 0.25;
 /// The median latency, as a share of the trial's duration, that 2% of overload causes.
 constexpr double kMaxQueueShare = 0.01;
 
-/// Returns the part of the test equipment that kept `trial` from showing the device's limit.
-Bottleneck find_limiting_equipment(const Trial& trial) {
+/// Returns the part of the test harness that kept `trial` from showing the device's limit.
+Bottleneck find_harness_bottleneck(const Trial& trial) {
   return trial.has_passed() || trial.bottleneck == Bottleneck::kSink ? trial.bottleneck
                                                                      : Bottleneck::kNone;
 }
@@ -32,7 +32,7 @@ RateResult descend_rate(const TrialRunner& run_trial, double rate_pps, Bottlenec
         read_clocks().boot + trial_duration > deadline) {
       return {trial, bottleneck};
     }
-    bottleneck = find_limiting_equipment(trial);
+    bottleneck = find_harness_bottleneck(trial);
     rate_pps *= 1 - step;
   }
 }
@@ -55,7 +55,7 @@ RateResult find_rate(const TrialRunner& run_trial, Duration trial_duration, Boot
     if (trial.violation_count > 0 || trial.get_delivered_pps() == 0) return {trial};
     capacity_pps = std::max(capacity_pps, trial.get_delivered_pps());
     if (trial.get_delivered_pps() < rate_pps * (1 - kSaturatedLossRatio)) {
-      return descend_rate(run_trial, capacity_pps, find_limiting_equipment(trial), trial_duration,
+      return descend_rate(run_trial, capacity_pps, find_harness_bottleneck(trial), trial_duration,
                           deadline);
     }
   }

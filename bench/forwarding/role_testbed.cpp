@@ -69,8 +69,8 @@ void add_flood_targets(const RoleTopology& topology, LoadScenario& scenario) {
 }
 
 LoadScenario make_scenario(const std::shared_ptr<const RoleTopology>& topology, DeviceKind device,
-                           std::size_t flow_count, std::uint64_t seed) {
-  LoadScenario scenario{.flows = generate_role_flows(*topology, flow_count, seed)};
+                           std::size_t flow_count, std::uint64_t random_seed) {
+  LoadScenario scenario{.flows = generate_role_flows(*topology, flow_count, random_seed)};
   const DataPlaneConfig& config = topology->routers.front().config;
   for (const NeighborNetwork& neighbor : topology->neighbors) {
     scenario.ports.push_back(
@@ -88,7 +88,7 @@ LoadScenario make_scenario(const std::shared_ptr<const RoleTopology>& topology, 
 }  // namespace
 
 RoleTestbed::RoleTestbed(const Workload& workload, Role role, DeviceKind device,
-                         const AddressPlan& plan, std::uint64_t seed)
+                         const AddressPlan& plan, std::uint64_t random_seed)
     : testbed_{.options = workload.load} {
   RoleParameters parameters = workload.parameters;
   parameters.is_wire = workload.wire.has_value();
@@ -106,7 +106,7 @@ RoleTestbed::RoleTestbed(const Workload& workload, Role role, DeviceKind device,
   constexpr std::array kDeviceNames{"tagged", "untagged", "ipsec-secgw"};
   testbed_.name = fmt::format("{} {} {} x{}", workload.name, to_string(role),
                               kDeviceNames[static_cast<std::size_t>(device)], cpus.size());
-  testbed_.scenario = make_scenario(topology, device, workload.flow_count, seed);
+  testbed_.scenario = make_scenario(topology, device, workload.flow_count, random_seed);
   if (workload.wire) {
     start_wire_device(topology, device, *workload.wire, cpus);
   } else {
@@ -161,7 +161,7 @@ void RoleTestbed::start_wire_device(const std::shared_ptr<RoleTopology>& topolog
   cards->outside.bring_link_up();
   // A device that were paused during its handshake would give the connection up.
   std::this_thread::sleep_for(std::chrono::milliseconds(150));
-  attach_cards(testbed_.scenario, cards, topology, device);
+  connect_cards(testbed_.scenario, cards, topology, device);
 }
 
 }  // namespace zanmere

@@ -31,7 +31,7 @@ enum class DeviceKind : std::uint8_t { kRouter, kUntagged, kIpsecGateway };
 class RoleTestbed {
  public:
   RoleTestbed(const Workload& workload, Role role, DeviceKind device, const AddressPlan& plan,
-              std::uint64_t seed);
+              std::uint64_t random_seed);
 
   [[nodiscard]] const Testbed& get_testbed() const noexcept { return testbed_; }
   /// Returns the workers per router for which there were CPUs.

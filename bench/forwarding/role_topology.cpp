@@ -156,7 +156,7 @@ RoleTopology make_role_topology(Role role, const RoleParameters& parameters,
 }
 
 std::vector<TrafficFlow> generate_role_flows(const RoleTopology& topology, std::size_t flow_count,
-                                             std::uint64_t seed) {
+                                             std::uint64_t random_seed) {
   std::vector<TrafficNetwork> networks;
   networks.reserve(topology.neighbors.size());
   for (const NeighborNetwork& neighbor : topology.neighbors) {
@@ -164,7 +164,7 @@ std::vector<TrafficFlow> generate_role_flows(const RoleTopology& topology, std::
     networks.push_back(
         {neighbor.owned, has_traffic && neighbor.is_source, has_traffic && !neighbor.is_source});
   }
-  return generate_flows(networks, flow_count, seed);
+  return generate_flows(networks, flow_count, random_seed);
 }
 
 }  // namespace zanmere

@@ -74,6 +74,6 @@ struct RoleTopology {
 /// Returns flows through the tested routers. Their network indexes are those of the neighbors.
 [[nodiscard]] std::vector<TrafficFlow> generate_role_flows(const RoleTopology& topology,
                                                            std::size_t flow_count,
-                                                           std::uint64_t seed);
+                                                           std::uint64_t random_seed);
 
 }  // namespace zanmere

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kDrainTimeout = 50ms;
+constexpr Duration kArrivalTimeout = 50ms;
 constexpr Duration kStartTimeout = 30s;
 constexpr Duration kMaxShortTrialDuration = 1s;
 /// A search has time for this many short trials, less the gaps between them.
@@ -32,8 +32,8 @@ LoadOptions make_trial_options(LoadOptions options, double rate_pps, Duration du
     threads->thread_count =
         std::min<double>(threads->thread_count, 1 + rate_pps / threads->max_rate_pps);
   }
-  options.drain_timeout = kDrainTimeout;
-  options.seed = generate_random<std::uint64_t>();
+  options.arrival_timeout = kArrivalTimeout;
+  options.random_seed = generate_random<std::uint64_t>();
   return options;
 }
 

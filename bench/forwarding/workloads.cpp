@@ -16,7 +16,7 @@ constexpr Duration kQuickTimeLimit = 24s;
 
 /// Returns the time limit of the next of `search_count` searches. Most need one long trial, so one
 /// may take up to twice its share, as long as that leaves a long trial for each of the others.
-Duration allot_time(Duration remaining_time, std::ptrdiff_t search_count) {
+Duration allocate_time(Duration remaining_time, std::ptrdiff_t search_count) {
   const Duration share = remaining_time / search_count;
   const Duration reserve = (search_count - 1) * (kLongTrialDuration + 8s);
   return std::max(share, std::min(2 * share, remaining_time - reserve));
@@ -42,7 +42,7 @@ class RoleMeasurement {
   void measure_saturation(const Campaign& campaign) {
     std::vector<std::size_t> order(testbeds_.size());
     std::iota(order.begin(), order.end(), 0);
-    std::mt19937_64 random(campaign.seed);
+    std::mt19937_64 random(campaign.random_seed);
     for (int round = is_wire_ ? (campaign.is_quick ? 1 : kSaturationRoundCount) : 0; round > 0;
          --round) {
       std::ranges::shuffle(order, random);
@@ -68,7 +68,7 @@ class RoleMeasurement {
 
   void add_device(const Workload& workload, DeviceKind device, const Campaign& campaign) {
     const RoleTestbed& testbed =
-        testbeds_.emplace_back(workload, result_.role, device, campaign.plan, campaign.seed);
+        testbeds_.emplace_back(workload, result_.role, device, campaign.plan, campaign.random_seed);
     testbed.set_paused(true);
     result_.worker_count = testbed.get_worker_count();
     result_.devices.emplace_back();
@@ -135,7 +135,8 @@ std::vector<Measurement> measure_workload(const std::vector<Workload>& variants,
   for (; !roles.empty(); roles.pop_front()) {
     for (std::size_t index = 0; campaign.has_rates && index < roles.front().get_device_count();
          ++index) {
-      roles.front().measure_rate(index, allot_time(deadline - read_clocks().boot, search_count--));
+      roles.front().measure_rate(index,
+                                 allocate_time(deadline - read_clocks().boot, search_count--));
     }
     measurements.push_back(roles.front().get_result());
   }

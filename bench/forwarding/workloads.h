@@ -28,7 +28,7 @@ struct Measurement {
 struct Campaign {
   std::vector<Role> roles;
   AddressPlan plan;
-  std::uint64_t seed = 0;
+  std::uint64_t random_seed = 0;
   /// Skips the long trials.
   bool is_quick = false;
   /// If not set, only saturation is measured.

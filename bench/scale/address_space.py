@@ -43,6 +43,6 @@ def delegate_block(lab: Lab, alliance: str, block: tuple[object, ...]) -> list[f
 
 
 def delegate_blocks(lab: Lab, alliances: list[str]) -> None:
-    """Gives each of `alliances` room for 64 joins."""
+    """Gives each of `alliances` space for 64 joins."""
     with ThreadPoolExecutor(len(alliances)) as executor:
         list(executor.map(functools.partial(delegate_block, lab), alliances, BLOCKS))

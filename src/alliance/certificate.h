@@ -10,7 +10,7 @@
 
 namespace zanmere {
 
-/// How many replicas must vouch for anything that a router or another registry acts on.
+/// How many replicas must sign anything that a router or another registry acts on.
 constexpr std::size_t kRequiredSignatureCount = 2;
 /// A node whose descriptor is older than this many changes of replicas needs a new one.
 constexpr std::size_t kMaxSuccessionCount = 16;

@@ -56,7 +56,7 @@ enum class AddressAction : std::uint8_t {
 /// What ends a `Transition`.
 enum class TransitionEnd : std::uint8_t {
   kSettlement,       ///< Its revision is settled here and below `participant`.
-  kDrain,            ///< That, and the packets of earlier revisions have arrived.
+  kGracePeriod,      ///< That, and the packets of earlier revisions have arrived.
   kRouterStart,      ///< That, and a router of `participant` accepts tags.
   kAcknowledgement,  ///< The parent has applied `action`.
 };
@@ -85,7 +85,7 @@ struct Transition {
   [[nodiscard]] TransitionKey get_key() const { return {version, end, participant}; }
   /// Returns whether it ends only on an observation of the leader.
   [[nodiscard]] bool has_timer() const {
-    return end == TransitionEnd::kDrain || end == TransitionEnd::kRouterStart;
+    return end == TransitionEnd::kGracePeriod || end == TransitionEnd::kRouterStart;
   }
 };
 
@@ -103,13 +103,13 @@ struct UnfinishedRequest {
 };
 
 /// What a child reports about the addresses that its parent prepares to transfer out of it.
-struct TransferObstacles {
+struct TransferRestrictions {
   /// They have several owners, or a further sender that an alliance in between would cut off.
   RangeSet blocked;
   /// They have a further sender, so the parent must share them with the child.
   RangeSet shared;
 
-  bool operator==(const TransferObstacles&) const = default;
+  bool operator==(const TransferRestrictions&) const = default;
 };
 
 }  // namespace zanmere

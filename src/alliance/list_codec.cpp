@@ -144,7 +144,8 @@ ChunkedList<Element> Unpacker::unpack_list(const Object& object) {
     return get_list<Element>(references.front());
   }
 
-  // Counting a reference is a locked instruction, which would wait for each cache miss in turn.
+  // Counting a reference is a locked instruction, which would wait for each cache miss
+  // sequentially.
   for (const ChunkReference& reference : references)
     __builtin_prefetch(locate_chunk<Element>(reference)->get());
   std::vector<Chunk<Element>> chunks(items.size());

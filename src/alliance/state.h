@@ -176,7 +176,7 @@ struct Participant {
   /// `kAlliance` only: the addresses below the child that cannot be enforced yet.
   RangeSet reported_unenforceable;
   /// `kAlliance` only.
-  TransferObstacles reported_obstacles;
+  TransferRestrictions reported_restrictions;
   /// `kAlliance` only: the child's version of the newest `AddressRequest` that has been applied.
   Version request_version;
 
@@ -328,7 +328,7 @@ void visit_address_lists(auto& state, const auto& visit) {
                participant.reported_exclusions, participant.sendable, participant.receivable,
                participant.shared, participant.incoming_prefixes, participant.accepted,
                participant.outgoing, participant.reported_unenforceable,
-               participant.reported_obstacles.blocked, participant.reported_obstacles.shared);
+               participant.reported_restrictions.blocked, participant.reported_restrictions.shared);
   }
   visit_each(state.stages.unenforced, state.stages.untagged, state.target_stages.unenforced,
              state.target_stages.untagged);

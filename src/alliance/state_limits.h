@@ -28,7 +28,7 @@ void validate_state(const AllianceState& state);
 void validate_new_names(const AllianceState& previous, const AllianceState& next);
 
 /// If `next` has a new participant or prefix, requires that it fits into a control message with
-/// room for the states that follow from it here and in other alliances. Call it after
+/// space for the states that follow from it here and in other alliances. Call it after
 /// `update_ownership`.
 void validate_growth(const AllianceState& previous, const AllianceState& next);
 

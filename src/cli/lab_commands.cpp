@@ -86,7 +86,7 @@ void add_specification_options(CLI::App& command, LabArguments& arguments) {
       ->check(CLI::Range(std::int64_t{1}, kMaxConfiguredWorkerCount));
   add_setting("--skew-ms", settings.skew_ms, "Spread clock offsets from -N/2 to +N/2")
       ->check(CLI::Range(0, 3'600'000));
-  add_setting("--seed", settings.seed, "Decides which node gets which clock offset");
+  add_setting("--seed", settings.random_seed, "Decides which node gets which clock offset");
   add_setting("--first-port", settings.first_port, "Lowest port to use")
       ->check(CLI::Range(1024, 65'535));
   command.add_flag("--tun", settings.use_tun,

@@ -22,7 +22,7 @@ constexpr Duration kProgressInterval = 5s;
 
 struct LoadCommandOptions {
   Path directory;
-  LoadOptions load{.seed = generate_random<std::uint32_t>()};
+  LoadOptions load{.random_seed = generate_random<std::uint32_t>()};
   TrafficSelection selection;
   double duration_seconds = 10;
   std::optional<std::uint32_t> start_unix_time;
@@ -123,7 +123,7 @@ void check_promises(const LoadStatistics& statistics, bool is_complete) {
 
 void run_load_command(const LoadCommandOptions& options) {
   const LabScenario lab_scenario =
-      make_lab_scenario(read_lab(options.directory), options.selection, options.load.seed);
+      make_lab_scenario(read_lab(options.directory), options.selection, options.load.random_seed);
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { is_interrupted = 1; });
   Duration next_progress_time{};
   const auto observe = [&](Duration elapsed, const DeliveryCounts& counts) {
@@ -137,7 +137,7 @@ void run_load_command(const LoadCommandOptions& options) {
   const LoadReport report = run_load(lab_scenario.scenario, make_load_options(options), observe);
 
   Json document = describe_totals(report, lab_scenario.is_complete);
-  document["seed"] = options.load.seed;
+  document["seed"] = options.load.random_seed;
   if (options.use_json) {
     document.update(describe_breakdown(report.statistics, lab_scenario));
     print_json(document);
@@ -184,7 +184,8 @@ void add_load_command(CLI::App& lab) {
                   "Threads each of generator, flood and sink (by rate)")
       ->check(CLI::Range(std::size_t{1}, options.load.lane_count));
   command.add_flag("!--no-offload", options.use_offload, "Use neither UDP GSO nor GRO");
-  command.add_option("--seed", options.load.seed, "Seed of flows and contents (random)");
+  command.add_option("--seed", options.load.random_seed,
+                     "Random seed of flows and contents (random)");
   command.add_option("--start-at", options.start_unix_time, "Unix time of the start (at once)");
   command.add_flag("--json", options.use_json, "Print JSON, also with counts by second and member");
 }

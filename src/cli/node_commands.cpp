@@ -63,7 +63,7 @@ void add_config_command(CLI::App& group, const std::string& name, const std::str
 
 void add_node_commands(CLI::App& app) {
   add_config_command(*app.get_subcommand("router"), "run",
-                     "Run a router; SIGHUP reloads it, and SIGTERM drains and stops it",
+                     "Run a router; SIGHUP reloads it, and SIGTERM stops it gracefully",
                      start_router);
   add_config_command(*app.get_subcommand("replica"), "run",
                      "Run a registry replica; SIGHUP reloads it, and SIGTERM stops it",

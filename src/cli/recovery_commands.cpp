@@ -61,7 +61,7 @@ RecoveredState select_state(const RegistrySession& session, const RecoverArgumen
   }
   if (!newest.risk.empty() && !arguments.is_forced) {
     throw InputError(
-        "{}, so recovery could revive a removed member. Pass the state file of every router that "
+        "{}, so recovery could restore a removed member. Pass the state file of every router that "
         "you can reach with --state, and add --force",
         newest.risk);
   }
@@ -96,7 +96,7 @@ void recover_registry(const RegistrySession& session, const RecoverArguments& ar
   if (is_followed) return;
   report_progress(
       "no node trusts the new registry yet, because neither two of the old replicas nor the "
-      "recovery key vouch for it (see --sign-with): each node's operator must install the new "
+      "recovery key have signed it (see --sign-with): each node's operator must install the new "
       "public file");
 }
 

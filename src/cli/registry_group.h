@@ -9,7 +9,7 @@ namespace zanmere {
 void add_connection_options(CLI::App& command, RegistryOptions& options);
 void add_timeout_option(CLI::App& command, RegistryOptions& options);
 
-/// Adds commands that talk to a registry to one group, such as `member`. Each takes the common
+/// Adds commands that connect to a registry to one group, such as `member`. Each takes the common
 /// options and binds its own arguments as with `add_command`.
 class RegistryGroup {
  public:

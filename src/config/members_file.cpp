@@ -82,7 +82,7 @@ std::vector<MemberRecord> read_members_file(const Path& path) {
     const std::string alliance = parse_alliance_path(values[0]);
     const std::string_view name = values[1];
     validate_name(name);
-    // Rows may be repeated, so this bound only ends the reading of a hopeless file.
+    // Rows may be repeated, so this bound only ends the reading of an oversized file.
     if (++row_counts[alliance] > kMaxRequestPrefixCount) {
       throw InputError("alliance {} has more than {} rows, and its limit is {} prefixes", alliance,
                        kMaxRequestPrefixCount, kMaxPrefixCount);

@@ -50,7 +50,7 @@ struct LeaseReply {
   /// From the leader, the result of a linearizable read. From a witness, the revision that it
   /// attests. Absent if the server can do neither and only reports its time.
   std::optional<Version> version;
-  /// From a follower that hears a leader: the version that it has applied.
+  /// From a follower that is in contact with a leader: the version that it has applied.
   std::optional<Version> applied_version;
 };
 

@@ -5,13 +5,12 @@
 namespace zanmere {
 
 RouterAgent::RouterAgent(const SigningKey& signing_key,
-                         const std::vector<AttachmentConfig>& attachments, Transport& transport,
+                         const std::vector<AllianceAgentConfig>& configs, Transport& transport,
                          Enforcer& enforcer, std::uint64_t random_seed)
-    : transport_(transport), enforcer_(enforcer), witness_server_(attachments_, transport) {
-  const Duration renewal_interval = get_renewal_interval(/*is_border=*/attachments.size() > 1);
-  for (const AttachmentConfig& config : attachments) {
-    attachments_.emplace_back(signing_key, config, renewal_interval, transport, enforcer,
-                              random_seed++);
+    : transport_(transport), enforcer_(enforcer), witness_server_(agents_, transport) {
+  const Duration renewal_interval = get_renewal_interval(/*is_border=*/configs.size() > 1);
+  for (const AllianceAgentConfig& config : configs) {
+    agents_.emplace_back(signing_key, config, renewal_interval, transport, enforcer, random_seed++);
   }
 }
 
@@ -20,24 +19,24 @@ void RouterAgent::handle_accept(ConnectionId connection, const PublicKey& key, I
 }
 
 void RouterAgent::handle_message(ConnectionId connection, ByteView message, Instant now) {
-  for (Attachment& attachment : attachments_) {
-    if (attachment.get_subscription().handle_message(connection, message, now.boot)) return;
+  for (AllianceAgent& agent : agents_) {
+    if (agent.get_subscription().handle_message(connection, message, now.boot)) return;
   }
   witness_server_.handle_message(connection, message, now);
 }
 
 void RouterAgent::handle_close(ConnectionId connection, Instant now) {
-  for (Attachment& attachment : attachments_) {
-    if (attachment.get_subscription().handle_close(connection, now.boot)) return;
+  for (AllianceAgent& agent : agents_) {
+    if (agent.get_subscription().handle_close(connection, now.boot)) return;
   }
   witness_server_.handle_close(connection);
 }
 
 BootTime RouterAgent::poll(Instant now) {
   BootTime deadline = BootTime::max();
-  for (Attachment& attachment : attachments_) deadline = std::min(deadline, attachment.poll(now));
+  for (AllianceAgent& agent : agents_) deadline = std::min(deadline, agent.poll(now));
   update_authorization(now);
-  if (attachments_.size() == 1) deadline = std::min(deadline, send_report(now.boot));
+  if (agents_.size() == 1) deadline = std::min(deadline, send_report(now.boot));
   witness_server_.poll(now.boot);
   return deadline;
 }
@@ -46,7 +45,7 @@ BootTime RouterAgent::send_report(BootTime now) {
   const BootTime acceptance_time =
       tag_acceptance_time_.emplace(tag_acceptance_time_.value_or(now + kRouterStartDelay));
   report_.accepts_tags = now >= acceptance_time;
-  const auto leader = attachments_.front().get_subscription().get_leader_connection();
+  const auto leader = agents_.front().get_subscription().get_leader_connection();
   const std::pair current(leader, report_);
   if (std::exchange(sent_report_, current) != current && leader)
     transport_.send(*leader, encode_message(report_));
@@ -56,10 +55,10 @@ BootTime RouterAgent::send_report(BootTime now) {
 void RouterAgent::update_authorization(Instant now) {
   Authorization authorization{BootTime::max(), authorization_.reference_wall_offset};
   std::vector<Duration> offsets;
-  for (Attachment& attachment : attachments_) {
-    const AttachmentStatus status = attachment.get_status();
+  for (AllianceAgent& agent : agents_) {
+    const AllianceAgentStatus status = agent.get_status();
     authorization.lease_deadline = std::min(authorization.lease_deadline, status.lease_deadline);
-    const Subscription& subscription = attachment.get_subscription();
+    const Subscription& subscription = agent.get_subscription();
     authorization.is_removed |=
         status.side == Side::kUpper && subscription.is_participant_removed();
     authorization.has_left |= subscription.has_participant_left();
@@ -72,9 +71,9 @@ void RouterAgent::update_authorization(Instant now) {
     enforcer_.set_authorization(authorization);
 }
 
-std::vector<AttachmentStatus> RouterAgent::get_status() const {
-  std::vector<AttachmentStatus> statuses;
-  for (const Attachment& attachment : attachments_) statuses.push_back(attachment.get_status());
+std::vector<AllianceAgentStatus> RouterAgent::get_status() const {
+  std::vector<AllianceAgentStatus> statuses;
+  for (const AllianceAgent& agent : agents_) statuses.push_back(agent.get_status());
   return statuses;
 }
 

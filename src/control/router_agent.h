@@ -3,7 +3,7 @@
 #include <list>
 #include <vector>
 
-#include "control/attachment.h"
+#include "control/alliance_agent.h"
 #include "control/witness_server.h"
 
 namespace zanmere {
@@ -13,7 +13,7 @@ namespace zanmere {
 class RouterAgent final : public ControlNode {
  public:
   /// Installs the stored states. `transport` and `enforcer` must outlive the agent.
-  RouterAgent(const SigningKey& signing_key, const std::vector<AttachmentConfig>& attachments,
+  RouterAgent(const SigningKey& signing_key, const std::vector<AllianceAgentConfig>& configs,
               Transport& transport, Enforcer& enforcer, std::uint64_t random_seed);
 
   void handle_accept(ConnectionId connection, const PublicKey& key, Instant now) override;
@@ -21,7 +21,7 @@ class RouterAgent final : public ControlNode {
   void handle_close(ConnectionId connection, Instant now) override;
   BootTime poll(Instant now) override;
 
-  [[nodiscard]] std::vector<AttachmentStatus> get_status() const;
+  [[nodiscard]] std::vector<AllianceAgentStatus> get_status() const;
   /// Sets the value of `pass_until_enrolled` that the registry is told.
   void set_passes_until_enrolled(bool value) { report_.passes_until_enrolled = value; }
 
@@ -32,7 +32,7 @@ class RouterAgent final : public ControlNode {
 
   Transport& transport_;
   Enforcer& enforcer_;
-  std::list<Attachment> attachments_;
+  std::list<AllianceAgent> agents_;
   WitnessServer witness_server_;
   Authorization authorization_;
   RouterReport report_;

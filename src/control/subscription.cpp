@@ -148,7 +148,7 @@ void Subscription::handle_lease_reply(Server& server, Session& session, const Le
   const auto version = reply.version || server.is_witness ? reply.version : reply.applied_version;
   if (version && !is_void)
     session.pending_evidence = {*version, request_time, reply.version.has_value()};
-  session.can_vouch = version && !server.is_witness;
+  session.is_verified_replica = version && !server.is_witness;
   session.is_leader = reply.version && !server.is_witness;
   if (!session.is_leader) return;
   for (Server& other : servers_) {
@@ -253,7 +253,7 @@ BootTime Subscription::poll_standby(Server& server, bool is_monitored, BootTime 
   Session& session = *server.session;
   // The server's last word is soon too old for a clock.
   session.clock_offset.reset();
-  session.can_vouch = false;
+  session.is_verified_replica = false;
   // A replica answers nothing after `Standby`.
   if (session.request && !server.is_witness) return BootTime::max();
   if (std::exchange(session.is_watching, false) || !session.standby_time ||
@@ -362,8 +362,8 @@ const Subscription::Server* Subscription::find_follower(BootTime now) const {
   };
   for (const Server& server : servers_) {
     const std::optional<Session>& session = server.session;
-    if (session && session->can_vouch && !session->is_leader && !is_slow(session->request) &&
-        !is_slow(session->pending_evidence))
+    if (session && session->is_verified_replica && !session->is_leader &&
+        !is_slow(session->request) && !is_slow(session->pending_evidence))
       return &server;
   }
   return nullptr;

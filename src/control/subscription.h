@@ -116,7 +116,7 @@ class Subscription {
     std::optional<Duration> clock_offset;
     bool is_leader = false;
     /// Whether the server is a replica whose last reply had a version.
-    bool can_vouch = false;
+    bool is_verified_replica = false;
     /// The node's version in its last `Watch`.
     Version announced_version;
     /// Whether `Watch` has been sent, and no `Standby` after it.

@@ -10,8 +10,8 @@ namespace zanmere {
 constexpr RateLimit kRequestRate{.burst_count = 8, .interval = std::chrono::milliseconds(250)};
 
 void WitnessServer::handle_accept(ConnectionId connection, const PublicKey& key, BootTime now) {
-  if (std::ranges::none_of(attachments_,
-                           [&](Attachment& attachment) { return attachment.is_authorized(key); })) {
+  if (std::ranges::none_of(agents_,
+                           [&](AllianceAgent& agent) { return agent.is_authorized(key); })) {
     return deny_access(connection);
   }
   transport_.admit(connection, kClientKeyLimits);
@@ -34,42 +34,41 @@ void WitnessServer::dispatch_message(ConnectionId connection, Client& client,
   const auto* watch = std::get_if<Watch>(&message);
   const auto* standby = std::get_if<Standby>(&message);
   if (watch != nullptr || standby != nullptr) {
-    if (client.attachment == nullptr)
-      client.attachment = find_attachment(watch != nullptr ? watch->alliance : standby->alliance);
+    if (client.agent == nullptr)
+      client.agent = find_agent(watch != nullptr ? watch->alliance : standby->alliance);
     client.is_on_standby = standby != nullptr;
   }
-  if (client.attachment == nullptr || !client.attachment->is_authorized(client.key))
+  if (client.agent == nullptr || !client.agent->is_authorized(client.key))
     return deny_access(connection);
 
   if (const auto* request = std::get_if<LeaseRequest>(&message)) {
     const LeaseReply reply{request->nonce, now.wall,
-                           client.attachment->attest_version(client.key, now.boot)};
+                           client.agent->attest_version(client.key, now.boot)};
     transport_.send(connection, encode_message(reply));
   } else if (const auto* attestation_request = std::get_if<AttestationRequest>(&message)) {
     relay_request(client, attestation_request->challenge, now.boot);
   } else if (const auto* attestation = std::get_if<Attestation>(&message)) {
     relay_attestation(client, *attestation);
   } else if (standby == nullptr) {
-    Subscription& subscription = client.attachment->get_subscription();
-    if (watch != nullptr)
-      subscription.send_watch(connection, client.attachment->has_fresh_lease(now));
+    Subscription& subscription = client.agent->get_subscription();
+    if (watch != nullptr) subscription.send_watch(connection, client.agent->has_fresh_lease(now));
     subscription.exchange_state(connection, client.feed, message);
   }
 }
 
-Attachment* WitnessServer::find_attachment(const AllianceId& alliance) {
-  for (Attachment& attachment : attachments_) {
-    if (attachment.get_subscription().get_descriptor().id == alliance) return &attachment;
+AllianceAgent* WitnessServer::find_agent(const AllianceId& alliance) {
+  for (AllianceAgent& agent : agents_) {
+    if (agent.get_subscription().get_descriptor().id == alliance) return &agent;
   }
   return nullptr;
 }
 
-std::vector<PublicKey> WitnessServer::broadcast_request(const Attachment& attachment,
+std::vector<PublicKey> WitnessServer::broadcast_request(const AllianceAgent& agent,
                                                         const AttestationRequest& request) {
   std::vector<PublicKey> keys;
   for (const auto& [connection, client] : clients_) {
-    if (client.attachment != &attachment || client.key == request.requester) continue;
-    const Witness* witness = attachment.find_witness(client.key);
+    if (client.agent != &agent || client.key == request.requester) continue;
+    const Witness* witness = agent.find_witness(client.key);
     if (witness == nullptr || witness->kind == WitnessKind::kPrimary) continue;
     transport_.send(connection, encode_message(request));
     keys.push_back(client.key);
@@ -79,8 +78,7 @@ std::vector<PublicKey> WitnessServer::broadcast_request(const Attachment& attach
 
 void WitnessServer::relay_request(Client& requester, const Digest& challenge, BootTime now) {
   if (!request_limiter_.take_token(requester.key, kRequestRate, now)) return;
-  for (const PublicKey& key :
-       broadcast_request(*requester.attachment, {requester.key, challenge})) {
+  for (const PublicKey& key : broadcast_request(*requester.agent, {requester.key, challenge})) {
     int& awaited_count = requester.awaited_counts[key];
     awaited_count = std::min(awaited_count + 1, kRequestRate.burst_count);
   }
@@ -88,10 +86,9 @@ void WitnessServer::relay_request(Client& requester, const Digest& challenge, Bo
 
 void WitnessServer::relay_attestation(const Client& witness, const Attestation& attestation) {
   if (attestation.witness != witness.key) throw InputError("an attestation names another witness");
-  witness.attachment->handle_local_attestation(attestation);
+  witness.agent->handle_local_attestation(attestation);
   for (auto& [connection, client] : clients_) {
-    if (client.key != attestation.request.requester || client.attachment != witness.attachment)
-      continue;
+    if (client.key != attestation.request.requester || client.agent != witness.agent) continue;
     const auto awaited = client.awaited_counts.find(witness.key);
     if (awaited == client.awaited_counts.end()) continue;
     if (--awaited->second == 0) client.awaited_counts.erase(awaited);
@@ -105,15 +102,14 @@ void WitnessServer::deny_access(ConnectionId connection) {
 }
 
 void WitnessServer::poll(BootTime now) {
-  for (Attachment& attachment : attachments_) {
-    if (const auto request = attachment.take_local_request())
-      broadcast_request(attachment, *request);
+  for (AllianceAgent& agent : agents_) {
+    if (const auto request = agent.take_local_request()) broadcast_request(agent, *request);
   }
   clients_.serve_clients(now, [](ConnectionId connection, Client& client) {
-    if (client.attachment == nullptr) return true;
-    if (!client.attachment->is_authorized(client.key)) return false;
+    if (client.agent == nullptr) return true;
+    if (!client.agent->is_authorized(client.key)) return false;
     if (!client.is_on_standby)
-      client.attachment->get_subscription().get_publisher().send_update(connection, client.feed);
+      client.agent->get_subscription().get_publisher().send_update(connection, client.feed);
     return true;
   });
 }

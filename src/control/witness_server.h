@@ -3,7 +3,7 @@
 #include <list>
 #include <map>
 
-#include "control/attachment.h"
+#include "control/alliance_agent.h"
 #include "control/client_table.h"
 
 namespace zanmere {
@@ -12,9 +12,9 @@ namespace zanmere {
 /// relays the signed attestations of auxiliary witnesses, which accept no connections.
 class WitnessServer {
  public:
-  /// `attachments` and `transport` must outlive the object.
-  WitnessServer(std::list<Attachment>& attachments, Transport& transport)
-      : attachments_(attachments), transport_(transport), clients_(transport) {}
+  /// `agents` and `transport` must outlive the object.
+  WitnessServer(std::list<AllianceAgent>& agents, Transport& transport)
+      : agents_(agents), transport_(transport), clients_(transport) {}
 
   void handle_accept(ConnectionId connection, const PublicKey& key, BootTime now);
   void handle_message(ConnectionId connection, ByteView message, Instant now);
@@ -26,7 +26,7 @@ class WitnessServer {
  private:
   struct Session {
     /// Null until the client has sent `Watch` or `Standby`.
-    Attachment* attachment = nullptr;
+    AllianceAgent* agent = nullptr;
     StateFeed feed;
     /// How many answers each auxiliary witness may still send to this client.
     std::map<PublicKey, int> awaited_counts;
@@ -36,15 +36,15 @@ class WitnessServer {
   /// Throws `InputError` for a message that the client may not send.
   void dispatch_message(ConnectionId connection, Client& client, const Message& message,
                         Instant now);
-  [[nodiscard]] Attachment* find_attachment(const AllianceId& alliance);
+  [[nodiscard]] AllianceAgent* find_agent(const AllianceId& alliance);
   /// Sends `request` to the connected auxiliary witnesses, and returns their keys.
-  std::vector<PublicKey> broadcast_request(const Attachment& attachment,
+  std::vector<PublicKey> broadcast_request(const AllianceAgent& agent,
                                            const AttestationRequest& request);
   void relay_request(Client& requester, const Digest& challenge, BootTime now);
   void relay_attestation(const Client& witness, const Attestation& attestation);
   void deny_access(ConnectionId connection);
 
-  std::list<Attachment>& attachments_;
+  std::list<AllianceAgent>& agents_;
   Transport& transport_;
   ClientTable<Session> clients_;
   RateLimiter<PublicKey> request_limiter_;

@@ -11,8 +11,9 @@ namespace {
 /// directly followed its datagram's copy would wait for those stores to complete.
 constexpr std::size_t kGroupSize = 16;
 
-/// Only the acknowledgements of a slow channel without loss ride on data, and so share its queue.
-constexpr std::uint32_t kMaxAttachedDatagramCount = 8;
+/// Only the acknowledgements of a slow channel without loss are piggybacked on data, and so share
+/// its queue.
+constexpr std::uint32_t kMaxPiggybackedDatagramCount = 8;
 
 constexpr std::size_t kPrefetchDistance = 4;
 
@@ -88,7 +89,7 @@ void DatagramEncoder::add_datagram(const Plan& plan, std::size_t payload_size,
   const Instant now = context.now;
   const std::span datagrams = bundler_.get_datagrams();
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
-    attach_acknowledgement(now.boot, plans_[index], datagrams[index]);
+    piggyback_acknowledgement(now.boot, plans_[index], datagrams[index]);
   }
   port_.allocate_datagrams(datagrams);
 
@@ -132,12 +133,13 @@ void DatagramEncoder::add_datagram(const Plan& plan, std::size_t payload_size,
   plans_.clear();
 }
 
-void DatagramEncoder::attach_acknowledgement(BootTime now, Plan& plan, OutgoingDatagram& datagram) {
+void DatagramEncoder::piggyback_acknowledgement(BootTime now, Plan& plan,
+                                                OutgoingDatagram& datagram) {
   if (plan.type != DatagramType::kData) return;
   Channel& channel = *plan.channel;
   channel.last_data_time = now;
   if (now < channel.last_acknowledgement_time + kMaxAcknowledgementDelay / 2 ||
-      channel.unacknowledged_count > kMaxAttachedDatagramCount ||
+      channel.unacknowledged_count > kMaxPiggybackedDatagramCount ||
       channel.unacknowledged_count == 0 || channel.neighbor.quality.get_share(now) < kFullShare) {
     return;
   }

@@ -63,7 +63,7 @@ class DatagramEncoder {
   void add_fragments(const BatchContext& context, Channel& channel, unsigned path_index,
                      const StampedPacket& packet);
   void add_datagram(const Plan& plan, std::size_t payload_size, std::uint8_t traffic_class = 0);
-  static void attach_acknowledgement(BootTime now, Plan& plan, OutgoingDatagram& datagram);
+  static void piggyback_acknowledgement(BootTime now, Plan& plan, OutgoingDatagram& datagram);
   /// Returns the stamped packets to retain.
   [[nodiscard]] PooledBytes write_payload(const BatchContext& context, std::size_t index);
   /// Writes all but the tag, and returns the datagram's position in its stream.

@@ -11,10 +11,10 @@ namespace zanmere {
 /// Tags datagrams as a peer would, without retaining them. Load generators and tests use it.
 class DatagramSealer {
  public:
-  /// `seed` must be random. `link` must have a sending seed.
-  DatagramSealer(Link link, std::uint64_t seed)
+  /// `random_seed` must be random. `link` must have a sending seed.
+  DatagramSealer(Link link, std::uint64_t random_seed)
       : link_(std::move(link)),
-        stream_id_(make_stream_id((seed >> 56) % kMaxWorkerCount, 0, seed)) {}
+        stream_id_(make_stream_id((random_seed >> 56) % kMaxWorkerCount, 0, random_seed)) {}
 
   /// Returns the link with the keys for `now`.
   [[nodiscard]] const Link& get_link(WallTime now) {

@@ -132,8 +132,9 @@ void Dispatcher::hold_packet(const BatchContext& context, Route& route, StampedP
   if (try_send_unacknowledged_copy(context, route, packet))
     packet.stamp.bits |= Stamp::kResent | Stamp::kDiverted;
   BlockPool& pool = neighbors_.wait_pool;
-  const bool has_room = route.wait_queue.get_size() < kGuaranteedWaitSize || !pool.is_half_full();
-  const PooledBytes copy = has_room ? copy_stamped_packet(packet, pool) : PooledBytes();
+  const bool has_capacity =
+      route.wait_queue.get_size() < kGuaranteedWaitSize || !pool.is_half_full();
+  const PooledBytes copy = has_capacity ? copy_stamped_packet(packet, pool) : PooledBytes();
   if (copy.data == nullptr) return drop_packet(context, DropReason::kPeerUnreachable, packet);
   if (!std::exchange(route.is_waiting, true)) {
     neighbors_.waiting_routes.push_back(&route);

@@ -14,18 +14,18 @@ constexpr Duration kReadinessCheckInterval = 10ms;
 
 }  // namespace
 
-Forwarder::Forwarder(const ForwarderConfig& config, const Seeds& seeds, PacketPort& port,
-                     ForwardingCounters& counters)
+Forwarder::Forwarder(const ForwarderConfig& config, const RandomValues& random_values,
+                     PacketPort& port, ForwardingCounters& counters)
     : config_(config),
       port_(port),
       counters_(counters),
-      neighbors_(config.path_mtu, seeds.stream_number),
+      neighbors_(config.path_mtu, random_values.stream_number),
       encoder_(config_, neighbors_, port, counters),
       monitor_(config_, neighbors_, encoder_, counters),
       dispatcher_(neighbors_, encoder_, monitor_, counters),
       decoder_(config_, neighbors_, monitor_, dispatcher_, counters),
-      duplicate_filter_(seeds.filter_secret),
-      stamp_counter_(seeds.stamp_counter) {}
+      duplicate_filter_(random_values.filter_secret),
+      stamp_counter_(random_values.stamp_counter) {}
 
 void Forwarder::forward_batch(const ForwardingSnapshot& snapshot, Instant now,
                               const FrameBatch& batch) {

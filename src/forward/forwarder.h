@@ -9,14 +9,14 @@ namespace zanmere {
 class Forwarder {
  public:
   /// The random numbers that a forwarder needs.
-  struct Seeds {
+  struct RandomValues {
     std::uint64_t stream_number = 0;
     std::uint64_t filter_secret = 0;
     std::uint32_t stamp_counter = 0;
   };
 
   /// `port` and `counters` must outlive the forwarder.
-  Forwarder(const ForwarderConfig& config, const Seeds& seeds, PacketPort& port,
+  Forwarder(const ForwarderConfig& config, const RandomValues& random_values, PacketPort& port,
             ForwardingCounters& counters);
   Forwarder(const Forwarder&) = delete;
 

@@ -40,7 +40,7 @@ std::string_view ForwardingSnapshot::get_unready_reason(Instant now) const {
   if (tag_drop_reason) return "the clock disagrees with the replicas and witnesses";
   if (!table->get_unready_reason().empty()) return table->get_unready_reason();
   if (now.boot <= process_start_time + kStartDelay) return "started too recently";
-  if (is_draining) return "draining";
+  if (is_shutting_down) return "draining";
   if (!table->is_border()) return has_reachable_peer(*table, Side::kUpper) ? "" : "no peer answers";
   if (authorization.is_renewal_overdue(now)) return "the lease renewal is overdue";
   if (!has_reachable_peer(*table, Side::kLower)) return "no peer on the lower side answers";

@@ -15,7 +15,7 @@ struct ForwardingSnapshot {
   std::shared_ptr<const ForwardingTable> table;
   Authorization authorization;
   BootTime process_start_time;
-  bool is_draining = false;
+  bool is_shutting_down = false;
   /// Why the host cannot carry the member's traffic; empty if it can.
   std::string host_fault;
   /// False if that fault is known to lose the packets that the router delivers.
@@ -34,7 +34,8 @@ struct ForwardingSnapshot {
 /// The checks of a tagged datagram that precede its tag, for one snapshot at one instant.
 class HeaderChecker {
  public:
-  /// Timestamps are compared with `tag_time`, and the lease and the clock are judged by `now`.
+  /// Timestamps are compared with `tag_time`, and the lease and the clock are checked against
+  /// `now`.
   HeaderChecker(const ForwardingSnapshot& snapshot, Instant now, WallTime tag_time) noexcept;
 
   struct ClaimedSender {

@@ -5,7 +5,7 @@
 namespace zanmere {
 namespace {
 
-/// Leaves room for the wraps of a channel's sequence number during a century.
+/// Leaves space for the wraps of a channel's sequence number during a century.
 constexpr std::uint64_t kStreamNumberSpacing = std::uint64_t{1} << 24;
 
 /// No source port serves two workers of the peer, so receive offload never joins their datagrams.

@@ -31,7 +31,7 @@ struct Channel {
   std::uint8_t peer_worker_index;
   /// It is in `NeighborTable::get_active_channels`.
   bool is_active = false;
-  /// While the channel is down, tests take the paths in turn.
+  /// While the channel is down, tests take the paths round-robin.
   std::uint8_t test_count = 0;
   /// Acknowledgements always do.
   std::uint8_t acknowledgement_count = 0;
@@ -123,9 +123,9 @@ class NeighborTable {
   static constexpr std::size_t kMaxRetainedSize = std::size_t{1} << 30;
   static constexpr std::size_t kMaxWaitingSize = std::size_t{512} << 20;
 
-  /// `seed` must be random. It determines the stream numbers.
-  NeighborTable(std::size_t path_mtu, std::uint64_t seed)
-      : path_mtu_(path_mtu), next_stream_number_(seed) {}
+  /// `random_seed` must be random. It determines the stream numbers.
+  NeighborTable(std::size_t path_mtu, std::uint64_t random_seed)
+      : path_mtu_(path_mtu), next_stream_number_(random_seed) {}
 
   /// Follows `table`, which the other methods then use. That invalidates all references to routes
   /// and neighbors. Requires that no lost packets are pending, and adds those of former peers.

@@ -248,7 +248,7 @@ void PathMonitor::poll_peers(const BatchContext& context) {
   for (PollGroup& group : poll_groups_) poll_group(context, group);
 }
 
-// One peer in turn is enough while peers answer. Otherwise all are asked.
+// One peer, chosen round-robin, is enough while peers answer. Otherwise all are asked.
 void PathMonitor::poll_group(const BatchContext& context, PollGroup& group) {
   const std::span neighbors = neighbors_.get_neighbors();
   const bool was_silent = std::exchange(group.is_silent, false);

@@ -16,10 +16,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t kMinIpv6Mtu = 1280;
-/// A running router attaches to a new device within 20 ms.
-constexpr auto kAttachTimeout = 500ms;
+/// A running router opens a new device within 20 ms.
+constexpr auto kQueueOpenTimeout = 500ms;
 /// Lets the router forward the packets that are still in the devices.
-constexpr auto kDrainDuration = 200ms;
+constexpr auto kFlushDuration = 200ms;
 
 /// The devices pass whatever any upstream link does. The router limits the packets that it tags.
 std::uint32_t choose_device_mtu(const Settings& settings, const Links& links) {
@@ -30,9 +30,9 @@ std::uint32_t choose_device_mtu(const Settings& settings, const Links& links) {
   return mtu;
 }
 
-bool is_router_attached(const Links& links) {
-  return links.at(kInsideDevice).attached_queue_count > 0 &&
-         links.at(kUpstreamDevice).attached_queue_count > 0;
+bool has_open_queues(const Links& links) {
+  return links.at(kInsideDevice).open_queue_count > 0 &&
+         links.at(kUpstreamDevice).open_queue_count > 0;
 }
 
 std::string find_link_fault(const Settings& settings, const Links& links) {
@@ -45,7 +45,7 @@ std::string find_link_fault(const Settings& settings, const Links& links) {
       return fmt::format("no {} link is up: {}", side, fmt::join(*names, ", "));
     }
   }
-  if (!is_router_attached(links)) return "no router is attached to the TUN devices";
+  if (!has_open_queues(links)) return "no router has opened the TUN devices";
   return {};
 }
 
@@ -62,7 +62,7 @@ HostStatus Host::apply_settings(Changes& changes) {
   configure_devices(route_socket_, links, settings.user_id, choose_device_mtu(settings, links),
                     changes);
   configure_sysctls(links, settings, store_, changes);
-  // A host that forwards natively keeps doing so until the rules lead into an attached router.
+  // A host that forwards natively keeps doing so until the rules lead into open queues.
   if (is_forwarding_enabled() && !is_forwarding_blocked(xfrm_socket_)) wait_for_router(links);
 
   const HostAddresses addresses = classify_addresses(route_socket_, links, settings);
@@ -97,15 +97,15 @@ void Host::undo_settings() {
   remove_policies(xfrm_socket_);
   firewall_.delete_tables();
   for (const Family family : list_kernel_families()) remove_routing(route_socket_, family);
-  std::this_thread::sleep_for(kDrainDuration);
+  std::this_thread::sleep_for(kFlushDuration);
   delete_devices(route_socket_);
   restore_sysctls(original_sysctls);
   store_.remove_directory();
 }
 
 void Host::wait_for_router(Links& links) {
-  const BootTime deadline = read_clocks().boot + kAttachTimeout;
-  while (!is_router_attached(links) && read_clocks().boot < deadline) {
+  const BootTime deadline = read_clocks().boot + kQueueOpenTimeout;
+  while (!has_open_queues(links) && read_clocks().boot < deadline) {
     std::this_thread::sleep_for(10ms);
     links = list_links(route_socket_);
   }

@@ -21,7 +21,7 @@ class Host {
   void undo_settings();
 
  private:
-  /// Waits briefly for a running router to attach to the devices. Updates `links`.
+  /// Waits briefly for a running router to open the devices. Updates `links`.
   void wait_for_router(Links& links);
 
   SettingsStore& store_;

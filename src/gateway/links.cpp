@@ -68,7 +68,7 @@ Links list_links(NetlinkSocket& socket) {
     if (kind == "tun" && tun.get_value<bool>(IFLA_TUN_MULTI_QUEUE) &&
         tun.contains(IFLA_TUN_OWNER)) {
       link.tun_owner = tun.get_value(IFLA_TUN_OWNER);
-      link.attached_queue_count = tun.get_value(IFLA_TUN_NUM_QUEUES);
+      link.open_queue_count = tun.get_value(IFLA_TUN_NUM_QUEUES);
     }
     links.emplace(attributes.get_string(IFLA_IFNAME), std::move(link));
   }

@@ -27,7 +27,7 @@ struct Link {
   std::string alias;
   /// Absent unless it is a multi-queue TUN device with an owner.
   std::optional<std::uint32_t> tun_owner;
-  std::uint32_t attached_queue_count = 0;
+  std::uint32_t open_queue_count = 0;
 };
 
 /// By name.

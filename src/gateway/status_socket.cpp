@@ -10,7 +10,7 @@
 namespace zanmere::gateway {
 namespace {
 
-/// Room for 100,000 addresses. The kernel caps it at net.core.wmem_max.
+/// Space for 100,000 addresses. The kernel caps it at net.core.wmem_max.
 constexpr int kSendBufferSize = 4 << 20;
 /// Bounds the time for which requests can delay a repair.
 constexpr int kMaxRequestCount = 32;

@@ -14,10 +14,10 @@ namespace {
 Digest compute_specification_digest(const LabSpecification& specification) {
   const LabSettings& settings = specification.settings;
   const struct {
-    std::uint64_t border_count, worker_count, skew_ms, seed, first_port;
+    std::uint64_t border_count, worker_count, skew_ms, random_seed, first_port;
     bool use_tun;
   } covered{settings.border_count, settings.worker_count, settings.skew_ms,
-            settings.seed,         settings.first_port,   settings.use_tun};
+            settings.random_seed,  settings.first_port,   settings.use_tun};
   return compute_digest(
       encode_value(/*format_version=*/1, std::pair(specification.topology, covered)));
 }

@@ -49,7 +49,7 @@ struct LabSettings {
   std::uint32_t worker_count = 1;
   std::uint32_t skew_ms = 0;
   /// Decides which node gets which clock offset. Keys are always random.
-  std::uint64_t seed = 0;
+  std::uint64_t random_seed = 0;
   std::uint16_t first_port = 10'000;
   /// Gives each member a network namespace behind a TUN device.
   bool use_tun = false;

@@ -34,7 +34,7 @@ void assign_clock_offsets(std::vector<LabNode>& nodes, NodeKind kind, const LabS
   for (LabNode& node : nodes) {
     if (node.kind == kind) selected.push_back(&node);
   }
-  std::ranges::shuffle(selected, std::mt19937_64(settings.seed));
+  std::ranges::shuffle(selected, std::mt19937_64(settings.random_seed));
   const std::int64_t skew_ms = settings.skew_ms;
   const std::int64_t step_count = std::max<std::int64_t>(std::ssize(selected) - 1, 1);
   for (std::int64_t index = 0; index < std::ssize(selected); ++index) {

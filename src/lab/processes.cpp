@@ -24,7 +24,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Covers a router's drain.
+/// Covers a router's graceful shutdown.
 constexpr Duration kTerminationTimeout = 10s;
 constexpr Duration kKillTimeout = 30s;
 /// Covers the exit of a process that the user has just killed.

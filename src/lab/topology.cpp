@@ -45,7 +45,7 @@ std::vector<Prefix> select_subnets(std::vector<Prefix> blocks, unsigned bit_coun
   return blocks;
 }
 
-/// Returns the start of each pool, with room for 2^`bit_count` members.
+/// Returns the start of each pool, with space for 2^`bit_count` members.
 std::vector<Prefix> get_root_blocks(unsigned bit_count) {
   std::vector<Prefix> blocks;
   for (const AddressPool& pool : kPools) {

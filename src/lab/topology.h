@@ -29,7 +29,7 @@ struct Topology {
 };
 
 /// Returns the regular federation with `shape`, such as "5x12x50". Each alliance has an IPv4 and an
-/// IPv6 block with room for more participants. Throws `InputError`.
+/// IPv6 block with space for more participants. Throws `InputError`.
 [[nodiscard]] Topology generate_topology(std::string_view shape);
 
 /// Returns the federation that the alliance paths of `members` imply. Every prefix is registered at
@@ -41,7 +41,7 @@ struct Topology {
 
 /// Returns an IPv4 and an IPv6 prefix for a new member that avoid `used`. They come from
 /// `delegated` or, if that is full, from the lab's address pool outside `protected_ranges`.
-/// Throws `InputError` if there is no room.
+/// Throws `InputError` if there is no space.
 [[nodiscard]] std::vector<Prefix> allocate_prefixes(const RangeSet& delegated,
                                                     const RangeSet& protected_ranges,
                                                     const RangeSet& used);

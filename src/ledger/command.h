@@ -57,7 +57,7 @@ struct ChildReport {
   std::vector<PublicKey> replica_keys;
   RangeSet exclusions;
   RangeSet unenforceable;
-  TransferObstacles obstacles;
+  TransferRestrictions restrictions;
   /// The requests that no grant has acknowledged yet, oldest first.
   std::vector<AddressRequest> requests;
 
@@ -105,7 +105,7 @@ struct RouterSetting {
 /// What the leader has observed about the address life cycle.
 struct RecordObservations {
   std::vector<RouterSetting> router_settings;
-  /// Transitions whose router has started, or whose drain time has passed.
+  /// Transitions whose router has started, or whose grace period has passed.
   std::vector<TransitionKey> elapsed_transitions;
 
   bool operator==(const RecordObservations&) const = default;

@@ -61,9 +61,9 @@ void restrict_report(const AllianceState& state, const Participant& child, Child
   }
   if (report.unenforceable.get_range_count() > kMaxRequestedRangeCount)
     report.unenforceable = state.stages.unenforced & child.owned;
-  const auto& [blocked, shared] = report.obstacles;
+  const auto& [blocked, shared] = report.restrictions;
   if (blocked.get_range_count() + shared.get_range_count() > kMaxRequestedRangeCount)
-    report.obstacles = {.blocked = child.receivable};
+    report.restrictions = {.blocked = child.receivable};
 }
 
 }  // namespace
@@ -85,7 +85,7 @@ ChildReport make_report(const Ledger& ledger) {
                      .replica_keys = list_replica_keys(state.replicas),
                      .exclusions = collect_exclusions(state),
                      .unenforceable = collect_unenforceable_ranges(state),
-                     .obstacles = collect_transfer_obstacles(state)};
+                     .restrictions = collect_transfer_restrictions(state)};
   for (const Transition& transition : state.transitions) {
     if (transition.end != TransitionEnd::kAcknowledgement) continue;
     report.requests.push_back(
@@ -99,7 +99,7 @@ bool changes_state(const Participant& child, const ChildReport& report) {
   return report.replica_keys != child.replica_keys ||
          report.exclusions != child.reported_exclusions ||
          report.unenforceable != child.reported_unenforceable ||
-         report.obstacles != child.reported_obstacles || !report.requests.empty();
+         report.restrictions != child.reported_restrictions || !report.requests.empty();
 }
 
 std::optional<RecordReport> accept_report(const Ledger& ledger, RecordReport command) {
@@ -135,7 +135,7 @@ void apply_report(Ledger& ledger, const RecordReport& command) {
   child.replica_keys = report.replica_keys;
   child.reported_exclusions = report.exclusions;
   child.reported_unenforceable = report.unenforceable;
-  child.reported_obstacles = report.obstacles;
+  child.reported_restrictions = report.restrictions;
   for (const AddressRequest& request : report.requests) {
     child.request_version = std::max(child.request_version, request.version);
     apply_child_request(next, child, request.action, request.ranges);

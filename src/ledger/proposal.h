@@ -6,7 +6,7 @@
 #include "alliance/signed_state.h"
 #include "ledger/signed_report.h"
 
-// The entries of a registry's log. The leader may be faulty, so an entry that speaks for somebody
+// The entries of a registry's log. The leader may be faulty, so an entry that acts for a principal
 // else carries that party's signatures, and every replica verifies them when it applies the entry.
 // Append new fields and alternatives only.
 

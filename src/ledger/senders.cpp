@@ -79,14 +79,15 @@ void update_outgoing(const AllianceState& previous, AllianceState& next,
   }
   for (Participant& participant : next.participants) {
     if (participant.outgoing.empty()) continue;
-    // Inside the alliance, a transfer ends after a drain that follows both settlements above.
+    // Inside the alliance, a transfer ends after a grace period that follows both settlements
+    // above.
     const RangeSet lost = participant.outgoing & previous.find_participant(participant.id)->owned;
-    start_transition(
-        next,
-        {.end = TransitionEnd::kDrain, .ranges = lost & owned, .participant = participant.id});
+    start_transition(next, {.end = TransitionEnd::kGracePeriod,
+                            .ranges = lost & owned,
+                            .participant = participant.id});
     RangeSet unfinished = get_external_transfers(next);
     for (const Transition& transition : next.transitions) {
-      if (transition.end == TransitionEnd::kDrain && transition.participant == participant.id)
+      if (transition.end == TransitionEnd::kGracePeriod && transition.participant == participant.id)
         unfinished = unfinished | (transition.ranges & owned);
     }
     participant.outgoing = participant.outgoing & unfinished;
@@ -137,28 +138,28 @@ RangeSet find_blocked_transfers(const AllianceState& state) {
   RangeSet ranges;
   for (const Participant& child : state.participants) {
     if (child.receivable.empty()) continue;
-    const auto& [blocked, shared] = child.reported_obstacles;
+    const auto& [blocked, shared] = child.reported_restrictions;
     ranges = ranges | ((blocked | (shared - child.shared)) & child.receivable & child.owned);
   }
   return ranges;
 }
 
-TransferObstacles collect_transfer_obstacles(const AllianceState& state) {
+TransferRestrictions collect_transfer_restrictions(const AllianceState& state) {
   if (!state.delegation || state.delegation->receivable.empty()) return {};
   const RangeSet offered = state.delegation->receivable & state.delegation->ranges;
   const PrefixList blocks(offered.to_prefixes());
-  TransferObstacles obstacles{.blocked = find_blocked_transfers(state) & offered};
+  TransferRestrictions restrictions{.blocked = find_blocked_transfers(state) & offered};
   RangeSet occupied;
   for (const Participant& participant : state.participants) {
     const RangeSet owned = participant.owned & offered;
     const RangeSet own_blocks(owned.select_overlapping(blocks));
-    obstacles.blocked = obstacles.blocked | (own_blocks & occupied);
+    restrictions.blocked = restrictions.blocked | (own_blocks & occupied);
     occupied = occupied | own_blocks;
     const RangeSet shared = participant.shared & offered;
-    obstacles.shared =
-        obstacles.shared | (participant.kind == ParticipantKind::kMember ? shared - owned : shared);
+    restrictions.shared = restrictions.shared |
+                          (participant.kind == ParticipantKind::kMember ? shared - owned : shared);
   }
-  return obstacles;
+  return restrictions;
 }
 
 RangeSet advance_transfers(const AllianceState& previous, AllianceState& next) {

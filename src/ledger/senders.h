@@ -15,7 +15,7 @@ namespace zanmere {
 [[nodiscard]] RangeSet find_blocked_transfers(const AllianceState& state);
 
 /// Returns what the parent must know before it transfers addresses out of this alliance.
-[[nodiscard]] TransferObstacles collect_transfer_obstacles(const AllianceState& state);
+[[nodiscard]] TransferRestrictions collect_transfer_restrictions(const AllianceState& state);
 
 /// Moves each incoming prefix of `next` that is accepted and delegated to its new participant, and
 /// withdraws the prefixes that a transfer has taken out of the alliance since `previous`.

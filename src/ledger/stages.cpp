@@ -42,9 +42,9 @@ void advance_stages(AllianceState& root) {
   stages = {(stages.unenforced - enforced) | relaxed, (stages.untagged - tagged) | untagged};
 
   // The step after these drops the packets that were sent before them.
-  const RangeSet drained = untagged | (tagged - target.unenforced);
-  start_transition(root, {.end = TransitionEnd::kDrain, .ranges = drained});
-  start_transition(root, {.ranges = (tagged | enforced | relaxed) - drained});
+  const RangeSet delayed = untagged | (tagged - target.unenforced);
+  start_transition(root, {.end = TransitionEnd::kGracePeriod, .ranges = delayed});
+  start_transition(root, {.ranges = (tagged | enforced | relaxed) - delayed});
 }
 
 }  // namespace

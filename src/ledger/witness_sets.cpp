@@ -48,9 +48,10 @@ std::vector<ParticipantId> list_suspected_members(const Ledger& ledger,
   for (const Witness& witness : witnesses) {
     if (witness.kind != WitnessKind::kMember || !witness.participant) continue;
     const Participant* member = ledger.state.find_participant(*witness.participant);
-    const bool has_motive =
+    const bool has_conflict_of_interest =
         member == nullptr || member->withdrawal_revision > ledger.settled_revision;
-    if (has_motive && !witness.is_switched_off) members.push_back(*witness.participant);
+    if (has_conflict_of_interest && !witness.is_switched_off)
+      members.push_back(*witness.participant);
   }
   return members;
 }

@@ -116,7 +116,7 @@ class PortGroup {
   virtual ~PortGroup() = default;
 
   /// Called once, on the worker's own thread.
-  [[nodiscard]] virtual PacketPort& attach_worker(std::size_t worker_index) = 0;
+  [[nodiscard]] virtual PacketPort& bind_worker(std::size_t worker_index) = 0;
   /// For the control thread.
   [[nodiscard]] virtual PortStatistics read_statistics() const = 0;
   /// For the control thread: returns why the ports cannot carry traffic, or an empty string.

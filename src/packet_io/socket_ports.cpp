@@ -235,7 +235,7 @@ class SocketPortGroup final : public PortGroup {
     while (ports_.size() < config.worker_count) ports_.emplace_back(shared_, ports_.size());
   }
 
-  PacketPort& attach_worker(std::size_t worker_index) override { return ports_[worker_index]; }
+  PacketPort& bind_worker(std::size_t worker_index) override { return ports_[worker_index]; }
 
   [[nodiscard]] PortStatistics read_statistics() const override {
     PortStatistics statistics{.overflow_count = shared_.handoff_drop_count,

@@ -71,7 +71,7 @@ void DuplicateFilter::expire_slots(TimeSlot end) {
 void DuplicateFilter::expire_slot(std::unique_ptr<Slot>& slot) {
   newest_expired_slot_ = std::max(newest_expired_slot_, slot->number);
   entry_count_ -= slot->entries.size() + slot->index.size();
-  // A sender chooses its slots, and could otherwise make each recycled one large in turn.
+  // A sender chooses its slots, and could otherwise make each recycled one large successively.
   if (slot->entries.capacity() + slot->index.bucket_count() > entry_count_ / 16 + 1024)
     return slot.reset();
   slot->entries.clear();

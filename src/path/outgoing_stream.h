@@ -33,7 +33,7 @@ struct SentDatagram {
 };
 
 /// The datagrams from one worker to one worker of a peer that await an acknowledgement, and what
-/// their fate says about the paths between the two.
+/// their acknowledgement or loss implies about the paths between the two.
 class OutgoingStream {
  public:
   /// `stream_number` must be random: a repeated nonce breaks the MAC.

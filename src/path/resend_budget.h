@@ -10,7 +10,7 @@ namespace zanmere {
 /// cannot sustain an overload. Its reserve lets everything that is unacknowledged be resent once.
 class ResendBudget {
  public:
-  void record_first_transmission() noexcept { debt_ -= debt_ > 0; }
+  void record_first_transmission() noexcept { deficit_ -= deficit_ > 0; }
 
   void add_unacknowledged_packets(std::int64_t count) noexcept {
     unacknowledged_count_ += count;
@@ -22,21 +22,21 @@ class ResendBudget {
 
   [[nodiscard]] bool take_resend() noexcept {
     is_idle_ = false;
-    if (debt_ >= kTransmissionsPerResend * (kMinReserve + peak_count_)) return false;
-    debt_ += kTransmissionsPerResend;
+    if (deficit_ >= kTransmissionsPerResend * (kMinReserve + peak_count_)) return false;
+    deficit_ += kTransmissionsPerResend;
     return true;
   }
 
   /// Returns whether so little is being resent that redundant copies displace no needed one.
   [[nodiscard]] bool has_surplus() const noexcept {
-    return debt_ < kTransmissionsPerResend * kMinReserve / 2;
+    return deficit_ < kTransmissionsPerResend * kMinReserve / 2;
   }
 
   /// Lets the reserve follow falling traffic. Call it every few seconds.
   void decay_reserve() noexcept {
     peak_count_ -= (peak_count_ - unacknowledged_count_) / 2;
     // Sparse traffic would otherwise take hours to earn its reserve again.
-    if (std::exchange(is_idle_, true)) debt_ /= 2;
+    if (std::exchange(is_idle_, true)) deficit_ /= 2;
   }
 
  private:
@@ -44,7 +44,7 @@ class ResendBudget {
   static constexpr std::int64_t kMinReserve = 1024;
 
   /// The first transmissions after which the reserve is full again.
-  std::int64_t debt_ = 0;
+  std::int64_t deficit_ = 0;
   std::int64_t unacknowledged_count_ = 0;
   std::int64_t peak_count_ = 0;
   /// Nothing has needed a resend since the last decay.

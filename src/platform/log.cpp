@@ -12,7 +12,7 @@
 namespace zanmere {
 namespace {
 
-/// A writable pipe takes `PIPE_BUF` bytes without blocking. This leaves room for the other text.
+/// A writable pipe takes `PIPE_BUF` bytes without blocking. This leaves space for the other text.
 constexpr std::size_t kMaxLogMessageSize = PIPE_BUF - 256;
 
 spdlog::logger make_logger() {

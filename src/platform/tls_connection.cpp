@@ -12,7 +12,7 @@ namespace zanmere {
 namespace {
 
 constexpr std::size_t kHeaderSize = sizeof(std::uint32_t);
-/// Bounds the work for one connection before the others get their turn.
+/// Bounds the work for one connection in one iteration of the event loop.
 constexpr int kMaxRecordsPerRead = 8;
 constexpr std::chrono::seconds kKeepAliveIdleTime{20};
 constexpr std::chrono::seconds kKeepAliveInterval{5};

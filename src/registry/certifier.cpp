@@ -11,7 +11,7 @@ namespace {
 
 /// How many batches of log entries one replica may be ahead of another, and still join signatures.
 constexpr std::size_t kMaxCandidateCount = 16;
-constexpr std::size_t kMaxLineageLength = 4'096;
+constexpr std::size_t kMaxDigestHistoryLength = 4'096;
 
 bool have_same_statement(StateCertificate certificate, const StateCertificate& other) {
   certificate.signatures = other.signatures;
@@ -32,7 +32,7 @@ void Certifier::restore_ledger(const Ledger& ledger) {
     handle_chain(ledger.proof.chain);
   }
   encoder_ = {};
-  lineage_.clear();
+  digest_history_.clear();
   current_.reset();
   is_verified_ = !ledger.proof.is_unverified;
   observe_ledger(ledger);
@@ -40,10 +40,11 @@ void Certifier::restore_ledger(const Ledger& ledger) {
 
 void Certifier::observe_ledger(const Ledger& ledger) {
   was_listed_ |= find_replica_slot(ledger.state.replicas, key_.public_key).has_value();
-  if (!ledger.guard.requires_signatures || lineage_.contains(ledger.state.version)) return;
+  if (!ledger.guard.requires_signatures || digest_history_.contains(ledger.state.version)) return;
   current_ = encoder_.encode_ledger_state(ledger);
-  lineage_[ledger.state.version] = current_->certificate.digest;
-  if (lineage_.size() > kMaxLineageLength) lineage_.erase(lineage_.begin());
+  digest_history_[ledger.state.version] = current_->certificate.digest;
+  if (digest_history_.size() > kMaxDigestHistoryLength)
+    digest_history_.erase(digest_history_.begin());
   update_verification();
 }
 
@@ -161,10 +162,10 @@ bool Certifier::may_adopt(const AllianceDescriptor& descriptor) const {
 
 void Certifier::update_verification() {
   // A descriptor's digest may be from another release's encoding, so a mismatch proves nothing.
-  const auto named = lineage_.find(trusted_.version);
-  is_verified_ |= named != lineage_.end() && named->second == trusted_.state_digest;
-  const auto certified = lineage_.find(chain_.newest.version);
-  if (certified != lineage_.end()) is_verified_ = certified->second == chain_.newest.digest;
+  const auto named = digest_history_.find(trusted_.version);
+  is_verified_ |= named != digest_history_.end() && named->second == trusted_.state_digest;
+  const auto certified = digest_history_.find(chain_.newest.version);
+  if (certified != digest_history_.end()) is_verified_ = certified->second == chain_.newest.digest;
 }
 
 }  // namespace zanmere

@@ -34,7 +34,7 @@ class Certifier {
   [[nodiscard]] const StateCertificate& get_endorsement() const { return endorsement_; }
   /// Returns the newest certified state that this replica has computed, or null.
   [[nodiscard]] const SignedStatePointer& get_state() const { return state_; }
-  /// Returns whether the replica can vouch for its ledger.
+  /// Returns whether the replica has verified its ledger.
   [[nodiscard]] bool is_verified() const { return is_verified_; }
   /// Returns what a snapshot must hold for `restore_ledger`.
   [[nodiscard]] LedgerProof make_proof() const { return {chain_, trusted_, !is_verified_}; }
@@ -57,7 +57,7 @@ class Certifier {
   bool is_newest_complete_ = false;
   LedgerEncoder encoder_;
   /// The digests of the recent states, back to the last snapshot at most.
-  std::map<Version, Digest> lineage_;
+  std::map<Version, Digest> digest_history_;
   bool is_verified_ = false;
   /// Whether any ledger of this process has listed its key.
   bool was_listed_ = false;

@@ -91,7 +91,7 @@ std::string assess_risk(const AllianceState& state, const AllianceDescriptor& de
                        descriptor.version.incarnation, descriptor.version.revision);
   }
   const std::vector<const Router*> witnesses = state.list_witness_servers();
-  if (witnesses.empty()) return "the alliance has no witness to vouch that no newer state exists";
+  if (witnesses.empty()) return "the alliance has no witness to attest that no newer state exists";
   std::vector<std::string> silent_names;
   bool has_quorum = is_quorum(list_witnesses(state), [&](const Witness& witness) {
     return answers.contains(witness.key) && answers.at(witness.key).state;

@@ -40,7 +40,7 @@ struct RecoveredState {
   std::string origin;
   AllianceState state;
   Successions successions;
-  /// Why a newer confirmed state may exist, whose loss could revive a removed member; else empty.
+  /// Why a newer confirmed state may exist, whose loss could restore a removed member; else empty.
   std::string risk;
 };
 

@@ -23,7 +23,7 @@ struct ReplicaContext {
   std::map<PublicKey, ClientRole> roles;
   RouterPositions positions;
   bool is_leader = false;
-  /// Whether the replica leads or hears a leader, and can vouch for its ledger.
+  /// Whether the replica leads or is in contact with a leader, and has verified its ledger.
   bool is_ready = false;
   /// The answer to a request that needs the leader, while `is_leader` is false.
   Redirect redirect;

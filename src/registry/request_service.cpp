@@ -11,7 +11,7 @@
 namespace zanmere {
 namespace {
 
-/// After this time a request is judged without the answers of other registries.
+/// After this time a request is validated without the answers of other registries.
 constexpr std::chrono::seconds kQuestionTimeout{3};
 /// The leader tries a request with more changes and prefixes than this before it replicates it.
 constexpr std::size_t kMaxUnexaminedItemCount = 1'000;

@@ -53,7 +53,7 @@ BootTime TransitionDriver::poll(std::uint64_t term, BootTime now) {
   observations.router_settings = changed_settings_;
 
   BootTime next_deadline = BootTime::max();
-  auto earlier_deadlines = std::exchange(drain_deadlines_, {});
+  auto earlier_deadlines = std::exchange(grace_deadlines_, {});
   for (const Transition& transition : ledger.state.transitions) {
     if (!transition.has_timer() || !is_transition_due(ledger, transition)) continue;
     const TransitionKey key = transition.get_key();
@@ -64,7 +64,7 @@ BootTime TransitionDriver::poll(std::uint64_t term, BootTime now) {
     // No router accepts an older datagram.
     const BootTime deadline =
         earlier_deadlines.emplace(key, now + kTimestampTolerance).first->second;
-    drain_deadlines_[key] = deadline;
+    grace_deadlines_[key] = deadline;
     if (now >= deadline) {
       observations.elapsed_transitions.push_back(key);
     } else {

@@ -26,7 +26,7 @@ class TransitionDriver {
   /// The state with which `reports_` has been compared, and the result.
   Version compared_version_;
   std::vector<RouterSetting> changed_settings_;
-  std::map<TransitionKey, BootTime> drain_deadlines_;
+  std::map<TransitionKey, BootTime> grace_deadlines_;
   /// The last proposal and its term, in which it cannot be lost.
   std::pair<std::uint64_t, RecordObservations> proposal_;
   std::uint64_t upgrade_term_ = 0;

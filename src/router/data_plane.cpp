@@ -13,8 +13,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Long enough for every peer to hear of a drain and for its packets in flight to arrive.
-constexpr Duration kDrainDuration = 500ms;
+/// Long enough for every peer to learn of a shutdown and for its packets in flight to arrive.
+constexpr Duration kShutdownDuration = 500ms;
 /// A worker that needs longer for one batch is hung.
 constexpr Duration kWorkerTimeout = 250ms;
 
@@ -49,7 +49,7 @@ class SnapshotForwarder final : public BatchHandler {
                     ForwardingCounters& counters)
       : worker_index_(config.worker_index),
         snapshots_(snapshots),
-        forwarder_(config, generate_random<Forwarder::Seeds>(), port, counters) {}
+        forwarder_(config, generate_random<Forwarder::RandomValues>(), port, counters) {}
 
   void handle_batch(Instant now, const FrameBatch& batch) override {
     snapshots_.read_snapshot(worker_index_, [&](const ForwardingSnapshot& snapshot) {
@@ -105,7 +105,8 @@ class DataPlane::Implementation {
     }
     ++snapshot.serial_number;
     snapshots_.publish_snapshot(snapshot);
-    // Peers must hear of this at once. Any other change can wait for the workers' next batch.
+    // Peers must be notified of this at once. Any other change can wait for the workers' next
+    // batch.
     if (snapshot.get_unready_reason(now).empty() == was_ready) return;
     for (const Worker& worker : workers_) worker.wake();
   }
@@ -121,12 +122,14 @@ class DataPlane::Implementation {
       update_table([](TableInputs& /*inputs*/) {});
   }
 
-  void start_drain() {
-    update_snapshot([](ForwardingSnapshot& snapshot) { snapshot.is_draining = true; });
-    drain_end_time_ = read_clocks().boot + kDrainDuration;
+  void start_shutdown() {
+    update_snapshot([](ForwardingSnapshot& snapshot) { snapshot.is_shutting_down = true; });
+    shutdown_deadline_ = read_clocks().boot + kShutdownDuration;
   }
 
-  [[nodiscard]] bool is_drained() const { return read_clocks().boot >= drain_end_time_; }
+  [[nodiscard]] bool is_shutdown_complete() const {
+    return read_clocks().boot >= shutdown_deadline_;
+  }
 
   [[nodiscard]] std::string get_unready_reason() const {
     const Instant now = read_clocks();
@@ -179,7 +182,7 @@ class DataPlane::Implementation {
   SnapshotCell snapshots_;
   /// By worker index.
   std::vector<ForwardingCounters> counters_;
-  BootTime drain_end_time_ = BootTime::max();
+  BootTime shutdown_deadline_ = BootTime::max();
   std::deque<Worker> workers_;
 };
 
@@ -223,9 +226,9 @@ void DataPlane::poll_links() {
   set_host_fault(fault, fault.empty());
 }
 
-void DataPlane::start_drain() { implementation_->start_drain(); }
+void DataPlane::start_shutdown() { implementation_->start_shutdown(); }
 
-bool DataPlane::is_drained() const { return implementation_->is_drained(); }
+bool DataPlane::is_shutdown_complete() const { return implementation_->is_shutdown_complete(); }
 
 std::string DataPlane::get_unready_reason() const { return implementation_->get_unready_reason(); }
 

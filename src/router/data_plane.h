@@ -67,9 +67,9 @@ class DataPlane {
   void poll_links();
 
   /// Tells peers to move their flows away, and keeps forwarding.
-  void start_drain();
+  void start_shutdown();
   /// Returns whether stopping now loses no packet that a sibling could carry. Bounded in time.
-  [[nodiscard]] bool is_drained() const;
+  [[nodiscard]] bool is_shutdown_complete() const;
 
   /// Returns `get_status().unready_reason` without visiting the sockets and counters.
   [[nodiscard]] std::string get_unready_reason() const;

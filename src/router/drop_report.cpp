@@ -66,7 +66,7 @@ void reset_drop_summaries(std::span<const ForwardingCounters> threads) {
 std::map<std::string, std::uint64_t> sum_would_drop_counts(
     std::span<const ForwardingCounters> threads) {
   std::map<std::string, std::uint64_t> counts;
-  // A trial waives no other check.
+  // A trial disables no other check.
   for (const DropReason reason :
        {DropReason::kMissingTag, DropReason::kSourceNotOwned, DropReason::kNoRoute}) {
     const auto index = static_cast<std::size_t>(reason);

@@ -17,7 +17,7 @@
 namespace zanmere {
 namespace {
 
-std::vector<AttachmentConfig> read_attachments(const RouterConfig& config) {
+std::vector<AllianceAgentConfig> read_agent_configs(const RouterConfig& config) {
   const AllianceDescriptor alliance = read_alliance_file(config.node.alliance_file);
   if (!config.border) return {{Side::kUpper, alliance}};
   const Path& parent_file = config.border->parent_alliance_file;
@@ -56,13 +56,13 @@ FileDescriptor lock_data_directory_if_usable(const Path& path) try {
   return {};
 }
 
-void report_lease(TransitionLog& log, const AttachmentStatus& attachment, BootTime now) {
+void report_lease(TransitionLog& log, const AllianceAgentStatus& alliance, BootTime now) {
   const auto report = [&](std::string_view message, bool is_healthy = false) {
-    log.report_state(fmt::format("alliance {}: {}", attachment.alliance_name, message), is_healthy);
+    log.report_state(fmt::format("alliance {}: {}", alliance.alliance_name, message), is_healthy);
   };
-  if (attachment.is_removed) return report("this router has been removed");
-  if (now >= attachment.lease_deadline) return report("no lease");
-  if (attachment.lease_source == LeaseSource::kWitnesses && !attachment.is_registry_connected) {
+  if (alliance.is_removed) return report("this router has been removed");
+  if (now >= alliance.lease_deadline) return report("no lease");
+  if (alliance.lease_source == LeaseSource::kWitnesses && !alliance.is_registry_connected) {
     return report("the registry is unreachable, and witnesses renew the lease");
   }
   report("holding a lease", /*is_healthy=*/true);
@@ -83,7 +83,7 @@ class RouterService final : public Service {
         device_statistics_(open_device_statistics(config_.data_plane)),
         installer_(config_.node, context.identity, data_plane_),
         agent_(context.identity.signing_key,
-               installer_.load_stored_states(read_attachments(config_)), context.transport,
+               installer_.load_stored_states(read_agent_configs(config_)), context.transport,
                installer_, generate_random<std::uint64_t>()) {
     if (config_.border) context.transport.listen(config_.border->control);
     agent_.set_passes_until_enrolled(config_.options.rules.pass_until_enrolled);
@@ -98,8 +98,8 @@ class RouterService final : public Service {
   void handle_poll() override {
     installer_.retry_missing_keys();
     data_plane_.advance_keys();
-    for (const AttachmentStatus& attachment : agent_.get_status()) {
-      report_lease(lease_logs_[attachment.side], attachment, read_clocks().boot);
+    for (const AllianceAgentStatus& alliance : agent_.get_status()) {
+      report_lease(lease_logs_[alliance.side], alliance, read_clocks().boot);
     }
   }
 
@@ -127,9 +127,9 @@ class RouterService final : public Service {
     set_clock_offset(clock_offset);
   }
 
-  bool drain() override {
-    if (!std::exchange(is_draining_, true)) data_plane_.start_drain();
-    return data_plane_.is_drained();
+  bool poll_shutdown() override {
+    if (!std::exchange(is_shutting_down_, true)) data_plane_.start_shutdown();
+    return data_plane_.is_shutdown_complete();
   }
 
  private:
@@ -180,7 +180,7 @@ class RouterService final : public Service {
   std::optional<HttpServer> diagnosis_server_;
   TransitionLog diagnosis_log_;
   std::map<Side, TransitionLog> lease_logs_;
-  bool is_draining_ = false;
+  bool is_shutting_down_ = false;
 };
 
 }  // namespace
@@ -200,7 +200,7 @@ void run_router(const Path& config_file, const PortFactory& open_ports) {
 void check_router_config(const Path& config_file) {
   const RouterConfig config = read_router_config(config_file);
   std::ignore = read_identity(config.node.identity_directory);
-  read_attachments(config);
+  read_agent_configs(config);
 }
 
 }  // namespace zanmere

@@ -15,26 +15,26 @@ using Json = nlohmann::ordered_json;
 
 double count_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
-double get_lease_seconds(const AttachmentStatus& attachment, BootTime now) {
-  return count_seconds(std::max(attachment.lease_deadline, now) - now);
+double get_lease_seconds(const AllianceAgentStatus& alliance, BootTime now) {
+  return count_seconds(std::max(alliance.lease_deadline, now) - now);
 }
 
-LeaseSource get_lease_source(const AttachmentStatus& attachment, BootTime now) {
-  return now < attachment.lease_deadline ? attachment.lease_source : LeaseSource::kNone;
+LeaseSource get_lease_source(const AllianceAgentStatus& alliance, BootTime now) {
+  return now < alliance.lease_deadline ? alliance.lease_source : LeaseSource::kNone;
 }
 
-std::optional<RouterLocation> find_own_router(const AttachmentStatus& attachment,
+std::optional<RouterLocation> find_own_router(const AllianceAgentStatus& alliance,
                                               const RouterStatus& status) {
-  return attachment.state ? attachment.state->state.find_router(status.signing_key) : std::nullopt;
+  return alliance.state ? alliance.state->state.find_router(status.signing_key) : std::nullopt;
 }
 
 /// Returns the lowest stage of the addresses of the member that the router serves.
 std::optional<Stage> find_member_stage(const RouterStatus& status) {
-  const AttachmentStatus& attachment = status.attachments.front();
-  const auto location = find_own_router(attachment, status);
-  if (!location || location->participant->kind != ParticipantKind::kMember || attachment.is_removed)
+  const AllianceAgentStatus& alliance = status.alliances.front();
+  const auto location = find_own_router(alliance, status);
+  if (!location || location->participant->kind != ParticipantKind::kMember || alliance.is_removed)
     return std::nullopt;
-  return find_lowest_stage(attachment.state->state, *location->participant);
+  return find_lowest_stage(alliance.state->state, *location->participant);
 }
 
 void add_packet_metrics(Metrics& metrics, const DataPlaneStatus& status) {
@@ -75,25 +75,25 @@ void add_peer_metrics(Metrics& metrics, const std::vector<PeerStatus>& peers) {
                      "Largest measured difference from a peer's clock.", count_seconds(max_offset));
 }
 
-void add_attachment_metrics(Metrics& metrics, const AttachmentStatus& attachment, BootTime now) {
-  const Metrics::Labels labels{{"alliance", attachment.alliance_name},
-                               {"side", get_side_name(attachment.side)}};
+void add_agent_metrics(Metrics& metrics, const AllianceAgentStatus& alliance, BootTime now) {
+  const Metrics::Labels labels{{"alliance", alliance.alliance_name},
+                               {"side", get_side_name(alliance.side)}};
   metrics.add_sample("zanmere_lease_remaining_seconds", "Time until the lease expires.",
-                     get_lease_seconds(attachment, now), labels);
+                     get_lease_seconds(alliance, now), labels);
   metrics.add_sample("zanmere_lease_from_witnesses",
                      "Whether witnesses, and not the registry, granted the lease.",
-                     get_lease_source(attachment, now) == LeaseSource::kWitnesses, labels);
+                     get_lease_source(alliance, now) == LeaseSource::kWitnesses, labels);
   metrics.add_sample("zanmere_registry_connected", "Whether the router reaches the registry.",
-                     attachment.is_registry_connected, labels);
+                     alliance.is_registry_connected, labels);
   metrics.add_sample("zanmere_witness_attesting",
-                     "Whether the router is a witness that may attest.", attachment.is_attesting,
+                     "Whether the router is a witness that may attest.", alliance.is_attesting,
                      labels);
   metrics.add_sample("zanmere_router_removed", "Whether the registry has removed the router.",
-                     attachment.is_removed, labels);
-  if (!attachment.state) return;
-  add_alliance_state_metrics(metrics, attachment.state->state, labels);
+                     alliance.is_removed, labels);
+  if (!alliance.state) return;
+  add_alliance_state_metrics(metrics, alliance.state->state, labels);
   metrics.add_sample("zanmere_state_size_bytes", "Encoded size of the alliance state in use.",
-                     attachment.state->get_size(), labels);
+                     alliance.state->get_size(), labels);
 }
 
 Json describe_lease_source(LeaseSource source) {
@@ -101,22 +101,22 @@ Json describe_lease_source(LeaseSource source) {
   return source == LeaseSource::kRegistry ? "registry" : "witnesses";
 }
 
-Json describe_attachment(const AttachmentStatus& attachment, const RouterStatus& status) {
-  const Version version = attachment.state ? attachment.state->state.version : Version{};
-  const auto location = find_own_router(attachment, status);
-  return {{"name", attachment.alliance_name},
-          {"side", get_side_name(attachment.side)},
+Json describe_alliance(const AllianceAgentStatus& alliance, const RouterStatus& status) {
+  const Version version = alliance.state ? alliance.state->state.version : Version{};
+  const auto location = find_own_router(alliance, status);
+  return {{"name", alliance.alliance_name},
+          {"side", get_side_name(alliance.side)},
           {"participant", location ? Json(location->participant->name) : Json()},
           {"router", location ? Json(location->router->descriptor.name) : Json()},
           {"endpoint", location ? Json(to_string(location->router->descriptor.outside)) : Json()},
           {"incarnation", version.incarnation},
           {"revision", version.revision},
-          {"lease_remaining_seconds", get_lease_seconds(attachment, status.time)},
-          {"lease_source", describe_lease_source(get_lease_source(attachment, status.time))},
-          {"registry_connected", attachment.is_registry_connected},
-          {"attesting", attachment.is_attesting},
-          {"removed", attachment.is_removed},
-          {"last_error", attachment.last_error}};
+          {"lease_remaining_seconds", get_lease_seconds(alliance, status.time)},
+          {"lease_source", describe_lease_source(get_lease_source(alliance, status.time))},
+          {"registry_connected", alliance.is_registry_connected},
+          {"attesting", alliance.is_attesting},
+          {"removed", alliance.is_removed},
+          {"last_error", alliance.last_error}};
 }
 
 Json describe_peer(const PeerStatus& peer) {
@@ -146,8 +146,8 @@ void add_router_metrics(Metrics& metrics, const RouterStatus& status) {
                        {{"stage", std::string(to_string(*stage))}});
   }
   add_peer_metrics(metrics, status.data_plane.peers);
-  for (const AttachmentStatus& attachment : status.attachments) {
-    add_attachment_metrics(metrics, attachment, status.time);
+  for (const AllianceAgentStatus& alliance : status.alliances) {
+    add_agent_metrics(metrics, alliance, status.time);
   }
   metrics.add_sample("zanmere_state_cache_write_failed",
                      "Whether the last attempt to store a state on disk failed.",
@@ -167,8 +167,8 @@ std::string format_status_json(const RouterStatus& status) {
                 {"device_drop_count", status.device_drop_count},
                 {"alliances", Json::array()},
                 {"peers", Json::array()}};
-  for (const AttachmentStatus& attachment : status.attachments) {
-    document["alliances"].push_back(describe_attachment(attachment, status));
+  for (const AllianceAgentStatus& alliance : status.alliances) {
+    document["alliances"].push_back(describe_alliance(alliance, status));
   }
   for (const PeerStatus& peer : data_plane.peers) document["peers"].push_back(describe_peer(peer));
   // An error can quote a peer's text, which need not be UTF-8.
@@ -177,7 +177,7 @@ std::string format_status_json(const RouterStatus& status) {
 
 std::optional<std::string> format_own_prefixes(const RouterStatus& status) {
   const auto location =
-      find_own_router(*find_by(status.attachments, &AttachmentStatus::side, Side::kUpper), status);
+      find_own_router(*find_by(status.alliances, &AllianceAgentStatus::side, Side::kUpper), status);
   if (!location) return std::nullopt;
   std::string text;
   for (const Prefix& prefix : location->participant->prefixes) text += to_string(prefix) + "\n";

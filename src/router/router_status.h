@@ -24,7 +24,7 @@ struct RouterStatus {
   BootTime time;
   PublicKey signing_key{};
   DataPlaneStatus data_plane;
-  std::vector<AttachmentStatus> attachments;
+  std::vector<AllianceAgentStatus> alliances;
   bool has_cache_write_failed = false;
   /// The sum over the router's TUN devices.
   std::uint64_t device_drop_count = 0;

@@ -9,13 +9,13 @@ namespace zanmere {
 StateInstaller::StateInstaller(const NodeConfig& config, Identity identity, DataPlane& data_plane)
     : config_(config), identity_(std::move(identity)), data_plane_(data_plane) {}
 
-std::vector<AttachmentConfig> StateInstaller::load_stored_states(
-    std::vector<AttachmentConfig> attachments) {
-  for (auto& [side, descriptor, stored_state] : attachments) {
+std::vector<AllianceAgentConfig> StateInstaller::load_stored_states(
+    std::vector<AllianceAgentConfig> configs) {
+  for (auto& [side, descriptor, stored_state] : configs) {
     caches_.emplace(side, get_state_file(config_.data_directory, side));
     stored_state = states_[side] = caches_.at(side).read_state(descriptor.id);
   }
-  return attachments;
+  return configs;
 }
 
 void StateInstaller::install_state(Side side, const SignedStatePointer& state) {

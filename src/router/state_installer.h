@@ -17,10 +17,10 @@ class StateInstaller final : public Enforcer {
   /// `config` and `data_plane` must outlive the object.
   StateInstaller(const NodeConfig& config, Identity identity, DataPlane& data_plane);
 
-  /// Opens the cache of each side, and returns `attachments` with their stored states.
+  /// Opens the cache of each side, and returns `configs` with their stored states.
   /// Call it once, before `install_state`.
-  [[nodiscard]] std::vector<AttachmentConfig> load_stored_states(
-      std::vector<AttachmentConfig> attachments);
+  [[nodiscard]] std::vector<AllianceAgentConfig> load_stored_states(
+      std::vector<AllianceAgentConfig> configs);
 
   void install_state(Side side, const SignedStatePointer& state) override;
   void set_authorization(const Authorization& authorization) override;

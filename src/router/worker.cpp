@@ -10,14 +10,14 @@
 namespace zanmere {
 
 Worker::Worker(PortGroup& ports, std::size_t index, const HandlerFactory& make_handler) {
-  std::packaged_task<void()> attach([&, index] { port_ = &ports.attach_worker(index); });
-  std::future<void> result = attach.get_future();
-  thread_ = std::jthread(
-      [this, make_handler, attach = std::move(attach)](const std::stop_token& stop_token) mutable {
-        pthread_setname_np(pthread_self(), "worker");
-        attach();
-        if (port_ != nullptr) run_loop(stop_token, *make_handler(*port_));
-      });
+  std::packaged_task<void()> bind_port([&, index] { port_ = &ports.bind_worker(index); });
+  std::future<void> result = bind_port.get_future();
+  thread_ = std::jthread([this, make_handler, bind_port = std::move(bind_port)](
+                             const std::stop_token& stop_token) mutable {
+    pthread_setname_np(pthread_self(), "worker");
+    bind_port();
+    if (port_ != nullptr) run_loop(stop_token, *make_handler(*port_));
+  });
   result.get();
 }
 

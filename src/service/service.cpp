@@ -13,7 +13,7 @@
 namespace zanmere {
 namespace {
 
-constexpr std::chrono::milliseconds kDrainPollInterval{10};
+constexpr std::chrono::milliseconds kShutdownPollInterval{10};
 
 class Process {
  public:
@@ -43,9 +43,9 @@ class Process {
     transport_->request_poll();
   }
 
-  void stop_when_drained() {
-    if (service_->drain()) return loop_.stop();
-    loop_.call_after(kDrainPollInterval, [this] { stop_when_drained(); });
+  void stop_after_shutdown() {
+    if (service_->poll_shutdown()) return loop_.stop();
+    loop_.call_after(kShutdownPollInterval, [this] { stop_after_shutdown(); });
   }
 
  private:
@@ -108,7 +108,7 @@ void run_service(const NodeConfig& config, const ServiceFactory& make_service) {
   for (const int signal_number : {SIGTERM, SIGINT}) {
     loop.handle_signal(signal_number, [&] {
       log_info("stopping");
-      process->stop_when_drained();
+      process->stop_after_shutdown();
     });
   }
   // A write beyond the file size limit must fail like one to a full disk.

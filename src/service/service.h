@@ -32,7 +32,7 @@ class Service {
   virtual void reload_config() = 0;
 
   /// Starts or continues handing work to other nodes, and returns whether the process may exit.
-  virtual bool drain() { return true; }
+  virtual bool poll_shutdown() { return true; }
 };
 
 /// What every process has. It outlives the `Service`.
@@ -45,7 +45,7 @@ struct ServiceContext {
 using ServiceFactory = std::function<std::unique_ptr<Service>(const ServiceContext&)>;
 
 /// Runs a service on the calling thread, with /metrics and /readyz. SIGHUP reloads it. SIGTERM or
-/// SIGINT drains it, and then the function returns. Throws if the service cannot start.
+/// SIGINT shuts it down, and then the function returns. Throws if the service cannot start.
 void run_service(const NodeConfig& config, const ServiceFactory& make_service);
 
 }  // namespace zanmere

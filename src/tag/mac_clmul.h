@@ -180,7 +180,7 @@ __m128i compute_hash(const MacJob& job) {
     }
     if (has_vectors(1)) add_vector(take_data());
     pending = Simd::load_tail(payload, offset);
-    // A single lane has no room for both a partial block and the length.
+    // A single lane has no space for both a partial block and the length.
     if (kVectorSize == kBlockSize && offset < payload.size())
       add_vector(std::exchange(pending, Vector{}));
   }

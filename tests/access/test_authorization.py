@@ -59,7 +59,7 @@ def test_member_changes_only_itself(lab):
         (Change.REMOVE_PARTICIPANT, victim.name),
         (Change.UPDATE_ROUTER, witness.name, None, None, None, True),
         (Change.DECLARE_WITNESS, witness.name, True),
-        (Change.ADD_ADMINISTRATOR, ["accomplice", signing_keys[1], None]),
+        (Change.ADD_ADMINISTRATOR, ["attacker", signing_keys[1], None]),
         (Change.REPLACE_REPLICA, 0, [signing_keys[2], UNUSED_ENDPOINT]),
     ]
 
@@ -86,9 +86,9 @@ def test_border_changes_only_itself_in_both_alliances(lab):
 
 def test_outsider_reads_and_changes_nothing(lab):
     lab.up("--shape", "1x2x1")
-    member, foreigner = lab.list_nodes("member")
+    member, remote_member = lab.list_nodes("member")
     cases = [(REGION, None), (REGION, Ed25519PrivateKey.generate()),
-             (REGION, lab.read_key(foreigner)), ("/t0", lab.read_key(member)),
+             (REGION, lab.read_key(remote_member)), ("/t0", lab.read_key(member)),
              ("/", lab.read_key(lab.list_nodes("replica", REGION)[0]))]
     read_ledger = (Message.LEDGER_REQUEST, False), Message.LEDGER_REPLY
 
@@ -110,7 +110,7 @@ def test_outsider_reads_and_changes_nothing(lab):
     (Message.REPLICA_HELLO,), (Message.CONSENSUS, b"\x01"), (Message.CONFIRMATION, 99),
     (Message.REVOCATION, [9, 99]), (Message.CHILD_REPORT, [[1, 99], [1, 99]]),
 ], ids=lambda message: message[0].name)
-def test_member_that_poses_as_a_replica_is_disconnected(lab, message):
+def test_member_that_impersonates_a_replica_is_disconnected(lab, message):
     lab.up("--shape", "1x1x1")
     key = lab.read_key(lab.list_nodes("member")[0])
 
@@ -123,7 +123,7 @@ def test_member_that_poses_as_a_replica_is_disconnected(lab, message):
         assert server.is_ready()
 
 
-def test_member_that_poses_as_a_witness_confirms_no_removal(lab):
+def test_member_that_impersonates_a_witness_confirms_no_removal(lab):
     lab.up("--shape", "1x1x4")
     removed, *members = lab.list_nodes("member")
     witnesses = lab.list_nodes("border", REGION)

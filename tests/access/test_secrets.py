@@ -25,7 +25,7 @@ def read_raw_key(path):
 
 def test_no_output_or_shared_file_holds_a_secret(lab):
     lab.up("--shape", "1x1x2", umask=0)
-    members = [*lab.list_nodes("member"), lab.join("newcomer", REGION)]
+    members = [*lab.list_nodes("member"), lab.join("joiner", REGION)]
     with Traffic(members):
         lab.administer(REGION, "registry", "backup", lab.directory / "backup", umask=0)
     key_paths = list(lab.directory.rglob("*.pem"))

@@ -107,7 +107,7 @@ class Network:
                              "dev", end.name)
         return near
 
-    def attach(self, host, name, upstream, networks=None):
+    def connect_host(self, host, name, upstream, networks=None):
         """Connects `host` to a transit router or a provider's site, which routes the link."""
         interface = self.connect(host, name, upstream.host, networks)
         for network in interface.networks.values():
@@ -116,7 +116,7 @@ class Network:
 
     def add_host(self, name, upstream, networks=None):
         """Returns the interface `uplink` of a new host, which has its default routes."""
-        interface = self.attach(self.create_host(name), "uplink", upstream, networks)
+        interface = self.connect_host(self.create_host(name), "uplink", upstream, networks)
         interface.host.addresses = interface.addresses
         interface.add_default_routes()
         return interface

@@ -34,7 +34,7 @@ def federation(testbed):
     west_region.enrol(alpha)
     east_region.enrol(beta, dead)
     dead.gateway.router.kill()
-    site = testbed.add_site("newcomer", testbed.west, testbed.west)
+    site = testbed.add_site("joiner", testbed.west, testbed.west)
     for gateway in site.gateways:
         enable_forwarding(gateway.host)
     gateway, spare_gateway = site.gateways

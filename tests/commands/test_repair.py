@@ -73,7 +73,7 @@ def test_replacement_with_the_endpoint_of_another_slot_is_refused(region, tmp_pa
                           create_identity(tmp_path / "new", "replica", "--control", endpoint))
 
 
-def test_recovery_from_an_old_backup_revives_no_removed_member(region, root, tmp_path):
+def test_recovery_from_an_old_backup_readmits_no_removed_member(region, root, tmp_path):
     lab, replicas = region.lab, region.list_nodes("replica")
     region.run("registry", "backup", tmp_path / "backup")
     region.run("member", "remove", "as64501")

@@ -98,7 +98,7 @@ void connect_device(Devices& devices, const Path& socket, const BufferPool& pool
 
 LoadStatistics send_traffic(const Lab& lab, const TrafficSelection& selection,
                             const LoadOptions& options) {
-  LabScenario plan = make_lab_scenario(lab, selection, options.seed);
+  LabScenario plan = make_lab_scenario(lab, selection, options.random_seed);
   start_environment({.use_huge_pages = false}, {}, kMemorySize);
   const BufferPool pool(kBufferCount, ETH_DATA_LEN);
   Devices devices;
@@ -106,7 +106,7 @@ LoadStatistics send_traffic(const Lab& lab, const TrafficSelection& selection,
     connect_device(devices, get_inside_memif(lab, lab.get_local_node(name)), pool);
   }
   plan.scenario.make_encapsulator = [&] { return std::make_unique<FrameWriter>(pool, devices); };
-  const TestPacketCodec codec(plan.scenario.flows, options.seed);
+  const TestPacketCodec codec(plan.scenario.flows, options.random_seed);
   LoadProgress progress;
   const LoadContext context{plan.scenario, options, codec, progress};
   LoadTasks generator_tasks = make_generator_tasks(context);
@@ -121,7 +121,7 @@ LoadStatistics send_traffic(const Lab& lab, const TrafficSelection& selection,
   std::this_thread::sleep_for(1s);
   std::cout << "started" << std::endl;
   while (!generator.have_finished()) std::this_thread::sleep_for(10ms);
-  std::this_thread::sleep_for(options.drain_timeout);
+  std::this_thread::sleep_for(options.arrival_timeout);
   return generator.collect_statistics() += sink.collect_statistics();
 }
 
@@ -145,7 +145,7 @@ int main(int argc, char** argv) {
   CLI::App app("Sends checked traffic through the memif sockets of a DPDK lab");
   std::string directory;
   TrafficSelection selection;
-  LoadOptions options{.use_gso = false, .seed = generate_random<std::uint64_t>()};
+  LoadOptions options{.use_gso = false, .random_seed = generate_random<std::uint64_t>()};
   unsigned duration_s = 10;
   app.add_option("DIR", directory, "The lab's directory")->required();
   app.add_option("--rate", options.rate_pps, "Packets per second");

@@ -81,7 +81,7 @@ def test_frames_cross_six_routers_and_no_socket_during_a_seed_change(
 
 def test_udp_endpoints_and_joins_work_as_in_any_lab(lab):
     lab.up("--shape", "1x2x1", "--borders", 1, "--dpdk")
-    lab.wait_until_ready(lab.join("newcomer", "/t0/r0"))
+    lab.wait_until_ready(lab.join("joiner", "/t0/r0"))
 
     with Traffic(lab.list_nodes("member")) as traffic:
         time.sleep(2)

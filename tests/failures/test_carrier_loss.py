@@ -106,10 +106,10 @@ def test_routers_without_a_lease_delay_no_new_address_space(lab):
              lab.list_nodes("border", "/t1/r0")[0], lab.list_nodes("border", "/t1")[0])
     time.sleep(LEASE_S + 1)
 
-    lab.run("join", "newcomer", "--alliance", REGION, "--prefix", "198.51.100.0/24",
+    lab.run("join", "joiner", "--alliance", REGION, "--prefix", "198.51.100.0/24",
             "--timeout", LEASE_S // 2)
 
-    records = Alliance(lab, REGION).read_json("prefix", "list", "newcomer")["prefixes"]
+    records = Alliance(lab, REGION).read_json("prefix", "list", "joiner")["prefixes"]
     assert [record["state"] for record in records] == ["owned"]
 
 
@@ -133,10 +133,10 @@ def test_border_without_control_connections_loses_no_packet_of_a_new_member(lab,
     firewall.track(border)
     firewall.isolate(border)
 
-    newcomer = lab.join("newcomer", REGION)
-    lab.wait_until_ready(newcomer)
+    new_member = lab.join("joiner", REGION)
+    lab.wait_until_ready(new_member)
     assert not border.is_ready()
-    with Traffic([lab.get_node(newcomer), *lab.list_nodes("member", "/t0/r1")]) as traffic:
+    with Traffic([lab.get_node(new_member), *lab.list_nodes("member", "/t0/r1")]) as traffic:
         time.sleep(2)
 
     traffic.report.assert_delivered()

@@ -28,11 +28,11 @@ def test_router_with_a_stepped_clock_accepts_no_tag_of_that_time(lab, kind, step
                         else (lab.list_nodes("border", REGION)[0], distant))
     unaffected = [member for member in members
                   if member != router and (kind == "member" or member.alliance == REGION)]
-    intruder = TaggedSender(Peer(lab, sender, clock_offset_s=step_s), [(router, receiver)])
+    attacker = TaggedSender(Peer(lab, sender, clock_offset_s=step_s), [(router, receiver)])
 
     with Traffic(members) as traffic:
-        bystanders = traffic.start_sender(Sender(create_mesh_flows(unaffected)))
-        traffic.start_sender(intruder)
+        unaffected_sender = traffic.start_sender(Sender(create_mesh_flows(unaffected)))
+        traffic.start_sender(attacker)
         lab.set_clock_offset(router, step_s * 1000)
         step_time = time.time()
         time.sleep(LEASE_S + 2)
@@ -42,8 +42,8 @@ def test_router_with_a_stepped_clock_accepts_no_tag_of_that_time(lab, kind, step
         sleep_until(deadline + 1)
         assert router.is_ready()
 
-    assert not any(map(traffic.recorder.has_delivered, intruder.flows))
-    traffic.report.assert_delivered(bystanders.flows)
+    assert not any(map(traffic.recorder.has_delivered, attacker.flows))
+    traffic.report.assert_delivered(unaffected_sender.flows)
     traffic.report.assert_delivered(
         traffic.flows, start_time=deadline if kind == "member" else step_time)
 
@@ -70,11 +70,11 @@ def test_router_started_with_a_wrong_clock_recovers_when_it_is_corrected(lab, st
 def test_leader_with_a_stepped_clock_costs_no_packet(lab, step_s):
     lab.up("--shape", "1x1x3")
     removed, *members = lab.list_nodes("member")
-    intruder = TaggedSender(Peer(lab, members[0], clock_offset_s=step_s),
+    attacker = TaggedSender(Peer(lab, members[0], clock_offset_s=step_s),
                             [(members[1], members[1])])
 
     with Traffic(members) as traffic:
-        traffic.start_sender(intruder)
+        traffic.start_sender(attacker)
         leader = lab.wait_for_leader(REGION)
         lab.administer(REGION, "seed", "rotate", removed)
         lab.set_clock_offset(leader, step_s * 1000)
@@ -84,7 +84,7 @@ def test_leader_with_a_stepped_clock_costs_no_packet(lab, step_s):
         lab.set_clock_offset(leader, 0)
         time.sleep(5)
 
-    assert not any(map(traffic.recorder.has_delivered, intruder.flows))
+    assert not any(map(traffic.recorder.has_delivered, attacker.flows))
     traffic.report.assert_delivered(traffic.flows)
 
 

@@ -98,7 +98,7 @@ def test_new_seed_is_not_used_before_the_peer_has_it(lab, firewall):
         # The isolated router's lease outlasts this.
         time.sleep(4)
         assert count_seeds() == 2
-        firewall.heal()
+        firewall.remove_rules()
         wait_until(lambda: count_seeds() == 1, "the old seeds are retired")
         traffic.wait_for_delivery()
 

@@ -1,4 +1,4 @@
-"""P2 during a registry outage, and P4 for routers that cannot hear of a removal."""
+"""P2 during a registry outage, and P4 for routers that cannot learn of a removal."""
 
 import time
 
@@ -47,21 +47,21 @@ def test_routers_restarted_during_an_outage_become_ready(lab):
 @pytest.mark.asan
 def test_router_that_missed_a_removal_rejects_the_member_during_an_outage(lab):
     lab.up("--shape", "1x1x3")
-    removed, router, bystander = lab.list_nodes("member")
+    removed, router, unaffected_member = lab.list_nodes("member")
     witness = lab.list_nodes("border", REGION)[0]
-    intruder = TaggedSender(Peer(lab, removed), [(router, router)])
+    attacker = TaggedSender(Peer(lab, removed), [(router, router)])
 
-    with Traffic([router, bystander]) as traffic:
-        traffic.wait_for_delivery(traffic.start_sender(intruder))
+    with Traffic([router, unaffected_member]) as traffic:
+        traffic.wait_for_delivery(traffic.start_sender(attacker))
         lab.kill(router, witness)
-        first_sequence = intruder.log.sequence_count
+        first_sequence = attacker.log.sequence_count
         lab.administer(REGION, "member", "remove", removed)
         lab.kill(*lab.list_nodes("replica"))
         lab.start(router, witness)
         traffic.wait_for_delivery()
         time.sleep(2)
 
-    assert not any(traffic.recorder.has_delivered(flow, first_sequence) for flow in intruder.flows)
+    assert not any(traffic.recorder.has_delivered(flow, first_sequence) for flow in attacker.flows)
     traffic.report.assert_no_violation()
 
 
@@ -71,23 +71,23 @@ def test_router_cut_off_from_a_removal_rejects_the_member_in_time(lab, firewall,
     lab.up("--shape", "1x1x3")
     nodes = lab.list_nodes(alliance=REGION)
     firewall.track(*nodes)
-    removed, router, bystander = lab.list_nodes("member")
+    removed, router, unaffected_member = lab.list_nodes("member")
     minority = [router]
     if has_stale_servers:
         minority += [lab.wait_for_leader(REGION), lab.list_nodes("border", REGION)[0]]
-    intruder = TaggedSender(Peer(lab, removed), [(router, router)])
+    attacker = TaggedSender(Peer(lab, removed), [(router, router)])
 
-    with Traffic([router, bystander]) as traffic:
-        traffic.wait_for_delivery(traffic.start_sender(intruder))
+    with Traffic([router, unaffected_member]) as traffic:
+        traffic.wait_for_delivery(traffic.start_sender(attacker))
         firewall.partition(minority, [node for node in nodes if node not in minority])
         lab.administer(REGION, "member", "remove", removed)
         deadline = time.time() + MEMBERSHIP_DEADLINE_S
         sleep_until(deadline + 2)
         assert not router.is_ready()
-        firewall.heal()
+        firewall.remove_rules()
         traffic.wait_for_delivery()
 
-    assert traffic.report.get_last_delivery_time(intruder.flows) < deadline
+    assert traffic.report.get_last_delivery_time(attacker.flows) < deadline
     traffic.report.assert_no_violation()
 
 
@@ -105,7 +105,7 @@ def test_removal_stays_unconfirmed_until_the_witnesses_are_reachable(lab, firewa
         message = result.stdout + result.stderr
         assert "saved" in message.lower() and all(node.name in message for node in witnesses)
         assert lab.read_members(REGION)[removed.name]["state"] == "removing"
-        firewall.heal()
+        firewall.remove_rules()
         wait_until(lambda: removed.name not in lab.read_members(REGION), "the removal is confirmed")
 
     traffic.report.assert_delivered()

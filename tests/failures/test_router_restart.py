@@ -32,18 +32,18 @@ def start_lab(lab, kind):
                          [RECOVERY_DEADLINE_S, pytest.param(4, marks=pytest.mark.long)])
 @pytest.mark.parametrize("disk", DISK_FAULTS)
 @pytest.mark.parametrize("kind", ["member", "border"])
-def test_restart_recovers_in_time_and_revives_no_member(lab, kind, disk, deadline_s):
+def test_restart_recovers_in_time_and_readmits_no_member(lab, kind, disk, deadline_s):
     removed, router, receiver = start_lab(lab, kind)
     members = [member for member in lab.list_nodes("member") if member.name != removed.name]
-    intruder = TaggedSender(Peer(lab, removed), [(router, receiver)])
+    attacker = TaggedSender(Peer(lab, removed), [(router, receiver)])
     backup = wait_until(lambda: back_up_disk(router), f"{router} has cached a state")
 
     with Traffic(members) as traffic:
-        traffic.wait_for_delivery(traffic.start_sender(intruder))
+        traffic.wait_for_delivery(traffic.start_sender(attacker))
         lab.administer(removed.alliance, "member", "remove", removed)
         lab.kill(router)
         DISK_FAULTS[disk](router, backup)
-        first_sequence = intruder.log.sequence_count
+        first_sequence = attacker.log.sequence_count
         start_time = time.time()
         lab.start(router)
         lab.wait_until_ready(router)
@@ -52,7 +52,7 @@ def test_restart_recovers_in_time_and_revives_no_member(lab, kind, disk, deadlin
 
     print(f"{ready_s=:.2f}")
     assert ready_s < deadline_s
-    assert not any(traffic.recorder.has_delivered(flow, first_sequence) for flow in intruder.flows)
+    assert not any(traffic.recorder.has_delivered(flow, first_sequence) for flow in attacker.flows)
     traffic.report.assert_delivered(traffic.flows, start_time=start_time + deadline_s)
 
 
@@ -87,19 +87,19 @@ def test_datagrams_accepted_before_a_restart_do_not_pass_again(lab, kind, disk):
 def test_resumed_router_rejects_a_member_removed_meanwhile(lab, kind, pause_s):
     removed, router, receiver = start_lab(lab, kind)
     members = [member for member in lab.list_nodes("member") if member.name != removed.name]
-    intruder = TaggedSender(Peer(lab, removed), [(router, receiver)])
-    bystander = TaggedSender(Peer(lab, lab.join("bystander", removed.alliance)),
-                             [(router, receiver)])
+    attacker = TaggedSender(Peer(lab, removed), [(router, receiver)])
+    unaffected_member = TaggedSender(Peer(lab, lab.join("unaffected", removed.alliance)),
+                                     [(router, receiver)])
 
     with Traffic(members) as traffic:
-        traffic.wait_for_delivery(traffic.start_sender(intruder))
+        traffic.wait_for_delivery(traffic.start_sender(attacker))
         lab.pause(router)
         lab.administer(removed.alliance, "member", "remove", removed)
-        first_sequence = intruder.log.sequence_count
+        first_sequence = attacker.log.sequence_count
         time.sleep(pause_s)
         lab.resume(router)
-        traffic.wait_for_delivery(traffic.start_sender(bystander))
+        traffic.wait_for_delivery(traffic.start_sender(unaffected_member))
         traffic.wait_for_delivery()
 
-    assert not any(traffic.recorder.has_delivered(flow, first_sequence) for flow in intruder.flows)
+    assert not any(traffic.recorder.has_delivered(flow, first_sequence) for flow in attacker.flows)
     traffic.report.assert_no_violation()

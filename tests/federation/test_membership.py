@@ -31,7 +31,7 @@ def test_new_member_is_validated_in_time_and_never_unvalidated(lab, prefixes):
     members = lab.list_nodes("member")
 
     with Traffic(members) as traffic:
-        member = lab.join("newcomer", REGION, *prefixes)
+        member = lab.join("joiner", REGION, *prefixes)
         deadline = time.time() + MEMBERSHIP_DEADLINE_S
         traffic.recorder.add_member(member)
         traffic.start_sender(Sender(
@@ -91,19 +91,19 @@ def test_old_seed_is_rejected_and_new_seed_accepted(lab, rotated_index):
     assert traffic.report.get_last_delivery_time(old_sender.flows) < deadline
 
 
-def test_new_owner_of_a_removed_members_prefixes_revives_no_key(lab):
+def test_new_owner_of_a_removed_members_prefixes_readmits_no_key(lab):
     lab.up("--shape", "1x1x3")
     removed, *members = lab.list_nodes("member")
-    intruder = TaggedSender(Peer(lab, removed), [(members[0], members[0])])
+    attacker = TaggedSender(Peer(lab, removed), [(members[0], members[0])])
     lab.administer(REGION, "member", "remove", removed)
     successor = lab.join("successor", REGION, *removed.prefixes)
 
     with Traffic([successor, *members]) as traffic:
-        traffic.start_sender(intruder)
+        traffic.start_sender(attacker)
         time.sleep(2)
 
     traffic.report.assert_no_violation()
-    assert not any(map(traffic.recorder.has_delivered, intruder.flows))
+    assert not any(map(traffic.recorder.has_delivered, attacker.flows))
 
 
 @pytest.mark.asan
@@ -135,10 +135,10 @@ def test_saved_changes_survive_the_loss_of_every_leader_and_a_full_restart(lab):
     lab.up("--shape", "2x1x2")
     removed, *members = lab.list_nodes("member")
     alliances = {node.alliance for node in lab.list_nodes()}
-    members.append(lab.join("newcomer", REGION, *PORTABLE_PREFIXES))
+    members.append(lab.join("joiner", REGION, *PORTABLE_PREFIXES))
     lab.administer(REGION, "member", "remove", removed)
     expected_members = read_members()
-    assert {member["name"] for member in expected_members[REGION]} == {"newcomer", members[0].name}
+    assert {member["name"] for member in expected_members[REGION]} == {"joiner", members[0].name}
 
     for alliance in alliances:
         leader = lab.wait_for_leader(alliance)

@@ -6,7 +6,7 @@
 
 namespace zanmere::fuzz {
 
-std::vector<Bytes> make_seeds() {
+std::vector<Bytes> make_corpus() {
   return encode_texts({"a192.0.2.1", "a::ffff:192.0.2.1", "p192.0.2.0/24", "p2001:db8::/32",
                        "e192.0.2.1:4000", "e[2001:db8::1]:4000"});
 }

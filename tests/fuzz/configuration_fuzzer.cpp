@@ -9,14 +9,14 @@
 
 namespace zanmere::fuzz {
 
-std::vector<Bytes> make_seeds() {
+std::vector<Bytes> make_corpus() {
   const Endpoint endpoint = parse_endpoint("192.0.2.1:4000");
   const NodeConfig node{"/identity", "/data", "/alliance.toml", endpoint};
-  std::vector<Bytes> seeds;
+  std::vector<Bytes> corpus;
   const auto add_seed = [&](auto write_value, const auto& value) {
     const Path& path = write_input_file({});
     write_value(path, value, Durability::kBuffered);
-    seeds.push_back(encode_texts({read_file(path)})[0]);
+    corpus.push_back(encode_texts({read_file(path)})[0]);
   };
   add_seed(write_replica_config, ReplicaConfig{node, endpoint});
   add_seed(write_router_config,
@@ -35,7 +35,7 @@ std::vector<Bytes> make_seeds() {
   add_seed(write_router_file, RouterDescriptor{"router", {1}, {2}, endpoint, endpoint});
   add_seed(write_replica_file, replicas[0]);
   add_seed(write_administrator_file, PublicKey{1});
-  return seeds;
+  return corpus;
 }
 
 void run_input(ByteView input) {

@@ -33,7 +33,7 @@ Frame make_frame(std::uint8_t selector, const PeerMessage& message) {
 
 }  // namespace
 
-std::vector<Bytes> make_seeds() {
+std::vector<Bytes> make_corpus() {
   constexpr LogPosition kFirst{1, 2};
   return {join_frames({
       make_frame(0, {1, GateReply{kNonce, kFirst}}),

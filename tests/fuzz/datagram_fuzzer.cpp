@@ -9,7 +9,7 @@ namespace {
 // The bits of a frame's selector.
 constexpr std::uint8_t kToBorder = 1;
 constexpr std::uint8_t kToInsidePort = 2;
-/// Alice puts a valid header in front of the payload, as a hostile member can.
+/// Alice puts a valid header in front of the payload, as a malicious member can.
 constexpr std::uint8_t kWithValidTag = 4;
 /// Two bits select the type of that header.
 constexpr std::uint8_t kTypeUnit = 8;
@@ -26,7 +26,7 @@ Bytes prepend_header(const Header& header, const Bytes& bytes) {
 
 }  // namespace
 
-std::vector<Bytes> make_seeds() {
+std::vector<Bytes> make_corpus() {
   std::vector<Bytes> payloads{make_packet("10.1.2.1", "10.1.1.1"),
                               make_packet("2001:db8:2::1", "2001:db8:1::1", 0, 1500)};
   for (const char* destination : {"10.1.2.1", "10.2.0.1"}) {
@@ -36,19 +36,19 @@ std::vector<Bytes> make_seeds() {
     const FragmentHeader fragment{static_cast<std::uint16_t>(stamped.size()), 0, 1};
     payloads.insert(payloads.end(), {datagram, stamped, prepend_header(fragment, stamped)});
   }
-  // These acknowledge the first channels of a router whose seeds are zero.
+  // These acknowledge the first channels of a router whose random values are zero.
   for (const std::uint64_t stream_id : {1 << 24, 2 << 24, 3 << 24}) {
     const AcknowledgementHeader header{
         .is_ready = 1, .worker_count = 2, .block_count = 1, .stream_id = stream_id};
     payloads.push_back(prepend_header(header, Bytes(8, 0xff)));
   }
-  std::vector<Bytes> seeds;
+  std::vector<Bytes> corpus;
   for (const Bytes& payload : payloads) {
     for (std::uint8_t selector = 0; selector < kTimeUnit; ++selector) {
-      seeds.push_back(join_frames({{kToInsidePort, payloads[0]}, {selector, payload}}));
+      corpus.push_back(join_frames({{kToInsidePort, payloads[0]}, {selector, payload}}));
     }
   }
-  return seeds;
+  return corpus;
 }
 
 void run_input(ByteView input) {

@@ -25,11 +25,11 @@ void check_bypass(ByteView frame, const ParsedFrame& parsed) {
 
 }  // namespace
 
-std::vector<Bytes> make_seeds() {
-  std::vector<Bytes> seeds{make_frame("0005 fefe03 831b")};
+std::vector<Bytes> make_corpus() {
+  std::vector<Bytes> corpus{make_frame("0005 fefe03 831b")};
   for (const char* destination : {"192.0.2.1", "2001:db8::1", "10.0.0.1", "2001:db8:1::1"}) {
     for (const char* tags : {"", "8100 0064", "88a8 0001 8100 0064"}) {
-      seeds.push_back(
+      corpus.push_back(
           make_frame(tags + encode_packet(destination, IPPROTO_UDP, "c000 1ce8 0009 0000 20")));
     }
   }
@@ -37,10 +37,10 @@ std::vector<Bytes> make_seeds() {
     const auto [own, neighbor] = make_neighbor_configs(family);
     const Bytes request = NeighborAgent(own).poll_request({});
     const ParsedFrame parsed = make_frame_parser(family).parse_frame(request);
-    seeds.push_back(NeighborAgent(neighbor).handle_frame(request, parsed, {}));
-    seeds.push_back(NeighborAgent(neighbor).poll_request({}));
+    corpus.push_back(NeighborAgent(neighbor).handle_frame(request, parsed, {}));
+    corpus.push_back(NeighborAgent(neighbor).poll_request({}));
   }
-  return seeds;
+  return corpus;
 }
 
 void run_input(ByteView input) {

@@ -9,7 +9,7 @@
 
 namespace zanmere::fuzz {
 
-std::vector<Bytes> make_seeds() {
+std::vector<Bytes> make_corpus() {
   return {join_frames({{0, {0, 0}}, {0, {0, 2, 7}}, {0, {8, 0, 0, 0, 0, 0, 0, 0, 1, 9}}})};
 }
 

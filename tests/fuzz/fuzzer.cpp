@@ -50,14 +50,14 @@ const Path& write_input_file(ByteView contents) {
 
 // NOLINTBEGIN(readability-identifier-naming): libFuzzer's entry points.
 
-/// Writes the seeds to the directory PROGRAM.corpus.
+/// Writes the corpus to the directory PROGRAM.corpus.
 extern "C" int LLVMFuzzerInitialize(int* /*argument_count*/, char*** arguments) {
   const std::string program = (*arguments)[0];
   input_path = program + ".input";
   std::filesystem::create_directory(program + ".corpus");
-  for (std::size_t index = 0; const Bytes& seed : make_seeds()) {
-    run_input(seed);
-    write_file(fmt::format("{}.corpus/seed-{}", program, index++), as_text(seed));
+  for (std::size_t index = 0; const Bytes& sample : make_corpus()) {
+    run_input(sample);
+    write_file(fmt::format("{}.corpus/sample-{}", program, index++), as_text(sample));
   }
   return 0;
 }

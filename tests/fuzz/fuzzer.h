@@ -11,7 +11,7 @@ namespace zanmere::fuzz {
 // Each NAME_fuzzer.cpp defines these two functions.
 
 /// Returns valid inputs. They come from the production encoders where possible, to follow formats.
-std::vector<Bytes> make_seeds();
+std::vector<Bytes> make_corpus();
 /// May throw `InputError`. Any other exception, an abort or a large allocation is a finding.
 void run_input(ByteView input);
 

@@ -23,13 +23,14 @@ const TestPacketCodec& get_codec() {
 
 }  // namespace
 
-std::vector<Bytes> make_seeds() {
+std::vector<Bytes> make_corpus() {
   write_manifest(get_lab());
-  std::vector<Bytes> seeds = encode_texts(
+  std::vector<Bytes> corpus = encode_texts(
       {"192.0.2.1 # first\r\n\n2001:db8::1\n", read_file(get_lab().get_manifest_file())});
-  get_codec().write_packet({}, seeds.emplace_back(2 * kMinTestPacketSize));
-  for (std::uint8_t selector = 0; Bytes & seed : seeds) seed = join_frames({{selector++, seed}});
-  return seeds;
+  get_codec().write_packet({}, corpus.emplace_back(2 * kMinTestPacketSize));
+  for (std::uint8_t selector = 0; Bytes & sample : corpus)
+    sample = join_frames({{selector++, sample}});
+  return corpus;
 }
 
 void run_input(ByteView input) {

@@ -4,7 +4,7 @@
 
 namespace zanmere::fuzz {
 
-std::vector<Bytes> make_seeds() {
+std::vector<Bytes> make_corpus() {
   return encode_texts(
       {"alliance,member,prefix\n/t0/r0,a,192.0.2.0/24\n/t0/r1,b,2001:db8::/32\n",
        "\xEF\xBB\xBFTitle\r\n\r\nPrefix;Member;Alliance\r\n\"192.0.2.0/24\"; a ;t0\r\n"});

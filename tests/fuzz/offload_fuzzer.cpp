@@ -21,13 +21,13 @@ std::vector<Bytes> segment_frame(const Frame& frame) {
 
 }  // namespace
 
-std::vector<Bytes> make_seeds() {
+std::vector<Bytes> make_corpus() {
   // TCP between zero addresses, with the sum of its pseudo-header and three 4-byte segments.
   const std::string tcp =
       "000100020000000000000000501020000026"
       "0000"
       "000102030405060708090a0b";
-  std::vector<Bytes> seeds;
+  std::vector<Bytes> corpus;
   for (const std::string& ip : {"450000340000400040060000" + std::string(16, '0'),
                                 "6000000000200640" + std::string(64, '0')}) {
     Bytes payload(kParameterSize + (ip.size() + tcp.size()) / 2);
@@ -38,9 +38,9 @@ std::vector<Bytes> make_seeds() {
       segment.insert(segment.begin(), kParameterSize, 0);
       segments.push_back({0, segment});
     }
-    seeds.insert(seeds.end(), {join_frames({offloaded}), join_frames(segments)});
+    corpus.insert(corpus.end(), {join_frames({offloaded}), join_frames(segments)});
   }
-  return seeds;
+  return corpus;
 }
 
 void run_input(ByteView input) {

@@ -3,7 +3,7 @@
 
 namespace zanmere::fuzz {
 
-std::vector<Bytes> make_seeds() {
+std::vector<Bytes> make_corpus() {
   return encode_texts({"ASN,IP Prefix,Max Length,Trust Anchor\nAS64500,192.0.2.0/24,24,ripe\n",
                        R"({"metadata": {}, "roas": [{"asn": "AS64500", "prefix": "192.0.2.0/24"},
                            {"asn": 64501, "prefix": "2001:db8::/32", "maxLength": 48}]})",

@@ -11,16 +11,16 @@ constexpr std::uint8_t kRoleCount = 5;
 
 }  // namespace
 
-std::vector<Bytes> make_seeds() {
+std::vector<Bytes> make_corpus() {
   const std::vector<Bytes> messages = Example().make_messages();
-  std::vector<Bytes> seeds;
+  std::vector<Bytes> corpus;
   for (const Bytes& message : messages) {
     for (std::uint8_t role = 0; role < kRoleCount; ++role) {
-      seeds.push_back(join_frames({{role, message}}));
-      seeds.push_back(join_frames({{role, messages[0]}, {role, message}}));
+      corpus.push_back(join_frames({{role, message}}));
+      corpus.push_back(join_frames({{role, messages[0]}, {role, message}}));
     }
   }
-  return seeds;
+  return corpus;
 }
 
 void run_input(ByteView input) {

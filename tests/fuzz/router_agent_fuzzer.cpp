@@ -28,14 +28,14 @@ struct NullEnvironment final : Transport, Enforcer {
 
 }  // namespace
 
-std::vector<Bytes> make_seeds() {
+std::vector<Bytes> make_corpus() {
   const std::vector<Bytes> messages = Example().make_messages();
-  std::vector<Bytes> seeds;
+  std::vector<Bytes> corpus;
   for (const Bytes& message : messages) {
-    seeds.push_back(join_frames({{kClientConnection, messages[0]}, {kClientConnection, message}}));
-    seeds.push_back(join_frames({{kReplicaConnection + kTimeUnit, message}}));
+    corpus.push_back(join_frames({{kClientConnection, messages[0]}, {kClientConnection, message}}));
+    corpus.push_back(join_frames({{kReplicaConnection + kTimeUnit, message}}));
   }
-  return seeds;
+  return corpus;
 }
 
 void run_input(ByteView input) {

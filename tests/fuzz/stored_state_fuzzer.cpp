@@ -11,7 +11,7 @@ namespace zanmere::fuzz {
 
 enum Selector : std::uint8_t { kLedger, kStateFile, kBackupFile, kCommand };
 
-std::vector<Bytes> make_seeds() {
+std::vector<Bytes> make_corpus() {
   const Example example;
   const simulation::ReplicaHost& replica = *example.child.replicas[0];
   const AllianceState& state = example.child.get_state();

@@ -113,7 +113,7 @@ class Injector(contextlib.ExitStack):
     def _isolate(self, node):
         self._firewall.isolate(node)
         yield
-        self._firewall.heal()
+        self._firewall.remove_rules()
 
     @contextlib.contextmanager
     def _stay_down(self, node):

@@ -102,7 +102,7 @@ def test_tshark_decodes_rate_limited_drop_samples(lab):
     flood_count = 200
 
     send_datagrams(member.outside, header + stamp + ipv6_packet + bytes(3),
-                   *[ipv4_packet] * flood_count, b"junk")
+                   *[ipv4_packet] * flood_count, b"text")
     wait_until(lambda: lab.get_node(member).drop_counts["malformed"], "the last datagram arrives")
 
     samples = read_drop_samples(lab, member, "ip.src", "ipv6.src", "zanmere.sender",

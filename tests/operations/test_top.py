@@ -54,7 +54,7 @@ def test_top_has_the_true_counts_of_a_large_and_a_small_flood(lab):
 def test_untagged_packets_of_a_trial_are_listed_and_counted(lab):
     lab.up("--shape", "1x1x1", "--borders", 1)
     [receiver] = lab.list_nodes("member")
-    run_zanmere("lab", "join", lab.directory, "newcomer", "--alliance", receiver.alliance,
+    run_zanmere("lab", "join", lab.directory, "joiner", "--alliance", receiver.alliance,
                 "--prefix", "198.51.100.0/24", "--trial")
 
     send_datagrams(receiver.outside,

@@ -147,7 +147,7 @@ void check_convergence(const Federation& federation) {
 void check_registry_leases(const Federation& federation) {
   for (const RouterHost& router : federation.routers) {
     if (!router.is_registered()) continue;
-    for (const AttachmentStatus& status : router.get_status()) {
+    for (const AllianceAgentStatus& status : router.get_status()) {
       require_that(status.lease_source == LeaseSource::kRegistry,
                    "the registry of {} does not renew the lease of {}", status.alliance_name,
                    router.name);

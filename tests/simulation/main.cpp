@@ -88,26 +88,28 @@ void run_schedule(Scheduler& scheduler) {
 
 int main(int argument_count, char** arguments) {
   using namespace zanmere::simulation;
-  std::uint64_t first_seed = 0;
+  std::uint64_t first_random_seed = 0;
   std::uint64_t schedule_count = 1;
   bool is_tracing = false;
   CLI::App command("Checks Zanmere's promises in a deterministic simulation.");
-  command.add_option("--seed", first_seed, "Seed of the first schedule");
-  command.add_option("--count", schedule_count, "Number of schedules, with consecutive seeds");
+  command.add_option("--seed", first_random_seed, "Random seed of the first schedule");
+  command.add_option("--count", schedule_count,
+                     "Number of schedules, with consecutive random seeds");
   command.add_flag("--trace", is_tracing, "Print every fault, request, revision and lease");
   CLI11_PARSE(command, argument_count, arguments);
 
   EventCounts event_counts;
   std::uint64_t failure_count = 0;
-  for (std::uint64_t seed = first_seed; seed < first_seed + schedule_count; ++seed) {
+  for (std::uint64_t random_seed = first_random_seed;
+       random_seed < first_random_seed + schedule_count; ++random_seed) {
     // The seed is printed first, in case the schedule crashes.
-    fmt::print(stderr, "seed {}\n", seed);
-    Scheduler scheduler(seed, is_tracing, event_counts);
+    fmt::print(stderr, "seed {}\n", random_seed);
+    Scheduler scheduler(random_seed, is_tracing, event_counts);
     try {
       run_schedule(scheduler);
     } catch (const std::exception& error) {
       ++failure_count;
-      fmt::print("FAILED seed {} at {:.3f} s: {}\n", seed, scheduler.get_time() / 1.0s,
+      fmt::print("FAILED seed {} at {:.3f} s: {}\n", random_seed, scheduler.get_time() / 1.0s,
                  error.what());
     }
   }

@@ -28,7 +28,8 @@ void RouterHost::set_passes_until_enrolled(bool value) {
   agent_->set_passes_until_enrolled(value);
 }
 
-std::vector<PortOutput> RouterHost::forward_datagram(Origin origin, ByteView bytes, bool is_rogue) {
+std::vector<PortOutput> RouterHost::forward_datagram(Origin origin, ByteView bytes,
+                                                     bool ignores_lease) {
   if (!is_running() || is_paused()) return {};
   const Instant now = read_clock();
   const Epoch first_epoch = compute_first_epoch(snapshot_.authorization.correct_clock(now).wall);
@@ -37,7 +38,7 @@ std::vector<PortOutput> RouterHost::forward_datagram(Origin origin, ByteView byt
   }
   ++snapshot_.serial_number;
   ForwardingSnapshot snapshot = snapshot_;
-  if (is_rogue) snapshot.authorization = {BootTime::max(), now.get_wall_offset()};
+  if (ignores_lease) snapshot.authorization = {BootTime::max(), now.get_wall_offset()};
   Bytes copy(bytes.begin(), bytes.end());
   const Frame frame = make_frame(copy);
   forwarder_->forward_batch(snapshot, now, {origin, {&frame, 1}});
@@ -82,22 +83,22 @@ Duration RouterHost::get_lease_end_time() const {
 }
 
 ControlNode& RouterHost::create_node() {
-  std::vector<AttachmentConfig> attachments;
+  std::vector<AllianceAgentConfig> configs;
   for (RouterSide& side : sides_) {
     if (!side.descriptor) side.descriptor = side.alliance->descriptor;
     const std::size_t min_count = std::min<std::size_t>(may_lose_disk ? 1 : 2, side.states.size());
     if (scheduler.draw_boolean(50))
       side.states.resize(std::max(min_count, 1 + scheduler.draw_number(side.states.size())));
-    attachments.push_back({side.side, *side.descriptor, side.states.back()});
+    configs.push_back({side.side, *side.descriptor, side.states.back()});
   }
   table_inputs_.states.clear();
   snapshot_ = {.table = std::make_shared<ForwardingTable>(table_inputs_, nullptr),
                .process_start_time = read_clock().boot};
   forwarder_.emplace(ForwarderConfig{.use_bundles = false},
-                     Forwarder::Seeds{scheduler.draw_number(), 0,
-                                      static_cast<std::uint32_t>(scheduler.draw_number())},
+                     Forwarder::RandomValues{scheduler.draw_number(), 0,
+                                             static_cast<std::uint32_t>(scheduler.draw_number())},
                      port_, counters_);
-  agent_.emplace(key, attachments, *this, static_cast<Enforcer&>(*this), scheduler.draw_number());
+  agent_.emplace(key, configs, *this, static_cast<Enforcer&>(*this), scheduler.draw_number());
   agent_->set_passes_until_enrolled(table_inputs_.rule_options.pass_until_enrolled);
   return *agent_;
 }

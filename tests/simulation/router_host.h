@@ -34,8 +34,9 @@ class RouterHost final : public Host, private Enforcer {
   /// Changes the configuration, and reloads it if the process runs.
   void set_passes_until_enrolled(bool value);
 
-  /// Returns what the packet path sends for one input. A rogue router ignores its lease.
-  std::vector<PortOutput> forward_datagram(Origin origin, ByteView bytes, bool is_rogue = false);
+  /// Returns what the packet path sends for one input. Only a faulty router `ignores_lease`.
+  std::vector<PortOutput> forward_datagram(Origin origin, ByteView bytes,
+                                           bool ignores_lease = false);
   /// Returns the drops for all reasons up to that of a replay.
   [[nodiscard]] std::uint64_t count_rejected_datagrams() const;
   /// Tags `packet` for a random peer with a valid key, whatever its addresses are.
@@ -49,7 +50,7 @@ class RouterHost final : public Host, private Enforcer {
   [[nodiscard]] bool is_registered() const;
   [[nodiscard]] bool has_lease() const;
   /// Requires a running process.
-  [[nodiscard]] std::vector<AttachmentStatus> get_status() const { return agent_->get_status(); }
+  [[nodiscard]] std::vector<AllianceAgentStatus> get_status() const { return agent_->get_status(); }
   /// Returns the lease deadline in true time. Requires `has_lease()`.
   [[nodiscard]] Duration get_lease_end_time() const;
 

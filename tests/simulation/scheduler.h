@@ -32,8 +32,8 @@ using EventCounts = std::map<std::string_view, std::uint64_t>;
 /// True time, the event queue and all randomness of one schedule.
 class Scheduler {
  public:
-  Scheduler(std::uint64_t seed, bool is_tracing, EventCounts& event_counts)
-      : random_(seed), is_tracing_(is_tracing), event_counts_(event_counts) {}
+  Scheduler(std::uint64_t random_seed, bool is_tracing, EventCounts& event_counts)
+      : random_(random_seed), is_tracing_(is_tracing), event_counts_(event_counts) {}
 
   /// Returns the time since the start of the schedule, which no simulated node can read.
   [[nodiscard]] Duration get_time() const { return time_; }

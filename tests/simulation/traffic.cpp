@@ -39,7 +39,7 @@ void Traffic::send_random_packet() {
   const auto path = follow_datagram(
       sender, scheduler_.draw_boolean(30)
                   ? sender.forge_datagram(packet)
-                  : forward_packet(sender, Origin::kInside, packet, /*is_rogue=*/true));
+                  : forward_packet(sender, Origin::kInside, packet, /*ignores_lease=*/true));
   scheduler_.count_event(path.empty() ? "packets dropped" : "packets delivered");
   if (path.size() < 2 || !path.back()->is_registered()) return;
   check_source(*source, sender.participant, *path.back());
@@ -86,12 +86,12 @@ bool Traffic::accepts_untagged(RouterHost& receiver, const Address& source,
 }
 
 std::optional<PortOutput> Traffic::forward_packet(RouterHost& router, Origin origin, ByteView input,
-                                                  bool is_rogue) {
+                                                  bool ignores_lease) {
   std::optional<PortOutput> result;
   std::deque<std::pair<const RouterHost*, PortOutput>> outputs;
   const auto pass_input = [&](RouterHost& receiver, Origin input_origin, ByteView bytes) {
     for (PortOutput& output :
-         receiver.forward_datagram(input_origin, bytes, is_rogue && &receiver == &router)) {
+         receiver.forward_datagram(input_origin, bytes, ignores_lease && &receiver == &router)) {
       outputs.emplace_back(&receiver, std::move(output));
     }
   };

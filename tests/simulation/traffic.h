@@ -5,7 +5,7 @@
 namespace zanmere::simulation {
 
 /// Sends packets through the routers' packet paths, and throws `Violation` for a wrong delivery.
-/// A packet crosses all its hops in one instant, so it is judged against one moment's states.
+/// A packet crosses all its hops in one instant, so it is checked against one moment's states.
 class Traffic {
  public:
   explicit Traffic(Federation& federation)
@@ -26,7 +26,7 @@ class Traffic {
   /// acknowledgements are exchanged at once. Other output is lost, because its packet is from an
   /// earlier moment.
   std::optional<PortOutput> forward_packet(RouterHost& router, Origin origin, ByteView input,
-                                           bool is_rogue = false);
+                                           bool ignores_lease = false);
   /// Returns the routers that have forwarded the packet, or none if it was not delivered.
   std::vector<const RouterHost*> follow_datagram(const RouterHost& sender,
                                                  std::optional<PortOutput> datagram);

@@ -76,7 +76,7 @@ class Volume:
         return self
 
     def __exit__(self, *_):
-        """Detaches the volume, which a running node keeps using."""
+        """Unmounts the volume lazily, which a running node keeps using."""
         subprocess.run(["umount", "--lazy", self._directory], check=True)
         self._image.unlink()
 

@@ -68,7 +68,7 @@ class Firewall:
         if server_match := self._match_servers(nodes):
             self._drop_packets(server_match)
 
-    def heal(self):
+    def remove_rules(self):
         run_nft(f"flush chain {TABLE} partition")
 
     def _match_clients(self, nodes):

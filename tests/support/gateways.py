@@ -13,7 +13,7 @@ import ipaddress
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from support.hosts import Host, attach_host, create_host
+from support.hosts import Host, connect_host, create_host
 from support.lab import Lab
 from support.namespaces import enter_network_namespace
 from support.node import Node
@@ -84,7 +84,7 @@ class Network:
         links = [ipaddress.ip_network(text)
                  for text in (f"192.0.2.{4 * index}/30", f"2001:db8:ffff:{index}::/64")]
         host = self._create_host(f"host{index}", [link[2] for link in links])
-        attach_host(host, self.transit, f"link{index}", links)
+        connect_host(host, self.transit, f"link{index}", links)
         return host
 
     def _create_site(self, lab):
@@ -92,7 +92,7 @@ class Network:
         networks = list(map(ipaddress.ip_network, member.prefixes))
         gateway = Host(lab.host.namespace, [network[1] for network in networks])
         subscriber = self._create_host(member.name, [network[2] for network in networks])
-        attach_host(subscriber, gateway, "downlink", networks)
+        connect_host(subscriber, gateway, "downlink", networks)
         for network in networks:
             self.transit.run("ip", "route", "add", network,
                              "via", lab.host.addresses[network.version])

@@ -89,7 +89,7 @@ def create_host(namespace, addresses=()):
         subprocess.run(["ip", "netns", "delete", namespace], check=True)
 
 
-def attach_host(host, router, router_link, networks):
+def connect_host(host, router, router_link, networks):
     """Connects the link `uplink` of `host` to its default router.
 
     In each of `networks`, `router` gets address 1 and `host` gets address 2.

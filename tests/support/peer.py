@@ -1,4 +1,4 @@
-"""Sends tagged datagrams with the key of a lab's router, honestly or not."""
+"""Sends tagged datagrams with the key of a lab's router, valid or invalid."""
 
 import collections
 import functools

@@ -22,7 +22,7 @@ DEFAULT_PACKET_RATE = 1000
 MIN_ROUND_INTERVAL_S = 0.001
 MAX_DELIVERY_DURATION_S = 0.1
 # Longer than a tag lives, so a packet that has not arrived by then is lost.
-DRAIN_TIMEOUT_S = 3
+ARRIVAL_TIMEOUT_S = 3
 
 
 def send_segments(sender, datagrams, endpoint):
@@ -154,7 +154,7 @@ class Traffic(contextlib.ExitStack):
 
     def __enter__(self):
         self.enter_context(self.recorder)
-        self.callback(self._drain_packets)
+        self.callback(self._wait_for_arrivals)
         try:
             self.wait_for_delivery(self.start_sender(self._main_sender))
         except BaseException:
@@ -181,9 +181,9 @@ class Traffic(contextlib.ExitStack):
     def _create_report(self):
         return Report([sender.log for sender in self._senders], dict(self.recorder.deliveries))
 
-    def _drain_packets(self):
+    def _wait_for_arrivals(self):
         """Waits for every recent packet, because a resent one arrives after the last."""
-        start_time = time.time() - DRAIN_TIMEOUT_S
-        deadline = time.monotonic() + DRAIN_TIMEOUT_S
+        start_time = time.time() - ARRIVAL_TIMEOUT_S
+        deadline = time.monotonic() + ARRIVAL_TIMEOUT_S
         while time.monotonic() < deadline and self._create_report().count_lost(None, start_time):
             time.sleep(0.05)

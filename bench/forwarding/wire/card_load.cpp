@@ -145,7 +145,7 @@ class CardSink final : public LoadTask {
       }
       select_frame(ring.get_frame(first_slot + index), shared.is_outside);
     }
-    frames_.drain_queues([&](std::uint32_t neighbor_index, std::span<const Frame> frames) {
+    frames_.consume_queues([&](std::uint32_t neighbor_index, std::span<const Frame> frames) {
       check_frames(neighbor_index, frames, receive_time);
     });
     if (count != 0) cursor = first_slot + count;
@@ -234,8 +234,8 @@ LoadTasks make_card_sinks(const Wiring& wiring, const LoadContext& context) {
 
 }  // namespace
 
-void attach_cards(LoadScenario& scenario, const std::shared_ptr<const CardPair>& cards,
-                  const std::shared_ptr<const RoleTopology>& topology, DeviceKind device) {
+void connect_cards(LoadScenario& scenario, const std::shared_ptr<const CardPair>& cards,
+                   const std::shared_ptr<const RoleTopology>& topology, DeviceKind device) {
   const Wiring wiring{cards, topology, device};
   scenario.make_writer = [=] { return std::make_unique<CardWriter>(wiring); };
   scenario.make_sink_tasks = std::bind_front(make_card_sinks, wiring);

@@ -13,7 +13,7 @@ struct CardPair {
 
 /// Makes the generator and the sink of `scenario` exchange Ethernet frames with `device` through
 /// `cards`, in place of sockets.
-void attach_cards(LoadScenario& scenario, const std::shared_ptr<const CardPair>& cards,
-                  const std::shared_ptr<const RoleTopology>& topology, DeviceKind device);
+void connect_cards(LoadScenario& scenario, const std::shared_ptr<const CardPair>& cards,
+                   const std::shared_ptr<const RoleTopology>& topology, DeviceKind device);
 
 }  // namespace zanmere

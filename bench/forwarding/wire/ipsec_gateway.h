@@ -11,7 +11,7 @@ namespace zanmere {
 
 /// Replaces this process with the gateway, on `cpu`. It protects the packets from the first of
 /// `devices` with ESP and AES-GMAC, and sends them to the second. It spreads the test flows over
-/// `peer_count` tunnels by their UDP port, so it is spared the router's prefix lookups.
+/// `peer_count` tunnels by their UDP port, so it skips the router's prefix lookups.
 void execute_ipsec_gateway(std::span<const std::string, 2> devices, std::size_t ring_size,
                            std::size_t peer_count, int cpu);
 

@@ -31,7 +31,7 @@ constexpr timeval kHandshakeTimeout{.tv_sec = 30};
 
 struct Message {
   std::array<std::uint8_t, kMessageSize> bytes{};
-  FileDescriptor attachment;
+  FileDescriptor passed_descriptor;
 };
 
 void send_message(const FileDescriptor& connection, MessageType type) {
@@ -57,7 +57,7 @@ Message receive_message(const FileDescriptor& connection) {
     throw std::runtime_error("the device under test did not complete the memif handshake");
   }
   if (const cmsghdr* rights = CMSG_FIRSTHDR(&header)) {
-    message.attachment = FileDescriptor(load_little_u32(CMSG_DATA(rights)));
+    message.passed_descriptor = FileDescriptor(load_little_u32(CMSG_DATA(rights)));
   }
   return message;
 }
@@ -99,11 +99,11 @@ void VirtualCard::accept_client() {
   send_message(connection_, MessageType::kHello);
   std::vector<std::uint8_t*> regions;
   for (;; send_message(connection_, MessageType::kAcknowledgement)) {
-    const auto [bytes, attachment] = receive_message(connection_);
+    const auto [bytes, passed_descriptor] = receive_message(connection_);
     const auto type = static_cast<MessageType>(load_little_u16(&bytes[0]));
     if (type == MessageType::kConnect) break;
     if (type == MessageType::kAddRegion) {
-      mappings_.push_back(map_region(attachment, load_little_u64(&bytes[4])));
+      mappings_.push_back(map_region(passed_descriptor, load_little_u64(&bytes[4])));
       regions.push_back(static_cast<std::uint8_t*>(mappings_.back().get()));
     } else if (type == MessageType::kAddRing) {
       const bool is_from_client = (bytes[2] & 1) != 0;

@@ -21,7 +21,7 @@ ExitStatus run_program(int argument_count, char** arguments) try {
   app.set_version_flag("--version", "zanmere-dpdk " ZANMERE_VERSION);
   std::string file_name;
   app.require_subcommand(1)
-      ->add_subcommand("run", "Run a router; SIGHUP reloads it, and SIGTERM drains and stops it")
+      ->add_subcommand("run", "Run a router; SIGHUP reloads it, and SIGTERM stops it gracefully")
       ->add_option("CONFIG", file_name, "The router's configuration file")
       ->required();
   try {

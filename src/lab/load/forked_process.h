@@ -11,7 +11,7 @@
 
 namespace zanmere {
 
-/// A copy of this process that runs one function. It dies with the thread that created it.
+/// A copy of this process that runs one function. It terminates with the thread that created it.
 class ForkedProcess {
  public:
   /// Starts its work, calls `wait_for_stop` once, and returns a result for the parent.

@@ -31,7 +31,7 @@ class Generator final : public LoadTask {
   Generator(const LoadContext& context, std::size_t thread_index)
       : context_(context),
         encapsulator_(context.scenario.make_encapsulator()),
-        random_(context.options.seed + thread_index),
+        random_(context.options.random_seed + thread_index),
         storage_(kMaxBurstSize * kMaxTestPacketSize),
         statistics_{.destinations = std::vector<DeliveryCounts>(context.scenario.ports.size())} {
     for (const TrafficFlow& flow : context.scenario.flows) {

@@ -98,7 +98,7 @@ class FloodPlanner {
 }  // namespace
 
 LabScenario make_lab_scenario(const Lab& lab, const TrafficSelection& selection,
-                              std::uint64_t seed) {
+                              std::uint64_t random_seed) {
   const auto states = Registries(lab, kRegistryTimeout).read_states(lab.manifest.alliances);
   std::vector<Member> members = list_registered_members(lab, states);
   for (const auto& patterns : {selection.sources, selection.destinations, selection.exclusions}) {
@@ -123,7 +123,7 @@ LabScenario make_lab_scenario(const Lab& lab, const TrafficSelection& selection,
     result.member_names.push_back(node->name);
     networks.push_back(network);
   }
-  result.scenario.flows = generate_flows(networks, selection.flow_count, seed);
+  result.scenario.flows = generate_flows(networks, selection.flow_count, random_seed);
   std::set<Address> hosts;
   for (const LabNode& node : lab.manifest.nodes) hosts.insert(node.first_endpoint.address);
   result.scenario.host_index = std::distance(hosts.begin(), hosts.find(lab.manifest.local_host));

@@ -28,6 +28,6 @@ struct LabScenario {
 /// flood targets the first and the last hop of the largest flows, with the keys of local routers.
 /// Throws `InputError` if an element of `selection` matches no member of the lab.
 [[nodiscard]] LabScenario make_lab_scenario(const Lab& lab, const TrafficSelection& selection,
-                                            std::uint64_t seed);
+                                            std::uint64_t random_seed);
 
 }  // namespace zanmere

@@ -56,7 +56,7 @@ LoadReport run_generators(const LoadContext& context, const LoadObserver& observ
   return {threads.collect_statistics(), elapsed};
 }
 
-void wait_until_drained(const LoadContext& context) {
+void wait_for_arrivals(const LoadContext& context) {
   const auto& [scenario, options, codec, progress] = context;
   // The counts of one host say nothing about the packets of the others.
   const bool has_all_counts = std::ranges::all_of(scenario.flows, [&](const TrafficFlow& flow) {
@@ -67,7 +67,7 @@ void wait_until_drained(const LoadContext& context) {
   do {
     if (received_count != progress.received_count.load()) {
       received_count = progress.received_count;
-      deadline = read_clocks().boot + options.drain_timeout;
+      deadline = read_clocks().boot + options.arrival_timeout;
     }
     std::this_thread::sleep_for(kObservationInterval);
   } while (read_clocks().boot < deadline &&
@@ -83,12 +83,12 @@ double LoadReport::get_offered_pps() const {
 LoadReport run_load(const LoadScenario& scenario, const LoadOptions& options,
                     const LoadObserver& observe) {
   const auto shared_memory = boost::interprocess::anonymous_shared_memory(sizeof(LoadProgress));
-  const TestPacketCodec codec(scenario.flows, options.seed);
+  const TestPacketCodec codec(scenario.flows, options.random_seed);
   const LoadContext context{scenario, options, codec,
                             *new (shared_memory.get_address()) LoadProgress()};
   ForkedProcess sink = start_sink(context);
   LoadReport report = run_generators(context, observe);
-  wait_until_drained(context);
+  wait_for_arrivals(context);
   report.statistics +=
       decode_value<LoadStatistics>(kStatisticsFormatVersion, sink.collect_result());
   return report;

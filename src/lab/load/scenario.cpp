@@ -7,7 +7,7 @@ namespace zanmere {
 void Encapsulator::write_packets(std::span<const NetworkPorts> ports, std::size_t /*lane_index*/,
                                  std::span<const BurstPacket> packets, DatagramWriter& writer) {
   for (const BurstPacket& packet : packets) queues_.add_item(packet.source_index, packet.bytes);
-  queues_.drain_queues([&](std::uint32_t source_index, std::span<const ByteView> queue) {
+  queues_.consume_queues([&](std::uint32_t source_index, std::span<const ByteView> queue) {
     write_bare_packets(queue, *ports[source_index].entry, writer);
   });
 }

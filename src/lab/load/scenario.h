@@ -33,7 +33,7 @@ struct LoadOptions {
   double flood_pps = 0;
   Duration duration = std::chrono::seconds(10);
   /// After the end, the missing packets are lost once none has arrived for this long.
-  Duration drain_timeout = std::chrono::seconds(1);
+  Duration arrival_timeout = std::chrono::seconds(1);
   /// The default is at once.
   std::optional<WallTime> start_time;
   SizeMix sizes = SizeMix::kImix;
@@ -47,7 +47,7 @@ struct LoadOptions {
   /// loopback the router pays for waking it, as it would not for a next hop on another host.
   bool is_sink_polling = true;
   /// Determines the contents of the packets, so that those of another run are not accepted.
-  std::uint64_t seed = 0;
+  std::uint64_t random_seed = 0;
   ThreadPlacement generator;
   ThreadPlacement flood;
   ThreadPlacement sink;

@@ -72,7 +72,7 @@ constexpr double kMaxSkippedRatio = 0.02;
 
 enum class Bottleneck : std::uint8_t { kNone, kGenerator, kSink };
 
-/// Returns the part of the test equipment that makes a run invalid, if any.
+/// Returns the part of the test harness that makes a run invalid, if any.
 [[nodiscard]] Bottleneck find_bottleneck(const LoadStatistics& statistics);
 /// Returns "none", "generator" or "sink".
 [[nodiscard]] const char* to_string(Bottleneck bottleneck);

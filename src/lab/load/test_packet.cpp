@@ -40,9 +40,9 @@ const std::uint8_t* get_udp_header(ByteView packet) {
 
 }  // namespace
 
-TestPacketCodec::TestPacketCodec(std::span<const TrafficFlow> flows, std::uint64_t seed)
-    : filler_(kFillerOffsetCount + kMaxTestPacketSize), seed_(mix_bits(seed)) {
-  std::ranges::generate(filler_, TrafficRandom(seed));
+TestPacketCodec::TestPacketCodec(std::span<const TrafficFlow> flows, std::uint64_t random_seed)
+    : filler_(kFillerOffsetCount + kMaxTestPacketSize), random_seed_(mix_bits(random_seed)) {
+  std::ranges::generate(filler_, TrafficRandom(random_seed));
   for (const TrafficFlow& flow : flows) {
     templates_.push_back(make_template(flow, templates_.size()));
   }
@@ -82,7 +82,7 @@ ByteView TestPacketCodec::write_head(const TestPacketStamp& stamp, std::size_t s
   const std::uint64_t kind_and_time =
       static_cast<std::uint64_t>(stamp.kind) << kTimeBitCount | stamp.send_time.count();
   const std::uint64_t identity = std::uint64_t{stamp.flow_index} << 32 | stamp.sequence;
-  const std::uint64_t hash = mix_bits(mix_bits(seed_ + kind_and_time) + identity) + size;
+  const std::uint64_t hash = mix_bits(mix_bits(random_seed_ + kind_and_time) + identity) + size;
   std::uint8_t* udp = head + udp_offset;
   store_big_u16(udp + kUdpLengthOffset, size - udp_offset);
   store_big_u64(udp + kKindAndTimeOffset, kind_and_time);

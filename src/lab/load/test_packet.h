@@ -31,11 +31,11 @@ struct TestPacketStamp {
 };
 
 /// Writes and verifies test packets: IP, UDP with the flow index in its ports, the rest of the
-/// stamp, a hash of the stamp, and pseudorandom bytes. A receiver needs only the flows and the seed
-/// to verify all of them. Immutable, and so thread-safe.
+/// stamp, a hash of the stamp, and pseudorandom bytes. A receiver needs only the flows and the
+/// random seed to verify all of them. Immutable, and so thread-safe.
 class TestPacketCodec {
  public:
-  TestPacketCodec(std::span<const TrafficFlow> flows, std::uint64_t seed);
+  TestPacketCodec(std::span<const TrafficFlow> flows, std::uint64_t random_seed);
 
   /// Fills `packet`, whose size must be in `kMinTestPacketSize..kMaxTestPacketSize`.
   void write_packet(const TestPacketStamp& stamp, std::span<std::uint8_t> packet) const noexcept;
@@ -72,7 +72,7 @@ class TestPacketCodec {
 
   std::vector<FlowTemplate> templates_;
   Bytes filler_;
-  std::uint64_t seed_;
+  std::uint64_t random_seed_;
 };
 
 }  // namespace zanmere

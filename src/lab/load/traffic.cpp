@@ -116,8 +116,8 @@ Address draw_address(const RangeSet& ranges, Family family, TrafficRandom& rando
 }
 
 std::vector<TrafficFlow> generate_flows(std::span<const TrafficNetwork> networks,
-                                        std::size_t flow_count, std::uint64_t seed) {
-  TrafficRandom random(seed);
+                                        std::size_t flow_count, std::uint64_t random_seed) {
+  TrafficRandom random(random_seed);
   const auto source_order = draw_permutation(networks.size(), random);
   const auto destination_order = draw_permutation(networks.size(), random);
   FlowSampler ipv4(networks, source_order, destination_order, Family::kIpv4);

@@ -56,6 +56,7 @@ struct TrafficFlow {
 /// so that each has traffic. Equal arguments give equal flows on every host.
 /// Throws `InputError` if no source has a destination in one of its address families.
 [[nodiscard]] std::vector<TrafficFlow> generate_flows(std::span<const TrafficNetwork> networks,
-                                                      std::size_t flow_count, std::uint64_t seed);
+                                                      std::size_t flow_count,
+                                                      std::uint64_t random_seed);
 
 }  // namespace zanmere

@@ -23,7 +23,7 @@ struct PeerRoute {
   bool operator==(const PeerRoute&) const = default;
 };
 
-/// The router's attachment to one side of a link.
+/// The router's interface on one side of a link.
 struct InterfaceConfig {
   /// A PCI address or the name of a virtual device, and the driver's arguments after commas.
   std::string device;

@@ -33,14 +33,14 @@ class DpdkPortGroup final : public PortGroup {
     }
   }
 
-  PacketPort& attach_worker(std::size_t worker_index) override {
+  PacketPort& bind_worker(std::size_t worker_index) override {
     const std::span cpus = table_.get_config().worker_cpus;
     register_packet_thread(cpus.empty() ? cpus : cpus.subspan(worker_index, 1));
     populate_heap();
     resume_device_access();
     if (sockets_ == nullptr) return *workers_[worker_index];
     mixed_ports_[worker_index] = std::make_unique<MixedPort>(table_, *workers_[worker_index],
-                                                             sockets_->attach_worker(worker_index));
+                                                             sockets_->bind_worker(worker_index));
     return *mixed_ports_[worker_index];
   }
 

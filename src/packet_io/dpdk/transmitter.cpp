@@ -15,9 +15,9 @@ rte_mbuf* Transmitter::take_buffer(BatchBuffers batch, FrameIndex frame_index, B
                                    std::size_t header_size) noexcept {
   if (frame_index >= batch.buffers.size()) return nullptr;
   const ByteView storage = get_storage(*batch.buffers[frame_index]);
-  const bool has_room = bytes.data() >= storage.data() + header_size &&
-                        bytes.data() + bytes.size() <= storage.data() + storage.size();
-  return has_room ? std::exchange(batch.buffers[frame_index], nullptr) : nullptr;
+  const bool has_headroom = bytes.data() >= storage.data() + header_size &&
+                            bytes.data() + bytes.size() <= storage.data() + storage.size();
+  return has_headroom ? std::exchange(batch.buffers[frame_index], nullptr) : nullptr;
 }
 
 void Transmitter::allocate_datagrams(std::span<OutgoingDatagram> datagrams,

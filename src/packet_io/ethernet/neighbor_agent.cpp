@@ -103,7 +103,7 @@ Bytes NeighborAgent::handle_frame(ByteView frame, const ParsedFrame& parsed, Boo
 Bytes NeighborAgent::poll_request(BootTime now) {
   if (!config_.next_hop || now < next_request_time_) return {};
   next_request_time_ = now + kRetryInterval;
-  // Unicast requests spare the other stations of a shared link.
+  // Unicast requests do not reach the other hosts on a shared link.
   const bool is_unicast = is_next_hop_responding(now);
   const Address& target = *config_.next_hop;
   if (target.family == Family::kIpv4) {

@@ -37,7 +37,7 @@ class PacketSegmenter {
 
   [[nodiscard]] bool has_next_packet() const noexcept { return next_index_ < packet_count_; }
 
-  /// Returns the next packet, written to `output`. Requires `has_next_packet()` and room for the
+  /// Returns the next packet, written to `output`. Requires `has_next_packet()` and space for the
   /// size of the offloaded packet.
   ByteView write_next_packet(std::uint8_t* output) noexcept;
 

@@ -19,7 +19,7 @@ namespace {
 
 constexpr std::size_t kMaxBatchPacketCount = 256;
 constexpr std::size_t kBatchBufferSize = 2 * kMaxOffloadedPacketSize;
-constexpr itimerspec kReattachDelay{.it_value = {.tv_nsec = 20'000'000}};
+constexpr itimerspec kReopenDelay{.it_value = {.tv_nsec = 20'000'000}};
 
 /// `virtio_net_hdr`, which precedes each packet. Linux's own header does not compile as C++.
 struct VirtioHeader {
@@ -58,10 +58,10 @@ void enter_namespace(const std::string& name) {
 }
 
 /// Leaves the calling thread in the namespace of `device`.
-FileDescriptor attach_queue(const TunDevice& device, bool use_offload) {
+FileDescriptor open_device_queue(const TunDevice& device, bool use_offload) {
   enter_namespace(device.network_namespace);
-  const std::string context = "cannot attach to multi-queue TUN device " + device.name;
-  // TUNSETIFF would create a missing device, which would vanish with the process.
+  const std::string context = "cannot open multi-queue TUN device " + device.name;
+  // TUNSETIFF would create a missing device, which would be deleted with the process.
   if (if_nametoindex(device.name.c_str()) == 0)
     throw std::system_error(errno, std::generic_category(), context);
   constexpr const char* kCloneDevice = "/dev/net/tun";
@@ -76,9 +76,9 @@ FileDescriptor attach_queue(const TunDevice& device, bool use_offload) {
   return queue;
 }
 
-FileDescriptor start_reattach_timer() {
+FileDescriptor start_reopen_timer() {
   FileDescriptor timer(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC));
-  timerfd_settime(timer.get(), 0, &kReattachDelay, nullptr);
+  timerfd_settime(timer.get(), 0, &kReopenDelay, nullptr);
   return timer;
 }
 
@@ -117,25 +117,25 @@ TunQueue::TunQueue(const TunDevice& device, bool use_offload)
       batch_buffer_(std::make_unique_for_overwrite<std::uint8_t[]>(kBatchBufferSize)) {
   batch_.reserve(kMaxBatchPacketCount);
   // The router of a gateway may start first, and is not ready until its devices exist.
-  is_attached_ = !restores_hop_limit_ && device != TunDevice{gateway::kInsideDevice};
-  descriptor_ = is_attached_ ? open_queue() : start_reattach_timer();
-  if (!is_attached_) reattach_queue();
+  is_open_ = !restores_hop_limit_ && device != TunDevice{gateway::kInsideDevice};
+  descriptor_ = is_open_ ? open_queue() : start_reopen_timer();
+  if (!is_open_) reopen_queue();
 }
 
 FileDescriptor TunQueue::open_queue() const {
-  return std::async(std::launch::async, attach_queue, device_, use_offload_).get();
+  return std::async(std::launch::async, open_device_queue, device_, use_offload_).get();
 }
 
-void TunQueue::reattach_queue() {
+void TunQueue::reopen_queue() {
   FileDescriptor replacement;
   try {
     replacement = open_queue();
-    is_attached_ = true;
-    attach_log_.report_state("attached to " + device_.name);
+    is_open_ = true;
+    open_log_.report_state("opened " + device_.name);
   } catch (const std::system_error& error) {
-    attach_log_.report_state(error.what(), /*is_healthy=*/false);
-    replacement = start_reattach_timer();
-    is_attached_ = false;
+    open_log_.report_state(error.what(), /*is_healthy=*/false);
+    replacement = start_reopen_timer();
+    is_open_ = false;
   }
   dup3(replacement.get(), descriptor_.get(), O_CLOEXEC);
 }
@@ -156,8 +156,8 @@ std::span<const ByteView> TunQueue::receive_packets() {
 bool TunQueue::read_offloaded_packet() {
   const int size = read(descriptor_.get(), offloaded_packet_.get(), kMaxFrameSize);
   if (size < 0 && errno != EBADFD) return false;
-  if (size < 0 || !is_attached_) {
-    reattach_queue();
+  if (size < 0 || !is_open_) {
+    reopen_queue();
     return false;
   }
   VirtioHeader header{};

@@ -31,7 +31,7 @@ class TunStatistics {
  public:
   explicit TunStatistics(const TunDevice& device);
 
-  /// Returns how many packets have found their queue full, or no queue attached, since the device
+  /// Returns how many packets have found their queue full, or no queue open, since the device
   /// was created. An offloaded packet counts once.
   [[nodiscard]] std::uint64_t read_drop_count() const;
 
@@ -53,7 +53,7 @@ class TunQueue {
   [[nodiscard]] int get_descriptor() const noexcept { return descriptor_.get(); }
 
   /// Returns a batch of packets, valid until the next call. If the device has been deleted, it
-  /// attaches to the next one of that name, under the same descriptor number.
+  /// opens the next one of that name, under the same descriptor number.
   [[nodiscard]] std::span<const ByteView> receive_packets();
 
   /// Sends `packets` in order, and returns how many of them the kernel accepted.
@@ -61,7 +61,7 @@ class TunQueue {
 
  private:
   [[nodiscard]] FileDescriptor open_queue() const;
-  void reattach_queue();
+  void reopen_queue();
   /// Returns whether `segmenter_` has got another packet.
   bool read_offloaded_packet();
   bool write_copy(ByteView packet) noexcept;
@@ -73,10 +73,10 @@ class TunQueue {
   /// The kernel forwards each packet of a gateway's upstream device twice. Undoing one decrement
   /// makes the host one hop, on which routing sessions through it depend.
   bool restores_hop_limit_;
-  TransitionLog attach_log_;
-  /// Unless `is_attached_`, it is a timer that becomes readable when the next attempt is due.
+  TransitionLog open_log_;
+  /// Unless `is_open_`, it is a timer that becomes readable when the next attempt is due.
   FileDescriptor descriptor_;
-  bool is_attached_ = true;
+  bool is_open_ = true;
   /// The buffers are not initialized, so they take no memory until they are used.
   std::unique_ptr<std::uint8_t[]> offloaded_packet_;
   std::unique_ptr<std::uint8_t[]> batch_buffer_;

@@ -30,10 +30,10 @@ void BareQueue::add_packet(ByteView packet, std::uint32_t flow_hash) {
 }
 
 void BareQueue::write_packets(const Endpoint& destination, DatagramWriter& writer) {
-  size_class_queues_.drain_queues([&](std::uint32_t /*size_class*/, auto packets) {
+  size_class_queues_.consume_queues([&](std::uint32_t /*size_class*/, auto packets) {
     for (const auto& [data, size, round] : packets) round_queues_.add_item(round, {data, size});
   });
-  round_queues_.drain_queues([&](std::uint32_t /*round*/, std::span<const ByteView> packets) {
+  round_queues_.consume_queues([&](std::uint32_t /*round*/, std::span<const ByteView> packets) {
     write_bare_packets(packets, destination, writer);
     first_rank_ += kSizeClassCount;
   });

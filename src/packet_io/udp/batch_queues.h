@@ -21,7 +21,7 @@ class BatchQueues {
 
   /// Empties the queues into `consume(queue_index, items)`, by ascending index.
   template <typename Consumer>
-  void drain_queues(const Consumer& consume) {
+  void consume_queues(const Consumer& consume) {
     std::ranges::sort(used_queue_indexes_);
     // Each count becomes the position of its queue's next item, and ends as the end of the queue.
     std::uint32_t position = 0;

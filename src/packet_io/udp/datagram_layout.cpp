@@ -42,7 +42,7 @@ void DatagramLayout::allocate_datagrams(std::span<OutgoingDatagram> datagrams) {
     path_queues_.add_item(datagrams[index].path_index, index);
   }
   std::size_t total_size = 0;
-  path_queues_.drain_queues(
+  path_queues_.consume_queues(
       [&](std::uint32_t /*path_index*/, std::span<const std::uint16_t> indexes) {
         if (indexes.size() > 1) pad_datagrams(datagrams, indexes);
         for (const std::uint16_t index : indexes) {
@@ -56,7 +56,7 @@ void DatagramLayout::allocate_datagrams(std::span<OutgoingDatagram> datagrams) {
   }
   order_.clear();
   std::uint8_t* output = storage_.get();
-  source_port_queues_.drain_queues(
+  source_port_queues_.consume_queues(
       [&](std::uint32_t /*source_port_index*/, std::span<const std::uint16_t> indexes) {
         for (const std::uint16_t index : indexes) {
           datagrams[index].data = std::exchange(output, output + datagrams[index].size);

@@ -32,7 +32,7 @@ void steer_outside_datagrams(int socket, Family family, std::uint32_t worker_cou
       BPF_STMT(BPF_ALU | BPF_MOD, worker_count),
       BPF_STMT(BPF_RET | BPF_A, 0),
   };
-  attach_steering_program(socket, program);
+  set_steering_program(socket, program);
 }
 
 }  // namespace zanmere

@@ -20,7 +20,7 @@ int set_option(int socket, int level, int name, int value) {
   return setsockopt(socket, level, name, &value, sizeof value);
 }
 
-int attach_program(int socket, int option, std::span<const sock_filter> program) {
+int set_socket_program(int socket, int option, std::span<const sock_filter> program) {
   const sock_fprog filter{static_cast<std::uint16_t>(program.size()),
                           const_cast<sock_filter*>(program.data())};
   return setsockopt(socket, SOL_SOCKET, option, &filter, sizeof filter);
@@ -48,7 +48,8 @@ FileDescriptor prepare_sending(FileDescriptor socket) {
   enlarge_buffer(socket.get(), SO_SNDBUFFORCE, SO_SNDBUF);
   // Nothing reads the socket, so datagrams for it would only occupy memory.
   const sock_filter drop_all[] = {BPF_STMT(BPF_RET, 0)};
-  check_system_call(attach_program(socket.get(), SO_ATTACH_FILTER, drop_all), "SO_ATTACH_FILTER");
+  check_system_call(set_socket_program(socket.get(), SO_ATTACH_FILTER, drop_all),
+                    "SO_ATTACH_FILTER");
   return socket;
 }
 
@@ -97,8 +98,8 @@ std::vector<FileDescriptor> open_receiving_sockets(const Endpoint& endpoint,
   return sockets;
 }
 
-void attach_steering_program(int socket, std::span<const sock_filter> program) {
-  check_system_call(attach_program(socket, SO_ATTACH_REUSEPORT_CBPF, program),
+void set_steering_program(int socket, std::span<const sock_filter> program) {
+  check_system_call(set_socket_program(socket, SO_ATTACH_REUSEPORT_CBPF, program),
                     "SO_ATTACH_REUSEPORT_CBPF");
 }
 

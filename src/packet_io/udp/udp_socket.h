@@ -35,7 +35,7 @@ union SocketAddress {
                                                                  bool use_gro);
 
 /// Makes `program`, which sees the UDP payload, return the index of the socket that receives it.
-void attach_steering_program(int socket, std::span<const sock_filter> program);
+void set_steering_program(int socket, std::span<const sock_filter> program);
 
 /// Makes the kernel pass each datagram's DSCP and ECN bits in a control message.
 void enable_traffic_classes(int socket, Family family);

@@ -135,7 +135,7 @@ class Consensus::Implementation {
     outbox_.send_immediately(
         sender_slot,
         {log_.get_durable_term(), GateReply{request.nonce, outbox_.get_disclosed_position()}});
-    // The peer has evidently started, so the next query need not wait.
+    // The peer has started, so the next query need not wait.
     if (!gate_.has_report(sender_slot)) next_query_time_ = {};
   }
 

@@ -38,7 +38,7 @@ class ElectionTiming {
 
   void set_time(BootTime now);
   [[nodiscard]] BootTime get_time() const { return now_.value_or(BootTime()); }
-  /// Returns the sum of all stalls. A stalled replica hears nobody, so they count toward no
+  /// Returns the sum of all stalls. A stalled replica receives no message, so they count toward no
   /// timeout.
   [[nodiscard]] Duration get_stalled_time() const { return stalled_time_; }
 

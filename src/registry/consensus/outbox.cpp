@@ -32,7 +32,7 @@ bool Outbox::is_independent_of_writes(const PeerMessage& message) const {
 void Outbox::send_when_durable(std::size_t slot, PeerMessage message) {
   if (log_.get_required_write() == log_.get_completed_write() || is_independent_of_writes(message))
     return send_immediately(slot, std::move(message));
-  // The leader must hear from a follower that is in a long write.
+  // The leader needs replies from a follower that is in a long write.
   const AppendReply* reply = find_acknowledgement(message);
   if (reply != nullptr && timing_.get_time() >= last_reply_time_ + kHeartbeatInterval / 2) {
     const PeerMessage partial_reply{

@@ -223,7 +223,7 @@ void RaftEngine::compact_log(std::uint64_t index, Bytes snapshot) {
 BootTime RaftEngine::handle_timeout() {
   if (!is_leader() && log_.get_last_position() < required_position_) return BootTime::max();
   if (is_timeout_due()) {
-    // libraft repeats a failed election without a pre-vote, so a lone candidate's term keeps
+    // libraft repeats a failed election without a pre-vote, so an isolated candidate's term keeps
     // rising.
     if (raft_.state == RAFT_CANDIDATE) raft_.candidate_state.in_pre_vote = true;
     run_step({.type = RAFT_TIMEOUT});

@@ -17,8 +17,8 @@ std::size_t get_end(std::size_t stage) { return stage / (kStageCount / 2); }
 
 }  // namespace
 
-PathNetwork::PathNetwork(std::uint64_t seed, const PathTopology& topology)
-    : scheduler(seed, false, event_counts), max_worker_count_(topology.max_worker_count) {
+PathNetwork::PathNetwork(std::uint64_t random_seed, const PathTopology& topology)
+    : scheduler(random_seed, false, event_counts), max_worker_count_(topology.max_worker_count) {
   for (std::size_t stage = 0; stage < kStageCount; ++stage) {
     for (std::size_t index = 0; index < topology.router_counts[stage]; ++index) {
       PathRouter& router = routers.emplace_back();
@@ -43,7 +43,7 @@ void PathNetwork::build_states() {
         .id = {first_stage},
         .participants = {make_participant(Side::kUpper, ParticipantKind::kEdge, {})},
         .protected_ranges = make_ranges({kPrefixes[0], kPrefixes[1]})};
-    std::vector<std::pair<PathRouter*, Side>> attachments;
+    std::vector<std::pair<PathRouter*, Side>> router_sides;
     for (const std::size_t stage : {first_stage + 0, first_stage + 1}) {
       const std::size_t end = get_end(stage);
       const bool is_edge =
@@ -52,7 +52,7 @@ void PathNetwork::build_states() {
       for (PathRouter& router : routers) {
         if (router.stage != stage) continue;
         numbers.push_back(router.inputs.signing_key[0]);
-        attachments.emplace_back(&router, is_edge ? Side::kLower : Side::kUpper);
+        router_sides.emplace_back(&router, is_edge ? Side::kLower : Side::kUpper);
       }
       const RangeSet owned = make_ranges({kPrefixes[end]});
       if (is_edge) {
@@ -66,7 +66,7 @@ void PathNetwork::build_states() {
       }
     }
     const auto pointer = std::make_shared<SignedState>(SignedState{.state = state});
-    for (const auto& [router, side] : attachments) router->inputs.states[side] = pointer;
+    for (const auto& [router, side] : router_sides) router->inputs.states[side] = pointer;
   }
 }
 
@@ -82,11 +82,12 @@ void PathNetwork::start_router(PathRouter& router) {
   router.workers.clear();
   for (std::uint32_t index = 0; index < worker_count; ++index) {
     PathRouter::Worker& worker = router.workers.emplace_back();
-    const Forwarder::Seeds seeds{scheduler.draw_number(), scheduler.draw_number(),
-                                 static_cast<std::uint32_t>(scheduler.draw_number())};
+    const Forwarder::RandomValues random_values{
+        scheduler.draw_number(), scheduler.draw_number(),
+        static_cast<std::uint32_t>(scheduler.draw_number())};
     worker.forwarder.emplace(
         ForwarderConfig{.worker_index = index, .worker_count = worker_count, .reports_mtu = true},
-        seeds, worker.port, router.counters);
+        random_values, worker.port, router.counters);
     wake_worker(router, index, {});
   }
 }

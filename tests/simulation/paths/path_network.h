@@ -72,7 +72,7 @@ class PathNetwork {
   };
 
   /// Starts all routers. They are ready after 3 s.
-  PathNetwork(std::uint64_t seed, const PathTopology& topology);
+  PathNetwork(std::uint64_t random_seed, const PathTopology& topology);
 
   [[nodiscard]] PathRouter& get_router(std::size_t stage, std::size_t index);
   void start_router(PathRouter& router);

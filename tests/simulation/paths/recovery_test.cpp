@@ -99,8 +99,8 @@ const Fault kFaults[] = {
      }},
 };
 
-/// Each repetition under --gtest_repeat takes the next seeds.
-std::uint64_t take_seed() {
+/// Each repetition under --gtest_repeat takes the next random seeds.
+std::uint64_t take_random_seed() {
   static std::map<std::string, std::uint64_t> run_counts;
   return run_counts[testing::UnitTest::GetInstance()->current_test_info()->name()]++;
 }
@@ -110,12 +110,13 @@ class FaultTest : public testing::TestWithParam<std::tuple<Fault, int>> {};
 TEST_P(FaultTest, LosesAndDuplicatesNothing) {
   const auto& [fault, round_trip_ms] = GetParam();
   const Duration round_trip = round_trip_ms * 1ms;
-  const std::uint64_t seed = 1000 * take_seed() + round_trip_ms + std::strlen(fault.name);
-  SCOPED_TRACE(fmt::format("seed={}", seed));
-  PathNetwork network(seed,
-                      {.router_counts = {1, 3, 3, 3, 3, 1 + seed / 7 % 2}, .max_worker_count = 3});
+  const std::uint64_t random_seed =
+      1000 * take_random_seed() + round_trip_ms + std::strlen(fault.name);
+  SCOPED_TRACE(fmt::format("seed={}", random_seed));
+  PathNetwork network(random_seed, {.router_counts = {1, 3, 3, 3, 3, 1 + random_seed / 7 % 2},
+                                    .max_worker_count = 3});
   Scheduler& scheduler = network.scheduler;
-  PathRouter& border = network.get_router(1 + scheduler.draw_number(4), seed % 3);
+  PathRouter& border = network.get_router(1 + scheduler.draw_number(4), random_seed % 3);
   // One hop of the border is the long one.
   const std::size_t long_hop = 2 * border.stage + (scheduler.draw_boolean(50) ? 1 : -1);
   network.get_delay = [&](const PathRouter& sender, const PathRouter& receiver) {
@@ -147,7 +148,7 @@ INSTANTIATE_TEST_SUITE_P(Recovery, FaultTest,
                          });
 
 TEST(RecoveryTest, TenBorderFailuresInOneMinuteLoseNothing) {
-  PathNetwork network(take_seed(), {.max_worker_count = 3});
+  PathNetwork network(take_random_seed(), {.max_worker_count = 3});
   network.get_delay = [](const PathRouter&, const PathRouter&) { return 20ms; };
   network.scheduler.run_for(4s);
   for (int count = 0; count < 10; ++count) {
@@ -161,7 +162,7 @@ TEST(RecoveryTest, TenBorderFailuresInOneMinuteLoseNothing) {
 }
 
 TEST(RecoveryTest, ClockStepThatOnlyThePreviousRouterToleratesLosesNothing) {
-  PathNetwork network(take_seed(), {});
+  PathNetwork network(take_random_seed(), {});
   PathRouter& border = network.get_router(1, 0);
   for (PathRouter& router : network.routers) router.clock_error = -400ms;
   network.routers.front().clock_error = border.clock_error = 400ms;
@@ -175,7 +176,7 @@ TEST(RecoveryTest, ClockStepThatOnlyThePreviousRouterToleratesLosesNothing) {
 class PowerLossTest : public testing::TestWithParam<int> {};
 
 TEST_P(PowerLossTest, LosesNoPacketThatTheBorderHasAcknowledged) {
-  PathNetwork network(take_seed(), {.max_worker_count = 2});
+  PathNetwork network(take_random_seed(), {.max_worker_count = 2});
   network.get_delay = [](const PathRouter& sender, const PathRouter& receiver) {
     return sender.stage + receiver.stage == kStageCount - 1 ? GetParam() * 500us : 500us;
   };
@@ -196,7 +197,7 @@ class AttackTest : public testing::TestWithParam<int> {};
 
 TEST_P(AttackTest, DroppingDelayingAndReplayingDuplicatesNothing) {
   PathNetwork network(
-      100 * take_seed() + GetParam(),
+      100 * take_random_seed() + GetParam(),
       {.router_counts = {1, 3, 2, 2, 3, 2 + GetParam() % 2U}, .max_worker_count = 3});
   Scheduler& scheduler = network.scheduler;
   scheduler.run_for(4s);
@@ -228,7 +229,7 @@ TEST_P(AttackTest, DroppingDelayingAndReplayingDuplicatesNothing) {
 INSTANTIATE_TEST_SUITE_P(Recovery, AttackTest, testing::Range(0, 8));
 
 TEST(RecoveryTest, FailureOfOneOfTwoMemberRoutersCostsUnderOneRoundTripAnd100Ms) {
-  PathNetwork network(take_seed(), {.router_counts = {1, 3, 3, 3, 3, 2}});
+  PathNetwork network(take_random_seed(), {.router_counts = {1, 3, 3, 3, 3, 2}});
   network.get_delay = [](const PathRouter&, const PathRouter&) { return 10ms; };
   network.scheduler.run_for(4s);
   network.send_traffic(1s, 200us);
@@ -239,7 +240,7 @@ TEST(RecoveryTest, FailureOfOneOfTwoMemberRoutersCostsUnderOneRoundTripAnd100Ms)
 }
 
 TEST(RecoveryTest, PacketsOfRemovedSenderAreNeitherResentNorCountedAsForwarded) {
-  PathNetwork network(take_seed(), {.router_counts = {1, 1, 1, 1, 1, 1}});
+  PathNetwork network(take_random_seed(), {.router_counts = {1, 1, 1, 1, 1, 1}});
   PathRouter& border = network.get_router(1, 0);
   network.scheduler.run_for(4s);
   drop_datagrams(network,

@@ -110,13 +110,13 @@ TEST_P(AvailabilityTest, SettlementWaitsForALeaseFromWitnessesThatHaveRestarted)
     witness->start_process();
   }
   EXPECT_LT(measure_settlement(), kLeaseDuration + 1s);
-  for (const AttachmentStatus& status : router.get_status()) {
+  for (const AllianceAgentStatus& status : router.get_status()) {
     if (status.alliance_name != alliance.descriptor.name) continue;
     EXPECT_LE(status.lease_deadline, router.read_clock().boot);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, AvailabilityTest, testing::Range(0, 6));
+INSTANTIATE_TEST_SUITE_P(RandomSeeds, AvailabilityTest, testing::Range(0, 6));
 
 }  // namespace
 }  // namespace zanmere::simulation

@@ -9,7 +9,7 @@
 namespace zanmere::simulation {
 namespace {
 
-constexpr std::uint64_t kSeedCount = 6;
+constexpr std::uint64_t kRandomSeedCount = 6;
 constexpr Duration kAttackDuration = 40s;
 
 /// Returns the encoding of what only an authorized request may change.
@@ -103,7 +103,7 @@ class FaultyHostTest : public testing::TestWithParam<std::uint64_t> {
           require_that(encode_guarded_fields(side.get_state()) == expected_fields_[side.alliance],
                        "{} has a forged state of {}", router.name, side.get_state().name);
         }
-        require_that(std::ranges::none_of(router.get_status(), &AttachmentStatus::is_removed),
+        require_that(std::ranges::none_of(router.get_status(), &AllianceAgentStatus::is_removed),
                      "{} takes itself for revoked", router.name);
       }
     }
@@ -180,7 +180,7 @@ TEST_P(FaultyHostTest, BorderChangesNoOtherRouter) {
   std::deque<ClientHost> clients;
   for (const RouterSide& side : border.get_sides()) {
     ClientHost& client =
-        clients.emplace_back(federation.network, "thief", side.alliance->descriptor);
+        clients.emplace_back(federation.network, "attacker", side.alliance->descriptor);
     client.key = border.key;
     client.set_enabled(true);
     for (int count = 0; count < 20; ++count) {
@@ -188,7 +188,7 @@ TEST_P(FaultyHostTest, BorderChangesNoOtherRouter) {
                 ChangeStatus::kRefused);
     }
   }
-  // Routers turn to the borders when the registries are down.
+  // Routers fall back to the borders when the registries are down.
   for (const RouterSide& side : border.get_sides()) {
     for (ReplicaHost* replica : side.alliance->replicas) replica->stop_process();
   }
@@ -196,7 +196,8 @@ TEST_P(FaultyHostTest, BorderChangesNoOtherRouter) {
   EXPECT_GT(event_counts["forged states"], 10);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, FaultyHostTest, testing::Range(std::uint64_t{0}, kSeedCount));
+INSTANTIATE_TEST_SUITE_P(RandomSeeds, FaultyHostTest,
+                         testing::Range(std::uint64_t{0}, kRandomSeedCount));
 
 }  // namespace
 }  // namespace zanmere::simulation

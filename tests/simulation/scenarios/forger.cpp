@@ -24,8 +24,7 @@ Command strip_signatures(const Proposal& proposal) {
 }  // namespace
 
 Forger::Forger(Scheduler& scheduler, const SigningKey& key) : scheduler_(scheduler), key_(key) {
-  for (SigningKey& accomplice : accomplices_)
-    accomplice = make_signing_key(scheduler.draw_secret());
+  for (SigningKey& attacker : attackers_) attacker = make_signing_key(scheduler.draw_secret());
 }
 
 void Forger::observe_message(const Message& message) {
@@ -52,17 +51,17 @@ Change Forger::draw_change(const AllianceState& state) {
   }
   const std::string router = scheduler_.draw_element(routers);
   const Participant& victim = state.participants.back();
-  const PublicKey& accomplice = accomplices_[0].public_key;
+  const PublicKey& attacker = attackers_[0].public_key;
   const Endpoint endpoint{parse_address("192.0.2.2"), 1};
   const std::vector<Change> changes{
       RemoveParticipant{victim.name},
       UpdatePrefixes{victim.name, PrefixAction::kRemove, victim.prefixes.to_vector()},
-      AddAdministrator{{"accomplice", accomplice}},
+      AddAdministrator{{"attacker", attacker}},
       ReplaceReplica{static_cast<std::uint32_t>(scheduler_.draw_number(kReplicaCount)),
-                     {accomplice, endpoint}},
-      SetRecoveryKey{accomplice},
+                     {attacker, endpoint}},
+      SetRecoveryKey{attacker},
       RevokeRouter{router},
-      UpdateRouter{.name = router, .exchange_key = accomplice},
+      UpdateRouter{.name = router, .exchange_key = attacker},
       UpdateRouter{.name = router, .outside = endpoint},
       UpdateRouter{.name = router, .is_drained = true}};
   return scheduler_.draw_element(changes);
@@ -75,9 +74,9 @@ AllianceState Forger::forge_state(AllianceState state) {
       [&] { state.participants.pop_back(); },
       [&] { state.protected_ranges = state.protected_ranges - std::exchange(victim.owned, {}); },
       [&] {
-        state.administrators.push_back({"accomplice", accomplices_[0].public_key});
+        state.administrators.push_back({"attacker", attackers_[0].public_key});
       },
-      [&] { state.recovery_key = accomplices_[0].public_key; },
+      [&] { state.recovery_key = attackers_[0].public_key; },
   };
   scheduler_.draw_element(alterations)();
   for (Participant& child : state.participants) child.grant_revision = state.version.revision;
@@ -88,7 +87,7 @@ Successions Forger::forge_successions(const AllianceState& state) {
   AllianceState next = begin_revision(state);
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
     if (next.replicas[slot].key != key_.public_key)
-      next.replicas[slot].key = accomplices_[slot].public_key;
+      next.replicas[slot].key = attackers_[slot].public_key;
   }
   return {forge_signatures(encode_state(next)).certificate};
 }
@@ -101,8 +100,8 @@ SignedState Forger::forge_signatures(SignedState state) {
       [] {},
       [&] { add_signature(certificate, key_); },
       [&] {
-        add_signature(certificate, accomplices_[0]);
-        add_signature(certificate, accomplices_[1]);
+        add_signature(certificate, attackers_[0]);
+        add_signature(certificate, attackers_[1]);
       },
       [&] {
         if (!genuine_signatures_.empty())
@@ -118,7 +117,7 @@ ChildReport Forger::forge_report(ChildReport report, const RangeSet& owned) {
   if (scheduler_.draw_boolean(30)) ++report.settled_grant.revision;
   if (scheduler_.draw_boolean(30)) report.exclusions = owned;
   if (scheduler_.draw_boolean(30))
-    report.replica_keys = {key_.public_key, accomplices_[1].public_key, accomplices_[2].public_key};
+    report.replica_keys = {key_.public_key, attackers_[1].public_key, attackers_[2].public_key};
   return report;
 }
 
@@ -141,7 +140,7 @@ Proposal Forger::forge_child_proposal(const AllianceState& state) {
     Successions successions = forge_successions(state);
     successions[0].version = kMaxVersion;
     for (std::size_t slot = 0; slot < kReplicaCount; ++slot)
-      successions[0].replicas[slot].key = accomplices_[slot].public_key;
+      successions[0].replicas[slot].key = attackers_[slot].public_key;
     return ChildSuccessionProposal{child->id, successions};
   }
   ReportProposal proposal = *genuine;

@@ -35,7 +35,7 @@ class Forger {
 
   Scheduler& scheduler_;
   SigningKey key_;
-  std::array<SigningKey, kReplicaCount> accomplices_;
+  std::array<SigningKey, kReplicaCount> attackers_;
   std::vector<Proposal> proposals_;
   std::vector<KeySignature> genuine_signatures_;
 };

@@ -128,11 +128,11 @@ TEST_P(LifeCycleTest, NetworkJoinsMovesAndLeavesWithoutLoss) {
 }
 
 #ifdef __SANITIZE_ADDRESS__
-constexpr int kSeedCount = 2;
+constexpr int kRandomSeedCount = 2;
 #else
-constexpr int kSeedCount = 50;
+constexpr int kRandomSeedCount = 50;
 #endif
-INSTANTIATE_TEST_SUITE_P(Seeds, LifeCycleTest, testing::Range(0, kSeedCount));
+INSTANTIATE_TEST_SUITE_P(RandomSeeds, LifeCycleTest, testing::Range(0, kRandomSeedCount));
 
 }  // namespace
 }  // namespace zanmere::simulation

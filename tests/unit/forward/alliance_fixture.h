@@ -88,7 +88,7 @@ struct TestRouter {
     return outcome;
   }
 
-  /// Returns a new stream that can tag any payload with a valid key, as a dishonest peer can.
+  /// Returns a new stream that can tag any payload with a valid key, as a malicious peer can.
   DatagramSealer make_sealer(std::uint8_t receiver_number) {
     const auto& peers = snapshot.table->get_peers();
     const auto get_port = [](const Peer& peer) { return peer.link.endpoint.port; };

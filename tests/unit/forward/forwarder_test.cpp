@@ -183,13 +183,13 @@ TEST_F(TaggedDatagramTest, BorderMarksEveryResentPacketAsDiverted) {
 
 TEST_F(TaggedDatagramTest, TakesBackOnlyOwnPacketsFromTheirNextAlliance) {
   const auto return_packet = [&](std::uint8_t sender, const char* source, const char* destination) {
-    DatagramSealer returner = TestRouter(sender).make_sealer(kAlice);
+    DatagramSealer reflector = TestRouter(sender).make_sealer(kAlice);
     const Bytes datagram =
-        returner.seal_packet(0, alice.now.wall, make_packet(source, destination));
+        reflector.seal_packet(0, alice.now.wall, make_packet(source, destination));
     Bytes payload(datagram.begin() + kTagHeaderSize, datagram.end());
     payload[1] |= Stamp::kReturned >> 48;
     return TestRouter(kAlice).get_outcome(
-        kOutside, returner.seal_payload(DatagramType::kData, 0, alice.now.wall, payload));
+        kOutside, reflector.seal_payload(DatagramType::kData, 0, alice.now.wall, payload));
   };
   EXPECT_EQ(return_packet(kBorders[0], "10.1.1.1", "10.2.0.1"), "tag");
   EXPECT_EQ(return_packet(kBorders[0], "10.1.1.1", "10.1.2.1"), "source_not_owned");

@@ -92,7 +92,7 @@ TEST(LatencyHistogramTest, BoundsQuantilesFromAbove) {
   }
 }
 
-TEST(FindBottleneckTest, InvalidatesRunsThatTheEquipmentLimited) {
+TEST(FindBottleneckTest, InvalidatesRunsThatTheHarnessLimited) {
   const std::vector<IntervalStatistics> lossless{{.counts = {1000, 1000}}};
   const std::vector<IntervalStatistics> lossy{{.counts = {1000, 999}}};
   EXPECT_EQ(find_bottleneck({.seconds = lossy, .skipped_count = 10}), Bottleneck::kNone);

@@ -142,7 +142,7 @@ TEST_F(ProposalTest, ReportNeedsTwoReplicasOfTheChildAndTheLowerVersionCounts) {
     EXPECT_FALSE(
         has_effect(root, make_signed_report("10.1.0.0/16", {{{"east-0", 2}, {signer, 2}}})));
   ReportProposal altered = first;
-  altered.command.report.replica_keys[2] = get_key("accomplice");
+  altered.command.report.replica_keys[2] = get_key("attacker");
   EXPECT_FALSE(has_effect(root, altered));
 
   EXPECT_TRUE(has_effect(root, first));
@@ -173,7 +173,7 @@ TEST_F(ProposalTest, LedgerFromTheLeaderMustBeTheCertifiedOne) {
   Ledger shortened = root.ledger;
   shortened.audit_log.pop_back();
   EXPECT_THROW(verify_ledger(shortened, trusted), InputError);
-  root.ledger.state.administrators.push_back({"accomplice", get_key("accomplice")});
+  root.ledger.state.administrators.push_back({"attacker", get_key("attacker")});
   EXPECT_THROW(verify_ledger(root.ledger, trusted), InputError);
 }
 

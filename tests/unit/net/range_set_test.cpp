@@ -116,9 +116,9 @@ Bitmap generate_bitmap(std::mt19937& random) {
 }
 
 TEST(RangeSetTest, OperationsOnManyChunksAgreeWithBitmaps) {
-  for (unsigned seed = 0; seed < 40; ++seed) {
-    SCOPED_TRACE(seed);
-    std::mt19937 random(seed);
+  for (unsigned random_seed = 0; random_seed < 40; ++random_seed) {
+    SCOPED_TRACE(random_seed);
+    std::mt19937 random(random_seed);
     Bitmap left_bitmap;
     for (std::size_t index = 0; index < kBitmapSize; ++index)
       left_bitmap[index] = random() % 2 == 0;

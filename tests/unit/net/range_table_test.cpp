@@ -55,10 +55,10 @@ std::vector<Range<Value>> draw_ranges(std::mt19937_64& random,
 }
 
 TEST(RangeTableTest, AgreesWithLinearScan) {
-  for (unsigned seed = 0; seed < 200; ++seed) {
-    std::mt19937_64 random(seed);
+  for (unsigned random_seed = 0; random_seed < 200; ++random_seed) {
+    std::mt19937_64 random(random_seed);
     std::vector<Address> probes;
-    std::vector<RangeSet> sets(seed % 30);
+    std::vector<RangeSet> sets(random_seed % 30);
     for (RangeSet& set : sets) {
       set = RangeSet{draw_ranges(random, draw_word<std::uint32_t>, Family::kIpv4, probes),
                      draw_ranges(random, draw_ipv6_value, Family::kIpv6, probes)};
@@ -84,7 +84,7 @@ TEST(RangeTableTest, AgreesWithLinearScan) {
           std::tuple(labels[index].source, table.find_label(probe), labels[index].destination,
                      destination_labels[index]),
           std::tuple(expected_source, expected_source, expected_destination, expected_destination))
-          << "seed=" << seed << " address=" << to_string(probe);
+          << "seed=" << random_seed << " address=" << to_string(probe);
     }
   }
 }
@@ -113,9 +113,9 @@ void check_memberships(const MembershipTable& table, const SetsByKey& sets,
 }
 
 TEST(MembershipTableTest, AgreesWithItsSetsAfterEachChangeAndLeavesCopiesIntact) {
-  for (unsigned seed = 0; seed < 6 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(testing::Message() << "seed=" << seed);
-    std::mt19937_64 random(seed);
+  for (unsigned random_seed = 0; random_seed < 6 && !HasFailure(); ++random_seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << random_seed);
+    std::mt19937_64 random(random_seed);
     std::vector<Address> probes;
     SetsByKey sets;
     MembershipTable table;

@@ -13,7 +13,7 @@ namespace {
 using testing::ElementsAre;
 using Sizes = std::vector<std::size_t>;
 
-/// Returns the sizes of the datagrams for one path with an MTU of 1,500. The flows take turns.
+/// Returns the sizes of the datagrams for one path with an MTU of 1,500. The flows alternate.
 Sizes bundle_packets(const Sizes& packet_sizes, std::uint32_t flow_count = 1,
                      bool is_enabled = true) {
   const Bytes contents(1500, 0x45);

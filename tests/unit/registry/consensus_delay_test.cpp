@@ -63,7 +63,7 @@ TEST_F(ConsensusDelayTest, ElectionOnEquallySlowDisksTakesThreeWrites) {
 TEST_F(ConsensusDelayTest, FastCandidateWaitsForSlowVoter) {
   isolate_replica(follower);
   commit_command("a");
-  heal_network();
+  restore_network();
   delay_writes(follower, 4s);
   ASSERT_TRUE(replace_leader(1min));
   EXPECT_LE(count_elections(), 3);

@@ -38,8 +38,8 @@ void TestGroup::Node::complete_reads(std::uint64_t read_id) {
   }
 }
 
-TestGroup::TestGroup(std::uint64_t seed) : random(seed) {
-  heal_network();
+TestGroup::TestGroup(std::uint64_t random_seed) : random(random_seed) {
+  restore_network();
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
     nodes[slot].group = this;
     nodes[slot].slot = slot;
@@ -105,7 +105,7 @@ void TestGroup::isolate_replica(std::size_t slot) {
   };
 }
 
-void TestGroup::heal_network() {
+void TestGroup::restore_network() {
   is_deliverable = [](const Envelope&) { return true; };
 }
 

@@ -46,7 +46,7 @@ class TestGroup {
     void complete_reads(std::uint64_t read_id) override;
   };
 
-  explicit TestGroup(std::uint64_t seed = 0);
+  explicit TestGroup(std::uint64_t random_seed = 0);
 
   /// Creates the group with an empty state in all three stores, and starts the replicas.
   void start_new_group();
@@ -60,7 +60,7 @@ class TestGroup {
   /// Hands `envelope` to its receiver at once, whatever `is_deliverable` says.
   void inject_message(const Envelope& envelope);
   void isolate_replica(std::size_t slot);
-  void heal_network();
+  void restore_network();
 
   void run_for(Duration duration);
   /// Returns whether `condition` became true before `timeout`.

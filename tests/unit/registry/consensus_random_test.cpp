@@ -40,7 +40,7 @@ class RandomSchedule : TestGroup {
   }
 
   void expect_convergence() {
-    heal_network();
+    restore_network();
     choose_delay = [] { return 1ms; };
     for (Node& node : nodes) repair_node(node);
     run_for(15s);
@@ -104,9 +104,10 @@ INSTANTIATE_TEST_SUITE_P(Disks, ConsensusRandomTest, testing::Bool());
 
 TEST_P(ConsensusRandomTest, LosesNothingAndConvergesUnderRandomFaults) {
   std::size_t command_count = 0;
-  for (std::uint64_t seed = 0; seed < kScheduleCount && !HasFailure(); ++seed) {
-    SCOPED_TRACE("seed=" + std::to_string(seed));
-    RandomSchedule schedule(seed);
+  for (std::uint64_t random_seed = 0; random_seed < kScheduleCount && !HasFailure();
+       ++random_seed) {
+    SCOPED_TRACE("seed=" + std::to_string(random_seed));
+    RandomSchedule schedule(random_seed);
     if (GetParam()) schedule.delay_writes();
     EXPECT_NO_THROW(command_count += schedule.run_faults());
     EXPECT_NO_THROW(schedule.expect_convergence());

@@ -39,7 +39,7 @@ TEST_F(ConsensusTest, FollowersApplyWithoutWaitingForHeartbeat) {
   // Missed heartbeats move the followers to libraft's probe state.
   isolate_replica(leader);
   run_for(kHeartbeatInterval);
-  heal_network();
+  restore_network();
   run_for(1s);
 
   const BootTime start_time = now;
@@ -88,7 +88,7 @@ TEST_F(ConsensusTest, FollowerReturningFromPartitionDoesNotDeposeLeader) {
   const std::uint64_t term = get_status(leader).term;
   isolate_replica(follower);
   run_for(30s);
-  heal_network();
+  restore_network();
   commit_command("a");
   EXPECT_TRUE(wait_for_state("a"));
   EXPECT_EQ(get_status(leader).term, term);
@@ -97,7 +97,7 @@ TEST_F(ConsensusTest, FollowerReturningFromPartitionDoesNotDeposeLeader) {
 TEST_F(ConsensusTest, CompactsLogAndSendsSnapshotToLaggingFollower) {
   isolate_replica(follower);
   for (int count = 0; count < 1100; ++count) commit_command("a");
-  heal_network();
+  restore_network();
   ASSERT_TRUE(wait_for_state(committed_state));
   for (const Node& node : nodes) EXPECT_LT(node.store.log.entries.size(), 128);
 }
@@ -123,7 +123,7 @@ TEST_F(ConsensusTest, FollowerThatCompactedUnacknowledgedEntriesCatchesUp) {
   for (int count = 0; count < 140; ++count) commit_command("a");
   run_for(1s);
   ASSERT_GT(nodes[follower].store.log.snapshot_position.index, 128);
-  heal_network();
+  restore_network();
   commit_command("b");
   EXPECT_TRUE(wait_for_state(committed_state));
 }
@@ -172,7 +172,7 @@ TEST_F(ConsensusTest, RestoredReplicaSupportsNoCandidateBehindBestLog) {
   EXPECT_FALSE(get_status(follower).is_gated);
   EXPECT_EQ(find_leader(), std::nullopt);
 
-  heal_network();
+  restore_network();
   EXPECT_TRUE(wait_for_state("a"));
 }
 
@@ -186,7 +186,7 @@ TEST_F(ConsensusTest, GateRecoversWhenHolderOfBestLogIsWiped) {
   run_for(10s);
   ASSERT_EQ(find_leader(), std::nullopt);
 
-  heal_network();
+  restore_network();
   restart_with_log(leader, {});
   commit_command("a");
   EXPECT_TRUE(wait_for_state("a"));
@@ -205,11 +205,11 @@ TEST_F(ConsensusTest, BestLogWithLowerTermWinsElection) {
   }
   ASSERT_GT(get_status(follower).term, get_status(leader).term + 1);
 
-  heal_network();
+  restore_network();
   EXPECT_TRUE(wait_for_state("a"));
 }
 
-TEST_F(ConsensusTest, LeaderWithFullDiskIsReplacedAndHeals) {
+TEST_F(ConsensusTest, LeaderWithFullDiskIsReplacedAndRecovers) {
   nodes[leader].store.is_full = true;
   propose_command(leader, "unsaved");
   wait_for_leader(leader);

@@ -1,4 +1,4 @@
-#include "control/attachment.h"
+#include "control/alliance_agent.h"
 
 #include <algorithm>
 
@@ -14,9 +14,9 @@ constexpr Duration kStartupRegistryTimeout = 1s;
 
 }  // namespace
 
-Attachment::Attachment(const SigningKey& own_key, const AttachmentConfig& config,
-                       Duration renewal_interval, Transport& transport, Enforcer& enforcer,
-                       std::uint64_t random_seed)
+AllianceAgent::AllianceAgent(const SigningKey& own_key, const AllianceAgentConfig& config,
+                             Duration renewal_interval, Transport& transport, Enforcer& enforcer,
+                             std::uint64_t random_seed)
     : own_key_(own_key),
       side_(config.side),
       renewal_interval_(renewal_interval),
@@ -30,22 +30,22 @@ Attachment::Attachment(const SigningKey& own_key, const AttachmentConfig& config
             roles_.clear();
           },
           random_seed) {
-  subscription_.set_message_handler(std::bind_front(&Attachment::handle_witness_message, this));
+  subscription_.set_message_handler(std::bind_front(&AllianceAgent::handle_witness_message, this));
   if (config.stored_state) subscription_.adopt_state(config.stored_state);
 }
 
-BootTime Attachment::poll(Instant now) {
+BootTime AllianceAgent::poll(Instant now) {
   if (!start_time_) start_time_ = attestations_.min_time = now.boot;
   const auto read_time = subscription_.get_read_time();
   const BootTime fallback_time =
       read_time ? *read_time + 2 * renewal_interval_ : *start_time_ + kStartupRegistryTimeout;
   const bool is_registry_overdue = now.boot >= fallback_time;
   const auto leader_offset = subscription_.get_leader_clock_offset();
-  const bool is_clock_disputed =
+  const bool has_clock_mismatch =
       leader_offset && !are_clocks_close(*leader_offset, now.get_wall_offset());
   const bool is_registered = !subscription_.is_revoked();
   BootTime deadline = subscription_.poll(
-      now.boot, {.needs_every_server = is_registered && (is_registry_overdue || is_clock_disputed),
+      now.boot, {.needs_every_server = is_registered && (is_registry_overdue || has_clock_mismatch),
                  .uses_witnesses = is_registered,
                  .is_witness = is_registered && find_witness(own_key_.public_key) != nullptr,
                  .renewal_interval = renewal_interval_});
@@ -62,7 +62,7 @@ BootTime Attachment::poll(Instant now) {
   return deadline;
 }
 
-BootTime Attachment::ask_witnesses(BootTime start_time, BootTime now) {
+BootTime AllianceAgent::ask_witnesses(BootTime start_time, BootTime now) {
   std::vector<WitnessConnection> connections = subscription_.list_witness_connections();
   const Witness* own = find_witness(own_key_.public_key);
   if (own != nullptr && own->kind == WitnessKind::kPrimary)
@@ -77,13 +77,13 @@ BootTime Attachment::ask_witnesses(BootTime start_time, BootTime now) {
   return result.next_deadline;
 }
 
-void Attachment::extend_lease(std::optional<BootTime> start_time, LeaseSource source) {
+void AllianceAgent::extend_lease(std::optional<BootTime> start_time, LeaseSource source) {
   if (!start_time || *start_time + kLeaseDuration <= lease_deadline_) return;
   lease_deadline_ = *start_time + kLeaseDuration;
   lease_source_ = source;
 }
 
-AttachmentStatus Attachment::get_status() const {
+AllianceAgentStatus AllianceAgent::get_status() const {
   return {.side = side_,
           .alliance_name = subscription_.get_descriptor().name,
           .state = subscription_.get_state(),
@@ -95,24 +95,24 @@ AttachmentStatus Attachment::get_status() const {
           .last_error = subscription_.get_last_error()};
 }
 
-bool Attachment::is_authorized(const PublicKey& key) {
+bool AllianceAgent::is_authorized(const PublicKey& key) {
   if (roles_.empty() && subscription_.get_state())
     roles_ = list_client_roles(subscription_.get_state()->state);
   return roles_.contains(key);
 }
 
-const Witness* Attachment::find_witness(const PublicKey& key) const {
+const Witness* AllianceAgent::find_witness(const PublicKey& key) const {
   return find_by(collector_.get_witnesses(), &Witness::key, key);
 }
 
-std::optional<Version> Attachment::attest_version(const PublicKey& requester, BootTime now) {
+std::optional<Version> AllianceAgent::attest_version(const PublicKey& requester, BootTime now) {
   if (!may_attest()) return std::nullopt;
   attestations_.record_grant(requester, now);
   return subscription_.get_state()->state.version;
 }
 
-bool Attachment::handle_witness_message(ConnectionId connection, const Message& message,
-                                        BootTime now) {
+bool AllianceAgent::handle_witness_message(ConnectionId connection, const Message& message,
+                                           BootTime now) {
   if (std::holds_alternative<WitnessQuery>(message)) {
     transport_.send(connection, encode_message(make_witness_report(attestations_, now)));
   } else if (const auto* request = std::get_if<AttestationRequest>(&message)) {

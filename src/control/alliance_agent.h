@@ -20,7 +20,7 @@ class Enforcer {
   virtual void set_authorization(const Authorization& authorization) = 0;
 };
 
-struct AttachmentConfig {
+struct AllianceAgentConfig {
   Side side = Side::kUpper;
   AllianceDescriptor descriptor;
   /// The copy from the router's disk, or null. It is only a cache: any age is safe.
@@ -29,7 +29,7 @@ struct AttachmentConfig {
 
 enum class LeaseSource : std::uint8_t { kNone, kRegistry, kWitnesses };
 
-struct AttachmentStatus {
+struct AllianceAgentStatus {
   Side side = Side::kUpper;
   std::string alliance_name;
   /// Null until the router has a state.
@@ -45,18 +45,19 @@ struct AttachmentStatus {
 };
 
 /// A router's relation to one alliance: its state, its lease and its work as a witness.
-class Attachment {
+class AllianceAgent {
  public:
-  Attachment(const SigningKey& own_key, const AttachmentConfig& config, Duration renewal_interval,
-             Transport& transport, Enforcer& enforcer, std::uint64_t random_seed);
-  Attachment(const Attachment&) = delete;
-  Attachment& operator=(const Attachment&) = delete;
+  AllianceAgent(const SigningKey& own_key, const AllianceAgentConfig& config,
+                Duration renewal_interval, Transport& transport, Enforcer& enforcer,
+                std::uint64_t random_seed);
+  AllianceAgent(const AllianceAgent&) = delete;
+  AllianceAgent& operator=(const AllianceAgent&) = delete;
 
   /// Renews the lease and returns the time of the next timeout.
   BootTime poll(Instant now);
 
   [[nodiscard]] Subscription& get_subscription() { return subscription_; }
-  [[nodiscard]] AttachmentStatus get_status() const;
+  [[nodiscard]] AllianceAgentStatus get_status() const;
   /// Returns whether the current state lets the holder of `key` read it.
   [[nodiscard]] bool is_authorized(const PublicKey& key);
   [[nodiscard]] bool has_fresh_lease(Instant now) const {
