@@ -102,12 +102,13 @@ std::optional<DropReason> DatagramDecoder::accept_datagram(const BatchContext& c
   }
 
   Channel& channel = neighbors_.get_channel(sender, header.get_sender_worker_index());
-  const Freshness freshness = channel.incoming.record_datagram(header, context.now);
+  const bool is_poll = header.type == DatagramType::kAcknowledgement && payload.size == 0;
+  const Freshness freshness = channel.incoming.record_datagram(header, context.now, is_poll);
   if (freshness != Freshness::kFresh) {
     return freshness == Freshness::kReplay ? DropReason::kReplay : DropReason::kStreamLimit;
   }
-  if (header.type != DatagramType::kAcknowledgement) {
-    monitor_.schedule_acknowledgement(channel, header.type, context.now.boot);
+  if (header.type != DatagramType::kAcknowledgement || is_poll) {
+    monitor_.schedule_acknowledgement(channel, header, context.now.boot);
   }
   if (header.type == DatagramType::kTest) return std::nullopt;
 

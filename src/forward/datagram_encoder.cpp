@@ -64,6 +64,12 @@ void DatagramEncoder::add_test(const BatchContext& context, Channel& channel, un
   if (bundler_.is_full()) send_batch(context);
 }
 
+void DatagramEncoder::add_poll(const BatchContext& context, Channel& channel, unsigned path_index) {
+  add_datagram({&channel, DatagramType::kAcknowledgement, static_cast<std::uint8_t>(path_index)},
+               0);
+  if (bundler_.is_full()) send_batch(context);
+}
+
 void DatagramEncoder::add_acknowledgement(const BatchContext& context, Channel& channel,
                                           IncomingStream& stream) {
   const std::uint8_t path_index = channel.outgoing.select_path(channel.acknowledgement_count++,

@@ -39,6 +39,8 @@ class DatagramEncoder {
   /// Adds an empty test or, with a `size`, one of the MTU search.
   void add_test(const BatchContext& context, Channel& channel, unsigned path_index,
                 std::optional<std::uint16_t> size = std::nullopt);
+  /// Unlike a test, a poll bypasses the peer's data queue, so an overloaded peer answers it too.
+  void add_poll(const BatchContext& context, Channel& channel, unsigned path_index);
   /// `channel` must record no datagram before `send_batch`.
   void add_acknowledgement(const BatchContext& context, Channel& channel, IncomingStream& stream);
 

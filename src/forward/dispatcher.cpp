@@ -1,5 +1,6 @@
 #include "forward/dispatcher.h"
 
+#include "base/rate_limiter.h"
 #include "net/packet_too_big.h"
 
 namespace zanmere {
@@ -18,8 +19,7 @@ constexpr Duration kMaxFlightTime = 250ms;
 constexpr Duration kReleaseInterval = 1ms;
 /// Once half of the memory for waiting packets is in use, a route gets no more than this.
 constexpr std::size_t kGuaranteedWaitSize = std::size_t{4} << 20;
-constexpr Duration kMtuReportInterval = 1ms;
-constexpr int kMtuReportBurstCount = 100;
+constexpr RateLimit kMtuReportLimit{.burst_count = 100, .interval = 1ms};
 
 StampedPacket load_stamped_packet(const PooledBytes& bytes) {
   const ByteView packet = bytes.get_bytes().subspan(kStampSize);
@@ -286,15 +286,13 @@ Route* Dispatcher::reclassify_packet(const BatchContext& context, Route* previou
 void Dispatcher::report_mtu(const BatchContext& context, Channel& channel,
                             const StampedPacket& packet) {
   const std::size_t size = measure_packet_too_big(packet.bytes);
-  const BootTime refill_time = std::max(report_refill_time_, context.now.boot) + kMtuReportInterval;
   if (!packet.stamp.has_flag(Stamp::kReportsMtu) || size == 0 ||
-      refill_time > context.now.boot + kMtuReportBurstCount * kMtuReportInterval ||
-      channel.neighbor.route->is_sibling) {
+      channel.neighbor.route->is_sibling ||
+      !kMtuReportLimit.take_token(report_refill_time_, context.now.boot)) {
     return;
   }
   const std::span message = allocate_temporary(size);
   if (message.empty()) return;
-  report_refill_time_ = refill_time;
   const std::size_t mtu =
       channel.outgoing.get_mtu_search().get_upper_bound() - kTagHeaderSize - kStampSize;
   write_packet_too_big(packet.bytes, mtu, message);

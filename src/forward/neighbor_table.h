@@ -73,6 +73,8 @@ struct Neighbor {
   PathQuality quality;
   /// When a channel went down, if the peer has acknowledged nothing since.
   std::optional<BootTime> failure_time;
+  /// When the oldest unanswered poll was sent.
+  std::optional<BootTime> unanswered_poll_time;
   BootTime last_test_time;
   /// Acknowledgements overtake data, so those of all channels form a stream of their own.
   std::uint64_t acknowledgement_stream_number = 0;

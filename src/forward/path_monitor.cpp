@@ -17,7 +17,7 @@ constexpr Duration kBorderPollInterval = 2s;
 constexpr Duration kFailurePollInterval = 600ms;
 constexpr Duration kMaxIdleTestInterval = 8s;
 /// A shorter silence, such as a stall, does not show in readiness and status.
-constexpr Duration kUnreachableTime = 500ms;
+constexpr Duration kUnreachableTime = 1s;
 /// A worker that runs this late was stalled, perhaps with its whole host. It first waits as long
 /// again for acknowledgements.
 constexpr Duration kStallDuration = 25ms;
@@ -60,13 +60,12 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
     neighbors_.activate_channel(*channel, now.boot);
     break;
   }
+  neighbor.unanswered_poll_time.reset();
   if (!progress) return;
   counters_.forwarded_count.add(progress->packet_count);
   neighbor.route->budget.remove_unacknowledged_packets(progress->packet_count);
   neighbor.quality.record_deliveries(progress->datagram_count, now.boot);
   neighbor.is_ready = header.is_ready != 0;
-  // An overloaded peer acknowledges late, but is not unreachable.
-  if (neighbor.failure_time) neighbor.failure_time = now.boot;
   if (progress->is_current) {
     // The pending packets were divided by the previous count.
     if (header.worker_count != neighbor.worker_count) encoder_.send_batch(context);
@@ -136,9 +135,15 @@ void PathMonitor::test_neighbor(const BatchContext& context, Neighbor& neighbor)
     // An idle router keeps to one source port for as long as that works.
     channel.test_count += channel.outgoing.is_down();
     const unsigned path_count = neighbor.get_path_count();
-    encoder_.add_test(context, channel,
-                      channel.outgoing.is_down() ? channel.test_count % path_count
-                                                 : channel.outgoing.select_path(0, path_count));
+    const unsigned path_index = channel.outgoing.is_down()
+                                    ? channel.test_count % path_count
+                                    : channel.outgoing.select_path(0, path_count);
+    encoder_.add_test(context, channel, path_index);
+    // The poll tells an overloaded peer from an unreachable one.
+    if (neighbor.failure_time && neighbor.peer->state->reachability != Reachability::kUnreachable) {
+      encoder_.add_poll(context, channel, path_index);
+      if (!neighbor.unanswered_poll_time) neighbor.unanswered_poll_time = context.now.boot;
+    }
   }
 }
 
@@ -218,7 +223,7 @@ BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
     } else if (!neighbor.failure_time) {
       neighbor.failure_time = now;
       next_poll_time_ = std::min(next_poll_time_, now + kFailurePollInterval);
-    } else if (now >= *neighbor.failure_time + kUnreachableTime) {
+    } else if (now >= neighbor.unanswered_poll_time.value_or(now) + kUnreachableTime) {
       store_if_changed(neighbor.peer->state->reachability, Reachability::kUnreachable);
     }
   }
@@ -237,7 +242,7 @@ void PathMonitor::poll_peers(const BatchContext& context) {
                             (!neighbor->is_ready || neighbor->get_health() == Health::kDown);
     if (!neighbor->failure_time && !is_unready) continue;
     const Duration outage = now - neighbor->failure_time.value_or(now);
-    if (neighbor->failure_time && outage < kUnreachableTime)
+    if (neighbor->failure_time && neighbor->peer->state->reachability != Reachability::kUnreachable)
       next_poll_time_ = now + kFailurePollInterval;
     if (now >=
         neighbor->last_test_time + std::clamp(outage / 4, kTestInterval, kMaxIdleTestInterval)) {

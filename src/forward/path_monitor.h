@@ -13,12 +13,9 @@ class PathMonitor {
               ForwardingCounters& counters)
       : config_(config), neighbors_(neighbors), encoder_(encoder), counters_(counters) {}
 
-  /// Follows each datagram that `channel` accepts, except an acknowledgement.
-  void schedule_acknowledgement(Channel& channel, DatagramType type, BootTime now) {
-    // A peer sends data only while it gets acknowledgements, so it is at worst overloaded.
-    std::optional<BootTime>& failure_time = channel.neighbor.failure_time;
-    if (failure_time && type == DatagramType::kData) failure_time = now;
-    if (++channel.unacknowledged_count >= kMaxUnacknowledgedCount || type == DatagramType::kTest) {
+  /// Follows each accepted datagram that needs an acknowledgement.
+  void schedule_acknowledgement(Channel& channel, const TagHeader& header, BootTime now) {
+    if (++channel.unacknowledged_count >= kMaxUnacknowledgedCount || !header.carries_packets()) {
       set_acknowledgement_deadline(channel, now);
     } else if (channel.unacknowledged_count == 1) {
       // A delay costs a wake-up, which pays only if more datagrams or reverse data are likely.

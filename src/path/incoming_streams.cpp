@@ -6,10 +6,10 @@
 
 namespace zanmere {
 
-bool IncomingStream::accept_datagram(const TagHeader& header, BootTime now) noexcept {
+bool IncomingStream::accept_datagram(const TagHeader& header, BootTime now, bool is_poll) noexcept {
   newest_timestamp_ = std::max(newest_timestamp_, header.get_timestamp());
   if (!window_.accept_sequence(header.sequence)) return false;
-  if (header.type == DatagramType::kAcknowledgement) return true;
+  if (header.type == DatagramType::kAcknowledgement && !is_poll) return true;
   latest_timestamp_ = header.get_timestamp();
   arrival_time_ = now;
   ++unacknowledged_count_;
@@ -46,7 +46,7 @@ void IncomingStream::write_acknowledgement(AcknowledgementHeader header, BootTim
   lowest_sequences_[0] = UINT32_MAX;
 }
 
-Freshness IncomingStreams::record_datagram(const TagHeader& header, Instant now) {
+Freshness IncomingStreams::record_datagram(const TagHeader& header, Instant now, bool is_poll) {
   if (header.get_timestamp() <= newest_evicted_timestamp_) return Freshness::kReplay;
   auto stream = std::ranges::find(streams_, header.stream_id.value(),
                                   [](const IncomingStream& item) { return item.get_id(); });
@@ -55,7 +55,8 @@ Freshness IncomingStreams::record_datagram(const TagHeader& header, Instant now)
     if (streams_.size() == kMaxStreamCount) return Freshness::kStreamLimit;
     stream = streams_.emplace(streams_.begin(), header.stream_id);
   }
-  return stream->accept_datagram(header, now.boot) ? Freshness::kFresh : Freshness::kReplay;
+  return stream->accept_datagram(header, now.boot, is_poll) ? Freshness::kFresh
+                                                            : Freshness::kReplay;
 }
 
 void IncomingStreams::evict_expired_streams(WallTime now) {

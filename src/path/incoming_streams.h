@@ -13,7 +13,8 @@ class IncomingStream {
   explicit IncomingStream(std::uint64_t id) : id_(id) { lowest_sequences_.fill(UINT32_MAX); }
 
   /// Returns false if the datagram may have been accepted before.
-  [[nodiscard]] bool accept_datagram(const TagHeader& header, BootTime now) noexcept;
+  [[nodiscard]] bool accept_datagram(const TagHeader& header, BootTime now,
+                                     bool is_poll = false) noexcept;
 
   [[nodiscard]] std::uint64_t get_id() const noexcept { return id_; }
   [[nodiscard]] WallTime get_newest_timestamp() const noexcept { return newest_timestamp_; }
@@ -55,7 +56,8 @@ class IncomingStreams {
   static constexpr std::size_t kMaxStreamCount = 32;
 
   /// Records a datagram whose tag has been verified.
-  [[nodiscard]] Freshness record_datagram(const TagHeader& header, Instant now);
+  [[nodiscard]] Freshness record_datagram(const TagHeader& header, Instant now,
+                                          bool is_poll = false);
   /// The result is valid until the next call of `record_datagram`.
   [[nodiscard]] std::span<IncomingStream> get_streams() noexcept { return streams_; }
 

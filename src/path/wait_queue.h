@@ -22,6 +22,7 @@ class WaitQueue {
   void add_packet(const PooledBytes& packet, BootTime now) {
     entries_.append_item({packet, now});
     size_ += packet.size;
+    ++added_count_;
   }
 
   /// Returns the oldest packet if it has waited since `time` or longer.
@@ -42,7 +43,10 @@ class WaitQueue {
   [[nodiscard]] BootTime advance_release_time(BootTime now) noexcept {
     const Duration elapsed =
         std::min(now - std::exchange(last_release_time_, now), kMaxReleaseInterval);
-    released_time_ = std::min(std::max(released_time_ + 4 * elapsed, entries_.front().time), now);
+    // An overloaded worker would otherwise neglect its input for four times its last batch.
+    const std::size_t max_count = kMinReleaseLimit + 2 * std::exchange(added_count_, 0);
+    released_time_ = std::min(std::max(released_time_ + 4 * elapsed, entries_.front().time),
+                              entries_.size() > max_count ? entries_[max_count].time : now);
     return released_time_;
   }
   /// Notes that the oldest packet cannot be sent yet.
@@ -50,6 +54,7 @@ class WaitQueue {
 
  private:
   static constexpr Duration kMaxReleaseInterval = std::chrono::milliseconds(100);
+  static constexpr std::size_t kMinReleaseLimit = 1024;
 
   struct Entry {
     PooledBytes packet;
@@ -57,6 +62,8 @@ class WaitQueue {
   };
 
   std::size_t size_ = 0;
+  /// Packets added since the last call of `advance_release_time`.
+  std::size_t added_count_ = 0;
   GrowingRing<Entry> entries_;
   BootTime last_release_time_;
   BootTime released_time_;

@@ -15,8 +15,8 @@ using namespace std::chrono_literals;
 
 /// Long enough for every peer to learn of a shutdown and for its packets in flight to arrive.
 constexpr Duration kShutdownDuration = 500ms;
-/// A worker that needs longer for one batch is hung.
-constexpr Duration kWorkerTimeout = 250ms;
+/// A worker that needs longer for one batch is hung. Its peers recover from a shorter stall.
+constexpr Duration kWorkerTimeout = 1s;
 
 PeerStatus describe_peer(const Peer& peer) {
   const Reachability reachability = peer.state->reachability;

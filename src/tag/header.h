@@ -11,7 +11,7 @@ namespace zanmere {
 /// The first byte of a tagged datagram. Its high nibble is the format version, 2.
 enum class DatagramType : std::uint8_t {
   kData = 0x20,             ///< Stamped packets, an optional acknowledgement and optional padding.
-  kAcknowledgement = 0x21,  ///< The only type that is not acknowledged.
+  kAcknowledgement = 0x21,  ///< Not acknowledged, unless it is a poll, which has no payload.
   kTest = 0x22,             ///< Tests a path. The receiver ignores the payload.
   kFragment = 0x23,         ///< A part of one stamped packet that exceeds the path MTU.
 };
