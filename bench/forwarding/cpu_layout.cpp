@@ -35,7 +35,7 @@ std::vector<int> assign_cpus(std::span<const int> cpus, std::size_t device_cpu_c
     return placement;
   };
   // Over loopback the sender pays for most of the kernel's work, so the generator gets the most.
-  options.sink = place_threads(cpus.size() / 3, 2);
+  options.sink = place_threads(cpus.size() / 3, 3);
   if (options.flood_pps > 0) options.flood = place_threads(cpus.size() / 4, 1);
   options.generator = place_threads(cpus.size() - std::min(used_count, cpus.size()), 4);
   return {device_cpus.begin(), device_cpus.end()};

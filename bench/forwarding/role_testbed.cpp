@@ -75,6 +75,9 @@ LoadScenario make_scenario(const std::shared_ptr<const RoleTopology>& topology, 
   for (const NeighborNetwork& neighbor : topology->neighbors) {
     scenario.ports.push_back(
         {neighbor.is_peer() ? config.outside : *config.member->inside, neighbor.endpoint});
+    // Like a real peer, the sink reads all source ports of a sending worker from one queue.
+    if (device == DeviceKind::kRouter && neighbor.is_peer())
+      scenario.ports.back().steering_offset = offsetof(TagHeader, stream_id);
   }
   // The baseline cannot tell a flood from genuine packets, so it gets none.
   if (device == DeviceKind::kRouter && !topology->is_native) add_flood_targets(*topology, scenario);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "lab/load/forked_process.h"
+#include "path/path_quality.h"
 #include "platform/clock.h"
 #include "platform/random.h"
 
@@ -33,6 +34,8 @@ LoadOptions make_trial_options(LoadOptions options, double rate_pps, Duration du
         std::min<double>(threads->thread_count, 1 + rate_pps / threads->max_rate_pps);
   }
   options.arrival_timeout = kArrivalTimeout;
+  // Otherwise the router would start the next trial with failed peers and an unknown path MTU.
+  options.linger_duration = 2 * kMaxAcknowledgementDelay;
   options.random_seed = generate_random<std::uint64_t>();
   return options;
 }

@@ -20,6 +20,14 @@ constexpr double kMaxDurationSeconds = 86'400;
 constexpr std::size_t kMaxFlowCount = 1 << 22;
 constexpr Duration kProgressInterval = 5s;
 
+/// The rates of one thread with and without GSO and GRO.
+constexpr double kOffloadThreadPps = 1'500'000;
+constexpr double kPlainThreadPps = 100'000;
+/// Divided by the member count, this also limits a generator thread. In a large lab each packet
+/// wakes another router, which preempts the thread (journal/socket-tuning.md).
+constexpr double kFanOutThreadPps = 20'000'000;
+constexpr double kGeneratorsPerSinkThread = 8;
+
 struct LoadCommandOptions {
   Path directory;
   LoadOptions load{.random_seed = generate_random<std::uint32_t>()};
@@ -37,21 +45,24 @@ const std::map<std::string, SizeMix> kSizeMixes{
 
 volatile std::sig_atomic_t is_interrupted = 0;
 
-LoadOptions make_load_options(const LoadCommandOptions& options) {
+LoadOptions make_load_options(const LoadCommandOptions& options, std::size_t member_count) {
   LoadOptions load = options.load;
   load.duration = std::chrono::round<Duration>(options.duration_seconds * 1s);
   if (options.start_unix_time) load.start_time = WallTime(*options.start_unix_time * 1s);
   load.sizes = kSizeMixes.at(options.sizes);
   load.use_gso = load.use_gro = options.use_offload;
   load.is_sink_polling = load.rate_pps >= kMinPollingRatePps;
-  const auto count_threads = [&](double rate_pps, bool has_equal_sizes) {
-    const double thread_rate_pps = options.use_offload && has_equal_sizes ? 1'500'000 : 100'000;
+  const auto count_threads = [&](double rate_pps, double thread_rate_pps) {
     return options.thread_count.value_or(
         std::min<std::size_t>(1 + rate_pps / thread_rate_pps, load.lane_count));
   };
-  load.generator.thread_count = count_threads(load.rate_pps, load.sizes != SizeMix::kUniform);
-  load.sink.thread_count = load.generator.thread_count;
-  load.flood.thread_count = count_threads(load.flood_pps, true);
+  const double flood_thread_pps = options.use_offload ? kOffloadThreadPps : kPlainThreadPps;
+  const double thread_pps = load.sizes != SizeMix::kUniform ? flood_thread_pps : kPlainThreadPps;
+  const double fan_out_pps = kFanOutThreadPps / member_count;
+  load.generator.thread_count = count_threads(load.rate_pps, std::min(thread_pps, fan_out_pps));
+  load.sink.thread_count =
+      count_threads(load.rate_pps, std::min(thread_pps, kGeneratorsPerSinkThread * fan_out_pps));
+  load.flood.thread_count = count_threads(load.flood_pps, flood_thread_pps);
   return load;
 }
 
@@ -134,7 +145,9 @@ void run_load_command(const LoadCommandOptions& options) {
     }
     return is_interrupted == 0;
   };
-  const LoadReport report = run_load(lab_scenario.scenario, make_load_options(options), observe);
+  const LoadScenario& scenario = lab_scenario.scenario;
+  const LoadReport report =
+      run_load(scenario, make_load_options(options, scenario.ports.size()), observe);
 
   Json document = describe_totals(report, lab_scenario.is_complete);
   document["seed"] = options.load.random_seed;

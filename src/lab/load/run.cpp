@@ -89,6 +89,7 @@ LoadReport run_load(const LoadScenario& scenario, const LoadOptions& options,
   ForkedProcess sink = start_sink(context);
   LoadReport report = run_generators(context, observe);
   wait_for_arrivals(context);
+  std::this_thread::sleep_for(options.linger_duration);
   report.statistics +=
       decode_value<LoadStatistics>(kStatisticsFormatVersion, sink.collect_result());
   return report;

@@ -34,6 +34,8 @@ struct LoadOptions {
   Duration duration = std::chrono::seconds(10);
   /// After the end, the missing packets are lost once none has arrived for this long.
   Duration arrival_timeout = std::chrono::seconds(1);
+  /// The sink then runs for this long, so that its encapsulator can acknowledge the last packets.
+  Duration linger_duration{};
   /// The default is at once.
   std::optional<WallTime> start_time;
   SizeMix sizes = SizeMix::kImix;
@@ -66,6 +68,9 @@ struct BurstPacket {
 struct NetworkPorts {
   std::optional<Endpoint> entry;
   std::optional<Endpoint> exit;
+  /// The datagrams at `exit` that agree in the byte at this offset reach one thread of the sink. By
+  /// default, those of one source port do.
+  std::optional<std::uint32_t> steering_offset;
 };
 
 /// Converts between packets and datagrams for one thread. Here, each datagram is one bare packet.

@@ -15,33 +15,23 @@ namespace {
 
 constexpr int kStopCheckIntervalMs = 5;
 constexpr std::chrono::microseconds kPollInterval{30};
-/// With few exits, each gets several sockets, so that its senders reach different threads.
-constexpr std::size_t kSocketsPerThread = 8;
+constexpr std::size_t kMaxEventCount = 64;
+constexpr std::size_t kMaxSharedExitCount = 64;
 
-struct SinkSocket {
-  FileDescriptor descriptor;
-  std::uint32_t destination_index;
-};
-
-/// What the threads of a sink share. One thread at a time reads a socket, which keeps its order.
-class Sink {
+/// Reads its own sockets, so each sender's datagrams pass one encapsulator, in order.
+class SinkTask final : public LoadTask {
  public:
-  explicit Sink(const LoadContext& context) : context_(context), checker_(context.codec) {
-    const std::vector<NetworkPorts>& ports = context.scenario.ports;
-    const auto group_size =
-        1 + kSocketsPerThread * context.options.sink.thread_count / ports.size();
-    raise_open_file_limit();
-    for (std::uint32_t index = 0; index < ports.size(); ++index) {
-      if (!ports[index].exit) continue;
-      for (FileDescriptor& descriptor :
-           open_receiving_sockets(*ports[index].exit, group_size, context.options.use_gro)) {
-        sockets_.push_back({std::move(descriptor), index});
-        arm_socket(EPOLL_CTL_ADD, sockets_.size() - 1);
-      }
-    }
+  SinkTask(const LoadContext& context, std::shared_ptr<DeliveryChecker> checker)
+      : context_(context), checker_(std::move(checker)) {}
+
+  void add_socket(FileDescriptor descriptor, std::uint32_t destination_index) {
+    epoll_event event{EPOLLIN, {.u64 = sockets_.size()}};
+    check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event),
+                      "epoll_ctl");
+    sockets_.push_back({std::move(descriptor), destination_index});
   }
 
-  LoadStatistics receive_until_stopped(const std::stop_token& stop_token) {
+  LoadStatistics run_until_stopped(const std::stop_token& stop_token) override {
     LoadStatistics statistics{.destinations =
                                   std::vector<DeliveryCounts>(context_.scenario.ports.size())};
     const std::unique_ptr<Encapsulator> encapsulator = context_.scenario.make_encapsulator();
@@ -50,35 +40,32 @@ class Sink {
     std::vector<ByteView> packets;
     while (!stop_token.stop_requested()) {
       encapsulator->poll(*writer);
-      epoll_event event{};
-      if (!wait_for_event(event)) continue;
-      const auto& [descriptor, destination_index] = sockets_[event.data.u64];
-      const std::span datagrams = receiver.receive_datagrams(descriptor.get());
-      packets.clear();
-      encapsulator->extract_packets(destination_index, datagrams, packets);
-      check_packets(packets, destination_index, statistics);
-      arm_socket(EPOLL_CTL_MOD, event.data.u64);
-    }
-    std::call_once(drop_count_flag_, [&] {
-      for (const SinkSocket& socket : sockets_) {
-        statistics.sink_drop_count += read_drop_count(socket.descriptor.get());
+      for (const epoll_event& event : wait_for_events()) {
+        const auto& [descriptor, destination_index] = sockets_[event.data.u64];
+        const std::span datagrams = receiver.receive_datagrams(descriptor.get());
+        packets.clear();
+        encapsulator->extract_packets(destination_index, datagrams, packets);
+        check_packets(packets, destination_index, statistics);
       }
-    });
+    }
+    for (const Socket& socket : sockets_)
+      statistics.sink_drop_count += read_drop_count(socket.descriptor.get());
     return statistics;
   }
 
  private:
-  bool wait_for_event(epoll_event& event) const {
-    const bool is_polling = context_.options.is_sink_polling;
-    if (epoll_wait(epoll_.get(), &event, 1, is_polling ? 0 : kStopCheckIntervalMs) > 0) return true;
-    if (is_polling) std::this_thread::sleep_for(kPollInterval);
-    return false;
-  }
+  struct Socket {
+    FileDescriptor descriptor;
+    std::uint32_t destination_index;
+  };
 
-  void arm_socket(int operation, std::size_t index) {
-    epoll_event event{EPOLLIN | EPOLLONESHOT, {.u64 = index}};
-    check_system_call(epoll_ctl(epoll_.get(), operation, sockets_[index].descriptor.get(), &event),
-                      "epoll_ctl");
+  std::span<const epoll_event> wait_for_events() {
+    const bool is_polling = context_.options.is_sink_polling;
+    const int count = epoll_wait(epoll_.get(), events_.data(), events_.size(),
+                                 is_polling ? 0 : kStopCheckIntervalMs);
+    if (count > 0) return std::span(events_).first(count);
+    if (is_polling) std::this_thread::sleep_for(kPollInterval);
+    return {};
   }
 
   void check_packets(std::span<const ByteView> packets, std::uint32_t destination_index,
@@ -86,38 +73,46 @@ class Sink {
     const Duration receive_time = read_clocks().boot - context_.progress.start_time.load();
     const DeliveryCounts& counts = statistics.destinations[destination_index];
     const std::uint64_t previous_count = counts.received_count;
-    checker_.check_packets(packets, destination_index, receive_time, statistics);
+    checker_->check_packets(packets, destination_index, receive_time, statistics);
     context_.progress.received_count += counts.received_count - previous_count;
   }
 
   LoadContext context_;
-  DeliveryChecker checker_;
+  std::shared_ptr<DeliveryChecker> checker_;
   FileDescriptor epoll_{check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
-  std::vector<SinkSocket> sockets_;
-  std::once_flag drop_count_flag_;
+  std::array<epoll_event, kMaxEventCount> events_{};
+  std::vector<Socket> sockets_;
 };
 
-class SinkTask final : public LoadTask {
- public:
-  explicit SinkTask(std::shared_ptr<Sink> sink) : sink_(std::move(sink)) {}
-
-  LoadStatistics run_until_stopped(const std::stop_token& stop_token) override {
-    return sink_->receive_until_stopped(stop_token);
-  }
-
- private:
-  std::shared_ptr<Sink> sink_;
-};
+void steer_by_byte(int socket, std::uint32_t offset, std::uint32_t socket_count) {
+  const sock_filter program[] = {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offset),
+                                 BPF_STMT(BPF_ALU | BPF_MOD, socket_count),
+                                 BPF_STMT(BPF_RET | BPF_A, 0)};
+  set_steering_program(socket, program);
+}
 
 }  // namespace
 
 LoadTasks make_sink_tasks(const LoadContext& context) {
-  const auto sink = std::make_shared<Sink>(context);
-  LoadTasks tasks;
-  while (tasks.size() < context.options.sink.thread_count) {
-    tasks.push_back(std::make_unique<SinkTask>(sink));
+  const std::size_t thread_count = context.options.sink.thread_count;
+  const auto checker = std::make_shared<DeliveryChecker>(context.codec);
+  std::vector<std::unique_ptr<SinkTask>> tasks;
+  while (tasks.size() < thread_count) tasks.push_back(std::make_unique<SinkTask>(context, checker));
+
+  const std::vector<NetworkPorts>& ports = context.scenario.ports;
+  // With few exits, each gets a socket in every thread, over which its senders spread.
+  const std::size_t group_size = ports.size() <= kMaxSharedExitCount ? thread_count : 1;
+  raise_open_file_limit();
+  for (std::uint32_t index = 0; index < ports.size(); ++index) {
+    const auto& [entry, exit, steering_offset] = ports[index];
+    if (!exit) continue;
+    std::vector sockets = open_receiving_sockets(*exit, group_size, context.options.use_gro);
+    if (steering_offset && group_size > 1)
+      steer_by_byte(sockets[0].get(), *steering_offset, group_size);
+    for (std::size_t offset = 0; offset < group_size; ++offset)
+      tasks[(index + offset) % thread_count]->add_socket(std::move(sockets[offset]), index);
   }
-  return tasks;
+  return {std::make_move_iterator(tasks.begin()), std::make_move_iterator(tasks.end())};
 }
 
 }  // namespace zanmere
