@@ -20,6 +20,9 @@
 namespace zanmere {
 namespace {
 
+/// After a longer batch, the next has the minimum size, so that a slow worker stays responsive.
+constexpr std::chrono::milliseconds kMaxBatchDuration{5};
+
 /// What the ports of one router share.
 struct SharedSockets {
   explicit SharedSockets(const SocketPortConfig& port_config)
@@ -66,6 +69,7 @@ class SocketPort final : public PacketPort {
   }
 
   FrameBatch receive_batch() override {
+    if (const auto batch = std::exchange(full_batch_, std::nullopt)) update_path_count(*batch);
     while (next_source_ < kSourceCount) {
       const auto source = static_cast<Source>(next_source_++);
       if (descriptors_[source].revents == 0 && !has_buffered_input_[source]) continue;
@@ -122,6 +126,13 @@ class SocketPort final : public PacketPort {
     kSourceCount,
   };
 
+  /// A batch of a socket that has reached its size limit.
+  struct FullBatch {
+    Source source;
+    BootTime start_time;
+    std::uint64_t initial_path_count;
+  };
+
   void open_exit(Exit exit, const BareTarget& target, Source source) {
     auto& output = exits_[static_cast<std::size_t>(exit)];
     if (const auto* device = std::get_if<TunDevice>(&target)) {
@@ -147,12 +158,17 @@ class SocketPort final : public PacketPort {
   }
 
   std::span<Frame> read_socket(Source source) {
-    const std::uint64_t path_count = tunnel_sender_.get_path_count();
-    if (config_.use_offload) {
-      path_counts_[std::exchange(previous_socket_, source)] =
-          path_count - std::exchange(counted_path_count_, path_count);
-    }
-    return receiver_.receive_datagrams(descriptors_[source].fd, path_counts_[source]);
+    const std::span frames =
+        receiver_.receive_datagrams(descriptors_[source].fd, path_counts_[source]);
+    if (config_.use_offload && receiver_.is_batch_full())
+      full_batch_ = {source, read_clocks().boot, tunnel_sender_.get_path_count()};
+    return frames;
+  }
+
+  void update_path_count(const FullBatch& batch) {
+    const bool was_slow = read_clocks().boot > batch.start_time + kMaxBatchDuration;
+    path_counts_[batch.source] =
+        was_slow ? 0 : tunnel_sender_.get_path_count() - batch.initial_path_count;
   }
 
   // Tagged datagrams need neither limit: they expire, and senders avoid a stalled border.
@@ -211,11 +227,10 @@ class SocketPort final : public PacketPort {
   std::array<pollfd, kSourceCount> descriptors_{};
   /// The source may have input that `poll` does not report.
   std::array<bool, kSourceCount> has_buffered_input_{};
-  /// The paths that each socket's previous batch was sent on.
+  /// The paths that each socket's last full batch was sent on.
   std::array<std::size_t, kSourceCount> path_counts_{};
   std::size_t next_source_ = kSourceCount;
-  Source previous_socket_ = kOutsideSocket;
-  std::uint64_t counted_path_count_ = 0;
+  std::optional<FullBatch> full_batch_;
   UdpReceiver receiver_;
   BacklogPacer inside_pacer_;
   std::vector<Frame> device_frames_;
