@@ -28,6 +28,8 @@ rm -rf "$staging_directory"
 cp -r "$repository/packaging" "$staging_directory"
 cd "$staging_directory"
 cp -r "$repository/docs" .
+# debhelper would install a file named CHANGELOG.md in place of debian/changelog.
+cp "$repository/CHANGELOG.md" NEWS.md
 cp "$program" zanmere
 cp "$program-gateway" zanmere-gateway
 cp "$program-dpdk" zanmere-dpdk

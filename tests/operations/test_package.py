@@ -49,6 +49,10 @@ def test_manual_page_has_the_nested_commands(root):
     assert all(command in page for command in ("router run", "lab up", "member add"))
 
 
+def test_package_has_the_upgrade_procedure(root):
+    assert "Upgrade from" in run_tool("zcat", root / "usr/share/doc/zanmere/NEWS.md.gz")
+
+
 def test_installed_program_runs_a_lab_and_accepts_the_examples(root, lab):
     lab.up("--shape", "2x1x1", "--borders", 1)
     with Traffic(lab.list_nodes("member")) as traffic:
