@@ -24,7 +24,8 @@ write_manual_page() {
     -m "source=Zanmere $version" | sed '/^\.TH/a .na' > "$1.$2"
 }
 
-rm -rf "$staging_directory"
+# The package of an earlier version would also match the pattern in the installation guide.
+rm -rf "$staging_directory" "$2"/zanmere{,-dpdk}_*.deb
 cp -r "$repository/packaging" "$staging_directory"
 cd "$staging_directory"
 cp -r "$repository/docs" .

@@ -15,8 +15,10 @@ UNITS = ["zanmere-router@test.service", "zanmere-replica@test.service"]
 @pytest.fixture(scope="module")
 def package(tmp_path_factory):
     directory = tmp_path_factory.mktemp("package")
+    (directory / "zanmere_0.0.1_amd64.deb").touch()
     run_tool(program.REPOSITORY_ROOT / "packaging/build-package.sh", program.BINARY, directory)
-    return next(directory.glob("zanmere_*_*.deb"))
+    (only_package,) = directory.glob("zanmere_*.deb")
+    return only_package
 
 
 @pytest.fixture
@@ -49,8 +51,11 @@ def test_manual_page_has_the_nested_commands(root):
     assert all(command in page for command in ("router run", "lab up", "member add"))
 
 
-def test_package_has_the_upgrade_procedure(root):
-    assert "Upgrade from" in run_tool("zcat", root / "usr/share/doc/zanmere/NEWS.md.gz")
+def test_package_has_the_changelog_of_its_version(package, root):
+    version = run_tool("dpkg-deb", "--field", package, "Version").strip()
+    changelog = run_tool("zcat", root / "usr/share/doc/zanmere/NEWS.md.gz")
+
+    assert re.findall("(?m)^## (.*)", changelog)[0] == version
 
 
 def test_installed_program_runs_a_lab_and_accepts_the_examples(root, lab):
