@@ -8,7 +8,7 @@ TESTS_DIRECTORY = REPOSITORY_ROOT / "tests"
 
 
 def test_every_claim_names_an_existing_test():
-    document = (REPOSITORY_ROOT / "docs/promises.md").read_text()
+    document = (REPOSITORY_ROOT / "docs/trust.md").read_text()
     rows = document.split("| Party | Cannot | Test |\n")[1].split("\n\n")[0].splitlines()[1:]
     sources = "".join(path.read_text() for path in TESTS_DIRECTORY.rglob("*_test.cpp"))
     cpp_tests = re.findall(r"^TEST\w*\((\w+),\s+(\w+)\)", sources, re.MULTILINE)
