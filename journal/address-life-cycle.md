@@ -79,3 +79,18 @@ Each row removes one check, and counts the failures.
 | The old owner keeps its rights until the end | 0 | 10 | 11 |
 | A quarantine waits for earlier transitions | 1 | 0 | 0 |
 | A child decides only on its own addresses | 1 | 0 | 0 |
+
+## Times
+
+`/usr/bin/python3 -m bench.life_cycle` times each procedure with the lab's commands, in a federation
+of 3,000 members. Ten of its routers have been dead for longer than a lease. These are medians of 3 runs on
+32 virtual CPUs, which other work kept busy.
+
+| Procedure | Seconds | Of which a fixed wait |
+|---|---|---|
+| Join with new address space | 0.5 | |
+| Join on trial | 4.0 | 3 s from the router's start |
+| Enforce | 0.4 | |
+| Share; unshare | 0.3; 0.2 | |
+| Transfer | 2.2 | 1.5 s for packets in flight |
+| Leave | 2.7 | 1.5 s for packets in flight |
