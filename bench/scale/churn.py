@@ -10,6 +10,7 @@ from typing import Any
 
 from bench.scale.address_space import allocate_portable_prefix, delegate_blocks
 from bench.scale.cost import Figures
+from bench.scale.sampling import read_host_cpu_s
 from scripts.lab_client import Lab
 
 FLOW_COUNT = 65_536
@@ -117,13 +118,17 @@ def measure_churn(lab: Lab, up_options: list[str], duration_s: int,
     churn = Churn(lab)
     with lab.generate_load("--rate", packet_rate, "--flood", packet_rate,
                            "--flows", FLOW_COUNT) as report:
+        start_time, start_cpu_s = time.monotonic(), read_host_cpu_s()
         churn.run(duration_s)
+        host_cores = (read_host_cpu_s() - start_cpu_s) / (time.monotonic() - start_time)
     seconds = report["seconds"]
     minutes = [{key: sum(second[key] for second in seconds[start:start + 60])
                 for key in ("sent_count", "received_count")}
                for start in range(max(len(seconds) - 59, 1))]
     lost_change_count = churn.count_lost_changes()
     return {"churn": {"total": churn.counts},
+            "load": {"total": {key: report[key] for key in ("offered_pps", "p50_us", "p99_us")}
+                     | {"host_cores": host_cores}},
             "traffic": {"total": summarize_loss(report),
                         "worst minute": find_worst_loss(minutes),
                         "worst second": find_worst_loss(seconds),

@@ -1,6 +1,7 @@
 """Reads the resource use and the control-plane counters of a lab's nodes."""
 
 import http.client
+import os
 import re
 import time
 from concurrent.futures import ProcessPoolExecutor
@@ -63,6 +64,12 @@ def read_usage(node: Node) -> Usage:
     now = time.monotonic()
     pss_kib = int((process / "smaps_rollup").read_text().partition("Pss:")[2].split()[0])
     return Usage(now, sum(run_times_ns) / 1e9, pss_kib / 1024, len(run_times_ns))
+
+
+def read_host_cpu_s() -> float:
+    """Returns the CPU time of all processes and interrupts of this host."""
+    user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
+    return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
 
 
 def read_installations(router: Node) -> dict[str, list[Installation]]:
