@@ -85,8 +85,13 @@ void DatagramEncoder::add_acknowledgement(const BatchContext& context, Channel& 
 
 void DatagramEncoder::add_datagram(const Plan& plan, std::size_t payload_size,
                                    std::uint8_t traffic_class) {
-  bundler_.add_datagram(plan.channel->paths[plan.path_index], kTagHeaderSize + payload_size,
-                        traffic_class);
+  BundlePath& path = plan.channel->paths[plan.path_index];
+  // Segmentation offload would otherwise take an acknowledgement into the peer's data queue.
+  BundlePath separate_path;
+  separate_path.destination = path.destination;
+  separate_path.source_port_index = path.source_port_index;
+  bundler_.add_datagram(plan.type == DatagramType::kAcknowledgement ? separate_path : path,
+                        kTagHeaderSize + payload_size, traffic_class);
   plans_.push_back(plan);
 }
 

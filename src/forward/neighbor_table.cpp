@@ -53,7 +53,7 @@ void NeighborTable::remove_former_neighbors(const ForwardingTable& table, BootTi
       neighbor.worker_count = 0;
       neighbor.quality = {};
       neighbor.failure_time.reset();
-      neighbor.unanswered_poll_time.reset();
+      neighbor.unanswered_poll.reset();
       for (LostPackets& lost : postponed_packets) {
         if (lost.neighbor == &neighbor) lost.neighbor = nullptr;
       }

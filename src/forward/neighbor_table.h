@@ -45,6 +45,11 @@ struct Channel {
   std::array<BundlePath, kMaxPathCount> paths;
 };
 
+struct SentPoll {
+  BootTime send_time;
+  StreamPosition position;
+};
+
 struct Neighbor {
   /// Returns how many paths each channel has, so that about 8 lead to the peer.
   [[nodiscard]] unsigned get_path_count() const noexcept {
@@ -73,8 +78,8 @@ struct Neighbor {
   PathQuality quality;
   /// When a channel went down, if the peer has acknowledged nothing since.
   std::optional<BootTime> failure_time;
-  /// When the oldest unanswered poll was sent.
-  std::optional<BootTime> unanswered_poll_time;
+  /// The first poll since the peer's latest answer.
+  std::optional<SentPoll> unanswered_poll;
   BootTime last_test_time;
   /// Acknowledgements overtake data, so those of all channels form a stream of their own.
   std::uint64_t acknowledgement_stream_number = 0;

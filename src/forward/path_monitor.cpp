@@ -33,6 +33,15 @@ std::uint8_t compute_flight_time(const BatchContext& context, const Neighbor& ne
                                 kMaxFlightTimeUnits);
 }
 
+void handle_poll_answer(Neighbor& neighbor, const AcknowledgementHeader& header) {
+  const std::optional<StreamPosition> highest = find_highest_position(
+      header, neighbor.acknowledgement_stream_number, neighbor.acknowledgement_position);
+  if (!neighbor.unanswered_poll || highest < neighbor.unanswered_poll->position) return;
+  neighbor.unanswered_poll.reset();
+  store_if_changed(neighbor.peer->state->reachability,
+                   header.is_ready != 0 ? Reachability::kReady : Reachability::kUnready);
+}
+
 }  // namespace
 
 void PathMonitor::announce_readiness(BootTime now) {
@@ -60,8 +69,7 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
     neighbors_.activate_channel(*channel, now.boot);
     break;
   }
-  neighbor.unanswered_poll_time.reset();
-  if (!progress) return;
+  if (!progress) return handle_poll_answer(neighbor, header);
   counters_.forwarded_count.add(progress->packet_count);
   neighbor.route->budget.remove_unacknowledged_packets(progress->packet_count);
   neighbor.quality.record_deliveries(progress->datagram_count, now.boot);
@@ -77,6 +85,7 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
           std::max(neighbors_.flight_time, compute_flight_time(context, neighbor));
     }
     neighbor.failure_time.reset();
+    neighbor.unanswered_poll.reset();
     get_poll_group(neighbor).is_silent = false;
   }
   const Health health = neighbor.get_health();
@@ -139,10 +148,12 @@ void PathMonitor::test_neighbor(const BatchContext& context, Neighbor& neighbor)
                                     ? channel.test_count % path_count
                                     : channel.outgoing.select_path(0, path_count);
     encoder_.add_test(context, channel, path_index);
-    // The poll tells an overloaded peer from an unreachable one.
+    // The poll tells an overloaded peer from an unreachable one. On the path of the test, receive
+    // offload could join the two.
     if (neighbor.failure_time && neighbor.peer->state->reachability != Reachability::kUnreachable) {
-      encoder_.add_poll(context, channel, path_index);
-      if (!neighbor.unanswered_poll_time) neighbor.unanswered_poll_time = context.now.boot;
+      if (!neighbor.unanswered_poll)
+        neighbor.unanswered_poll = {context.now.boot, neighbor.acknowledgement_position};
+      encoder_.add_poll(context, channel, (path_index + 1) % path_count);
     }
   }
 }
@@ -223,7 +234,8 @@ BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
     } else if (!neighbor.failure_time) {
       neighbor.failure_time = now;
       next_poll_time_ = std::min(next_poll_time_, now + kFailurePollInterval);
-    } else if (now >= neighbor.unanswered_poll_time.value_or(now) + kUnreachableTime) {
+    } else if (neighbor.unanswered_poll &&
+               now >= neighbor.unanswered_poll->send_time + kUnreachableTime) {
       store_if_changed(neighbor.peer->state->reachability, Reachability::kUnreachable);
     }
   }

@@ -4,12 +4,21 @@
 
 namespace zanmere {
 
+std::optional<StreamPosition> find_highest_position(const AcknowledgementHeader& header,
+                                                    std::uint64_t stream_number,
+                                                    StreamPosition next_position) noexcept {
+  const std::uint64_t wrap_count = (header.stream_id - stream_number) & kStreamNumberMask;
+  const StreamPosition highest = wrap_count << 32 | header.highest_sequence;
+  if (wrap_count > UINT32_MAX || highest >= next_position) return std::nullopt;
+  return highest;
+}
+
 std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
     const StreamAcknowledgement& acknowledgement, BootTime now, BlockPool& pool) {
   const AcknowledgementHeader& header = acknowledgement.header;
-  const std::uint64_t wrap_count = (header.stream_id - stream_number_) & kStreamNumberMask;
-  const StreamPosition highest = wrap_count << 32 | header.highest_sequence;
-  if (wrap_count > UINT32_MAX || highest >= next_position_) return std::nullopt;
+  const auto position = find_highest_position(header, stream_number_, next_position_);
+  if (!position) return std::nullopt;
+  const StreamPosition highest = *position;
 
   Progress progress{.is_current = highest >= std::max(acknowledged_end_, state_position_)};
   acknowledged_end_ = std::max(acknowledged_end_, highest + 1);

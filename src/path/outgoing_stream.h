@@ -17,6 +17,12 @@ constexpr unsigned kMaxPathCount = 8;
 /// stream number, so a nonce never repeats.
 using StreamPosition = std::uint64_t;
 
+/// Returns the highest position that `header` acknowledges, unless it is about another stream than
+/// that with `stream_number`, or about a position from `next_position` on.
+[[nodiscard]] std::optional<StreamPosition> find_highest_position(
+    const AcknowledgementHeader& header, std::uint64_t stream_number,
+    StreamPosition next_position) noexcept;
+
 struct SentDatagram {
   StreamPosition position = 0;
   BootTime send_time;
