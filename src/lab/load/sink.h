@@ -5,7 +5,7 @@
 namespace zanmere {
 
 /// Binds the exits of the scenario, or throws `std::system_error`, and returns the tasks that check
-/// what arrives there. Any idle task takes the next readable socket, so skewed load stays balanced.
+/// what arrives there.
 [[nodiscard]] LoadTasks make_sink_tasks(const LoadContext& context);
 
 }  // namespace zanmere
