@@ -56,9 +56,9 @@ void pack_value(Packer& packer, const Prefix& prefix) {
   pack_binary(packer, {bytes.data(), 1 + get_bit_count(prefix.address.family) / 8});
 }
 
-Unpacker::Unpacker(ByteView bytes, std::span<ChunkReference> external_chunks)
+Unpacker::Unpacker(ByteView bytes, std::span<const AnyList> external_lists)
     : bytes_(bytes),
-      external_chunks_(external_chunks),
+      external_lists_(external_lists),
       memory_budget_(kBaseMemoryBudget + kMemoryPerInputByte * bytes.size()) {}
 
 void Unpacker::charge_memory(std::size_t size) {

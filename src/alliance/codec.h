@@ -33,7 +33,7 @@ struct Output {
 
 struct Packer : msgpack::packer<Output> {
   using packer::packer;
-  std::vector<ChunkReference>* external_chunks = nullptr;
+  std::vector<AnyList>* external_lists = nullptr;
 };
 
 using Object = msgpack::object;
@@ -43,8 +43,6 @@ void pack_value(Packer& packer, const Address& address);
 void pack_value(Packer& packer, const Prefix& prefix);
 void pack_value(Packer& packer, const RangeSet& set);
 void pack_value(Packer& packer, const PrefixList& prefixes);
-template <typename Element>
-void pack_chunk(Packer& packer, const Chunk<Element>& chunk);
 
 /// These functions throw `msgpack::type_error`.
 [[nodiscard]] ByteView get_binary(const Object& object);
@@ -54,7 +52,7 @@ void pack_chunk(Packer& packer, const Chunk<Element>& chunk);
 /// `InputError` or `msgpack::type_error`.
 class Unpacker {
  public:
-  Unpacker(ByteView bytes, std::span<ChunkReference> external_chunks);
+  Unpacker(ByteView bytes, std::span<const AnyList> external_lists);
 
   [[nodiscard]] msgpack::object_handle parse_document(std::uint8_t format_version,
                                                       std::size_t max_element_count);
@@ -67,13 +65,13 @@ class Unpacker {
 
  private:
   template <typename Element>
-  void unpack_chunk(const Object& object, Chunk<Element>& chunk);
+  [[nodiscard]] ChunkedList<Element> unpack_sublist(const Object& object);
   template <typename Element>
   [[nodiscard]] ChunkedList<Element> unpack_list(const Object& object);
   void charge_memory(std::size_t size);
 
   ByteView bytes_;
-  std::span<ChunkReference> external_chunks_;
+  std::span<const AnyList> external_lists_;
   std::size_t memory_budget_;
 };
 
@@ -97,8 +95,6 @@ void pack_value(Packer& packer, const Value& value) {
   } else if constexpr (kIsInstance<Value, std::variant>) {
     packer.pack_array(2).pack(value.index());
     std::visit([&](const auto& alternative) { pack_value(packer, alternative); }, value);
-  } else if constexpr (kIsInstance<Value, std::shared_ptr>) {
-    pack_chunk(packer, value);
   } else if constexpr (kIsInstance<Value, std::pair>) {
     packer.pack_array(2);
     pack_value(packer, value.first);
@@ -138,8 +134,6 @@ void Unpacker::unpack_value(const Object& object, Value& value) {
     boost::mp11::mp_with_index<std::variant_size_v<Value>>(index, [&](auto alternative) {
       unpack_value(fields[1], value.template emplace<alternative>());
     });
-  } else if constexpr (kIsInstance<Value, std::shared_ptr>) {
-    unpack_chunk(object, value);
   } else if constexpr (kIsInstance<Value, std::map>) {
     for (const Object& entry : get_array(object)) {
       const auto fields = get_array(entry, 2);
@@ -166,27 +160,26 @@ void Unpacker::unpack_value(const Object& object, Value& value) {
 }  // namespace codec
 
 /// Returns the byte `format_version` followed by `value`. Equal values give equal bytes. If
-/// `external_chunks` is not null, the chunks of large lists are appended to it and encoded as nil.
+/// `external_lists` is not null, large address lists are appended to it and encoded as nil.
 template <typename Value>
 [[nodiscard]] Bytes encode_value(std::uint8_t format_version, const Value& value,
-                                 std::vector<ChunkReference>* external_chunks = nullptr) {
+                                 std::vector<AnyList>* external_lists = nullptr) {
   codec::Output output{{format_version}};
   codec::Packer packer(output);
-  packer.external_chunks = external_chunks;
+  packer.external_lists = external_lists;
   codec::pack_value(packer, value);
   return std::move(output.bytes);
 }
 
 /// The inverse of `encode_value`. Throws `InputError` for another version, malformed bytes or
-/// arrays with more than `max_element_count` elements in total. Afterwards, `external_chunks` refer
-/// to the lists of the result. A list whose chunks are all those of an existing one shares it.
+/// arrays with more than `max_element_count` elements in total.
 template <typename Value>
 [[nodiscard]] Value decode_value(std::uint8_t format_version, ByteView bytes,
                                  std::size_t max_element_count = SIZE_MAX,
-                                 std::span<ChunkReference> external_chunks = {}) {
+                                 std::span<const AnyList> external_lists = {}) {
   try {
     Value value{};
-    codec::Unpacker unpacker(bytes, external_chunks);
+    codec::Unpacker unpacker(bytes, external_lists);
     unpacker.unpack_value(unpacker.parse_document(format_version, max_element_count).get(), value);
     return value;
   } catch (const msgpack::type_error&) {

@@ -1,4 +1,7 @@
-// The encoding of a `ChunkedList`: an array with one binary string of elements per chunk.
+// In a value, a `ChunkedList` is an array with one binary string of elements per chunk. Nil in that
+// array stands for the next external list.
+
+#include "alliance/list_codec.h"
 
 #include <boost/endian/conversion.hpp>
 #include <cstring>
@@ -13,44 +16,37 @@ constexpr std::size_t kMinExternalListSize = 32;
 /// Added to the length of an IPv6 prefix, so that one byte has the family and the length.
 constexpr unsigned kIpv6LengthOffset = 64;
 
-std::uint8_t* extend_bytes(Bytes& bytes, std::size_t size) {
-  bytes.resize(bytes.size() + size);
-  return &bytes[bytes.size() - size];
-}
-
-const std::uint8_t* consume_bytes(ByteView& bytes, std::size_t size) {
-  if (bytes.size() < size) throw msgpack::type_error();
-  return std::exchange(bytes, bytes.subspan(size)).data();
-}
-
 template <typename Value>
 Range<Value> swap_byte_order(const Range<Value>& range) {
   return {boost::endian::native_to_big(range.first), boost::endian::native_to_big(range.last)};
 }
 
+/// Writes at most `sizeof range` bytes, and returns their end.
 template <typename Value>
-void write_element(Bytes& bytes, const Range<Value>& range) {
+std::uint8_t* write_element(std::uint8_t* output, const Range<Value>& range) {
   const Range<Value> swapped = swap_byte_order(range);
-  std::memcpy(extend_bytes(bytes, sizeof swapped), &swapped, sizeof swapped);
+  std::memcpy(output, &swapped, sizeof swapped);
+  return output + sizeof swapped;
 }
 
 template <typename Value>
 void read_element(ByteView& bytes, Range<Value>& range) {
-  std::memcpy(&range, consume_bytes(bytes, sizeof range), sizeof range);
+  std::memcpy(&range, consume_bytes(bytes, sizeof range).data(), sizeof range);
   range = swap_byte_order(range);
   if (range.first > range.last) throw InputError("an encoded range ends before it starts");
 }
 
-void write_element(Bytes& bytes, const Prefix& prefix) {
+std::uint8_t* write_element(std::uint8_t* output, const Prefix& prefix) {
   const Family family = prefix.address.family;
-  bytes.push_back(prefix.length + (family == Family::kIpv6 ? kIpv6LengthOffset : 0));
-  store_address(prefix.address, extend_bytes(bytes, get_bit_count(family) / 8));
+  *output = prefix.length + (family == Family::kIpv6 ? kIpv6LengthOffset : 0);
+  store_address(prefix.address, output + 1);
+  return output + 1 + get_bit_count(family) / 8;
 }
 
 void read_element(ByteView& bytes, Prefix& prefix) {
-  const unsigned code = *consume_bytes(bytes, 1);
+  const unsigned code = consume_bytes(bytes, 1).front();
   const Family family = code >= kIpv6LengthOffset ? Family::kIpv6 : Family::kIpv4;
-  prefix = make_prefix(load_address(family, consume_bytes(bytes, get_bit_count(family) / 8)),
+  prefix = make_prefix(load_address(family, consume_bytes(bytes, get_bit_count(family) / 8).data()),
                        family == Family::kIpv6 ? code - kIpv6LengthOffset : code);
 }
 
@@ -62,44 +58,49 @@ bool may_precede(const Range<Value>& lower, const Range<Value>& upper) {
 bool may_precede(const Prefix& lower, const Prefix& upper) { return lower < upper; }
 
 template <typename Element>
-void validate_neighbours(const Element& lower, const Element& upper, bool ends_chunk) {
-  if (!may_precede(lower, upper) || is_chunk_boundary(lower) != ends_chunk)
+void validate_neighbors(const Element& lower, const Element& upper, bool is_boundary_valid) {
+  if (!may_precede(lower, upper) || !is_boundary_valid)
     throw InputError("an encoded address list is not sorted or has a misplaced chunk boundary");
 }
 
 template <typename Element>
+void collect_chunks(const ChunkedList<Element>& list,
+                    std::vector<std::span<const Element>>& chunks) {
+  if (list.empty()) return;
+  if (list.get_height() == 0) chunks.push_back(list.get_chunk());
+  for (const ChunkedList<Element>& part : list.get_parts()) collect_chunks(part, chunks);
+}
+
+template <typename Element>
 void pack_list(Packer& packer, const ChunkedList<Element>& list) {
-  packer.pack_array(list.get_chunks().size());
-  for (std::size_t index = 0; const Chunk<Element>& chunk : list.get_chunks()) {
-    if (packer.external_chunks != nullptr && list.size() >= kMinExternalListSize) {
-      packer.external_chunks->push_back({list, index++});
-      packer.pack_nil();
-    } else {
-      pack_chunk(packer, chunk);
-    }
+  if (packer.external_lists != nullptr && list.size() >= kMinExternalListSize) {
+    packer.external_lists->emplace_back(list);
+    packer.pack_array(1).pack_nil();
+    return;
+  }
+  std::vector<std::span<const Element>> chunks;
+  collect_chunks(list, chunks);
+  packer.pack_array(chunks.size());
+  for (const std::span<const Element> chunk : chunks) {
+    Bytes bytes;
+    append_chunk(bytes, chunk);
+    pack_binary(packer, bytes);
   }
 }
 
-template <typename Element>
-const ChunkedList<Element>& get_list(const ChunkReference& reference) {
-  const auto* list = std::get_if<ChunkedList<Element>>(&reference.list);
-  if (list == nullptr) throw msgpack::type_error();
-  return *list;
-}
-
-template <typename Element>
-const Chunk<Element>* locate_chunk(const ChunkReference& reference) {
-  return &get_list<Element>(reference).get_chunks()[reference.index];
-}
-
-/// Returns whether `references`, which must not be empty, are all chunks of one list in order.
-template <typename Element>
-bool is_whole_list(std::span<const ChunkReference> references) {
-  return std::ranges::equal(references, get_list<Element>(references.front()).get_chunks(), {},
-                            locate_chunk<Element>, [](const auto& chunk) { return &chunk; });
-}
-
 }  // namespace
+
+ByteView consume_bytes(ByteView& bytes, std::size_t size) {
+  if (bytes.size() < size) throw InputError("an encoded address list is truncated");
+  return std::exchange(bytes, bytes.subspan(size)).first(size);
+}
+
+AnyList make_empty_list(std::size_t type_index) {
+  if (type_index >= std::variant_size_v<AnyList>)
+    throw InputError("unknown type {} of address list", type_index);
+  return boost::mp11::mp_with_index<std::variant_size_v<AnyList>>(
+      type_index, [](auto index) { return AnyList(std::in_place_index<index>); });
+}
 
 void pack_value(Packer& packer, const RangeSet& set) {
   packer.pack_array(2);
@@ -110,69 +111,66 @@ void pack_value(Packer& packer, const RangeSet& set) {
 void pack_value(Packer& packer, const PrefixList& prefixes) { pack_list(packer, prefixes); }
 
 template <typename Element>
-void pack_chunk(Packer& packer, const Chunk<Element>& chunk) {
-  Bytes bytes;
-  bytes.reserve(chunk->size() * sizeof(Element));
-  for (const Element& element : *chunk) write_element(bytes, element);
-  pack_binary(packer, bytes);
+void append_chunk(Bytes& bytes, std::span<const Element> elements) {
+  const std::size_t offset = bytes.size();
+  bytes.resize(offset + elements.size_bytes());
+  std::uint8_t* end = bytes.data() + offset;
+  for (const Element& element : elements) end = write_element(end, element);
+  bytes.resize(end - bytes.data());
 }
 
 template <typename Element>
-void Unpacker::unpack_chunk(const Object& object, Chunk<Element>& chunk) {
-  ByteView bytes = get_binary(object);
-  std::vector<Element> elements(1);
-  read_element(bytes, elements.front());
+ChunkedList<Element> decode_chunk(ByteView bytes) {
+  std::vector<Element> elements;
+  elements.reserve(bytes.size() / sizeof(Element));
+  read_element(bytes, elements.emplace_back());
   while (!bytes.empty()) {
     Element element;
     read_element(bytes, element);
-    validate_neighbours(elements.back(), element, /*ends_chunk=*/false);
+    validate_neighbors(elements.back(), element, compute_boundary_height(elements.back()) == 0);
     elements.push_back(element);
   }
   elements.shrink_to_fit();
-  chunk = std::make_shared<const std::vector<Element>>(std::move(elements));
+  return ChunkedList<Element>::make_chunk(std::move(elements));
+}
+
+template <typename Element>
+void validate_parts(const std::vector<ChunkedList<Element>>& parts) {
+  if (parts.size() < 2) throw InputError("a node of an address list has fewer than 2 parts");
+  const unsigned height = compute_boundary_height(parts.front().back());
+  for (std::size_t index = 1; index < parts.size(); ++index) {
+    const ChunkedList<Element>& lower = parts[index - 1];
+    const ChunkedList<Element>& upper = parts[index];
+    validate_neighbors(lower.back(), upper.front(),
+                       compute_boundary_height(lower.back()) == height &&
+                           std::max(lower.get_height(), upper.get_height()) < height);
+  }
+}
+
+template <typename Element>
+ChunkedList<Element> Unpacker::unpack_sublist(const Object& object) {
+  if (!object.is_nil()) return decode_chunk<Element>(get_binary(object));
+  if (external_lists_.empty()) throw msgpack::type_error();
+  const auto* list = std::get_if<ChunkedList<Element>>(&external_lists_.front());
+  if (list == nullptr) throw msgpack::type_error();
+  external_lists_ = external_lists_.subspan(1);
+  return *list;
 }
 
 template <typename Element>
 ChunkedList<Element> Unpacker::unpack_list(const Object& object) {
   const std::span items = get_array(object);
-  const std::size_t external_count = std::ranges::count_if(items, &Object::is_nil);
-  if (external_count > external_chunks_.size()) throw msgpack::type_error();
-  const std::span references = external_chunks_.first(external_count);
-  external_chunks_ = external_chunks_.subspan(external_count);
   if (items.empty()) return {};
-  if (external_count == items.size() && is_whole_list<Element>(references)) {
-    return get_list<Element>(references.front());
+  if (items.size() == 1) return unpack_sublist<Element>(items.front());
+  typename ChunkedList<Element>::Builder builder;
+  std::optional<Element> last;
+  for (const Object& item : items) {
+    const ChunkedList<Element> sublist = unpack_sublist<Element>(item);
+    if (last) validate_neighbors(*last, sublist.front(), compute_boundary_height(*last) > 0);
+    for (const Element& element : sublist) builder.append_element(element);
+    last = sublist.back();
   }
-
-  // Counting a reference is a locked instruction, which would wait for each cache miss
-  // sequentially.
-  for (const ChunkReference& reference : references)
-    __builtin_prefetch(locate_chunk<Element>(reference)->get());
-  std::vector<Chunk<Element>> chunks(items.size());
-  auto next_reference = references.begin();
-  const Chunk<Element>* successor = nullptr;
-  for (std::size_t index = 0; index < items.size(); ++index) {
-    // Neighbours in an existing list have been validated before.
-    bool is_order_valid = index == 0;
-    if (items[index].is_nil()) {
-      const ChunkReference& reference = *next_reference++;
-      const Chunk<Element>* chunk = locate_chunk<Element>(reference);
-      is_order_valid |= chunk == successor && reference.index > 0;
-      chunks[index] = *chunk;
-      successor = chunk + 1;
-    } else {
-      unpack_chunk(items[index], chunks[index]);
-      successor = nullptr;
-    }
-    if (!is_order_valid)
-      validate_neighbours(chunks[index - 1]->back(), chunks[index]->front(), /*ends_chunk=*/true);
-  }
-  ChunkedList<Element> list(std::move(chunks));
-  next_reference = references.begin();
-  for (std::size_t index = 0; index < items.size(); ++index) {
-    if (items[index].is_nil()) *next_reference++ = {list, index};
-  }
-  return list;
+  return builder.finish_list();
 }
 
 void Unpacker::unpack_value(const Object& object, RangeSet& set) {
@@ -184,11 +182,14 @@ void Unpacker::unpack_value(const Object& object, PrefixList& prefixes) {
   prefixes = unpack_list<Prefix>(object);
 }
 
-template void pack_chunk(Packer&, const Chunk<Ipv4Range>&);
-template void pack_chunk(Packer&, const Chunk<Ipv6Range>&);
-template void pack_chunk(Packer&, const Chunk<Prefix>&);
-template void Unpacker::unpack_chunk(const Object&, Chunk<Ipv4Range>&);
-template void Unpacker::unpack_chunk(const Object&, Chunk<Ipv6Range>&);
-template void Unpacker::unpack_chunk(const Object&, Chunk<Prefix>&);
+template void append_chunk(Bytes&, std::span<const Ipv4Range>);
+template void append_chunk(Bytes&, std::span<const Ipv6Range>);
+template void append_chunk(Bytes&, std::span<const Prefix>);
+template ChunkedList<Ipv4Range> decode_chunk(ByteView);
+template ChunkedList<Ipv6Range> decode_chunk(ByteView);
+template ChunkedList<Prefix> decode_chunk(ByteView);
+template void validate_parts(const std::vector<ChunkedList<Ipv4Range>>&);
+template void validate_parts(const std::vector<ChunkedList<Ipv6Range>>&);
+template void validate_parts(const std::vector<ChunkedList<Prefix>>&);
 
 }  // namespace zanmere::codec

@@ -7,13 +7,6 @@
 
 namespace zanmere {
 
-/// A chunk of a large address list, with the digest and the size of its encoding.
-struct StateChunk {
-  Digest digest{};
-  std::size_t size = 0;
-  ChunkReference reference;
-};
-
 /// What a certificate covers beside the state.
 struct StateAnnex {
   /// The digest of the ledger's `ReplayGuard` and of its audit log.
@@ -23,19 +16,20 @@ struct StateAnnex {
 };
 
 /// An immutable state with the exact bytes that were signed, so that any node can relay it.
-/// `encoding` has only the digest of each of `chunks`. A revision therefore encodes, digests,
-/// transfers and decodes no chunk that the previous one had.
+/// `encoding` has only the digest of each of `lists`. A revision therefore encodes, digests,
+/// transfers and decodes no node of a list that the previous one had.
 struct SignedState {
   StateCertificate certificate;
   Bytes encoding;
-  std::vector<StateChunk> chunks;
+  /// The large address lists of `state`.
+  std::vector<AnyList> lists;
   AllianceState state;
   StateAnnex annex;
   Successions successions;
   /// Only in a state from a file of format version 1: the one replica that has signed it.
   std::optional<PublicKey> sole_signer;
 
-  /// Returns the bytes of `encoding` and of the encoded chunks.
+  /// Returns the bytes of `encoding` and of the encoded lists.
   [[nodiscard]] std::size_t get_size() const;
 };
 
@@ -47,19 +41,18 @@ struct StateUpdate {
   std::optional<Digest> base_digest;
   /// A Zstandard frame of the encoding, compressed against that of the base.
   Bytes payload;
-  /// A frame of the encoded chunks that the base lacks, in order, compressed against those that
-  /// only the base has. Empty if there are none.
-  Bytes chunk_payload;
+  /// A frame of the nodes of address lists that the base lacks, compressed against those that
+  /// they replace (see `KnownNodes`). Both fields are empty if there are none.
+  Bytes node_payload;
+  Bytes replacement_flags;
   /// Empty if they are those of the base.
   Successions successions;
 };
 
 [[nodiscard]] Digest compute_grants_digest(const std::vector<Digest>& grant_digests);
 
-/// Returns `state` with a certificate that has no signature yet. `previous`, if it is not null,
-/// supplies the digests of the chunks that it shares with `state`.
-[[nodiscard]] SignedState encode_state(AllianceState state, StateAnnex annex = {},
-                                       const SignedState* previous = nullptr);
+/// Returns `state` with a certificate that has no signature yet.
+[[nodiscard]] SignedState encode_state(AllianceState state, StateAnnex annex = {});
 
 /// Returns the delta from `base` to `target`, or the whole of `target` if `base` is null.
 [[nodiscard]] StateUpdate make_update(const SignedState& target, const SignedState* base);

@@ -3,6 +3,8 @@
 #include <boost/endian/conversion.hpp>
 
 #include "alliance/codec.h"
+#include "alliance/list_codec.h"
+#include "alliance/list_delta.h"
 #include "alliance/state_encoding.h"
 
 namespace zanmere {
@@ -16,8 +18,8 @@ struct StateRecord {
   /// The digest of `chain`, whose own digest covers the other fields.
   Digest checksum{};
   Bytes encoding;
-  /// The chunks that the previous record's state lacks.
-  std::vector<AnyChunk> chunks;
+  /// The nodes of address lists that the previous record's state lacks.
+  Bytes nodes;
 };
 
 Digest compute_checksum(const CertificateChain& chain) {
@@ -43,40 +45,78 @@ struct Certificate {
   Signature signature{};
 };
 
+struct Chunk {
+  std::size_t type_index = 0;
+  Bytes elements;
+};
+
 struct Record {
   Certificate certificate;
   Bytes encoding;
-  std::vector<AnyChunk> chunks;
+  /// Those that the previous record's state lacks.
+  std::vector<Chunk> chunks;
 };
 
-/// Returns the record, whose certificate has no signature, and its verified signer.
-std::pair<StateRecord, PublicKey> migrate_record(ByteView bytes) {
-  auto [certificate, encoding, chunks] = decode_value<Record>(kFormatVersion, bytes);
-  const auto& [alliance, version, digest, signer, signature] = certificate;
+/// Each chunk of a large list is an external list of `body`.
+struct Encoding {
+  Bytes body;
+  std::vector<Digest> chunk_digests;
+};
+
+AnyList decode_chunk(const Chunk& chunk) {
+  return std::visit(
+      [&]<typename Element>(const ChunkedList<Element>&) -> AnyList {
+        return codec::decode_chunk<Element>(chunk.elements);
+      },
+      codec::make_empty_list(chunk.type_index));
+}
+
+/// Returns the last state in the current encoding, with a certificate that has no signature.
+SignedStatePointer migrate_records(std::span<const ByteView> records) {
+  Record record;
+  std::map<Digest, Chunk> chunks;
+  for (const ByteView bytes : records) {
+    record = decode_value<Record>(kFormatVersion, bytes);
+    for (const Chunk& chunk : record.chunks)
+      chunks.emplace(compute_digest(encode_value(kFormatVersion, chunk)), chunk);
+  }
+  const auto& [alliance, version, digest, signer, signature] = record.certificate;
   const Statement statement{"zanmere state", alliance, version, digest};
-  if (!verify_signature(signer, encode_value(kFormatVersion, statement), signature))
+  if (compute_digest(record.encoding) != digest ||
+      !verify_signature(signer, encode_value(kFormatVersion, statement), signature))
     throw InputError("the signature of revision {} is invalid", version.revision);
-  const CertificateChain chain{.newest = {alliance, version, digest}};
-  return {{chain, compute_checksum(chain), std::move(encoding), std::move(chunks)}, signer};
+  const auto encoding = decode_value<Encoding>(kFormatVersion, record.encoding);
+  std::vector<AnyList> lists;
+  for (const Digest& chunk_digest : encoding.chunk_digests) {
+    if (!chunks.contains(chunk_digest))
+      throw InputError("a chunk of revision {} is missing or damaged", version.revision);
+    lists.push_back(decode_chunk(chunks.at(chunk_digest)));
+  }
+  SignedState state = encode_state(decode_body({alliance, version}, encoding.body, lists));
+  state.sole_signer = signer;
+  return std::make_shared<const SignedState>(std::move(state));
 }
 
 }  // namespace version1
 
-std::pair<StateRecord, std::optional<PublicKey>> decode_record(ByteView bytes) {
-  if (!bytes.empty() && bytes[0] == version1::kFormatVersion)
-    return version1::migrate_record(bytes);
-  return {decode_value<StateRecord>(kStateFileFormatVersion, bytes), std::nullopt};
+std::vector<ByteView> split_records(ByteView bytes) {
+  std::vector<ByteView> records;
+  while (bytes.size() >= kRecordHeaderSize) {
+    const std::size_t size = boost::endian::load_big_u32(bytes.data());
+    if (kRecordHeaderSize + size > bytes.size()) break;
+    records.push_back(bytes.subspan(kRecordHeaderSize, size));
+    bytes = bytes.subspan(kRecordHeaderSize + size);
+  }
+  return records;
 }
 
 }  // namespace
 
 Bytes encode_state_file(const SignedState& state, const SignedState* stored) {
   const CertificateChain chain{state.successions, state.certificate};
-  StateRecord record{chain, compute_checksum(chain), state.encoding};
-  for (const std::size_t index : subtract_digests(
-           list_digests(state.chunks), list_digests(get_state_or_empty(stored).chunks))) {
-    record.chunks.push_back(state.chunks[index].reference.get_chunk());
-  }
+  KnownNodes known(get_state_or_empty(stored).lists, state.lists);
+  const StateRecord record{chain, compute_checksum(chain), state.encoding,
+                           known.encode_lists(state.lists)};
   Bytes bytes = encode_value(kStateFileFormatVersion, record);
   bytes.insert(bytes.begin(), kRecordHeaderSize, 0);
   boost::endian::store_big_u32(bytes.data(), bytes.size() - kRecordHeaderSize);
@@ -84,25 +124,24 @@ Bytes encode_state_file(const SignedState& state, const SignedState* stored) {
 }
 
 SignedStatePointer decode_state_file(ByteView bytes) {
-  std::optional<StateRecord> record;
-  std::optional<PublicKey> sole_signer;
-  std::vector<StateChunk> chunks;
-  while (bytes.size() >= kRecordHeaderSize) {
-    const std::size_t size = boost::endian::load_big_u32(bytes.data());
-    if (kRecordHeaderSize + size > bytes.size()) break;
-    std::tie(record, sole_signer) = decode_record(bytes.subspan(kRecordHeaderSize, size));
-    std::ranges::transform(record->chunks, std::back_inserter(chunks), digest_chunk);
-    bytes = bytes.subspan(kRecordHeaderSize + size);
+  const std::vector<ByteView> records = split_records(bytes);
+  if (records.empty()) throw InputError("the state file has no complete record");
+  if (!records.front().empty() && records.front().front() == version1::kFormatVersion)
+    return version1::migrate_records(records);
+  KnownNodes known;
+  SignedState state;
+  StateEncoding parts;
+  for (const ByteView record_bytes : records) {
+    auto record = decode_value<StateRecord>(kStateFileFormatVersion, record_bytes);
+    if (record.checksum != compute_checksum(record.chain))
+      throw InputError("the certificates in the state file are damaged");
+    parts = verify_encoding(record.chain.newest, record.encoding);
+    state = {.certificate = std::move(record.chain.newest),
+             .encoding = std::move(record.encoding),
+             .lists = known.decode_lists(parts.lists, record.nodes),
+             .successions = std::move(record.chain.successions)};
   }
-  if (!record) throw InputError("the state file has no complete record");
-  if (record->checksum != compute_checksum(record->chain))
-    throw InputError("the certificates in the state file are damaged");
-  StateEncoding parts = verify_encoding(record->chain.newest, record->encoding);
-  return assemble_state({.certificate = std::move(record->chain.newest),
-                         .encoding = std::move(record->encoding),
-                         .successions = std::move(record->chain.successions),
-                         .sole_signer = sole_signer},
-                        std::move(parts), {}, chunks);
+  return assemble_state(std::move(state), std::move(parts));
 }
 
 }  // namespace zanmere

@@ -25,9 +25,12 @@ std::size_t measure_addresses(const RangeSet& set) {
 }
 
 std::size_t measure_addresses(const PrefixList& prefixes) {
+  if (prefixes.empty()) return 0;
+  const Family family = prefixes.back().address.family;
+  if (prefixes.get_height() == 0 || prefixes.front().address.family == family)
+    return prefixes.size() * (1 + get_bit_count(family) / 8);
   std::size_t size = 0;
-  for (const Chunk<Prefix>& chunk : prefixes.get_chunks())
-    size += chunk->size() * (1 + get_bit_count(chunk->back().address.family) / 8);
+  for (const PrefixList& part : prefixes.get_parts()) size += measure_addresses(part);
   return size;
 }
 

@@ -1,6 +1,7 @@
 #include "ledger/ledger_encoder.h"
 
 #include "alliance/codec.h"
+#include "alliance/list_delta.h"
 #include "ledger/audit_log.h"
 #include "ledger/ownership.h"
 
@@ -9,26 +10,25 @@ namespace {
 
 constexpr std::uint8_t kDigestFormatVersion = 1;
 
-/// The part of a grant that is the same for every child.
-struct AddressSpace {
-  RangeSet protected_ranges;
-  StageMap stages;
-
-  bool operator==(const AddressSpace&) const = default;
-};
-
 struct GrantSummary {
   std::vector<PublicKey> replica_keys;
   Digest address_space;
   Digest delegation;
 };
 
-AddressSpace get_address_space(const AllianceState& state) {
-  return {state.protected_ranges, state.stages};
+/// Does not read the nodes of address lists that have been digested before.
+Digest digest_value(const auto& value) {
+  std::vector<AnyList> lists;
+  Bytes encoding = encode_value(kDigestFormatVersion, value, &lists);
+  // The encoding delimits itself, so the concatenation is unambiguous.
+  for (const ListSummary& list : summarize_lists(lists))
+    encoding.insert(encoding.end(), list.digest.begin(), list.digest.end());
+  return compute_digest(encoding);
 }
 
-Digest digest_value(const auto& value) {
-  return compute_digest(encode_value(kDigestFormatVersion, value));
+/// Digests the part of a grant that is the same for every child.
+Digest digest_address_space(const AllianceState& state) {
+  return digest_value(std::pair(state.protected_ranges, state.stages));
 }
 
 Digest digest_history(const Ledger& ledger) {
@@ -38,50 +38,36 @@ Digest digest_history(const Ledger& ledger) {
   return digest_value(std::pair(digest_value(ledger.guard), head));
 }
 
-Digest digest_value(const auto& value, ValueDigester& digester) {
-  std::vector<ChunkReference> chunks;
-  Bytes encoding = encode_value(kDigestFormatVersion, value, &chunks);
-  return digester.digest_encoding(std::move(encoding), std::move(chunks));
-}
-
 }  // namespace
 
-Digest GrantDigester::digest_grant(const AllianceState& child,
-                                   const std::vector<PublicKey>& replica_keys) {
-  return digest_value(GrantSummary{replica_keys,
-                                   digest_value(get_address_space(child), address_space_digester_),
-                                   digest_value(child.delegation, delegation_digester_)});
+Digest digest_grant(const AllianceState& child, const std::vector<PublicKey>& replica_keys) {
+  return digest_value(
+      GrantSummary{replica_keys, digest_address_space(child), digest_value(child.delegation)});
 }
 
 std::vector<Digest> LedgerEncoder::list_grant_digests(const AllianceState& state) {
-  if (address_space_digest_ && get_address_space(previous_->state) != get_address_space(state))
-    address_space_digest_.reset();
+  const Digest address_space_digest = digest_address_space(state);
   auto known_digests = std::exchange(delegation_digests_, {});
-  if (previous_ && previous_->state.rule_version != state.rule_version) known_digests.clear();
+  if (std::exchange(rule_version_, state.rule_version) != state.rule_version) known_digests.clear();
   std::vector<Digest> digests;
   for (const Participant& child : state.participants) {
     if (child.kind != ParticipantKind::kAlliance) continue;
-    if (!address_space_digest_)
-      address_space_digest_ = digest_value(get_address_space(state), address_space_digester_);
     DelegationDigest& delegation = delegation_digests_[child.id] =
         std::move(known_digests[child.id]);
     if (delegation.grant_revision != child.grant_revision) {
       const RangeSet& registered = delegation.coverage.convert_prefixes(child.prefixes);
       delegation.grant_revision = child.grant_revision;
-      delegation.digest =
-          digest_value(derive_delegation(state, child, registered), delegation.digester);
+      delegation.digest = digest_value(derive_delegation(state, child, registered));
     }
     digests.push_back(
-        digest_value(GrantSummary{child.replica_keys, *address_space_digest_, delegation.digest}));
+        digest_value(GrantSummary{child.replica_keys, address_space_digest, delegation.digest}));
   }
   return digests;
 }
 
 SignedStatePointer LedgerEncoder::encode_ledger_state(const Ledger& ledger) {
   StateAnnex annex{digest_history(ledger), list_grant_digests(ledger.state)};
-  previous_ = std::make_shared<const SignedState>(
-      encode_state(ledger.state, std::move(annex), previous_.get()));
-  return previous_;
+  return std::make_shared<const SignedState>(encode_state(ledger.state, std::move(annex)));
 }
 
 void verify_ledger(const Ledger& ledger, const AllianceDescriptor& trusted) {

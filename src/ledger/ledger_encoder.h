@@ -2,26 +2,17 @@
 
 #include <map>
 
-#include "alliance/value_digester.h"
+#include "alliance/signed_state.h"
 #include "ledger/ledger.h"
 #include "net/prefix_coverage.h"
 
 namespace zanmere {
 
-/// Digests the successive grants that a registry receives.
-class GrantDigester {
- public:
-  /// Returns the element of the parent's `StateAnnex::grant_digests` for a child whose state is
-  /// `child` after the grant, and which the parent knows by `replica_keys`. With it a child
-  /// verifies a grant without the parent's state, whose participants must not appear in the child's
-  /// registry.
-  [[nodiscard]] Digest digest_grant(const AllianceState& child,
-                                    const std::vector<PublicKey>& replica_keys);
-
- private:
-  ValueDigester address_space_digester_;
-  ValueDigester delegation_digester_;
-};
+/// Returns the element of the parent's `StateAnnex::grant_digests` for a child whose state is
+/// `child` after the grant, and which the parent knows by `replica_keys`. With it a child verifies
+/// a grant without the parent's state, whose participants must not appear in the child's registry.
+[[nodiscard]] Digest digest_grant(const AllianceState& child,
+                                  const std::vector<PublicKey>& replica_keys);
 
 /// Encodes the successive states of one ledger for signing. It digests again only what has changed.
 class LedgerEncoder {
@@ -34,14 +25,12 @@ class LedgerEncoder {
     Revision grant_revision = 0;
     Digest digest{};
     PrefixCoverage coverage;
-    ValueDigester digester;
   };
 
   [[nodiscard]] std::vector<Digest> list_grant_digests(const AllianceState& state);
 
-  SignedStatePointer previous_;
-  std::optional<Digest> address_space_digest_;
-  ValueDigester address_space_digester_;
+  /// The rules by which `delegation_digests_` were derived.
+  std::uint8_t rule_version_ = 0;
   std::map<ParticipantId, DelegationDigest> delegation_digests_;
 };
 

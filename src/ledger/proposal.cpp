@@ -13,11 +13,8 @@ class ProposalApplier {
  public:
   using Result = std::optional<RequestOutcome>;
 
-  ProposalApplier(Ledger& ledger, const AuditLookup& find_record, GrantDigester& grant_digester)
-      : ledger_(ledger),
-        find_record_(find_record),
-        grant_digester_(grant_digester),
-        initial_version_(ledger.state.version) {}
+  ProposalApplier(Ledger& ledger, const AuditLookup& find_record)
+      : ledger_(ledger), find_record_(find_record), initial_version_(ledger.state.version) {}
 
   Result operator()(const Command& command) const {
     if (std::holds_alternative<SubmitRequest>(command) ||
@@ -90,15 +87,13 @@ class ProposalApplier {
     const AllianceState& state = ledger_.state;
     return are_keys_of_registry(proposal.replica_keys, state.replicas) &&
            compute_grants_digest(proposal.grant_digests) == proposal.chain.newest.grants_digest &&
-           std::ranges::count(
-               proposal.grant_digests,
-               grant_digester_.digest_grant(make_granted_state(state, proposal.command),
-                                            proposal.replica_keys)) > 0;
+           std::ranges::count(proposal.grant_digests,
+                              digest_grant(make_granted_state(state, proposal.command),
+                                           proposal.replica_keys)) > 0;
   }
 
   Ledger& ledger_;
   const AuditLookup& find_record_;
-  GrantDigester& grant_digester_;
   Version initial_version_;
 };
 
@@ -154,15 +149,11 @@ std::optional<AllianceDescriptor> verify_proposal(const Ledger& ledger,
 }
 
 std::optional<RequestOutcome> apply_proposal(Ledger& ledger, const Proposal& proposal,
-                                             const AuditLookup& find_record,
-                                             GrantDigester* grant_digester) {
+                                             const AuditLookup& find_record) {
   // The new revision gives every router a state with two signatures, which it can relay.
   if (!std::exchange(ledger.guard.requires_signatures, true))
     commit_revision(ledger, begin_revision(ledger.state));
-  GrantDigester new_digester;
-  return std::visit(ProposalApplier(ledger, find_record,
-                                    grant_digester != nullptr ? *grant_digester : new_digester),
-                    proposal);
+  return std::visit(ProposalApplier(ledger, find_record), proposal);
 }
 
 void apply_unsigned_command(Ledger& ledger, Command command) {

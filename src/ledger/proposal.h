@@ -12,8 +12,6 @@
 
 namespace zanmere {
 
-class GrantDigester;
-
 struct RequestProposal {
   SignedRequest request;
   ChangeContext context;
@@ -69,10 +67,8 @@ using Proposal = std::variant<Command, RequestProposal, ReportProposal, ChildSuc
 
 /// Applies a committed proposal. Deterministic. One without valid signatures changes nothing, and
 /// may throw `InputError`.
-/// A `grant_digester` that has seen the previous grant only saves time.
 std::optional<RequestOutcome> apply_proposal(Ledger& ledger, const Proposal& proposal,
-                                             const AuditLookup& find_record = {},
-                                             GrantDigester* grant_digester = nullptr);
+                                             const AuditLookup& find_record = {});
 
 /// Applies a committed entry of format version 1, unless a proposal has preceded it.
 void apply_unsigned_command(Ledger& ledger, Command command);

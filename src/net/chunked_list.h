@@ -1,8 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <iterator>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <utility>
 #include <vector>
@@ -11,72 +14,105 @@
 
 namespace zanmere {
 
-/// Selects one address in 256. Stored and signed formats depend on this function.
-[[nodiscard]] constexpr bool is_chunk_boundary(Uint128 address) noexcept {
+constexpr unsigned kMaxListHeight = 4;
+
+/// Returns the height of the lowest node that continues after an element with `address`: at least 1
+/// for one address in 256, and each further level for one in 16 of those. Stored and signed formats
+/// depend on this function.
+[[nodiscard]] constexpr unsigned compute_boundary_height(Uint128 address) noexcept {
   constexpr std::uint64_t kGoldenRatio = 0x9e37'79b9'7f4a'7c15;
-  return static_cast<std::uint64_t>(address ^ address >> 64) * kGoldenRatio >> 56 == 0;
+  const auto hash = static_cast<std::uint64_t>(address ^ address >> 64) * kGoldenRatio;
+  return std::clamp<int>(std::countl_zero(hash) / 4 - 1, 0, kMaxListHeight);
 }
 
-[[nodiscard]] constexpr bool is_chunk_boundary(const Prefix& prefix) noexcept {
-  return is_chunk_boundary(prefix.address.value);
+[[nodiscard]] constexpr unsigned compute_boundary_height(const Prefix& prefix) noexcept {
+  return compute_boundary_height(prefix.address.value);
 }
 
-/// Never null or empty.
-template <typename Element>
-using Chunk = std::shared_ptr<const std::vector<Element>>;
+/// Identifies the content of a list (see alliance/list_delta.h).
+struct ListSummary {
+  std::array<std::uint8_t, 32> digest{};
+  /// The bytes of all its encoded nodes.
+  std::uint64_t encoded_size = 0;
+};
 
-/// An immutable, strictly ascending list. A chunk ends at each element for which
-/// `is_chunk_boundary` holds, so equal lists have equal chunks, and a list that is derived from
-/// another shares all chunks with it but those that the difference touches.
+/// An immutable, strictly ascending list, stored as a tree. A leaf is a chunk of elements, and the
+/// parts of any other node are lists too. The shape depends on the elements alone, so equal lists
+/// have equal trees, and a list that is derived from another shares all nodes with it but those
+/// that the difference touches. A copy takes constant time.
 template <typename Element>
 class ChunkedList {
+  struct Node;
+
  public:
   class Builder;
 
+  /// Valid while any copy of its list exists.
   class Iterator {
    public:
     using value_type = Element;
     using difference_type = std::ptrdiff_t;
 
     Iterator() = default;
-    explicit Iterator(std::span<const Chunk<Element>> chunks) : chunks_(chunks) { load_chunk(); }
+    explicit Iterator(const Node* root) : root_(root) {
+      if (root != nullptr) seek_chunk([](const Element&) { return false; });
+    }
 
     const Element& operator*() const { return *element_; }
     const Element* operator->() const { return element_; }
     bool operator==(const Iterator& other) const { return element_ == other.element_; }
     Iterator& operator++() {
-      if (++element_ == chunk_end_) skip_chunks(1);
+      if (++element_ == chunk_end_) skip_through(chunk_->last);
       return *this;
     }
     Iterator operator++(int) { return std::exchange(*this, ++Iterator(*this)); }
 
     [[nodiscard]] bool is_at_end() const { return element_ == nullptr; }
 
-    /// Counts the rest of the current chunk as the first.
-    void skip_chunks(std::size_t count) {
-      chunks_ = chunks_.subspan(count);
-      load_chunk();
-    }
-
     /// A binary search: `predicate` must hold for no element after the first for which it fails.
     void skip_while(const auto& predicate) {
       if (is_at_end() || !predicate(*element_)) return;
-      const auto is_skipped = [&](const Chunk<Element>& chunk) { return predicate(chunk->back()); };
-      if (is_skipped(chunks_.front()))
-        skip_chunks(std::ranges::partition_point(chunks_, is_skipped) - chunks_.begin());
+      if (const Element& skipped = chunk_->last; predicate(skipped))
+        seek_chunk([&](const Element& last) { return last <= skipped || predicate(last); });
       element_ = std::partition_point(element_, chunk_end_, predicate);
     }
 
    private:
     friend Builder;
+    friend ChunkedList;
 
-    void load_chunk() {
-      element_ = chunks_.empty() ? nullptr : chunks_.front()->data();
-      chunk_end_ = chunks_.empty() ? nullptr : element_ + chunks_.front()->size();
+    /// Moves to the start of the first chunk for whose last element `is_skipped` fails.
+    void seek_chunk(const auto& is_skipped) {
+      element_ = chunk_end_ = nullptr;
+      if (is_skipped(root_->last)) return;
+      for (chunk_ = root_; chunk_->height > 0;) chunk_ = chunk_->find_part(is_skipped).node_.get();
+      element_ = chunk_->first;
+      chunk_end_ = element_ + chunk_->size;
     }
 
-    /// The current chunk and those after it.
-    std::span<const Chunk<Element>> chunks_;
+    /// `skipped` must be the last element of a chunk.
+    void skip_through(const Element& skipped) {
+      seek_chunk([&](const Element& last) { return last <= skipped; });
+    }
+
+    /// Returns the part of `node` that has the current element.
+    [[nodiscard]] const ChunkedList& find_current_part(const Node& node) const {
+      return node.find_part([&](const Element& last) { return last < *element_; });
+    }
+
+    /// Skips, in both iterators, the rest of the largest node in which they both are.
+    void skip_shared_node(Iterator& other) {
+      const Node* node = root_;
+      for (const Node* other_node = other.root_; node != other_node;) {
+        const Node*& higher = node->height > other_node->height ? node : other_node;
+        higher = find_current_part(*higher).node_.get();
+      }
+      skip_through(node->last);
+      other.skip_through(node->last);
+    }
+
+    const Node* root_ = nullptr;
+    const Node* chunk_ = nullptr;
     const Element* element_ = nullptr;
     const Element* chunk_end_ = nullptr;
   };
@@ -86,17 +122,17 @@ class ChunkedList {
    public:
     void append_element(const Element& element) {
       open_chunk_.push_back(element);
-      if (is_chunk_boundary(element)) close_chunk();
+      if (compute_boundary_height(element) == 0) return;
+      append_node(make_chunk(open_chunk_));
+      open_chunk_.clear();
     }
 
-    /// Appends the elements that `source.skip_while(predicate)` skips, and shares whole chunks.
+    /// Appends the elements that `source.skip_while(predicate)` skips, and shares whole nodes.
     void append_while(Iterator& source, const auto& predicate) {
       while (!source.is_at_end() && predicate(*source)) {
-        const Chunk<Element>& chunk = source.chunks_.front();
-        if (open_chunk_.empty() && &*source == chunk->data() && predicate(chunk->back()) &&
-            is_chunk_boundary(chunk->back())) {
-          chunks_.push_back(chunk);
-          source.skip_chunks(1);
+        if (const ChunkedList* node = find_shareable_node(source, predicate)) {
+          append_node(*node);
+          source.skip_through(node->back());
         } else {
           append_element(*source);
           ++source;
@@ -107,26 +143,49 @@ class ChunkedList {
     /// Appends the elements from `remainder` on, and returns the list.
     [[nodiscard]] ChunkedList finish_list(Iterator remainder = {}) {
       append_while(remainder, [](const Element&) { return true; });
-      if (!open_chunk_.empty()) close_chunk();
-      return ChunkedList(std::move(chunks_));
+      return close_levels(open_chunk_.empty() ? ChunkedList() : make_chunk(open_chunk_),
+                          kMaxListHeight);
     }
 
    private:
-    void close_chunk() {
-      chunks_.push_back(std::make_shared<const std::vector<Element>>(open_chunk_));
-      open_chunk_.clear();
+    /// Returns the largest node that starts at `source` and is also a node of the result.
+    [[nodiscard]] const ChunkedList* find_shareable_node(const Iterator& source,
+                                                         const auto& predicate) const {
+      if (!open_chunk_.empty() || source.element_ != source.chunk_->first) return nullptr;
+      unsigned max_height = 0;
+      while (max_height < kMaxListHeight && open_parts_[max_height].empty()) ++max_height;
+      for (const Node* node = source.root_; node->height > 0;) {
+        const ChunkedList& part = source.find_current_part(*node);
+        node = part.node_.get();
+        if (node->first == source.element_ && node->height <= max_height &&
+            node->height < compute_boundary_height(node->last) && predicate(node->last))
+          return &part;
+      }
+      return nullptr;
     }
 
-    std::vector<Chunk<Element>> chunks_;
+    void append_node(ChunkedList node) {
+      const unsigned level = compute_boundary_height(node.back()) - 1;
+      open_parts_[level].push_back(close_levels(std::move(node), level));
+    }
+
+    /// Returns the open parts of the lowest `level_count` levels, followed by `tail`, as one node.
+    [[nodiscard]] ChunkedList close_levels(ChunkedList tail, unsigned level_count) {
+      for (std::vector<ChunkedList>& parts : std::span(open_parts_).first(level_count)) {
+        if (parts.empty()) continue;
+        if (!tail.empty()) parts.push_back(std::move(tail));
+        tail = parts.size() == 1 ? parts.front() : join_parts(parts);
+        parts.clear();
+      }
+      return tail;
+    }
+
     std::vector<Element> open_chunk_;
+    /// The parts of the unfinished node of each height, from 1 on.
+    std::array<std::vector<ChunkedList>, kMaxListHeight> open_parts_;
   };
 
   ChunkedList() = default;
-  /// Requires the division into chunks that `Builder` makes.
-  explicit ChunkedList(std::vector<Chunk<Element>> chunks) {
-    for (const Chunk<Element>& chunk : chunks) size_ += chunk->size();
-    if (size_ > 0) chunks_ = std::make_shared<const std::vector<Chunk<Element>>>(std::move(chunks));
-  }
   explicit ChunkedList(std::span<const Element> elements) {
     Builder builder;
     for (const Element& element : elements) builder.append_element(element);
@@ -134,24 +193,57 @@ class ChunkedList {
   }
   ChunkedList(std::initializer_list<Element> elements) : ChunkedList(std::span(elements)) {}
 
-  [[nodiscard]] Iterator begin() const { return Iterator(get_chunks()); }
-  [[nodiscard]] Iterator end() const { return {}; }
-  [[nodiscard]] std::size_t size() const noexcept { return empty() ? 0 : size_; }
-  [[nodiscard]] bool empty() const noexcept { return chunks_ == nullptr; }
-  [[nodiscard]] std::span<const Chunk<Element>> get_chunks() const noexcept {
-    return empty() ? std::span<const Chunk<Element>>() : *chunks_;
+  /// Requires at least one element. All but the last must have a boundary height of 0.
+  [[nodiscard]] static ChunkedList make_chunk(std::vector<Element> elements) {
+    auto node = std::make_shared<Node>();
+    node->elements = std::move(elements);
+    node->last = node->elements.back();
+    node->first = node->elements.data();
+    node->size = node->elements.size();
+    return ChunkedList(std::move(node));
   }
+
+  /// Requires at least two parts. All but the last must end at the same boundary height, which must
+  /// exceed the height of every part.
+  [[nodiscard]] static ChunkedList join_parts(std::vector<ChunkedList> parts) {
+    auto node = std::make_shared<Node>();
+    node->last = parts.back().back();
+    node->first = parts.front().node_->first;
+    node->height = compute_boundary_height(parts.front().back());
+    for (const ChunkedList& part : parts) node->size += part.size();
+    node->parts = std::move(parts);
+    return ChunkedList(std::move(node));
+  }
+
+  [[nodiscard]] Iterator begin() const { return Iterator(node_.get()); }
+  [[nodiscard]] Iterator end() const { return {}; }
+  [[nodiscard]] std::size_t size() const noexcept { return empty() ? 0 : node_->size; }
+  [[nodiscard]] bool empty() const noexcept { return node_ == nullptr; }
   [[nodiscard]] std::vector<Element> to_vector() const { return {begin(), end()}; }
 
+  // These six require a list that is not empty.
+  [[nodiscard]] const Element& front() const noexcept { return *node_->first; }
+  [[nodiscard]] const Element& back() const noexcept { return node_->last; }
+  [[nodiscard]] unsigned get_height() const noexcept { return node_->height; }
+  /// Empty unless the height is 0.
+  [[nodiscard]] std::span<const Element> get_chunk() const noexcept { return node_->elements; }
+  /// Empty if the height is 0.
+  [[nodiscard]] std::span<const ChunkedList> get_parts() const noexcept { return node_->parts; }
+  /// Calls `compute_summary` once for all lists that share the node. Thread-safe.
+  [[nodiscard]] const ListSummary& memoize_summary(const auto& compute_summary) const {
+    std::call_once(node_->summary_flag, [&] { node_->summary = compute_summary(); });
+    return node_->summary;
+  }
+
   bool operator==(const ChunkedList& other) const {
-    if (chunks_ == other.chunks_) return true;
-    return std::ranges::equal(
-        get_chunks(), other.get_chunks(),
-        [](const auto& left, const auto& right) { return left == right || *left == *right; });
+    return node_ == other.node_ ||
+           (size() == other.size() && node_->elements == other.node_->elements &&
+            node_->parts == other.node_->parts);
   }
 
   /// Returns the elements of either list. Visits every element of `added`.
   [[nodiscard]] ChunkedList add_elements(const ChunkedList& added) const {
+    if (added.empty()) return *this;
     Builder result;
     Iterator next = begin();
     for (const Element& element : added) {
@@ -161,14 +253,14 @@ class ChunkedList {
     return result.finish_list(next);
   }
 
-  /// Returns the elements that `removed` lacks. Does not read a chunk that both lists share.
+  /// Returns the elements that `removed` lacks. Does not read a node that both lists share.
   [[nodiscard]] ChunkedList subtract_elements(const ChunkedList& removed) const {
+    if (removed.empty()) return *this;
     Builder result;
     Iterator next = begin();
     for (Iterator other = removed.begin(); !next.is_at_end() && !other.is_at_end();) {
       if (next == other) {
-        next.skip_chunks(1);
-        other.skip_chunks(1);
+        next.skip_shared_node(other);
       } else if (*next == *other) {
         ++next;
         ++other;
@@ -182,10 +274,27 @@ class ChunkedList {
   }
 
  private:
-  /// Null in an empty list. Copies share it, so they take constant time.
-  std::shared_ptr<const std::vector<Chunk<Element>>> chunks_;
-  /// Stale in a list that has been moved from.
-  std::size_t size_ = 0;
+  struct Node {
+    /// Returns the first part for whose last element `is_skipped` fails. There must be one.
+    [[nodiscard]] const ChunkedList& find_part(const auto& is_skipped) const {
+      return *std::ranges::partition_point(parts, is_skipped, &ChunkedList::back);
+    }
+
+    /// A copy, so that a search does not read the chunks that it skips.
+    Element last{};
+    const Element* first = nullptr;
+    std::size_t size = 0;
+    unsigned height = 0;
+    mutable std::once_flag summary_flag;
+    mutable ListSummary summary;
+    std::vector<Element> elements;
+    std::vector<ChunkedList> parts;
+  };
+
+  explicit ChunkedList(std::shared_ptr<const Node> node) : node_(std::move(node)) {}
+
+  /// Null in an empty list.
+  std::shared_ptr<const Node> node_;
 };
 
 using PrefixList = ChunkedList<Prefix>;

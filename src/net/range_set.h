@@ -21,8 +21,8 @@ struct Range {
 };
 
 template <typename Value>
-[[nodiscard]] constexpr bool is_chunk_boundary(const Range<Value>& range) noexcept {
-  return is_chunk_boundary(range.first);
+[[nodiscard]] constexpr unsigned compute_boundary_height(const Range<Value>& range) noexcept {
+  return compute_boundary_height(range.first);
 }
 
 /// Returns whether at least one address lies above `lower` and below `upper`.
@@ -36,20 +36,10 @@ using RangeList = ChunkedList<Range<Value>>;
 
 using Ipv4Range = Range<std::uint32_t>;
 using Ipv6Range = Range<Uint128>;
-using AnyChunk = std::variant<Chunk<Ipv4Range>, Chunk<Ipv6Range>, Chunk<Prefix>>;
-
-/// Identifies a chunk by its position, so copying the reference does not touch the chunk's memory.
-struct ChunkReference {
-  std::variant<ChunkedList<Ipv4Range>, ChunkedList<Ipv6Range>, PrefixList> list;
-  std::size_t index = 0;
-
-  [[nodiscard]] AnyChunk get_chunk() const {
-    return std::visit([&](const auto& owner) { return AnyChunk(owner.get_chunks()[index]); }, list);
-  }
-};
+using AnyList = std::variant<ChunkedList<Ipv4Range>, ChunkedList<Ipv6Range>, PrefixList>;
 
 /// A set of addresses, stored per family as sorted ranges that neither overlap nor touch.
-/// A set operation takes time for each range of the smaller operand and each chunk of the larger.
+/// A set operation takes time for each range of the smaller operand, and searches in the larger.
 /// The packet path uses its own lookup structure.
 class RangeSet {
  public:
@@ -96,7 +86,7 @@ struct RangeSetDelta {
   RangeSet removed;
 };
 
-/// Does not read the chunks that the two sets share.
+/// Does not read the nodes that the two sets share.
 [[nodiscard]] RangeSetDelta compute_delta(const RangeSet& base, const RangeSet& target);
 [[nodiscard]] RangeSet apply_delta(const RangeSet& base, const RangeSetDelta& delta);
 

@@ -87,7 +87,6 @@ class Replica final : public ControlNode, private ConsensusHost {
   std::size_t slot_;
   Consensus consensus_;
   Certifier certifier_;
-  GrantDigester grant_digester_;
   ReplicaContext context_;
   ReplicaMesh mesh_;
   ReachabilityProbe probe_;

@@ -122,8 +122,8 @@ TEST_F(ProposalTest, GrantNeedsTheParentsCertificateForThisChild) {
   EXPECT_FALSE(has_effect(east, make_signed_grant({"root-0", "east-0"})));
   EXPECT_FALSE(has_effect(east, make_signed_grant({"root-0", "root-1"}, "west")));
   EXPECT_FALSE(has_effect(east, altered));
-  altered.grant_digests = {GrantDigester().digest_grant(
-      make_granted_state(east.ledger.state, altered.command), altered.replica_keys)};
+  altered.grant_digests = {
+      digest_grant(make_granted_state(east.ledger.state, altered.command), altered.replica_keys)};
   EXPECT_FALSE(has_effect(east, altered));
   EXPECT_TRUE(has_effect(east, grant));
 

@@ -17,10 +17,8 @@ class SignedStateTest : public testing::Test {
   TestAlliance alliance{"root", {add_member("a", "10.0.0.0/8")}};
   const AllianceDescriptor descriptor = alliance.ledger.state.get_descriptor();
 
-  [[nodiscard]] SignedStatePointer sign_current_state(const std::string& signer = "root-0",
-                                                      const SignedState* previous = nullptr) const {
-    return sign_state(alliance.ledger.state, {make_named_key(signer), make_named_key("root-2")},
-                      previous);
+  [[nodiscard]] SignedStatePointer sign_current_state(const std::string& signer = "root-0") const {
+    return sign_state(alliance.ledger.state, {make_named_key(signer), make_named_key("root-2")});
   }
 };
 
@@ -36,7 +34,7 @@ class LargeStateTest : public SignedStateTest {
     alliance.settle_revision();
     base = sign_current_state();
     alliance.submit_change(add_member("b", "192.0.2.0/24"));
-    target = sign_current_state("root-0", base.get());
+    target = sign_current_state();
   }
 
   SignedStatePointer base;
@@ -49,23 +47,14 @@ Bytes compress_zeros(std::size_t size) {
   return frame;
 }
 
-std::ptrdiff_t count_unshared_chunks(const SignedState& state, const SignedState& previous) {
-  return std::ranges::count_if(state.chunks, [&](const StateChunk& chunk) {
-    return std::ranges::none_of(previous.chunks, [&](const StateChunk& other) {
-      return other.reference.get_chunk() == chunk.reference.get_chunk();
-    });
-  });
-}
-
-TEST_F(LargeStateTest, JoinIsSmallDeltaAndReplacesFewChunks) {
+TEST_F(LargeStateTest, JoinIsSmallDeltaAndSharesUnchangedLists) {
   const StateUpdate delta = make_update(*target, base.get());
-  EXPECT_LT(delta.payload.size() + delta.chunk_payload.size(), 1'000U);
+  EXPECT_LT(delta.payload.size() + delta.node_payload.size(), 1'000U);
   const auto received_base = apply_update(make_update(*base, nullptr), nullptr, descriptor);
   const auto received = apply_update(delta, received_base.get(), descriptor);
   EXPECT_EQ(received->state, alliance.ledger.state);
-  EXPECT_GT(received->chunks.size(), 100);
-  EXPECT_EQ(count_unshared_chunks(*received, *received_base), 1);
-  EXPECT_LE(count_unshared_chunks(*target, *base), 2);
+  EXPECT_EQ(&received->state.find_participant("a")->prefixes.back(),
+            &received_base->state.find_participant("a")->prefixes.back());
   EXPECT_THROW(std::ignore = apply_update(delta, nullptr, descriptor), InputError);
 }
 
@@ -76,8 +65,8 @@ TEST_F(LargeStateTest, ReplicaThatRestoredASnapshotSignsTheSameDigest) {
 
 TEST_F(LargeStateTest, RefusesChunksOfAnotherRevision) {
   StateUpdate update = make_update(*target, nullptr);
-  update.chunk_payload = make_update(*base, nullptr).chunk_payload;
-  EXPECT_INPUT_ERROR(apply_update(update, nullptr, descriptor), "signed size");
+  update.node_payload = make_update(*base, nullptr).node_payload;
+  EXPECT_INPUT_ERROR(apply_update(update, nullptr, descriptor), "does not match its digest");
 }
 
 TEST_F(LargeStateTest, DecodesNoChunkWhoseSizeOrDigestIsNotSigned) {
@@ -88,18 +77,18 @@ TEST_F(LargeStateTest, DecodesNoChunkWhoseSizeOrDigestIsNotSigned) {
       {signed_size + 1, "signed size"},
       {kMaxMessageSize, "signed size"}};
   for (const auto& [size, expected_error] : test_cases) {
-    update.chunk_payload = compress_zeros(size);
+    update.node_payload = compress_zeros(size);
     EXPECT_INPUT_ERROR(apply_update(update, nullptr, descriptor), expected_error);
   }
-  update.payload = update.chunk_payload;
-  update.chunk_payload = make_update(*target, nullptr).chunk_payload;
+  update.payload = update.node_payload;
+  update.node_payload = make_update(*target, nullptr).node_payload;
   EXPECT_INPUT_ERROR(apply_update(update, nullptr, descriptor), "signed size");
 }
 
-TEST_F(SignedStateTest, DoesNotReadUnusedChunks) {
+TEST_F(SignedStateTest, DecompressesNoNodesForAStateWithoutLargeLists) {
   StateUpdate update = make_update(*sign_current_state(), nullptr);
-  update.chunk_payload = compress_zeros(kMaxMessageSize);
-  EXPECT_EQ(apply_update(update, nullptr, descriptor)->state, alliance.ledger.state);
+  update.node_payload = compress_zeros(kMaxMessageSize);
+  EXPECT_INPUT_ERROR(apply_update(update, nullptr, descriptor), "signed size of 0 bytes");
 }
 
 TEST_F(LargeStateTest, StateFileYieldsItsLastCompleteRecord) {
