@@ -41,6 +41,8 @@ class Fault:
     start_time: float
     end_time: float
     ready_time: float = math.inf
+    # The fault took effect at most this long after `start_time`.
+    injection_duration_s: float = 0
 
     def overlaps(self, start_time, end_time):
         return self.start_time < end_time and start_time <= self.end_time
@@ -84,10 +86,10 @@ class History:
     faults: list = field(default_factory=list)
     memberships: list = field(default_factory=list)
     life_cycles: list = field(default_factory=list)
-    # The `SendLog` of each permanent member, by name.
-    member_logs: dict = field(default_factory=dict)
-    # The same for its packets from and to non-members.
-    non_member_logs: dict = field(default_factory=dict)
+    # The `SendLog`s of the packets between permanent members.
+    member_logs: list = field(default_factory=list)
+    # Those of their packets from and to non-members.
+    non_member_logs: list = field(default_factory=list)
     # The `SendLog`s of temporary members and of floods.
     other_logs: list = field(default_factory=list)
     # The `deliveries` of each recorder.
@@ -98,5 +100,4 @@ class History:
 
     def merge(self, other):
         for item in fields(self):
-            own, added = getattr(self, item.name), getattr(other, item.name)
-            setattr(self, item.name, own | added if item.type is dict else own + added)
+            getattr(self, item.name).extend(getattr(other, item.name))

@@ -6,12 +6,14 @@ import os
 import random
 import signal
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 from history.link_faults import LINK_FAULTS, apply_rule, close_discard_port, inject_link_fault
 from history.record_files import record_part
 from support.disks import Volume, back_up_disk, corrupt_disk, restore_disk, wipe_disk
 from support.firewall import Firewall, format_set
+from support.node import parse_endpoint
 from support.waiting import sleep_until, wait_until
 
 CLOCK_STEP_MS = 60_000
@@ -27,6 +29,11 @@ def measure_ready_time(node):
 
     wait_until(probe_node, f"{node} is ready")
     return probe_times[-2]
+
+
+def match_destinations(endpoints):
+    elements = (f"{address} . {port}" for address, port in endpoints)
+    return f"ip daddr . th dport {format_set(elements)}"
 
 
 class Injector(contextlib.ExitStack):
@@ -71,6 +78,7 @@ class Injector(contextlib.ExitStack):
             sleep_until(fault.start_time)
             fault.start_time = time.time()
             with self._create_fault_context(fault.kind, node):
+                fault.injection_duration_s = time.time() - fault.start_time
                 sleep_until(fault.end_time)
                 fault.end_time = time.time()
             fault.ready_time = measure_ready_time(node)
@@ -120,9 +128,16 @@ class Injector(contextlib.ExitStack):
         """Like a host that is down, the node's endpoints answer with no reset and no ICMP."""
         endpoints = [self._lab.get_node(node).find_control_endpoint()]
         endpoints += [node.outside] if node.kind == "border" else []
-        match = format_set(f"{address} . {port}" for address, port in endpoints)
-        with apply_rule("input", f"ip daddr . th dport {match} drop"), self._kill(node):
+        with apply_rule("input", f"{match_destinations(endpoints)} drop"), self._kill(node):
             yield
+
+    def _block_registry(self, node):
+        """Cuts a router off from its alliance's replicas, but not from the witnesses."""
+        config_path = self._lab.get_config_path(node)
+        alliance_path = config_path.parent / tomllib.loads(config_path.read_text())["alliance_file"]
+        match = match_destinations(parse_endpoint(replica["control"]) for replica
+                                   in tomllib.loads(alliance_path.read_text())["replica"])
+        return apply_rule("output", f"ct mark {self._lab.group_ids[node.name]} {match} drop")
 
     @contextlib.contextmanager
     def _step_clock(self, node):

@@ -1,35 +1,16 @@
 """Counts sent and lost packets by second, for flows whose own two routers could forward."""
 
-import math
-from collections import Counter, defaultdict
+from collections import Counter
 from typing import NamedTuple
 
-from history.link_faults import RECOVERABLE_LINK_FAULTS
-from support.promises import LEASE_S, LOSS_WINDOW_S, RECOVERY_DEADLINE_S, TIMESTAMP_TOLERANCE_S
-
-# While its registry is down, a router asks the witnesses 6 s after its last renewal.
-MIN_REMAINING_LEASE_S = LEASE_S - 6
+from history.outages import list_outage_seconds
+from support.promises import LOSS_WINDOW_S
 
 
 class Window(NamedTuple):
     start_time: int
     sent_count: int
     lost_count: int
-
-
-def is_outage(fault):
-    """Returns whether `fault` stops a member's only router, whose packets then do not count."""
-    return fault.nodes[0].kind == "member" and fault.kind not in RECOVERABLE_LINK_FAULTS
-
-
-def list_down_seconds(fault):
-    """Returns the seconds in which the router of `fault` may drop packets."""
-    start_time = fault.start_time + (MIN_REMAINING_LEASE_S if fault.kind == "isolate" else 0)
-    if start_time > fault.end_time:
-        return []
-    # A router's queue can hold packets from before the fault.
-    return range(math.floor(start_time - TIMESTAMP_TOLERANCE_S),
-                 math.floor(fault.end_time + RECOVERY_DEADLINE_S))
 
 
 def count_by_second(log, start_sequence, end_sequence, excluded_seconds):
@@ -40,17 +21,13 @@ def count_by_second(log, start_sequence, end_sequence, excluded_seconds):
 
 
 class LossCounter:
-    def __init__(self, logs, losses, history):
-        """`logs` maps each member to its `SendLog`. `losses` of other logs are ignored."""
+    def __init__(self, logs, losses, faults):
+        """`losses` that are not of one of the `SendLog`s in `logs` are ignored."""
         self.sent_counts, self.lost_counts = Counter(), Counter()
-        down_seconds = defaultdict(set)
-        for fault in filter(is_outage, history.faults):
-            down_seconds[fault.nodes[0].name].update(list_down_seconds(fault))
-        # For each flow, the seconds in which one of its members is down.
         self.excluded_seconds = excluded_seconds = {}
-        for member, log in logs.items():
+        for log in logs:
             for flow in log.list_genuine_flows():
-                excluded_seconds[flow] = down_seconds[member] | down_seconds[flow.receiver]
+                excluded_seconds[flow] = list_outage_seconds(faults, flow)
                 self.sent_counts.update(
                     count_by_second(log, 0, log.sequence_count, excluded_seconds[flow]))
         for loss in losses:
@@ -63,7 +40,4 @@ class LossCounter:
         for start_time in range(first, max(first + 1, last - LOSS_WINDOW_S + 2)):
             seconds = range(start_time, start_time + LOSS_WINDOW_S)
             yield Window(start_time, sum(self.sent_counts[second] for second in seconds),
-                         self.count_lost(seconds))
-
-    def count_lost(self, seconds):
-        return sum(self.lost_counts[second] for second in seconds)
+                         sum(self.lost_counts[second] for second in seconds))

@@ -7,7 +7,7 @@ import uuid
 
 from history.events import History
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 SUFFIX = f".history{FORMAT_VERSION}"
 
 

@@ -12,8 +12,10 @@ from history.faults import Injector
 from history.life_cycles import LifeCycleClient, LifeCycleRecorder
 from history.load import record_member_traffic
 from history.memberships import MembershipChanger, MembershipRecorder
-from history.plan import plan_faults
+from history.nodes import add_second_routers, select_members
+from history.plan import MEMBER_FAULTS, plan_faults
 from history.record_files import record_part
+from support.node import is_process_running
 from support.promises import MEMBERSHIP_DEADLINE_S
 from support.waiting import sleep_until
 
@@ -26,12 +28,14 @@ FAULT_DELAY_S = MEMBERSHIP_DEADLINE_S
 
 
 class Workload(NamedTuple):
-    seed: int
+    random_seed: int
     duration_s: float
     # Per member, untagged spoofed packets included.
     packet_rate: int
     # The same on every host. None starts as soon as the only host is ready.
     start_time: float | None = None
+    # The kinds of fault of one of a member's two routers.
+    sibling_faults: list = MEMBER_FAULTS
 
     @property
     def end_time(self):
@@ -39,7 +43,7 @@ class Workload(NamedTuple):
 
 
 def create_clients(lab, history, record_directory, nodes, rounds, end_time):
-    members = [node for node in nodes if node.kind == "member"]
+    members = select_members(nodes)
     yield LifeCycleClient(history, LifeCycleRecorder(lab, record_directory, members, end_time))
     for alliance in {node.alliance for node in nodes}:
         yield Reader(lab, history, alliance, READ_INTERVAL_S)
@@ -74,25 +78,25 @@ def run_traffic(lab, record_directory, nodes, members, workload):
 
 
 def record_history(lab, workload, record_directory, has_clients=True):
-    """`lab` must be unchanged since its creation, with at least 2 regions of at least 2 members.
+    """`lab` must be unchanged since its creation, with at least 2 regions of at least 3 members.
 
     `record_directory` must not exist. Exactly one host of a lab sets `has_clients`.
     """
     record_directory.mkdir()
-    nodes = lab.list_nodes(on_all_hosts=True)
+    nodes = add_second_routers(lab)
     local_nodes = lab.list_nodes()
     with record_part(record_directory) as history, Injector(lab, local_nodes) as injector:
         injector.prepare_nodes()
         workload = workload._replace(start_time=workload.start_time or time.time() + START_DELAY_S)
-        plan = plan_faults(nodes, workload.seed, workload.start_time + FAULT_DELAY_S,
-                           workload.end_time)
+        plan = plan_faults(nodes, workload.random_seed, workload.start_time + FAULT_DELAY_S,
+                           workload.end_time, workload.sibling_faults)
         tasks = [CounterSampler(record_directory, node) for node in local_nodes
                  if node.kind != "replica"]
         if has_clients:
             tasks += create_clients(lab, history, record_directory, nodes, plan.rounds,
                                     workload.end_time)
         assert time.time() < workload.start_time, f"the preparation outlasted {workload=}"
-        with run_traffic(lab, record_directory, nodes, lab.list_nodes("member"), workload):
+        with run_traffic(lab, record_directory, nodes, select_members(local_nodes), workload):
             sleep_until(workload.start_time)
             with run_tasks(tasks):
                 injector.inject_plan(plan, record_directory)
@@ -101,4 +105,6 @@ def record_history(lab, workload, record_directory, has_clients=True):
                 for alliance in {node.alliance for node in nodes}:
                     record_read(lab, history, alliance, expected_status=0)
         history.errors += [f"{node} is not running at the end of the run"
-                           for node in lab.list_nodes() if node in local_nodes and not node.pid]
+                           for node in lab.list_nodes()
+                           if node in local_nodes and not is_process_running(node.pid)]
+    lab.kill_second_routers()

@@ -17,10 +17,13 @@ from support.report import Delivery, Report, SendLog
 # P2 then allows 59 lost packets in a window.
 PACKET_RATE = 10_000
 DURATION_S = 100
-FLOW = Flow("flow", None, b"sent", "receiver")
+FLOW = Flow("flow", "sender's inside", b"sent", "receiver")
 BORDER = SimpleNamespace(name="border", kind="border", alliance="/a")
 REPLICA = SimpleNamespace(name="replica", kind="replica", alliance="/")
-RECEIVER = SimpleNamespace(name="receiver", kind="member", alliance="/", inside=())
+SENDER, RECEIVER, SIBLING = (
+    SimpleNamespace(member_name=name, kind="member", alliance="/", inside=f"{name}'s inside",
+                    outside=None, has_sibling=has_sibling)
+    for name, has_sibling in [("sender", False), ("receiver", False), ("receiver", True)])
 
 
 def create_traffic_check(lost_counts, faults, memberships=()):
@@ -32,7 +35,7 @@ def create_traffic_check(lost_counts, faults, memberships=()):
         if start_sequence < log.sequence_count:
             deliveries.append(
                 Delivery("receiver", start_sequence, log.sequence_count, second, second))
-    return TrafficCheck(History(faults=faults, memberships=memberships, member_logs={"sender": log},
+    return TrafficCheck(History(faults=faults, memberships=memberships, member_logs=[log],
                                 recordings=[{FLOW.template: deliveries}]))
 
 
@@ -46,6 +49,9 @@ def create_traffic_check(lost_counts, faults, memberships=()):
     ({20: 30, 40: 30}, [("kill", BORDER, 20, 21), ("kill", BORDER, 40, 41)], False),
     ({20: 60}, [("lose_1_percent", RECEIVER, 20, 21)], False),
     ({20: 60}, [("cut_power", REPLICA, 20, 21)], False),
+    ({35: 60}, [("block_registry", RECEIVER, 20, 55)], False),
+    ({20: 60}, [("kill", SIBLING, 20, 21)], False),
+    ({30: 60}, [("kill", SENDER, 20, 21)], True),
     ({30: 60}, [("kill", RECEIVER, 20, 21)], True),
     ({31: 60}, [("kill", RECEIVER, 20, 21)], False),
     ({25: 60}, [("isolate", RECEIVER, 20, 28)], False),
@@ -57,12 +63,43 @@ def test_loss_check_judges_windows(lost_counts, faults, is_valid):
     assert (list(check_windows(traffic.member_loss)) == []) == is_valid
 
 
-@pytest.mark.parametrize("kind", ["terminate", "kill", "narrow_path"])
+@pytest.mark.parametrize("kind", ["terminate", "kill", "isolate", "narrow_path"])
 @pytest.mark.parametrize("lost_second, is_valid", [(20, False), (25, False), (40, True)])
 def test_border_check_allows_no_loss(kind, lost_second, is_valid):
     traffic = create_traffic_check({lost_second: 1}, [Fault(kind, [BORDER], 20, 21)])
 
     assert (list(traffic.check_border_faults()) == []) == is_valid
+
+
+@pytest.mark.parametrize("kind, lost_second, is_valid", [
+    ("kill", 20, True), ("kill", 22, False), ("terminate", 20, False)])
+def test_border_check_attributes_only_packets_in_flight_to_a_sibling(kind, lost_second, is_valid):
+    traffic = create_traffic_check(
+        {lost_second: 1}, [Fault("kill", [BORDER], 20, 30), Fault(kind, [SIBLING], 20, 30)])
+
+    assert (list(traffic.check_border_faults()) == []) == is_valid
+
+
+@pytest.mark.parametrize("kind, node, start_time, is_valid", [
+    ("isolate", SENDER, 10, True),
+    ("isolate", SENDER, 25, False),
+    ("isolate", RECEIVER, 10, False),
+    ("kill", SENDER, 25, True),
+    ("kill", SENDER, 29, False),
+    ("restore", SENDER, 29, True),
+    ("drop_incoming", SENDER, 10, False),
+    ("block_registry", SENDER, 10, False)])
+def test_only_a_router_that_missed_the_enforcement_may_send_natively(kind, node, start_time,
+                                                                     is_valid):
+    log = SendLog([FLOW])
+    log.record_round(30, 1)
+    cycle = LifeCycle([Change("enforce", "/", "receiver", 27, 28, COMPLETE)], {FLOW: []})
+
+    traffic = TrafficCheck(History(
+        faults=[Fault(kind, [node], start_time, 40, 40)], life_cycles=[cycle], other_logs=[log],
+        recordings=[{FLOW.template: [Delivery("sender.upstream", 0, 1, 30, 30)]}]))
+
+    assert (traffic.check_deliveries() == []) == is_valid
 
 
 @pytest.mark.parametrize("delivered_seconds, registry_outage, is_valid", [

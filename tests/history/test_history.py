@@ -2,6 +2,7 @@
 
 import pytest
 
+from history.outages import HARMLESS_FAULTS
 from history.record_files import load_history
 from history.recording import Workload, record_history
 from history.verdict import check_history
@@ -12,11 +13,13 @@ LOSS_CHECKS = {"P2", "border", "non-member"}
 
 @pytest.mark.timeout(3600)
 @pytest.mark.parametrize("workload", [
-    pytest.param(Workload(seed=1, duration_s=120, packet_rate=1000), id="short"),
-    pytest.param(Workload(seed=2, duration_s=1800, packet_rate=180_000), id="long",
+    # The loss at a crash of one of two routers grows with the machine's stalls.
+    pytest.param(Workload(random_seed=1, duration_s=120, packet_rate=1000,
+                          sibling_faults=HARMLESS_FAULTS), id="short"),
+    pytest.param(Workload(random_seed=2, duration_s=1800, packet_rate=180_000), id="long",
                  marks=pytest.mark.long)])
 def test_random_faults_break_no_promise(lab, require_loop_devices, workload):
-    lab.up("--shape", "2x1x3", "--skew-ms", 500)
+    lab.up("--shape", "2x1x4", "--skew-ms", 500)
     record_directory = lab.directory / "history"
 
     record_history(lab, workload, record_directory)

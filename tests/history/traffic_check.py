@@ -1,15 +1,14 @@
 """P1, P2, P4 and P5. Each check yields descriptions of violations."""
 
-import itertools
-from collections import defaultdict
+import math
+from collections import Counter, defaultdict
 
 from history.events import COMPLETE
-from history.loss import MIN_REMAINING_LEASE_S, LossCounter, is_outage, list_down_seconds
+from history.loss import LossCounter
+from history.outages import (MAX_DELAY_S, is_endpoint_outage, list_affected_seconds, list_failovers,
+                             list_outage_seconds, may_send_natively, was_in_flight)
 from support.promises import MAX_LOSS_RATIO, MEMBERSHIP_DEADLINE_S, RECOVERY_DEADLINE_S
 from support.report import Report
-
-# A packet that is resent can still be under way this long after it was sent.
-MAX_DELAY_S = 1
 
 
 def check_windows(counter):
@@ -19,21 +18,16 @@ def check_windows(counter):
             yield f"{window} reaches {MAX_LOSS_RATIO=}"
 
 
-def is_endpoint_fault(fault, flow):
-    node = fault.nodes[0]
-    return is_outage(fault) and (node.name in (flow.receiver, *flow.other_receivers)
-                                 or flow.target == node.inside)
-
-
-def discard_native_packets_of_outages(deliveries, history):
-    """A router without a lease may not know a new prefix, and then sends to it natively."""
-    templates = [flow.template for cycle in history.life_cycles
-                 for flow in cycle.expected_receivers]
-    for fault, template in itertools.product(filter(is_outage, history.faults), templates):
-        start_time = min(fault.end_time, fault.start_time + MIN_REMAINING_LEASE_S)
-        deliveries[template] = [item for item in deliveries[template]
-                                if item.receiver != f"{fault.nodes[0].name}.upstream"
-                                or not start_time < item.start_time < fault.ready_time]
+def discard_native_packets_of_outages(deliveries, cycle, faults):
+    """Removes the `deliveries` of a life cycle that `may_send_natively` explains."""
+    enforcement_time = next((change.end_time for change in cycle.changes
+                             if (change.kind, change.status) == ("enforce", COMPLETE)), math.inf)
+    for flow in cycle.expected_receivers:
+        for fault in faults:
+            if is_endpoint_outage(fault, flow):
+                deliveries[flow.template] = [
+                    delivery for delivery in deliveries[flow.template]
+                    if not may_send_natively(fault, flow, delivery, enforcement_time)]
 
 
 class TrafficCheck:
@@ -42,12 +36,13 @@ class TrafficCheck:
         for recording in history.recordings:
             for template, recorded in recording.items():
                 deliveries[template] += recorded
-        discard_native_packets_of_outages(deliveries, history)
-        self.report = Report([*history.member_logs.values(), *history.non_member_logs.values(),
-                              *history.other_logs], dict(deliveries))
+        for cycle in history.life_cycles:
+            discard_native_packets_of_outages(deliveries, cycle, history.faults)
+        self.report = Report(history.member_logs + history.non_member_logs + history.other_logs,
+                             dict(deliveries))
         self._history = history
         self.member_loss, self.non_member_loss = (
-            LossCounter(logs, self.report.losses, history)
+            LossCounter(logs, self.report.losses, history.faults)
             for logs in (history.member_logs, history.non_member_logs))
         self._losses_by_flow = defaultdict(list)
         for loss in self.report.losses:
@@ -59,9 +54,12 @@ class TrafficCheck:
 
     def check_border_faults(self):
         """No packet is lost while a border or its link fails, or while it returns."""
+        lost_counts = Counter(int(time) for flow in self._list_member_flows()
+                              for time in self.list_loss_times(flow))
         for fault in self._history.faults:
             if fault.nodes[0].kind == "border":
-                if lost_count := self.member_loss.count_lost(list_down_seconds(fault)):
+                seconds = list_affected_seconds(fault.start_time, fault.end_time)
+                if lost_count := sum(lost_counts[second] for second in seconds):
                     yield f"{lost_count=} during {fault}"
 
     def check_memberships(self):
@@ -107,25 +105,35 @@ class TrafficCheck:
         """
         return max((fault.end_time for fault in self._history.faults
                     if fault.overlaps(join.end_time, join.end_time + MEMBERSHIP_DEADLINE_S)
-                    and (is_endpoint_fault(fault, flow)
+                    and (is_endpoint_outage(fault, flow)
                          or len(fault.nodes) > 1 and fault.nodes[0].alliance == join.alliance)),
                    default=join.end_time)
 
-    def list_loss_times(self, flow, end_time):
+    def list_loss_times(self, flow, end_time=math.inf):
         """Yields when each packet of `flow` was sent that is lost and was overdue at `end_time`.
 
-        An outage of either of its members excuses the loss.
+        It omits those that the failure of a member's router explains.
         """
-        down_seconds = {second for fault in self._history.faults if is_endpoint_fault(fault, flow)
-                        for second in list_down_seconds(fault)}
+        if not self._losses_by_flow[flow]:
+            return
+        outage_seconds = list_outage_seconds(self._history.faults, flow)
+        failovers = list_failovers(self._history.faults, flow)
         for loss in self._losses_by_flow[flow]:
             times = map(loss.log.get_send_time, range(loss.start_sequence, loss.end_sequence))
             yield from (time for time in times
-                        if time < end_time - MAX_DELAY_S and int(time) not in down_seconds)
+                        if time < end_time - MAX_DELAY_S and int(time) not in outage_seconds
+                        and not any(was_in_flight(time, fault) for fault in failovers))
+
+    def count_unexplained_losses(self):
+        """Counts what `list_loss_times` yields for the flows between permanent members."""
+        return sum(1 for flow in self._list_member_flows() for _ in self.list_loss_times(flow))
+
+    def _list_member_flows(self):
+        return [flow for log in self._history.member_logs for flow in log.list_genuine_flows()]
 
     def list_delays(self):
         """Yields (delay, send time) for the first packet of each delivery between live members."""
-        for log in self._history.member_logs.values():
+        for log in self._history.member_logs:
             for flow in log.list_genuine_flows():
                 for delivery in self.report.deliveries.get(flow.template, []):
                     send_time = log.get_send_time(delivery.start_sequence)
@@ -135,11 +143,10 @@ class TrafficCheck:
     def count_reordered(self):
         """Counts permanent members' packets that arrived after a later one of their flow."""
         count = 0
-        for log in self._history.member_logs.values():
-            for flow in log.list_genuine_flows():
-                next_sequence = 0
-                for delivery in self.report.deliveries.get(flow.template, []):
-                    if delivery.start_sequence < next_sequence:
-                        count += delivery.end_sequence - delivery.start_sequence
-                    next_sequence = max(next_sequence, delivery.end_sequence)
+        for flow in self._list_member_flows():
+            next_sequence = 0
+            for delivery in self.report.deliveries.get(flow.template, []):
+                if delivery.start_sequence < next_sequence:
+                    count += delivery.end_sequence - delivery.start_sequence
+                next_sequence = max(next_sequence, delivery.end_sequence)
         return count

@@ -23,12 +23,18 @@ def count_tested_removals(history):
     return sum(map(is_tested, history.memberships))
 
 
+def describe_fault_kind(fault):
+    node = fault.nodes[0]
+    return f"{'sibling' if node.has_sibling else node.kind} {fault.kind}"
+
+
 def summarize_history(history, traffic):
     router_faults = [fault for fault in history.faults if fault.nodes[0].kind != "replica"]
     windows = list(traffic.member_loss.list_windows())
     return {
         "genuine_count": traffic.member_loss.sent_counts.total(),
         "lost_count": traffic.member_loss.lost_counts.total(),
+        "unexplained_lost_count": traffic.count_unexplained_losses(),
         "reordered_count": traffic.count_reordered(),
         "max_delay_s": max(traffic.list_delays(), default=[None])[0],
         "spoofed_count": sum(log.sequence_count * (len(log.flows) - len(log.list_genuine_flows()))
@@ -40,7 +46,7 @@ def summarize_history(history, traffic):
         "read_count": len(history.reads),
         "change_counts": Counter(f"{item.kind} status={item.status}"
                                  for item in list_changes(history)),
-        "fault_counts": Counter(f"{item.nodes[0].kind} {item.kind}" for item in history.faults),
+        "fault_counts": Counter(map(describe_fault_kind, history.faults)),
         "max_join_delay_s": max(map(traffic.measure_join_delay, history.memberships), default=None),
         "max_removal_delay_s": max(map(traffic.measure_removal_delay, history.memberships),
                                    default=None),

@@ -5,13 +5,15 @@ import json
 import os
 import re
 import signal
+import subprocess
 import tomllib
 from pathlib import Path
 
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
-from support.node import Node, is_process_running
-from support.program import run_zanmere
+from support.administration import create_identity
+from support.node import Node, format_endpoint, is_process_running
+from support.program import BINARY, SANITIZER_ENVIRONMENT, run_zanmere
 from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 SANITIZER_REPORT = re.compile(r"(ERROR|WARNING): \w+Sanitizer|: runtime error: ")
@@ -30,6 +32,8 @@ class Lab:
         self.group_ids = {}
         self._is_up = False
         self._killed_names = set()
+        # The nodes of `add_second_router`, which `zanmere lab` does not know, by name.
+        self._second_routers = {}
 
     def __enter__(self):
         return self
@@ -39,6 +43,7 @@ class Lab:
             self._assert_no_crash()
         finally:
             try:
+                self.kill_second_routers()
                 self.run("down", expected_status=None)
             finally:
                 leaked_pids = self._kill_remaining_processes()
@@ -59,6 +64,7 @@ class Lab:
     def down(self):
         self._assert_no_crash()
         self._is_up = False
+        self.kill_second_routers()
         self.run("down")
 
     def administer(self, alliance, *arguments, **options):
@@ -68,6 +74,23 @@ class Lab:
         """Returns the new member, which may not be ready yet."""
         self.run("join", name, "--alliance", alliance, *(f"--prefix={item}" for item in prefixes))
         return self.get_node(name)
+
+    def add_second_router(self, member):
+        """Registers and starts `member.describe_second_router()`, which may not be ready yet."""
+        router = member.describe_second_router()
+        config = self.get_config_path(member).read_text()
+        for key in "metrics", "outside", "inside":
+            config = config.replace(*(format_endpoint(getattr(node, key))
+                                      for node in (member, router)))
+        path = self.get_config_path(router)
+        path.parent.mkdir()
+        path.write_text(config)
+        self.administer(member.alliance, "router", "add", member, create_identity(
+            path.with_name("identity"), "router", "--name", router,
+            "--outside", format_endpoint(router.outside)))
+        self._second_routers[router.name] = router.replace(data_directory=path.with_name("data"))
+        self.start(router)
+        return self._second_routers[router.name]
 
     def read_registry(self, alliance, *arguments):
         """Returns the parsed output of `member list --json`."""
@@ -89,7 +112,7 @@ class Lab:
 
     def list_nodes(self, kind=None, alliance=None, on_all_hosts=False):
         result = self.run("status", "--json", *["--all-hosts"] * on_all_hosts)
-        nodes = map(Node, json.loads(result.stdout)["nodes"])
+        nodes = [*map(Node, json.loads(result.stdout)["nodes"]), *self._second_routers.values()]
         return [node for node in nodes
                 if kind in (None, node.kind) and alliance in (None, node.alliance)]
 
@@ -131,11 +154,19 @@ class Lab:
         pids = self.send_signal(signal_number, *nodes)
         wait_until(lambda: not any(map(is_process_running, pids)), f"{nodes} have exited")
 
+    def kill_second_routers(self):
+        if routers := [router for router in self._second_routers.values()
+                       if is_process_running(router.pid)]:
+            self.kill(*routers)
+
     def start(self, *nodes):
         """Starts dead nodes without waiting for readiness."""
-        for node in nodes:
-            self.run("start", node, group=self.group_ids.get(str(node)))
-            self._killed_names.discard(str(node))
+        for name in map(str, nodes):
+            if name in self._second_routers:
+                self._start_second_router(name)
+            else:
+                self.run("start", name, group=self.group_ids.get(name))
+            self._killed_names.discard(name)
 
     def set_clock_offset(self, node, offset_ms):
         """Steps the wall clock of a running node, and returns its previous offset."""
@@ -151,6 +182,14 @@ class Lab:
             text = path.read_text(errors="replace")
             if report := SANITIZER_REPORT.search(text):
                 raise AssertionError(f"{path}:\n{text[report.start():][:LOG_EXCERPT_SIZE]}")
+
+    def _start_second_router(self, name):
+        """Detaches the process, as `lab start` does."""
+        path = self.get_config_path(name).resolve()
+        pid = subprocess.check_output(
+            ["sh", "-c", '"$@" >> node.log 2>&1 & echo $!', "sh", BINARY, "router", "run", path],
+            cwd=path.parent, env=os.environ | SANITIZER_ENVIRONMENT, group=self.group_ids.get(name))
+        self._second_routers[name] = self._second_routers[name].replace(pid=int(pid))
 
     def _refresh_nodes(self, nodes):
         nodes_by_name = {node.name: node for node in self.list_nodes()}

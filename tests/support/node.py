@@ -1,5 +1,6 @@
 """One process of a lab, as `lab status` describes it."""
 
+import copy
 import http.client
 import ipaddress
 import subprocess
@@ -7,12 +8,18 @@ from pathlib import Path
 
 ENDPOINT_FIELDS = ("metrics", "outside", "inside", "deliver", "upstream")
 HTTP_TIMEOUT_S = 10
+# Above the ports of a lab of up to 1,000 nodes.
+SECOND_ROUTER_PORT_OFFSET = 5000
 
 
 def parse_endpoint(text):
     """Converts "address:port" to the tuple that the socket module takes."""
     host, _, port = text.rpartition(":")
     return host.strip("[]"), int(port)
+
+
+def format_endpoint(endpoint):
+    return "{}:{}".format(*endpoint)
 
 
 def is_process_running(pid):
@@ -28,6 +35,8 @@ class Node:
     """A snapshot with one attribute per status field. Endpoints are (host, port) tuples."""
 
     def __init__(self, fields):
+        # The name of the member, if this is one of its routers.
+        self.member_name = fields["name"]
         for key, value in fields.items():
             setattr(self, key, parse_endpoint(value) if key in ENDPOINT_FIELDS and value else value)
         self.data_directory = self.data_directory and Path(self.data_directory)
@@ -40,6 +49,18 @@ class Node:
 
     def __hash__(self):
         return hash(self.name)
+
+    def replace(self, **attributes):
+        """Returns a copy with other or further `attributes`."""
+        node = copy.copy(self)
+        vars(node).update(attributes)
+        return node
+
+    def describe_second_router(self):
+        """Returns another router of this member, with the same `deliver` and `upstream`."""
+        endpoints = {key: (self.outside[0], getattr(self, key)[1] + SECOND_ROUTER_PORT_OFFSET)
+                     for key in ("metrics", "outside", "inside")}
+        return self.replace(name=f"{self}-second", **endpoints)
 
     def get_address(self, version=4):
         """Returns the second address of the member's first prefix of that IP version."""
