@@ -10,6 +10,7 @@ from tabulate import tabulate  # type: ignore[import]
 from bench.scale.blocks import measure_blocks
 from bench.scale.churn import measure_churn
 from bench.scale.cost import measure_cost, measure_running_lab
+from bench.scale.seeds import measure_seeds
 from bench.scale.updates import measure_updates
 from scripts.lab_client import CommandError, Lab, open_temporary_lab
 
@@ -21,6 +22,8 @@ def main() -> None:
                       help="check the promises under load, changes and failures")
     mode.add_argument("--updates", type=int, metavar="COUNT",
                       help="measure the CPU time and memory of this many one-prefix changes")
+    mode.add_argument("--seeds", type=int, metavar="COUNT",
+                      help="measure the CPU time and packet delay of this many seed changes")
     mode.add_argument("--blocks", type=int, metavar="SECONDS",
                       help="add 10 new blocks per second under load")
     mode.add_argument("--running", type=Path, metavar="DIR",
@@ -38,6 +41,9 @@ def main() -> None:
         elif arguments.updates:
             lab.run("up", *up_options)
             tables = measure_updates(lab, arguments.updates)
+        elif arguments.seeds:
+            lab.run("up", *up_options)
+            tables = measure_seeds(lab, arguments.seeds, arguments.rate)
         elif arguments.blocks:
             tables = measure_blocks(lab, up_options, arguments.blocks, arguments.rate)
         else:

@@ -17,6 +17,8 @@ ForwardingTable::ForwardingTable(const TableInputs& inputs, const ForwardingTabl
     unready_reason_ = "no alliance state";
     return;
   }
+  peers_.reserve(previous != nullptr ? previous->peers_.size() : 0);
+  peer_indexes_.reserve(peers_.capacity());
   add_alliance(Side::kUpper, inputs, previous);
   if (is_border()) add_alliance(Side::kLower, inputs, previous);
 }

@@ -12,20 +12,24 @@ bool have_equal_material(const Seed& left, const Seed& right) {
 }
 
 /// Keeps the keys that `seed` has, if they start at `previous_epoch`.
-void derive_epoch_keys(const Link& link, PairSeed& seed,
+void update_epoch_keys(const Link& link, PairSeed& seed,
                        std::optional<Epoch> previous_epoch = std::nullopt) {
   const std::uint64_t shift = previous_epoch ? static_cast<std::uint64_t>(link.first_epoch) -
                                                    static_cast<std::uint64_t>(*previous_epoch)
                                              : kLinkEpochCount;
-  for (std::size_t index = 0; index < kLinkEpochCount; ++index) {
-    if (shift < kLinkEpochCount - index) {
-      seed.epoch_keys[index] = seed.epoch_keys[index + shift];
-      continue;
-    }
-    const Epoch epoch{static_cast<std::uint64_t>(link.first_epoch) + index};
-    seed.epoch_keys[index] = {
-        derive_epoch_key(seed.secret, static_cast<std::uint32_t>(link.own_id), epoch),
-        derive_epoch_key(seed.secret, static_cast<std::uint32_t>(link.peer_id), epoch)};
+  if (shift == 0) return;
+  const std::size_t new_count = std::min<std::uint64_t>(shift, kLinkEpochCount);
+  const std::size_t kept_count = kLinkEpochCount - new_count;
+  std::ranges::copy(std::span(seed.epoch_keys).last(kept_count), seed.epoch_keys.begin());
+  const Epoch first_new_epoch{static_cast<std::uint64_t>(link.first_epoch) + kept_count};
+  for (const auto& [sender, field] :
+       {std::pair(link.own_id, &PairSeed::EpochKeys::sending_key),
+        std::pair(link.peer_id, &PairSeed::EpochKeys::receiving_key)}) {
+    std::array<EpochKey, kLinkEpochCount> keys;
+    derive_epoch_keys(seed.secret, static_cast<std::uint32_t>(sender), first_new_epoch,
+                      std::span(keys).first(new_count));
+    for (std::size_t index = 0; index < new_count; ++index)
+      seed.epoch_keys[kept_count + index].*field = keys[index];
   }
 }
 
@@ -35,7 +39,7 @@ std::optional<PairSeed> reuse_seed(const Link& link, const Link& previous, const
     if (!have_equal_material(seed.own, own) || !have_equal_material(seed.peer, peer)) continue;
     seed.own = own;
     seed.peer = peer;
-    derive_epoch_keys(link, seed, previous.first_epoch);
+    update_epoch_keys(link, seed, previous.first_epoch);
     return seed;
   }
   return std::nullopt;
@@ -66,6 +70,7 @@ Link make_link(const AllianceId& alliance_id, const Router& own,
             .is_peer_edge = peer.participant->kind == ParticipantKind::kEdge,
             .first_epoch = first_epoch,
             .endpoint = peer.router->descriptor.outside};
+  link.seeds.reserve(own.seeds.size() * peer.router->seeds.size());
   const Link no_link;
   const Link& old = previous != nullptr && previous->own_id == own.id ? *previous : no_link;
   for (const Seed& own_seed : own.seeds) {
@@ -78,7 +83,7 @@ Link make_link(const AllianceId& alliance_id, const Router& own,
         seed->secret = derive_pair_seed(*shared_secret, alliance_id,
                                         {static_cast<std::uint32_t>(link.own_id), own_seed.salt},
                                         {static_cast<std::uint32_t>(link.peer_id), peer_seed.salt});
-        derive_epoch_keys(link, *seed);
+        update_epoch_keys(link, *seed);
       }
       if (&own_seed == &own.get_sending_seed() && &peer_seed == &peer.router->get_sending_seed()) {
         link.sending_seed_index = link.seeds.size();
@@ -92,7 +97,7 @@ Link make_link(const AllianceId& alliance_id, const Router& own,
 void advance_link(Link& link, Epoch first_epoch) {
   const Epoch previous_epoch = std::exchange(link.first_epoch, first_epoch);
   if (previous_epoch == first_epoch) return;
-  for (PairSeed& seed : link.seeds) derive_epoch_keys(link, seed, previous_epoch);
+  for (PairSeed& seed : link.seeds) update_epoch_keys(link, seed, previous_epoch);
 }
 
 }  // namespace zanmere

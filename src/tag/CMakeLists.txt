@@ -1,4 +1,4 @@
-add_module(tag zanmere_net OpenSSL::Crypto)
+add_module(tag zanmere_net OpenSSL::Crypto sodium)
 
 # Only these files may use instructions beyond the baseline. mac.cpp selects one at run time.
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)

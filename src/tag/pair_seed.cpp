@@ -1,70 +1,79 @@
 #include "tag/pair_seed.h"
 
-#include <openssl/core_names.h>
-#include <openssl/evp.h>
+// The replacement of `SHA256_CTX` allocates memory for each copy, and takes four times as long.
+#define OPENSSL_SUPPRESS_DEPRECATED
+#include <openssl/sha.h>
 
 #include <algorithm>
 #include <boost/endian/arithmetic.hpp>
-#include <memory>
-#include <string>
-
-#include "base/error.h"
 
 namespace zanmere {
 namespace {
 
-template <typename BigEndian>
-void append_integer(std::string& output, BigEndian value) {
-  output += as_text({value.data(), sizeof value});
-}
+using boost::endian::big_uint32_t;
+using boost::endian::big_uint64_t;
 
-using HmacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
+ByteView view_integer(const auto& big_endian) { return {big_endian.data(), sizeof big_endian}; }
 
-HmacContext make_hmac_context() {
-  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> algorithm(
-      EVP_MAC_fetch(nullptr, "HMAC", nullptr), EVP_MAC_free);
-  HmacContext context(algorithm ? EVP_MAC_CTX_new(algorithm.get()) : nullptr, EVP_MAC_CTX_free);
-  char digest[] = "SHA256";
-  const OSSL_PARAM parameters[] = {
-      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest, 0),
-      OSSL_PARAM_construct_end()};
-  check_invariant(context && EVP_MAC_CTX_set_params(context.get(), parameters) == 1,
-                  "HMAC is available");
-  return context;
-}
-
+/// HMAC-SHA256 that digests the padded key once for all messages (RFC 2104, section 4).
 /// HKDF-Extract, and HKDF-Expand of one block, are each one HMAC (RFC 5869).
-Secret compute_hmac(ByteView key, ByteView message) {
-  Secret result{};
-  // Creating a context costs several times as much as using it.
-  thread_local const HmacContext context = make_hmac_context();
-  std::size_t size = 0;
-  check_invariant(EVP_MAC_init(context.get(), key.data(), key.size(), nullptr) == 1 &&
-                      EVP_MAC_update(context.get(), message.data(), message.size()) == 1 &&
-                      EVP_MAC_final(context.get(), result.data(), &size, result.size()) == 1,
-                  "HMAC succeeds");
-  return result;
-}
+class HmacKey {
+ public:
+  /// `key` has at most `SHA256_CBLOCK` bytes.
+  explicit HmacKey(ByteView key) : inner_(digest_key(key, 0x36)), outer_(digest_key(key, 0x5c)) {}
+
+  [[nodiscard]] Secret compute_hmac(std::initializer_list<ByteView> message_parts) const {
+    return finish_digest(outer_, {finish_digest(inner_, message_parts)});
+  }
+
+ private:
+  static SHA256_CTX digest_key(ByteView key, std::uint8_t padding) {
+    std::array<std::uint8_t, SHA256_CBLOCK> block{};
+    std::ranges::copy(key, block.begin());
+    for (std::uint8_t& byte : block) byte ^= padding;
+    SHA256_CTX context;
+    SHA256_Init(&context);
+    SHA256_Update(&context, block.data(), block.size());
+    return context;
+  }
+
+  static Secret finish_digest(SHA256_CTX context, std::initializer_list<ByteView> parts) {
+    for (const ByteView part : parts) SHA256_Update(&context, part.data(), part.size());
+    Secret digest;
+    SHA256_Final(digest.data(), &context);
+    return digest;
+  }
+
+  SHA256_CTX inner_;
+  SHA256_CTX outer_;
+};
 
 }  // namespace
 
 Secret derive_pair_seed(const Secret& shared_secret, ByteView alliance_id, SeedContribution first,
                         SeedContribution second) {
   if (second.router_id < first.router_id) std::swap(first, second);
-  std::string info = "zanmere pair seed 1";
-  append_integer<boost::endian::big_uint32_t>(info, first.router_id);
-  append_integer<boost::endian::big_uint32_t>(info, second.router_id);
-  info.append(as_text(first.salt)).append(as_text(second.salt));
-  return compute_hmac(compute_hmac(alliance_id, shared_secret), as_bytes(info + '\1'));
+  return HmacKey(HmacKey(alliance_id).compute_hmac({shared_secret}))
+      .compute_hmac({as_bytes("zanmere pair seed 1"), view_integer(big_uint32_t(first.router_id)),
+                     view_integer(big_uint32_t(second.router_id)), first.salt, second.salt,
+                     as_bytes("\1")});
+}
+
+void derive_epoch_keys(const Secret& pair_seed, std::uint32_t sender_id, Epoch first_epoch,
+                       std::span<EpochKey> keys) {
+  const HmacKey hmac_key(pair_seed);
+  for (big_uint64_t epoch = static_cast<std::uint64_t>(first_epoch); EpochKey & key : keys) {
+    const Secret block =
+        hmac_key.compute_hmac({as_bytes("zanmere epoch key 1"),
+                               view_integer(big_uint32_t(sender_id)), view_integer(epoch)});
+    std::copy_n(block.begin(), key.size(), key.begin());
+    ++epoch;
+  }
 }
 
 EpochKey derive_epoch_key(const Secret& pair_seed, std::uint32_t sender_id, Epoch epoch) {
-  std::string info = "zanmere epoch key 1";
-  append_integer<boost::endian::big_uint32_t>(info, sender_id);
-  append_integer<boost::endian::big_uint64_t>(info, static_cast<std::uint64_t>(epoch));
-  const Secret block = compute_hmac(pair_seed, as_bytes(info));
   EpochKey key;
-  std::copy_n(block.begin(), key.size(), key.begin());
+  derive_epoch_keys(pair_seed, sender_id, epoch, {&key, 1});
   return key;
 }
 
