@@ -80,6 +80,22 @@ constexpr bool kIsInstance = false;
 template <template <typename...> typename Template, typename... Arguments>
 constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
 
+/// Returns the number of fields up to the last one that differs from its default.
+template <typename Value>
+[[nodiscard]] std::size_t count_significant_fields(const Value& value) {
+  constexpr std::size_t kFieldCount = boost::pfr::tuple_size_v<Value>;
+  std::size_t count = kFieldCount;
+  if constexpr (std::equality_comparable<Value>) {
+    static const Value kDefault{};
+    boost::mp11::mp_for_each<boost::mp11::mp_iota_c<kFieldCount>>([&](auto offset) {
+      constexpr std::size_t kIndex = kFieldCount - 1 - offset;
+      count -= count == kIndex + 1 &&
+               boost::pfr::get<kIndex>(value) == boost::pfr::get<kIndex>(kDefault);
+    });
+  }
+  return count;
+}
+
 template <typename Value>
 void pack_value(Packer& packer, const Value& value) {
   if constexpr (std::is_integral_v<Value> || std::is_same_v<Value, std::string>) {
@@ -103,8 +119,12 @@ void pack_value(Packer& packer, const Value& value) {
     packer.pack_array(value.size());
     for (const auto& element : value) pack_value(packer, element);
   } else {
-    packer.pack_array(boost::pfr::tuple_size_v<Value>);
-    boost::pfr::for_each_field(value, [&](const auto& field) { pack_value(packer, field); });
+    const std::size_t count = packer.external_lists != nullptr ? count_significant_fields(value)
+                                                               : boost::pfr::tuple_size_v<Value>;
+    packer.pack_array(count);
+    boost::pfr::for_each_field(value, [&](const auto& field, std::size_t index) {
+      if (index < count) pack_value(packer, field);
+    });
   }
 }
 
@@ -160,7 +180,8 @@ void Unpacker::unpack_value(const Object& object, Value& value) {
 }  // namespace codec
 
 /// Returns the byte `format_version` followed by `value`. Equal values give equal bytes. If
-/// `external_lists` is not null, large address lists are appended to it and encoded as nil.
+/// `external_lists` is not null, large address lists are appended to it and encoded as nil, and
+/// trailing fields that have their defaults are omitted.
 template <typename Value>
 [[nodiscard]] Bytes encode_value(std::uint8_t format_version, const Value& value,
                                  std::vector<AnyList>* external_lists = nullptr) {

@@ -35,8 +35,9 @@ Bytes decompress_encoding(ByteView payload, ByteView base, std::size_t signed_si
     throw InputError("a part of a state update is not within its signed size of {} bytes",
                      signed_size);
   }
-  const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                     ZSTD_freeDCtx);
+  // A new context executes CPUID, which takes tens of microseconds in a virtual machine.
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
   ZSTD_DCtx_refPrefix(context.get(), base.data(), base.size());
   Bytes encoding(size);
   if (ZSTD_decompressDCtx(context.get(), encoding.data(), size, payload.data(), payload.size()) !=

@@ -13,6 +13,8 @@ namespace {
 
 /// The nodes of this many pages stay in the caches, so prefetching them would only cost time.
 constexpr std::size_t kMaxCachedPageCount = 256;
+/// One in this many pages may be new, or kept although it has been replaced.
+constexpr std::size_t kPagesPerSparePage = 32;
 
 // A comparer counts the `keys` that are less than `value`. The keys start at a cache line, all of
 // which may be read.
@@ -117,9 +119,9 @@ void IntervalMap<Value>::assign_labels(std::span<const LabelledRange<Value>> ran
     } while (next - 1 != interval.last);
   };
 
-  std::vector<PageReference> old_pages = std::exchange(pages_, {});
-  pages_.reserve(old_pages.size() + 1);
-  for (PageReference& old : old_pages) {
+  const std::vector<PageReference> previous_pages = std::exchange(pages_, {});
+  pages_.reserve(previous_pages.size() + 1);
+  for (const PageReference& old : previous_pages) {
     const bool is_touched = range != ranges.end() && range->first <= old.last;
     // A page that has shrunk absorbs the next one, so that the tree does not degrade with age.
     if (is_touched || (!pending.empty() && pending.size() < kPageCapacity / 2)) {
@@ -128,11 +130,24 @@ void IntervalMap<Value>::assign_labels(std::span<const LabelledRange<Value>> ran
       append_pages(pending);
       pending.clear();
       next = old.last + 1;
-      pages_.push_back(std::move(old));
+      pages_.push_back(old);
     }
   }
   append_pages(pending);
   build_directory();
+  release_replaced_pages();
+}
+
+template <typename Value>
+void IntervalMap<Value>::release_replaced_pages() {
+  const std::size_t replaced_count = old_pages_->size() + new_pages_.size() - pages_.size();
+  if (std::max(replaced_count, new_pages_.size()) <= pages_.size() / kPagesPerSparePage) return;
+  PageOwners owners;
+  owners.reserve(pages_.size());
+  for (const PageReference& reference : pages_)
+    owners.push_back(reference.page->shared_from_this());
+  old_pages_ = std::make_shared<const PageOwners>(std::move(owners));
+  new_pages_ = PageOwners();
 }
 
 template <typename Value>
@@ -165,7 +180,8 @@ void IntervalMap<Value>::append_pages(std::span<const Interval> intervals) {
       if (offset < leaf.keys.size()) leaf.keys[offset] = intervals[index].last;
       leaf.labels[offset] = intervals[index].label;
     }
-    pages_.push_back({page, page->leaves.data(), intervals[count - 1].last});
+    new_pages_.push_back(page);
+    pages_.push_back({page.get(), page->leaves.data(), intervals[count - 1].last});
     intervals = intervals.subspan(count);
   }
 }

@@ -74,22 +74,25 @@ class IntervalMap {
     std::array<RangeLabel, kLeafCapacity> labels;
   };
   static_assert(sizeof(Leaf) == kLineSize);
-  struct Page {
+  struct Page : std::enable_shared_from_this<Page> {
     Node node;
     std::vector<Leaf> leaves;
     std::size_t interval_count = 0;
   };
   /// Repeats what lookups and assignments would otherwise read from a cold page.
   struct PageReference {
-    std::shared_ptr<const Page> page;
+    const Page* page;
     const Leaf* leaves;
     Value last;
   };
+
+  using PageOwners = std::vector<std::shared_ptr<const Page>>;
 
   static std::vector<Interval> decode_page(const Page& page);
   /// Divides `intervals` evenly into as few pages as possible.
   void append_pages(std::span<const Interval> intervals);
   void build_directory();
+  void release_replaced_pages();
   template <typename Comparer>
   void search_values(std::span<const Value> values, std::span<RangeLabel> labels) const noexcept;
 
@@ -97,6 +100,10 @@ class IntervalMap {
   /// The levels above the pages, from the root. The positions of a node's children follow from its
   /// own.
   std::vector<std::vector<Node>> directory_;
+  /// These two own `pages_` and a few replaced pages. Most are in the first, so that a copy does
+  /// not count a reference in each cold page.
+  std::shared_ptr<const PageOwners> old_pages_ = std::make_shared<PageOwners>();
+  PageOwners new_pages_;
 };
 
 }  // namespace zanmere

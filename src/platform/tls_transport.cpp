@@ -225,10 +225,13 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
     is_poll_scheduled_ = false;
     const BootTime deadline = node_->poll(read_clocks());
     if (after_poll_) after_poll_();
+    if (std::exchange(timer_deadline_, deadline) == deadline) return;
     const BootTime now = read_clocks().boot;
     poll_timer_.expires_after(std::clamp<BootTime>(deadline, now, now + kMaxPollInterval) - now);
     poll_timer_.async_wait([this](SocketError error) {
-      if (!error) schedule_poll();
+      if (error) return;
+      timer_deadline_.reset();
+      schedule_poll();
     });
   }
 
@@ -245,6 +248,8 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
   std::uint64_t connection_count_ = 0;
   std::list<EventLoop::Handler> handshake_steps_;
   boost::asio::steady_timer poll_timer_;
+  /// The deadline for which `poll_timer_` runs. Most messages leave it unchanged.
+  std::optional<BootTime> timer_deadline_;
   bool is_poll_scheduled_ = false;
   /// Of the connection that has ended last.
   std::string abort_cause_;

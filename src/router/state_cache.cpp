@@ -30,7 +30,7 @@ SignedStatePointer StateCache::read_state(const AllianceId& alliance) const {
 void StateCache::store_state(SignedStatePointer state) {
   const std::lock_guard lock(mutex_);
   unsaved_state_ = std::move(state);
-  condition_.notify_one();
+  if (!is_pausing_) condition_.notify_one();
 }
 
 void StateCache::run_writer(const std::stop_token& stop_token) {
@@ -38,7 +38,9 @@ void StateCache::run_writer(const std::stop_token& stop_token) {
   const auto has_unsaved_state = [this] { return unsaved_state_ != nullptr; };
   while (condition_.wait(lock, stop_token, has_unsaved_state) && !stop_token.stop_requested()) {
     write_unsaved_state(lock);
+    is_pausing_ = true;
     condition_.wait_for(lock, stop_token, write_interval_, [] { return false; });
+    is_pausing_ = false;
   }
   if (has_unsaved_state()) write_unsaved_state(lock);
 }
@@ -46,7 +48,8 @@ void StateCache::run_writer(const std::stop_token& stop_token) {
 bool StateCache::append_state(const SignedState& state) {
   if (!saved_state_) return false;
   const Bytes record = encode_state_file(state, saved_state_.get());
-  if (saved_size_ + record.size() > state.get_size() * 3 / 2) return false;
+  const std::size_t size = state.get_size();
+  if (saved_size_ + record.size() > size + std::max(size / 2, kMinStateFileSlack)) return false;
   std::ofstream file(path_, std::ios::in | std::ios::ate);
   if (file.tellp() != static_cast<std::streamoff>(saved_size_)) return false;
   if (!(file << as_text(record) << std::flush)) return false;
@@ -68,7 +71,7 @@ void StateCache::write_unsaved_state(std::unique_lock<std::mutex>& lock) {
     if (!append_state(*state)) {
       replace_file(*state);
       // Receiving, indexing and writing a whole state takes several times its size for a moment.
-      malloc_trim(0);
+      if (!saved_state_ || saved_size_ > kMinStateFileSlack) malloc_trim(0);
     }
     saved_state_ = state;
     if (has_write_failed_.exchange(false)) log_info("resumed writing " + path_.string());

@@ -13,6 +13,8 @@
 namespace zanmere {
 
 constexpr std::chrono::seconds kStateWriteInterval{3};
+/// Replacing a small file takes much longer than appending to it.
+constexpr std::size_t kMinStateFileSlack = 256 << 10;
 
 [[nodiscard]] inline Path get_state_file(const Path& data_directory, Side side) {
   return data_directory / (side == Side::kLower ? "lower.state" : "upper.state");
@@ -20,7 +22,7 @@ constexpr std::chrono::seconds kStateWriteInterval{3};
 
 /// A router's copy of one alliance's state on disk. It is only a cache, so a thread of its own
 /// writes it, without fsync, and no failure reaches the caller. Changes are appended until the
-/// file is half as large again as the state.
+/// file is larger than the state by half, and by `kMinStateFileSlack`.
 class StateCache {
  public:
   explicit StateCache(Path path, Duration write_interval = kStateWriteInterval);
@@ -47,6 +49,8 @@ class StateCache {
   std::mutex mutex_;
   std::condition_variable_any condition_;
   SignedStatePointer unsaved_state_;
+  /// The writer waits for the end of `write_interval_`, so waking it would only cost time.
+  bool is_pausing_ = false;
   /// The last state in the file, and the size of the file. Used by the writer only.
   SignedStatePointer saved_state_;
   std::size_t saved_size_ = 0;

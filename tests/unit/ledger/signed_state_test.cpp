@@ -66,7 +66,7 @@ TEST_F(LargeStateTest, ReplicaThatRestoredASnapshotSignsTheSameDigest) {
 TEST_F(LargeStateTest, RefusesChunksOfAnotherRevision) {
   StateUpdate update = make_update(*target, nullptr);
   update.node_payload = make_update(*base, nullptr).node_payload;
-  EXPECT_INPUT_ERROR(apply_update(update, nullptr, descriptor), "does not match its digest");
+  EXPECT_INPUT_ERROR(apply_update(update, nullptr, descriptor), "truncated");
 }
 
 TEST_F(LargeStateTest, DecodesNoChunkWhoseSizeOrDigestIsNotSigned) {

@@ -125,7 +125,7 @@ TEST(RangeSetTest, OperationsOnManyChunksAgreeWithBitmaps) {
     const Bitmap right_bitmap = generate_bitmap(random);
     const RangeSet left = convert_bitmap(left_bitmap);
     const RangeSet right = convert_bitmap(right_bitmap);
-    ASSERT_GT(left.get_ipv4_ranges().get_chunks().size(), 5);
+    ASSERT_GT(left.get_ipv4_ranges().get_height(), 0);
     EXPECT_EQ(left | right, convert_bitmap(left_bitmap | right_bitmap));
     EXPECT_EQ(left & right, convert_bitmap(left_bitmap & right_bitmap));
     EXPECT_EQ(left - right, convert_bitmap(left_bitmap & ~right_bitmap));

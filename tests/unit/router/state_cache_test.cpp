@@ -16,7 +16,7 @@ constexpr AllianceId kAlliance{1};
 SignedStatePointer make_state(Revision revision) {
   const Participant edge{ParticipantId{1}, std::string(kEdgeName), ParticipantKind::kEdge};
   std::vector<Ipv4Range> ranges;
-  for (std::uint32_t address = 0; address < 4'000; address += 2)
+  for (std::uint32_t address = revision << 12; ranges.size() < 2'000; address += 2)
     ranges.push_back({address, address});
   return sign_state({.id = kAlliance,
                      .version = {1, revision},
@@ -59,7 +59,7 @@ TEST_F(StateCacheTest, AppendsChangesAndReplacesAFileThatIsTooLargeOrDeleted) {
     sizes.insert(file_size(path));
   }
   EXPECT_GT(sizes.size(), 5);
-  EXPECT_LE(*sizes.rbegin(), *sizes.begin() * 3 / 2);
+  EXPECT_LE(*sizes.rbegin(), *sizes.begin() + kMinStateFileSlack);
 }
 
 TEST_F(StateCacheTest, RepeatsAFailedWrite) {
