@@ -21,6 +21,8 @@ struct AdditionOptions {
   bool refuses_takeover = false;
   /// Refuses a prefix that is shorter than any real network's.
   bool refuses_short_prefix = false;
+  /// Refuses to take addresses from a child alliance in or below which a member may own them.
+  bool refuses_disconnection = false;
 };
 
 /// Adds a member or, if `replica_keys` is not empty, a child alliance with its borders.
@@ -54,7 +56,7 @@ struct UpdatePrefixes {
   std::string participant;
   PrefixAction action = PrefixAction::kAdd;
   std::vector<Prefix> prefixes;
-  /// For `kAdd`.
+  /// For `kAdd`. `refuses_disconnection` also applies to `kRemove`.
   AdditionOptions options;
 };
 

@@ -102,7 +102,8 @@ std::vector<Change> make_changes(const Difference& difference, const AdditionOpt
     if (member.action == MemberAction::kRemove) {
       changes.emplace_back(RemoveParticipant{member.name});
     } else if (!member.withdrawn.empty()) {
-      changes.emplace_back(UpdatePrefixes{member.name, PrefixAction::kRemove, member.withdrawn});
+      changes.emplace_back(
+          UpdatePrefixes{member.name, PrefixAction::kRemove, member.withdrawn, options});
     }
   }
   for (const MemberDifference& member : difference) {

@@ -69,6 +69,14 @@ void add_addition_options(CLI::App& command, AdditionOptions& options) {
   command.add_flag_callback(
       "--force", [&options] { options.refuses_takeover = options.refuses_short_prefix = false; },
       "Allow a prefix that takes another participant's addresses, or is shorter than /8");
+  add_disconnection_option(command, options);
+}
+
+void add_disconnection_option(CLI::App& command, AdditionOptions& options) {
+  options.refuses_disconnection = true;
+  command.add_flag_callback(
+      "--disconnect-members", [&options] { options.refuses_disconnection = false; },
+      "Take addresses from a child alliance even if its members own them");
 }
 
 void add_trial_option(CLI::App& command, AdditionOptions& options) {

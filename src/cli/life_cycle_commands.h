@@ -4,9 +4,10 @@
 
 namespace zanmere {
 
-/// Adds `--trial`, and `--force` with the guards that it lifts.
+/// Adds `--trial`, and `--force` and `--disconnect-members` with the guards that they lift.
 void add_addition_options(CLI::App& command, AdditionOptions& options);
 void add_trial_option(CLI::App& command, AdditionOptions& options);
+void add_disconnection_option(CLI::App& command, AdditionOptions& options);
 
 /// Adds `enforce`, `relax` and `transfer`.
 void define_life_cycle_commands(const RegistryGroup& prefix_group);

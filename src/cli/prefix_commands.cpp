@@ -22,6 +22,7 @@ void define_update(const RegistryGroup& group, const std::string& name, PrefixAc
   command.add_option("NAME", arguments.name, "Name of the participant")->required();
   command.add_option("PREFIX", arguments.prefixes, "IPv4 or IPv6 prefixes")->required();
   if (action == PrefixAction::kAdd) add_addition_options(command, arguments.options);
+  if (action == PrefixAction::kRemove) add_disconnection_option(command, arguments.options);
 }
 
 void define_release(const RegistryGroup& group) {

@@ -103,6 +103,7 @@ void define_prefix_import(const RegistryGroup& group) {
                    "Let --prune withdraw more than half of the participant's prefixes, and allow "
                    "one that takes another's addresses or is shorter than /8");
   add_trial_option(command, arguments.addition);
+  add_disconnection_option(command, arguments.addition);
 }
 
 }  // namespace zanmere

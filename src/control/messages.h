@@ -155,12 +155,23 @@ struct ReachabilityReply {
   std::uint64_t round = 0;
 };
 
+/// Parent's leader to child: asks which of `addresses` the members in and below the child own.
+struct UsageRequest {
+  std::uint64_t query_id = 0;
+  RangeSet addresses;
+};
+
+struct UsageReply {
+  std::uint64_t query_id = 0;
+  RangeSet used;
+};
+
 using Message =
     std::variant<Watch, StateUpdate, Confirmation, Acknowledgement, LeaseRequest, LeaseReply,
                  Revocation, SignedReport, ReplicaHello, ConsensusMessage, Redirect, AccessDenied,
                  SignedRequest, ChangeReply, LedgerRequest, LedgerReply, RouterReport,
                  ReachabilityRequest, ReachabilityReply, Endorsement, Standby, AttestationRequest,
-                 Attestation, WitnessQuery, WitnessReport>;
+                 Attestation, WitnessQuery, WitnessReport, UsageRequest, UsageReply>;
 
 /// No message to a router has a long list. Decoding a faulty peer's would delay lease renewals.
 constexpr std::size_t kMaxRouterElementCount = 2'048;

@@ -119,8 +119,6 @@ void Subscription::dispatch_message(Server& server, Session& session, const Mess
     follow_successions(descriptor_, hello->chain.successions);
     follow_certificate(descriptor_, hello->chain.newest);
     are_servers_current_ = false;
-  } else if (const auto* request = std::get_if<ReachabilityRequest>(&message)) {
-    reachability_request_ = {session.connection, *request};
   } else if (std::holds_alternative<Redirect>(message)) {
     session.is_leader = false;
   } else if (const auto* revocation = std::get_if<Revocation>(&message)) {

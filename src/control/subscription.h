@@ -72,10 +72,6 @@ class Subscription {
   }
   /// Returns when a leader last said that it does not know this node's key.
   [[nodiscard]] std::optional<BootTime> get_denial_time() const { return denial_time_; }
-  /// Returns and forgets the last such request, with its connection.
-  [[nodiscard]] auto take_reachability_request() {
-    return std::exchange(reachability_request_, {});
-  }
 
   /// Returns a time since which the leader and another replica have had nothing newer than the
   /// state.
@@ -170,7 +166,6 @@ class Subscription {
   RenewalSchedule schedule_{descriptor_.id, static_cast<std::uint16_t>(random_())};
   ReplicaEvidence replica_evidence_;
   std::optional<BootTime> denial_time_;
-  std::optional<std::pair<ConnectionId, ReachabilityRequest>> reachability_request_;
   std::string last_error_;
 };
 

@@ -11,12 +11,6 @@
 namespace zanmere {
 namespace {
 
-PrefixList sort_prefixes(std::vector<Prefix> prefixes) {
-  std::ranges::sort(prefixes);
-  prefixes.erase(std::unique(prefixes.begin(), prefixes.end()), prefixes.end());
-  return PrefixList(prefixes);
-}
-
 void require_listed(const PrefixList& list, const PrefixList& prefixes,
                     const std::string& list_name) {
   const PrefixList missing = prefixes.subtract_elements(list);
@@ -139,6 +133,12 @@ RangeSet select_addresses(const AllianceState& state, const Participant* partici
 }
 
 }  // namespace
+
+PrefixList sort_prefixes(std::vector<Prefix> prefixes) {
+  std::ranges::sort(prefixes);
+  prefixes.erase(std::unique(prefixes.begin(), prefixes.end()), prefixes.end());
+  return PrefixList(prefixes);
+}
 
 void add_prefixes(const AllianceState& previous, const AllianceState& next,
                   Participant& participant, const std::vector<Prefix>& prefixes) {

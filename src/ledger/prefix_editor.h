@@ -7,6 +7,9 @@
 
 namespace zanmere {
 
+/// Also removes duplicates.
+[[nodiscard]] PrefixList sort_prefixes(std::vector<Prefix> prefixes);
+
 /// Registers `prefixes` for `participant`, which belongs to `next`. See also `apply_additions`.
 void add_prefixes(const AllianceState& previous, const AllianceState& next,
                   Participant& participant, const std::vector<Prefix>& prefixes);

@@ -235,12 +235,16 @@ RangeSet operator-(const RangeSet& left, const RangeSet& right) {
   return {subtract_ranges(left.ipv4_, right.ipv4_), subtract_ranges(left.ipv6_, right.ipv6_)};
 }
 
-std::string describe_ranges(const RangeSet& ranges) {
+std::string describe_ranges(const RangeSet& ranges, std::size_t max_count) {
   const std::vector<Prefix> prefixes = ranges.to_prefixes();
   if (prefixes.empty()) return "no address";
-  const std::string first = to_string(prefixes.front());
-  return prefixes.size() == 1 ? first
-                              : first + " (+" + std::to_string(prefixes.size() - 1) + " more)";
+  std::string text = to_string(prefixes.front());
+  for (std::size_t index = 1; index < prefixes.size(); ++index) {
+    if (index == max_count)
+      return text + " (+" + std::to_string(prefixes.size() - index) + " more)";
+    text += ", " + to_string(prefixes[index]);
+  }
+  return text;
 }
 
 RangeSetDelta compute_delta(const RangeSet& base, const RangeSet& target) {

@@ -78,8 +78,8 @@ class RangeSet {
   ChunkedList<Ipv6Range> ipv6_;
 };
 
-/// Returns the first prefix of `ranges` and the number of others, for messages.
-[[nodiscard]] std::string describe_ranges(const RangeSet& ranges);
+/// Returns the first `max_count` prefixes of `ranges` and the number of others, for messages.
+[[nodiscard]] std::string describe_ranges(const RangeSet& ranges, std::size_t max_count = 1);
 
 struct RangeSetDelta {
   RangeSet added;

@@ -69,9 +69,20 @@ void ParentLink::update_subscription() {
     proposed_base_.reset();
     signed_report_.reset();
   }
-  if (parent)
-    subscription_.emplace(
-        key_.public_key, *parent, context_.transport, [](const auto& /*state*/) {}, random_seed_);
+  if (!parent) return;
+  subscription_.emplace(
+      key_.public_key, *parent, context_.transport, [](const auto& /*state*/) {}, random_seed_);
+  subscription_->set_message_handler(std::bind_front(&ParentLink::handle_question, this));
+}
+
+bool ParentLink::handle_question(ConnectionId connection, const Message& message, BootTime now) {
+  if (const auto* reachability = std::get_if<ReachabilityRequest>(&message)) {
+    probe_.handle_request(connection, *reachability);
+    return true;
+  }
+  const auto* usage = std::get_if<UsageRequest>(&message);
+  if (usage != nullptr) usage_.handle_request(connection, *usage, now);
+  return usage != nullptr;
 }
 
 void ParentLink::update_report() {
@@ -123,8 +134,6 @@ BootTime ParentLink::poll(BootTime now) {
   update_subscription();
   if (!subscription_) return BootTime::max();
   const BootTime deadline = subscription_->poll(now);
-  if (const auto request = subscription_->take_reachability_request())
-    probe_.handle_request(request->first, request->second);
 
   const BootTime grant_time = propose_grant(now);
 

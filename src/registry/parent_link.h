@@ -7,6 +7,7 @@
 #include "registry/grant_pacer.h"
 #include "registry/reachability_probe.h"
 #include "registry/replica_context.h"
+#include "registry/usage_probe.h"
 
 namespace zanmere {
 
@@ -14,9 +15,9 @@ namespace zanmere {
 /// proposes the parent's grants. Every replica reports, because a report needs two signatures.
 class ParentLink {
  public:
-  ParentLink(ReplicaContext& context, ReachabilityProbe& probe, const SigningKey& key,
-             std::uint64_t random_seed)
-      : context_(context), probe_(probe), key_(key), random_seed_(random_seed) {}
+  ParentLink(ReplicaContext& context, ReachabilityProbe& probe, UsageProbe& usage,
+             const SigningKey& key, std::uint64_t random_seed)
+      : context_(context), probe_(probe), usage_(usage), key_(key), random_seed_(random_seed) {}
 
   /// These two return false if `connection` does not lead to the parent.
   bool handle_message(ConnectionId connection, ByteView bytes, BootTime now);
@@ -35,6 +36,8 @@ class ParentLink {
   /// Returns this alliance in the parent's state if its grant is newer than the ledger's.
   [[nodiscard]] const Participant* find_new_grant() const;
   void update_subscription();
+  /// Returns false unless `message` is for one of the probes.
+  bool handle_question(ConnectionId connection, const Message& message, BootTime now);
   /// Returns the time at which a waiting grant is due.
   BootTime propose_grant(BootTime now);
   void update_report();
@@ -42,6 +45,7 @@ class ParentLink {
 
   ReplicaContext& context_;
   ReachabilityProbe& probe_;
+  UsageProbe& usage_;
   SigningKey key_;
   std::uint64_t random_seed_;
   std::optional<Subscription> subscription_;

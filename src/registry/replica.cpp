@@ -41,11 +41,12 @@ Replica::Replica(const AllianceDescriptor& descriptor, const SigningKey& key, Lo
       context_{transport, consensus_, certifier_},
       mesh_(certifier_, slot_, transport, consensus_),
       probe_(context_),
-      parent_(context_, probe_, key, boost::endian::load_big_u64(&random_seed[8])),
+      usage_(context_),
+      parent_(context_, probe_, usage_, key, boost::endian::load_big_u64(&random_seed[8])),
       watches_(context_),
       reports_(context_),
       requests_(
-          context_, parent_, probe_, [this] { return list_watchers(); }, random_seed),
+          context_, parent_, probe_, usage_, [this] { return list_watchers(); }, random_seed),
       transitions_(context_),
       clients_(transport) {}
 
@@ -101,6 +102,8 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
       transitions_.record_report(client.key, *report);
     } else if (const auto* reply = std::get_if<ReachabilityReply>(&message)) {
       probe_.handle_reply(client.key, client.probe, *reply);
+    } else if (const auto* usage_reply = std::get_if<UsageReply>(&message)) {
+      usage_.handle_reply(client.key, *usage_reply);
     } else if (auto* child_report = std::get_if<SignedReport>(&message)) {
       reports_.handle_report(client.key, std::move(*child_report));
     } else if (!requests_.handle_message(connection, client.key, client.request, message, now)) {
@@ -130,6 +133,7 @@ BootTime Replica::poll(Instant now) {
                        reports_.poll(now.boot), watches_.poll(term_, now.boot),
                        transitions_.poll(term_, now.boot)});
   probe_.poll(term_);
+  usage_.poll(term_, now.boot);
   clients_.serve_clients(now.boot, [&](ConnectionId connection, Client& client) {
     return serve_client(connection, client, now);
   });
@@ -206,7 +210,10 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
     if (has_request) client.last_activity_time = now.boot;
     if (client.is_on_standby) return true;
     watches_.serve_session(connection, client.key, *client.role, client.watch, now);
-    if (client.role == ClientRole::kChildReplica) probe_.serve_session(connection, client.probe);
+    if (client.role == ClientRole::kChildReplica) {
+      probe_.serve_session(connection, client.probe);
+      usage_.serve_session(connection, client.key, client.usage);
+    }
     return true;
   }
   if (const auto revocation =

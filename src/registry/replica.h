@@ -48,6 +48,7 @@ class Replica final : public ControlNode, private ConsensusHost {
     WatchSession watch;
     RequestSession request;
     ReachabilityProbe::Session probe = 0;
+    UsageProbe::Session usage = 0;
   };
   using Client = ClientTable<Session>::Client;
 
@@ -90,6 +91,7 @@ class Replica final : public ControlNode, private ConsensusHost {
   ReplicaContext context_;
   ReplicaMesh mesh_;
   ReachabilityProbe probe_;
+  UsageProbe usage_;
   ParentLink parent_;
   WatchService watches_;
   ReportService reports_;

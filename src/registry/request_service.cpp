@@ -122,12 +122,15 @@ void RequestService::start_change(ConnectionId connection, const PublicKey& clie
     return context_.send_message(connection, ChangeReply{ChangeStatus::kThrottled, 0, cause});
   }
   const auto question = find_question(context_.ledger.state, request);
+  const RangeSet losses = find_guarded_losses(context_.ledger, request.changes);
   VerifiedRequest verified{std::move(request), std::move(signed_request)};
-  if (!question) return propose_request(client_key, session, std::move(verified), {now.wall});
-  RequestSession::Asking asking{std::move(verified), now.boot, *question};
+  if (!question && losses.empty())
+    return propose_request(client_key, session, std::move(verified), {now.wall});
+  RequestSession::Asking asking{std::move(verified), now.boot, question};
+  if (!losses.empty()) asking.usage_query = usage_.start_query(losses, now.boot);
   if (question == RequestSession::Question::kReachability) {
     asking.round = probe_.start_round();
-  } else {
+  } else if (question) {
     parent_.request_read(now.boot);
   }
   session.phase = std::move(asking);
@@ -135,6 +138,7 @@ void RequestService::start_change(ConnectionId connection, const PublicKey& clie
 
 bool RequestService::collect_answers(const RequestSession::Asking& asking,
                                      ChangeContext& change_context) const {
+  if (!asking.question) return true;
   if (asking.question == RequestSession::Question::kGrant)
     return parent_.has_grants_until(asking.arrival_time);
   if (asking.question == RequestSession::Question::kListing) {
@@ -146,7 +150,8 @@ bool RequestService::collect_answers(const RequestSession::Asking& asking,
 }
 
 void RequestService::propose_request(const PublicKey& client_key, RequestSession& session,
-                                     VerifiedRequest verified, ChangeContext change_context) {
+                                     VerifiedRequest verified, ChangeContext change_context,
+                                     const AddressUsage& usage) {
   const ChangeRequest& request = verified.request;
   change_context.entropy = entropy_ = compute_digest(entropy_);
   change_context.checks_name_case = true;
@@ -158,8 +163,11 @@ void RequestService::propose_request(const PublicKey& client_key, RequestSession
   const Digest digest = compute_request_digest(client_key, request);
   session.phase = RequestSession::Proposed{digest};
   try {
-    if (request.changes.size() + count_prefixes(request) > kMaxUnexaminedItemCount)
+    // Any other cause of refusal takes precedence.
+    if (usage.may_be_used() ||
+        request.changes.size() + count_prefixes(request) > kMaxUnexaminedItemCount)
       preview_changes(context_.ledger, request.changes, change_context);
+    refuse_disconnection(context_.ledger.state, usage);
   } catch (const InputError& error) {
     return context_.propose_command(
         RecordRefusal{{digest, error.what()}, client_key, request.idempotency_key});
@@ -192,9 +200,16 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
     session = {};
   } else if (auto* asking = std::get_if<RequestSession::Asking>(&session.phase)) {
     ChangeContext change_context{now.wall};
-    if (collect_answers(*asking, change_context) ||
-        now.boot >= asking->arrival_time + kQuestionTimeout)
-      propose_request(client_key, session, std::move(asking->request), std::move(change_context));
+    const auto usage =
+        asking->usage_query ? usage_.find_usage(*asking->usage_query) : AddressUsage{};
+    // This process has been paused. The client repeats its request on a new connection.
+    if (!usage) {
+      handle_leadership_loss(connection, session);
+    } else if ((collect_answers(*asking, change_context) && usage->unanswered_children.empty()) ||
+               now.boot >= asking->arrival_time + kQuestionTimeout) {
+      propose_request(client_key, session, std::move(asking->request), std::move(change_context),
+                      *usage);
+    }
   } else if (auto* applied = std::get_if<RequestSession::Applied>(&session.phase)) {
     // Routers get a change only with a second replica's signature.
     if (!applied->outcome.refusal && !context_.is_certified(applied->outcome.revision)) return true;

@@ -24,13 +24,16 @@ struct RequestSession {
     kListing,       ///< Does the parent still list this alliance?
     kReachability,  ///< Can every registry below apply new address space?
   };
-  /// The request is proposed once other registries have answered `question`, or have failed to.
+  /// The request is proposed once other registries have answered `question` and `usage_query`, or
+  /// have failed to.
   struct Asking {
     VerifiedRequest request;
     BootTime arrival_time;
-    Question question;
+    std::optional<Question> question;
     /// For `kReachability`.
     std::uint64_t round = 0;
+    /// Do members own addresses that the request takes from a child alliance?
+    std::optional<std::uint64_t> usage_query;
   };
   struct Proposed {
     Digest request_digest;
@@ -50,10 +53,11 @@ class RequestService {
   using WatcherLister = std::function<std::map<PublicKey, Version>()>;
 
   RequestService(ReplicaContext& context, ParentLink& parent, ReachabilityProbe& probe,
-                 WatcherLister list_watchers, const Secret& random_seed)
+                 UsageProbe& usage, WatcherLister list_watchers, const Secret& random_seed)
       : context_(context),
         parent_(parent),
         probe_(probe),
+        usage_(usage),
         list_watchers_(std::move(list_watchers)),
         entropy_(random_seed) {}
 
@@ -73,7 +77,8 @@ class RequestService {
   void start_change(ConnectionId connection, const PublicKey& client_key, RequestSession& session,
                     SignedRequest signed_request, Instant now);
   void propose_request(const PublicKey& client_key, RequestSession& session,
-                       VerifiedRequest verified, ChangeContext change_context);
+                       VerifiedRequest verified, ChangeContext change_context,
+                       const AddressUsage& usage = {});
   /// Writes the answers so far to `change_context`, and returns whether they are complete.
   bool collect_answers(const RequestSession::Asking& asking, ChangeContext& change_context) const;
   [[nodiscard]] ChangeReply make_change_reply(const RequestOutcome& outcome) const;
@@ -82,6 +87,7 @@ class RequestService {
   ReplicaContext& context_;
   ParentLink& parent_;
   ReachabilityProbe& probe_;
+  UsageProbe& usage_;
   WatcherLister list_watchers_;
   /// A hash chain. Salts must be unique, but are public.
   Secret entropy_;

@@ -49,6 +49,8 @@ std::vector<Bytes> Example::make_messages() const {
       ChangeReply{},
       LedgerRequest{true},
       LedgerReply{},
+      UsageRequest{1, state.protected_ranges},
+      UsageReply{1, state.protected_ranges},
   };
   std::vector<Bytes> encodings;
   for (const Message& message : messages) encodings.push_back(encode_message(message));

@@ -91,4 +91,24 @@ def test_takeover_and_short_prefix_need_force(federation):
     federation.run("join", "all", "--alliance", "/t0/r0", "--prefix", "::/0", expected_status=1)
     for alliance, cause, command in commands:
         alliance.assert_refused(cause, *command.split())
-        alliance.run(*command.split(), "--force")
+        alliance.run(*command.split(), "--force", "--disconnect-members")
+
+
+def test_block_is_not_taken_from_the_members_inside_it(federation):
+    root, top = Alliance(federation, "/"), Alliance(federation, "/t1")
+    member_prefix = federation.get_node("t1-r0-m0").prefixes[0]
+    for alliance, command in [(root, "prefix remove t1 10.16.0.0/12"),
+                              (top, "prefix remove r0 10.16.0.0/16"),
+                              (root, "prefix add t0 10.16.0.0/20 --force"),
+                              (top, "member add new --prefix 10.16.0.0/20 --force")]:
+        alliance.assert_refused(f"own {member_prefix}, ", *command.split())
+    root.run("prefix", "add", "t0", "10.16.128.0/20", "--force")
+    top.run("prefix", "add", "r0", member_prefix)
+    top.run("prefix", "remove", "r0", "10.16.0.0/16")
+    federation.run("load", "--duration", "1")
+
+    federation.kill(*federation.list_nodes("replica", "/t1/r0"))
+    command = ("prefix", "remove", "r0", member_prefix)
+    top.assert_refused("alliance r0 is unreachable", *command)
+    federation.administer("/t1", *command, "--disconnect-members", "--timeout", "2",
+                          expected_status=3)

@@ -1,0 +1,82 @@
+#include "ledger/disconnection.h"
+
+#include "base/error.h"
+#include "base/search.h"
+#include "ledger/claims.h"
+#include "ledger/prefix_editor.h"
+
+namespace zanmere {
+namespace {
+
+constexpr std::size_t kMaxListedPrefixCount = 16;
+
+/// Registers and withdraws the prefixes of the guarded `changes`, without any validation, and
+/// returns their addresses.
+RangeSet apply_guarded_changes(AllianceState& state, const std::vector<Change>& changes) {
+  std::vector<RangeSet> sets;
+  const auto edit_prefixes = [&](const std::string& name, const auto& change, bool is_removal) {
+    if (!change.options.refuses_disconnection) return;
+    Participant* participant = find_by(state.participants, &Participant::name, name);
+    if (participant == nullptr)
+      participant = &state.participants.emplace_back(
+          Participant{ParticipantId{++state.last_identifier}, name});
+    const PrefixList edited = sort_prefixes(change.prefixes);
+    PrefixList& prefixes = participant->prefixes;
+    prefixes = is_removal ? prefixes.subtract_elements(edited) : prefixes.add_elements(edited);
+    sets.emplace_back(edited);
+  };
+  for (const Change& change : changes) {
+    if (const auto* admission = std::get_if<AddParticipant>(&change))
+      edit_prefixes(admission->name, *admission, /*is_removal=*/false);
+    if (const auto* update = std::get_if<UpdatePrefixes>(&change))
+      edit_prefixes(update->participant, *update, update->action == PrefixAction::kRemove);
+  }
+  return merge_sets(sets);
+}
+
+}  // namespace
+
+AddressUsage find_local_usage(const Ledger& ledger, const RangeSet& addresses) {
+  AddressUsage usage;
+  for (const Participant& participant : ledger.state.participants) {
+    const RangeSet owned = participant.owned & addresses;
+    if (participant.kind == ParticipantKind::kMember) {
+      usage.used = usage.used | owned | (participant.pending & addresses);
+    } else if (!owned.empty() && ledger.children.contains(participant.id)) {
+      usage.unanswered_children.emplace(participant.id, owned);
+    }
+  }
+  return usage;
+}
+
+RangeSet find_guarded_losses(const Ledger& ledger, const std::vector<Change>& changes) try {
+  if (ledger.children.empty()) return {};
+  AllianceState next = ledger.state;
+  const AddressUsage usage = find_local_usage(ledger, apply_guarded_changes(next, changes));
+  RangeSet losses;
+  for (const auto& [child, owned] : usage.unanswered_children)
+    losses = losses | (owned - find_claim(next, child, owned));
+  return losses;
+} catch (const InputError&) {
+  return {};
+}
+
+void refuse_disconnection(const AllianceState& state, const AddressUsage& usage) {
+  for (const Participant& child : state.participants) {
+    if (const RangeSet used = usage.used & child.owned; !used.empty()) {
+      throw InputError(
+          "members in or below alliance {0} own {1}, and would be cut off; first register their "
+          "prefixes with `prefix add {0}`, move them with `prefix transfer` or withdraw them "
+          "there, or add --disconnect-members",
+          child.name, describe_ranges(used, kMaxListedPrefixCount));
+    }
+    if (usage.unanswered_children.contains(child.id)) {
+      throw InputError(
+          "a registry in or below alliance {} is unreachable, and its members may own {}; repeat "
+          "the command when it has returned, or add --disconnect-members",
+          child.name, describe_ranges(usage.unanswered_children.at(child.id)));
+    }
+  }
+}
+
+}  // namespace zanmere

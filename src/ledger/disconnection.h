@@ -1,0 +1,30 @@
+#pragma once
+
+#include "ledger/ledger.h"
+
+// A registry does not know the members of its children. So before it takes addresses from a child,
+// its leader asks whether a member there owns them.
+
+namespace zanmere {
+
+struct AddressUsage {
+  /// The addresses that members are known to own.
+  RangeSet used;
+  /// The addresses about which only a child can tell.
+  std::map<ParticipantId, RangeSet> unanswered_children;
+
+  [[nodiscard]] bool may_be_used() const { return !used.empty() || !unanswered_children.empty(); }
+};
+
+/// Returns what `ledger` alone tells about `addresses`.
+[[nodiscard]] AddressUsage find_local_usage(const Ledger& ledger, const RangeSet& addresses);
+
+/// Returns the addresses that child alliances lose through those `changes` that have the option
+/// `refuses_disconnection`; none if they give one prefix to two participants.
+[[nodiscard]] RangeSet find_guarded_losses(const Ledger& ledger,
+                                           const std::vector<Change>& changes);
+
+/// Throws `InputError` unless `usage` shows that no member owns the addresses.
+void refuse_disconnection(const AllianceState& state, const AddressUsage& usage);
+
+}  // namespace zanmere

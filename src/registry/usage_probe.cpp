@@ -1,0 +1,70 @@
+#include "registry/usage_probe.h"
+
+namespace zanmere {
+namespace {
+
+/// Longer than any request waits for the answers.
+constexpr std::chrono::seconds kQueryLifetime{10};
+/// Bounds the memory that a faulty replica of the parent can occupy.
+constexpr std::size_t kMaxParentRequestCount = 64;
+
+}  // namespace
+
+std::uint64_t UsageProbe::start_query(const RangeSet& addresses, BootTime now) {
+  queries_[++last_query_id_] = {find_local_usage(context_.ledger, addresses), now + kQueryLifetime};
+  return last_query_id_;
+}
+
+std::optional<AddressUsage> UsageProbe::find_usage(std::uint64_t query_id) const {
+  const auto query = queries_.find(query_id);
+  return query != queries_.end() ? std::optional(query->second.usage) : std::nullopt;
+}
+
+void UsageProbe::serve_session(ConnectionId connection, const PublicKey& child_key,
+                               Session& session) const {
+  for (auto query = queries_.upper_bound(session); query != queries_.end(); ++query) {
+    const Participant* child = context_.ledger.state.find_child(child_key);
+    const auto& unanswered = query->second.usage.unanswered_children;
+    if (child != nullptr && unanswered.contains(child->id))
+      context_.send_message(connection, UsageRequest{query->first, unanswered.at(child->id)});
+  }
+  session = last_query_id_;
+}
+
+void UsageProbe::handle_reply(const PublicKey& child_key, const UsageReply& reply) {
+  const Participant* child = context_.ledger.state.find_child(child_key);
+  const auto query = queries_.find(reply.query_id);
+  if (child == nullptr || query == queries_.end()) return;
+  AddressUsage& usage = query->second.usage;
+  if (const auto asked = usage.unanswered_children.extract(child->id))
+    usage.used = usage.used | (reply.used & asked.mapped());
+}
+
+void UsageProbe::handle_request(ConnectionId connection, const UsageRequest& request,
+                                BootTime now) {
+  if (parent_requests_.size() < kMaxParentRequestCount)
+    parent_requests_.push_back({connection, request, now + kQueryLifetime});
+}
+
+bool UsageProbe::advance_request(ParentRequest& parent, std::uint64_t term, BootTime now) {
+  if (std::exchange(parent.term, term) != term) {
+    parent.read_id = context_.consensus.request_read();
+    parent.query_id.reset();
+  }
+  if (parent.read_id > context_.completed_read_id) return false;
+  if (!parent.query_id) parent.query_id = start_query(parent.request.addresses, now);
+  const std::optional<AddressUsage> usage = find_usage(*parent.query_id);
+  if (!usage || !usage->unanswered_children.empty()) return false;
+  context_.send_message(parent.connection, UsageReply{parent.request.query_id, usage->used});
+  queries_.erase(*parent.query_id);
+  return true;
+}
+
+void UsageProbe::poll(std::uint64_t term, BootTime now) {
+  std::erase_if(queries_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+  parent_requests_.remove_if([&](ParentRequest& parent) {
+    return parent.expiry_time <= now || (context_.is_leader && advance_request(parent, term, now));
+  });
+}
+
+}  // namespace zanmere
