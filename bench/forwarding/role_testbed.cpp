@@ -155,7 +155,7 @@ void RoleTestbed::start_wire_device(const std::shared_ptr<RoleTopology>& topolog
                    .worker_cpus = {cpus.begin(), cpus.end()},
                    .descriptor_count = ring_size,
                    .use_huge_pages = false,
-                   .eal_arguments = {"--single-file-segments"}};
+                   .eal_arguments = {"--single-file-segments", make_memory_argument()}};
     start_routers(*topology, device);
   }
   if (config.member) cards->inside.accept_client();

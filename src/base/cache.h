@@ -20,6 +20,8 @@ void prefetch_bytes(ByteView bytes) noexcept {
   for (std::uintptr_t line = begin & -kLineSize; line < begin + bytes.size(); line += kLineSize) {
     __builtin_prefetch(reinterpret_cast<const void*>(line), kIsWrite, /*locality=*/2);
   }
+  // GCC sees no effect in a function that only prefetches, and would remove each call of it.
+  asm volatile("");
 }
 
 constexpr std::size_t kUncachedCopyUnit = 16;

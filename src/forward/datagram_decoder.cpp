@@ -1,7 +1,5 @@
 #include "forward/datagram_decoder.h"
 
-#include <boost/container/static_vector.hpp>
-
 namespace zanmere {
 
 [[gnu::flatten]] void DatagramDecoder::decode_frames(const BatchContext& context,
@@ -15,20 +13,21 @@ namespace zanmere {
     }
     return;
   }
-  boost::container::static_vector<Claim, kMaxFrameCount> claims;
-  boost::container::static_vector<MacJob, kMaxFrameCount> jobs;
+  std::array<Claim, kMaxFrameCount> claims;
+  std::size_t claim_count = 0;
+  std::size_t job_count = 0;
   for (FrameIndex index = first_index; index < end_index; ++index) {
     const ByteView bytes = batch.frames[index].get_bytes();
     const MacKey* key = nullptr;
     if (!is_tagged_datagram(bytes)) {
-      claims.push_back({index, nullptr});
+      claims[claim_count++] = {index, nullptr};
     } else if (Neighbor* sender = check_header(context, bytes, key)) {
-      claims.push_back({index, sender});
-      jobs.push_back(make_mac_job(*key, bytes, claims.back().expected_tag.data()));
+      Claim& claim = claims[claim_count++] = {index, sender};
+      jobs_[job_count++] = make_mac_job(*key, bytes, claim.expected_tag.data());
     }
   }
-  compute_tags({jobs.data(), jobs.size()});
-  for (const Claim& claim : claims) {
+  compute_tags({jobs_.data(), job_count});
+  for (const Claim& claim : std::span(claims).first(claim_count)) {
     const Frame& frame = batch.frames[claim.frame_index];
     if (claim.sender == nullptr) {
       accept_bare_frame(context, batch.origin, frame, claim.frame_index, packets);
@@ -45,7 +44,7 @@ namespace zanmere {
 
 Neighbor* DatagramDecoder::check_header(const BatchContext& context, ByteView datagram,
                                         const MacKey*& key) {
-  const TagHeader header = load_tag_header(datagram);
+  const TagHeader& header = load_tag_header(datagram);
   // With another count, a packet could reach another worker than its copies do.
   const std::uint32_t assumed_count =
       header.carries_packets() ? header.get_assumed_worker_count() : 0;

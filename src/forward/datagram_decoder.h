@@ -78,6 +78,7 @@ class DatagramDecoder {
   Dispatcher& dispatcher_;
   ForwardingCounters& counters_;
   Reassembler reassembler_;
+  std::array<MacJob, kMaxFrameCount> jobs_;
 };
 
 }  // namespace zanmere

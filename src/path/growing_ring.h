@@ -9,12 +9,16 @@ namespace zanmere {
 template <typename Item>
 class GrowingRing : public boost::circular_buffer<Item> {
  public:
-  void append_item(const Item& item) {
+  void append_item(const Item& item) { append_item() = item; }
+
+  /// Returns a new default item.
+  Item& append_item() {
     if (this->full()) [[unlikely]]
       this->set_capacity(std::max(2 * this->capacity(), kMinCapacity));
-    // `push_back(item)` would pass through the stack, and wait for all earlier stores.
-    this->push_back();
-    this->back() = item;
+    // A temporary would pass through the stack, and wait for all earlier stores.
+    static constexpr Item kDefaultItem{};
+    this->push_back(kDefaultItem);
+    return this->back();
   }
 
   void shrink_if_empty() {

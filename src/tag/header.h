@@ -72,10 +72,9 @@ static_assert(sizeof(TagHeader) == kTagHeaderSize);
 }
 
 /// Requires `datagram.size() >= kTagHeaderSize`, like the following functions.
-[[nodiscard]] inline TagHeader load_tag_header(ByteView datagram) noexcept {
-  TagHeader header;
-  std::memcpy(&header, datagram.data(), kTagHeaderSize);
-  return header;
+[[nodiscard]] inline const TagHeader& load_tag_header(ByteView datagram) noexcept {
+  static_assert(alignof(TagHeader) == 1);
+  return *reinterpret_cast<const TagHeader*>(datagram.data());
 }
 
 /// Returns the only worker that accepts `datagram`.

@@ -242,7 +242,8 @@ template <typename Simd>
     const __m128i first_counter = _mm_insert_epi8(nonce, 1, kBlockSize - 1);
     const __m128i mask = encrypt_block(*job.key, first_counter);
     const __m128i tag = mask ^ compute_hash<Simd>(job);
-    std::memcpy(job.tag, &tag, kMacTagSize);
+    _mm_storeu_si64(job.tag, tag);
+    _mm_storeu_si32(job.tag + 8, _mm_srli_si128(tag, 8));
   }
 }
 

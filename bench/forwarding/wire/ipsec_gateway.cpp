@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "forwarding/wire/virtual_card.h"
 #include "net/ip_packet.h"
 #include "platform/file_descriptor.h"
 #include "platform/files.h"
@@ -51,7 +52,7 @@ std::vector<std::string> make_command(std::span<const std::string, 2> devices,
           "--no-telemetry",
           "--single-file-segments",
           "--log-level=*:error",
-          fmt::format("-m{}", 512 + buffer_count / 256),
+          make_memory_argument(),
           fmt::format("--lcores=0@{}", cpu),
           "--vdev=" + devices[0],
           "--vdev=" + devices[1],

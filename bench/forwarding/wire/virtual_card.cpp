@@ -1,6 +1,7 @@
 #include "forwarding/wire/virtual_card.h"
 
 #include <fmt/core.h>
+#include <rte_memzone.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -8,6 +9,7 @@
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 
+#include "platform/huge_pages.h"
 #include "platform/random.h"
 
 namespace zanmere {
@@ -62,10 +64,17 @@ Message receive_message(const FileDescriptor& connection) {
   return message;
 }
 
+/// Also gives every device under test huge pages, as it would have beside a real card.
 std::shared_ptr<void> map_region(const FileDescriptor& file, std::size_t size) {
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  std::size_t space = size + kHugePageSize;
+  void* address = mmap(nullptr, space, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   check_system_call(address == MAP_FAILED ? -1 : 0, "mmap");
-  return {address, [size](void* mapping) { munmap(mapping, size); }};
+  const std::shared_ptr<void> reservation(address, [space](void* start) { munmap(start, space); });
+  address = mmap(std::align(kHugePageSize, size, address, space), size, PROT_READ | PROT_WRITE,
+                 MAP_SHARED | MAP_FIXED, file.get(), 0);
+  check_system_call(address == MAP_FAILED ? -1 : 0, "mmap");
+  request_huge_pages(address, size);
+  return {reservation, address};
 }
 
 FileDescriptor set_timeout(int socket) {
@@ -74,6 +83,19 @@ FileDescriptor set_timeout(int socket) {
 }
 
 }  // namespace
+
+// DPDK maps its memory directly after two arrays, and the length of one follows from the size.
+std::string make_memory_argument() {
+  constexpr std::size_t kPageSize = 4096;
+  const auto measure_array = [](std::size_t count, std::size_t item_size) {
+    return RTE_ALIGN_CEIL(count * item_size + count / 8 + sizeof(std::uint64_t), kPageSize);
+  };
+  for (std::size_t mebibytes = 2048;; ++mebibytes) {
+    const std::size_t offset = measure_array(RTE_MAX_MEMZONE, sizeof(rte_memzone)) +
+                               measure_array((mebibytes << 20) / kPageSize, sizeof(rte_memseg));
+    if (offset % kHugePageSize == 0) return fmt::format("-m{}", mebibytes);
+  }
+}
 
 VirtualCard::VirtualCard()
     : socket_name_(fmt::format("zanmere-bench-{:x}", generate_random<std::uint64_t>())),

@@ -6,7 +6,7 @@
 #include <memory>
 #include <span>
 
-#include "base/bytes.h"
+#include "base/cache.h"
 
 namespace zanmere {
 
@@ -14,6 +14,8 @@ namespace zanmere {
 constexpr std::size_t kBurstSize = 256;
 /// The most buffers that one thread's cache withholds from the others.
 constexpr std::size_t kMaxCachedBufferCount = 2 * RTE_MEMPOOL_CACHE_MAX_SIZE;
+/// Covers the outer headers and the start of the tag header.
+constexpr std::size_t kHeaderPrefetchSize = RTE_CACHE_LINE_SIZE;
 
 [[nodiscard]] inline std::span<std::uint8_t> get_frame(const rte_mbuf& buffer) noexcept {
   return {rte_pktmbuf_mtod(&buffer, std::uint8_t*), buffer.data_len};
@@ -28,6 +30,26 @@ constexpr std::size_t kMaxCachedBufferCount = 2 * RTE_MEMPOOL_CACHE_MAX_SIZE;
 inline void set_frame(rte_mbuf& buffer, ByteView frame) noexcept {
   buffer.data_off = frame.data() - get_storage(buffer).data();
   buffer.pkt_len = buffer.data_len = frame.size();
+}
+
+/// Calls `visit(buffer)` for each of `buffers`, and meanwhile loads the next ones into the cache,
+/// with at most `max_size` bytes of their frames.
+template <typename Function>
+void visit_buffers(std::span<rte_mbuf* const> buffers, std::size_t max_size,
+                   const Function& visit) {
+  constexpr std::size_t kDistance = 8;
+  // An index before the first wraps around.
+  for (std::size_t index = 0; index < buffers.size() + 2 * kDistance; ++index) {
+    if (index < buffers.size()) {
+      rte_mbuf_prefetch_part1(buffers[index]);
+      rte_mbuf_prefetch_part2(buffers[index]);
+    }
+    if (index - kDistance < buffers.size()) {
+      const ByteView frame = get_frame(*buffers[index - kDistance]);
+      prefetch_bytes(frame.first(std::min(frame.size(), max_size)));
+    }
+    if (index - 2 * kDistance < buffers.size()) visit(buffers[index - 2 * kDistance]);
+  }
 }
 
 inline void free_buffers(std::span<rte_mbuf*> buffers) noexcept {

@@ -5,6 +5,7 @@
 #include "packet_io/dpdk/environment.h"
 #include "packet_io/dpdk/grace_period.h"
 #include "packet_io/dpdk/mixed_port.h"
+#include "platform/huge_pages.h"
 
 namespace zanmere {
 namespace {
@@ -12,11 +13,12 @@ namespace {
 /// Maps the heap in which the calling worker will retain packets. Page faults at the start of a
 /// burst would otherwise halve its capacity.
 void populate_heap() {
-  constexpr std::size_t kChunkSize = 1 << 20;
-  constexpr std::size_t kChunkCount = 56;
-  mallopt(M_MMAP_THRESHOLD, 2 * kChunkSize);
-  mallopt(M_TRIM_THRESHOLD, 2 * kChunkCount * kChunkSize);
-  const std::vector chunks(kChunkCount, Bytes(kChunkSize));
+  constexpr std::size_t kChunkSize = 28 << 20;
+  mallopt(M_MMAP_THRESHOLD, kChunkSize + (1 << 20));
+  mallopt(M_TRIM_THRESHOLD, 4 * kChunkSize);
+  const std::array chunks{Bytes(kChunkSize), Bytes(kChunkSize)};
+
+  for (const Bytes& chunk : chunks) request_huge_pages(chunk.data(), chunk.size());
 }
 
 class DpdkPortGroup final : public PortGroup {

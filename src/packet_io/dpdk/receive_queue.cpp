@@ -5,53 +5,38 @@
 namespace zanmere {
 namespace {
 
-/// A shorter backlog stays in the device, because moving it costs time. This is less than
-/// the interval between two acknowledgements, each of which repeats the previous ones.
-constexpr std::size_t kMinFullBurstCount = 128;
+/// A worker at 93% of its capacity needs this many bursts to empty a queue of 16,384 frames.
+constexpr std::size_t kMinFullBurstCount = 1024;
 /// No acknowledgement is lost up to this multiple of the worker's capacity.
 constexpr std::size_t kMaxBurstCountPerCall = 8;
+/// A flood of forged acknowledgements can take no more of a burst.
+constexpr std::size_t kMaxUrgentCount = 32;
 
 }  // namespace
 
 std::span<rte_mbuf*> ReceiveQueue::receive_frames(
     std::span<rte_mbuf*, kBurstSize> buffers) noexcept {
   Device& device = interface_.device;
-  if (backlog_.empty() &&
-      (full_burst_count_ < kMinFullBurstCount || interface_.config.routes.empty())) {
-    const std::span burst = device.receive_frames(queue_index_, buffers);
-    full_burst_count_ = burst.size() == kBurstSize ? full_burst_count_ + 1 : 0;
-    return burst;
-  }
-  full_burst_count_ = 0;
-  std::size_t count = 0;
-  for (std::size_t burst_index = 0; burst_index < kMaxBurstCountPerCall; ++burst_index) {
+  const bool is_overloaded =
+      full_burst_count_ >= kMinFullBurstCount && !interface_.config.routes.empty();
+  const std::size_t burst_size = is_overloaded ? kBurstSize - kMaxUrgentCount : kBurstSize;
+  std::size_t count = device.receive_frames(queue_index_, buffers.first(burst_size)).size();
+  full_burst_count_ = count == burst_size ? full_burst_count_ + 1 : 0;
+  if (!is_overloaded || count < burst_size) return buffers.first(count);
+
+  for (std::size_t burst_index = 1; burst_index < kMaxBurstCountPerCall; ++burst_index) {
     std::array<rte_mbuf*, kBurstSize> storage;
     const std::span burst = device.receive_frames(queue_index_, storage);
-    for (rte_mbuf* buffer : burst) {
-      rte_prefetch0(get_frame(*buffer).data());
-      rte_mbuf_prefetch_part2(buffer);
-    }
     std::size_t drop_count = 0;
-    for (rte_mbuf* buffer : burst) {
-      // A flood of forged acknowledgements cannot take the whole result.
-      if (count < kBurstSize / 2 && is_urgent(*buffer)) {
-        buffers[count++] = buffer;
-      } else if (totals_.backlog_count == kMaxBacklogCount) {
-        storage[drop_count++] = buffer;
-      } else {
-        backlog_.push_back(buffer);
-        ++totals_.backlog_count;
-      }
-    }
+    visit_buffers(burst, kHeaderPrefetchSize, [&](rte_mbuf* buffer) {
+      (count < kBurstSize && is_urgent(*buffer) ? buffers[count++] : storage[drop_count++]) =
+          buffer;
+    });
     free_buffers(burst.first(drop_count));
-    if (drop_count != 0) totals_.overflow_count += drop_count;
+    overflow_count_ += drop_count;
     if (burst.size() < kBurstSize) break;
   }
-  const std::size_t backlog_count = std::min(kBurstSize - count, backlog_.size());
-  std::copy_n(backlog_.begin(), backlog_count, buffers.begin() + count);
-  backlog_.erase_begin(backlog_count);
-  totals_.backlog_count -= backlog_count;
-  return buffers.first(count + backlog_count);
+  return buffers.first(count);
 }
 
 bool ReceiveQueue::is_urgent(const rte_mbuf& buffer) const noexcept {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/circular_buffer.hpp>
-
 #include "packet_io/dpdk/interface_table.h"
 
 namespace zanmere {
@@ -9,21 +7,13 @@ namespace zanmere {
 /// One worker's receive queue of an interface.
 ///
 /// An overloaded device would drop acknowledgements like any other frame, and the resulting resends
-/// would multiply the overload. So a backlog moves into a queue in software, where acknowledgements
-/// and link protocols overtake it, and only other frames overflow.
+/// would multiply the overload. So under a lasting overload the worker discards the excess itself,
+/// except for acknowledgements and link protocols.
 class ReceiveQueue {
  public:
-  /// The limit on all backlogs of a worker. It must not be less than a device's own queue holds.
-  static constexpr std::size_t kMaxBacklogCount = 16'384;
-
-  /// What the queues of one worker share.
-  struct Totals {
-    std::size_t backlog_count = 0;
-    std::atomic<std::uint64_t> overflow_count = 0;
-  };
-
-  ReceiveQueue(const Interface& interface, std::size_t queue_index, Totals& totals)
-      : interface_(interface), queue_index_(queue_index), totals_(totals) {}
+  ReceiveQueue(const Interface& interface, std::size_t queue_index,
+               std::atomic<std::uint64_t>& overflow_count)
+      : interface_(interface), queue_index_(queue_index), overflow_count_(overflow_count) {}
 
   /// Returns the filled part of `buffers`.
   [[nodiscard]] std::span<rte_mbuf*> receive_frames(
@@ -34,10 +24,9 @@ class ReceiveQueue {
 
   const Interface& interface_;
   std::size_t queue_index_;
-  Totals& totals_;
+  std::atomic<std::uint64_t>& overflow_count_;
   /// The number of consecutive bursts that were full.
   std::size_t full_burst_count_ = 0;
-  boost::circular_buffer<rte_mbuf*> backlog_{kMaxBacklogCount};
 };
 
 }  // namespace zanmere

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/cache.h"
 #include "packet_io/dpdk/grace_period.h"
 #include "tag/header.h"
 
@@ -16,16 +15,6 @@ using namespace std::chrono_literals;
 constexpr Duration kSpinDuration = 100us;
 constexpr int kIdleTimePerSleepTime = 4;
 constexpr Duration kMaxSleepDuration = 1ms;
-
-constexpr std::size_t kPrefetchDistance = 8;
-
-/// The headers will be rewritten, and the rest read for a tag.
-void prefetch_frame(ByteView frame) noexcept {
-  constexpr std::size_t kHeaderSize = 2 * RTE_CACHE_LINE_SIZE;
-  __builtin_prefetch(frame.data(), /*rw=*/1);
-  __builtin_prefetch(frame.data() + RTE_CACHE_LINE_SIZE, /*rw=*/1);
-  if (frame.size() > kHeaderSize) prefetch_bytes(frame.subspan(kHeaderSize));
-}
 
 bool is_addressed_to(const Device& device, ByteView frame) noexcept {
   return frame.size() >= ETH_HLEN && load_mac_address(frame.data()) == device.get_mac_address();
@@ -77,13 +66,13 @@ void DpdkWorkerPort::receive_from_workers() noexcept {
   // A flood of forged acknowledgements cannot take the whole burst.
   for (const auto& [ring, max_count] :
        {std::pair(&acknowledgement_ring_, kBurstSize / 2), std::pair(&data_ring_, kBurstSize)}) {
-    for (rte_mbuf* buffer : ring->pop_buffers({storage.data(), max_count - datagrams_.count})) {
-      const std::span payload = get_frame(*buffer);
-      rte_prefetch0(payload.data());
-      datagrams_.add_frame(
-          buffer, {payload.data(), buffer->data_len, static_cast<std::uint8_t>(buffer->hash.usr)});
-      has_worked_ = true;
-    }
+    visit_buffers(ring->pop_buffers({storage.data(), max_count - datagrams_.count}), SIZE_MAX,
+                  [&](rte_mbuf* buffer) {
+                    const std::span payload = get_frame(*buffer);
+                    datagrams_.add_frame(buffer, {payload.data(), buffer->data_len,
+                                                  static_cast<std::uint8_t>(buffer->hash.usr)});
+                    has_worked_ = true;
+                  });
   }
 }
 
@@ -92,15 +81,9 @@ void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept
   const std::span buffers = receive_queues_[interface.index].receive_frames(storage);
   if (buffers.empty()) return;
   has_worked_ = true;
-  for (std::size_t index = 0; index < buffers.size(); ++index) {
-    if (index + 2 * kPrefetchDistance < buffers.size()) {
-      rte_mbuf_prefetch_part1(buffers[index + 2 * kPrefetchDistance]);
-      rte_mbuf_prefetch_part2(buffers[index + 2 * kPrefetchDistance]);
-    }
-    if (index + kPrefetchDistance < buffers.size()) {
-      prefetch_frame(get_frame(*buffers[index + kPrefetchDistance]));
-    }
-    rte_mbuf* buffer = buffers[index];
+  // A datagram for another worker should be loaded by that one.
+  const bool may_hand_over = workers_.size() > 1 && !interface.config.routes.empty();
+  visit_buffers(buffers, may_hand_over ? kHeaderPrefetchSize : SIZE_MAX, [&](rte_mbuf* buffer) {
     const std::span bytes = get_frame(*buffer);
     // Only a frame above the MTU has several segments.
     ParsedFrame parsed = buffer->nb_segs == 1 ? interface.parser.parse_frame(bytes) : ParsedFrame{};
@@ -116,7 +99,7 @@ void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept
     } else {
       handle_control_frame(interface, buffer, parsed.kind);
     }
-  }
+  });
   if (workers_.size() > 1) hand_over_datagrams();
 }
 
@@ -126,7 +109,7 @@ void DpdkWorkerPort::handle_control_frame(const Interface& interface, rte_mbuf* 
   const auto send_copy = [&](Device& device) {
     rte_mbuf* copy = table_.get_pool().copy_frame(frame);
     if (copy == nullptr || device.transmit_frames(worker_index_, {&copy, 1}) == 0) {
-      ++totals_.overflow_count;
+      ++overflow_count_;
     }
   };
   Device* host_device = interface.host_device;
@@ -159,6 +142,7 @@ void DpdkWorkerPort::hand_over_datagrams() noexcept {
                                 ? *this
                                 : *workers_[select_worker(frame.get_bytes(), workers_.size())];
     if (&owner == this) {
+      prefetch_bytes(frame.get_bytes());
       datagrams_.add_frame(buffer, frame);
       continue;
     }
@@ -181,7 +165,7 @@ void DpdkWorkerPort::hand_over_datagrams() noexcept {
       count += !is_selected;
     }
     const std::size_t pushed_count = ring->push_buffers({selected.data(), selected_count});
-    if (pushed_count != selected_count) totals_.overflow_count += selected_count - pushed_count;
+    if (pushed_count != selected_count) overflow_count_ += selected_count - pushed_count;
   }
 }
 
@@ -193,7 +177,7 @@ void DpdkWorkerPort::transmit_foreign_frames() noexcept {
     const std::span buffers = interface->host_device->receive_frames(0, storage);
     if (buffers.empty()) continue;
     has_worked_ = true;
-    totals_.overflow_count += buffers.size() - interface->device.transmit_frames(0, buffers);
+    overflow_count_ += buffers.size() - interface->device.transmit_frames(0, buffers);
   }
 }
 

@@ -16,9 +16,9 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   static constexpr std::size_t kDataRingCapacity = 4096;
   static constexpr std::size_t kAcknowledgementRingCapacity = 512;
   /// The most buffers that a port holds.
-  static constexpr std::size_t kMaxBufferCount =
-      kDataRingCapacity + kAcknowledgementRingCapacity + kMaxDatagramCount + 2 * kBurstSize +
-      kMaxCachedBufferCount + ReceiveQueue::kMaxBacklogCount;
+  static constexpr std::size_t kMaxBufferCount = kDataRingCapacity + kAcknowledgementRingCapacity +
+                                                 kMaxDatagramCount + 2 * kBurstSize +
+                                                 kMaxCachedBufferCount;
 
   /// `workers` has the ports of all workers by the time that any is used.
   DpdkWorkerPort(const InterfaceTable& table, LinkMonitor& monitor, std::size_t worker_index,
@@ -29,7 +29,7 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
         workers_(workers),
         transmitter_(table, worker_index) {
     for (const auto& interface : table.get_interfaces()) {
-      receive_queues_.emplace_back(*interface, worker_index, totals_);
+      receive_queues_.emplace_back(*interface, worker_index, overflow_count_);
     }
   }
 
@@ -52,7 +52,7 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
 
   /// Thread-safe.
   void add_statistics(PortStatistics& statistics) const noexcept {
-    statistics.overflow_count += totals_.overflow_count;
+    statistics.overflow_count += overflow_count_;
     statistics.unsupported_count += unsupported_count_;
   }
 
@@ -95,7 +95,7 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   BatchBuffers current_buffers_;
   bool has_worked_ = false;
   BootTime idle_start_time_;
-  ReceiveQueue::Totals totals_;
+  std::atomic<std::uint64_t> overflow_count_ = 0;
   std::atomic<std::uint64_t> unsupported_count_ = 0;
 };
 
