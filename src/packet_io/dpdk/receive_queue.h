@@ -27,6 +27,7 @@ class ReceiveQueue {
   std::atomic<std::uint64_t>& overflow_count_;
   /// The number of consecutive bursts that were full.
   std::size_t full_burst_count_ = 0;
+  std::uint64_t overload_end_cycles_ = 0;
 };
 
 }  // namespace zanmere
