@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <vector>
+#include <boost/container/small_vector.hpp>
 
 #include "path/payload.h"
 
@@ -59,14 +59,17 @@ class IncomingStreams {
   [[nodiscard]] Freshness record_datagram(const TagHeader& header, Instant now,
                                           bool is_poll = false);
   /// The result is valid until the next call of `record_datagram`.
-  [[nodiscard]] std::span<IncomingStream> get_streams() noexcept { return streams_; }
+  [[nodiscard]] std::span<IncomingStream> get_streams() noexcept {
+    return {streams_.data(), streams_.size()};
+  }
 
  private:
   void evict_expired_streams(WallTime now);
 
-  std::vector<IncomingStream> streams_;
   /// Keeps evicted streams from passing again after the clock steps back.
   WallTime newest_evicted_timestamp_;
+  /// A worker usually has one stream of data and one of acknowledgements.
+  boost::container::small_vector<IncomingStream, 2> streams_;
 };
 
 }  // namespace zanmere

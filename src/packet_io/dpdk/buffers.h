@@ -37,7 +37,7 @@ inline void set_frame(rte_mbuf& buffer, ByteView frame) noexcept {
 template <typename Function>
 void visit_buffers(std::span<rte_mbuf* const> buffers, std::size_t max_size,
                    const Function& visit) {
-  constexpr std::size_t kDistance = 8;
+  constexpr std::size_t kDistance = 16;
   // An index before the first wraps around.
   for (std::size_t index = 0; index < buffers.size() + 2 * kDistance; ++index) {
     if (index < buffers.size()) {

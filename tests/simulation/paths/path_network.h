@@ -75,6 +75,7 @@ class PathNetwork {
   PathNetwork(std::uint64_t random_seed, const PathTopology& topology);
 
   [[nodiscard]] PathRouter& get_router(std::size_t stage, std::size_t index);
+  [[nodiscard]] Instant read_clock(const PathRouter& router) const;
   void start_router(PathRouter& router);
   static void kill_router(PathRouter& router) { router.workers.clear(); }
   /// Makes the router's table lack the participant of the first member.
@@ -106,7 +107,6 @@ class PathNetwork {
   static constexpr std::uint32_t kFlowCount = 512;
 
   void build_states();
-  [[nodiscard]] Instant read_clock(const PathRouter& router) const;
   void queue_input(PathRouter& router, std::size_t worker_index, PathRouter::Input input);
   void wake_worker(PathRouter& router, std::size_t worker_index, Duration time);
   void run_worker(PathRouter& router, std::size_t worker_index);
