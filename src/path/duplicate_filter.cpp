@@ -39,6 +39,14 @@ void DuplicateFilter::free_idle_slots(WallTime now) {
   spare_slots_.resize(entry_count_ == 0 ? 0 : (spare_slots_.size() + 1) / 2);
 }
 
+std::size_t DuplicateFilter::get_memory_size() const noexcept {
+  std::size_t capacity = 0;
+  for (const auto* slots : {&slots_, &spare_slots_}) {
+    for (const auto& slot : *slots) capacity += slot ? slot->get_capacity() : 0;
+  }
+  return capacity * sizeof(std::uint64_t);
+}
+
 // The entries of one source address differ whenever their stamps do.
 std::uint64_t DuplicateFilter::make_entry(Stamp stamp, ByteView packet) const noexcept {
   using boost::endian::load_little_u32, boost::endian::load_little_u64;
@@ -72,8 +80,7 @@ void DuplicateFilter::expire_slot(std::unique_ptr<Slot>& slot) {
   newest_expired_slot_ = std::max(newest_expired_slot_, slot->number);
   entry_count_ -= slot->entries.size() + slot->index.size();
   // A sender chooses its slots, and could otherwise make each recycled one large successively.
-  if (slot->entries.capacity() + slot->index.bucket_count() > entry_count_ / 16 + 1024)
-    return slot.reset();
+  if (slot->get_capacity() > entry_count_ / 16 + 1024) return slot.reset();
   slot->entries.clear();
   if (!slot->index.empty()) slot->index.clear();
   spare_slots_.push_back(std::move(slot));

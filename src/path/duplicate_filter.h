@@ -31,14 +31,17 @@ class DuplicateFilter {
 
   /// Frees the memory of expired slots.
   void free_idle_slots(WallTime now);
-  [[nodiscard]] std::size_t get_memory_size() const noexcept {
-    return entry_count_ * sizeof(std::uint64_t);
-  }
+  /// Returns the bytes that are allocated for entries, also in spare slots.
+  [[nodiscard]] std::size_t get_memory_size() const noexcept;
 
  private:
   static constexpr std::size_t kSlotCount = 512;
 
   struct Slot {
+    [[nodiscard]] std::size_t get_capacity() const noexcept {
+      return entries.capacity() + index.bucket_count();
+    }
+
     TimeSlot number = 0;
     /// One of the two is empty.
     std::vector<std::uint64_t> entries;

@@ -57,5 +57,18 @@ TEST_F(DuplicateFilterTest, ExpiresTheOldestSlotAtItsMemoryLimit) {
   EXPECT_EQ(record_packet(75, Stamp::kResent), kDuplicate);
 }
 
+TEST_F(DuplicateFilterTest, FreesTheLargeSlotsOfASenderThatFillsEachSlotSuccessively) {
+  constexpr std::uint32_t kBurstCount = 20'000;
+  filter = DuplicateFilter(1);
+  for (Duration time{}; time < 1s; time += 17ms) {
+    now = kStart + time;
+    // This slot recycles the previous burst's, and stays open for 4.5 s.
+    ASSERT_EQ(record_packet(0, 0, time + 1500ms), kNew);
+    for (std::uint32_t counter = 1; counter <= kBurstCount; ++counter)
+      ASSERT_EQ(record_packet(counter, 0, time - 3s), kNew);
+  }
+  EXPECT_LT(filter.get_memory_size(), 4 * kBurstCount * sizeof(std::uint64_t));
+}
+
 }  // namespace
 }  // namespace zanmere

@@ -1,0 +1,38 @@
+#include "path/outgoing_stream.h"
+
+#include <gtest/gtest.h>
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Sends and acknowledges one datagram per millisecond for 2 s. Returns how many are still kept.
+std::size_t count_kept_datagrams(std::uint8_t flight_time) {
+  BlockPool pool(1 << 24);
+  OutgoingStream stream(0, MtuSearch(Family::kIpv4, 1500));
+  const Bytes blocks(8, 0xff);
+  for (BootTime now; now < BootTime(2s); now += 1ms) {
+    const std::uint32_t position = stream.take_position();
+    stream.record_datagram(
+        {.position = position, .packets = pool.allocate_bytes(64), .packet_count = 1});
+    const AcknowledgementHeader header{
+        .block_count = 1, .highest_sequence = position, .flight_time = flight_time};
+    EXPECT_TRUE(stream.apply_acknowledgement({header, blocks}, now, pool));
+  }
+  std::size_t count = 0;
+  stream.take_acknowledged_packets(BootTime::max(), [&](const PooledBytes&, BootTime) { ++count; });
+  return count;
+}
+
+TEST(OutgoingStreamTest, KeepsAcknowledgedPacketsForThePeersFlightTime) {
+  EXPECT_EQ(count_kept_datagrams(0), 0);
+  EXPECT_EQ(count_kept_datagrams(10), 40);
+}
+
+TEST(OutgoingStreamTest, LimitsTheFlightTimeThatAPeerCanRequest) {
+  EXPECT_EQ(count_kept_datagrams(UINT8_MAX), 248);
+}
+
+}  // namespace
+}  // namespace zanmere
