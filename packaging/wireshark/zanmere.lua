@@ -3,7 +3,7 @@
 
 local HEADER_SIZE = 40
 local STAMP_SIZE = 8
-local ACKNOWLEDGEMENT_SIZE = 27
+local ACKNOWLEDGEMENT_SIZE = 34
 local FRAGMENT_HEADER_SIZE = 4
 local IPV4_HEADER_SIZE = 20
 local IPV6_HEADER_SIZE = 40
@@ -44,6 +44,9 @@ local fields = {
   echo = ProtoField.uint64("zanmere.acknowledgement.echo_ns", "Echo (ns)"),
   clock_step = ProtoField.int16("zanmere.acknowledgement.clock_step_ms", "Clock step (ms)"),
   flight_time = ProtoField.uint8("zanmere.acknowledgement.flight_time", "Flight time (4 ms)"),
+  sibling = ProtoField.uint32("zanmere.acknowledgement.sibling", "Sibling", base.HEX),
+  sibling_report = ProtoField.uint16("zanmere.acknowledgement.sibling_report", "Sibling report"),
+  congested = ProtoField.uint8("zanmere.acknowledgement.congested", "Congested"),
   blocks = ProtoField.bytes("zanmere.acknowledgement.blocks", "Blocks"),
   total_size = ProtoField.uint16("zanmere.fragment.total_size", "Total size"),
   fragment_index = ProtoField.uint8("zanmere.fragment.index", "Fragment index"),
@@ -79,6 +82,9 @@ local function add_acknowledgement(parent, range)
   tree:add(fields.echo, range(16, 8))
   tree:add(fields.clock_step, range(24, 2))
   tree:add(fields.flight_time, range(26, 1))
+  tree:add(fields.sibling, range(27, 4))
+  tree:add(fields.sibling_report, range(31, 2))
+  tree:add(fields.congested, range(33, 1))
   if size > ACKNOWLEDGEMENT_SIZE then
     tree:add(fields.blocks, range(ACKNOWLEDGEMENT_SIZE, size - ACKNOWLEDGEMENT_SIZE))
   end

@@ -3,6 +3,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/cache.h"
+#include "forward/sibling_reporting.h"
 
 namespace zanmere {
 namespace {
@@ -132,6 +133,8 @@ void DatagramEncoder::add_datagram(const Plan& plan, std::size_t payload_size,
     if (search.is_large(datagram.size)) search.request_search(now.boot);
     if (search.is_round_due() && !channel.outgoing.is_down()) [[unlikely]] {
       neighbors_.activate_channel(channel, now.boot);
+    } else if (neighbor.has_member_siblings && plan.packet_count > 0) {
+      neighbors_.activate_channel(channel, now.boot + neighbor.quality.get_late_threshold());
     } else if (!channel.outgoing.get_oldest_send_time()) {
       neighbors_.activate_channel(channel, now.boot + neighbor.quality.get_timeout());
     }
@@ -189,11 +192,15 @@ PooledBytes DatagramEncoder::write_payload(const BatchContext& context, std::siz
     const std::size_t size = stream->measure_acknowledgement();
     const std::int16_t clock_step_ms = std::clamp<std::int64_t>(
         context.clock_step / std::chrono::milliseconds(1), INT16_MIN, INT16_MAX);
-    stream->write_acknowledgement({.is_ready = context.is_ready,
-                                   .worker_count = static_cast<std::uint8_t>(config_.worker_count),
-                                   .clock_step_ms = clock_step_ms,
-                                   .flight_time = neighbors_.flight_time},
-                                  context.now.boot, output);
+    stream->write_acknowledgement(
+        {.is_ready = context.is_ready,
+         .worker_count = static_cast<std::uint8_t>(config_.worker_count),
+         .clock_step_ms = clock_step_ms,
+         .flight_time = neighbors_.flight_times[plan.channel->neighbor.peer->get_group_index()],
+         .sibling_report = make_sibling_report(context, *plan.channel),
+         .is_congested = context.table.is_border() &&
+                         neighbors_.congestion_detector.is_congested(context.now.boot)},
+        context.now.boot, output);
     output += size;
   }
   std::fill(output, datagram.data + datagram.size, std::uint8_t{0});

@@ -26,6 +26,12 @@ StampedPacket load_stamped_packet(const PooledBytes& bytes) {
   return {packet, Stamp{boost::endian::load_big_u64(bytes.data)}, hash_flow(packet)};
 }
 
+bool is_recent(Stamp stamp, WallTime now) {
+  const TimeSlot slot = stamp.get_slot(compute_time_slot(now));
+  return slot > compute_time_slot(now - kMaxResendAge) &&
+         slot <= compute_time_slot(now + kTimestampTolerance);
+}
+
 /// During a transfer, a border that retries a packet may send it towards the other owner. Taking
 /// such a packet for a returned one would put it in a loop.
 bool may_be_reversed(const BatchContext& context, ByteView packet, Side side) {
@@ -38,11 +44,33 @@ bool may_be_reversed(const BatchContext& context, ByteView packet, Side side) {
 /// Classifies a packet that this router has validated before, without knowing its sender.
 Verdict classify_own_packet(const BatchContext& context, ByteView packet, bool was_tagged) {
   const PacketLabels labels = context.table.get_addresses().find_labels(packet);
-  return was_tagged ? context.rules.classify_tagged_packet(kOwnParticipant, packet, labels)
-                    : context.rules.classify_inside_packet(packet, labels);
+  if (was_tagged) return context.rules.classify_tagged_packet(kOwnParticipant, packet, labels);
+  const Verdict verdict = context.rules.classify_inside_packet(packet, labels);
+  if (verdict.action == Action::kDrop || verdict.action == Action::kTag) return verdict;
+  // New packets need no tag now, but only its stamp keeps this one from being delivered twice.
+  const OwnerIndex receiver =
+      context.table.get_addresses().get_class(labels.destination).get_users(Side::kUpper).receiver;
+  const bool may_tag =
+      receiver != kNoOwner && context.rules.resolve_source(packet, labels).is_own_source;
+  return may_tag ? Verdict(Action::kTag, receiver) : verdict;
 }
 
 }  // namespace
+
+bool Dispatcher::try_detour_packet(const BatchContext& context, Route& route,
+                                   const StampedPacket& packet) {
+  monitor_.check_route(context, route);
+  const Neighbor* sibling = route.detour;
+  if (sibling == nullptr || !sibling->is_ready ||
+      packet.stamp.has_flag(Stamp::kResent | Stamp::kReturned) ||
+      sibling->find_usable_channel(packet.stamp.get_lane()) == nullptr ||
+      (packet.flow_hash >> 16) % kFullShare >= sibling->quality.get_share(context.now.boot)) {
+    return false;
+  }
+  monitor_.check_route(context, *sibling->route);
+  sibling->route->budget.record_first_transmission();
+  return try_send_packet(context, *sibling, packet, 0);
+}
 
 // The siblings form a ring, so a packet visits each at most once.
 bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& router,
@@ -123,8 +151,7 @@ bool Dispatcher::try_send_unacknowledged_copy(const BatchContext& context, Route
   counters_.resent_count.add(1);
   packet.stamp.set_resend_count(Stamp::kRedundantCopy);
   packet.frame_index = kNoFrame;
-  encoder_.add_packet(context, *router.channels[packet.stamp.get_lane() % router.worker_count], 0,
-                      packet);
+  add_packet(context, *router.channels[packet.stamp.get_lane() % router.worker_count], 0, packet);
   return true;
 }
 
@@ -202,7 +229,11 @@ void Dispatcher::resend_packet(const BatchContext& context, const LostPackets& l
   Route* route = reclassify_packet(context, previous_route, packet);
   if (route == nullptr) return;
   ResendBudget& budget = (previous_route != nullptr ? previous_route : route)->budget;
-  const unsigned resend_count = packet.stamp.get_resend_count() + 1;
+  const bool is_congested = neighbors_.congestion_detector.is_congested(context.now.boot);
+  unsigned resend_count = packet.stamp.get_resend_count() + 1;
+  // Congestion of a border ends when its flows have moved, so further attempts can succeed.
+  if (is_congested && is_recent(packet.stamp, context.now.wall))
+    resend_count = std::min(resend_count, kMaxResendCount);
   if (resend_count > kMaxResendCount || context.now.boot > lost.send_time + kMaxResendAge ||
       !budget.take_resend()) {
     return drop_packet(context, DropReason::kUnacknowledged, packet);
@@ -226,7 +257,7 @@ void Dispatcher::resend_packet(const BatchContext& context, const LostPackets& l
 
   // Repeated loss means that the own link is lossy, and further round trips would take too long.
   // Heavy loss means congestion instead, which more copies would add to.
-  if (router.quality.get_loss_ratio(context.now.boot) > kMaxRandomLossRatio) return;
+  if (router.quality.get_loss_ratio(context.now.boot) > kMaxRandomLossRatio || is_congested) return;
   packet.stamp.set_resend_count(Stamp::kRedundantCopy);
   for (unsigned index = 1; index < std::min(1U << (resend_count - 1), kMaxCopyCount) &&
                            budget.has_surplus() && budget.take_resend();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "forward/fence.h"
 #include "forward/path_monitor.h"
 
 namespace zanmere {
@@ -23,6 +24,10 @@ class Dispatcher {
     }
   }
 
+  /// Like `dispatch_packet`, but through `route.detour`. Returns false if the packet must go
+  /// directly.
+  bool try_detour_packet(const BatchContext& context, Route& route, const StampedPacket& packet);
+
   /// Sends a packet that the border `sender` could not forward to one of its siblings. Returns
   /// false unless this router's rules would send the packet to their participant.
   bool accept_returned_packet(const BatchContext& context, const Neighbor& sender,
@@ -45,8 +50,8 @@ class Dispatcher {
   /// Returns false if the packet must wait.
   bool try_send_packet(const BatchContext& context, Route& route, const StampedPacket& packet) {
     monitor_.check_route(context, route);
-    return try_send_packet(context, *route.routers[route.selector.select_router(packet.flow_hash)],
-                           packet, 0);
+    const Neighbor& router = *route.routers[route.selector.select_router(packet.flow_hash)];
+    return router.late_workers == 0 && try_send_packet(context, router, packet, 0);
   }
 
   /// `path_offset` selects another path than the flow's usual one.
@@ -62,8 +67,15 @@ class Dispatcher {
     // The lowest byte of the hash is the lane.
     const unsigned path_index = channel->outgoing.select_path((packet.flow_hash >> 8) + path_offset,
                                                               router.get_path_count());
-    encoder_.add_packet(context, *channel, path_index, packet);
+    add_packet(context, *channel, path_index, packet);
     return true;
+  }
+
+  void add_packet(const BatchContext& context, Channel& channel, unsigned path_index,
+                  StampedPacket packet) {
+    if (channel.neighbor.has_member_siblings) [[unlikely]]
+      packet.stamp = enforce_fence(context, channel.neighbor, packet.stamp);
+    encoder_.add_packet(context, channel, path_index, packet);
   }
 
   bool try_relay_packet(const BatchContext& context, const Neighbor& router, StampedPacket packet,

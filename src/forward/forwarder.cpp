@@ -122,7 +122,11 @@ void Forwarder::route_packet(const BatchContext& context, Origin origin, std::si
     if (!details.is_tagged()) packet.stamp = make_stamp(context, packet.flow_hash);
     // This router may have sent an earlier copy elsewhere.
     if (packet.stamp.has_flag(Stamp::kResent)) packet.stamp.bits |= Stamp::kDiverted;
-    dispatcher_.dispatch_packet(context, neighbors_.get_route(verdict.next_owner), packet);
+    Route& route = neighbors_.get_route(verdict.next_owner);
+    if (route.detour != nullptr && !is_from_sibling &&
+        dispatcher_.try_detour_packet(context, route, packet)) [[unlikely]]
+      return;
+    dispatcher_.dispatch_packet(context, route, packet);
   } else if (verdict.action == Action::kDeliver && details.is_tagged()) {
     deliver_tagged_packet(context, packet, is_from_sibling);
   } else {
@@ -137,17 +141,21 @@ Stamp Forwarder::make_stamp(const BatchContext& context, std::uint32_t flow_hash
   return stamp;
 }
 
-// A diverted packet passes all routers of the member in the order of their identifiers. Each
-// records it, and the last delivers it.
+// A diverted packet passes all unfenced routers of the member in the order of their identifiers.
+// Each records it, and the last delivers it.
 void Forwarder::deliver_tagged_packet(const BatchContext& context, const StampedPacket& packet,
                                       bool is_from_sibling) {
   const Neighbor* successor = nullptr;
   if (packet.stamp.has_flag(Stamp::kDiverted)) [[unlikely]] {
     const std::span siblings = neighbors_.get_siblings();
     const std::size_t position = neighbors_.count_preceding_siblings();
-    if (position > 0 && !is_from_sibling)
-      return dispatcher_.dispatch_packet(context, *siblings[0]->route, packet);
-    if (position < siblings.size()) successor = siblings[position];
+    std::size_t index = is_from_sibling ? position : 0;
+    while (index < siblings.size() &&
+           is_sibling_fenced(context, neighbors_, *siblings[index], packet))
+      ++index;
+    if (index < position)
+      return dispatcher_.dispatch_packet(context, *siblings[index]->route, packet);
+    if (index < siblings.size()) successor = siblings[index];
   }
   const auto drop_packet = [&](DropReason reason) {
     counters_.record_drop(reason, /*is_from_inside=*/false, context.now, packet.bytes);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/endian/conversion.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 
@@ -20,6 +21,9 @@ struct PeerState {
   std::atomic<Duration> round_trip;
 };
 
+/// The peers of each side are one group, and the siblings are the third.
+constexpr std::size_t kPeerGroupCount = 3;
+
 struct Peer {
   Link link;
   Side side = Side::kUpper;
@@ -35,6 +39,13 @@ struct Peer {
   RouterLocation location{};
 
   [[nodiscard]] bool is_sibling() const noexcept { return owner == kOwnParticipant; }
+  [[nodiscard]] std::size_t get_group_index() const noexcept {
+    return is_sibling() ? kPeerGroupCount - 1 : static_cast<std::size_t>(side);
+  }
+  /// Returns the router's name in a `SiblingReport`.
+  [[nodiscard]] std::uint32_t get_key_prefix() const noexcept {
+    return boost::endian::load_big_u32(location.router->descriptor.signing_key.data());
+  }
 };
 
 struct TableInputs {

@@ -21,7 +21,7 @@ void assign_source_ports(Channel& channel) {
 
 Health Neighbor::get_health() const noexcept {
   const auto is_down = [](const auto& channel) { return channel->outgoing.is_down(); };
-  if (worker_count == 0 || std::ranges::any_of(std::span(channels).first(worker_count), is_down)) {
+  if (worker_count == 0 || std::ranges::any_of(get_channels(), is_down)) {
     return Health::kDown;
   }
   return is_ready && peer->is_in_service ? Health::kReady : Health::kUnready;
@@ -37,10 +37,11 @@ void NeighborTable::update_table(const ForwardingTable& table, BootTime now) {
   neighbors_by_peer_.clear();
   siblings_.clear();
   routes_by_owner_.assign(table.get_addresses().get_owners().size(), &empty_route_);
-  for (const Peer& peer : table.get_peers()) add_neighbor(peer);
+  for (const Peer& peer : table.get_peers()) add_neighbor(peer, now);
   std::ranges::sort(siblings_, {},
                     [](const Neighbor* sibling) { return sibling->peer->link.peer_id; });
   remove_empty_routes(now);
+  has_own_member_siblings = !table.is_border() && !siblings_.empty();
 }
 
 void NeighborTable::remove_former_neighbors(const ForwardingTable& table, BootTime now) {
@@ -51,6 +52,7 @@ void NeighborTable::remove_former_neighbors(const ForwardingTable& table, BootTi
     if (peer == nullptr || peer->link.endpoint != neighbor.endpoint ||
         !peer->link.sending_seed_index) {
       neighbor.worker_count = 0;
+      neighbor.late_workers = 0;
       neighbor.quality = {};
       neighbor.failure_time.reset();
       neighbor.unanswered_poll.reset();
@@ -68,12 +70,18 @@ void NeighborTable::remove_former_neighbors(const ForwardingTable& table, BootTi
         get_channel(neighbor, index).incoming = std::move(channel->incoming);
       }
     }
+    if (peer == nullptr) {
+      neighbor.route->last_removal_time = now;
+      for (auto& [route_key, route] : routes_) {
+        if (route.detour == &neighbor) route.detour = nullptr;
+      }
+    }
     entry = peer == nullptr ? neighbors_.erase(entry) : std::next(entry);
   }
   for (LostPackets& lost : lost_packets) lost.neighbor = nullptr;
 }
 
-void NeighborTable::add_neighbor(const Peer& peer) {
+void NeighborTable::add_neighbor(const Peer& peer, BootTime now) {
   const auto [entry, is_new] = neighbors_.try_emplace({peer.side, peer.link.peer_id});
   Neighbor& neighbor = entry->second;
   if (is_new) neighbor.acknowledgement_stream_number = next_stream_number_ += kStreamNumberSpacing;
@@ -82,15 +90,21 @@ void NeighborTable::add_neighbor(const Peer& peer) {
   neighbor.route = &empty_route_;
   neighbors_by_peer_.push_back(&neighbor);
   if (peer.is_sibling() && peer.may_be_running) siblings_.push_back(&neighbor);
+  const bool had_member_siblings = std::exchange(neighbor.has_member_siblings, false);
   if (!peer.link.sending_seed_index) return;
 
   const Participant& participant = *peer.location.participant;
-  Route& route =
-      routes_[{peer.side, participant.id, peer.is_sibling() ? peer.link.peer_id : RouterId{}}];
+  const auto [route_entry, is_new_route] = routes_.try_emplace(
+      {peer.side, participant.id, peer.is_sibling() ? peer.link.peer_id : RouterId{}});
+  Route& route = route_entry->second;
+  if (is_new_route) route.last_removal_time = now;
   route.is_sibling = peer.is_sibling();
   route.is_member = participant.kind == ParticipantKind::kMember;
   route.routers.push_back(&neighbor);
   neighbor.route = &route;
+  if (!had_member_siblings) neighbor.last_direct_packet_time = now;
+  neighbor.has_member_siblings =
+      route.is_member && !route.is_sibling && participant.routers.size() > 1;
   if (!peer.is_sibling()) routes_by_owner_[peer.owner] = &route;
 }
 
@@ -125,6 +139,7 @@ void NeighborTable::set_worker_count(Neighbor& neighbor, std::uint8_t worker_cou
   if (std::exchange(neighbor.worker_count, worker_count) == worker_count) return;
   for (std::size_t index = 0; index < worker_count; ++index) {
     assign_source_ports(get_channel(neighbor, index));
+    neighbor.channels[index]->sibling_reports = {};
   }
 }
 

@@ -7,10 +7,12 @@
 #include "forward/forwarding_table.h"
 #include "forward/key_cache.h"
 #include "path/bundler.h"
+#include "path/congestion_detector.h"
 #include "path/incoming_streams.h"
 #include "path/next_hop_selector.h"
 #include "path/outgoing_stream.h"
 #include "path/resend_budget.h"
+#include "path/sibling_reports.h"
 #include "path/wait_queue.h"
 
 // One worker's mutable state about its peers. No other thread uses it, and it outlives forwarding
@@ -35,6 +37,8 @@ struct Channel {
   std::uint8_t test_count = 0;
   /// Acknowledgements always do.
   std::uint8_t acknowledgement_count = 0;
+  /// The index in `Route::routers` of the router in the previous `SiblingReport`.
+  std::uint8_t report_index = 0;
   /// Received datagrams that no acknowledgement has covered yet.
   std::uint32_t unacknowledged_count = 0;
   BootTime acknowledgement_deadline = BootTime::max();
@@ -43,6 +47,7 @@ struct Channel {
   OutgoingStream outgoing;
   IncomingStreams incoming;
   std::array<BundlePath, kMaxPathCount> paths;
+  SiblingReports sibling_reports;
 };
 
 struct SentPoll {
@@ -61,6 +66,10 @@ struct Neighbor {
     Channel* channel = channels[worker_count == 1 ? 0 : lane % worker_count].get();
     return channel->outgoing.is_down() ? nullptr : channel;
   }
+  /// Returns the channel to each of the peer's current workers.
+  [[nodiscard]] std::span<const std::unique_ptr<Channel>> get_channels() const noexcept {
+    return std::span(channels).first(worker_count);
+  }
   [[nodiscard]] bool is_untested() const noexcept { return worker_count == 0 && !failure_time; }
   [[nodiscard]] Health get_health() const noexcept;
 
@@ -71,6 +80,11 @@ struct Neighbor {
   std::uint8_t worker_count = 0;
   /// What its latest acknowledgement said.
   bool is_ready = false;
+  std::uint8_t flight_time = 0;
+  /// It is one of several routers of another member, so its failure loses the packets sent to it.
+  bool has_member_siblings = false;
+  /// One bit for each of its workers whose acknowledgements are late. New packets wait meanwhile.
+  std::uint64_t late_workers = 0;
   /// By the index of the peer's worker. Unused ones are null.
   std::vector<std::unique_ptr<Channel>> channels;
   KeyCache keys;
@@ -81,6 +95,11 @@ struct Neighbor {
   /// The first poll since the peer's latest answer.
   std::optional<SentPoll> unanswered_poll;
   BootTime last_test_time;
+  BootTime last_reception_time;
+  /// Packets with stamps up to this time must be sent to it as diverted (forward/fence.h).
+  WallTime fence_end;
+  /// When it was last sent a packet that was not diverted. Requires `has_member_siblings`.
+  BootTime last_direct_packet_time;
   /// Acknowledgements overtake data, so those of all channels form a stream of their own.
   std::uint64_t acknowledgement_stream_number = 0;
   StreamPosition acknowledgement_position = 0;
@@ -99,6 +118,8 @@ struct Route {
   std::vector<Neighbor*> routers;
   NextHopSelector selector;
   BootTime next_check_time;
+  /// The sibling border through which the participant is clearly nearer, or null.
+  const Neighbor* detour = nullptr;
   WaitQueue wait_queue;
   ResendBudget budget;
   /// It is in `NeighborTable::waiting_routes`.
@@ -107,6 +128,10 @@ struct Route {
   bool has_new_failure = false;
   bool is_sibling = false;
   bool is_member = false;
+  /// When the participant last lost a router, or else when the route was created.
+  BootTime last_removal_time;
+  /// When one of its routers last reported a fence.
+  BootTime last_fence_report_time = BootTime::min();
 };
 
 constexpr Duration kResendBackoff = std::chrono::milliseconds(200);
@@ -186,8 +211,11 @@ class NeighborTable {
   GrowingRing<LostPackets> postponed_packets;
   /// Exactly the routes with waiting packets.
   std::vector<Route*> waiting_routes;
-  /// The value for acknowledgements: on a border, the longest round trip to a peer.
-  std::uint8_t flight_time = 0;
+  /// The values for acknowledgements, by `Peer::get_group_index` of their receiver.
+  std::array<std::uint8_t, kPeerGroupCount> flight_times{};
+  CongestionDetector congestion_detector;
+  /// This router is one of several routers of a member.
+  bool has_own_member_siblings = false;
   BootTime next_channel_deadline = BootTime::max();
 
  private:
@@ -196,7 +224,7 @@ class NeighborTable {
 
   void create_channel(Neighbor& neighbor, std::size_t worker_index);
   void remove_former_neighbors(const ForwardingTable& table, BootTime now);
-  void add_neighbor(const Peer& peer);
+  void add_neighbor(const Peer& peer, BootTime now);
   void remove_empty_routes(BootTime now);
 
   std::size_t path_mtu_;

@@ -2,6 +2,8 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "forward/sibling_reporting.h"
+
 namespace zanmere {
 namespace {
 
@@ -15,22 +17,22 @@ constexpr Duration kMemberPollInterval = 6s;
 constexpr Duration kBorderPollInterval = 2s;
 /// This interval applies while a peer has just failed, or none answers.
 constexpr Duration kFailurePollInterval = 600ms;
+/// Renews a fence while it still covers the clock difference and a failover.
+constexpr Duration kFencePollInterval = 200ms;
 constexpr Duration kMaxIdleTestInterval = 8s;
 /// A shorter silence, such as a stall, does not show in readiness and status.
 constexpr Duration kUnreachableTime = 1s;
 /// A worker that runs this late was stalled, perhaps with its whole host. It first waits as long
 /// again for acknowledgements.
 constexpr Duration kStallDuration = 25ms;
+/// Shorter than the time from the last datagram of a failed peer to the first timeout.
+constexpr Duration kRecentReceptionTime = 60ms;
+/// Two routers that are this near may share a host or a site, and fail together.
+constexpr Duration kSameSiteDistance = 8ms;
 
 template <typename Value>
 void store_if_changed(std::atomic<Value>& variable, Value value) {
   if (variable.load(std::memory_order_relaxed) != value) variable = value;
-}
-
-std::uint8_t compute_flight_time(const BatchContext& context, const Neighbor& neighbor) {
-  if (!context.table.is_border() || !neighbor.quality.get_round_trip()) return 0;
-  return std::min<std::int64_t>(neighbor.quality.get_distance() / kFlightTimeUnit,
-                                kMaxFlightTimeUnits);
 }
 
 void handle_poll_answer(Neighbor& neighbor, const AcknowledgementHeader& header) {
@@ -57,11 +59,14 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
                                          const StreamAcknowledgement& acknowledgement) {
   const Instant now = context.now;
   const AcknowledgementHeader& header = acknowledgement.header;
+  neighbor.last_reception_time = now.boot;
   const Health previous_health = neighbor.get_health();
   // After the peer's worker count has changed, another of its workers answers for the channel.
   std::optional<OutgoingStream::Progress> progress;
-  for (const auto& channel : neighbor.channels) {
-    if (!channel) continue;
+  Channel* channel = nullptr;
+  for (const auto& candidate : neighbor.channels) {
+    channel = candidate.get();
+    if (channel == nullptr) continue;
     OutgoingStream& stream = channel->outgoing;
     progress = stream.apply_acknowledgement(acknowledgement, now.boot, neighbors_.retention_pool);
     if (!progress) continue;
@@ -73,6 +78,9 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
   counters_.forwarded_count.add(progress->packet_count);
   neighbor.route->budget.remove_unacknowledged_packets(progress->packet_count);
   neighbor.quality.record_deliveries(progress->datagram_count, now.boot);
+  neighbors_.congestion_detector.record_deliveries(progress->datagram_count, now.boot);
+  if (header.is_congested != 0 && neighbor.quality.clear_share(now.boot))
+    neighbor.route->next_check_time = {};
   neighbor.is_ready = header.is_ready != 0;
   if (progress->is_current) {
     // The pending packets were divided by the previous count.
@@ -81,8 +89,14 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
     const WallTime echo{Duration(header.echo_ns)};
     if (echo <= now.wall && echo >= now.wall - 2 * kTimestampTolerance) {
       neighbor.quality.record_round_trip(now.wall - echo, now.boot);
-      neighbors_.flight_time =
-          std::max(neighbors_.flight_time, compute_flight_time(context, neighbor));
+    }
+    neighbor.flight_time = header.flight_time;
+    update_flight_times(context, neighbor);
+    if (channel->peer_worker_index < header.worker_count &&
+        record_sibling_report(neighbors_, *channel, header.sibling_report, timestamp, now.boot) &&
+        !context.table.is_border()) {
+      neighbor.route->last_fence_report_time = now.boot;
+      next_poll_time_ = std::min(next_poll_time_, now.boot + kFencePollInterval);
     }
     neighbor.failure_time.reset();
     neighbor.unanswered_poll.reset();
@@ -107,9 +121,11 @@ void PathMonitor::update_route(const BatchContext& context, Route& route) {
     candidates.push_back({router->peer->rendezvous_key, router->get_health(), &router->quality});
   }
   route.selector.update_candidates({candidates.data(), candidates.size()}, now);
+  if (context.table.is_border() && !route.is_sibling) update_detour(context, route);
 
   // The cause may affect all routers, and finding that out one by one would take a timeout each.
-  const bool tests_all = std::exchange(route.has_new_failure, false);
+  const bool tests_all = std::exchange(route.has_new_failure, false) &&
+                         !neighbors_.congestion_detector.is_congested(now);
   if (tests_all && !route.is_sibling && context.table.is_border()) {
     for (Neighbor* sibling : neighbors_.get_siblings()) {
       if (now >= sibling->last_test_time + kMaxAcknowledgementDelay)
@@ -121,46 +137,95 @@ void PathMonitor::update_route(const BatchContext& context, Route& route) {
     const Duration idle_time = now - router.last_test_time;
     const Health health = candidates[index].health;
     const bool is_compared = route.routers.size() > 1;
+    const bool may_be_unused =
+        route.selector.is_distant(index) || route.detour != nullptr || router.has_member_siblings;
     if (idle_time < kTestInterval && !tests_all) continue;
     if (tests_all || health == Health::kDown ||
         (is_compared && (health == Health::kUnready || !router.quality.is_distance_known())) ||
-        (route.selector.is_distant(index) && idle_time >= kDistantTestInterval)) {
+        (may_be_unused && idle_time >= kDistantTestInterval)) {
       test_neighbor(context, router);
     }
-    for (const auto& channel : std::span(router.channels).first(router.worker_count)) {
-      const PathMask failed_paths = ~channel->outgoing.get_usable_paths(router.get_path_count());
+    for (const auto& channel : router.get_channels()) {
+      const PathMask failed_paths = channel->outgoing.get_failed_paths();
       if (!channel->outgoing.is_down()) test_paths(context, *channel, failed_paths);
     }
   }
 }
 
-void PathMonitor::test_neighbor(const BatchContext& context, Neighbor& neighbor) {
+void PathMonitor::update_detour(const BatchContext& context, Route& route) {
+  const BootTime now = context.now.boot;
+  const Neighbor* previous = std::exchange(route.detour, nullptr);
+  Duration shortest_distance = Duration::max();
+  for (Neighbor* sibling : neighbors_.get_siblings()) {
+    const std::optional onward_distance = find_reported_distance(route, *sibling, now);
+    if (!onward_distance) continue;
+    const bool is_known = sibling->quality.is_distance_known();
+    if (now >= sibling->last_test_time + (is_known ? kDistantTestInterval : kTestInterval))
+      test_neighbor(context, *sibling);
+    if (!is_known || sibling->get_health() != Health::kReady) continue;
+    Duration distance = sibling->quality.get_distance() + *onward_distance;
+    const bool is_shorter = std::ranges::all_of(route.routers, [&](const Neighbor* router) {
+      return router->get_health() != Health::kReady ||
+             (router->quality.is_distance_known() &&
+              router->quality.is_farther_than(distance, sibling == previous));
+    });
+    // Flows stay with their sibling until another is 5% nearer.
+    if (sibling == previous) distance -= distance / 20;
+    if (!is_shorter || distance >= shortest_distance) continue;
+    shortest_distance = distance;
+    route.detour = sibling;
+  }
+}
+
+// This router can take a packet with it until it has resent it. Packets never return to the group
+// that they came from, so no value depends on itself.
+void PathMonitor::update_flight_times(const BatchContext& context, const Neighbor& neighbor) {
+  if (!context.table.is_border() || !neighbor.quality.get_round_trip()) return;
+  const Duration distance = neighbor.quality.get_distance();
+  std::int64_t units = neighbor.quality.get_timeout() / kFlightTimeUnit + 1;
+  if (distance < kSameSiteDistance && !neighbor.peer->is_sibling() && !neighbor.failure_time)
+    units = std::max<std::int64_t>(units, neighbor.flight_time);
+  const std::uint8_t flight_time = std::min<std::int64_t>(units, kMaxFlightTimeUnits);
+  for (std::size_t index = 0; index < kPeerGroupCount; ++index) {
+    if (index != neighbor.peer->get_group_index())
+      neighbors_.flight_times[index] = std::max(neighbors_.flight_times[index], flight_time);
+  }
+}
+
+void PathMonitor::test_neighbor(const BatchContext& context, Neighbor& neighbor,
+                                bool tests_all_workers) {
   if (!neighbor.peer->link.sending_seed_index) return;
   neighbor.last_test_time = context.now.boot;
   const bool is_any_down = neighbor.worker_count > 0 && neighbor.get_health() == Health::kDown;
-  for (std::size_t index = 0; index < (is_any_down ? neighbor.worker_count : 1); ++index) {
+  const std::size_t count =
+      is_any_down || tests_all_workers ? std::max<std::size_t>(neighbor.worker_count, 1) : 1;
+  for (std::size_t index = 0; index < count; ++index) {
     Channel& channel = neighbors_.get_channel(neighbor, index);
-    if (is_any_down && !channel.outgoing.is_down()) continue;
+    if (is_any_down && !tests_all_workers && !channel.outgoing.is_down()) continue;
     // An idle router keeps to one source port for as long as that works.
     channel.test_count += channel.outgoing.is_down();
-    const unsigned path_count = neighbor.get_path_count();
     const unsigned path_index = channel.outgoing.is_down()
-                                    ? channel.test_count % path_count
-                                    : channel.outgoing.select_path(0, path_count);
-    encoder_.add_test(context, channel, path_index);
-    // The poll tells an overloaded peer from an unreachable one. On the path of the test, receive
+                                    ? channel.test_count % kMaxPathCount
+                                    : channel.outgoing.select_path(0, neighbor.get_path_count());
+    // The poll tells an overloaded peer from an unreachable one. On the path of a test, receive
     // offload could join the two.
+    const unsigned poll_path_index = (path_index + 1) % kMaxPathCount;
+    // Packets may be waiting for any path that still works.
+    const bool tests_all_paths =
+        is_any_down && channel.outgoing.is_down() && neighbor.failure_time &&
+        context.now.boot < *neighbor.failure_time + WaitQueue::kMaxWaitTime;
+    test_paths(context, channel, tests_all_paths ? ~(1U << poll_path_index) : 1U << path_index);
     if (neighbor.failure_time && neighbor.peer->state->reachability != Reachability::kUnreachable) {
       if (!neighbor.unanswered_poll)
         neighbor.unanswered_poll = {context.now.boot, neighbor.acknowledgement_position};
-      encoder_.add_poll(context, channel, (path_index + 1) % path_count);
+      encoder_.add_poll(context, channel, poll_path_index);
     }
   }
 }
 
 void PathMonitor::test_paths(const BatchContext& context, Channel& channel, PathMask paths,
                              std::optional<std::uint16_t> size) {
-  for (unsigned index = 0; index < channel.neighbor.get_path_count(); ++index) {
+  for (unsigned index = 0; index < kMaxPathCount; ++index) {
     if ((paths >> index & 1) != 0) encoder_.add_test(context, channel, index, size);
   }
 }
@@ -189,23 +254,50 @@ BootTime PathMonitor::poll_channel(const BatchContext& context, Channel& channel
     // Without new datagrams, an acknowledgement only announces the readiness.
     const bool is_announcement = std::exchange(channel.unacknowledged_count, 0) == 0;
     channel.acknowledgement_deadline = BootTime::max();
+    Neighbor& neighbor = channel.neighbor;
+    // The peer may be asking for a fence, which needs the health of its siblings.
+    if (neighbor.has_member_siblings) check_route(context, *neighbor.route);
+    // Only acknowledgements report fences, and this router may have no data for the peer.
+    if (neighbors_.has_own_member_siblings && now >= neighbor.last_test_time + kDistantTestInterval)
+      test_neighbor(context, neighbor);
     for (IncomingStream& stream : channel.incoming.get_streams()) {
       const bool is_due = is_announcement ? stream.get_arrival_time() != BootTime::min()
                                           : stream.get_unacknowledged_count() > 0;
-      if (is_due && channel.neighbor.peer->link.sending_seed_index) {
+      if (is_due && neighbor.peer->link.sending_seed_index) {
         encoder_.add_acknowledgement(context, channel, stream);
       }
     }
   }
   OutgoingStream& stream = channel.outgoing;
-  if (MtuSearch& search = stream.get_mtu_search(); search.is_round_due() && !stream.is_down()) {
+  if (MtuSearch& search = stream.get_mtu_search();
+      search.is_round_due() && !stream.is_down() &&
+      !neighbors_.congestion_detector.is_congested(context.now.boot)) {
     // The empty test tells a narrow path from a silent peer.
     const unsigned path_count = channel.neighbor.get_path_count();
     encoder_.add_test(context, channel, stream.select_path(0, path_count));
     const MtuSearch::Round round = search.start_round(stream.get_usable_paths(path_count));
     test_paths(context, channel, round.paths, round.size);
   }
-  return std::min(expire_datagrams(channel, now), channel.acknowledgement_deadline);
+  const BootTime expiry_time = expire_datagrams(channel, now);
+  return std::min(
+      {expiry_time, check_lateness(context, channel), channel.acknowledgement_deadline});
+}
+
+BootTime PathMonitor::check_lateness(const BatchContext& context, Channel& channel) {
+  Neighbor& neighbor = channel.neighbor;
+  const std::uint64_t worker_bit = std::uint64_t{1} << channel.peer_worker_index;
+  const bool was_late = (neighbor.late_workers & worker_bit) != 0;
+  neighbor.late_workers &= ~worker_bit;
+  if (!neighbor.has_member_siblings || channel.outgoing.is_down()) return BootTime::max();
+  const std::optional silence_start = channel.outgoing.find_silence_start();
+  if (!silence_start) return BootTime::max();
+  const BootTime deadline = *silence_start + neighbor.quality.get_late_threshold();
+  if (context.now.boot < deadline) return deadline;
+  neighbor.late_workers |= worker_bit;
+  // No more data follows, so only a test can distinguish one lost datagram from a failure.
+  if (!was_late)
+    test_paths(context, channel, channel.outgoing.get_usable_paths(neighbor.get_path_count()));
+  return BootTime::max();
 }
 
 BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
@@ -221,16 +313,23 @@ BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
     const auto [datagram, is_unexpected] = neighbors_.expire_datagram(channel, now);
     const unsigned share = neighbor.quality.get_share(now);
     if (datagram.packet_count > 0) neighbor.quality.record_loss(is_unexpected, now);
+    // A silent peer has probably failed, which says nothing about the own link.
+    if (now < neighbor.last_reception_time + kRecentReceptionTime)
+      neighbors_.congestion_detector.record_loss(neighbor.peer->owner, now);
     if (neighbor.quality.get_share(now) != share) neighbor.route->next_check_time = {};
     if (is_unexpected && stream.is_down()) {
       counters_.failover_count.add(was_usable && neighbor.route->routers.size() > 1);
       neighbor.route->next_check_time = neighbor.last_test_time = {};
       neighbor.route->has_new_failure = true;
       // Silence after loss is congestion, which more copies would add to.
-      if (share == kFullShare) neighbors_.rewind_channel(channel, now);
+      if (share == kFullShare) {
+        for (const auto& other : neighbor.get_channels()) neighbors_.rewind_channel(*other, now);
+      }
     }
     if (!stream.is_down()) {
-      if (stream.get_mtu_search().is_round_due()) return now;
+      if (stream.get_mtu_search().is_round_due() &&
+          !neighbors_.congestion_detector.is_congested(now))
+        return now;
     } else if (!neighbor.failure_time) {
       neighbor.failure_time = now;
       next_poll_time_ = std::min(next_poll_time_, now + kFailurePollInterval);
@@ -246,16 +345,20 @@ void PathMonitor::poll_peers(const BatchContext& context) {
   const BootTime now = context.now.boot;
   if (now < next_poll_time_) return;
   next_poll_time_ = now + (context.table.is_border() ? kBorderPollInterval : kMemberPollInterval);
-  neighbors_.flight_time = 0;
+  neighbors_.flight_times = {};
   for (Neighbor* neighbor : neighbors_.get_neighbors()) {
-    neighbors_.flight_time =
-        std::max(neighbors_.flight_time, compute_flight_time(context, *neighbor));
+    update_flight_times(context, *neighbor);
+    // A fence counts only if the workers that send no data report it too.
+    if (now < neighbor->route->last_fence_report_time + kFenceDuration) {
+      next_poll_time_ = std::min(next_poll_time_, now + kFencePollInterval);
+      test_neighbor(context, *neighbor, /*tests_all_workers=*/true);
+    }
     const bool is_unready = neighbor->worker_count > 0 &&
                             (!neighbor->is_ready || neighbor->get_health() == Health::kDown);
     if (!neighbor->failure_time && !is_unready) continue;
     const Duration outage = now - neighbor->failure_time.value_or(now);
     if (neighbor->failure_time && neighbor->peer->state->reachability != Reachability::kUnreachable)
-      next_poll_time_ = now + kFailurePollInterval;
+      next_poll_time_ = std::min(next_poll_time_, now + kFailurePollInterval);
     if (now >=
         neighbor->last_test_time + std::clamp(outage / 4, kTestInterval, kMaxIdleTestInterval)) {
       test_neighbor(context, *neighbor);
@@ -286,13 +389,8 @@ void PathMonitor::poll_group(const BatchContext& context, PollGroup& group) {
     if (!was_silent) break;
   }
   group.is_silent = has_peers;
-  if (was_silent && has_peers) next_poll_time_ = context.now.boot + kFailurePollInterval;
-}
-
-PathMonitor::PollGroup& PathMonitor::get_poll_group(const Neighbor& neighbor) noexcept {
-  const Peer& peer = *neighbor.peer;
-  return peer.is_sibling() ? poll_groups_.back()
-                           : poll_groups_[static_cast<std::size_t>(peer.side)];
+  if (was_silent && has_peers)
+    next_poll_time_ = std::min(next_poll_time_, context.now.boot + kFailurePollInterval);
 }
 
 }  // namespace zanmere

@@ -15,14 +15,16 @@ class PathMonitor {
 
   /// Follows each accepted datagram that needs an acknowledgement.
   void schedule_acknowledgement(Channel& channel, const TagHeader& header, BootTime now) {
+    channel.neighbor.last_reception_time = now;
     if (++channel.unacknowledged_count >= kMaxUnacknowledgedCount || !header.carries_packets()) {
       set_acknowledgement_deadline(channel, now);
     } else if (channel.unacknowledged_count == 1) {
+      const Duration delay = neighbors_.has_own_member_siblings ? kShortAcknowledgementDelay
+                                                                : kMaxAcknowledgementDelay;
       // A delay costs a wake-up, which pays only if more datagrams or reverse data are likely.
-      const bool expects_data = now < channel.last_data_time + kMaxAcknowledgementDelay;
+      const bool expects_data = now < channel.last_data_time + delay;
       set_acknowledgement_deadline(
-          channel,
-          (expects_data ? now : channel.last_acknowledgement_time) + kMaxAcknowledgementDelay);
+          channel, (expects_data ? now : channel.last_acknowledgement_time) + delay);
     }
   }
   /// Makes the next poll tell this router's readiness to every peer that has sent to it.
@@ -57,22 +59,30 @@ class PathMonitor {
     neighbors_.activate_channel(channel, deadline);
   }
   void update_route(const BatchContext& context, Route& route);
-  /// Tests the channels that are down or, if none is, the first.
-  void test_neighbor(const BatchContext& context, Neighbor& neighbor);
+  void update_detour(const BatchContext& context, Route& route);
+  /// Raises `NeighborTable::flight_times` to cover the packets that go to `neighbor`.
+  void update_flight_times(const BatchContext& context, const Neighbor& neighbor);
+  /// By default, tests the channels that are down or, if none is, the first.
+  void test_neighbor(const BatchContext& context, Neighbor& neighbor,
+                     bool tests_all_workers = false);
   void test_paths(const BatchContext& context, Channel& channel, PathMask paths,
                   std::optional<std::uint16_t> size = std::nullopt);
   /// Returns the channel's next deadline.
   BootTime poll_channel(const BatchContext& context, Channel& channel);
+  /// Updates the channel's bit in `Neighbor::late_workers`, and returns when it must be set.
+  BootTime check_lateness(const BatchContext& context, Channel& channel);
   /// Returns when the next datagram expires.
   BootTime expire_datagrams(Channel& channel, BootTime now);
   void poll_group(const BatchContext& context, PollGroup& group);
-  [[nodiscard]] PollGroup& get_poll_group(const Neighbor& neighbor) noexcept;
+  [[nodiscard]] PollGroup& get_poll_group(const Neighbor& neighbor) noexcept {
+    return poll_groups_[neighbor.peer->get_group_index()];
+  }
 
   const ForwarderConfig& config_;
   NeighborTable& neighbors_;
   DatagramEncoder& encoder_;
   ForwardingCounters& counters_;
-  std::array<PollGroup, 3> poll_groups_;
+  std::array<PollGroup, kPeerGroupCount> poll_groups_;
   BootTime next_poll_time_;
   /// No datagram expires before this time.
   BootTime grace_end_time_;

@@ -7,16 +7,6 @@
 #include "net/ip_packet.h"
 
 namespace zanmere {
-namespace {
-
-/// A router counts as distant from 10% and 4 ms above another's distance, and as near again below
-/// half of that. The gap between the two keeps flows from moving back and forth.
-bool is_clearly_nearer(Duration other_distance, Duration distance, bool was_distant) {
-  const Duration margin = other_distance / 10 + std::chrono::milliseconds(4);
-  return distance - other_distance > (was_distant ? margin / 2 : margin);
-}
-
-}  // namespace
 
 void NextHopSelector::update_candidates(std::span<const Candidate> candidates, BootTime now) {
   if (candidates.size() == 1) candidates = {};
@@ -30,8 +20,7 @@ void NextHopSelector::update_candidates(std::span<const Candidate> candidates, B
     if (quality.is_distance_known()) {
       rating.nearer_count = std::ranges::count_if(candidates, [&](const Candidate& other) {
         return other.health == candidate.health &&
-               is_clearly_nearer(other.quality->get_distance(), quality.get_distance(),
-                                 is_distant(index));
+               quality.is_farther_than(other.quality->get_distance(), is_distant(index));
       });
     }
     rating.is_lossier = std::ranges::any_of(candidates, [&](const Candidate& other) {

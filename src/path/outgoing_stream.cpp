@@ -49,6 +49,15 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
   return progress;
 }
 
+std::optional<BootTime> OutgoingStream::find_silence_start() const noexcept {
+  const auto first = std::partition_point(
+      datagrams_.begin(), datagrams_.end(),
+      [&](const SentDatagram& sent) { return sent.position < acknowledged_end_; });
+  const auto datagram = std::find_if(
+      first, datagrams_.end(), [](const SentDatagram& sent) { return sent.packet_count > 0; });
+  return datagram == datagrams_.end() ? std::nullopt : std::optional(datagram->send_time);
+}
+
 OutgoingStream::Loss OutgoingStream::expire_datagram(BootTime now) {
   Loss loss{datagrams_.front()};
   datagrams_.pop_front();
@@ -67,7 +76,8 @@ bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
   if (lost.position >= acknowledged_end_) {
     is_down_ = true;
     state_position_ = next_position_;
-    failed_paths_ |= path;
+    // Only the paths that answer a test are used afterwards.
+    failed_paths_ = kAllPaths;
     restart_mtu_search();
     return true;
   }

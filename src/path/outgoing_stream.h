@@ -12,6 +12,7 @@ namespace zanmere {
 /// The most source ports that one channel uses. Each gives a path, which ECMP may route
 /// differently.
 constexpr unsigned kMaxPathCount = 8;
+constexpr PathMask kAllPaths = (1U << kMaxPathCount) - 1;
 
 /// Counts the datagrams of a stream. The bits above the 32 of a sequence number are added to the
 /// stream number, so a nonce never repeats.
@@ -68,6 +69,9 @@ class OutgoingStream {
     return datagrams_.empty() ? std::nullopt : std::optional(datagrams_.front().send_time);
   }
 
+  /// Returns when the oldest packets were sent that are newer than every acknowledged datagram.
+  [[nodiscard]] std::optional<BootTime> find_silence_start() const noexcept;
+
   struct Loss {
     /// The caller owns its packets.
     SentDatagram datagram;
@@ -94,17 +98,22 @@ class OutgoingStream {
 
   /// Returns whether the peer's worker has stopped answering on all paths that were tried.
   [[nodiscard]] bool is_down() const noexcept { return is_down_; }
-  /// Returns those of the first `path_count` paths that have not failed, or all if each has.
+  [[nodiscard]] PathMask get_failed_paths() const noexcept { return failed_paths_; }
+  /// Returns those of the first `path_count` paths that have not failed. If each has, it returns
+  /// the spare paths that have not, or else all paths.
   [[nodiscard]] PathMask get_usable_paths(unsigned path_count) const noexcept {
-    const PathMask all_paths = (1U << path_count) - 1;
-    const PathMask paths = all_paths & ~failed_paths_;
-    return paths != 0 ? paths : all_paths;
+    const PathMask paths = failed_paths_ == kAllPaths ? kAllPaths : ~failed_paths_;
+    const PathMask preferred_paths = ~failed_paths_ & ((1U << path_count) - 1);
+    return preferred_paths != 0 ? preferred_paths : paths;
   }
   /// Returns the first usable path from `path_index` on, cyclically. `path_count` is a power of 2.
   [[nodiscard]] unsigned select_path(unsigned path_index, unsigned path_count) const noexcept {
+    if (const unsigned index = path_index & (path_count - 1); (failed_paths_ >> index & 1) == 0)
+        [[likely]]
+      return index;
     const PathMask paths = get_usable_paths(path_count);
-    while ((paths >> (path_index & (path_count - 1)) & 1) == 0) ++path_index;
-    return path_index & (path_count - 1);
+    while ((paths >> path_index % kMaxPathCount & 1) == 0) ++path_index;
+    return path_index % kMaxPathCount;
   }
 
   [[nodiscard]] MtuSearch& get_mtu_search() noexcept { return mtu_search_; }

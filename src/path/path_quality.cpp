@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "tag/constants.h"
 
@@ -13,10 +14,16 @@ using namespace std::chrono_literals;
 constexpr Duration kInitialTimeout = 500ms;
 /// For jitter and scheduling. A false timeout costs only a resend.
 constexpr Duration kTimeoutMargin = 45ms;
+constexpr Duration kLateMargin = 2ms;
+constexpr int kPeakDecaySampleCount = 256;
 
 /// A window of the distance ends when it has both this duration and this many samples.
 constexpr Duration kDistanceWindow = 2s;
 constexpr std::uint32_t kDistanceSampleCount = 6;
+/// With fewer samples, scheduling delays can be part of the lowest one.
+constexpr std::uint32_t kPreciseSampleCount = 32;
+constexpr Duration kPreciseDistanceMargin = 750us;
+constexpr Duration kImpreciseDistanceMargin = 4ms;
 
 constexpr Duration kLossHalfLife = 500ms;
 constexpr float kMaxLossRatio = 0.004;
@@ -31,10 +38,12 @@ constexpr Duration kShareStepInterval = 375ms;
 void PathQuality::record_round_trip(Duration sample, BootTime now) noexcept {
   if (!round_trip_) window_start_time_ = now;
   round_trip_ = (round_trip_.value_or(sample) + sample) / 2;
+  peak_round_trip_ =
+      std::max(sample, peak_round_trip_ - (peak_round_trip_ - sample) / kPeakDecaySampleCount);
   if (window_sample_count_ >= kDistanceSampleCount && now >= window_start_time_ + kDistanceWindow) {
     min_round_trips_ = {sample, min_round_trips_[0]};
     window_start_time_ = now;
-    window_sample_count_ = 0;
+    previous_sample_count_ = std::exchange(window_sample_count_, 0);
   }
   ++window_sample_count_;
   min_round_trips_[0] = std::min(min_round_trips_[0], sample);
@@ -57,16 +66,35 @@ void PathQuality::record_loss(bool is_unexpected, BootTime now) noexcept {
   reduction_time_ = now;
 }
 
+bool PathQuality::clear_share(BootTime now) noexcept {
+  const bool had_share = get_share(now) > 0;
+  reduced_share_ = 0;
+  reduction_time_ = now;
+  return had_share;
+}
+
 Duration PathQuality::get_timeout() const noexcept {
   if (!round_trip_) return kInitialTimeout;
   return std::min<Duration>(*round_trip_ * 9 / 8 + kMaxAcknowledgementDelay + kTimeoutMargin,
                             kTimestampTolerance);
 }
 
+Duration PathQuality::get_late_threshold() const noexcept {
+  return std::min(peak_round_trip_ + kShortAcknowledgementDelay + kLateMargin, get_timeout());
+}
+
 Duration PathQuality::get_distance() const noexcept { return std::ranges::min(min_round_trips_); }
 
 bool PathQuality::is_distance_known() const noexcept {
-  return window_sample_count_ >= kDistanceSampleCount || min_round_trips_[1] != Duration::max();
+  return previous_sample_count_ + window_sample_count_ >= kDistanceSampleCount;
+}
+
+bool PathQuality::is_farther_than(Duration other_distance, bool was_farther) const noexcept {
+  const bool is_precise =
+      was_farther || previous_sample_count_ + window_sample_count_ >= kPreciseSampleCount;
+  const Duration margin =
+      other_distance / 20 + (is_precise ? kPreciseDistanceMargin : kImpreciseDistanceMargin);
+  return get_distance() - other_distance > (was_farther ? margin / 2 : margin);
 }
 
 unsigned PathQuality::get_share(BootTime now) const noexcept {

@@ -10,7 +10,10 @@ namespace zanmere {
 
 /// The longest time for which a receiver delays an acknowledgement.
 constexpr Duration kMaxAcknowledgementDelay = std::chrono::milliseconds(20);
-/// It also acknowledges after this many datagrams, so several acknowledgements fit a replay window.
+/// The same for a member's router with siblings, whose failure loses the packets sent to it.
+constexpr Duration kShortAcknowledgementDelay = std::chrono::milliseconds(2);
+/// A receiver also acknowledges after this many datagrams, so several acknowledgements fit a replay
+/// window.
 constexpr std::uint32_t kMaxUnacknowledgedCount = 1024;
 
 /// A share is the number of eighths of its usual flows that a next hop gets.
@@ -23,14 +26,21 @@ class PathQuality {
   void record_deliveries(std::uint32_t datagram_count, BootTime now) noexcept;
   /// A loss that a known failure explains does not reduce the share.
   void record_loss(bool is_unexpected, BootTime now) noexcept;
+  /// Sets the share to 0, as after heavy loss. Returns whether that changes it.
+  bool clear_share(BootTime now) noexcept;
 
   /// Returns how long a datagram may stay unacknowledged.
   [[nodiscard]] Duration get_timeout() const noexcept;
+  /// Returns after how long an acknowledgement with `kShortAcknowledgementDelay` is late.
+  [[nodiscard]] Duration get_late_threshold() const noexcept;
   [[nodiscard]] std::optional<Duration> get_round_trip() const noexcept { return round_trip_; }
   /// Returns the lowest recent round trip, which omits jitter, or `Duration::max()`.
   [[nodiscard]] Duration get_distance() const noexcept;
   /// Returns whether there are enough samples to conclude that the peer is distant.
   [[nodiscard]] bool is_distance_known() const noexcept;
+  /// Returns whether the distance clearly exceeds `other_distance`. The margin is smaller if it
+  /// `was_farther` before, which keeps flows from moving back and forth.
+  [[nodiscard]] bool is_farther_than(Duration other_distance, bool was_farther) const noexcept;
   /// Loss halves the share in each round trip. It is full again 4 s after the last loss.
   [[nodiscard]] unsigned get_share(BootTime now) const noexcept;
   /// Returns the part of the recent datagrams that was lost. It tends to 0 without traffic.
@@ -41,10 +51,13 @@ class PathQuality {
   void decay_counts(BootTime now) noexcept;
 
   std::optional<Duration> round_trip_;
+  /// Rises to each higher sample, and decays slowly.
+  Duration peak_round_trip_{};
   /// The lowest samples of the current and of the previous window.
   std::array<Duration, 2> min_round_trips_{Duration::max(), Duration::max()};
   BootTime window_start_time_;
   std::uint32_t window_sample_count_ = 0;
+  std::uint32_t previous_sample_count_ = 0;
 
   /// These counts decay exponentially.
   float delivered_count_ = 0;

@@ -24,6 +24,8 @@ FAULT_DURATION_S = 4
 # Gives flows to every border and source port.
 PAIR_REPEAT_COUNT = 50
 PACKET_RATE = 2000
+# A router skips no fenced sibling in its first 18 s.
+FIRST_FENCE_DELAY_S = 18
 
 pytestmark = pytest.mark.usefixtures("require_namespaces")
 
@@ -63,7 +65,7 @@ def test_one_way_cut_loses_nothing(lab, alliance, receiver_kind, receiver_allian
 
 
 @pytest.mark.parametrize("kind", ["member", "border"])
-@pytest.mark.parametrize("port_count", [1, 3])
+@pytest.mark.parametrize("port_count", [1, 3, 6])
 def test_blocked_source_ports_lose_nothing(lab, kind, port_count):
     with create_traffic(lab) as traffic:
         senders = lab.list_nodes(kind)
@@ -144,5 +146,25 @@ def test_dropped_and_replayed_datagrams_duplicate_nothing_with_two_routers_per_m
         for router in member_routers:
             assert sum_metric([router], "zanmere_duplicate_packets_total") > 0
             assert sum_metric([router], 'zanmere_dropped_packets_total{reason="replay"}') > 0
+
+    traffic.report.assert_delivered()
+
+
+def test_border_failures_lose_nothing_while_one_router_of_the_member_is_down(lab):
+    lab.up("--shape", "1x2x1", "--workers", 2, "--skew-ms", 500)
+    first, second = members = lab.list_nodes("member")
+    flows = create_flows([(first, second)] * PAIR_REPEAT_COUNT)
+    with run_second_router(lab, second, 9000):
+        pass
+    # The packets that are sent to the dead router until its peers notice are lost.
+    with Traffic(members, flows, PACKET_RATE):
+        time.sleep(FIRST_FENCE_DELAY_S)
+
+    with Traffic(members, flows, PACKET_RATE) as traffic:
+        for member in members:
+            borders = lab.list_nodes("border", member.alliance)
+            time.sleep(1)
+            lab.kill(max(borders, key=lambda border: border.forwarded_count))
+        time.sleep(1)
 
     traffic.report.assert_delivered()

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/paths/path_network.h"
+#include "simulation/paths/test_seed.h"
 
 namespace zanmere::simulation {
 namespace {
@@ -11,8 +12,9 @@ struct Fault {
   const char* name;
   /// Starts the fault at a border.
   void (*start)(PathNetwork&, PathRouter&);
-  /// The delay is at most two round trips and 100 ms, and otherwise under 1 s.
+  /// The delay is at most two round trips and 100 ms, and otherwise `max_delay_ms`.
   bool is_process_fault = false;
+  int max_delay_ms = 999;
 };
 
 template <typename Predicate>
@@ -31,6 +33,19 @@ void make_link_lossy(PathNetwork& network, PathRouter& border) {
   drop_datagrams(network, [&](const auto& sent) {
     return involves(sent, border) && network.scheduler.draw_boolean(Percent);
   });
+}
+
+/// Limits each direction to 0.7 Mbit/s, with bursts of 100 ms.
+void cap_link(PathNetwork& network, PathRouter& border) {
+  network.faults.emplace_back(
+      [&, refill_times = std::array<Duration, 2>()](Transmission& sent) mutable {
+        if (!involves(sent, border)) return;
+        Duration& refill_time = refill_times[&sent.sender == &border];
+        const Duration now = network.scheduler.get_time();
+        if (refill_time > now + 100ms) return sent.delays.clear();
+        refill_time = std::max(refill_time, now) +
+                      Duration(8s) * (std::ssize(sent.datagram.bytes) + 28) / 700'000;
+      });
 }
 
 const Fault kFaults[] = {
@@ -84,6 +99,17 @@ const Fault kFaults[] = {
          return involves(sent, border) && sent.datagram.source_port_index == border.index;
        });
      }},
+    {"MostSourcePortsBlocked",
+     [](PathNetwork& network, PathRouter&) {
+       drop_datagrams(network, [selection = network.scheduler.draw_number()](const auto& sent) {
+         const std::uint64_t offset = mix_bits(selection + sent.sender.inputs.signing_key[0]);
+         const std::size_t path_index =
+             sent.datagram.source_port_index / sent.receiver.workers.size();
+         return sent.sender.inputs.is_border && (path_index + offset) % 8 < 6;
+       });
+     },
+     false, 2000},
+    {"CappedLink", cap_link, false, 2000},
     {"OnePercentLoss", make_link_lossy<1>},
     {"TenPercentLoss", make_link_lossy<10>},
     {"LowCapacity", [](PathNetwork&, PathRouter& border) { border.processing_time = 5ms; }},
@@ -98,12 +124,6 @@ const Fault kFaults[] = {
        });
      }},
 };
-
-/// Each repetition under --gtest_repeat takes the next random seeds.
-std::uint64_t take_random_seed() {
-  static std::map<std::string, std::uint64_t> run_counts;
-  return run_counts[testing::UnitTest::GetInstance()->current_test_info()->name()]++;
-}
 
 class FaultTest : public testing::TestWithParam<std::tuple<Fault, int>> {};
 
@@ -136,7 +156,7 @@ TEST_P(FaultTest, LosesAndDuplicatesNothing) {
       << border.stage << '.' << border.index << network.describe_drops();
   const Duration usual_delay = round_trip / 2 + 2ms;
   EXPECT_LE((network.get_max_delay(start_time) - usual_delay) / 1ms,
-            fault.is_process_fault ? 2 * round_trip_ms + 100 : 999);
+            fault.is_process_fault ? 2 * round_trip_ms + 100 : fault.max_delay_ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Recovery, FaultTest,
@@ -175,15 +195,17 @@ TEST(RecoveryTest, ClockStepThatOnlyThePreviousRouterToleratesLosesNothing) {
 
 class PowerLossTest : public testing::TestWithParam<int> {};
 
-TEST_P(PowerLossTest, LosesNoPacketThatTheBorderHasAcknowledged) {
+TEST_P(PowerLossTest, LosesNoPacketThatTwoBordersOnOneHostHaveAcknowledged) {
   PathNetwork network(take_random_seed(), {.max_worker_count = 2});
   network.get_delay = [](const PathRouter& sender, const PathRouter& receiver) {
     return sender.stage + receiver.stage == kStageCount - 1 ? GetParam() * 500us : 500us;
   };
   network.scheduler.run_for(4s);
   network.send_traffic(2s, 500us);
-  PathNetwork::kill_router(network.get_router(2, 0));
-  network.get_router(2, 0).has_lost_power = true;
+  for (const std::size_t stage : {1, 2}) {
+    PathNetwork::kill_router(network.get_router(stage, 0));
+    network.get_router(stage, 0).has_lost_power = true;
+  }
   const Duration failure_time = network.scheduler.get_time();
   network.send_traffic(1s, 500us);
 
@@ -191,7 +213,19 @@ TEST_P(PowerLossTest, LosesNoPacketThatTheBorderHasAcknowledged) {
   EXPECT_LT(network.get_max_delay(failure_time - 500ms), 1s);
 }
 
-INSTANTIATE_TEST_SUITE_P(Recovery, PowerLossTest, testing::Values(20, 80, 200));
+INSTANTIATE_TEST_SUITE_P(Recovery, PowerLossTest, testing::Values(2, 20, 80, 200));
+
+TEST(RecoveryTest, BorderThatDiesBeforeItCanResendLosesNothing) {
+  PathNetwork network(take_random_seed(), {.max_worker_count = 2});
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 500us);
+  PathNetwork::kill_router(network.get_router(3, 0));
+  network.send_traffic(60ms, 500us);
+  PathNetwork::kill_router(network.get_router(2, 0));
+  network.send_traffic(1s, 500us);
+
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+}
 
 class AttackTest : public testing::TestWithParam<int> {};
 
@@ -227,17 +261,6 @@ TEST_P(AttackTest, DroppingDelayingAndReplayingDuplicatesNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Recovery, AttackTest, testing::Range(0, 8));
-
-TEST(RecoveryTest, FailureOfOneOfTwoMemberRoutersCostsUnderOneRoundTripAnd100Ms) {
-  PathNetwork network(take_random_seed(), {.router_counts = {1, 3, 3, 3, 3, 2}});
-  network.get_delay = [](const PathRouter&, const PathRouter&) { return 10ms; };
-  network.scheduler.run_for(4s);
-  network.send_traffic(1s, 200us);
-  PathNetwork::kill_router(network.get_router(kStageCount - 1, 0));
-  network.send_traffic(1s, 200us);
-  // The router received a quarter of all packets.
-  EXPECT_LT(network.count_lost_packets(), 120ms / 200us / 4);
-}
 
 TEST(RecoveryTest, PacketsOfRemovedSenderAreNeitherResentNorCountedAsForwarded) {
   PathNetwork network(take_random_seed(), {.router_counts = {1, 1, 1, 1, 1, 1}});

@@ -54,6 +54,41 @@ TEST(SelectionTest, PrefersNearBordersWithoutFlapping) {
   EXPECT_LT(network.get_max_delay(start_time), 1.1 * (25ms + 4 * 200us));
 }
 
+TEST(SelectionTest, PrefersBordersThatAreTwoMillisecondsNearer) {
+  PathNetwork network(0, {.max_worker_count = 2});
+  network.get_delay = [](const PathRouter& sender, const PathRouter& receiver) {
+    return sender.index == receiver.index ? 50us : 1050us;
+  };
+  network.scheduler.run_for(4s);
+  network.send_traffic(4s, 1ms);
+  const Duration start_time = network.scheduler.get_time();
+  network.send_traffic(15s, 4ms);
+
+  EXPECT_LT(network.get_max_delay(start_time), 1ms);
+}
+
+TEST(SelectionTest, TakesAShorterDetourThroughASiblingUntilThatFails) {
+  PathNetwork network(0, {.max_worker_count = 2});
+  // The members are 40 ms apart, and 10 and 25 ms from site 1.
+  network.get_delay = [](const PathRouter& sender, const PathRouter& receiver) {
+    const Duration delay = get_site_delay(sender, receiver);
+    return delay < 25ms ? delay : 65ms - delay;
+  };
+  network.scheduler.run_for(4s);
+  network.send_traffic(6s, 2ms);
+  const Duration start_time = network.scheduler.get_time();
+  network.send_traffic(20s, 2ms);
+  EXPECT_LT(network.get_max_delay(start_time), 37ms);
+
+  PathNetwork::kill_router(network.get_router(1, 1));
+  network.faults.emplace_back([&](Transmission& sent) {
+    if (&sent.sender == &network.get_router(4, 1) && &sent.receiver == &network.routers.back())
+      sent.delays.clear();
+  });
+  network.send_traffic(3s, 2ms);
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+}
+
 TEST(SelectionTest, MovesOnlyTheExcessFromAnOverloadedNearBorder) {
   PathNetwork network(0, {});
   network.get_delay = get_site_delay;

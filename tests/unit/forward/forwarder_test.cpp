@@ -181,6 +181,20 @@ TEST_F(TaggedDatagramTest, BorderMarksEveryResentPacketAsDiverted) {
       Stamp{boost::endian::load_big_u64(&output[kTagHeaderSize])}.has_flag(Stamp::kDiverted));
 }
 
+TEST_F(TaggedDatagramTest, ResendsWithATagAfterTheDestinationStopsNeedingOne) {
+  alice.forward_datagrams(kInside, {packet});
+  AllianceState region = make_region();
+  region.stages.unenforced = region.stages.untagged = make_ranges({"10.1.2.0/24"});
+  for (TestRouter* router : {&alice, &bob}) {
+    router->install_state(Side::kUpper, region);
+    router->now = make_instant(5s + 70ms);
+  }
+  ASSERT_EQ(alice.get_outcome(kInside, packet), "upstreamtag");
+
+  const std::vector outputs = alice.exchange_control_datagrams(bob);
+  EXPECT_EQ(bob.get_outcome(kOutside, outputs.at(0).bytes), "deliver");
+}
+
 TEST_F(TaggedDatagramTest, TakesBackOnlyOwnPacketsFromTheirNextAlliance) {
   const auto return_packet = [&](std::uint8_t sender, const char* source, const char* destination) {
     DatagramSealer reflector = TestRouter(sender).make_sealer(kAlice);

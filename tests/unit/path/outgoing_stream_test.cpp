@@ -31,7 +31,7 @@ TEST(OutgoingStreamTest, KeepsAcknowledgedPacketsForThePeersFlightTime) {
 }
 
 TEST(OutgoingStreamTest, LimitsTheFlightTimeThatAPeerCanRequest) {
-  EXPECT_EQ(count_kept_datagrams(UINT8_MAX), 248);
+  EXPECT_EQ(count_kept_datagrams(UINT8_MAX), 320);
 }
 
 }  // namespace
