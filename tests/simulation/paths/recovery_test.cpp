@@ -213,7 +213,7 @@ TEST_P(PowerLossTest, LosesNoPacketThatTwoBordersOnOneHostHaveAcknowledged) {
   EXPECT_LT(network.get_max_delay(failure_time - 500ms), 1s);
 }
 
-INSTANTIATE_TEST_SUITE_P(Recovery, PowerLossTest, testing::Values(2, 20, 80, 200));
+INSTANTIATE_TEST_SUITE_P(Recovery, PowerLossTest, testing::Values(2, 20, 80, 200, 300));
 
 TEST(RecoveryTest, BorderThatDiesBeforeItCanResendLosesNothing) {
   PathNetwork network(take_random_seed(), {.max_worker_count = 2});
