@@ -63,6 +63,7 @@ class UntaggedForwarder final : public BatchHandler {
       const std::size_t neighbor_index = labels[index] - 1;
       const StampedPacket& packet = packets_[index];
       if (const NeighborNetwork& neighbor = neighbors_[neighbor_index]; neighbor.is_peer()) {
+        prefetch_bytes(packet.bytes);
         const std::size_t path_index =
             std::uint64_t{packet.flow_hash} * neighbor.router_count * kMaxPathCount >> 32;
         bundler_.add_packet(paths_[neighbor_index * kMaxPathCount + path_index], max_datagram_size_,

@@ -12,12 +12,14 @@
 
 namespace zanmere {
 
+constexpr std::size_t kCacheLineSize = 64;
+
 /// Starts to load each cache line of `bytes`, for writing if `kIsWrite` is set.
 template <bool kIsWrite = false>
 void prefetch_bytes(ByteView bytes) noexcept {
-  constexpr std::uintptr_t kLineSize = 64;
   const auto begin = reinterpret_cast<std::uintptr_t>(bytes.data());
-  for (std::uintptr_t line = begin & -kLineSize; line < begin + bytes.size(); line += kLineSize) {
+  for (std::uintptr_t line = begin & -kCacheLineSize; line < begin + bytes.size();
+       line += kCacheLineSize) {
     __builtin_prefetch(reinterpret_cast<const void*>(line), kIsWrite, /*locality=*/2);
   }
   // GCC sees no effect in a function that only prefetches, and would remove each call of it.

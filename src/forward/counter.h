@@ -3,9 +3,9 @@
 #include <atomic>
 #include <cstdint>
 
-namespace zanmere {
+#include "base/cache.h"
 
-constexpr std::size_t kCacheLineSize = 64;
+namespace zanmere {
 
 /// A statistic that one thread writes and any thread reads. Adding needs no locked instruction.
 class Counter {

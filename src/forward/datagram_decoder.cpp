@@ -1,5 +1,7 @@
 #include "forward/datagram_decoder.h"
 
+#include "base/cache.h"
+
 namespace zanmere {
 
 [[gnu::flatten]] void DatagramDecoder::decode_frames(const BatchContext& context,
@@ -19,6 +21,7 @@ namespace zanmere {
   for (FrameIndex index = first_index; index < end_index; ++index) {
     const ByteView bytes = batch.frames[index].get_bytes();
     const MacKey* key = nullptr;
+    if (first_index == 0) prefetch_bytes(bytes);
     if (!is_tagged_datagram(bytes)) {
       claims[claim_count++] = {index, nullptr};
     } else if (Neighbor* sender = check_header(context, bytes, key)) {
@@ -29,6 +32,9 @@ namespace zanmere {
   compute_tags({jobs_.data(), job_count});
   for (const Claim& claim : std::span(claims).first(claim_count)) {
     const Frame& frame = batch.frames[claim.frame_index];
+    // The next group arrives from memory while this one is processed.
+    if (claim.frame_index + kMaxFrameCount < batch.frames.size())
+      prefetch_bytes(batch.frames[claim.frame_index + kMaxFrameCount].get_bytes());
     if (claim.sender == nullptr) {
       accept_bare_frame(context, batch.origin, frame, claim.frame_index, packets);
       continue;
@@ -56,7 +62,7 @@ Neighbor* DatagramDecoder::check_header(const BatchContext& context, ByteView da
                             : HeaderChecker::ClaimedSender{nullptr, DropReason::kWrongQueue};
   if (peer != nullptr) {
     Neighbor* sender = neighbors_.get_neighbors()[peer - context.table.get_peers().data()];
-    key = sender->keys.find_receiving_key(peer->link, header);
+    key = sender->keys.find_receiving_key(peer->link, context.table.get_serial_number(), header);
     if (key != nullptr) return sender;
     reason = DropReason::kUnknownSeed;
   }

@@ -1,7 +1,5 @@
 #include "forward/datagram_encoder.h"
 
-#include <boost/container/static_vector.hpp>
-
 #include "base/cache.h"
 #include "forward/sibling_reporting.h"
 
@@ -17,6 +15,16 @@ constexpr std::size_t kGroupSize = 16;
 constexpr std::uint32_t kMaxPiggybackedDatagramCount = 8;
 
 constexpr std::size_t kPrefetchDistance = 4;
+
+void prefetch_output(const OutgoingDatagram& datagram) {
+  // The port writes the outer headers before the datagram.
+  __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(datagram.data) -
+                                                   kCacheLineSize),
+                     /*rw=*/1);
+  // A single packet may be in its buffer already.
+  prefetch_bytes</*kIsWrite=*/true>(
+      {datagram.data, datagram.packet_count > 1 ? datagram.size : kTagHeaderSize});
+}
 
 /// Also copies the end of the header before `packets`, to get whole units.
 PooledBytes retain_packets(ByteView packets, BlockPool& pool) {
@@ -105,46 +113,46 @@ void DatagramEncoder::add_datagram(const Plan& plan, std::size_t payload_size,
   }
   port_.allocate_datagrams(datagrams);
 
-  boost::container::static_vector<MacJob, kGroupSize> jobs;
-  for (std::size_t index = 0; index < datagrams.size(); ++index) {
-    const OutgoingDatagram& datagram = datagrams[index];
-    // A single packet may be in its buffer already.
-    if (const std::size_t next = index + kPrefetchDistance;
-        next < datagrams.size() && datagrams[next].packet_count > 1) {
-      prefetch_bytes</*kIsWrite=*/true>({datagrams[next].data, datagrams[next].size});
+  for (std::size_t first_index = 0; first_index < datagrams.size(); first_index += kGroupSize) {
+    const std::size_t end_index = std::min(first_index + kGroupSize, datagrams.size());
+    for (std::size_t index = first_index; index < end_index; ++index) {
+      if (index + kPrefetchDistance < datagrams.size())
+        prefetch_output(datagrams[index + kPrefetchDistance]);
+      write_payload(context, index);
+      write_header(context, index);
     }
-    const Plan& plan = plans_[index];
-    Channel& channel = *plan.channel;
-    Neighbor& neighbor = channel.neighbor;
-    const PooledBytes packets = write_payload(context, index);
-    const StreamPosition position = write_header(now.wall, plan, datagram.data);
-    // The keys outlast the lease, so only a test or an acknowledgement can go without a valid tag.
-    if (const MacKey* key = neighbor.keys.find_sending_key(neighbor.peer->link, now.wall)) {
-      jobs.push_back(make_mac_job(*key, {datagram.data, datagram.size},
-                                  datagram.data + offsetof(TagHeader, tag)));
-    }
-    if (jobs.size() == kGroupSize || index + 1 == datagrams.size()) {
-      compute_tags({jobs.data(), jobs.size()});
-      jobs.clear();
-    }
-    if (plan.type == DatagramType::kAcknowledgement || plan.fragment.index > 0) continue;
-
-    MtuSearch& search = channel.outgoing.get_mtu_search();
-    if (search.is_large(datagram.size)) search.request_search(now.boot);
-    if (search.is_round_due() && !channel.outgoing.is_down()) [[unlikely]] {
-      neighbors_.activate_channel(channel, now.boot);
-    } else if (neighbor.has_member_siblings && plan.packet_count > 0) {
-      neighbors_.activate_channel(channel, now.boot + neighbor.quality.get_late_threshold());
-    } else if (!channel.outgoing.get_oldest_send_time()) {
-      neighbors_.activate_channel(channel, now.boot + neighbor.quality.get_timeout());
-    }
-    channel.outgoing.record_datagram({position, now.boot, packets, datagram.size, plan.packet_count,
-                                      plan.path_index, plan.is_size_test});
-    neighbor.route->budget.add_unacknowledged_packets(plan.packet_count);
+    compute_tags(jobs_);
+    jobs_.clear();
+    for (std::size_t index = first_index; index < end_index; ++index) retain_datagram(now, index);
   }
   port_.send_datagrams(datagrams);
   bundler_.clear();
   plans_.clear();
+}
+
+void DatagramEncoder::retain_datagram(Instant now, std::size_t index) {
+  const OutgoingDatagram& datagram = bundler_.get_datagrams()[index];
+  const Plan& plan = plans_[index];
+  if (plan.type == DatagramType::kAcknowledgement || plan.fragment.index > 0) return;
+  const std::size_t size = datagram.packet_byte_count + kStampSize * datagram.packet_count;
+  const PooledBytes packets =
+      plan.type == DatagramType::kData
+          ? retain_packets({datagram.data + kTagHeaderSize, size}, neighbors_.retention_pool)
+          : plan.fragmented_packet;
+  Channel& channel = *plan.channel;
+  Neighbor& neighbor = channel.neighbor;
+  MtuSearch& search = channel.outgoing.get_mtu_search();
+  if (search.is_large(datagram.size)) search.request_search(now.boot);
+  if (search.is_round_due() && !channel.outgoing.is_down()) [[unlikely]] {
+    neighbors_.activate_channel(channel, now.boot);
+  } else if (neighbor.has_member_siblings && plan.packet_count > 0) {
+    neighbors_.activate_channel(channel, now.boot + neighbor.quality.get_late_threshold());
+  } else if (!channel.outgoing.get_oldest_send_time()) {
+    neighbors_.activate_channel(channel, now.boot + neighbor.quality.get_timeout());
+  }
+  channel.outgoing.record_datagram({plan.position, now.boot, packets, datagram.size,
+                                    plan.packet_count, plan.path_index, plan.is_size_test});
+  neighbor.route->budget.add_unacknowledged_packets(plan.packet_count);
 }
 
 void DatagramEncoder::piggyback_acknowledgement(BootTime now, Plan& plan,
@@ -170,7 +178,7 @@ void DatagramEncoder::piggyback_acknowledgement(BootTime now, Plan& plan,
   }
 }
 
-PooledBytes DatagramEncoder::write_payload(const BatchContext& context, std::size_t index) {
+void DatagramEncoder::write_payload(const BatchContext& context, std::size_t index) {
   const OutgoingDatagram& datagram = bundler_.get_datagrams()[index];
   const Plan& plan = plans_[index];
   std::uint8_t* output = datagram.data + kTagHeaderSize;
@@ -180,14 +188,9 @@ PooledBytes DatagramEncoder::write_payload(const BatchContext& context, std::siz
     std::memcpy(output + sizeof fragment,
                 plan.fragmented_packet.data + fragment.get_offset(fragment.index),
                 fragment.get_size());
-    return plan.fragmented_packet;
+    return;
   }
-  PooledBytes retained;
-  if (plan.type == DatagramType::kData) {
-    const ByteView packets = bundler_.write_packets(index);
-    retained = retain_packets(packets, neighbors_.retention_pool);
-    output += packets.size();
-  }
+  if (plan.type == DatagramType::kData) output += bundler_.write_packets(index).size();
   if (IncomingStream* stream = plan.acknowledged_stream) {
     const std::size_t size = stream->measure_acknowledgement();
     const std::int16_t clock_step_ms = std::clamp<std::int64_t>(
@@ -204,11 +207,11 @@ PooledBytes DatagramEncoder::write_payload(const BatchContext& context, std::siz
     output += size;
   }
   std::fill(output, datagram.data + datagram.size, std::uint8_t{0});
-  return retained;
 }
 
-StreamPosition DatagramEncoder::write_header(WallTime now, const Plan& plan,
-                                             std::uint8_t* output) const {
+void DatagramEncoder::write_header(const BatchContext& context, std::size_t index) {
+  const OutgoingDatagram& datagram = bundler_.get_datagrams()[index];
+  Plan& plan = plans_[index];
   Channel& channel = *plan.channel;
   const bool is_acknowledgement = plan.type == DatagramType::kAcknowledgement;
   const StreamPosition position = is_acknowledgement ? channel.neighbor.acknowledgement_position++
@@ -216,13 +219,19 @@ StreamPosition DatagramEncoder::write_header(WallTime now, const Plan& plan,
   const std::uint64_t stream_number =
       (position >> 32) + (is_acknowledgement ? channel.neighbor.acknowledgement_stream_number
                                              : channel.outgoing.get_stream_number());
-  // A copy of a new header would wait until all earlier stores have reached the cache.
-  TagHeader& header = *new (output) TagHeader(
-      make_tag_header(channel.neighbor.peer->link, plan.type, channel.peer_worker_index, now));
+  const auto& [key, common_header] = channel.neighbor.keys.get_sending_state(
+      channel.neighbor.peer->link, context.table.get_serial_number(), context.now.wall);
+  TagHeader& header = *new (datagram.data) TagHeader(common_header);
+  header.type = plan.type;
+  header.queue_index = channel.peer_worker_index;
+  header.timestamp_ns = context.now.wall.time_since_epoch().count();
   header.stream_id =
       make_stream_id(config_.worker_index, channel.neighbor.worker_count, stream_number);
   header.sequence = position;
-  return position;
+  plan.position = position;
+  // The keys outlast the lease, so only a test or an acknowledgement can go without a valid tag.
+  if (key != nullptr)
+    jobs_.emplace_back() = make_mac_job(*key, {datagram.data, datagram.size}, header.tag.data());
 }
 
 }  // namespace zanmere

@@ -60,16 +60,17 @@ class DatagramEncoder {
     IncomingStream* acknowledged_stream = nullptr;
     /// The whole stamped packet of a fragment.
     PooledBytes fragmented_packet;
+    StreamPosition position = 0;
   };
 
   void add_fragments(const BatchContext& context, Channel& channel, unsigned path_index,
                      const StampedPacket& packet);
   void add_datagram(const Plan& plan, std::size_t payload_size, std::uint8_t traffic_class = 0);
   static void piggyback_acknowledgement(BootTime now, Plan& plan, OutgoingDatagram& datagram);
-  /// Returns the stamped packets to retain.
-  [[nodiscard]] PooledBytes write_payload(const BatchContext& context, std::size_t index);
-  /// Writes all but the tag, and returns the datagram's position in its stream.
-  StreamPosition write_header(WallTime now, const Plan& plan, std::uint8_t* output) const;
+  void write_payload(const BatchContext& context, std::size_t index);
+  /// Writes all but the tag, for which it adds to `jobs_`.
+  void write_header(const BatchContext& context, std::size_t index);
+  void retain_datagram(Instant now, std::size_t index);
 
   const ForwarderConfig& config_;
   NeighborTable& neighbors_;
@@ -78,6 +79,7 @@ class DatagramEncoder {
   Bundler bundler_;
   /// By the bundler's datagram index.
   std::vector<Plan> plans_;
+  std::vector<MacJob> jobs_;
 };
 
 }  // namespace zanmere

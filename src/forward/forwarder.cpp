@@ -1,5 +1,6 @@
 #include "forward/forwarder.h"
 
+#include "base/cache.h"
 #include "net/icmp_error.h"
 
 namespace zanmere {
@@ -119,7 +120,10 @@ void Forwarder::route_packet(const BatchContext& context, Origin origin, std::si
   packet.stamp.set_resend_count(0);
   if (!is_from_sibling) packet.stamp.set_relay_count(0);
   if (verdict.action == Action::kTag) {
-    if (!details.is_tagged()) packet.stamp = make_stamp(context, packet.flow_hash);
+    if (!details.is_tagged()) {
+      prefetch_bytes(bytes);
+      packet.stamp = make_stamp(context, packet.flow_hash);
+    }
     // This router may have sent an earlier copy elsewhere.
     if (packet.stamp.has_flag(Stamp::kResent)) packet.stamp.bits |= Stamp::kDiverted;
     Route& route = neighbors_.get_route(verdict.next_owner);

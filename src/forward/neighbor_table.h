@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <map>
 #include <memory>
 #include <vector>
@@ -68,7 +69,7 @@ struct Neighbor {
   }
   /// Returns the channel to each of the peer's current workers.
   [[nodiscard]] std::span<const std::unique_ptr<Channel>> get_channels() const noexcept {
-    return std::span(channels).first(worker_count);
+    return {channels.data(), worker_count};
   }
   [[nodiscard]] bool is_untested() const noexcept { return worker_count == 0 && !failure_time; }
   [[nodiscard]] Health get_health() const noexcept;
@@ -86,7 +87,7 @@ struct Neighbor {
   /// One bit for each of its workers whose acknowledgements are late. New packets wait meanwhile.
   std::uint64_t late_workers = 0;
   /// By the index of the peer's worker. Unused ones are null.
-  std::vector<std::unique_ptr<Channel>> channels;
+  boost::container::small_vector<std::unique_ptr<Channel>, 8> channels;
   KeyCache keys;
   Endpoint endpoint;
   PathQuality quality;

@@ -50,7 +50,17 @@ class OutgoingStream {
   [[nodiscard]] std::uint64_t get_stream_number() const noexcept { return stream_number_; }
   [[nodiscard]] StreamPosition take_position() noexcept { return next_position_++; }
   /// Requires ascending positions. The stream owns `datagram.packets` from now on.
-  void record_datagram(const SentDatagram& datagram) { datagrams_.append_item(datagram); }
+  void record_datagram(const SentDatagram& datagram) {
+    // A copy of the whole would read the caller's fields back, and so wait for all earlier stores.
+    SentDatagram& record = datagrams_.append_item();
+    record.position = datagram.position;
+    record.send_time = datagram.send_time;
+    record.packets = datagram.packets;
+    record.size = datagram.size;
+    record.packet_count = datagram.packet_count;
+    record.path_index = datagram.path_index;
+    record.is_size_test = datagram.is_size_test;
+  }
 
   struct Progress {
     /// The acknowledgement covers a new datagram, sent since the stream last went down.

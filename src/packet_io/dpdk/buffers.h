@@ -14,8 +14,6 @@ namespace zanmere {
 constexpr std::size_t kBurstSize = 256;
 /// The most buffers that one thread's cache withholds from the others.
 constexpr std::size_t kMaxCachedBufferCount = 2 * RTE_MEMPOOL_CACHE_MAX_SIZE;
-/// Covers the outer headers and the start of the tag header.
-constexpr std::size_t kHeaderPrefetchSize = RTE_CACHE_LINE_SIZE;
 
 [[nodiscard]] inline std::span<std::uint8_t> get_frame(const rte_mbuf& buffer) noexcept {
   return {rte_pktmbuf_mtod(&buffer, std::uint8_t*), buffer.data_len};

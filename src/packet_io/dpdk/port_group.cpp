@@ -13,11 +13,13 @@ namespace {
 /// Maps the heap in which the calling worker will retain packets. Page faults at the start of a
 /// burst would otherwise halve its capacity.
 void populate_heap() {
-  constexpr std::size_t kChunkSize = 28 << 20;
-  mallopt(M_MMAP_THRESHOLD, kChunkSize + (1 << 20));
-  mallopt(M_TRIM_THRESHOLD, 4 * kChunkSize);
-  const std::array chunks{Bytes(kChunkSize), Bytes(kChunkSize)};
-
+  // A thread's heap consists of parts of 64 MiB. The padding keeps an empty part mapped.
+  constexpr std::size_t kChunkSize = 30 << 20;
+  constexpr int kHeapPartSize = 64 << 20;
+  mallopt(M_MMAP_THRESHOLD, kHeapPartSize / 2);
+  mallopt(M_TOP_PAD, kHeapPartSize);
+  std::array<Bytes, 4> chunks;
+  for (Bytes& chunk : chunks) chunk.resize(kChunkSize);
   for (const Bytes& chunk : chunks) request_huge_pages(chunk.data(), chunk.size());
 }
 

@@ -35,7 +35,7 @@ std::span<rte_mbuf*> ReceiveQueue::receive_frames(
     std::array<rte_mbuf*, kBurstSize> storage;
     const std::span burst = device.receive_frames(queue_index_, storage);
     std::size_t drop_count = 0;
-    visit_buffers(burst, kHeaderPrefetchSize, [&](rte_mbuf* buffer) {
+    visit_buffers(burst, kCacheLineSize, [&](rte_mbuf* buffer) {
       (count < kBurstSize && is_urgent(*buffer) ? buffers[count++] : storage[drop_count++]) =
           buffer;
     });

@@ -16,6 +16,9 @@ constexpr Duration kSpinDuration = 100us;
 constexpr int kIdleTimePerSleepTime = 4;
 constexpr Duration kMaxSleepDuration = 1ms;
 
+/// The forwarder loads the rest of a frame while it computes, and only if it needs it.
+constexpr std::size_t kHeaderPrefetchSize = 2 * kCacheLineSize;
+
 bool is_addressed_to(const Device& device, ByteView frame) noexcept {
   return frame.size() >= ETH_HLEN && load_mac_address(frame.data()) == device.get_mac_address();
 }
@@ -66,8 +69,8 @@ void DpdkWorkerPort::receive_from_workers() noexcept {
   // A flood of forged acknowledgements cannot take the whole burst.
   for (const auto& [ring, max_count] :
        {std::pair(&acknowledgement_ring_, kBurstSize / 2), std::pair(&data_ring_, kBurstSize)}) {
-    visit_buffers(ring->pop_buffers({storage.data(), max_count - datagrams_.count}), SIZE_MAX,
-                  [&](rte_mbuf* buffer) {
+    visit_buffers(ring->pop_buffers({storage.data(), max_count - datagrams_.count}),
+                  kHeaderPrefetchSize, [&](rte_mbuf* buffer) {
                     const std::span payload = get_frame(*buffer);
                     datagrams_.add_frame(buffer, {payload.data(), buffer->data_len,
                                                   static_cast<std::uint8_t>(buffer->hash.usr)});
@@ -81,9 +84,7 @@ void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept
   const std::span buffers = receive_queues_[interface.index].receive_frames(storage);
   if (buffers.empty()) return;
   has_worked_ = true;
-  // A datagram for another worker should be loaded by that one.
-  const bool may_hand_over = workers_.size() > 1 && !interface.config.routes.empty();
-  visit_buffers(buffers, may_hand_over ? kHeaderPrefetchSize : SIZE_MAX, [&](rte_mbuf* buffer) {
+  visit_buffers(buffers, kHeaderPrefetchSize, [&](rte_mbuf* buffer) {
     const std::span bytes = get_frame(*buffer);
     // Only a frame above the MTU has several segments.
     ParsedFrame parsed = buffer->nb_segs == 1 ? interface.parser.parse_frame(bytes) : ParsedFrame{};
@@ -142,7 +143,6 @@ void DpdkWorkerPort::hand_over_datagrams() noexcept {
                                 ? *this
                                 : *workers_[select_worker(frame.get_bytes(), workers_.size())];
     if (&owner == this) {
-      prefetch_bytes(frame.get_bytes());
       datagrams_.add_frame(buffer, frame);
       continue;
     }
