@@ -35,8 +35,9 @@ void update_epoch_keys(const Link& link, PairSeed& seed,
 
 std::optional<PairSeed> reuse_seed(const Link& link, const Link& previous, const Seed& own,
                                    const Seed& peer) {
-  for (PairSeed seed : previous.seeds) {
-    if (!have_equal_material(seed.own, own) || !have_equal_material(seed.peer, peer)) continue;
+  for (const PairSeed& known : previous.seeds) {
+    if (!have_equal_material(known.own, own) || !have_equal_material(known.peer, peer)) continue;
+    PairSeed seed = known;
     seed.own = own;
     seed.peer = peer;
     update_epoch_keys(link, seed, previous.first_epoch);
@@ -60,6 +61,14 @@ std::optional<Secret> find_shared_secret(const Link& link, const Link& previous,
   return key == nullptr ? std::nullopt : compute_shared_secret(*key, peer.exchange_key);
 }
 
+/// Returns whether both routers replace their one old seed in the same revision, as after
+/// `seed rotate --all`. No revision then pairs the old seed of one with the new seed of the other.
+bool change_seeds_together(const Router& own, const Router& peer) {
+  return own.seeds.size() == 2 && peer.seeds.size() == 2 &&
+         own.seeds.back().phase == peer.seeds.back().phase &&
+         own.seeds.back().revision == peer.seeds.back().revision;
+}
+
 }  // namespace
 
 Link make_link(const AllianceId& alliance_id, const Router& own,
@@ -70,11 +79,14 @@ Link make_link(const AllianceId& alliance_id, const Router& own,
             .is_peer_edge = peer.participant->kind == ParticipantKind::kEdge,
             .first_epoch = first_epoch,
             .endpoint = peer.router->descriptor.outside};
-  link.seeds.reserve(own.seeds.size() * peer.router->seeds.size());
+  const bool is_joint_change = change_seeds_together(own, *peer.router);
+  link.seeds.reserve(own.seeds.size() * (is_joint_change ? 1 : peer.router->seeds.size()));
   const Link no_link;
   const Link& old = previous != nullptr && previous->own_id == own.id ? *previous : no_link;
   for (const Seed& own_seed : own.seeds) {
     for (const Seed& peer_seed : peer.router->seeds) {
+      if (is_joint_change && &own_seed - own.seeds.data() != &peer_seed - peer.router->seeds.data())
+        continue;
       std::optional<PairSeed> seed = reuse_seed(link, old, own_seed, peer_seed);
       if (!seed) {
         const auto shared_secret = find_shared_secret(link, old, own_keys, own_seed, peer_seed);

@@ -38,7 +38,7 @@ struct Link {
   RouterId peer_id{};
   bool is_peer_edge = false;
   Epoch first_epoch{};
-  /// Every usable combination of the two routers' seeds. All of them are accepted.
+  /// Every combination of the two routers' seeds with which either may send. All are accepted.
   std::vector<PairSeed> seeds;
   /// Absent if the private key of the own sending seed is missing or the peer's key is invalid.
   std::optional<std::size_t> sending_seed_index;

@@ -13,7 +13,8 @@ void add_seed(Router& router, Revision revision, const Secret& entropy);
 /// Returns the pending seed that can become active, or null.
 [[nodiscard]] const Seed* find_settled_seed(const Router& router, Revision settled_revision);
 
-/// Activates the result of `find_settled_seed`, if any, in `revision`.
+/// Activates the result of `find_settled_seed`, if any, in `revision`. Call it for all routers in
+/// the same revision: a pair whose seeds change together derives no key from an old and a new one.
 void activate_settled_seed(Router& router, Revision settled_revision, Revision revision);
 
 }  // namespace zanmere
