@@ -39,6 +39,29 @@ unprotected address as excluded. Exclusions that outlive their member are now st
 An ended exclusion needs no probe. It goes through the stages, so an unreachable alliance costs it no packet.
 That added 1.5 s to `prefix include`, for the packets in flight.
 
+## Taking a block from a child
+
+`prefix remove` of a block, and `prefix add --force` inside one, cut off the members in it without a word. The
+parent does not know them.
+
+| Option | Cost |
+|---|---|
+| Always require a flag | The usual departure would need it, so administrators would pass it by habit. |
+| Children report what their members own | Every join would write every registry above it. |
+| Ask the children concerned, without writing (chosen) | A refusal through two levels takes 24 ms on one machine, and 3 s if a registry is down. |
+
+The answer has addresses, and no names, which must stay in their own level. A member that joins between the
+answer and the change is still cut off. A child can answer falsely or not at all, so `--disconnect-members` skips
+the question.
+
+## Why a trial join is slower
+
+With 3,000 members, `lab join --trial` took 4.0 s and a plain join 0.5 s. With four members they take 3.17 and
+0.19 s, so the size is not the cause. In both cases the log shows the new router ready 3.000 s after its start,
+when every peer's clock has passed its restart timestamp. The plain join returns before that, and its traffic is
+dropped meanwhile. The trial waits, while its traffic is native, and then sends a second change through the
+federation. A shorter wait would lose packets, so it stays.
+
 ## Transfers
 
 Changing the owner level by level leaves a gap or a loop in either order, because a border's two states change

@@ -12,6 +12,7 @@ foreach(module ${MODULES} forwarding)
     add_test(NAME ${module} COMMAND ${module}_test)
   endif()
 endforeach()
+target_link_libraries(forward_test zanmere_ledger)
 
 add_subdirectory(simulation)
 add_subdirectory(fuzz)
