@@ -41,11 +41,8 @@ class Editor {
          .name = change.name,
          .kind = is_member ? ParticipantKind::kMember : ParticipantKind::kAlliance,
          .replica_keys = change.replica_keys});
-    const bool is_enforced =
-        !change.options.is_trial ||
-        !((RangeSet(change.prefixes) & state_.protected_ranges) - state_.stages.unenforced).empty();
     for (const RouterDescriptor& router : change.routers) {
-      if (is_enforced) refuse_departed_router(router);
+      refuse_departed_router(router);
       add_router(state_.participants.back(), router);
     }
     add_prefixes(ledger_.state, state_, state_.participants.back(), change.prefixes);
@@ -222,13 +219,12 @@ class Editor {
       add_seed(router, state_.version.revision, context_.entropy);
   }
 
-  /// Such a router passes spoofed packets until it learns that it is registered again.
+  /// With its stored departure, such a router passes spoofed packets until it has a lease.
   void refuse_departed_router(const RouterDescriptor& router) const {
     const RevokedKey* revoked = find_by(ledger_.revoked_keys, &RevokedKey::key, router.signing_key);
     if (revoked == nullptr || !revoked->has_left) return;
     throw InputError(
-        "router {} has left, and may still pass traffic natively; add its member with --trial, or "
-        "give it a new identity",
+        "router {} has left, and may still pass traffic natively; give it a new identity",
         router.name);
   }
 

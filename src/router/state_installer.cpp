@@ -15,6 +15,9 @@ std::vector<AllianceAgentConfig> StateInstaller::load_stored_states(
     caches_.emplace(side, get_state_file(config_.data_directory, side));
     stored_state = states_[side] = caches_.at(side).read_state(descriptor.id);
   }
+  departure_file_.emplace(config_.data_directory, configs.back().descriptor.id,
+                          identity_.signing_key.public_key);
+  set_authorization({});
   return configs;
 }
 
@@ -29,7 +32,7 @@ void StateInstaller::install_state(Side side, const SignedStatePointer& state) {
 }
 
 void StateInstaller::set_authorization(const Authorization& authorization) {
-  data_plane_.set_authorization(authorization);
+  data_plane_.set_authorization(departure_file_->merge_departure(authorization));
 }
 
 void StateInstaller::retry_missing_keys() {

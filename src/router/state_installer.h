@@ -7,6 +7,7 @@
 #include "control/router_agent.h"
 #include "platform/log.h"
 #include "router/data_plane.h"
+#include "router/departure_file.h"
 #include "router/state_cache.h"
 
 namespace zanmere {
@@ -18,7 +19,7 @@ class StateInstaller final : public Enforcer {
   StateInstaller(const NodeConfig& config, Identity identity, DataPlane& data_plane);
 
   /// Opens the cache of each side, and returns `configs` with their stored states.
-  /// Call it once, before `install_state`.
+  /// Call it once, before `install_state` and `set_authorization`.
   [[nodiscard]] std::vector<AllianceAgentConfig> load_stored_states(
       std::vector<AllianceAgentConfig> configs);
 
@@ -41,6 +42,7 @@ class StateInstaller final : public Enforcer {
   DataPlane& data_plane_;
   std::map<Side, SignedStatePointer> states_;
   std::map<Side, StateCache> caches_;
+  std::optional<DepartureFile> departure_file_;
   TransitionLog key_log_;
 };
 

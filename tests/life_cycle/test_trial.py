@@ -60,6 +60,22 @@ def test_member_is_enforced_relaxed_and_leaves_without_loss(federation):
     assert not accepts_untagged(federation, ADDRESS, remote)
 
 
+def test_router_of_a_departed_member_passes_traffic_after_a_restart_without_registry(federation):
+    member, other = federation.list_nodes("member")[:2]
+    federation.administer(REGION, "member", "leave", member)
+    departure_file = member.data_directory / "departure"
+    wait_until(departure_file.exists, f"{member} has stored its departure")
+    federation.kill(*federation.list_nodes())
+    shutil.copy(departure_file, other.data_directory)
+
+    federation.start(member, other)
+
+    wait_until(lambda: all(federation.get_node(node).drop_counts for node in (member, other)),
+               "both routers answer")
+    assert accepts_untagged(federation, other.get_address(), member)
+    assert not accepts_untagged(federation, federation.get_node("t1-r1-m0").get_address(), other)
+
+
 def test_steps_wait_for_a_remote_registry_and_lose_nothing(federation):
     replicas = federation.list_nodes("replica", "/t1/r1")
     federation.kill(*replicas)

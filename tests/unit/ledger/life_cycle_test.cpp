@@ -82,8 +82,11 @@ TEST_F(LifeCycleTest, MemberLeavesOnlyOnceNoRouterTagsItsTraffic) {
 
   synchronize_children({&east, &west});
   AddParticipant rejoin = add_member("a", "10.1.0.0/16");
-  EXPECT_THAT(east.submit_change(rejoin).refusal, Optional(HasSubstr("router a has left")));
-  rejoin.options.is_trial = true;
+  for (const bool is_trial : {false, true}) {
+    rejoin.options.is_trial = is_trial;
+    EXPECT_THAT(east.submit_change(rejoin).refusal, Optional(HasSubstr("router a has left")));
+  }
+  rejoin.routers = {make_router("a2", /*is_border=*/false)};
   EXPECT_FALSE(east.submit_change(rejoin).refusal);
 }
 

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+
+#include "alliance/lease.h"
+#include "alliance/state.h"
+#include "platform/files.h"
+#include "platform/log.h"
+
+namespace zanmere {
+
+/// Stores that a router's member has left, so that the next process passes traffic natively without
+/// the registry. An old copy of the file is safe, because the registry refuses the key for good.
+class DepartureFile {
+ public:
+  /// Reads the file. One that is damaged, or names another alliance or key, counts as absent.
+  DepartureFile(const Path& data_directory, const AllianceId& alliance,
+                const PublicKey& signing_key);
+
+  /// Stores a departure in `authorization`, and deletes the file if that has a lease instead.
+  /// Returns `authorization` with the stored departure. A failure is logged, and the next call
+  /// repeats the write.
+  [[nodiscard]] Authorization merge_departure(Authorization authorization);
+
+ private:
+  Path path_;
+  std::string contents_;
+  bool is_stored_ = false;
+  TransitionLog log_;
+};
+
+}  // namespace zanmere
