@@ -175,18 +175,16 @@ TEST_F(ConsensusDelayTest, SendsLargeEntryOnceToBusyFollowerAndAgainIfItIsLost) 
 
 TEST_F(ConsensusDelayTest, ArchiveTransferContinuesUnderNextLeaderAndSendsEachRecordOnce) {
   constexpr std::size_t kCommandCount = 24;
+  // The log is compacted after 4, 8 and 16 commands. The follower derives the rest from the log.
+  constexpr std::size_t kSnapshotRecordCount = 16;
   for (std::size_t index = 0; index < kCommandCount; ++index)
     commit_command(std::string(512 << 10, static_cast<char>('a' + index)));
   std::size_t record_count = 0;
-  // The follower derives later records from the log.
-  std::size_t snapshot_record_count = 0;
   is_deliverable = [&](const Envelope& envelope) {
     if (const auto* request = std::get_if<ArchiveRequest>(&envelope.message.body))
       record_count += request->page.records.size();
-    if (const auto* request = std::get_if<SnapshotRequest>(&envelope.message.body)) {
+    if (const auto* request = std::get_if<SnapshotRequest>(&envelope.message.body))
       record_count += request->archive_page.records.size();
-      snapshot_record_count = request->archive_page.get_end_index();
-    }
     return true;
   };
   restart_with_log(follower, {});
@@ -195,8 +193,7 @@ TEST_F(ConsensusDelayTest, ArchiveTransferContinuesUnderNextLeaderAndSendsEachRe
   stop_replica(leader);
   ASSERT_TRUE(wait_for_state(committed_state));
   EXPECT_TRUE(read_archive(follower) == committed_state);
-  EXPECT_GT(snapshot_record_count, kCommandCount / 2);
-  EXPECT_EQ(record_count, snapshot_record_count);
+  EXPECT_EQ(record_count, kSnapshotRecordCount);
 }
 
 }  // namespace
