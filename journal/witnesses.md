@@ -66,6 +66,33 @@ Each of these removals from the code was then detected:
 | A witness records its attestations | No random schedule; 2 scripted scenarios |
 | A lease from witnesses lets a witness attest | 6 scripted scenarios |
 
+## A root without borders
+
+Three carriers that start an alliance have replicas and member routers, but no border. That alliance had no
+witness, so one lost host and one restart still stopped it.
+
+| Option | Result |
+|---|---|
+| Members are the only witnesses, and replicas relay | Rejected. With two members left, either must be a quorum, and could block its own removal. |
+| Members get an optional control endpoint | Rejected. The default would stay exposed. |
+| A replica attests from its ledger | Not built. Inside the gate it has only a snapshot, and it would need its own copy of every rule. |
+| A replica's process also runs a router's control logic | Chosen. Replicas take the place of borders, so the quorum rule and the model apply unchanged. |
+
+Every eighth random schedule now has this shape. The simulation found that two restarted replicas can both lack a
+certified state, so a replica's witness asks the other witnesses before it has one. A recovery assumes that one
+replaced replica may still run, and so waits for a member's acknowledgement.
+
+The price is that of a small region: if a replica is replaced, or lost, within seconds of a member's removal,
+the confirmation can need `witness off`. That happened in 17 of 500 schedules with many faults.
+
+## Two of three hosts at once
+
+Let an alliance run on hosts A, B and C only, and let C reach neither A nor B. Either both are down, or C is cut
+off while they confirm a removal. A restarted B does not settle this, because its disk may be old. If C alone
+were a quorum, its carrier could block its own removal. So C becomes one only after B and C have confirmed that A
+no longer counts, which takes about 5 s. A root with one child has the same three hosts. It loses no
+traffic, because none crosses that child's borders, but they stay unready.
+
 ## A stale border
 
 A border could learn of a join from its peers' datagrams, but a revision in a datagram would let one member make
@@ -85,7 +112,17 @@ All are from one shared machine of 32 cores under other load.
 | `2x2x3` | One host of every alliance | Another of each, after 8 s | 3.17 s | 0 of 19,224 |
 | `3x3x8` | One host of every alliance | A top-level host and a root replica, at once | 3.03 s | 7 of 14,088 |
 
-In the last run twelve borders, several of them in series, died together.
+In the last run twelve borders, several of them in series, died together. No lease ended. Repeating it showed
+that the loss depends on the interval between the two kills:
+
+| Second border of `/t0` killed | Runs that lost packets | Lost, of about 18,000 |
+|---|---|---|
+| With the others | 0 of 12 | 0 |
+| About 0.1 s later | 8 of 9 | 2 to 6 |
+| At least 0.3 s later | 0 of 12 | 0 |
+
+Every lost packet crossed `/t0`. By reading, the second border had acknowledged it, had sent it to a dead one, and
+died before its resend. That is a matter of [recovery](recovery.md).
 
 | `5x12x50` | Before | After |
 |---|---|---|

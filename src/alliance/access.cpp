@@ -53,6 +53,9 @@ std::map<PublicKey, ClientRole> list_client_roles(const AllianceState& state) {
     for (const PublicKey& key : participant.replica_keys)
       roles.emplace(key, ClientRole::kChildReplica);
   }
+  // A replica's witness follows the state as a router does.
+  for (const ServerAddress& replica : state.replicas)
+    roles.emplace(replica.key, ClientRole::kRouter);
   return roles;
 }
 

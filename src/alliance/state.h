@@ -221,7 +221,7 @@ constexpr std::array kDelegatedSets{&Delegation::ranges,        &Delegation::ass
                                     &Delegation::edge_sendable, &Delegation::unsettled};
 
 enum class WitnessKind : std::uint8_t {
-  kPrimary,  ///< A border of the edge or, if the edge has none, of a child. Routers connect to it.
+  kPrimary,  ///< A border of the edge, else of a child, else a replica. Routers connect to it.
   kChild,    ///< An auxiliary witness, reached through the primary ones: a border of a child.
   kMember,   ///< An auxiliary witness that is a member's router.
 };
@@ -231,7 +231,7 @@ struct Witness {
   PublicKey key{};
   bool is_switched_off = false;
   WitnessKind kind = WitnessKind::kPrimary;
-  /// The participant whose vote the witness shares. Absent for a border of the edge.
+  /// The participant whose vote the witness shares. Absent for an edge's border and a replica.
   std::optional<ParticipantId> participant;
 
   bool operator==(const Witness&) const = default;
@@ -250,6 +250,8 @@ struct WitnessSelection {
   /// Borders that would otherwise be primary witnesses.
   std::vector<RouterId> dropped_routers;
   std::vector<RouterId> auxiliary_routers;
+  /// The signing key of a replica that would otherwise be a primary witness.
+  std::optional<PublicKey> dropped_replica;
 
   bool operator==(const WitnessSelection&) const = default;
 };

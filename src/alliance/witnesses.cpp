@@ -1,11 +1,17 @@
 #include "alliance/witnesses.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace zanmere {
 namespace {
 
 using Routers = std::vector<const Router*>;
+
+/// No router's name can begin with it.
+constexpr std::string_view kReplicaNamePrefix = "@replica";
+static_assert(kReplicaCount - kMinPrimaryWitnessCount == 1, "a selection drops one replica");
 
 bool is_listed(const std::vector<RouterId>& identifiers, const Router& router) {
   return std::ranges::count(identifiers, router.id) > 0;
@@ -44,7 +50,6 @@ std::vector<RouterId> select_dropped_routers(const AllianceState& state,
 std::vector<RouterId> select_auxiliary_routers(const AllianceState& state,
                                                const std::vector<RouterId>& current,
                                                const RouterPredicate& is_running) {
-  if (state.list_witness_servers().empty()) return {};
   const auto is_current = [&](const Router* router) { return is_listed(current, *router); };
   std::vector<Routers> voters;
   for (const Participant& participant : state.participants) {
@@ -67,22 +72,46 @@ WitnessKind get_witness_kind(const AllianceState& state, const Participant& part
   return participant.kind == ParticipantKind::kMember ? WitnessKind::kMember : WitnessKind::kChild;
 }
 
+bool are_replicas_selected(const AllianceState& state, const WitnessSelection& selection) {
+  return !selection.auxiliary_routers.empty() && state.list_witness_servers().empty();
+}
+
+std::vector<Witness> list_replica_witnesses(const AllianceState& state,
+                                            const WitnessSelection& selection) {
+  std::vector<Witness> witnesses;
+  if (!are_replicas_selected(state, selection)) return witnesses;
+  for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
+    const PublicKey& key = state.replicas[slot].key;
+    // The digits distinguish a replaced replica from its successor in `witness off`.
+    if (key != selection.dropped_replica)
+      witnesses.push_back(
+          {fmt::format("{}{}-{:.8}", kReplicaNamePrefix, slot, format_hex(key)), key});
+  }
+  return witnesses;
+}
+
 }  // namespace
+
+bool is_replica_witness(const Witness& witness) {
+  return witness.name.starts_with(kReplicaNamePrefix);
+}
 
 WitnessSelection limit_selection(const AllianceState& state, const WitnessSelection& selection) {
   const std::vector<RouterId>& dropped = selection.dropped_routers;
   const std::vector<RouterId>& auxiliary = selection.auxiliary_routers;
-  return {select_dropped_routers(state, dropped,
-                                 [&](const Router& router) { return !is_listed(dropped, router); }),
-          select_auxiliary_routers(state, auxiliary, [&](const Router& router) {
-            return is_listed(auxiliary, router);
-          })};
+  WitnessSelection limited{
+      select_dropped_routers(state, dropped,
+                             [&](const Router& router) { return !is_listed(dropped, router); }),
+      select_auxiliary_routers(state, auxiliary,
+                               [&](const Router& router) { return is_listed(auxiliary, router); })};
+  if (are_replicas_selected(state, limited)) limited.dropped_replica = selection.dropped_replica;
+  return limited;
 }
 
 std::vector<Witness> list_witnesses(const AllianceState& state,
                                     const std::optional<WitnessSelection>& selection) {
   const WitnessSelection limited = limit_selection(state, selection.value_or(WitnessSelection{}));
-  std::vector<Witness> witnesses;
+  std::vector<Witness> witnesses = list_replica_witnesses(state, limited);
   for (const Participant& participant : state.participants) {
     const WitnessKind kind = get_witness_kind(state, participant);
     const auto is_selected = [&](const Router& router) {
@@ -103,6 +132,19 @@ WitnessSelection select_witnesses(const AllianceState& state, const RouterPredic
   const WitnessSelection current = state.witness_selection.value_or(WitnessSelection{});
   return {select_dropped_routers(state, current.dropped_routers, is_running),
           select_auxiliary_routers(state, current.auxiliary_routers, is_running)};
+}
+
+std::optional<PublicKey> select_dropped_replica(const AllianceState& state,
+                                                const ReplicaPredicate& is_running) {
+  std::optional<PublicKey> key;
+  // The replicas start their witnesses only once they are appointed.
+  if (!state.witness_selection || !are_replicas_selected(state, *state.witness_selection))
+    return key;
+  for (const ServerAddress& replica : state.replicas) {
+    if (!is_running(replica) && (!key || replica.key == state.witness_selection->dropped_replica))
+      key = replica.key;
+  }
+  return key;
 }
 
 }  // namespace zanmere

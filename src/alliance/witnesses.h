@@ -5,7 +5,7 @@
 
 #include "alliance/state.h"
 
-// Which routers are the witnesses of a state.
+// Which nodes are the witnesses of a state.
 
 namespace zanmere {
 
@@ -15,7 +15,11 @@ constexpr std::size_t kMaxAuxiliaryWitnessesPerVote = 3;
 /// No more primary witnesses are dropped, because a single one would be a quorum by itself.
 constexpr std::size_t kMinPrimaryWitnessCount = 2;
 
-/// Returns `selection` without the routers that do not exist or exceed a limit.
+/// The replicas are the primary witnesses of a state that has auxiliary witnesses, but no border
+/// that is a witness server.
+[[nodiscard]] bool is_replica_witness(const Witness& witness);
+
+/// Returns `selection` without the nodes that do not exist or exceed a limit.
 [[nodiscard]] WitnessSelection limit_selection(const AllianceState& state,
                                                const WitnessSelection& selection);
 
@@ -28,10 +32,15 @@ constexpr std::size_t kMinPrimaryWitnessCount = 2;
 }
 
 using RouterPredicate = std::function<bool(const Router&)>;
+using ReplicaPredicate = std::function<bool(const ServerAddress&)>;
 
-/// Returns the selection that keeps each witness for which `is_running` holds, drops the others
+/// Returns the selection that keeps each router for which `is_running` holds, drops the others
 /// and gives the free votes to participants with a running router.
 [[nodiscard]] WitnessSelection select_witnesses(const AllianceState& state,
                                                 const RouterPredicate& is_running);
+
+/// Returns the replica to drop from the witnesses of `state`, if `is_running` is false for any.
+[[nodiscard]] std::optional<PublicKey> select_dropped_replica(const AllianceState& state,
+                                                              const ReplicaPredicate& is_running);
 
 }  // namespace zanmere

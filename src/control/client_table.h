@@ -30,6 +30,9 @@ class ClientTable {
     return entry == clients_.end() ? nullptr : &entry->second;
   }
 
+  /// Removes and returns a client, if it exists, and leaves its connection open.
+  auto extract(ConnectionId connection) { return clients_.extract(connection); }
+
   void close(ConnectionId connection) {
     transport_.close(connection);
     clients_.erase(connection);

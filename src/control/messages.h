@@ -171,7 +171,7 @@ using Message =
                  Revocation, SignedReport, ReplicaHello, ConsensusMessage, Redirect, AccessDenied,
                  SignedRequest, ChangeReply, LedgerRequest, LedgerReply, RouterReport,
                  ReachabilityRequest, ReachabilityReply, Endorsement, Standby, AttestationRequest,
-                 Attestation, WitnessQuery, WitnessReport, UsageRequest, UsageReply>;
+                 Attestation, WitnessQuery, WitnessReport, UsageRequest, UsageReply, SelectService>;
 
 /// No message to a router has a long list. Decoding a faulty peer's would delay lease renewals.
 constexpr std::size_t kMaxRouterElementCount = 2'048;

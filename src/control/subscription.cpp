@@ -4,7 +4,6 @@
 
 #include "alliance/lease.h"
 #include "base/error.h"
-#include "base/search.h"
 
 namespace zanmere {
 namespace {
@@ -240,9 +239,18 @@ void Subscription::send_lease_request(Session& session, bool has_leader, BootTim
 }
 
 bool Subscription::open_session(Server& server, BootTime now) {
-  if (!server.session && now >= server.retry_time)
-    server.session = Session{transport_.connect(server.address)};
-  return server.session.has_value();
+  if (server.session || now < server.retry_time) return server.session.has_value();
+  server.session = Session{transport_.connect(server.address)};
+  if (is_replica_key(server.is_witness ? server.address.key : own_key_)) {
+    using enum ReplicaServiceKind;
+    transport_.send(server.session->connection,
+                    encode_message(SelectService{server.is_witness ? kWitness : kRegistry}));
+  }
+  return true;
+}
+
+bool Subscription::is_replica_key(const PublicKey& key) const {
+  return find_replica_slot(descriptor_.replicas, key).has_value();
 }
 
 BootTime Subscription::poll_standby(Server& server, bool is_monitored, BootTime now) {
@@ -292,15 +300,24 @@ BootTime Subscription::poll_server(Server& server, bool has_leader, BootTime now
 void Subscription::update_servers() {
   std::vector<Server> servers;
   for (const ServerAddress& replica : descriptor_.replicas) servers.push_back({replica});
-  if (get_state()) {
-    for (const Router* witness : get_state()->state.list_witness_servers()) {
-      const RouterDescriptor& router = witness->descriptor;
-      if (router.signing_key != own_key_)
-        servers.push_back({{router.signing_key, *router.control}, true});
+  std::vector<const Router*> borders;
+  if (get_state()) borders = get_state()->state.list_witness_servers();
+  for (const Router* witness : borders) {
+    const RouterDescriptor& router = witness->descriptor;
+    if (router.signing_key != own_key_)
+      servers.push_back({{router.signing_key, *router.control}, true});
+  }
+  // The state may be older than the appointment of the replicas as witnesses.
+  if (get_state() ? borders.empty() : is_replica_key(own_key_)) {
+    for (const ServerAddress& replica : descriptor_.replicas) {
+      if (replica.key != own_key_) servers.push_back({replica, true});
     }
   }
   for (Server& previous : servers_) {
-    if (Server* server = find_by(servers, &Server::address, previous.address)) {
+    const auto server = std::ranges::find_if(servers, [&](const Server& candidate) {
+      return candidate.address == previous.address && candidate.is_witness == previous.is_witness;
+    });
+    if (server != servers.end()) {
       *server = std::move(previous);
     } else {
       close_session(previous);
@@ -379,8 +396,10 @@ std::optional<Duration> Subscription::get_leader_clock_offset() const {
 
 std::vector<Duration> Subscription::list_clock_offsets() const {
   std::vector<Duration> offsets;
+  // A replica that is also a witness has one clock.
+  std::set<PublicKey> keys;
   for (const Server& server : servers_) {
-    if (server.session && server.session->clock_offset)
+    if (server.session && server.session->clock_offset && keys.insert(server.address.key).second)
       offsets.push_back(*server.session->clock_offset);
   }
   return offsets;

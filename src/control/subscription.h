@@ -135,6 +135,7 @@ class Subscription {
   [[nodiscard]] const Session* find_leader() const;
   /// Returns a replica other than the leader that answers promptly, or null.
   [[nodiscard]] const Server* find_follower(BootTime now) const;
+  [[nodiscard]] bool is_replica_key(const PublicKey& key) const;
   void update_servers();
   void close_session(Server& server);
   void fail_session(Server& server, std::string_view cause, BootTime now);

@@ -10,6 +10,14 @@
 
 namespace zanmere {
 
+enum class ReplicaServiceKind : std::uint8_t { kRegistry, kWitness };
+
+/// First message to a replica, if the client's key does not imply the service: from any client of
+/// the replica's witness, and from a replica's witness to the registry.
+struct SelectService {
+  ReplicaServiceKind service = ReplicaServiceKind::kRegistry;
+};
+
 /// Client to replica or witness server: keeps the connection open without traffic, apart from
 /// `AttestationRequest`s to a witness. No state is exchanged until the next `Watch`.
 struct Standby {

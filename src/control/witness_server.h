@@ -8,8 +8,8 @@
 
 namespace zanmere {
 
-/// A border's service to the routers of its alliances: it relays states, attests its own, and
-/// relays the signed attestations of auxiliary witnesses, which accept no connections.
+/// A primary witness's service to the routers of its alliances: it relays states, attests its own,
+/// and relays the signed attestations of auxiliary witnesses, which accept no connections.
 class WitnessServer {
  public:
   /// `agents` and `transport` must outlive the object.

@@ -73,8 +73,7 @@ bool are_valid_replica_keys(const AllianceState& state, const Participant& child
   auto roles = list_client_roles(state);
   for (const PublicKey& key : child.replica_keys) roles.erase(key);
   return keys.size() == kReplicaCount && std::ranges::all_of(keys, [&](const PublicKey& key) {
-           return roles.emplace(key, ClientRole::kChildReplica).second &&
-                  !find_replica_slot(state.replicas, key) && key != state.recovery_key;
+           return roles.emplace(key, ClientRole::kChildReplica).second && key != state.recovery_key;
          });
 }
 

@@ -39,6 +39,20 @@ AuditEntry make_operator_entry(const AllianceState& state, WallTime time, std::s
           .description = std::move(description)};
 }
 
+/// Marks the witnesses of `set` that do not run, according to the recovered `state`. Of the
+/// replicas that a recovery replaces, any one may still run. Two would be a registry.
+void mark_stopped_witnesses(const AllianceState& state, WitnessSet& set) {
+  bool has_running_replica = false;
+  for (Witness& witness : set.witnesses) {
+    if (const auto location = state.find_router(witness.key)) {
+      witness.is_switched_off = location->router->is_switched_off;
+    } else if (is_replica_witness(witness) && !witness.is_switched_off &&
+               !find_replica_slot(state.replicas, witness.key)) {
+      witness.is_switched_off = std::exchange(has_running_replica, true);
+    }
+  }
+}
+
 }  // namespace
 
 WitnessSet make_witness_set(const AllianceState& state) {
@@ -76,7 +90,10 @@ Ledger create_ledger(const AllianceSpecification& specification) {
     if (participant.kind == ParticipantKind::kAlliance)
       ledger.children[participant.id].settled_grant = revision;
   }
-  state.witness_selection = select_witnesses(state, [](const Router& /*router*/) { return true; });
+  // Replicas become witnesses only once a member's router runs.
+  const bool has_servers = !state.list_witness_servers().empty();
+  state.witness_selection =
+      select_witnesses(state, [&](const Router& /*router*/) { return has_servers; });
   ledger.confirmed_revision = ledger.settled_revision = revision;
   if (state.delegation) ledger.settled_grant = state.delegation->version;
   ledger.witness_sets.push_back(make_witness_set(state));
@@ -97,6 +114,8 @@ Ledger recover_ledger(Ledger backup, const AllianceState& newest_state, const Re
                 .audit_log = std::move(backup.audit_log)};
   AllianceState& state = ledger.state;
   ++state.version.incarnation;
+  // The recovered set may have served any earlier revision, so every confirmation needs it.
+  const WitnessSet recovered_set{0, list_witnesses(state)};
   state.replicas = replicas;
 
   // Nothing is known to be confirmed or settled, here or below, and every child may be attached.
@@ -109,15 +128,12 @@ Ledger recover_ledger(Ledger backup, const AllianceState& newest_state, const Re
   if (state.delegation)
     ledger.unsettled_grants.push_back({state.delegation->version, state.version.revision});
   ledger.witness_sets = state.earlier_witness_sets;
-  for (WitnessSet& set : ledger.witness_sets) {
-    for (Witness& witness : set.witnesses) {
-      const auto location = state.find_router(witness.key);
-      if (location) witness.is_switched_off = location->router->is_switched_off;
-    }
+  ledger.witness_sets.push_back(recovered_set);
+  for (WitnessSet& set : ledger.witness_sets) mark_stopped_witnesses(state, set);
+  if (WitnessSet set = make_witness_set(state); set.witnesses != recovered_set.witnesses) {
+    state.earlier_witness_sets = ledger.witness_sets;
+    ledger.witness_sets.push_back(std::move(set));
   }
-  ledger.witness_sets.push_back(make_witness_set(state));
-  // The current set may have served any earlier revision, so every confirmation needs it.
-  ledger.witness_sets.back().first_revision = 0;
   ledger.audit_head = backup.audit_head;
   ledger.guard = std::move(backup.guard);
   ledger.guard.requires_signatures = true;

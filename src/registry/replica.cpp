@@ -52,7 +52,10 @@ Replica::Replica(const AllianceDescriptor& descriptor, const SigningKey& key, Lo
 
 void Replica::handle_accept(ConnectionId connection, const PublicKey& key, Instant now) {
   if (!get_retirement_reason().empty()) return context_.transport.close(connection);
-  if (mesh_.handle_accept(connection, key)) return;
+  if (!mesh_.handle_accept(connection, key)) accept_client(connection, key, now);
+}
+
+void Replica::accept_client(ConnectionId connection, const PublicKey& key, Instant now) {
   const auto role = context_.find_role(key);
   if (!role && !find_revocation(key)) {
     context_.send_message(connection, AccessDenied{context_.is_leader});

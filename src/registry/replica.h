@@ -32,7 +32,13 @@ class Replica final : public ControlNode, private ConsensusHost {
   void handle_close(ConnectionId connection, Instant now) override;
   BootTime poll(Instant now) override;
 
+  /// Like `handle_accept`, but also takes another replica's key for that of a client.
+  void accept_client(ConnectionId connection, const PublicKey& key, Instant now);
+
   [[nodiscard]] ReplicaStatus get_status() const;
+  [[nodiscard]] bool is_ready() const { return context_.is_ready; }
+  /// Returns why this replica must take no further part in its group, or an empty string.
+  [[nodiscard]] std::string get_retirement_reason() const;
   /// Returns the version that each watching client has acknowledged, by signing key.
   [[nodiscard]] std::map<PublicKey, Version> list_watchers() const;
   /// Returns the applied ledger, which may be stale. Its version is zero before the first snapshot.
@@ -69,8 +75,6 @@ class Replica final : public ControlNode, private ConsensusHost {
   void restore_snapshot(ByteView snapshot) override;
   void complete_reads(std::uint64_t read_id) override;
 
-  /// Returns why this replica must take no further part in its group, or an empty string.
-  [[nodiscard]] std::string get_retirement_reason() const;
   [[nodiscard]] std::string get_unready_reason() const;
   [[nodiscard]] std::optional<Revocation> find_revocation(const PublicKey& key) const;
   void dispatch_message(ConnectionId connection, Client& client, ByteView bytes, Instant now);

@@ -5,8 +5,8 @@
 #include "platform/log.h"
 #include "platform/random.h"
 #include "registry/consensus/background_log_store.h"
-#include "registry/replica.h"
 #include "registry/replica_config.h"
+#include "registry/replica_node.h"
 #include "service/node_metrics.h"
 #include "service/service.h"
 
@@ -36,14 +36,14 @@ class ReplicaService final : public Service {
         alliance_(read_own_alliance(config_.node, context.identity)),
         store_(config_.node.data_directory,
                [&transport = context.transport] { transport.request_poll(); }),
-        replica_(alliance_, context.identity.signing_key, store_, context.transport,
-                 generate_random<Secret>()) {
+        node_(alliance_, context.identity.signing_key, store_, context.transport,
+              generate_random<Secret>()) {
     context.transport.listen(config_.control);
     log_info(fmt::format("replica of alliance {} started on {}", alliance_.name,
                          to_string(config_.control)));
   }
 
-  ControlNode& get_control_node() override { return replica_; }
+  ControlNode& get_control_node() override { return node_; }
 
   void handle_poll() override {
     const ConsensusStatus status = replica_.get_status().consensus;
@@ -105,7 +105,8 @@ class ReplicaService final : public Service {
   ReplicaConfig config_;
   AllianceDescriptor alliance_;
   BackgroundLogStore store_;
-  Replica replica_;
+  ReplicaNode node_;
+  const Replica& replica_ = node_.get_replica();
   TransitionLog role_log_;
 };
 

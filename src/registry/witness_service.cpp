@@ -74,20 +74,24 @@ std::optional<WitnessSelection> WitnessService::find_better_selection(BootTime n
   const AllianceState& state = context_.ledger.state;
   const std::vector<Witness>& witnesses = context_.ledger.witness_sets.back().witnesses;
   const GrantTimes& requests = leases_->get_requests();
-  const auto is_running = [&](const Router& router) {
-    const PublicKey& key = router.descriptor.signing_key;
+  const auto has_renewed = [&](const PublicKey& key, bool is_border) {
     // At the start of a term, only the current witnesses are presumed to run.
     if (!requests.times.contains(key) && find_by(witnesses, &Witness::key, key) == nullptr)
       return false;
-    const bool is_border = router.descriptor.control.has_value();
     return now < requests.get_time(key) + get_renewal_interval(is_border) + kMaxRequestDelay;
   };
+  const auto is_running = [&](const Router& router) {
+    return has_renewed(router.descriptor.signing_key, router.descriptor.control.has_value());
+  };
   WitnessSelection selection = select_witnesses(state, is_running);
+  selection.dropped_replica = select_dropped_replica(state, [&](const ServerAddress& replica) {
+    return has_renewed(replica.key, /*is_border=*/false);
+  });
   if (state.witness_selection && list_witnesses(state, selection) == witnesses) return std::nullopt;
   const auto is_silent = [&](const Witness& witness) {
-    // A faulty leader's snapshot can name a witness that is no router.
     const std::optional<RouterLocation> location = state.find_router(witness.key);
-    return !location || !is_running(*location->router);
+    return location ? !is_running(*location->router)
+                    : !has_renewed(witness.key, /*is_border=*/false);
   };
   if (is_quorum(witnesses, is_silent)) return std::nullopt;
   return selection;

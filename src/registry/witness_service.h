@@ -22,8 +22,8 @@ struct WitnessSession {
   bool is_awaiting_report = false;
 };
 
-/// The leader's dealings with witnesses: it queries them to confirm a revision and to learn which
-/// routers can have a lease, and it selects them among the routers that run.
+/// The leader's side of the witness protocol: it queries the witnesses to confirm a revision and to
+/// learn which routers can have a lease, and it selects them among the routers that run.
 class WitnessService {
  public:
   explicit WitnessService(ReplicaContext& context) : context_(context) {}

@@ -93,6 +93,64 @@ def test_restart_of_half_of_the_roots_witnesses_during_an_outage_loses_nothing(l
     traffic.report.assert_delivered()
 
 
+def start_flat_root(lab, directory, member_count):
+    """Returns the replicas and members of a root without children, once they are its witnesses."""
+    members_file = directory / "members.csv"
+    members_file.write_text("alliance,member,prefix\n" + "".join(
+        f"/,m{index},10.{index}.0.0/16\n/,m{index},fd00:{index}::/32\n"
+        for index in range(1, member_count + 1)))
+    lab.up("--members", members_file)
+    wait_for_witness_count(lab, 3 + member_count)
+    return lab.list_nodes("replica"), lab.list_nodes("member")
+
+
+def wait_for_witness_count(lab, expected_count):
+    def is_confirmed():
+        status = Alliance(lab, "/").read_json("registry", "status")
+        return (status["witness_count"] == expected_count
+                and status["confirmed_revision"] == status["revision"])
+
+    wait_until(is_confirmed, f"the root has {expected_count} witnesses")
+
+
+@pytest.mark.parametrize("member_count", [3, pytest.param(6, marks=pytest.mark.asan)])
+def test_root_without_borders_survives_one_lost_and_one_restarted_host(lab, tmp_path, member_count):
+    replicas, members = start_flat_root(lab, tmp_path, member_count)
+    lab.kill(replicas[0], members[0])
+    if member_count == 3:
+        wait_for_witness_count(lab, 4)
+    restart_nodes(lab, replicas[1], members[1])
+
+    with Traffic(members[1:]) as traffic:
+        time.sleep(LEASE_S + 2)
+
+    traffic.report.assert_delivered()
+
+
+def test_replica_that_is_cut_off_with_a_removed_member_renews_no_lease(lab, tmp_path, firewall):
+    replicas, members = start_flat_root(lab, tmp_path, 3)
+    firewall.track(*replicas, *members)
+    wait_for_witness_count(lab, 6)
+    firewall.partition([replicas[0], *members[:2]], [*replicas[1:], members[2]])
+
+    lab.administer("/", "member", "remove", members[0])
+
+    wait_until(lambda: "no lease" in members[1].fetch_page("/readyz")[1],
+               f"{members[1]} has no lease", timeout_s=LEASE_S + 1)
+    assert "no lease" not in members[2].fetch_page("/readyz")[1]
+
+
+def test_root_with_one_child_loses_nothing_without_a_quorum(lab):
+    """No packet crosses the borders of an only child, so their lease in the root is irrelevant."""
+    lab.up("--shape", "1x2x1")
+
+    with Traffic(lab.list_nodes("member")) as traffic:
+        lab.kill(*lab.list_nodes("replica", "/")[:2], *sum(list_hosts(lab, "/t0")[:2], ()))
+        time.sleep(LEASE_S + 2)
+
+    traffic.report.assert_delivered()
+
+
 def test_silent_members_delay_no_removal(lab):
     lab.up("--shape", "1x1x6")
     members = lab.list_nodes("member")

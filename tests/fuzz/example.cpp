@@ -51,6 +51,8 @@ std::vector<Bytes> Example::make_messages() const {
       LedgerReply{},
       UsageRequest{1, state.protected_ranges},
       UsageReply{1, state.protected_ranges},
+      SelectService{ReplicaServiceKind::kRegistry},
+      SelectService{ReplicaServiceKind::kWitness},
   };
   std::vector<Bytes> encodings;
   for (const Message& message : messages) encodings.push_back(encode_message(message));

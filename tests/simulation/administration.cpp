@@ -53,7 +53,7 @@ void Administration::check_read(Alliance& alliance) {
                                       check_reply);
 }
 
-void Administration::switch_off_removed_routers() {
+void Administration::switch_off_removed_witnesses() {
   for (RouterHost& router : federation_.routers) {
     if (!router.is_border() ||
         (!router.is_revoked && !router.get_sides().back().alliance->is_removed))
@@ -61,6 +61,18 @@ void Administration::switch_off_removed_routers() {
     router.set_enabled(false);
     for (const RouterSide& side : router.get_sides())
       submit_change(*side.alliance, DeclareWitness{router.name});
+  }
+  Alliance& root = federation_.alliances.front();
+  for (ReplicaHost& replica : root.replica_hosts) {
+    if (std::ranges::count(root.replicas, &replica) > 0 ||
+        find_replica_slot(root.get_state().replicas, replica.key.public_key))
+      continue;
+    for (const WitnessSet& set : root.history.get_newest_ledger().witness_sets) {
+      if (const Witness* witness = find_by(set.witnesses, &Witness::key, replica.key.public_key)) {
+        replica.set_enabled(false);
+        submit_change(root, DeclareWitness{witness->name});
+      }
+    }
   }
 }
 
@@ -150,7 +162,11 @@ void Administration::toggle_exclusion(Alliance& alliance, const Participant& par
 }
 
 void Administration::join_member(Alliance& alliance, const AdditionOptions& options) {
-  if (!alliance.has_members) return;
+  // Joins accumulate while a flat root is empty and down, and the checks take quadratic time.
+  constexpr std::size_t kMaxFlatRouterCount = 12;
+  if (!alliance.has_members ||
+      (alliance.parent == nullptr && federation_.routers.size() >= kMaxFlatRouterCount))
+    return;
   const Prefix prefix = draw_prefix();
   delegate_prefix(alliance, prefix, options, [=, this, &alliance] {
     const std::string name = federation_.generate_name("member");

@@ -17,8 +17,9 @@ class Administration {
   void check_finality() const { commands_.check_finality(); }
   /// Checks that a linearizable read has every saved request exactly once, and no refused one.
   void check_read(Alliance& alliance);
-  /// Stops removed borders and declares them switched off, in case a confirmation waits for them.
-  void switch_off_removed_routers();
+  /// Stops removed borders and replaced replicas, and declares them switched off, in case a
+  /// confirmation waits for them.
+  void switch_off_removed_witnesses();
   /// Returns whether an operation is between two of its requests.
   [[nodiscard]] bool is_waiting() const { return waiting_count_ > 0; }
 

@@ -4,14 +4,14 @@ namespace zanmere::simulation {
 
 ControlNode& ReplicaHost::create_node() {
   recorded_version_ = {};
-  return replica_.emplace(descriptor, key, store, *this, scheduler.draw_secret());
+  return node_.emplace(descriptor, key, store, *this, scheduler.draw_secret());
 }
 
 void ReplicaHost::inspect_node() {
   if (scheduler.is_tracing()) trace_status();
-  const Ledger& ledger = replica_->get_ledger();
-  history_.record_ledger(ledger, replica_->get_archive(), scheduler.get_time());
-  const Successions& successions = replica_->get_certifier().get_chain().successions;
+  const Ledger& ledger = get_replica().get_ledger();
+  history_.record_ledger(ledger, get_replica().get_archive(), scheduler.get_time());
+  const Successions& successions = get_replica().get_certifier().get_chain().successions;
   if (successions.size() > history_.successions.size()) history_.successions = successions;
   if (std::exchange(recorded_version_, ledger.state.version) == ledger.state.version) return;
   scheduler.trace_event("{} applies revision {} (confirmed {}, settled {})", name,
@@ -21,7 +21,7 @@ void ReplicaHost::inspect_node() {
 }
 
 void ReplicaHost::trace_status() {
-  const ReplicaStatus status = replica_->get_status();
+  const ReplicaStatus status = get_replica().get_status();
   const std::string text =
       fmt::format("{} in term {} {}", status.consensus.is_leader ? "leads" : "is",
                   status.consensus.term, status.unready_reason);

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "registry/replica.h"
+#include "registry/replica_node.h"
 #include "simulation/client_host.h"
 #include "simulation/history.h"
 #include "support/memory_log_store.h"
@@ -15,7 +15,7 @@ class ReplicaHost final : public Host {
       : Host(network, std::move(host_name)), history_(history) {}
 
   /// Requires that the process has been started.
-  [[nodiscard]] const Replica& get_replica() const { return *replica_; }
+  [[nodiscard]] const Replica& get_replica() const { return node_->get_replica(); }
 
   /// The descriptor in the host's configuration.
   AllianceDescriptor descriptor;
@@ -28,7 +28,7 @@ class ReplicaHost final : public Host {
   void trace_status();
 
   History& history_;
-  std::optional<Replica> replica_;
+  std::optional<ReplicaNode> node_;
   Version recorded_version_;
   std::string traced_status_;
 };

@@ -12,9 +12,11 @@ Prefix make_block_prefix(unsigned block, unsigned block_count) {
   return make_prefix(address, 24 - std::countr_zero(block_count));
 }
 
-Federation::Federation(Scheduler& federation_scheduler, unsigned min_border_count)
+Federation::Federation(Scheduler& federation_scheduler, unsigned min_border_count, bool is_flat)
     : scheduler(federation_scheduler), network(scheduler), min_border_count_(min_border_count) {
-  populate_alliance(alliances.emplace_back(network, "root", nullptr), 0, kBlockCount);
+  Alliance& root = alliances.emplace_back(network, "root", nullptr);
+  root.has_members = is_flat;
+  populate_alliance(root, 0, kBlockCount);
 }
 
 RouterHost& Federation::create_member_router(Alliance& alliance, const std::string& member) {
@@ -42,7 +44,7 @@ RouterHost& Federation::get_router(const Endpoint& endpoint) const {
 
 void Federation::populate_alliance(Alliance& alliance, unsigned first_block, unsigned block_count) {
   const unsigned share = block_count / 4;
-  alliance.has_members = alliance.parent != nullptr && (share == 1 || scheduler.draw_boolean(50));
+  alliance.has_members |= alliance.parent != nullptr && (share == 1 || scheduler.draw_boolean(50));
   const unsigned participant_count = alliance.parent == nullptr ? 2 : 1 + scheduler.draw_number(2);
   std::vector<Change> changes;
   std::vector<std::pair<Alliance*, unsigned>> children;

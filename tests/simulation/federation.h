@@ -11,10 +11,12 @@ constexpr unsigned kBlockCount = 64;
 /// Returns the aligned prefix of `block_count` blocks, a power of two, that contains `block`.
 [[nodiscard]] Prefix make_block_prefix(unsigned block, unsigned block_count = 1);
 
-/// A federation of random shape, with two or three levels. Its hosts start disabled.
+/// A federation of random shape. Its hosts start disabled.
 class Federation {
  public:
-  explicit Federation(Scheduler& federation_scheduler, unsigned min_border_count = 1);
+  /// It has two or three levels, or only a root with members if it `is_flat`.
+  explicit Federation(Scheduler& federation_scheduler, unsigned min_border_count = 1,
+                      bool is_flat = false);
 
   /// Both return a router that is neither registered nor started.
   RouterHost& create_member_router(Alliance& alliance, const std::string& member);

@@ -36,8 +36,8 @@ void wait_until_passing(Scheduler& scheduler, Duration timeout,
   }
 }
 
-void run_schedule(Scheduler& scheduler) {
-  Federation federation(scheduler);
+void run_schedule(Scheduler& scheduler, bool is_flat) {
+  Federation federation(scheduler, /*min_border_count=*/1, is_flat);
   Administration administration(federation);
   FaultInjector fault_injector(federation);
   Traffic traffic(federation);
@@ -57,7 +57,7 @@ void run_schedule(Scheduler& scheduler) {
   scheduler.run_for(kFaultPhaseDuration + kMaxFaultDuration);
 
   federation.network.loss_percent = 0;
-  administration.switch_off_removed_routers();
+  administration.switch_off_removed_witnesses();
   for (Alliance& alliance : federation.alliances) administration.check_read(alliance);
   const auto wait_for_convergence = [&] {
     wait_until_passing(scheduler, kConvergenceTimeout, [&] {
@@ -106,7 +106,7 @@ int main(int argument_count, char** arguments) {
     fmt::print(stderr, "seed {}\n", random_seed);
     Scheduler scheduler(random_seed, is_tracing, event_counts);
     try {
-      run_schedule(scheduler);
+      run_schedule(scheduler, /*is_flat=*/random_seed % 8 == 7);
     } catch (const std::exception& error) {
       ++failure_count;
       fmt::print("FAILED seed {} at {:.3f} s: {}\n", random_seed, scheduler.get_time() / 1.0s,

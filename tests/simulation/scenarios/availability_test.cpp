@@ -10,7 +10,10 @@ namespace {
 /// The start delay of a router. A lease by then does not postpone its readiness.
 constexpr Duration kRestartTimeout = 3s;
 
-/// The parameter is the seed. It selects the federation's shape and one of its alliances.
+/// From this parameter on, the federation is a root with members only.
+constexpr int kFirstFlatParameter = 6;
+
+/// The parameter is the random seed. It selects the federation's shape and one of its alliances.
 class AvailabilityTest : public testing::TestWithParam<int> {
  protected:
   AvailabilityTest() {
@@ -21,6 +24,7 @@ class AvailabilityTest : public testing::TestWithParam<int> {
     }
     for (const Router* router : alliance.get_state().list_witness_servers())
       borders.push_back(&federation.get_router(router->descriptor.outside));
+    if (borders.empty()) borders.assign(alliance.replicas.begin(), alliance.replicas.end());
     for (Host* host : federation.network.get_hosts()) host->set_enabled(true);
     scheduler.run_for(8s);
   }
@@ -52,7 +56,10 @@ class AvailabilityTest : public testing::TestWithParam<int> {
   Duration measure_settlement() {
     Duration start_time = scheduler.get_time();
     const auto get_salt = [&] {
-      return alliance.get_state().list_witness_servers()[0]->get_sending_seed().salt;
+      return alliance.get_state()
+          .find_router(routers[0]->key.public_key)
+          ->router->get_sending_seed()
+          .salt;
     };
     const Salt salt = get_salt();
     alliance.administrator.send_request(ChangeRequest{"key", {RotateSeed{}}},
@@ -66,13 +73,14 @@ class AvailabilityTest : public testing::TestWithParam<int> {
     return scheduler.get_time() - start_time;
   }
 
+  const bool is_flat = GetParam() >= kFirstFlatParameter;
   EventCounts event_counts;
   Scheduler scheduler{static_cast<std::uint64_t>(GetParam()), false, event_counts};
-  Federation federation{scheduler, /*min_border_count=*/3};
+  Federation federation{scheduler, /*min_border_count=*/3, is_flat};
   Alliance& alliance = federation.alliances[GetParam() % federation.alliances.size()];
   std::vector<RouterHost*> routers;
-  /// The alliance's witness servers.
-  std::vector<RouterHost*> borders;
+  /// The alliance's witness servers or, if it has none, its replicas.
+  std::vector<Host*> borders;
 };
 
 TEST_P(AvailabilityTest, LeasesSurviveTheLossOfOneHostAndTheRestartOfAnother) {
@@ -84,8 +92,11 @@ TEST_P(AvailabilityTest, LeasesSurviveTheLossOfOneHostAndTheRestartOfAnother) {
 }
 
 TEST_P(AvailabilityTest, LeasesSurviveARollingRestartWithoutTheRegistryAndOneBorder) {
-  for (ReplicaHost* replica : alliance.replicas) replica->stop_process();
   borders[0]->stop_process();
+  for (ReplicaHost* replica : alliance.replicas) {
+    // A replica that returns stays in the restart gate, and serves only as a witness.
+    is_flat&& replica != borders[0] ? restart_hosts({replica}) : replica->stop_process();
+  }
   for (RouterHost* router : routers) {
     if (router != borders[0]) restart_hosts({router});
   }
@@ -100,7 +111,8 @@ TEST_P(AvailabilityTest, RouterWithoutALeaseDelaysNoSettlement) {
 
 TEST_P(AvailabilityTest, SettlementWaitsForALeaseFromWitnessesThatHaveRestarted) {
   RouterHost& router = *routers.back();
-  cut_off(router, alliance.replicas);
+  // One replica is a witness server, but renews no lease as the registry.
+  cut_off(router, std::span(alliance.replicas).subspan(is_flat ? 1 : 0));
   expect_leases_for(2 * kLeaseDuration);
   cut_off(router, federation.network.get_hosts());
   const bool restarts_witnesses = scheduler.draw_boolean(50);
@@ -116,7 +128,7 @@ TEST_P(AvailabilityTest, SettlementWaitsForALeaseFromWitnessesThatHaveRestarted)
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(RandomSeeds, AvailabilityTest, testing::Range(0, 6));
+INSTANTIATE_TEST_SUITE_P(RandomSeeds, AvailabilityTest, testing::Range(0, 9));
 
 }  // namespace
 }  // namespace zanmere::simulation

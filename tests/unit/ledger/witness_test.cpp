@@ -55,6 +55,42 @@ TEST_F(WitnessSelectionTest, FaultyLeaderCannotExceedTheLimits) {
   EXPECT_EQ(apply_selection({all_routers, all_routers}), "w1 w2 a a1 a2 z m1 m2 m3 m4");
 }
 
+/// A root without borders, whose witnesses are its replicas and the members a, b and c.
+class ReplicaWitnessTest : public testing::Test {
+ protected:
+  ReplicaWitnessTest() {
+    const auto is_running = [](const Router& /*router*/) { return true; };
+    apply_command(root.ledger, RecordProgress{.witness_selection =
+                                                  select_witnesses(root.ledger.state, is_running)});
+    root.settle_revision();
+  }
+
+  [[nodiscard]] bool is_confirmed_by(Names names) const {
+    const Revision revision = root.ledger.state.version.revision;
+    return revision == compute_confirmed_revision(root.ledger, [&](const PublicKey& key) {
+             return std::ranges::count(names, key, get_key) > 0 ? revision : 0;
+           });
+  }
+
+  TestAlliance root{"root",
+                    {add_member("a", "10.0.0.0/8"), add_member("b", "11.0.0.0/8"),
+                     add_member("c", "12.0.0.0/8")}};
+};
+
+TEST_F(ReplicaWitnessTest, RemovalNeedsTwoReplicasAndAnotherMemberOrAllReplicas) {
+  root.submit_change(RemoveParticipant{"a"});
+  EXPECT_FALSE(is_confirmed_by({"root-0", "root-1", "a"}));
+  EXPECT_TRUE(is_confirmed_by({"root-0", "root-1", "b"}));
+  EXPECT_TRUE(is_confirmed_by({"root-0", "root-1", "root-2"}));
+}
+
+TEST_F(ReplicaWitnessTest, RecoveryAssumesThatOneReplacedReplicaStillAttests) {
+  root.ledger = recover_ledger(root.ledger, root.ledger.state,
+                               TestAlliance("new", {}).ledger.state.replicas, {});
+  EXPECT_FALSE(is_confirmed_by({"new-0", "new-1", "new-2"}));
+  EXPECT_TRUE(is_confirmed_by({"a"}));
+}
+
 class ConfirmationTrackerTest : public WitnessFixture {
  protected:
   void acknowledge_on_connections(Names names) {
