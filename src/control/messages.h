@@ -136,7 +136,7 @@ struct LedgerReply {
   std::vector<Bytes> audit_records;
 };
 
-/// Member router to leader, on each new connection and whenever a field changes.
+/// Member router to leader, after each election or connection and whenever a field changes.
 struct RouterReport {
   bool passes_until_enrolled = false;
   /// The process has run long enough to accept tagged datagrams.

@@ -45,9 +45,10 @@ BootTime RouterAgent::send_report(BootTime now) {
   const BootTime acceptance_time =
       tag_acceptance_time_.emplace(tag_acceptance_time_.value_or(now + kRouterStartDelay));
   report_.accepts_tags = now >= acceptance_time;
-  const auto leader = agents_.front().get_subscription().get_leader_connection();
-  const std::pair current(leader, report_);
-  if (std::exchange(sent_report_, current) != current && leader)
+  const Subscription& subscription = agents_.front().get_subscription();
+  const auto leader = subscription.get_leader_connection();
+  const std::pair current(subscription.get_leader_change_count(), report_);
+  if (leader && std::exchange(sent_report_, current) != current)
     transport_.send(*leader, encode_message(report_));
   return report_.accepts_tags ? BootTime::max() : acceptance_time;
 }

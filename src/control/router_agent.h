@@ -36,7 +36,8 @@ class RouterAgent final : public ControlNode {
   WitnessServer witness_server_;
   Authorization authorization_;
   RouterReport report_;
-  std::pair<std::optional<ConnectionId>, RouterReport> sent_report_;
+  /// With the subscription's count of leader changes, because each leader starts without reports.
+  std::pair<std::uint64_t, RouterReport> sent_report_;
   std::optional<BootTime> tag_acceptance_time_;
 };
 

@@ -146,8 +146,9 @@ void Subscription::handle_lease_reply(Server& server, Session& session, const Le
   if (version && !is_void)
     session.pending_evidence = {*version, request_time, reply.version.has_value()};
   session.is_verified_replica = version && !server.is_witness;
-  session.is_leader = reply.version && !server.is_witness;
+  const bool was_leader = std::exchange(session.is_leader, reply.version && !server.is_witness);
   if (!session.is_leader) return;
+  leader_change_count_ += !was_leader;
   for (Server& other : servers_) {
     if (other.session && &other != &server) other.session->is_leader = false;
   }

@@ -59,6 +59,8 @@ class Subscription {
   [[nodiscard]] const SignedStatePointer& get_state() const { return publisher_.get_state(); }
   [[nodiscard]] StatePublisher& get_publisher() { return publisher_; }
   [[nodiscard]] std::optional<ConnectionId> get_leader_connection() const;
+  /// Also counts a leader that is elected again.
+  [[nodiscard]] std::uint64_t get_leader_change_count() const { return leader_change_count_; }
   [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
   [[nodiscard]] const std::optional<Revocation>& get_revocation() const {
     return replica_evidence_.get_revocation();
@@ -162,6 +164,7 @@ class Subscription {
   std::vector<Server> servers_;
   bool are_servers_current_ = false;
   std::uint64_t last_nonce_;
+  std::uint64_t leader_change_count_ = 0;
   /// All servers are asked at the same moment, which saves wake-ups.
   BootTime next_round_time_ = BootTime::min();
   RenewalSchedule schedule_{descriptor_.id, static_cast<std::uint16_t>(random_())};
