@@ -40,7 +40,8 @@ table {ip} zanmere {{
   chain from_router_sockets {{
     {ip} saddr . udp sport {udp_endpoints} accept
     meta skuid {router_user} udp sport {ephemeral_ports} accept
-    tcp sport {control_ports} \
+    # Anyone can provoke a reset or a SYN-ACK, and `update` fails once the set has 65,535 entries.
+    tcp sport {control_ports} tcp flags & rst == 0 tcp flags & (syn | ack) != syn | ack \
       update @control_connections {{ {ip} daddr . tcp dport . tcp sport }} accept
   }}
   chain admit {{

@@ -2,13 +2,18 @@
 
 import shutil
 import signal
+import socket
+
+import pytest
 
 from carrier.host_traffic import (TcpConnection, check_flows, check_tcp, create_flows,
-                                  create_forbidden_flows, create_two_way_flows)
+                                  create_forbidden_flows, create_two_way_flows, open_socket)
 from carrier.network import parse_networks
 from support.hosts import Host
+from support.waiting import DEFAULT_TIMEOUT_S
 
 BGP_PORT = 179
+NODE_PORT = 65_000
 
 
 def add_loopback_addresses(gateway, *addresses):
@@ -31,6 +36,24 @@ def test_protected_address_of_the_host_behaves_like_a_subscribers(pair):
         for partner in partners:
             check_tcp(partner, host)
             check_tcp(host, partner)
+
+
+def test_inbound_connections_take_no_entry_from_the_routers_own(pair):
+    """The set has a size limit, and a connection that it lacks has to pass the router."""
+    host = add_loopback_addresses(pair.beta.gateway, "10.2.255.1", "2001:db8:2:ff::1")
+
+    def connect_to(port):
+        with open_socket(pair.non_member, socket.AF_INET) as client:
+            client.settimeout(DEFAULT_TIMEOUT_S)
+            client.connect((host.addresses[4], port))
+            return pair.beta.gateway.host.run("nft", "list set ip zanmere control_connections")
+
+    with pytest.raises(ConnectionRefusedError):
+        connect_to(NODE_PORT)
+    with open_socket(host, socket.AF_INET) as server:
+        server.bind((host.addresses[4], NODE_PORT))
+        server.listen()
+        assert f"{pair.non_member.addresses[4]} ." not in connect_to(NODE_PORT)
 
 
 def test_unprotected_loopback_address_needs_no_router(testbed):
