@@ -19,6 +19,8 @@ class Metrics {
 
   /// Returns the Prometheus text format, version 0.0.4.
   [[nodiscard]] std::string format_text() const;
+  /// Returns a JSON array with the `name`, `labels` and `value` of each sample.
+  [[nodiscard]] std::string format_json() const;
 
  private:
   std::vector<prometheus::MetricFamily> families_;

@@ -1,6 +1,6 @@
 #include "router/node_status.h"
 
-#include <charconv>
+#include <nlohmann/json.hpp>
 #include <sstream>
 
 #include "platform/http_client.h"
@@ -12,11 +12,9 @@
 namespace zanmere {
 namespace {
 
-/// Reads a line such as `name{label="text"} 1`, and ignores comments and other metrics.
-void read_sample(std::string_view line, NodeStatus& status) {
-  const std::string_view name = line.substr(0, line.find_first_of("{ "));
-  double value = 0;
-  std::from_chars(line.data() + (line.rfind(' ') + 1), line.data() + line.size(), value);
+void read_sample(const nlohmann::json& sample, NodeStatus& status) {
+  const auto& name = sample.at("name").get_ref<const std::string&>();
+  const double value = sample.at("value");
   if (name == kReadyMetric) status.is_ready = value != 0;
   if (name == kReloadCountMetric) status.reload_count = value;
   if (name == kReloadFailedMetric) status.has_reload_failed = value != 0;
@@ -24,16 +22,13 @@ void read_sample(std::string_view line, NodeStatus& status) {
   if (name == kPeerMetric) status.peer_count = value;
   if (name == kForwardedMetric) status.forwarded_count = value;
   if (name == kWouldDropMetric) status.would_drop_count += static_cast<std::uint64_t>(value);
-  std::string_view label = line.substr(line.find('"') + 1);
-  label = label.substr(0, label.find('"'));
-  if (name == kDroppedMetric) status.drop_counts.emplace(label, value);
-  if (name == kStageMetric) status.stage = label;
+  if (name == kDroppedMetric) status.drop_counts.emplace(sample.at("labels").at("reason"), value);
+  if (name == kStageMetric) status.stage = sample.at("labels").at("stage");
 }
 
 NodeStatus parse_metrics(const std::string& text) {
   NodeStatus status;
-  std::istringstream input(text);
-  for (std::string line; std::getline(input, line);) read_sample(line, status);
+  for (const nlohmann::json& sample : nlohmann::json::parse(text)) read_sample(sample, status);
   return status;
 }
 
@@ -54,7 +49,7 @@ std::vector<std::optional<NodeStatus>> fetch_node_statuses(const std::vector<Nod
                                                            Duration timeout) {
   std::vector<HttpRequest> requests;
   for (const NodeQuery& query : queries) {
-    requests.push_back({query.metrics, "/metrics"});
+    requests.push_back({query.metrics, std::string(kJsonMetricsPath)});
     if (!query.member_data_directory) continue;
     requests.push_back(
         {get_diagnosis_socket(*query.member_data_directory), std::string(kPrefixesTarget)});

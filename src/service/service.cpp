@@ -67,15 +67,18 @@ class Process {
 
   HttpResponse handle_request(std::string_view path) {
     if (path == "/metrics") {
-      return {HttpStatus::kOk, format_metrics(), "text/plain; version=0.0.4; charset=utf-8"};
+      return {HttpStatus::kOk, collect_metrics().format_text(),
+              "text/plain; version=0.0.4; charset=utf-8"};
     }
+    if (path == kJsonMetricsPath)
+      return {HttpStatus::kOk, collect_metrics().format_json(), "application/json"};
     if (path != "/readyz") return {HttpStatus::kNotFound, "expected /metrics or /readyz\n"};
     const std::string reason = check_readiness();
     if (!reason.empty()) return {HttpStatus::kServiceUnavailable, reason + "\n"};
     return {HttpStatus::kOk, "ready\n"};
   }
 
-  std::string format_metrics() {
+  Metrics collect_metrics() {
     Metrics metrics;
     metrics.add_sample(kReadyMetric, "Whether /readyz succeeds.", check_readiness().empty());
     metrics.add_sample(kReloadCountMetric, "Reloads, applied or refused.", reload_count_);
@@ -83,7 +86,7 @@ class Process {
                        has_reload_failed_);
     add_transport_metrics(metrics, transport_->get_statistics());
     service_->collect_metrics(metrics);
-    return metrics.format_text();
+    return metrics;
   }
 
   EventLoop& loop_;

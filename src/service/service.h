@@ -11,6 +11,7 @@
 
 namespace zanmere {
 
+constexpr std::string_view kJsonMetricsPath = "/metrics.json";
 constexpr std::string_view kReadyMetric = "zanmere_ready";
 constexpr std::string_view kReloadCountMetric = "zanmere_config_reloads_total";
 constexpr std::string_view kReloadFailedMetric = "zanmere_config_reload_failed";
