@@ -44,3 +44,32 @@ Options that were rejected:
 | UDP offload | GSO is refused with `EIO`, `EINVAL` or `EMSGSIZE`; GRO joins at most 64 datagrams, by addresses and ports alone, so a forged datagram with a sender's port can take that batch to the wrong worker |
 | `SO_REUSEPORT` | The program sees the UDP payload, and an index out of range falls back to the hash |
 | TUN | A read never reports more than the buffer's size; `csum_start` and `gso_size` are zero unless they apply; a deleted device gives `EBADFD` |
+
+## Second reading: tunnel, gateway and DPDK
+
+The code that was added after release 0.1.0 was read against the text of RFC 2983, 3168, 6040, 8215 and 8899, against
+the tags v0.22.1 of libraft and v22.11 of DPDK, and against `fib_rules.c`, `nft_dynset.c` and `nf_dup_ipv4.c` from
+several versions of Linux. The XFRM requests were not compared with the kernel's source.
+
+| Assumption | Behaviour | Effect | Remedy and test |
+|---|---|---|---|
+| An nftables `update` succeeds | A set without a size holds 65,535 entries, and the rule then stops | A scan of the gateway's high ports could fill `control_connections` through the resets | Resets and SYN-ACKs add no entry. `test_inbound_connections_take_no_entry_from_the_routers_own` |
+| The ECN fields of fragments combine by OR | ECT(0) and ECT(1) give CE | A false congestion mark | `ReassemblyTakesTheMostSevereEcnField` |
+| Any large packet may get Packet Too Big | An ICMP error must get none | An error about an error | `AnswersNoIcmpErrorWithAnother` |
+| A new leader means a new connection | A replica can be elected again while a router is paused, and has then forgotten its report | A trial waited for ever for a running router | `RouterReportTest` |
+
+These differences remain.
+
+| Source | Difference | Reason or effect |
+|---|---|---|
+| RFC 8899, section 5.1.1 | A probe times out like data, well below 1 s, and the search repeats after 60 s instead of 600 | A wrong result only splits packets for a minute. |
+| RFC 2983, section 4.1 | All traffic classes share one replay window | A datagram that over 8,128 others overtake is refused and resent. |
+| RFC 8215, section 5 | It forbids assumptions about the layout of `64:ff9b:1::/48` | The layout is inferred from the zero suffix, so a source with another suffix is read as a /96. |
+| RFC 6040, section 4.2 | Unused combinations are not logged | The one that drops is counted. |
+| `dup` | It sets Don't Fragment | This concerns only packets for the gateway's own addresses. |
+| DPDK, known issues of the EAL | The pool's ring is not preemptible, and the link monitor uses it | A worker can spin while that thread is descheduled. Real-time scheduling policies must not be used. |
+| DPDK, `net_af_xdp` | `imissed` has `rx_dropped`, but not `rx_ring_full` | Frames that find the ring full are not counted. |
+
+libraft behaves as the newer workarounds assume. `electionStart` keeps the term while `in_pre_vote` is set and clears
+the votes, a reply of the other phase is ignored, and `raft_set_election_timeout` draws a new timeout without
+restarting the timer.

@@ -8,19 +8,25 @@
 
 namespace zanmere {
 
+bool is_icmp_error(const PacketFields& fields) noexcept {
+  if (fields.payload.empty()) return false;
+  const std::uint8_t type = fields.payload[0];
+  if (fields.source.address.family == Family::kIpv6)
+    return fields.protocol == IPPROTO_ICMPV6 && type >= ICMP6_DST_UNREACH &&
+           type <= ICMP6_PARAM_PROB;
+  return fields.protocol == IPPROTO_ICMP &&
+         (type == ICMP_UNREACH || type == ICMP_TIMXCEED || type == ICMP_PARAMPROB);
+}
+
 std::optional<Address> find_quoted_destination(const PacketFields& fields) noexcept {
   const Family family = fields.source.address.family;
   const bool is_ipv4 = family == Family::kIpv4;
-  if (fields.protocol != (is_ipv4 ? int{IPPROTO_ICMP} : int{IPPROTO_ICMPV6}) ||
+  if (!is_icmp_error(fields) ||
       fields.payload.size() < ICMP_MINLEN + (is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize)) {
     return std::nullopt;
   }
-  const std::uint8_t type = fields.payload[0];
-  const bool is_error =
-      is_ipv4 ? type == ICMP_UNREACH || type == ICMP_TIMXCEED || type == ICMP_PARAMPROB
-              : type >= ICMP6_DST_UNREACH && type <= ICMP6_PARAM_PROB;
   const ByteView quoted = fields.payload.subspan(ICMP_MINLEN);
-  if (!is_error || load_address(family, &quoted[is_ipv4 ? 12 : 8]) != fields.destination.address) {
+  if (load_address(family, &quoted[is_ipv4 ? 12 : 8]) != fields.destination.address) {
     return std::nullopt;
   }
   return load_address(family, &quoted[is_ipv4 ? 16 : 24]);

@@ -8,6 +8,8 @@
 
 namespace zanmere {
 
+[[nodiscard]] bool is_icmp_error(const PacketFields& fields) noexcept;
+
 /// Requires that `measure_packet` has accepted `packet`.
 [[nodiscard]] inline bool is_icmp_packet(ByteView packet) noexcept {
   const bool is_ipv4 = packet[0] >> 4 == 4;

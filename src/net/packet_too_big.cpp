@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "net/checksum.h"
+#include "net/icmp_error.h"
 #include "net/ip_packet.h"
 
 namespace zanmere {
@@ -37,6 +38,8 @@ void write_icmp(std::uint8_t type, std::uint8_t code, std::size_t mtu,
 }  // namespace
 
 std::size_t measure_packet_too_big(ByteView packet) noexcept {
+  // No error answers an error (RFC 4443, section 2.4).
+  if (is_icmp_error(parse_packet_fields(packet))) return 0;
   if (packet[0] >> 4 == 6) return packet.size() > kMinIpv6Mtu ? kMinIpv6Mtu : 0;
   if ((load_big_u16(&packet[6]) & (IP_DF | IP_OFFMASK)) != IP_DF) return 0;
   return std::min(kIpv4HeaderSize + kIcmpHeaderSize + packet.size(), kMaxIpv4MessageSize);

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "net/traffic_class.h"
+
 namespace zanmere {
 
 std::optional<Reassembler::Result> Reassembler::add_fragment(ByteView datagram,
@@ -26,7 +28,8 @@ std::optional<Reassembler::Result> Reassembler::add_fragment(ByteView datagram,
     entry.bytes.resize(key.total_size);
   }
   std::memcpy(&entry.bytes[fragment.get_offset(fragment.index)], part.data(), part.size());
-  entry.traffic_class |= traffic_class;
+  // ECT(0) and ECT(1) must not add up to CE.
+  if (has_ecn_signal(traffic_class)) entry.traffic_class |= traffic_class;
   if (entry.received_indexes.set(fragment.index).count() < key.count) return Result{};
   entry.key = {};
   return Result{entry.bytes, key.sequence, entry.traffic_class};

@@ -73,6 +73,29 @@ TEST_P(TunnelTest, ReportsTheMtuAndDeliversFragmentsOnceInAnyOrder) {
   EXPECT_TRUE(bob.forward_datagrams(kOutside, fragments).empty());
 }
 
+TEST_P(TunnelTest, ReassemblyTakesTheMostSevereEcnField) {
+  for (const auto& [first, second, expected] :
+       {std::array{1, 2, 1}, {2, 1, 1}, {3, 1, 3}, {2, 2, 2}}) {
+    const auto outputs = alice.forward_datagrams(kInside, {build_packet(2'000, 2)});
+    ASSERT_EQ(outputs.size(), 3);
+    bob.forward_datagrams(kOutside, {outputs[1].bytes}, first);
+    EXPECT_EQ(bob.forward_datagrams(kOutside, {outputs[2].bytes}, second).at(0).bytes,
+              build_packet(2'000, expected));
+  }
+}
+
+TEST_P(TunnelTest, AnswersNoIcmpErrorWithAnother) {
+  const bool is_ipv4 = GetParam() == Family::kIpv4;
+  const std::uint8_t echo_request = is_ipv4 ? 8 : 128;
+  Bytes packet = build_packet(2'000);
+  packet[is_ipv4 ? 9 : 6] = is_ipv4 ? int{IPPROTO_ICMP} : int{IPPROTO_ICMPV6};
+  for (const std::uint8_t type : {echo_request, std::uint8_t{3}}) {
+    packet[is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize] = type;
+    EXPECT_EQ(alice.forward_datagrams(kInside, {packet}).at(0).exit == Exit::kInside,
+              type == echo_request);
+  }
+}
+
 TEST_P(TunnelTest, GatewayTakesBarePacketsFromItsUpstreamLinkOnly) {
   const Bytes packet = GetParam() == Family::kIpv4 ? make_packet("192.0.2.1", "10.1.2.1")
                                                    : make_packet("3fff::1", "2001:db8:2::1");
