@@ -96,6 +96,15 @@ bool is_replica_witness(const Witness& witness) {
   return witness.name.starts_with(kReplicaNamePrefix);
 }
 
+std::vector<ServerAddress> list_witness_addresses(const AllianceState& state,
+                                                  const ReplicaSet& replicas) {
+  std::vector<ServerAddress> addresses;
+  for (const Router* border : state.list_witness_servers())
+    addresses.push_back({border->descriptor.signing_key, border->descriptor.control.value()});
+  if (addresses.empty()) addresses.assign(replicas.begin(), replicas.end());
+  return addresses;
+}
+
 WitnessSelection limit_selection(const AllianceState& state, const WitnessSelection& selection) {
   const std::vector<RouterId>& dropped = selection.dropped_routers;
   const std::vector<RouterId>& auxiliary = selection.auxiliary_routers;

@@ -19,6 +19,11 @@ constexpr std::size_t kMinPrimaryWitnessCount = 2;
 /// that is a witness server.
 [[nodiscard]] bool is_replica_witness(const Witness& witness);
 
+/// Returns the addresses of the witness servers or, if there is none, `replicas`. `state` may be
+/// older than their appointment.
+[[nodiscard]] std::vector<ServerAddress> list_witness_addresses(const AllianceState& state,
+                                                                const ReplicaSet& replicas);
+
 /// Returns `selection` without the nodes that do not exist or exceed a limit.
 [[nodiscard]] WitnessSelection limit_selection(const AllianceState& state,
                                                const WitnessSelection& selection);

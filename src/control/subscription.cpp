@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "alliance/lease.h"
+#include "alliance/state_encoding.h"
+#include "alliance/witnesses.h"
 #include "base/error.h"
 
 namespace zanmere {
@@ -301,18 +303,10 @@ BootTime Subscription::poll_server(Server& server, bool has_leader, BootTime now
 void Subscription::update_servers() {
   std::vector<Server> servers;
   for (const ServerAddress& replica : descriptor_.replicas) servers.push_back({replica});
-  std::vector<const Router*> borders;
-  if (get_state()) borders = get_state()->state.list_witness_servers();
-  for (const Router* witness : borders) {
-    const RouterDescriptor& router = witness->descriptor;
-    if (router.signing_key != own_key_)
-      servers.push_back({{router.signing_key, *router.control}, true});
-  }
-  // The state may be older than the appointment of the replicas as witnesses.
-  if (get_state() ? borders.empty() : is_replica_key(own_key_)) {
-    for (const ServerAddress& replica : descriptor_.replicas) {
-      if (replica.key != own_key_) servers.push_back({replica, true});
-    }
+  if (get_state() || is_replica_key(own_key_)) {
+    const AllianceState& state = get_state_or_empty(get_state().get()).state;
+    for (const ServerAddress& witness : list_witness_addresses(state, descriptor_.replicas))
+      if (witness.key != own_key_) servers.push_back({witness, true});
   }
   for (Server& previous : servers_) {
     const auto server = std::ranges::find_if(servers, [&](const Server& candidate) {

@@ -62,15 +62,20 @@ void Administration::switch_off_removed_witnesses() {
     for (const RouterSide& side : router.get_sides())
       submit_change(*side.alliance, DeclareWitness{router.name});
   }
-  Alliance& root = federation_.alliances.front();
-  for (ReplicaHost& replica : root.replica_hosts) {
-    if (std::ranges::count(root.replicas, &replica) > 0 ||
-        find_replica_slot(root.get_state().replicas, replica.key.public_key))
+  for (Alliance& alliance : federation_.alliances) switch_off_replaced_replicas(alliance);
+}
+
+void Administration::switch_off_replaced_replicas(Alliance& alliance) {
+  // A replacement can still be on its way.
+  scheduler_.call_after(10s, [this, &alliance] { switch_off_replaced_replicas(alliance); });
+  for (ReplicaHost& replica : alliance.replica_hosts) {
+    if (std::ranges::count(alliance.replicas, &replica) > 0 ||
+        find_replica_slot(alliance.get_state().replicas, replica.key.public_key))
       continue;
-    for (const WitnessSet& set : root.history.get_newest_ledger().witness_sets) {
+    for (const WitnessSet& set : alliance.history.get_newest_ledger().witness_sets) {
       if (const Witness* witness = find_by(set.witnesses, &Witness::key, replica.key.public_key)) {
         replica.set_enabled(false);
-        submit_change(root, DeclareWitness{witness->name});
+        submit_change(alliance, DeclareWitness{witness->name});
       }
     }
   }

@@ -40,6 +40,7 @@ class Administration {
   void move_prefix(Alliance& alliance, const Participant& participant);
   void toggle_exclusion(Alliance& alliance, const Participant& participant);
   void join_member(Alliance& alliance, const AdditionOptions& options = {});
+  void switch_off_replaced_replicas(Alliance& alliance);
   void attach_alliance(Alliance& parent);
   void remove_participant(Alliance& alliance, const Participant& participant);
   void add_router(Alliance& alliance, const Participant& participant);
