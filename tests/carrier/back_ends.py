@@ -9,11 +9,11 @@ import struct
 from carrier.gateways import OUTSIDE_PORT, Gateway
 from carrier.host_traffic import FAMILIES
 from carrier.network import VERSIONS, enable_forwarding, parse_networks
-from carrier.nodes import format_endpoint
 from carrier.testbed import CarrierTestbed
 from support.dpdk import add_tap_device, prepare_veth_end
 from support.hosts import create_host
 from support.namespaces import enter_network_namespace
+from support.node import format_endpoint
 from support.sockets import MAX_DATAGRAM_SIZE, bind_receiver
 from support.traffic import BackgroundTask
 

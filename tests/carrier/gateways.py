@@ -6,9 +6,9 @@ import os
 import signal
 from pathlib import Path
 
-from carrier.nodes import format_endpoint
 from support import gateways
 from support.hosts import Host
+from support.node import format_endpoint
 from support.tools import run_tool
 
 SETUP_COMMAND = os.environ.get("ZANMERE_GATEWAY_COMMAND", gateways.GATEWAY_PROGRAM)

@@ -6,15 +6,11 @@ import signal
 import subprocess
 
 from support.namespaces import enter_network_namespace
-from support.node import Node
+from support.node import Node, format_endpoint
 from support.program import BINARY, SANITIZER_ENVIRONMENT, run_zanmere
 from support.waiting import wait_until
 
 READY_TIMEOUT_S = 40
-
-
-def format_endpoint(address, port):
-    return f"[{address}]:{port}" if ":" in address else f"{address}:{port}"
 
 
 def format_value(value):

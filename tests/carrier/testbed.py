@@ -8,9 +8,10 @@ from carrier.alliances import Alliance
 from carrier.gateways import OUTSIDE_PORT
 from carrier.host_traffic import create_forbidden_flows, create_two_way_flows
 from carrier.network import Network, parse_networks
-from carrier.nodes import NodeProcess, format_endpoint
+from carrier.nodes import NodeProcess
 from carrier.sites import Site
 from support.hosts import Host
+from support.node import format_endpoint
 
 REPLICA_COUNT = 3
 FIRST_REPLICA_PORT = 7000

@@ -1,21 +1,14 @@
 """A faulty path between running routers loses no packet and duplicates none."""
 
-import contextlib
 import itertools
-import os
-import re
-import subprocess
 import time
 
 import pytest
 
-from support.administration import create_identity
 from support.firewall import format_set
 from support.flows import create_flows
 from support.link_faults import (REPLAY_DELAYS_S, Replayer, drop_datagrams, find_data_ports,
                                  match_datagrams)
-from support.node import Node
-from support.program import BINARY, SANITIZER_ENVIRONMENT
 from support.traffic import Traffic
 from support.waiting import wait_until
 
@@ -102,51 +95,24 @@ def test_ten_border_failures_in_a_minute_lose_nothing(lab):
     traffic.report.assert_delivered()
 
 
-@contextlib.contextmanager
-def run_second_router(lab, member, first_port):
-    """Yields another router of `member`, which delivers to the same endpoint."""
-    name = f"{member}-second"
-    endpoints = {key: f"{member.outside[0]}:{port}"
-                 for port, key in enumerate(("metrics", "outside", "inside"), first_port)}
-    config = lab.get_config_path(member).read_text()
-    for key, endpoint in endpoints.items():
-        config = re.sub(f"(?m)^{key} = .*", f'{key} = "{endpoint}"', config)
-    path = lab.get_config_path(name)
-    path.parent.mkdir()
-    path.write_text(config)
-    lab.administer(member.alliance, "router", "add", member, create_identity(
-        path.with_name("identity"), "router", "--name", name, "--outside", endpoints["outside"]))
-    with (path.with_name("node.log").open("w") as log,
-          subprocess.Popen([BINARY, "router", "run", path], stderr=log,
-                           env=os.environ | SANITIZER_ENVIRONMENT) as process):
-        try:
-            router = Node({"name": member.name, "prefixes": member.prefixes, "pid": process.pid,
-                           "data_directory": None, **endpoints})
-            wait_until(router.is_ready, f"{name} is ready")
-            yield router
-        finally:
-            process.kill()
-
-
 def test_dropped_and_replayed_datagrams_duplicate_nothing_with_two_routers_per_member(lab):
     lab.run("create", "--shape", "1x2x1", "--workers", 3, "--skew-ms", 500)
     for path in map(lab.get_config_path, list_routers(lab)):
         path.write_text(path.read_text().replace("use_offload = true", "use_offload = false"))
     lab.up()
     first, second = members = lab.list_nodes("member")
+    member_routers = [first, lab.add_second_router(first), second, lab.add_second_router(second)]
+    lab.wait_until_ready()
+    routers = member_routers + lab.list_nodes("border")
+    flows = create_flows(list(zip(member_routers, [second, second, first, first])) * 8)
 
-    with (run_second_router(lab, first, 9000) as first_sibling,
-          run_second_router(lab, second, 9010) as second_sibling):
-        member_routers = [first, first_sibling, second, second_sibling]
-        routers = member_routers + lab.list_nodes("border")
-        flows = create_flows(list(zip(member_routers, [second, second, first, first])) * 8)
-        with (Traffic(members, flows) as traffic, Replayer(routers),
-              drop_datagrams(f"{match_datagrams(routers, routers)} numgen random mod 100 < 3")):
-            time.sleep(max(REPLAY_DELAYS_S) + FAULT_DURATION_S)
-        for router in member_routers:
-            assert sum_metric([router], "zanmere_duplicate_packets_total") > 0
-            assert sum_metric([router], 'zanmere_dropped_packets_total{reason="replay"}') > 0
+    with (Traffic(members, flows) as traffic, Replayer(routers),
+          drop_datagrams(f"{match_datagrams(routers, routers)} numgen random mod 100 < 3")):
+        time.sleep(max(REPLAY_DELAYS_S) + FAULT_DURATION_S)
 
+    for router in member_routers:
+        assert sum_metric([router], "zanmere_duplicate_packets_total") > 0
+        assert sum_metric([router], 'zanmere_dropped_packets_total{reason="replay"}') > 0
     traffic.report.assert_delivered()
 
 
@@ -154,8 +120,8 @@ def test_border_failures_lose_nothing_while_one_router_of_the_member_is_down(lab
     lab.up("--shape", "1x2x1", "--workers", 2, "--skew-ms", 500)
     first, second = members = lab.list_nodes("member")
     flows = create_flows([(first, second)] * PAIR_REPEAT_COUNT)
-    with run_second_router(lab, second, 9000):
-        pass
+    lab.wait_until_ready(sibling := lab.add_second_router(second))
+    lab.kill(sibling)
     # The packets that are sent to the dead router until its peers notice are lost.
     with Traffic(members, flows, PACKET_RATE):
         time.sleep(FIRST_FENCE_DELAY_S)

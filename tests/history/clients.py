@@ -42,12 +42,12 @@ class Reader(BackgroundTask):
 
 
 class SeedRotator(BackgroundTask):
-    """Changes the seed of one participant again and again."""
+    """Changes the seed of the last participant again and again."""
 
     def __init__(self, lab, history, alliance, interval_s):
         self._lab, self._history, self._alliance = lab, history, alliance
         self._interval_s = interval_s
-        self.participant = lab.read_registry(alliance)["members"][0]["name"]
+        self.participant = lab.read_registry(alliance)["members"][-1]["name"]
 
     def _run(self):
         with record_errors(self._history):

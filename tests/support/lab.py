@@ -80,14 +80,14 @@ class Lab:
         router = member.describe_second_router()
         config = self.get_config_path(member).read_text()
         for key in "metrics", "outside", "inside":
-            config = config.replace(*(format_endpoint(getattr(node, key))
+            config = config.replace(*(format_endpoint(*getattr(node, key))
                                       for node in (member, router)))
         path = self.get_config_path(router)
         path.parent.mkdir()
         path.write_text(config)
         self.administer(member.alliance, "router", "add", member, create_identity(
             path.with_name("identity"), "router", "--name", router,
-            "--outside", format_endpoint(router.outside)))
+            "--outside", format_endpoint(*router.outside)))
         self._second_routers[router.name] = router.replace(data_directory=path.with_name("data"))
         self.start(router)
         return self._second_routers[router.name]
@@ -188,7 +188,8 @@ class Lab:
         path = self.get_config_path(name).resolve()
         pid = subprocess.check_output(
             ["sh", "-c", '"$@" >> node.log 2>&1 & echo $!', "sh", BINARY, "router", "run", path],
-            cwd=path.parent, env=os.environ | SANITIZER_ENVIRONMENT, group=self.group_ids.get(name))
+            cwd=path.parent, env=os.environ | SANITIZER_ENVIRONMENT, group=self.group_ids.get(name),
+            start_new_session=True)
         self._second_routers[name] = self._second_routers[name].replace(pid=int(pid))
 
     def _refresh_nodes(self, nodes):

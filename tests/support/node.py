@@ -18,8 +18,8 @@ def parse_endpoint(text):
     return host.strip("[]"), int(port)
 
 
-def format_endpoint(endpoint):
-    return "{}:{}".format(*endpoint)
+def format_endpoint(address, port):
+    return f"[{address}]:{port}" if ":" in address else f"{address}:{port}"
 
 
 def is_process_running(pid):
