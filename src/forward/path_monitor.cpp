@@ -1,7 +1,5 @@
 #include "forward/path_monitor.h"
 
-#include <boost/container/small_vector.hpp>
-
 #include "forward/sibling_reporting.h"
 
 namespace zanmere {
@@ -9,17 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// While a route has traffic, its failed and avoided paths are tested at this interval.
-constexpr Duration kTestInterval = 100ms;
-constexpr Duration kDistantTestInterval = 1s;
-/// Members are many, and one wake-up per second would be most of their idle cost.
-constexpr Duration kMemberPollInterval = 6s;
-constexpr Duration kBorderPollInterval = 2s;
-/// This interval applies while a peer has just failed, or none answers.
-constexpr Duration kFailurePollInterval = 600ms;
-/// Renews a fence while it still covers the clock difference and a failover.
-constexpr Duration kFencePollInterval = 200ms;
-constexpr Duration kMaxIdleTestInterval = 8s;
 /// A shorter silence, such as a stall, does not show in readiness and status.
 constexpr Duration kUnreachableTime = 1s;
 /// A worker that runs this late was stalled, perhaps with its whole host. It first waits as long
@@ -113,70 +100,6 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
   state.round_trip.store(neighbor.quality.get_round_trip().value_or(0s), std::memory_order_relaxed);
 }
 
-void PathMonitor::update_route(const BatchContext& context, Route& route) {
-  const BootTime now = context.now.boot;
-  route.next_check_time = now + kTestInterval;
-  boost::container::small_vector<NextHopSelector::Candidate, kMaxRoutersPerParticipant> candidates;
-  for (const Neighbor* router : route.routers) {
-    candidates.push_back({router->peer->rendezvous_key, router->get_health(), &router->quality});
-  }
-  route.selector.update_candidates({candidates.data(), candidates.size()}, now);
-  if (context.table.is_border() && !route.is_sibling) update_detour(context, route);
-
-  // The cause may affect all routers, and finding that out one by one would take a timeout each.
-  const bool tests_all = std::exchange(route.has_new_failure, false) &&
-                         !neighbors_.congestion_detector.is_congested(now);
-  if (tests_all && !route.is_sibling && context.table.is_border()) {
-    for (Neighbor* sibling : neighbors_.get_siblings()) {
-      if (now >= sibling->last_test_time + kMaxAcknowledgementDelay)
-        test_neighbor(context, *sibling);
-    }
-  }
-  for (std::size_t index = 0; index < route.routers.size(); ++index) {
-    Neighbor& router = *route.routers[index];
-    const Duration idle_time = now - router.last_test_time;
-    const Health health = candidates[index].health;
-    const bool is_compared = route.routers.size() > 1;
-    const bool may_be_unused =
-        route.selector.is_distant(index) || route.detour != nullptr || router.has_member_siblings;
-    if (idle_time < kTestInterval && !tests_all) continue;
-    if (tests_all || health == Health::kDown ||
-        (is_compared && (health == Health::kUnready || !router.quality.is_distance_known())) ||
-        (may_be_unused && idle_time >= kDistantTestInterval)) {
-      test_neighbor(context, router);
-    }
-    for (const auto& channel : router.get_channels()) {
-      const PathMask failed_paths = channel->outgoing.get_failed_paths();
-      if (!channel->outgoing.is_down()) test_paths(context, *channel, failed_paths);
-    }
-  }
-}
-
-void PathMonitor::update_detour(const BatchContext& context, Route& route) {
-  const BootTime now = context.now.boot;
-  const Neighbor* previous = std::exchange(route.detour, nullptr);
-  Duration shortest_distance = Duration::max();
-  for (Neighbor* sibling : neighbors_.get_siblings()) {
-    const std::optional onward_distance = find_reported_distance(route, *sibling, now);
-    if (!onward_distance) continue;
-    const bool is_known = sibling->quality.is_distance_known();
-    if (now >= sibling->last_test_time + (is_known ? kDistantTestInterval : kTestInterval))
-      test_neighbor(context, *sibling);
-    if (!is_known || sibling->get_health() != Health::kReady) continue;
-    Duration distance = sibling->quality.get_distance() + *onward_distance;
-    const bool is_shorter = std::ranges::all_of(route.routers, [&](const Neighbor* router) {
-      return router->get_health() != Health::kReady ||
-             (router->quality.is_distance_known() &&
-              router->quality.is_farther_than(distance, sibling == previous));
-    });
-    // Flows stay with their sibling until another is 5% nearer.
-    if (sibling == previous) distance -= distance / 20;
-    if (!is_shorter || distance >= shortest_distance) continue;
-    shortest_distance = distance;
-    route.detour = sibling;
-  }
-}
-
 // This router can take a packet with it until it has resent it. Packets never return to the group
 // that they came from, so no value depends on itself.
 void PathMonitor::update_flight_times(const BatchContext& context, const Neighbor& neighbor) {
@@ -189,44 +112,6 @@ void PathMonitor::update_flight_times(const BatchContext& context, const Neighbo
   for (std::size_t index = 0; index < kPeerGroupCount; ++index) {
     if (index != neighbor.peer->get_group_index())
       neighbors_.flight_times[index] = std::max(neighbors_.flight_times[index], flight_time);
-  }
-}
-
-void PathMonitor::test_neighbor(const BatchContext& context, Neighbor& neighbor,
-                                bool tests_all_workers) {
-  if (!neighbor.peer->link.sending_seed_index) return;
-  neighbor.last_test_time = context.now.boot;
-  const bool is_any_down = neighbor.worker_count > 0 && neighbor.get_health() == Health::kDown;
-  const std::size_t count =
-      is_any_down || tests_all_workers ? std::max<std::size_t>(neighbor.worker_count, 1) : 1;
-  for (std::size_t index = 0; index < count; ++index) {
-    Channel& channel = neighbors_.get_channel(neighbor, index);
-    if (is_any_down && !tests_all_workers && !channel.outgoing.is_down()) continue;
-    // An idle router keeps to one source port for as long as that works.
-    channel.test_count += channel.outgoing.is_down();
-    const unsigned path_index = channel.outgoing.is_down()
-                                    ? channel.test_count % kMaxPathCount
-                                    : channel.outgoing.select_path(0, neighbor.get_path_count());
-    // The poll tells an overloaded peer from an unreachable one. On the path of a test, receive
-    // offload could join the two.
-    const unsigned poll_path_index = (path_index + 1) % kMaxPathCount;
-    // Packets may be waiting for any path that still works.
-    const bool tests_all_paths =
-        is_any_down && channel.outgoing.is_down() && neighbor.failure_time &&
-        context.now.boot < *neighbor.failure_time + WaitQueue::kMaxWaitTime;
-    test_paths(context, channel, tests_all_paths ? ~(1U << poll_path_index) : 1U << path_index);
-    if (neighbor.failure_time && neighbor.peer->state->reachability != Reachability::kUnreachable) {
-      if (!neighbor.unanswered_poll)
-        neighbor.unanswered_poll = {context.now.boot, neighbor.acknowledgement_position};
-      encoder_.add_poll(context, channel, poll_path_index);
-    }
-  }
-}
-
-void PathMonitor::test_paths(const BatchContext& context, Channel& channel, PathMask paths,
-                             std::optional<std::uint16_t> size) {
-  for (unsigned index = 0; index < kMaxPathCount; ++index) {
-    if ((paths >> index & 1) != 0) encoder_.add_test(context, channel, index, size);
   }
 }
 
@@ -319,7 +204,8 @@ BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
     if (neighbor.quality.get_share(now) != share) neighbor.route->next_check_time = {};
     if (is_unexpected && stream.is_down()) {
       counters_.failover_count.add(was_usable && neighbor.route->routers.size() > 1);
-      neighbor.route->next_check_time = neighbor.last_test_time = {};
+      neighbor.route->next_check_time = {};
+      if (!neighbors_.congestion_detector.is_congested(now)) neighbor.last_test_time = {};
       neighbor.route->has_new_failure = true;
       // Silence after loss is congestion, which more copies would add to.
       if (share == kFullShare) {
@@ -339,58 +225,6 @@ BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
     }
   }
   return BootTime::max();
-}
-
-void PathMonitor::poll_peers(const BatchContext& context) {
-  const BootTime now = context.now.boot;
-  if (now < next_poll_time_) return;
-  next_poll_time_ = now + (context.table.is_border() ? kBorderPollInterval : kMemberPollInterval);
-  neighbors_.flight_times = {};
-  for (Neighbor* neighbor : neighbors_.get_neighbors()) {
-    update_flight_times(context, *neighbor);
-    // A fence counts only if the workers that send no data report it too.
-    if (now < neighbor->route->last_fence_report_time + kFenceDuration) {
-      next_poll_time_ = std::min(next_poll_time_, now + kFencePollInterval);
-      test_neighbor(context, *neighbor, /*tests_all_workers=*/true);
-    }
-    const bool is_unready = neighbor->worker_count > 0 &&
-                            (!neighbor->is_ready || neighbor->get_health() == Health::kDown);
-    if (!neighbor->failure_time && !is_unready) continue;
-    const Duration outage = now - neighbor->failure_time.value_or(now);
-    if (neighbor->failure_time && neighbor->peer->state->reachability != Reachability::kUnreachable)
-      next_poll_time_ = std::min(next_poll_time_, now + kFailurePollInterval);
-    if (now >=
-        neighbor->last_test_time + std::clamp(outage / 4, kTestInterval, kMaxIdleTestInterval)) {
-      test_neighbor(context, *neighbor);
-    }
-  }
-  if (config_.worker_index != 0) return;
-  for (PollGroup& group : poll_groups_) poll_group(context, group);
-}
-
-// One peer, chosen round-robin, is enough while peers answer. Otherwise all are asked.
-void PathMonitor::poll_group(const BatchContext& context, PollGroup& group) {
-  const std::span neighbors = neighbors_.get_neighbors();
-  const bool was_silent = std::exchange(group.is_silent, false);
-  // A member keeps no state for idle members, unless it has no borders to ask.
-  const bool skips_members = !was_silent && !context.table.is_border() &&
-                             std::ranges::any_of(neighbors, [&](const Neighbor* neighbor) {
-                               return &get_poll_group(*neighbor) == &group &&
-                                      !neighbor->route->is_member && !neighbor->failure_time;
-                             });
-  bool has_peers = false;
-  for (std::size_t count = 0; count < neighbors.size(); ++count) {
-    Neighbor& neighbor = *neighbors[group.next_peer_index++ % neighbors.size()];
-    if (&get_poll_group(neighbor) != &group) continue;
-    has_peers = true;
-    if (!was_silent && (neighbor.failure_time || (skips_members && neighbor.route->is_member)))
-      continue;
-    if (neighbor.last_test_time != context.now.boot) test_neighbor(context, neighbor);
-    if (!was_silent) break;
-  }
-  group.is_silent = has_peers;
-  if (was_silent && has_peers)
-    next_poll_time_ = std::min(next_poll_time_, context.now.boot + kFailurePollInterval);
 }
 
 }  // namespace zanmere

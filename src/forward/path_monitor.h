@@ -47,6 +47,13 @@ class PathMonitor {
   [[nodiscard]] BootTime get_next_poll_time() const noexcept { return next_poll_time_; }
 
  private:
+  /// While a route has traffic, its routers that get none are tested at this interval.
+  static constexpr Duration kDistantTestInterval = std::chrono::seconds(1);
+  /// This interval applies while a peer has just failed, or none answers.
+  static constexpr Duration kFailurePollInterval = std::chrono::milliseconds(600);
+  /// Renews a fence while it still covers the clock difference and a failover.
+  static constexpr Duration kFencePollInterval = std::chrono::milliseconds(200);
+
   /// The peers of one side, or the siblings.
   struct PollGroup {
     std::size_t next_peer_index = 0;
