@@ -22,6 +22,8 @@ class CommandError(Exception):
 class Lab:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
+        # If set, the nodes run on this CPU list of `taskset` instead of the caller's CPUs.
+        self.node_cpus: str | None = None
 
     def run(self, command: str, *arguments: object) -> str:
         """Returns the output of `zanmere lab COMMAND DIRECTORY ARGUMENTS`."""
@@ -59,7 +61,9 @@ class Lab:
         report.update(json.loads(output), has_passed=process.returncode == 0)
 
     def _build_command(self, command: str, *arguments: object) -> list[str]:
-        return list(map(str, (PROGRAM, "lab", command, self.directory, *arguments)))
+        starts_nodes = command in ("up", "start", "join")
+        prefix = ("taskset", "-c", self.node_cpus) if self.node_cpus and starts_nodes else ()
+        return list(map(str, (*prefix, PROGRAM, "lab", command, self.directory, *arguments)))
 
 
 @contextlib.contextmanager

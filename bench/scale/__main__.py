@@ -30,10 +30,13 @@ def main() -> None:
                       help="measure, and add members to, a lab that is up, as on several hosts")
     parser.add_argument("--rate", type=int, default=20_000, metavar="PPS",
                         help="genuine packets per second; --churn adds as many spoofed ones")
+    parser.add_argument("--node-cpus", metavar="LIST",
+                        help="run the nodes on these CPUs, such as 0-23, apart from the load")
     parser.add_argument("--output", type=Path, required=True, help="JSON file to write")
     arguments, up_options = parser.parse_known_args()
 
     with open_temporary_lab() as lab:
+        lab.node_cpus = arguments.node_cpus
         if arguments.running:
             tables = measure_running_lab(Lab(arguments.running))
         elif arguments.churn:
