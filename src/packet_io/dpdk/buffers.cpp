@@ -34,16 +34,20 @@ std::size_t BufferPool::estimate_memory_size(std::size_t buffer_count, std::size
 
 BufferPool::BufferPool(std::size_t buffer_count, std::size_t mtu)
     : max_frame_size_(compute_storage_size(mtu) - RTE_PKTMBUF_HEADROOM),
-      pool_(rte_mempool_create(
+      pool_(rte_mempool_create_empty(
                 generate_name().c_str(), buffer_count, sizeof(rte_mbuf) + compute_storage_size(mtu),
-                RTE_MEMPOOL_CACHE_MAX_SIZE, sizeof(rte_pktmbuf_pool_private), rte_pktmbuf_pool_init,
-                nullptr, rte_pktmbuf_init, nullptr,
+                RTE_MEMPOOL_CACHE_MAX_SIZE, sizeof(rte_pktmbuf_pool_private),
                 has_cards() ? rte_eth_dev_socket_id(0) : SOCKET_ID_ANY,
                 // Otherwise each small page holds one buffer, and all share a few cache sets.
                 has_cards() ? 0 : RTE_MEMPOOL_F_NO_IOVA_CONTIG),
             rte_mempool_free) {
-  check_dpdk_object(pool_.get(),
-                    "cannot allocate " + std::to_string(buffer_count) + " packet buffers");
+  const std::string context = "cannot allocate " + std::to_string(buffer_count) + " packet buffers";
+  check_dpdk_object(pool_.get(), context);
+  // On the default ring, a worker would spin while the link monitor's thread is preempted.
+  check_dpdk_call(rte_mempool_set_ops_byname(pool_.get(), "ring_mt_rts", nullptr), context);
+  rte_pktmbuf_pool_init(pool_.get(), nullptr);
+  check_dpdk_call(rte_mempool_populate_default(pool_.get()), context);
+  rte_mempool_obj_iter(pool_.get(), rte_pktmbuf_init, nullptr);
 }
 
 rte_mbuf* BufferPool::copy_frame(ByteView frame) const noexcept {

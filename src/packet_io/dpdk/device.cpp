@@ -54,6 +54,9 @@ void Device::configure_queues(const DeviceConfig& config, const BufferPool& pool
   check_call(rte_eth_dev_info_get(port_id_, &info), "query");
   if (!is_pci_device(name_)) kernel_index_ = info.if_index;
   queue_count_ = std::min({config.queue_count, info.max_rx_queues, info.max_tx_queues});
+  // That driver writes the statistics of each queue without checking the size of the arrays.
+  if (name_.starts_with("net_af_xdp"))
+    queue_count_ = std::min<std::uint16_t>(queue_count_, RTE_ETHDEV_QUEUE_STAT_CNTRS);
   is_checksum_offloaded_ = config.should_offload_udp_checksum &&
                            (info.tx_offload_capa & RTE_ETH_TX_OFFLOAD_UDP_CKSUM) != 0;
   rte_eth_conf settings{};
@@ -160,7 +163,7 @@ bool Device::set_link_enabled(bool is_enabled) {
 std::uint64_t Device::read_overflow_count() const {
   rte_eth_stats statistics{};
   rte_eth_stats_get(port_id_, &statistics);
-  return statistics.imissed + deferred_drop_count_;
+  return statistics.imissed + statistics.ierrors + deferred_drop_count_;
 }
 
 }  // namespace zanmere

@@ -58,7 +58,8 @@ class Device {
   [[nodiscard]] bool poll_link(BootTime now);
   /// Switches the transmitter on or off, and returns whether the driver could do so.
   bool set_link_enabled(bool is_enabled);
-  /// Returns the number of frames that were dropped from full queues, unknown to the workers.
+  /// Returns the number of frames that were dropped from full queues or as faulty, unknown to the
+  /// workers.
   [[nodiscard]] std::uint64_t read_overflow_count() const;
 
  private:
