@@ -22,9 +22,39 @@ header therefore states the count that the sender assumed, and a mismatch is ref
 
 Between the routers of one member no such rule exists, because senders disagree about which router is up.
 A home router per flow still duplicates when the original went to the substitute. Copies therefore pass
-through all routers of the member. The price is that nothing lost before the last hop is recovered while
-one of them is down. Skipping a silent sibling would let someone who cuts it off cause duplicates, and the
-signed state cannot say that a router has no lease, since witnesses can renew one at any time.
+through all routers of the member.
+
+## When one router of a member is down
+
+At first, nothing that was lost before the last hop was recovered while one of the member's routers was down. With 1%
+loss on one border's link, that cost 145 packets in 35 s of planned maintenance. Three remedies were considered:
+
+- Skipping a silent sibling lets someone who cuts it off cause duplicates.
+- The signed state cannot say that a router has no lease, since witnesses can renew one at any time.
+- The senders know what they have sent. Each promises, 1.5 s ahead, to send the failed router only diverted packets.
+  The promise of a border then outlasts its death for long enough to recover its packets. This is the fence.
+
+The first version reported fences only to routers that sent data themselves, so routers with siblings now test each sender
+once per second. A fence does not extend to a router that answers but is unready. Its last 1.5 s would then overlap with
+the stop of the next router in a rolling restart, and lose all traffic.
+
+The failure itself first cost a whole timeout of that router's traffic: 286 to 315 ms at a round trip of 200 ms.
+Acknowledging within 2 ms, and holding packets while an acknowledgement is late, lowered that to 218 to 235 ms. Moving the
+flows at once would be simpler, but [detection](failover.md) had shown that this reorders packets on every stall.
+
+## Distance
+
+Median round trips in milliseconds, as best path / measured, between sites that are 20, 50 and 80 ms apart. The best path
+is the lowest sum of plain UDP delays over all choices of borders. A hop inside a site takes 1.5 to 3.5 ms.
+
+| Rule | Each alliance in one site | Each alliance in all three |
+|---|---|---|
+| Nearest next hop, margin 10% + 4 ms | 20/27, 50/55, 80/86 | 20/27, 50/54, 71/93 |
+| Margin 5% + 0.75 ms after 32 samples, and detours through siblings | 21/24, 50/52, 81/84 | 21/25, 50/53, 70/77 |
+
+The margin accounts for the first column, and detours for the last figure. A border could also report its distance to the
+destination. That depends on the destination, so it needs state for every member and shows one level's structure to
+another. A peer's distance to the border's siblings needs neither. What remains is one hop inside the destination's site.
 
 ## What each rule is needed for
 
@@ -38,6 +68,9 @@ Failing runs of the simulation when one rule is removed:
 | A border relays through its siblings | 48 of 48 one-way cuts lose packets |
 | A border that hears nothing still sends one copy for 250 ms | 14 of 96 |
 | The resend budget | both overload tests |
+| Packets to a fenced router are diverted | 6 of 6 runs with selective drops duplicate |
+| A fence needs the reports of all workers | 5 of 6 |
+| A fence starts 3 s after the last direct packet, and never covers all routers | no random run; each has a directed test that fails |
 | The worker count check; borders mark copies as diverted; clock steps are ignored | no random run; each has a directed test that fails |
 
 ## Wrong guesses
@@ -51,11 +84,19 @@ Failing runs of the simulation when one rule is removed:
 - **Three quick resends are enough.** A border capped at 10 Mbit/s used them up on its own full link in
   3 of 6 trials. With six resends and a back-off it lost nothing in 6. At 0.7 Mbit/s it still lost 23 of
   86,399 (71 before), because its senders see little loss while its output is congested.
-- **A border's senders can tell when it is congested.** Letting it announce itself as unready after a second
-  resend did not help at 0.7 Mbit/s (28 lost against 23), and was removed.
+- **Data congests a slow link.** Letting the border announce itself as unready did not help at 0.7 Mbit/s (28 lost against
+  23). A count by datagram type showed why: its flows had left within 0.4 s, but MTU tests, path tests and their
+  acknowledgements then offered 3 Mbit/s. In 40 simulated runs, about 160 packets were lost. Stopping MTU tests and redundant
+  copies under congestion left 74, and also telling the senders left 24. Resending for 2 s, and testing one failed port at
+  a time, left none in 160 runs. Stopping all tests of source ports lost 5,041 packets when most ports were blocked.
+- **Four source ports per worker are enough.** Blocking 6 of a border's 8 ports often blocks all four of one worker, which lost
+  302 packets. Using eight all the time would halve the bundles, so the other four are spares.
 - **A packet that a border has sent is safe from that border's failure.** Between virtual machines, power loss
   also destroyed the datagrams in flight: 114 to 173 packets at 200 ms. Keeping 300 ms of acknowledged packets
-  everywhere would multiply the retained memory on short links. Each border instead states its longest round trip.
+  everywhere would multiply the retained memory on short links. Each border instead stated its longest round trip.
+- **That round trip is long enough.** Power loss still cost 2 to 7 packets when two borders in series shared the host, and a
+  border that died 50 ms after its next hop lost 2 to 6. A border now states its resend timeout, or the longer time that
+  a next hop in the same site has stated. Short links thus retain 90 ms of traffic instead of 20.
 - **A budget that refills with time is harmless.** Resends then added 26% under overload. Acknowledgements
   that rode on data into an overloaded queue raised that to 38%. Both are gone. A quarter per packet plus the
   reserve still gave 27% to 33% over 15 s on real processes, so the budget is a sixth.
