@@ -35,8 +35,8 @@ loss on one border's link, that cost 145 packets in 35 s of planned maintenance.
   The promise of a border then outlasts its death for long enough to recover its packets. This is the fence.
 
 The first version reported fences only to routers that sent data themselves, so routers with siblings now test each sender
-once per second. A fence does not extend to a router that answers but is unready. Its last 1.5 s would then overlap with
-the stop of the next router in a rolling restart, and lose all traffic.
+once per second. It also fenced only silent routers, and one with a wrong clock then cost 1,534 packets in 31 s. The fence
+of an unready router outlasts its recovery, so its siblings now take 3 s to shut down. A rolling restart would otherwise lose traffic.
 
 The failure itself first cost a whole timeout of that router's traffic: 286 to 315 ms at a round trip of 200 ms.
 Acknowledging within 2 ms, and holding packets while an acknowledgement is late, lowered that to 218 to 235 ms. Moving the
@@ -89,6 +89,10 @@ Failing runs of the simulation when one rule is removed:
   acknowledgements then offered 3 Mbit/s. In 40 simulated runs, about 160 packets were lost. Stopping MTU tests and redundant
   copies under congestion left 74, and also telling the senders left 24. Resending for 2 s, and testing one failed port at
   a time, left none in 160 runs. Stopping all tests of source ports lost 5,041 packets when most ports were blocked.
+- **Waiting packets keep their order.** One packet without any path then held up all others for its participant, until they
+  expired too. A border that was cut off from one member lost 55 to 59 packets of another.
+- **A false timeout costs only a resend.** On saturated CPUs, the 3,000-member lab counted 212,000 false failovers and as many
+  resends as packets. From the third late acknowledgement within seconds, the timeout now grows.
 - **Four source ports per worker are enough.** Blocking 6 of a border's 8 ports often blocks all four of one worker, which lost
   302 packets. Using eight all the time would halve the bundles, so the other four are spares.
 - **A packet that a border has sent is safe from that border's failure.** Between virtual machines, power loss

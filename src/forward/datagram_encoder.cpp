@@ -81,8 +81,10 @@ void DatagramEncoder::add_poll(const BatchContext& context, Channel& channel, un
 
 void DatagramEncoder::add_acknowledgement(const BatchContext& context, Channel& channel,
                                           IncomingStream& stream) {
-  const std::uint8_t path_index = channel.outgoing.select_path(channel.acknowledgement_count++,
-                                                               channel.neighbor.get_path_count());
+  // A router without data for the peer does not learn which paths fail. The step of 5 mixes the
+  // preferred paths with the spare ones.
+  const std::uint8_t path_index =
+      channel.outgoing.select_path(5 * channel.acknowledgement_count++, kMaxPathCount);
   add_datagram({.channel = &channel,
                 .type = DatagramType::kAcknowledgement,
                 .path_index = path_index,

@@ -269,29 +269,39 @@ void Dispatcher::resend_packet(const BatchContext& context, const LostPackets& l
 BootTime Dispatcher::release_waiting_packets(const BatchContext& context, Route& route) {
   const BootTime now = context.now.boot;
   WaitQueue& queue = route.wait_queue;
-  while (const auto bytes = queue.find_packet(now - WaitQueue::kMaxWaitTime)) {
-    drop_packet(context, DropReason::kPeerUnreachable, load_stamped_packet(*bytes));
-    neighbors_.wait_pool.release_bytes(*bytes);
+  const auto remove_packet = [&](const PooledBytes& bytes) {
+    temporaries_.emplace_back(&neighbors_.wait_pool, bytes);
     queue.remove_packet();
+  };
+  // A packet behind a blocked one may have had a path all along.
+  const bool was_blocked = std::exchange(route.is_blocked, false);
+  while (const auto bytes = queue.find_packet(now - WaitQueue::kMaxWaitTime)) {
+    const StampedPacket packet = load_stamped_packet(*bytes);
+    if (!was_blocked || !try_release_packet(context, route, packet))
+      drop_packet(context, DropReason::kPeerUnreachable, packet);
+    remove_packet(*bytes);
   }
   if (queue.is_empty()) return BootTime::max();
 
   const BootTime release_time = queue.advance_release_time(now);
   while (const auto bytes = queue.find_packet(release_time)) {
-    const StampedPacket packet = load_stamped_packet(*bytes);
-    Route* current_route = reclassify_packet(context, &route, packet);
-    if (current_route == &route) {
-      if (!try_send_packet(context, route, packet)) {
-        queue.reset_release_time();
-        return route.next_check_time;
-      }
-    } else if (current_route != nullptr) {
-      dispatch_packet(context, *current_route, packet);
+    if (!try_release_packet(context, route, load_stamped_packet(*bytes))) {
+      queue.reset_release_time();
+      route.is_blocked = std::ranges::none_of(
+          route.routers, [](const Neighbor* router) { return router->late_workers != 0; });
+      return route.next_check_time;
     }
-    temporaries_.emplace_back(&neighbors_.wait_pool, *bytes);
-    queue.remove_packet();
+    remove_packet(*bytes);
   }
   return queue.is_empty() ? BootTime::max() : now + kReleaseInterval;
+}
+
+bool Dispatcher::try_release_packet(const BatchContext& context, Route& route,
+                                    const StampedPacket& packet) {
+  Route* current_route = reclassify_packet(context, &route, packet);
+  if (current_route == &route) return try_send_packet(context, route, packet);
+  if (current_route != nullptr) dispatch_packet(context, *current_route, packet);
+  return true;
 }
 
 Route* Dispatcher::reclassify_packet(const BatchContext& context, Route* previous,

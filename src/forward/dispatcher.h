@@ -19,7 +19,8 @@ class Dispatcher {
     if (route.routers.empty()) [[unlikely]]
       return drop_packet(context, DropReason::kNoRoute, packet);
     route.budget.record_first_transmission();
-    if (!route.wait_queue.is_empty() || !try_send_packet(context, route, packet)) [[unlikely]] {
+    if ((!route.wait_queue.is_empty() && !route.is_blocked) ||
+        !try_send_packet(context, route, packet)) [[unlikely]] {
       hold_packet(context, route, packet);
     }
   }
@@ -90,6 +91,8 @@ class Dispatcher {
   void resend_packet(const BatchContext& context, const LostPackets& lost, StampedPacket packet);
   /// Returns when to call it again.
   BootTime release_waiting_packets(const BatchContext& context, Route& route);
+  /// Sends or drops a waiting packet. Returns false if it must wait longer.
+  bool try_release_packet(const BatchContext& context, Route& route, const StampedPacket& packet);
   /// Applies the current rules to a packet that was on its way along `previous`, which may be null.
   /// Returns null if it drops the packet.
   Route* reclassify_packet(const BatchContext& context, Route* previous,

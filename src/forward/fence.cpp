@@ -28,9 +28,10 @@ bool has_fenced_sibling(const BatchContext& context, const Route& sender, const 
 
 bool try_extend_fence(const BatchContext& context, Neighbor& router,
                       const Neighbor& receiver) noexcept {
+  const bool has_failed = router.failure_time || (router.worker_count > 0 && !router.is_ready);
   // Readiness implies that the previous process has sent nothing for `kMaxStampLead`. The receiver
   // must have no fence itself, so that all copies of a packet pass at least one common router.
-  if (!router.failure_time || !context.is_ready || receiver.fence_end >= context.now.wall ||
+  if (!has_failed || !context.is_ready || receiver.fence_end >= context.now.wall ||
       context.now.boot <= router.last_direct_packet_time + kMaxStampLead) {
     return false;
   }

@@ -10,8 +10,9 @@
 
 namespace zanmere {
 
-/// Starts or extends the fence of `router`, if it has failed. If it returns true, the caller may
-/// report the fence to the sibling `receiver`, with the timestamp `context.now.wall`.
+/// Starts or extends the fence of `router`, if it has failed or is not ready. If it returns true,
+/// the caller may report the fence to the sibling `receiver`, with the timestamp
+/// `context.now.wall`.
 [[nodiscard]] bool try_extend_fence(const BatchContext& context, Neighbor& router,
                                     const Neighbor& receiver) noexcept;
 

@@ -125,6 +125,8 @@ struct Route {
   ResendBudget budget;
   /// It is in `NeighborTable::waiting_routes`.
   bool is_waiting = false;
+  /// The oldest waiting packet has no working path, so others may overtake it.
+  bool is_blocked = false;
   /// A router has gone down since the last check.
   bool has_new_failure = false;
   bool is_sibling = false;

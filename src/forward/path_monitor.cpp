@@ -65,6 +65,7 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
   counters_.forwarded_count.add(progress->packet_count);
   neighbor.route->budget.remove_unacknowledged_packets(progress->packet_count);
   neighbor.quality.record_deliveries(progress->datagram_count, now.boot);
+  if (progress->was_timeout_spurious) neighbor.quality.record_spurious_timeout(now.boot);
   neighbors_.congestion_detector.record_deliveries(progress->datagram_count, now.boot);
   if (header.is_congested != 0 && neighbor.quality.clear_share(now.boot))
     neighbor.route->next_check_time = {};

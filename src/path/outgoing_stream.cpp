@@ -23,6 +23,10 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
   Progress progress{.is_current = highest >= std::max(acknowledged_end_, state_position_)};
   acknowledged_end_ = std::max(acknowledged_end_, highest + 1);
   if (progress.is_current && std::exchange(is_down_, false)) state_position_ = next_position_;
+  if (timeout_position_ && *timeout_position_ <= highest) {
+    progress.was_timeout_spurious = acknowledgement.contains(*timeout_position_);
+    timeout_position_.reset();
+  }
   release_acknowledged_packets(
       now - std::min(header.flight_time, kMaxFlightTimeUnits) * kFlightTimeUnit, pool);
 
@@ -75,6 +79,7 @@ bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
   const PathMask path = 1U << lost.path_index;
   if (lost.position >= acknowledged_end_) {
     is_down_ = true;
+    timeout_position_ = lost.position;
     state_position_ = next_position_;
     // Only the paths that answer a test are used afterwards.
     failed_paths_ = kAllPaths;

@@ -65,6 +65,8 @@ class OutgoingStream {
   struct Progress {
     /// The acknowledgement covers a new datagram, sent since the stream last went down.
     bool is_current = false;
+    /// The datagram whose timeout took the stream down has arrived after all.
+    bool was_timeout_spurious = false;
     std::uint32_t datagram_count = 0;
     std::uint32_t packet_count = 0;
   };
@@ -154,7 +156,9 @@ class OutgoingStream {
   StreamPosition acknowledged_end_ = 0;
   /// Earlier datagrams were sent before `is_down_` last changed, and cannot change it again.
   StreamPosition state_position_ = 0;
-  /// Likewise for the last restart of the MTU search.
+  /// The datagram whose timeout took the stream down, until it is acknowledged.
+  std::optional<StreamPosition> timeout_position_;
+  /// Like `state_position_`, for the last restart of the MTU search.
   StreamPosition search_position_ = 0;
   BootTime last_analysis_time_;
 };

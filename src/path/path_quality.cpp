@@ -14,6 +14,10 @@ using namespace std::chrono_literals;
 constexpr Duration kInitialTimeout = 500ms;
 /// For jitter and scheduling. A false timeout costs only a resend.
 constexpr Duration kTimeoutMargin = 45ms;
+/// Each recent spurious timeout beyond the tolerated ones adds another `kTimeoutMargin`.
+constexpr float kToleratedSpuriousCount = 2;
+constexpr float kMaxSpuriousCount = 8;
+constexpr Duration kSpuriousHalfLife = 8s;
 constexpr Duration kLateMargin = 2ms;
 constexpr int kPeakDecaySampleCount = 256;
 
@@ -66,6 +70,13 @@ void PathQuality::record_loss(bool is_unexpected, BootTime now) noexcept {
   reduction_time_ = now;
 }
 
+void PathQuality::record_spurious_timeout(BootTime now) noexcept {
+  // One stall affects all channels to the peer.
+  if (now < std::exchange(spurious_timeout_time_, now) + kTimeoutMargin) return;
+  decay_counts(now);
+  spurious_timeout_count_ = std::min(spurious_timeout_count_ + 1, kMaxSpuriousCount);
+}
+
 bool PathQuality::clear_share(BootTime now) noexcept {
   const bool had_share = get_share(now) > 0;
   reduced_share_ = 0;
@@ -75,7 +86,9 @@ bool PathQuality::clear_share(BootTime now) noexcept {
 
 Duration PathQuality::get_timeout() const noexcept {
   if (!round_trip_) return kInitialTimeout;
-  return std::min<Duration>(*round_trip_ * 9 / 8 + kMaxAcknowledgementDelay + kTimeoutMargin,
+  const auto margin = std::chrono::duration_cast<Duration>(
+      kTimeoutMargin * std::max(1.0, 1.0 + spurious_timeout_count_ - kToleratedSpuriousCount));
+  return std::min<Duration>(*round_trip_ * 9 / 8 + kMaxAcknowledgementDelay + margin,
                             kTimestampTolerance);
 }
 
@@ -113,6 +126,8 @@ float PathQuality::get_decay_factor(BootTime now) const noexcept {
 
 void PathQuality::decay_counts(BootTime now) noexcept {
   const float factor = get_decay_factor(now);
+  spurious_timeout_count_ *=
+      std::exp2(-std::chrono::duration<float>(now - decay_time_) / kSpuriousHalfLife);
   decay_time_ = now;
   unexpected_loss_count_ *= factor;
   delivered_count_ *= factor;

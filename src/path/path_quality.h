@@ -26,6 +26,8 @@ class PathQuality {
   void record_deliveries(std::uint32_t datagram_count, BootTime now) noexcept;
   /// A loss that a known failure explains does not reduce the share.
   void record_loss(bool is_unexpected, BootTime now) noexcept;
+  /// Repeated spurious timeouts lengthen the timeout. A single stall of the peer does not.
+  void record_spurious_timeout(BootTime now) noexcept;
   /// Sets the share to 0, as after heavy loss. Returns whether that changes it.
   bool clear_share(BootTime now) noexcept;
 
@@ -63,7 +65,9 @@ class PathQuality {
   float delivered_count_ = 0;
   float lost_count_ = 0;
   float unexpected_loss_count_ = 0;
+  float spurious_timeout_count_ = 0;
   BootTime decay_time_;
+  BootTime spurious_timeout_time_;
   unsigned reduced_share_ = kFullShare;
   BootTime reduction_time_;
 };

@@ -1,6 +1,7 @@
 """A faulty path between running routers loses no packet and duplicates none."""
 
 import itertools
+import signal
 import time
 
 import pytest
@@ -132,5 +133,20 @@ def test_border_failures_lose_nothing_while_one_router_of_the_member_is_down(lab
             time.sleep(1)
             lab.kill(max(borders, key=lambda border: border.forwarded_count))
         time.sleep(1)
+
+    traffic.report.assert_delivered()
+
+
+def test_rolling_restart_of_the_routers_of_a_member_loses_nothing(lab):
+    lab.up("--shape", "1x2x1", "--workers", 2, "--skew-ms", 500)
+    first, second = members = lab.list_nodes("member")
+    lab.wait_until_ready(sibling := lab.add_second_router(second))
+
+    with Traffic(members, create_flows([(first, second)] * PAIR_REPEAT_COUNT),
+                 PACKET_RATE) as traffic:
+        for router in sibling, second, sibling:
+            lab.kill(router, signal_number=signal.SIGTERM)
+            lab.start(router)
+            lab.wait_until_ready(router)
 
     traffic.report.assert_delivered()

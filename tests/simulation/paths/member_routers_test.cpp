@@ -81,6 +81,22 @@ TEST_P(FenceTest, BorderFailuresLoseNothingWhileOneRouterIsDown) {
   EXPECT_EQ(count_packets_lost_since(network_, start_time), 0) << network_.describe_drops();
 }
 
+TEST_P(FenceTest, LossyBorderLosesNothingWhileOneRouterRestarts) {
+  PathNetwork::kill_router(router_);
+  network_.send_traffic(6s, 2ms);
+  const Duration start_time = scheduler_.get_time();
+  network_.faults.emplace_back([&](Transmission& sent) {
+    if (sent.receiver.stage == 2 && scheduler_.draw_boolean(3)) sent.delays.clear();
+  });
+  network_.start_router(router_);
+  const Authorization authorization = std::exchange(router_.snapshot.authorization, {});
+  network_.send_traffic(4s, 2ms);
+  router_.snapshot.authorization = authorization;
+  network_.send_traffic(4s, 2ms);
+
+  EXPECT_EQ(count_packets_lost_since(network_, start_time), 0) << network_.describe_drops();
+}
+
 TEST_P(FenceTest, FencedRouterResumesWithoutLoss) {
   network_.send_traffic(1s, 2ms);
   router_.paused_until = scheduler_.get_time() + 6s;

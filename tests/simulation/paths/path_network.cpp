@@ -101,7 +101,7 @@ void PathNetwork::remove_first_member(PathRouter& router) {
 
 void PathNetwork::send_traffic(Duration duration, Duration interval) {
   for (auto count = duration / interval; count > 0; --count) {
-    const std::uint32_t flow_index = scheduler.draw_number(kFlowCount);
+    const std::uint32_t flow_index = scheduler.draw_number(kFlowCount) & ~std::uint32_t{is_one_way};
     packets.push_back({scheduler.get_time(), flow_index, scheduler.draw_element(packet_sizes)});
     PathRouter& router = flow_index % 2 == 0 ? routers.front() : routers.back();
     queue_input(router, flow_index / 2,

@@ -98,6 +98,8 @@ class PathNetwork {
       [](const PathRouter&, const PathRouter&) { return 1ms; };
   std::vector<std::function<void(Transmission&)>> faults;
   std::vector<std::uint16_t> packet_sizes{64, 64, 64, 200, 576, 1400};
+  /// Only the first member sends.
+  bool is_one_way = false;
   std::vector<PacketRecord> packets;
   std::size_t reordered_count = 0;
   /// The values of the Packet Too Big messages that the members have delivered.

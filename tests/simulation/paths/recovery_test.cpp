@@ -227,6 +227,60 @@ TEST(RecoveryTest, BorderThatDiesBeforeItCanResendLosesNothing) {
   EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
 }
 
+TEST(RecoveryTest, RepeatedStallsStopCausingFailovers) {
+  PathNetwork network(take_random_seed(), {});
+  const auto count_failovers = [&] {
+    const std::uint64_t initial_count = network.sum_counters(&ForwardingCounters::failover_count);
+    for (int count = 0; count < 10; ++count) {
+      network.send_traffic(400ms, 1ms);
+      network.get_router(2, 0).paused_until = network.scheduler.get_time() + 100ms;
+    }
+    return network.sum_counters(&ForwardingCounters::failover_count) - initial_count;
+  };
+  network.scheduler.run_for(4s);
+  EXPECT_GT(count_failovers(), 10);
+  // Each stall would otherwise cause one failover on each of the border's six peers.
+  EXPECT_LT(count_failovers(), 20);
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+}
+
+TEST(RecoveryTest, UnreachableWorkerDoesNotBlockThePacketsOfOtherWorkers) {
+  PathNetwork network(take_random_seed(),
+                      {.router_counts = {1, 1, 1, 1, 1, 1}, .max_worker_count = 2});
+  PathRouter& member = network.routers.back();
+  while (member.workers.size() != 2) network.start_router(member);
+  while (network.get_router(4, 0).workers.size() != 1)
+    network.start_router(network.get_router(4, 0));
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 1ms);
+  drop_datagrams(network, [&](const auto& sent) {
+    const TagHeader header = load_tag_header(sent.datagram.bytes);
+    return &sent.receiver == &member && header.queue_index == 1 &&
+           header.type != DatagramType::kAcknowledgement;
+  });
+  network.send_traffic(4s, 1ms);
+
+  // That worker gets a quarter of the packets.
+  EXPECT_LT(network.count_lost_packets(), 1200);
+}
+
+TEST(RecoveryTest, ReceiverWithoutDataAcknowledgesFromSpareSourcePorts) {
+  PathNetwork network(take_random_seed(),
+                      {.router_counts = {1, 1, 1, 1, 1, 1}, .max_worker_count = 2});
+  PathRouter& border = network.get_router(4, 0);
+  while (border.workers.size() != 2) network.start_router(border);
+  while (network.routers.back().workers.size() != 1) network.start_router(network.routers.back());
+  network.is_one_way = true;
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 1ms);
+  drop_datagrams(network, [&](const auto& sent) {
+    return &sent.sender == &network.routers.back() && sent.datagram.source_port_index < 8;
+  });
+  network.send_traffic(4s, 1ms);
+
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+}
+
 class AttackTest : public testing::TestWithParam<int> {};
 
 TEST_P(AttackTest, DroppingDelayingAndReplayingDuplicatesNothing) {
