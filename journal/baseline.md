@@ -39,3 +39,4 @@ the baseline and two of the later commit, which explains the worst values and hi
 | `fanout` | egress | 0.42 (0.20) | 0.84 (0.15) |
 
 `packet-path.md`, `datagram-format.md` and `packet-io.md` give each change by itself.
+[socket-tuning.md](socket-tuning.md) compares the path with recovery against the baseline and the release.

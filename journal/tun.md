@@ -79,9 +79,32 @@ and range of the worker's CPU time for one packet. All rows after the second inc
 Our first benchmark received in NAPI threads, to keep the next hop off the worker's CPU. Waking those
 threads then took 42% of the worker, so the sink now drops in an ingress hook.
 
-Only a fast path in the kernel would spare non-member packets the second pass. We did not build one. It
-would be a second implementation of the rules, which every change of state and every lease would have to
-reach in time, and one more exception in the filters. The DPDK back end needs neither.
+### The limit
+
+0.35 Mpps leave 2.9 µs per packet. Between members, the receiving worker takes 3.5 µs, and 92% of that is its one
+`write` call. Only 9% lies between that call and the driver's `tun_get_user`, so no batching of system calls can reach
+the target. The sending worker spends 52% in `read` and 34% in `sendmmsg`. A non-member's packet needs both the `read`
+and the `write` on one worker.
+
+Device queues of 16,384 packets instead of 4,096 did not raise the rate without loss. The three paths held 0.22, 0.16
+and 0.16 Mpps with them, and 0.25, 0.16 and 0.14 without. Those differences are one step of the search.
+
+### Keeping non-member traffic in the kernel
+
+Only that would spare it the second pass. A prototype forwarded a packet if its source was in an nftables set with a
+timeout, as the lease, and its destination was not in an interval set of 200,000 real IPv4 prefixes. These are medians of
+5 runs on a busy machine, and they include the generator:
+
+| Path | Sending CPU, µs per packet | Worker |
+|---|---|---|
+| Through the router | 4.2 | About 5.5 more |
+| In the kernel, unfiltered | 3.1 | None |
+| In the kernel, with both sets | 4.5 | None |
+
+That halves the cost, but we did not build it. `nft` took 7.6 s to load the set, and 5.5 to 7.8 s to add one prefix;
+direct netlink messages were not tried. A router could acknowledge no revision before the privileged watcher had done
+so, since the kernel would pass spoofed packets from a new prefix meanwhile. It would also be a second implementation
+of the rules, and one more exception in the filters. The DPDK back end needs none of this.
 
 ## Failures
 
