@@ -261,7 +261,7 @@ TEST(RecoveryTest, UnreachableWorkerDoesNotBlockThePacketsOfOtherWorkers) {
   network.send_traffic(4s, 1ms);
 
   // That worker gets a quarter of the packets.
-  EXPECT_LT(network.count_lost_packets(), 1200);
+  EXPECT_LT(network.count_lost_packets(), 1080);
 }
 
 TEST(RecoveryTest, ReceiverWithoutDataAcknowledgesFromSpareSourcePorts) {
