@@ -57,6 +57,7 @@ several versions of Linux. The XFRM requests were not compared with the kernel's
 | The ECN fields of fragments combine by OR | ECT(0) and ECT(1) give CE | A false congestion mark | `ReassemblyTakesTheMostSevereEcnField` |
 | Any large packet may get Packet Too Big | An ICMP error must get none | An error about an error | `AnswersNoIcmpErrorWithAnother` |
 | A new leader means a new connection | A replica can be elected again while a router is paused, and has then forgotten its report | A trial waited for ever for a running router | `RouterReportTest` |
+| An acceptance concerns one transfer | It is a set of addresses, and covers a nested prefix whose transfer began later | That prefix moved before every router knew of its transfer | `NestedTransferDoesNotUseTheAcceptanceOfACoveringOne` |
 
 These differences remain.
 

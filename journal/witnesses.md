@@ -122,7 +122,8 @@ that the loss depends on the interval between the two kills:
 | At least 0.3 s later | 0 of 12 | 0 |
 
 Every lost packet crossed `/t0`. By reading, the second border had acknowledged it, had sent it to a dead one, and
-died before its resend. That is a matter of [recovery](recovery.md).
+died before its resend. Since [recovery](recovery.md) keeps packets for the next border's resend timeout, 2 of 12
+such runs lost one packet each. Those were not traced.
 
 | `5x12x50` | Before | After |
 |---|---|---|

@@ -10,19 +10,39 @@ RangeSet get_external_transfers(const AllianceState& state) {
   return state.delegation ? state.delegation->receivable - state.delegation->ranges : RangeSet();
 }
 
-PrefixList select_movable_prefixes(const AllianceState& next, const Participant& receiver) {
+/// Returns those `ranges` that another participant owns, and whose own transfer to `receiver` some
+/// router may not know. The acceptance of a covering prefix includes them nevertheless.
+RangeSet find_unprepared_transfers(const AllianceState& previous, const AllianceState& next,
+                                   const Participant& receiver, const RangeSet& ranges) {
+  RangeSet unprepared = ranges - receiver.receivable;
+  for (const Transition& transition : next.transitions) {
+    const bool changes_rights = transition.participant &&
+                                transition.end == TransitionEnd::kSettlement &&
+                                transition.action == AddressAction::kNone;
+    const bool awaits_receiver = transition.participant == receiver.id &&
+                                 transition.action == AddressAction::kAcceptTransfer;
+    if (changes_rights || awaits_receiver) unprepared = unprepared | (ranges & transition.ranges);
+  }
+  return find_owned_ranges(previous, unprepared) - receiver.owned;
+}
+
+PrefixList select_movable_prefixes(const AllianceState& previous, const AllianceState& next,
+                                   const Participant& receiver) {
   const PrefixList& incoming = receiver.incoming_prefixes;
   const PrefixList accepted = incoming.subtract_elements(
       (RangeSet(incoming) - receiver.accepted).select_overlapping(incoming));
   const RangeSet ranges = predict_claim(next, accepted);
   const RangeSet present = next.delegation ? ranges & next.delegation->ranges : ranges;
-  const RangeSet awaited = ranges & (find_blocked_transfers(next) | get_external_transfers(next));
+  const RangeSet awaited =
+      (ranges & (find_blocked_transfers(next) | get_external_transfers(next))) |
+      find_unprepared_transfers(previous, next, receiver, ranges);
   return present.select_overlapping(accepted).subtract_elements(
       awaited.select_overlapping(accepted));
 }
 
-RangeSet move_accepted_prefixes(AllianceState& next, Participant& receiver) {
-  const PrefixList moved = select_movable_prefixes(next, receiver);
+RangeSet move_accepted_prefixes(const AllianceState& previous, AllianceState& next,
+                                Participant& receiver) {
+  const PrefixList moved = select_movable_prefixes(previous, next, receiver);
   if (moved.empty()) return {};
   const PrefixList exclusions = receiver.exclusions;
   for (Participant& participant : next.participants) withdraw_prefixes(participant, moved);
@@ -165,7 +185,8 @@ TransferRestrictions collect_transfer_restrictions(const AllianceState& state) {
 RangeSet advance_transfers(const AllianceState& previous, AllianceState& next) {
   RangeSet moved;
   for (Participant& participant : next.participants) {
-    if (!participant.accepted.empty()) moved = moved | move_accepted_prefixes(next, participant);
+    if (!participant.accepted.empty())
+      moved = moved | move_accepted_prefixes(previous, next, participant);
   }
   if (!previous.delegation || !next.delegation) return moved;
   const RangeSet departed = get_external_transfers(next) & previous.delegation->ranges;

@@ -130,6 +130,29 @@ TEST_F(LifeCycleTest, TransferredAddressesStayProtectedUntilTheirOldOwnerHasLost
   EXPECT_TRUE(is_complete(west, transfer));
 }
 
+TEST_F(LifeCycleTest, NestedTransferDoesNotUseTheAcceptanceOfACoveringOne) {
+  for (const char* receiver : {"first", "second"}) {
+    TestAlliance flat{"flat",
+                      {add_member("outer", "10.0.0.0/16"), add_member("inner", "10.0.1.0/24"),
+                       add_member("first", "11.0.0.0/8"), add_member("second", "12.0.0.0/8")}};
+    flat.submit_change(
+        UpdatePrefixes{"first", PrefixAction::kTransfer, {parse_prefix("10.0.0.0/16")}});
+    flat.settle_revision();
+    ASSERT_EQ(flat.ledger.state.transitions.at(0).action, AddressAction::kAcceptTransfer);
+    const RecordObservations router_start{
+        .elapsed_transitions = {flat.ledger.state.transitions[0].get_key()}};
+
+    flat.submit_change(
+        UpdatePrefixes{receiver, PrefixAction::kTransfer, {parse_prefix("10.0.1.0/24")}});
+    apply_command(flat.ledger, router_start);
+    EXPECT_EQ(flat.get_owner("10.0.1.1"), "inner");
+
+    for (int round = 0; round < 6; ++round) settle_transitions(flat);
+    EXPECT_EQ(flat.get_owner("10.0.0.1"), "first");
+    EXPECT_EQ(flat.get_owner("10.0.1.1"), receiver);
+  }
+}
+
 TEST_F(LifeCycleTest, TakeoverOfAnOfferedPrefixHasAQuarantine) {
   root.submit_change(UpdatePrefixes{"west", PrefixAction::kTransfer, {owned}});
   root.submit_change(UpdatePrefixes{"west", PrefixAction::kAdd, {owned}});
