@@ -70,7 +70,9 @@ class NodeProcess(Node):
             self._process = subprocess.Popen(
                 ["ip", "netns", "exec", self.host.namespace, *self.launcher, BINARY, self.role,
                  "run", self.config_path], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                env=os.environ | SANITIZER_ENVIRONMENT)
+                env=os.environ | SANITIZER_ENVIRONMENT,
+                # With scheduler autogroups, the processes of one session share one CPU weight.
+                start_new_session=True)
 
     def reload_config(self):
         self.config_path.write_text(format_toml(self.settings))
