@@ -87,7 +87,7 @@ class Lab:
         path.write_text(config)
         self.administer(member.alliance, "router", "add", member, create_identity(
             path.with_name("identity"), "router", "--name", router,
-            "--outside", format_endpoint(*router.outside)))
+            "--outside", format_endpoint(*router.outside)), "--timeout", DEFAULT_TIMEOUT_S)
         self._second_routers[router.name] = router.replace(data_directory=path.with_name("data"))
         self.start(router)
         return self._second_routers[router.name]
