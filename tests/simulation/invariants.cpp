@@ -37,17 +37,33 @@ void check_stages(const RouterHost& router, const AllianceState& state,
   }
 }
 
+/// Returns the addresses that `member` and `other` both receive in `state`, if `other_state` has
+/// removed `member` since. That ends their transfer, but reaches a router only within a lease.
+RangeSet find_interrupted_transfer(const AllianceState& state, const Participant& member,
+                                   const AllianceState& other_state, const Participant& other) {
+  const Participant* earlier_other = state.find_participant(other.id);
+  if (state.id != other_state.id || state.version >= other_state.version ||
+      earlier_other == nullptr || other_state.find_participant(member.id) != nullptr) {
+    return {};
+  }
+  return member.receivable & earlier_other->receivable;
+}
+
 /// What a member owns at one router, no other member owns at the other, except in a transfer.
 void check_ownership(const RouterHost& router, const AllianceState& state,
                      const RouterHost& other_router, const AllianceState& other_state) {
   for (const Participant& member : state.participants) {
     if (member.kind != ParticipantKind::kMember) continue;
     for (const Participant& other : other_state.participants) {
-      require_that(
-          other.kind != ParticipantKind::kMember || other.name == member.name ||
-              ((other.owned & member.owned) - (other.receivable & member.receivable)).empty(),
-          "P1: an address belongs to {} at {} and to {} at {}", member.name, router.name,
-          other.name, other_router.name);
+      if (other.kind != ParticipantKind::kMember || other.name == member.name) continue;
+      const RangeSet conflict =
+          (other.owned & member.owned) - (other.receivable & member.receivable);
+      if (conflict.empty()) continue;
+      require_that((conflict - find_interrupted_transfer(state, member, other_state, other) -
+                    find_interrupted_transfer(other_state, other, state, member))
+                       .empty(),
+                   "P1: an address belongs to {} at {} and to {} at {}", member.name, router.name,
+                   other.name, other_router.name);
     }
   }
 }
