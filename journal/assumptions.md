@@ -68,8 +68,10 @@ These differences remain.
 | RFC 8215, section 5 | It forbids assumptions about the layout of `64:ff9b:1::/48` | The layout is inferred from the zero suffix, so a source with another suffix is read as a /96. |
 | RFC 6040, section 4.2 | Unused combinations are not logged | The one that drops is counted. |
 | `dup` | It sets Don't Fragment | This concerns only packets for the gateway's own addresses. |
-| DPDK, known issues of the EAL | The pool's ring is not preemptible, and the link monitor uses it | A worker can spin while that thread is descheduled. Real-time scheduling policies must not be used. |
 | DPDK, `net_af_xdp` | `imissed` has `rx_dropped`, but not `rx_ring_full` | Frames that find the ring full are not counted. |
+
+Three findings in DPDK were fixed from reading alone. The pool's default ring is not preemptible, so it now uses
+`ring_mt_rts`. Faulty frames (`ierrors`) had no counter. `net_af_xdp` writes past the statistics of 16 queues, so it gets no more.
 
 libraft behaves as the newer workarounds assume. `electionStart` keeps the term while `in_pre_vote` is set and clears
 the votes, a reply of the other phase is ignored, and `raft_set_election_timeout` draws a new timeout without

@@ -55,12 +55,16 @@ datagrams. In return `lab join`, `lab load`, several hosts and the UDP endpoints
 The first version let acknowledgements share the device's queue with data. The guess was that their
 repetition would cover the loss. It did not: a border with a capacity of about 2 Mpps delivered 0.47 of 7
 Mpps and 0.94 of 5, with a million resends in 4 s. A flow rule could give them a queue of their own, but
-only on some cards. Now a lasting backlog moves to a queue in software, which acknowledgements and link
-protocols overtake. At 4 Mpps the same border then resent 69 packets. The move costs about a tenth of
-the capacity, so it starts only after 128 full bursts in a row.
+only on some cards. The second version moved a backlog to a queue in software after 128 full bursts in a row,
+and let acknowledgements overtake it. At 4 Mpps the same border then resent 69 packets.
 
-Its first size was the configured descriptor count, 256 in a lab, so it dropped what the 4,096 slots of
-the memif ring would have held. It must be at least as large as the device's queue.
+That queue made an overload sustain itself. Each frame was loaded from memory twice, so a worker that had
+fallen behind once could not catch up. Six routers at 2 Mpps lost 6.9%, with a median delay of 130 ms.
+
+The third version has no queue. After 1,024 full bursts in a row, the worker reads the excess, keeps the
+acknowledgements and link protocols, and frees the rest. The next run of the six routers lost 0.38%, with a
+median of 2.5 ms. One pause of the sender ended that mode, and a border at twice its capacity then resent 5%.
+So for a second after a discard, 64 full bursts are enough.
 
 ## Checks
 

@@ -59,3 +59,15 @@ packets. Starting that lab took 133 s, against 47 s with the earlier code on oth
 was not isolated. An election timeout that grows with each failed term is untried.
 
 Both causes were removed later: see [elections.md](elections.md).
+
+## Readiness beside an overloaded peer
+
+With recovery in place, borders reported "no peer answers" while their only member was overloaded. The member's data
+queue held more than the timestamp tolerance, so every test expired in it. Counting any received data or late
+acknowledgement as a sign of life did not help, and would have hidden a one-way cut.
+
+A test cannot simply use the queue of acknowledgements, because it would move the replay window past the queued
+data. So a sender adds a poll, which is an empty datagram of its acknowledgement stream. That alone changed
+little. The poll left in one segmented message with the test, and the kernel steers such a message by its first
+datagram. Ordinary acknowledgements that followed resent data had the same fault. Each now has its own message,
+and no router became unready in three runs under ThreadSanitizer.

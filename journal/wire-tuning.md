@@ -53,10 +53,57 @@ With memif's copies the border forwarded 0.60 Mpps instead of 0.94.
 Four workers forwarded 1.79 Mpps. With a card that selects the queue by the source port they forwarded 2.23.
 The router installs no such flow rule, because no available device could test it.
 
+## The second round
+
+The profile showed cache misses on bytes that had just been prefetched, and no samples on the prefetches. The
+disassembly had none: GCC treats a function that only prefetches as having no effect, and had removed its calls
+when the loop moved into a helper. An empty `asm volatile` keeps them.
+
+The limits of this machine, for buffers at random places in 256 MiB:
+
+| Access | Small pages | Huge pages |
+|---|---|---|
+| One dependent load | 190 to 250 ns | 135 to 160 ns |
+| Seven lines, as of an average frame, overlapped with the next frames | 50 ns | 40 ns |
+
+The gains below are median ratios of 7 to 15 alternating trials of 0.3 s, with quartiles. The other cores were busy,
+and the border started at 1.04 Mpps. Only the bold gains exceed the noise.
+
+| Change | Role | Ratio |
+|---|---|---|
+| The prefetches are compiled | border | **1.21** (1.10 to 1.26) |
+| The worker's heap is on transparent huge pages | border | 1.12, from two medians |
+| The buffers are on huge pages | border | **1.26** (1.12 to 1.39) |
+| The last key of each peer is cached, and the encoder writes, tags and retains in three passes | border | **1.06 to 1.32** in four pairs |
+| The port prefetches only headers, and the forwarder the payload while it computes | egress | 1.05 (0.99 to 1.11) |
+| The same, and a prefetch of the headroom | ingress | **1.13** (1.06 to 1.22) |
+| The same | border | 1.02 (0.93 to 1.13) |
+
+A real card needs huge pages anyway, so the benchmark now gives them to every device, including the baseline and
+ipsec-secgw. `MADV_COLLAPSE` needs no setting of the host, but the mapping must be aligned. DPDK rounds
+`--base-virtaddr`, so the benchmark selects a memory size that aligns it.
+
+These were not kept:
+
+| Change to the border | Result |
+|---|---|
+| No bundles; bundles of packets under 256 bytes only | 1.52 and 1.60 Mpps, against 1.75 |
+| Bursts of 128, 512 and 1,024 frames instead of 256 | 0.95, 0.85 and 0.93 |
+| Non-temporal prefetches; prefetches for writing | 1.74 and 1.68 Mpps, against 1.75 |
+| No copy for retention (a bound) | 1.02 (0.88 to 1.24) |
+| `-O3`, link-time optimization, x86-64-v3 and no stack protector | No gain beyond the noise |
+
 ## What remains
 
-The border misses 2 Mpps on the slow machine. Untried: huge pages for the buffers, flattening the pointers from
-route to neighbour, channel and stream, and appending only small packets to a bundle.
+A border's time is now spread evenly: both MACs 16%, encoding and retention 12%, rules and next hops 11%, decoding 9%,
+the first load of each frame 9%, the driver's first store to each buffer 4%, and lookups 4%. With 64 flows instead of
+65,536 it forwards 2.7 Mpps instead of 1.8, because the peers' state stays in the level 1 cache and more packets
+share a datagram. With rings of 1,024 slots as well it forwards 3.1, but such rings do not cover a stall of the host.
+
+The host matters more than any of these. One binary saturated between 1.3 and 2.3 Mpps within a minute. Beside other
+tenants, even the untagged baseline fell to 2.6 Mpps, and no role held 2 Mpps for 22 s. In three alternating runs there,
+this round raised the median saturation from 1.28 to 2.62 Mpps at ingress, from 0.66 to 1.46 at a border, and from 1.01
+to 1.90 at egress.
 
 ## Targets
 

@@ -60,12 +60,14 @@ Freshness IncomingStreams::record_datagram(const TagHeader& header, Instant now,
 }
 
 void IncomingStreams::evict_expired_streams(WallTime now) {
-  const auto expired = std::ranges::remove_if(streams_, [&](const IncomingStream& stream) {
-    if (stream.get_newest_timestamp() >= now - kTimestampTolerance) return false;
-    newest_evicted_timestamp_ = std::max(newest_evicted_timestamp_, stream.get_newest_timestamp());
-    return true;
-  });
-  streams_.erase(expired.begin(), expired.end());
+  const auto end =
+      std::remove_if(streams_.begin(), streams_.end(), [&](const IncomingStream& stream) {
+        if (stream.get_newest_timestamp() >= now - kTimestampTolerance) return false;
+        newest_evicted_timestamp_ =
+            std::max(newest_evicted_timestamp_, stream.get_newest_timestamp());
+        return true;
+      });
+  streams_.erase(end, streams_.end());
 }
 
 }  // namespace zanmere
