@@ -47,10 +47,45 @@ These are medians of three alternating runs on an otherwise idle machine. On a b
 digests as one string then took a member from 3.5 to 2.8 ms, and the allocator settings below took it back
 to between 3.1 and 3.3.
 
-A revision costs about 1.1 ms even with 3,000 prefixes, for two signatures, TLS and wake-ups. A new block
-is three revisions at a border, so that case cannot reach 3 ms by any work on the lists. About 1.4 ms per
-revision still grows with the state: the flat list of chunk digests is hashed, copied and compared. A
-second level of digests would remove most of it.
+About 1.4 ms per revision still grew with the state: the flat list of chunk digests was hashed, copied and
+compared.
+
+## Lists as trees
+
+A second level of digests alone would have left a list's flat array of chunk references, whose copy counts a
+reference in each cold chunk. So the list itself became a tree. The leading zeros of an address's hash give the
+height at which it ends a node: chunks keep their 256 elements on average, and a node has 16 parts. Each node
+keeps its digest, which made the replicas' three caches of digests unnecessary.
+
+A delta sends the new nodes in preorder. Comparing sets of digests is not enough to find them. If one of two
+equal lists changes, its old root is still in the new state, so its parts would stay unknown and be sent again.
+The sender therefore counts occurrences. Equal lists now also share their memory.
+
+Milliseconds of CPU per change at 727,000 prefixes, one run each on a busy machine. The profiler was attached
+to one border in the first three rows.
+
+| Step | Member, in its region | Border, in its region | Regional border, new block | Top border, new block |
+|---|---|---|---|---|
+| Before | 3.5 | 4.5 | 6.6 | 6.4 |
+| Trees | 1.7 | 2.0 | 3.8 | 5.3 |
+| The first four fixed costs below | 1.3 | 1.6 | 2.9 | 4.0 |
+| The same, without the profiler | 1.3 | 1.5 | 3.2 | 3.7 |
+
+We had believed that a new block is three revisions at any border. At a top border it is four: each of its two
+alliances starts and ends a quarantine. After the trees, nearly all of a revision was independent of the table.
+These are shares of a top border's profile, before each was removed or reduced:
+
+| Fixed cost | Share | Remedy |
+|---|---|---|
+| Two signatures: 0.35 ms | 27% | libsodium in place of OpenSSL: 0.16 ms |
+| Waking the thread that writes the state | 5% | It is not woken during its pause. |
+| A table's copy counts a reference in each page | 5% | One reference covers all pages but the newest. |
+| A new Zstandard context | 2% | One per thread |
+| Looking up SHA-256 in OpenSSL | 2% | Once |
+| Rearming the poll timer after each message | 1% | Only when its deadline changes |
+
+What remains is flat: 27% in the kernel, 16% for signatures and 13% in OpenSSL. A witness answers three
+messages per revision.
 
 ## Memory
 
