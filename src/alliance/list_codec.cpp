@@ -121,16 +121,19 @@ void append_chunk(Bytes& bytes, std::span<const Element> elements) {
 
 template <typename Element>
 ChunkedList<Element> decode_chunk(ByteView bytes) {
+  // Growing and shrinking the vector would take longer than counting, and fragment the heap.
+  std::size_t count = 0;
+  Element element;
+  for (ByteView remaining = bytes; count == 0 || !remaining.empty(); ++count)
+    read_element(remaining, element);
   std::vector<Element> elements;
-  elements.reserve(bytes.size() / sizeof(Element));
+  elements.reserve(count);
   read_element(bytes, elements.emplace_back());
   while (!bytes.empty()) {
-    Element element;
     read_element(bytes, element);
     validate_neighbors(elements.back(), element, compute_boundary_height(elements.back()) == 0);
     elements.push_back(element);
   }
-  elements.shrink_to_fit();
   return ChunkedList<Element>::make_chunk(std::move(elements));
 }
 

@@ -63,10 +63,10 @@ struct StateUpdate {
 [[nodiscard]] SignedStatePointer apply_update(const StateUpdate& update, const SignedState* base,
                                               const AllianceDescriptor& trusted);
 
-/// Returns the versioned form of `state` on a router's disk or, if `stored` is not null, the record
-/// to append to a file whose last state is `stored`.
+/// Returns the versioned form of `state` on a router's disk: a new file, or the record to append to
+/// one whose last state has `stored_lists`.
 [[nodiscard]] Bytes encode_state_file(const SignedState& state,
-                                      const SignedState* stored = nullptr);
+                                      std::span<const AnyList> stored_lists = {});
 /// Returns the state of the last complete record. Throws `InputError` if it is damaged. Does not
 /// decide whether the signers are trusted.
 [[nodiscard]] SignedStatePointer decode_state_file(ByteView bytes);

@@ -112,9 +112,9 @@ std::vector<ByteView> split_records(ByteView bytes) {
 
 }  // namespace
 
-Bytes encode_state_file(const SignedState& state, const SignedState* stored) {
+Bytes encode_state_file(const SignedState& state, std::span<const AnyList> stored_lists) {
   const CertificateChain chain{state.successions, state.certificate};
-  KnownNodes known(get_state_or_empty(stored).lists, state.lists);
+  KnownNodes known(stored_lists, state.lists);
   const StateRecord record{chain, compute_checksum(chain), state.encoding,
                            known.encode_lists(state.lists)};
   Bytes bytes = encode_value(kStateFileFormatVersion, record);

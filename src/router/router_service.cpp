@@ -191,6 +191,8 @@ void run_router(const Path& config_file, const PortFactory& open_ports) {
   constexpr int kReleaseThreshold = 1 << 20;
   mallopt(M_MMAP_THRESHOLD, kReleaseThreshold);
   mallopt(M_TRIM_THRESHOLD, kReleaseThreshold);
+  // Small free blocks that stay unmerged would spread each revision over more pages.
+  mallopt(M_MXFAST, 0);
   const RouterConfig config = read_router_config(config_file);
   run_service(config.node, [&](const ServiceContext& context) {
     return std::make_unique<RouterService>(context, config_file, config, open_ports);

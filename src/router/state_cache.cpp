@@ -46,8 +46,8 @@ void StateCache::run_writer(const std::stop_token& stop_token) {
 }
 
 bool StateCache::append_state(const SignedState& state) {
-  if (!saved_state_) return false;
-  const Bytes record = encode_state_file(state, saved_state_.get());
+  if (saved_size_ == 0) return false;
+  const Bytes record = encode_state_file(state, saved_lists_);
   const std::size_t size = state.get_size();
   if (saved_size_ + record.size() > size + std::max(size / 2, kMinStateFileSlack)) return false;
   std::ofstream file(path_, std::ios::in | std::ios::ate);
@@ -69,11 +69,12 @@ void StateCache::write_unsaved_state(std::unique_lock<std::mutex>& lock) {
   lock.unlock();
   try {
     if (!append_state(*state)) {
+      const bool is_first_write = saved_size_ == 0;
       replace_file(*state);
       // Receiving, indexing and writing a whole state takes several times its size for a moment.
-      if (!saved_state_ || saved_size_ > kMinStateFileSlack) malloc_trim(0);
+      if (is_first_write || saved_size_ > kMinStateFileSlack) malloc_trim(0);
     }
-    saved_state_ = state;
+    saved_lists_ = state->lists;
     if (has_write_failed_.exchange(false)) log_info("resumed writing " + path_.string());
   } catch (const std::system_error& error) {
     if (!has_write_failed_.exchange(true)) log_warning(error.what());

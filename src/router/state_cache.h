@@ -51,8 +51,9 @@ class StateCache {
   SignedStatePointer unsaved_state_;
   /// The writer waits for the end of `write_interval_`, so waking it would only cost time.
   bool is_pausing_ = false;
-  /// The last state in the file, and the size of the file. Used by the writer only.
-  SignedStatePointer saved_state_;
+  /// The address lists of the last state in the file, and the size of the file, which is 0 before
+  /// the first write. Used by the writer only.
+  std::vector<AnyList> saved_lists_;
   std::size_t saved_size_ = 0;
   std::jthread writer_;
 };

@@ -93,7 +93,7 @@ TEST_F(SignedStateTest, DecompressesNoNodesForAStateWithoutLargeLists) {
 
 TEST_F(LargeStateTest, StateFileYieldsItsLastCompleteRecord) {
   Bytes file = encode_state_file(*base);
-  const Bytes record = encode_state_file(*target, base.get());
+  const Bytes record = encode_state_file(*target, base->lists);
   EXPECT_LT(record.size(), file.size() / 10);
   file.insert(file.end(), record.begin(), record.end());
   EXPECT_EQ(decode_state_file(file)->state, target->state);
