@@ -85,11 +85,13 @@ These are shares of a top border's profile, before each was removed or reduced:
 | Rearming the poll timer after each message | 1% | Only when its deadline changes |
 
 What remains is flat: 27% in the kernel, 16% for signatures and 13% in OpenSSL. A witness answers three
-messages per revision.
+messages per revision. With all six remedies, on 8 cores that ran nothing else, the four columns are 1.2, 1.6,
+2.5 and 2.6 ms. Among 3,000 members on 24 cores, a new block still costs the median top border 3.4 ms. Fewer
+revisions or fewer messages per revision would be the next step; neither was tried.
 
 ## Memory
 
-The 3,000 largest networks took 27.1 GiB, and take 20.9 GiB with the last row of this table. It shows the
+The 3,000 largest networks took 27.1 GiB, and 20.9 GiB with the last row of this table. It shows the
 anonymous memory of a member router with their protected set.
 
 | Allocator | MiB |
@@ -101,3 +103,18 @@ anonymous memory of a member router with their protected set.
 
 `malloc_trim` alone gains little, probably because it does not shrink the arena of the thread that writes
 the state. A border also kept 16 old states for deltas, and grew by 34%. With 4 it grows by 14%.
+
+A member router of that lab starts with 5 to 6 MiB, so the 1 MiB that a revision works with shows as growth. The
+worst of 3,000 grew by 24% in 1,000 changes of its region, and by 31% after 1,000 new blocks; the lab then had
+21.7 GiB. It is no leak: at 727,000 prefixes, a second 1,000 changes added 0.04%. These are the worst of 50
+members after 600 changes in their region:
+
+| Step | Growth |
+|---|---|
+| Before | 21.4% |
+| The writer keeps only the address lists of its last state, and a chunk is counted before it is decoded | 16.7% |
+| **That, without glibc's fast bins** | 16.2% |
+| That, without its thread cache, which only an environment variable disables | 12.7% |
+
+The worst of 3,000 then grew by 18% in 500 changes of each kind. Thresholds of 256 KiB saved a member 0.3 MiB,
+but the growth was the same, and their page faults were not measured.
