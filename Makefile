@@ -12,7 +12,7 @@ PYTEST := $(PYTHON) -m pytest
 
 .PHONY: build build-sanitized build-tsan setup setup-test demo package lint test test-unit
 .PHONY: test-simulation test-release test-asan test-tsan test-long fuzz bench
-.PHONY: bench-scale bench-registry bench-tun test-installation clean
+.PHONY: bench-scale bench-registry bench-tun test-installation test-upgrade clean
 .NOTPARALLEL:
 
 build: setup
@@ -72,7 +72,17 @@ test-long: build setup-test
 
 test-installation: package
 	@scripts/install-packages.sh scripts/packages-installation.txt
-	tests/installation/run.sh build/zanmere_*.deb build/installation
+	tests/installation/run.sh build/installation first_member build/zanmere_*.deb
+	tests/installation/run.sh build/installation operation build/zanmere_*.deb
+
+# Release 0.1.0, which is built from the repository's history.
+PREVIOUS_RELEASE := f7c78c7
+test-upgrade: package
+	@scripts/install-packages.sh scripts/packages-installation.txt
+	git archive --prefix=previous-release/ $(PREVIOUS_RELEASE) | tar -x -C build
+	$(MAKE) -C build/previous-release package
+	tests/installation/run.sh build/installation upgrade build/previous-release/build/zanmere_*.deb \
+		build/previous-release/docs build/zanmere_*.deb
 
 # Runs all fuzzers in parallel. An input that causes a failure is saved in build/fuzz/bin.
 FUZZ_SECONDS ?= 600

@@ -87,9 +87,9 @@ reports both as obstacles, and the administrator above decides.
 
 ## The gateway that has left
 
-Storing the statement on the router's disk would make an old disk unsafe: restored after a new join, it would
-pass spoofed packets. The statement is therefore part of the revocation and lives in memory. The cost is that
-a restarted router needs its registry once more.
+The statement at first lived only in memory, because an old disk with it could be restored after a new join, and
+would then pass spoofed packets. But a gateway that restarted after leaving dropped all traffic until its registry
+repeated the statement. The router now stores it, and the registry refuses that router's key in a new join.
 
 ## Checks
 

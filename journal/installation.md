@@ -31,6 +31,23 @@ signal and waits until `zanmere_config_reloads_total` grows. Reading only the fa
 the previous reload's result. A reload request over HTTP was rejected because that endpoint has no
 authentication.
 
+## The upgrade from 0.1.0
+
+The stored files of 0.1.0 are test data, but they show neither the package's scripts nor a gateway that the old shell
+script has set up. `make test-upgrade` therefore runs the changelog's steps in the emulated machine.
+
+| Defect | Fix |
+|---|---|
+| Both releases were version 0.1.0 | This one is 0.2.0. |
+| In a clone that had built 0.1.0, the guide's `zanmere_*.deb` would match two packages | A package build removes the older one. |
+| The steps named no command for the restarts, and only one of the two new lines of `gateway.conf` | The changelog has the literal commands, and the test checks that it does. |
+
+No program needed a change. The gateway passed no spoofed packet during the upgrade, and its rules, routes and tables were
+the same as after a reboot.
+
+A lab of 0.1.0 was also upgraded once in a worse condition. Two of its registries had been recovered, a witness was
+switched off, and a removal, a seed change and a new block were incomplete. All three completed afterwards.
+
 ## Users' files
 
 About 200 variants of the members file, both RPKI formats, a configuration, a descriptor and a hosts file

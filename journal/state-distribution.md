@@ -7,7 +7,7 @@ be able to rebuild a registry from a router's copy.
 re-encoding to check the digest, which breaks when a newer replica appends a field. It was not built.
 Instead the encoded state is compressed with Zstandard against the previous encoding: one call serves
 deltas and whole states, and the signed bytes are relayed unchanged. For one join into a state of
-12,000 random prefixes (`SignedStateTest.JoinIsSmallDeltaOfLargeState`):
+12,000 random prefixes:
 
 | Encoding | Whole update | Delta |
 |---|---|---|

@@ -10,7 +10,7 @@ without control connections dropped a new member's flows for up to 15 s.
 | Option | Result |
 |---|---|
 | Trust a restarted witness's disk | Rejected. An old disk cannot be told from a current one, and would undo a removal. |
-| Count replicas as witnesses | Rejected. They are on the same three hosts, two of which have lost their memory. |
+| Count replicas as witnesses | Rejected where there are borders. They are on the same three hosts, two of which have lost their memory. |
 | Member routers listen for witness requests | Not built. It needs a new endpoint and firewall rule at every member, so an upgraded alliance would stay exposed. |
 | A border collects members' votes and grants leases | Not built. One stolen border key could renew a lease. |
 | Borders relay signed attestations | Chosen. It needs no configuration, and a border can only withhold. |

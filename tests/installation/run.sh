@@ -1,29 +1,28 @@
 #!/usr/bin/env bash
-# Usage: run.sh PACKAGE WORK_DIRECTORY
-# Boots a minimal Debian 12 without a network in QEMU, installs PACKAGE there and runs guest.py,
-# before and after a reboot. Needs root. The base system in WORK_DIRECTORY is reused.
+# Usage, in the repository's root: run.sh WORK_DIRECTORY SCENARIO PACKAGE [PATH]...
+# Boots a minimal Debian 12 without a network in QEMU, installs PACKAGE there and runs the tests of
+# SCENARIO.py, before and after a reboot. The tests find each PATH under the same relative name.
+# Needs root. The base system in WORK_DIRECTORY is reused.
 set -euo pipefail
 
 readonly TEST_PACKAGES="--no-install-recommends \
   curl iputils-ping nftables python3-cryptography python3-msgpack python3-pytest-timeout sudo"
-package=$(realpath "$1")
-repository=$(realpath "$(dirname "$0")/../..")
-mkdir -p "$2"
-cd "$2"
+scenario=$2 package=$3
+base=$1/base root=$1/$scenario disk=$1/$scenario.img
 
-[ -d base ] || debootstrap --variant=minbase --include=systemd-sysv,linux-image-amd64,udev,dbus \
-  bookworm base "${DEBIAN_MIRROR:-http://deb.debian.org/debian}"
-rm -rf root disk.img
-cp -a base root
-cp "$package" root/opt/zanmere.deb
-cp -r "$repository"/{docs,tests,setup.cfg} root/opt
-echo localhost > root/etc/hostname
-echo 127.0.0.1 localhost > root/etc/hosts
-for packages in /opt/zanmere.deb "$TEST_PACKAGES"; do
-  chroot root apt-get install -qq --download-only $packages
+[ -d "$base" ] || debootstrap --variant=minbase --include=systemd-sysv,linux-image-amd64,udev,dbus \
+  bookworm "$base" "${DEBIAN_MIRROR:-http://deb.debian.org/debian}"
+rm -rf "$root" "$disk"
+cp -a "$base" "$root"
+cp "$package" "$root/opt/zanmere.deb"
+cp -r --parents CHANGELOG.md docs tests setup.cfg "${@:4}" "$root/opt"
+echo localhost > "$root/etc/hostname"
+echo 127.0.0.1 localhost > "$root/etc/hosts"
+for packages in $(chroot "$root" find /opt -name '*.deb') "$TEST_PACKAGES"; do
+  chroot "$root" apt-get install -qq --download-only $packages
 done
 
-cat > root/opt/boot.sh <<END
+cat > "$root/opt/boot.sh" <<END
 set -e
 exec > /dev/ttyS0 2>&1
 cd /opt
@@ -38,22 +37,22 @@ else
   zanmere lab load /root/lab --rate 200 --flood 200
   zanmere lab down /root/lab
   apt-get install -qq $TEST_PACKAGES > /dev/null
-  # These depend on details of the kernel.
-  ZANMERE_BINARY=/usr/bin/zanmere ZANMERE_GATEWAY_COMMAND=/usr/sbin/zanmere-gateway \\
-    python3 -m pytest -xv --tb=short --color=no tests/tun -k "filter or subscribers"
 fi
-python3 -m pytest --noconftest -xv --tb=short --color=no tests/installation/guest.py -k "\$selection"
+python3 -m pytest --noconftest -xv --tb=short --color=no tests/installation/$scenario.py \\
+  --timeout 3600 -k "\$selection" ||
+  { journalctl --no-pager --lines 200 --unit 'zanmere-*'; exit 1; }
 echo GUEST PASSED
 END
-mkfs.ext4 -q -d root disk.img 3G
+mkfs.ext4 -q -d "$root" "$disk" 3G
+rm -rf "$root"
 
 for boot in first second; do
   qemu-system-x86_64 -cpu Westmere -smp 4 -m 4G -nic none -nographic -no-reboot \
-    -drive file=disk.img,format=raw,if=virtio,cache=unsafe \
-    -kernel base/vmlinuz -initrd base/initrd.img \
+    -drive "file=$disk,format=raw,if=virtio,cache=unsafe" \
+    -kernel "$base/vmlinuz" -initrd "$base/initrd.img" \
     -append 'root=/dev/vda rw console=ttyS0 quiet mitigations=off systemd.run="/bin/sh /opt/boot.sh"
       systemd.unit=multi-user.target systemd.wants=kernel-command-line.service
       systemd.mask=serial-getty@ttyS0.service' \
-    < /dev/null | tee "$boot-boot.log"
-  grep -q "GUEST PASSED" "$boot-boot.log"
+    < /dev/null | tee "$1/$scenario-$boot-boot.log"
+  grep -q "GUEST PASSED" "$1/$scenario-$boot-boot.log"
 done

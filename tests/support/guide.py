@@ -11,6 +11,7 @@ from support.program import REPOSITORY_ROOT
 from support.sockets import bind_receiver
 from support.waiting import wait_until
 
+MANUAL_DIRECTORY = REPOSITORY_ROOT / "docs"
 NUMBERS = {"alpha": 1, "beta": 2, "gamma": 3, "hub": 4}
 FIRST_USER_ID = 61000
 DELIVER_PORT = 7102
@@ -48,8 +49,8 @@ class Shell:
         self._process.communicate()
 
 
-def read_guide(name):
-    return (REPOSITORY_ROOT / f"docs/{name}.md").read_text()
+def read_guide(name, manual_directory=MANUAL_DIRECTORY):
+    return (manual_directory / f"{name}.md").read_text()
 
 
 def parse_blocks(text):
@@ -77,9 +78,9 @@ def is_enforced(shell):
     return all(item["enforced_revision"] == document["revision"] for item in document["routers"])
 
 
-def assert_guide_works(shells, redefinitions=""):
+def assert_guide_works(shells, redefinitions="", manual_directory=MANUAL_DIRECTORY):
     """Runs the guide, with the commands `redefinitions` after its first block."""
-    guide = read_guide("enrolment")
+    guide = read_guide("enrolment", manual_directory)
     enrolment_blocks, expulsion_blocks = map(parse_blocks, guide.split("## Expel a member"))
     enrolment_blocks.insert(1, (NUMBERS, redefinitions))
     with (bind_receiver(("127.0.0.1", DELIVER_PORT)) as alpha,

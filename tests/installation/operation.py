@@ -1,119 +1,31 @@
-"""The installed package under systemd. These tests reconfigure the machine on which they run, so
-only run.sh starts them, in its virtual machine. Each continues from the state of the previous one.
-"""
+"""A new installation is started, reloaded, disturbed, rebooted and removed."""
 
-import contextlib
 import os
-import select
-import socket
 import subprocess
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
-from support.guide import (DELIVER_PORT, FIRST_USER_ID, NUMBERS, Shell, assert_guide_works,
-                           parse_blocks, read_guide)
+from installation.machine import (GATEWAY_CONFIG, GATEWAY_UNIT, HUB_DELIVER, HUB_HOST, WATCHER_UNIT,
+                                  assert_gateway_forwards, assert_nothing_spoofed_passes,
+                                  convert_member_to_gateway, create_gateway_links,
+                                  follow_enrolment_guide, read_property, run_shell, wait_for_status)
 from support.namespaces import enter_network_namespace
-from support.packets import build_udp_packet
 from support.sockets import bind_receiver, send_datagrams
 from support.waiting import wait_until
 
-GATEWAY_UNIT = "zanmere-router@alpha-router"
-WATCHER_UNIT = "zanmere-gateway"
 REPAIR_DEADLINE_S = 5
-GATEWAY_CONFIG = Path("/etc/zanmere/alpha-router/config.toml")
-SUBSCRIBER = ("10.1.0.2", 5000)
-GATEWAY_INSIDE = ("10.1.0.1", 5000)
-HUB_HOST = ("10.4.0.1", 5000)
-HUB_INSIDE = ("127.0.0.4", 7101)
-HUB_DELIVER = ("127.0.0.4", DELIVER_PORT)
-(_, START_FUNCTION), (_, GATEWAY_COMMANDS) = parse_blocks(read_guide("installation"))
 
 
-def run_shell(commands):
-    return subprocess.check_output(["bash", "-euc", commands], text=True).strip()
-
-
-def read_property(unit, name):
-    return run_shell(f"systemctl show --value --property={name} {unit}")
-
-
-def wait_for_status(unit, expected="ready"):
-    wait_until(lambda: read_property(unit, "StatusText") == expected, f"{unit} is {expected}")
-
-
-def create_gateway_links():
-    for link, namespace, network in ("eth1", "subscriber", "10.1.0"), ("eth0", "other", "192.0.2"):
-        run_shell(f"""
-            printf '%s\\n' [Match] Name={link} [Network] Address={network}.1/24 \
-                > /etc/systemd/network/{link}.network
-            ip netns add {namespace}
-            ip link add {link} up type veth peer uplink netns {namespace}
-            ip address add {network}.1/24 dev {link}
-            ip -netns {namespace} link set uplink up
-            ip -netns {namespace} address add {network}.2/24 dev uplink
-            ip -netns {namespace} route add default via {network}.1""")
-
-
-@contextlib.contextmanager
-def assert_nothing_spoofed_passes():
-    """Sends spoofed packets to the subscriber and to the gateway until 1 s after the context."""
-    targets, stop_event = (SUBSCRIBER, GATEWAY_INSIDE), threading.Event()
-
-    def send_packets():
-        with (enter_network_namespace("other"),
-              socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW) as sender):
-            while not stop_event.wait(0.002):
-                for address, port in targets:
-                    sender.sendto(build_udp_packet(HUB_HOST[0], address, b"spoofed",
-                                                   destination_port=port), (address, port))
-
-    with enter_network_namespace("subscriber"):
-        subscriber = bind_receiver(SUBSCRIBER)
-    with subscriber, bind_receiver(GATEWAY_INSIDE) as gateway, ThreadPoolExecutor() as executor:
-        sending = executor.submit(send_packets)
-        try:
-            yield
-            time.sleep(1)
-        finally:
-            stop_event.set()
-        sending.result()
-        assert select.select([subscriber, gateway], [], [], 0.5)[0] == []
-
-
-def assert_gateway_forwards():
-    for unit in GATEWAY_UNIT, "zanmere-router@hub-router", "zanmere-router@beta-border":
-        wait_for_status(unit)
-    run_shell("ip netns exec subscriber ping -c 1 -W 20 192.0.2.2")
-    with (bind_receiver(HUB_DELIVER) as hub, contextlib.ExitStack() as stack):
-        with enter_network_namespace("subscriber"):
-            subscriber = stack.enter_context(bind_receiver(SUBSCRIBER))
-        subscriber.sendto(b"request", HUB_HOST)
-        assert hub.recv(100).endswith(b"request")
-
-        def build_reply(payload):
-            return build_udp_packet(HUB_HOST[0], SUBSCRIBER[0], payload,
-                                    destination_port=SUBSCRIBER[1])
-
-        with (enter_network_namespace("other"),
-              socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW) as non_member):
-            non_member.sendto(build_reply(b"spoofed"), SUBSCRIBER)
-        status_command = f"zanmere router status {GATEWAY_CONFIG}"
-        wait_until(lambda: "missing_tag" in run_shell(status_command), "the packet is dropped")
-        send_datagrams(HUB_INSIDE, build_reply(b"genuine"))
-        assert subscriber.recv(100) == b"genuine"
+def test_gateway_filters_work_on_the_debian_kernel():
+    run_shell("ZANMERE_BINARY=/usr/bin/zanmere ZANMERE_GATEWAY_COMMAND=/usr/sbin/zanmere-gateway "
+              "python3 -m pytest -x --tb=short tests/tun -k 'filter or subscribers' >&2")
 
 
 def test_enrolment_guide_works_with_the_units():
     assert run_shell("sysctl --values net.core.rmem_max") == str(32 << 20)
-    run_shell("install -d -m 1777 /home/public")
-    for name, number in NUMBERS.items():
-        run_shell(f"useradd --uid {FIRST_USER_ID + number} {name}\n"
-                  f"echo '{name} ALL=(ALL) NOPASSWD: ALL' >> /etc/sudoers")
-    assert_guide_works({name: Shell(Path("/home"), name) for name in NUMBERS}, START_FUNCTION)
+    follow_enrolment_guide()
 
 
 def test_start_fails_without_a_configuration():
@@ -122,8 +34,7 @@ def test_start_fails_without_a_configuration():
 
 
 def test_member_becomes_a_gateway():
-    create_gateway_links()
-    run_shell(GATEWAY_COMMANDS)
+    convert_member_to_gateway()
     assert_gateway_forwards()
 
 
