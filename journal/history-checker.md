@@ -181,6 +181,56 @@ network's trial. A restarted router sends natively to a prefix that its cached s
 has been cut off for longer than its lease, since settlement no longer waits for it. The first exception for the
 restart discarded whole seconds of deliveries, and so invented losses at their edges.
 
+## A second audit: two routers, witnesses and the exceptions
+
+The exception for native packets had not been reviewed. Without it, the record of seed 8 has 121 violations, from
+routers that had been cut off for over 15 s and sent to a prefix that was enforced after the cut. That is a fault of
+the checker. The source is genuine, and the receiver's router still decides. The only alternative is to drop all
+native traffic without a lease, which would validate nothing more. But the exception was too wide: it covered link
+faults, and prefixes that the router knew as enforced. It now requires that the router has missed the enforcement.
+
+The audit found four more gaps:
+
+- No member had two routers.
+- No router was cut off from its registry alone, and nothing else failed beside the host that stays down.
+- The border check skipped the first 9 s of a border's isolation.
+- The checker cannot tag for the member whose seed it rotates. When the plan isolated that member, a lease that never
+  expired went unnoticed. It now rotates the seed of the member with two routers.
+
+The crash of one of two routers loses the packets in flight. Excusing them would have brought back an excused
+failover, so P2 counts them. A router with a twelfth of the lab's traffic would then use a minute's whole allowance in
+72 ms. Each such router therefore receives 0.8%, which is about 50 times its share among 3,000 equal members.
+
+Each of these builds fails the check that should find it:
+
+| Removed from the product | Seconds | Violations |
+|---|---|---|
+| The comparison of tags | 120 | P1: 66,158 |
+| The check of a tagged packet's source | 120 | P1: 25,755 |
+| The duplicate filter | 120 | P1: 1,642 |
+| The pass of a resent packet through all of a member's routers | 240 | P1: 170 |
+| Resending | 120 | P2, border and life cycle |
+| The witnesses' attestations | 420 | P2, non-member and life cycle |
+| The sync of the replica's log | 120 | P3: 338 |
+| The expiry of a lease | 120 | P4, once the last gap above was closed |
+| The wait for settlement | 420 | Life cycle: 90. A run of 120 s found none. |
+
+Runs of 9 or 10 minutes at 10,000 packets/s per member found these faults of the product:
+
+| Seed | Lost | Cause | Outcome |
+|---|---|---|---|
+| 11 | 1 | A packet was due for a resend just after its destination had left the trial stage, and had no route. | Fixed |
+| 12 | 405 | Resent packets waited for a member's failed router, for as long as it was down. | Fences shorten that. |
+| 13 | 275 | A border could not return one member's packets, and those of the others expired behind them. | Fixed |
+| 13 | 4,934 | Acknowledgements used only four source ports. Blocking all four reproduced the loss. | Fixed |
+| 13 | 1,534 | No fence covered a router that ran but was not ready. | Fixed |
+
+Forty further rounds of one-way cuts, pauses, restarts and clock steps aimed at fences. Routers discarded 285,000
+copies among 2.8 million packets, and delivered none twice.
+
+Seed 13 also lost thousands of packets to a fault of the checker. Its second routers ran in the session of the
+traffic generators, and the scheduler's autogroups gave them all one share of the CPU.
+
 ## What went wrong
 
 - A first run of the 1,000 replica cycles and of the 5-minute outage lost packets in all eleven labs
