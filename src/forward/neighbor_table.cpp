@@ -8,6 +8,9 @@ namespace {
 /// Leaves space for the wraps of a channel's sequence number during a century.
 constexpr std::uint64_t kStreamNumberSpacing = std::uint64_t{1} << 24;
 
+/// Most acknowledged packets have arrived, so their copies must not overload the other borders.
+constexpr Duration kMinRewindInterval = std::chrono::microseconds(8);
+
 /// No source port serves two workers of the peer, so receive offload never joins their datagrams.
 void assign_source_ports(Channel& channel) {
   const unsigned worker_count = std::max<unsigned>(channel.neighbor.worker_count, 1);
@@ -160,11 +163,15 @@ void NeighborTable::rewind_channel(Channel& channel, BootTime now) {
   channel.outgoing.take_acknowledged_packets(
       BootTime::max(), [&](const PooledBytes& packets, BootTime time) {
         if (time < now - kTimestampTolerance) return retention_pool.release_bytes(packets);
-        // They leave at four times their original rate, and not in one burst.
+        // They leave at up to four times their original rate, and not in one burst.
         first_time = first_time.value_or(time);
+        next_rewind_time_ = std::max(next_rewind_time_, now + (time - *first_time) / 4);
+        visit_stamped_packets(packets.get_bytes(),
+                              [&](Stamp, ByteView) { next_rewind_time_ += kMinRewindInterval; });
+        next_rewind_time_ = std::min<BootTime>(next_rewind_time_, now + kTimestampTolerance);
         postponed_packets.append_item({.packets = packets,
                                        .pool = &retention_pool,
-                                       .send_time = now + (time - *first_time) / 4 - kResendBackoff,
+                                       .send_time = next_rewind_time_ - kResendBackoff,
                                        .neighbor = &channel.neighbor,
                                        .was_acknowledged = true});
       });

@@ -233,6 +233,8 @@ class NeighborTable {
   std::size_t path_mtu_;
   std::uint64_t next_stream_number_;
   std::uint64_t table_serial_number_ = 0;
+  /// When the latest copy that `rewind_channel` has scheduled is due.
+  BootTime next_rewind_time_;
   std::map<std::pair<Side, RouterId>, Neighbor> neighbors_;
   std::map<RouteKey, Route> routes_;
   /// Stands for every participant that has no router.
