@@ -10,6 +10,30 @@ Routers now acknowledge datagrams hop by hop and resend what is not acknowledged
 duplicates by a stamp. Each decision below was tried in `tests/simulation/paths`, which runs the production
 packet path on six routers in series.
 
+## Comparison
+
+Detection is f7c78c7. The methods are in [failures.md](../docs/failures.md#measured-loss). The two designs ran on different
+virtual machines, whose speed varies by half. Neither duplicated a packet.
+
+| Measure | Detection | Recovery |
+|---|---|---|
+| Packets lost when a distant border is killed or stopped | over 120 in 6 of 17 trials, at 20,000 packets/s | 0 in 192 trials, at 2,400 packets/s |
+| The same for a one-way cut | 21,594 in 20 s | 0 in 96 trials |
+| Lost of 3.1 million in 24 failures beside 32 busy loops; longest delay | 796; 96 ms | 0; 147 ms |
+| Longest delay for a dead border at 2 / 20 / 80 / 200 ms | none, since the packets are lost | 87 / 105 / 230 / 445 ms |
+| Traffic lost with one of a member's two routers, at 0 / 20 / 80 / 200 ms | 1-6 / 24-32 / 88-99 / 212-227 ms | 5-6 / 28-40 / 89-103 / 220-236 ms |
+| Delivered at twice a border's capacity; longest delay | 86% to 110% of it; 0.6 s | 96% to 116%, with 17% to 22% resends; 3 s |
+| Retained packets and stamps | none | 90 ms of the traffic to a border on short links, and 3 s of stamps; up to 164 MiB under that overload |
+| Packet rate | 100% | about 90% |
+| Lines of code | 1,058 | about 3,000 |
+| TCP: throughput in the worst 0.5 s at 0 / 20 / 80 / 200 ms | 97 / 80 / 11 / 8% | 88 / 81 / 67 / 45% |
+| TCP: transfer time lost at 0 / 80 / 200 ms | 15 / 1,400 / 1,900 ms | 60 / 105 / 257 ms |
+| TCP: retransmitted segments at 0 / 20 / 80 / 200 ms | 12 / 115 / 419 / 1,010 | 77 / 48 / 403 / 8 |
+
+The TCP figures are medians. Single trials with recovery retransmit from 0 to 470 segments, probably because new packets
+overtake the resent ones. On loopback, detection is better for TCP, since 5 ms of loss cost less than a 65 ms stall.
+We expected recovery to need less code than detection, and it needs three times as much. We chose it because only it keeps P2.
+
 ## Which worker sees a copy
 
 A copy must meet the record of its original. One option was to pass every resent packet through all
@@ -55,6 +79,7 @@ is the lowest sum of plain UDP delays over all choices of borders. A hop inside 
 The margin accounts for the first column, and detours for the last figure. A border could also report its distance to the
 destination. That depends on the destination, so it needs state for every member and shows one level's structure to
 another. A peer's distance to the border's siblings needs neither. What remains is one hop inside the destination's site.
+On machines where that hop took 1.5 ms, all pairs in different sites were within 10% of the best path.
 
 ## What each rule is needed for
 
@@ -101,6 +126,8 @@ Failing runs of the simulation when one rule is removed:
 - **That round trip is long enough.** Power loss still cost 2 to 7 packets when two borders in series shared the host, and a
   border that died 50 ms after its next hop lost 2 to 6. A border now states its resend timeout, or the longer time that
   a next hop in the same site has stated. Short links thus retain 90 ms of traffic instead of 20.
+- **Four times the original rate is slow enough for those copies.** At 2 Mpps, a border failure then lost 0.1% to 0.2% of the
+  packets. With a limit of 125,000 copies per second it loses none.
 - **A budget that refills with time is harmless.** Resends then added 26% under overload. Acknowledgements
   that rode on data into an overloaded queue raised that to 38%. Both are gone. A quarter per packet plus the
   reserve still gave 27% to 33% over 15 s on real processes, so the budget is a sixth.
@@ -121,6 +148,9 @@ Cores used by the workers and probers of the 3,000-member lab, on 24 virtual CPU
 | Detection | 0.33 | 8.53 |
 | Recovery, each router polling once per second | 0.77 | 8.97 |
 | Recovery, members every 6 s and borders every 2 s | 0.20 | 7.93 |
+
+With fences and longer retention, and without spoofed packets, recovery took 0.16 and 9.14 cores, and detection 0.28 and 9.10.
+Another benchmark shared that machine's 32 virtual CPUs during the run of detection.
 
 Wake-ups are most of this. A receiver therefore acknowledges an isolated datagram at once instead of
 setting a timer, and a worker reads only the sockets that `poll` reported.

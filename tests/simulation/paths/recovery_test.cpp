@@ -281,6 +281,23 @@ TEST(RecoveryTest, ReceiverWithoutDataAcknowledgesFromSpareSourcePorts) {
   EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
 }
 
+TEST(RecoveryTest, CopiesOfAcknowledgedPacketsAreLimitedTo125000PerSecond) {
+  PathNetwork network(take_random_seed(), {.router_counts = {1, 2, 1, 1, 1, 1}});
+  network.is_one_way = true;
+  network.packet_sizes = {64};
+  network.scheduler.run_for(4s);
+  network.send_traffic(100ms, 1ms);
+  network.send_traffic(40ms, 4us);
+  network.scheduler.run_for(25ms);
+  PathNetwork::kill_router(network.get_router(1, 0));
+  network.send_traffic(80ms, 1ms);
+
+  // The timeout was at most 13 ms ago, and the border had acknowledged about 5,000 packets.
+  EXPECT_LT(network.sum_counters(&ForwardingCounters::resent_count), 1700);
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+  EXPECT_GT(network.sum_counters(&ForwardingCounters::resent_count), 4000);
+}
+
 class AttackTest : public testing::TestWithParam<int> {};
 
 TEST_P(AttackTest, DroppingDelayingAndReplayingDuplicatesNothing) {
