@@ -164,6 +164,7 @@ void RoleTestbed::start_wire_device(const std::shared_ptr<RoleTopology>& topolog
   cards->outside.bring_link_up();
   // A device that were paused during its handshake would give the connection up.
   std::this_thread::sleep_for(std::chrono::milliseconds(150));
+  cards->outside.use_huge_pages();
   connect_cards(testbed_.scenario, cards, topology, device);
 }
 

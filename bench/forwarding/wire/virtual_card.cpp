@@ -64,7 +64,7 @@ Message receive_message(const FileDescriptor& connection) {
   return message;
 }
 
-/// Also gives every device under test huge pages, as it would have beside a real card.
+/// The result is aligned for huge pages.
 std::shared_ptr<void> map_region(const FileDescriptor& file, std::size_t size) {
   std::size_t space = size + kHugePageSize;
   void* address = mmap(nullptr, space, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -73,7 +73,6 @@ std::shared_ptr<void> map_region(const FileDescriptor& file, std::size_t size) {
   address = mmap(std::align(kHugePageSize, size, address, space), size, PROT_READ | PROT_WRITE,
                  MAP_SHARED | MAP_FIXED, file.get(), 0);
   check_system_call(address == MAP_FAILED ? -1 : 0, "mmap");
-  request_huge_pages(address, size);
   return {reservation, address};
 }
 
@@ -127,6 +126,7 @@ void VirtualCard::accept_client() {
     if (type == MessageType::kAddRegion) {
       mappings_.push_back(map_region(passed_descriptor, load_little_u64(&bytes[4])));
       regions.push_back(static_cast<std::uint8_t*>(mappings_.back().get()));
+      buffer_region_ = {regions.back(), load_little_u64(&bytes[4])};
     } else if (type == MessageType::kAddRing) {
       const bool is_from_client = (bytes[2] & 1) != 0;
       std::uint8_t* address = regions.at(load_little_u16(&bytes[6])) + load_little_u32(&bytes[8]);
@@ -134,6 +134,10 @@ void VirtualCard::accept_client() {
     }
   }
   for (const MemifRing& ring : get_transmit_rings()) ring.disable_interrupts();
+}
+
+void VirtualCard::use_huge_pages() const {
+  request_huge_pages(buffer_region_.data(), buffer_region_.size());
 }
 
 void VirtualCard::bring_link_up() const { send_message(connection_, MessageType::kConnected); }

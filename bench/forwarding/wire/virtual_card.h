@@ -28,6 +28,9 @@ class VirtualCard {
   /// Completes the handshake. A client without copies then closes the file of its buffers, so all
   /// its cards must have accepted it before.
   void bring_link_up() const;
+  /// Moves the client's buffers to huge pages, which it would have beside a real card. That can
+  /// take longer than a client waits during the handshake.
+  void use_huge_pages() const;
 
   /// By queue index. The client receives from the first and transmits to the second.
   [[nodiscard]] std::span<const MemifRing> get_receive_rings() const { return rings_[0]; }
@@ -38,6 +41,7 @@ class VirtualCard {
   FileDescriptor listener_;
   FileDescriptor connection_;
   std::vector<std::shared_ptr<void>> mappings_;
+  ByteView buffer_region_;
   std::array<std::vector<MemifRing>, 2> rings_;
 };
 
