@@ -22,7 +22,7 @@ virtual machines, whose speed varies by half. Neither duplicated a packet.
 | Lost of 3.1 million in 24 failures beside 32 busy loops; longest delay | 796; 96 ms | 0; 147 ms |
 | Longest delay for a dead border at 2 / 20 / 80 / 200 ms | none, since the packets are lost | 87 / 105 / 230 / 445 ms |
 | Traffic lost with one of a member's two routers, at 0 / 20 / 80 / 200 ms | 1-6 / 24-32 / 88-99 / 212-227 ms | 5-6 / 28-40 / 89-103 / 220-236 ms |
-| Delivered at twice a border's capacity; longest delay | 86% to 110% of it; 0.6 s | 96% to 116%, with 17% to 22% resends; 3 s |
+| Delivered at twice a border's capacity; longest delay | 85% to 110% of it; 0.6 s | 96% to 116%, with 17% to 22% resends; 3 s |
 | Retained packets and stamps | none | 90 ms of the traffic to a border on short links, and 3 s of stamps; up to 164 MiB under that overload |
 | Packet rate | 100% | about 90% |
 | Lines of code | 1,058 | about 3,000 |
