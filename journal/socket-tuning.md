@@ -36,6 +36,9 @@ commit ran its own benchmark program. The three roles ran at the same time, on s
 So `imix` is 18 to 44% slower than in the release, and still above its target of 2 Mpps. `plain` is all kernel time,
 and did not change. The baseline's `plain` includes waking a sink that blocked ([load-measurement.md](load-measurement.md)).
 
+For 22 s without loss, ac58efe held 3.33, 2.77 and 3.39 Mpps of `imix`. On another machine, the border of 64403fb held
+2.64. The searches for its other roles ran out of time, after trials at 3.36 and 3.13 Mpps had failed in their last 3 s.
+
 ## Each change by itself
 
 Each row is ac58efe with one change, on `imix` in the same rounds. The last column is a control, because no change
@@ -117,3 +120,21 @@ threads share one. With nodes and load on the same 24 CPUs, and a change every s
 The first two rows look like a pass, but their generator paused whenever the routers were behind. A load that never
 pauses shows a collapse: waiting for a CPU exceeds the timeout, and the routers resend. In 70 s they resent 7.0 million
 packets, of which 5.6 million arrived as duplicates.
+
+### The result
+
+The target is missed. With `--node-cpus`, the nodes get 24 CPUs and the load gets 8 others, where it keeps its schedule
+without a priority. These runs of 64403fb also have a timeout that grows after it has proved too short:
+
+| Offered | Seconds | Cores, with the load | Lost | In the worst second | Median delay | 99th percentile |
+|---|---|---|---|---|---|---|
+| 70,000 | 60 | 22.2 | 888 (0.021%) | 715 | 5 ms | 1.2 s |
+| 100,000 | 90 | 24.8 | 692,596 (7.7%) | 96,480 | 15 ms | 2.0 s |
+
+Without changes, an earlier run of 20 s carried 100,000 packets/s with no loss, on 22.2 cores and without session groups.
+So the steady load just fits, and the loss comes in episodes. Some are at the start of a run, when every channel tests
+its peer and its MTU. We suspect that the others are portable joins, each of which makes all 3,393 nodes install
+revisions at once; the two runs had 2 and 6. That was not confirmed.
+
+Batching needs several packets per wake-up, and a member router here sees about 70 per second. A busy border could
+sleep for a millisecond between batches, at the price of that delay on each hop. That option was not measured.
