@@ -90,7 +90,7 @@ P2 allows 6.
 | `94909c1` | 12 | 30 | 15,000 | 4,806 of 82 M | 0 | 0 |
 | `94909c1` | 6 | 30 | 15,000 | 3,833 of 82 M | 0 | 0 |
 
-The last three are those of `docs/promises.md`. Their margin is small: on twelve machines, a border that was
+Release 0.1.0 published the last three. Their margin is small: on twelve machines, a border that was
 paused while its host stalled for 15 ms used 93% of a window's limit.
 
 Runs of `dee1b41` and `cd47a53` were stopped unchecked when the next commit replaced them. The violations
