@@ -77,6 +77,6 @@ libraft behaves as the newer workarounds assume. `electionStart` keeps the term 
 the votes, a reply of the other phase is ignored, and `raft_set_election_timeout` draws a new timeout without
 restarting the timer.
 
-One of 3,100 schedules of a root without children still fails the simulation's check of ownership. The old owner of a
+One of 3,100 schedules of a root without children failed the simulation's check of ownership. The old owner of a
 transfer is removed one revision after the move, while a router is two revisions behind. That router lets the
-removed member send, which P4 allows for 20 s. The check has no such allowance.
+removed member send, which P4 allows for 20 s. The check now allows exactly that case.
