@@ -64,7 +64,8 @@ fallen behind once could not catch up. Six routers at 2 Mpps lost 6.9%, with a m
 The third version has no queue. After 1,024 full bursts in a row, the worker reads the excess, keeps the
 acknowledgements and link protocols, and frees the rest. The next run of the six routers lost 0.38%, with a
 median of 2.5 ms. One pause of the sender ended that mode, and a border at twice its capacity then resent 5%.
-So for a second after a discard, 64 full bursts are enough.
+So for a second after a discard, 64 full bursts are enough. A border at three times its capacity still resent 2.3% in
+its first 2 s, because 1,024 bursts outlast the timeout. With 256 it resends under 1%.
 
 ## Checks
 

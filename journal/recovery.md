@@ -24,7 +24,7 @@ virtual machines, whose speed varies by half. Neither duplicated a packet.
 | Traffic lost with one of a member's two routers, at 0 / 20 / 80 / 200 ms | 1-6 / 24-32 / 88-99 / 212-227 ms | 5-6 / 28-40 / 89-103 / 220-236 ms |
 | Delivered at twice a border's capacity; longest delay | 85% to 110% of it; 0.6 s | 96% to 116%, with 17% to 22% resends; 3 s |
 | Retained packets and stamps | none | 90 ms of the traffic to a border on short links, and 3 s of stamps; up to 164 MiB under that overload |
-| Packet rate | 100% | about 90% |
+| Packet rate | 100% | about 90%, [measured](wire-tuning.md) with 20 ms of retention |
 | Lines of code | 1,058 | about 3,000 |
 | TCP: throughput in the worst 0.5 s at 0 / 20 / 80 / 200 ms | 97 / 80 / 11 / 8% | 88 / 81 / 67 / 45% |
 | TCP: transfer time lost at 0 / 80 / 200 ms | 15 / 1,400 / 1,900 ms | 60 / 105 / 257 ms |

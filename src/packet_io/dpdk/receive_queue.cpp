@@ -7,8 +7,9 @@
 namespace zanmere {
 namespace {
 
-/// A worker at 93% of its capacity needs this many bursts to empty a queue of 16,384 frames.
-constexpr std::size_t kMinFullBurstCount = 1024;
+/// A worker at 75% of its capacity needs this many bursts to empty a queue of 16,384 frames. They
+/// take less than the timeout for an acknowledgement.
+constexpr std::size_t kMinFullBurstCount = 256;
 /// Applies for a second after a discard, so that a short gap in the traffic does not end an
 /// overload.
 constexpr std::size_t kRepeatedFullBurstCount = 64;
