@@ -67,6 +67,12 @@ median of 2.5 ms. One pause of the sender ended that mode, and a border at twice
 So for a second after a discard, 64 full bursts are enough. A border at three times its capacity still resent 2.3% in
 its first 2 s, because 1,024 bursts outlast the timeout. With 256 it resends under 1%.
 
+| Full bursts before the first discard, and before a repeated one | Resends of a border at 6 Mpps, worst of 9 | Runs of 9 in which six routers at 2 Mpps lost over 1% |
+|---|---|---|
+| 1,024 and 64 | 29% | 1 |
+| **256 and 64** | 0.3% | 1 |
+| 256 and 256 | 13% | 1 |
+
 ## Checks
 
 The frame parser and the neighbour agent ran 37 million fuzzed frames under AddressSanitizer and

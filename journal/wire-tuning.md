@@ -109,8 +109,11 @@ to 1.90 at egress.
 
 | Target | Status |
 |---|---|
-| `wire`: each role holds 2 Mpps, and saturates at 4 | **Missed.** Only egress has held 2 Mpps for 22 s. On the fast machine, short trials saturated ingress at 3.4, a border at 1.6 to 2.9 and egress at 2.8. |
-| `wire`: 0.7 of untagged, and 1.5 times ipsec-secgw | **Missed**: 0.44 to 0.60, and 0.98 |
-| 4 workers give 3.5 times one | **Missed**: 1.9 times at a border. Most datagrams arrive at another worker than their own. |
-| 1 Mpps beside the flood on 2 cores | Met by ingress in a 2 s trial. **Missed** by a border, which lost 47%. |
-| Six DPDK routers at 2 Mpps: under 0.01% loss, p99 under 0.5 ms | **Missed**: 8.6% loss on the slow machine |
+| `wire`: each role holds 2 Mpps, and saturates at 4 | **Missed.** Ingress and egress held 2 Mpps for 22 s on two of three machines. A border never did. [Performance](../docs/performance.md#dpdk) has the medians. |
+| `wire`: 0.7 of untagged | **Missed** in each role |
+| `wire`: 1.5 times ipsec-secgw | 1.47, 1.47 and 1.72 on the three machines |
+| `wire-small`: 5 and 8 Mpps, 0.7 of untagged, twice ipsec-secgw | **Missed.** The baseline itself saturates below 8. |
+| Non-member traffic at 0.9 of untagged | Met in the median: 0.86, 1.04 and 1.17 |
+| 4 workers give 3.5 times one | Against an earlier run on the same machine: ingress 4.0, border 3.9, egress 2.9. The egress baseline was no faster, which points to the benchmark. |
+| 1 Mpps beside the flood on 2 cores | Met by ingress and egress for 5 s. **Missed** by a border. |
+| Six DPDK routers at 2 Mpps: under 0.01% loss, p99 under 0.5 ms | **Missed.** Most runs lose 10,000 to 30,000 packets. Where that was traced, they were lost before the first router, and no resend covers that link. |
