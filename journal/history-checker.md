@@ -231,6 +231,20 @@ copies among 2.8 million packets, and delivered none twice.
 Seed 13 also lost thousands of packets to a fault of the checker. Its second routers ran in the session of the
 traffic generators, and the scheduler's autogroups gave them all one share of the CPU.
 
+## The 30-minute runs of `2bc4af3`
+
+`docs/promises.md` has the figures. Each run was made once. The machine with 30,000 packets/s per member was nearly
+out of CPU time after three minutes, so a run at 10,000 started beside it before any result was known.
+
+- **Duplicates in a transfer, not fixed.** The old owner delivered four packets, and the prefix moved at most 0.1 s
+  later. At about that time the sender's link began to drop all incoming datagrams. The sender's copies followed the
+  new rules, and the new owner's duplicate filter had not seen their stamps. No shorter run had this coincidence.
+- **Loss beside a member's failed router, not fixed.** All loss in the two lighter runs was for a member with one of its
+  two routers out of service. Whether each case falls into a known gap of the fences was not checked.
+- **Loss under the narrow-path fault, not confirmed.** The heavy run lost 147,640 packets in six such faults, also
+  on flows that cross no border. No drop counter of a router accounts for them. Without segmentation offload the Python
+  recorders need one system call per packet. The checker should record its own sockets' drops.
+
 ## What went wrong
 
 - A first run of the 1,000 replica cycles and of the 5-minute outage lost packets in all eleven labs
