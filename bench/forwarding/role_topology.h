@@ -3,10 +3,10 @@
 #include <map>
 #include <vector>
 
-#include "forward/link.h"
 #include "forwarding/address_plan.h"
 #include "lab/load/traffic.h"
 #include "router/data_plane.h"
+#include "rules/link.h"
 
 namespace zanmere {
 

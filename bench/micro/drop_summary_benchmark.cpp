@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "forward/drop_summary.h"
+#include "diagnosis/drop_summary.h"
 #include "net/packet_fields.h"
 
 namespace zanmere {

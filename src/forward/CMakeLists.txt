@@ -1,1 +1,1 @@
-add_module(forward zanmere_alliance zanmere_path)
+add_module(forward zanmere_path)

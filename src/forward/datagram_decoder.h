@@ -1,6 +1,6 @@
 #pragma once
 
-#include "forward/dispatcher.h"
+#include "path/dispatcher.h"
 #include "path/reassembler.h"
 
 namespace zanmere {

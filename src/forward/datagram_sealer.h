@@ -3,8 +3,8 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/error.h"
-#include "forward/key_cache.h"
-#include "path/stamp.h"
+#include "rules/key_cache.h"
+#include "tag/stamp.h"
 
 namespace zanmere {
 

@@ -10,8 +10,8 @@
 #include "gateway/constants.h"
 #include "gateway/sysctls.h"
 #include "net/ip_packet.h"
-#include "path/stamp.h"
 #include "tag/header.h"
+#include "tag/stamp.h"
 
 namespace zanmere::gateway {
 namespace {

@@ -1,1 +1,1 @@
-add_module(path zanmere_tag)
+add_module(path zanmere_diagnosis)

@@ -8,7 +8,7 @@
 #include "net/port.h"
 #include "net/traffic_class.h"
 #include "path/block_pool.h"
-#include "path/stamp.h"
+#include "tag/stamp.h"
 
 namespace zanmere {
 

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "path/stamp.h"
 #include "tag/constants.h"
+#include "tag/stamp.h"
 
 namespace zanmere {
 

@@ -3,7 +3,7 @@
 #include <array>
 #include <boost/container/small_vector.hpp>
 
-#include "path/payload.h"
+#include "tag/payload.h"
 
 namespace zanmere {
 

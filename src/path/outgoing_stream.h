@@ -5,7 +5,7 @@
 #include "path/block_pool.h"
 #include "path/growing_ring.h"
 #include "path/mtu_search.h"
-#include "path/payload.h"
+#include "tag/payload.h"
 
 namespace zanmere {
 

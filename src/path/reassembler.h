@@ -3,7 +3,7 @@
 #include <bitset>
 #include <vector>
 
-#include "path/payload.h"
+#include "tag/payload.h"
 
 namespace zanmere {
 

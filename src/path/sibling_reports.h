@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <vector>
 
-#include "path/payload.h"
 #include "tag/constants.h"
+#include "tag/payload.h"
 
 namespace zanmere {
 

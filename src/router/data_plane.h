@@ -9,7 +9,7 @@
 
 #include "alliance/lease.h"
 #include "alliance/signed_state.h"
-#include "forward/forwarding_counters.h"
+#include "diagnosis/forwarding_counters.h"
 #include "router/data_plane_config.h"
 
 namespace zanmere {

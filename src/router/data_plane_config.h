@@ -3,10 +3,10 @@
 #include <functional>
 #include <optional>
 
-#include "forward/rule_options.h"
 #include "net/address.h"
 #include "packet_io/dpdk/config.h"
 #include "packet_io/socket_ports.h"
+#include "rules/rule_options.h"
 #include "tag/keys.h"
 
 namespace zanmere {

@@ -8,7 +8,7 @@
 
 #include "base/decimal.h"
 #include "base/error.h"
-#include "forward/explanation.h"
+#include "diagnosis/explanation.h"
 #include "platform/clock.h"
 #include "platform/pcapng.h"
 #include "router/drop_report.h"

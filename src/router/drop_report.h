@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "forward/forwarding_counters.h"
+#include "diagnosis/forwarding_counters.h"
 
 namespace zanmere {
 

@@ -1,8 +1,8 @@
 #include "router/host_monitor.h"
 
-#include "forward/forwarding_snapshot.h"
 #include "gateway/constants.h"
 #include "gateway/status_socket.h"
+#include "rules/forwarding_snapshot.h"
 
 namespace zanmere {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "config/toml.h"
-#include "forward/rule_options.h"
+#include "rules/rule_options.h"
 
 namespace zanmere {
 

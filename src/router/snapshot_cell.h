@@ -5,7 +5,7 @@
 #include <thread>
 #include <vector>
 
-#include "forward/forwarding_snapshot.h"
+#include "rules/forwarding_snapshot.h"
 
 namespace zanmere {
 

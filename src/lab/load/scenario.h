@@ -6,10 +6,10 @@
 #include <optional>
 #include <vector>
 
-#include "forward/link.h"
 #include "lab/load/test_packet.h"
 #include "net/port.h"
 #include "packet_io/udp/bare_queue.h"
+#include "rules/link.h"
 
 // What a load run consists of.
 

@@ -1,4 +1,4 @@
-#include "forward/drop_sampler.h"
+#include "diagnosis/drop_sampler.h"
 
 #include <gmock/gmock.h>
 

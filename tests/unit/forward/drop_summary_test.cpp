@@ -1,4 +1,4 @@
-#include "forward/drop_summary.h"
+#include "diagnosis/drop_summary.h"
 
 #include <gtest/gtest.h>
 
@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "net/packet_fields.h"
-#include "path/stamp.h"
 #include "tag/header.h"
+#include "tag/stamp.h"
 
 namespace zanmere {
 namespace {

@@ -1,4 +1,4 @@
-#include "forward/fence.h"
+#include "path/fence.h"
 
 #include "unit/forward/alliance_fixture.h"
 

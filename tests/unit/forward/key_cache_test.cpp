@@ -1,4 +1,4 @@
-#include "forward/key_cache.h"
+#include "rules/key_cache.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "forward/link.h"
+#include "rules/link.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
-#include "forward/rules.h"
+#include "rules/rules.h"
 #include "unit/forward/state_fixture.h"
 
 namespace zanmere {

@@ -1,0 +1,1 @@
+add_module(diagnosis zanmere_rules)

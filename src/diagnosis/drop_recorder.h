@@ -1,0 +1,36 @@
+#pragma once
+
+#include "diagnosis/counter.h"
+#include "diagnosis/drop_sampler.h"
+#include "diagnosis/drop_summary.h"
+
+namespace zanmere {
+
+/// One thread's record of the packets that it drops. Recording does not block or allocate.
+struct DropRecorder {
+  std::array<Counter, kDropLabels.size()> drop_counts;
+  /// Packets that passed only because an address is on trial.
+  std::array<Counter, kDropLabels.size()> would_drop_counts;
+  DropSampler drop_sampler;
+  DropSummary drop_summary;
+  DropSummary would_drop_summary;
+
+  /// For packets whose bytes are not available.
+  void count_drops(DropReason reason, std::uint64_t count = 1) noexcept {
+    drop_counts[static_cast<std::size_t>(reason)].add(count);
+  }
+  /// `bytes` is an IP packet, or a datagram that fails as a whole.
+  void record_drop(DropReason reason, bool is_from_inside, Instant now, ByteView bytes) noexcept {
+    drop_summary.record_packet(reason, is_from_inside, bytes);
+    count_drops(reason);
+    drop_sampler.offer_sample(reason, is_from_inside, now, bytes);
+  }
+  /// For a packet whose verdict has `would_drop` set.
+  void record_would_drop(DropReason reason, bool is_from_inside, Instant /*now*/,
+                         ByteView packet) noexcept {
+    would_drop_summary.record_packet(reason, is_from_inside, packet);
+    would_drop_counts[static_cast<std::size_t>(reason)].add(1);
+  }
+};
+
+}  // namespace zanmere

@@ -1,0 +1,128 @@
+#include "diagnosis/drop_summary.h"
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "tag/header.h"
+#include "tag/stamp.h"
+
+namespace zanmere {
+namespace {
+
+// A key is the first 56 bits of a prefix, these flags and the reason.
+constexpr std::uint64_t kIpv6Flag = 0x80;
+constexpr std::uint64_t kInsideFlag = 0x40;
+/// Always set, so that no key is 0.
+constexpr std::uint64_t kKeyFlag = 0x20;
+constexpr std::uint64_t kDetailMask = 0xff;
+static_assert(kDropLabels.size() <= kKeyFlag);
+
+/// A group is listed if its count is certain to within one part in this many.
+constexpr std::uint64_t kErrorRatio = 20;
+/// A group that has stayed in a sketch for this many packets is not there by chance.
+constexpr std::uint64_t kSignificantCount = 32;
+
+/// By `DropGrouping`, for IPv4 and IPv6.
+constexpr std::uint8_t kPrefixLengths[][2] = {{24, 48}, {16, 32}, {32, 56}, {16, 32}};
+
+std::uint8_t get_prefix_length(std::uint64_t key, DropGrouping grouping) {
+  return kPrefixLengths[static_cast<std::size_t>(grouping)][(key & kIpv6Flag) / kIpv6Flag];
+}
+
+std::uint64_t shorten_key(std::uint64_t key, DropGrouping grouping) {
+  return key & (UINT64_MAX << (64 - get_prefix_length(key, grouping)) | kDetailMask);
+}
+
+DropGrouping get_block_grouping(DropGrouping grouping) {
+  return static_cast<DropGrouping>(static_cast<unsigned>(grouping) | 1);
+}
+
+DropGrouping get_fine_grouping(DropGrouping grouping) {
+  return static_cast<DropGrouping>(static_cast<unsigned>(grouping) & ~1U);
+}
+
+Prefix decode_prefix(std::uint64_t key, DropGrouping grouping) {
+  return {(key & kIpv6Flag) != 0 ? Address{Family::kIpv6, Uint128{key & ~kDetailMask} << 64}
+                                 : Address{Family::kIpv4, key >> 32},
+          get_prefix_length(key, grouping)};
+}
+
+}  // namespace
+
+// `calloc` leaves the pages untouched, so a thread that drops little uses little memory.
+DropSummary::DropSummary() : memory_(std::calloc(1, sizeof(Sketches) + kCacheLineSize), std::free) {
+  void* start = memory_.get();
+  if (start == nullptr) throw std::bad_alloc();
+  std::size_t size = sizeof(Sketches) + kCacheLineSize;
+  sketches_ = static_cast<Sketches*>(std::align(kCacheLineSize, sizeof(Sketches), start, size));
+}
+
+[[gnu::flatten]] void DropSummary::record_packet(DropReason reason, bool is_from_inside,
+                                                 ByteView bytes) noexcept {
+  if (is_reset_requested_) [[unlikely]] {
+    for (FrequencySketch& sketch : *sketches_) sketch.clear();
+    std::fill(reason_counts_.begin(), reason_counts_.end(), 0);
+    is_reset_requested_ = false;
+  }
+  auto& count = reason_counts_[static_cast<std::size_t>(reason)];
+  count.store(count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  if (bytes.size() > kTagHeaderSize + kStampSize && DatagramType{bytes[0]} == DatagramType::kData) {
+    bytes = bytes.subspan(kTagHeaderSize + kStampSize);
+  }
+  if (measure_packet(bytes) == 0) return;
+
+  using boost::endian::load_big_u64;
+  const bool is_ipv4 = bytes[0] >> 4 == 4;
+  const std::uint64_t details = kKeyFlag | (is_ipv4 ? 0 : kIpv6Flag) |
+                                (is_from_inside ? kInsideFlag : 0) |
+                                static_cast<std::uint64_t>(reason);
+  const std::uint64_t source = load_big_u64(&bytes[is_ipv4 ? 12 : 8]);
+  const std::uint64_t destination = is_ipv4 ? source << 32 : load_big_u64(&bytes[24]);
+  add_key(DropGrouping::kSource, (source & ~kDetailMask) | details);
+  add_key(DropGrouping::kDestination, (destination & ~kDetailMask) | details);
+}
+
+void DropSummary::add_key(DropGrouping grouping, std::uint64_t key) noexcept {
+  const KeyCount replaced = get_sketch(grouping).add_count(shorten_key(key, grouping), 1);
+  if (replaced.count == 0) return;
+  const DropGrouping block = get_block_grouping(grouping);
+  get_sketch(block).add_count(shorten_key(replaced.key, block), replaced.count);
+}
+
+std::uint64_t DropSummary::get_count(DropReason reason) const noexcept {
+  return is_reset_requested_ ? 0 : reason_counts_[static_cast<std::size_t>(reason)].load();
+}
+
+std::vector<DropGroup> DropSummary::list_largest_groups(std::vector<const DropSummary*> summaries,
+                                                        DropGrouping grouping,
+                                                        std::size_t max_group_count) {
+  std::erase_if(summaries, [](const auto* summary) { return summary->is_reset_requested_.load(); });
+  boost::unordered_flat_map<std::uint64_t, std::uint64_t> counts;
+  const auto add_counts = [&](const FrequencySketch& sketch) {
+    for (const auto& [key, count] : sketch.list_counts())
+      counts[shorten_key(key, grouping)] += count;
+  };
+  const DropGrouping fine_grouping = get_fine_grouping(grouping);
+  for (const DropSummary* summary : summaries) {
+    // In this order, a count that moves to the block meanwhile is not read twice.
+    add_counts(summary->get_sketch(grouping));
+    if (grouping != fine_grouping) add_counts(summary->get_sketch(fine_grouping));
+  }
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> ranking(counts.begin(), counts.end());
+  std::ranges::sort(ranking, {},
+                    [](const auto& entry) { return std::pair(~entry.second, entry.first); });
+
+  std::vector<DropGroup> groups;
+  for (const auto& [key, count] : ranking) {
+    if (groups.size() == max_group_count) break;
+    std::uint64_t error = 0;
+    for (const DropSummary* summary : summaries)
+      error += summary->get_sketch(grouping).get_max_error(key);
+    if (count < kSignificantCount && count < error * kErrorRatio) continue;
+    groups.push_back({decode_prefix(key, grouping), static_cast<DropReason>(key % kKeyFlag),
+                      (key & kInsideFlag) != 0, count, count + error});
+  }
+  return groups;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "diagnosis/counter.h"
+#include "diagnosis/drop_recorder.h"
+
+namespace zanmere {
+
+/// The statistics of one thread. Only that thread writes them, and any thread may read them.
+struct alignas(kCacheLineSize) ForwardingCounters : DropRecorder {
+  /// Packets that were delivered, sent natively or acknowledged by the next hop.
+  Counter forwarded_count;
+  Counter resent_count;
+  /// Copies of delivered packets that were discarded.
+  Counter duplicate_count;
+  Counter fragmented_count;
+  Counter failover_count;
+  std::atomic<std::size_t> recovery_memory_size = 0;
+  /// Packets that waited because no path to their next hop was known to work.
+  Counter held_count;
+};
+
+}  // namespace zanmere

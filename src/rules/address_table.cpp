@@ -1,0 +1,152 @@
+#include "rules/address_table.h"
+
+#include "net/embedded_address.h"
+
+namespace zanmere {
+
+enum class AddressTable::SetRole : std::uint8_t {
+  kCustomer,
+  kInterior,
+  kNode,
+  kEmbedding,
+  /// Enforced and without an owner, whatever the state says.
+  kReserved,
+  /// The participant, unless it is `kNoOwner`, is the edge, which owns what is not `kDelegated`.
+  kProtected,
+  kDelegated,
+  kUnenforced,
+  kUntagged,
+  // The sets of a participant.
+  kOwned,
+  kPending,
+  kSendable,
+  kReceivable,
+};
+
+namespace {
+
+/// A dual-stack UDP socket on Linux accepts such a source, and replies to the IPv4 address in it.
+const RangeSet& get_ipv4_mapped_addresses() {
+  static const RangeSet addresses(parse_prefix("::ffff:0:0/96"));
+  return addresses;
+}
+
+const Participant* find_own_participant(const AllianceState& state, const PublicKey& signing_key) {
+  const std::optional<RouterLocation> own = state.find_router(signing_key);
+  return own ? own->participant : nullptr;
+}
+
+}  // namespace
+
+AddressTable::AddressTable(const PublicKey& signing_key, bool is_border, StatesBySide states,
+                           RuleOptions options, const AddressTable* previous)
+    : is_border_(is_border), states_(std::move(states)), options_(std::move(options)) {
+  const bool are_customers_unchanged =
+      previous != nullptr && previous->options_.customer_prefixes == options_.customer_prefixes;
+  customer_ranges_ =
+      are_customers_unchanged ? previous->customer_ranges_ : RangeSet(options_.customer_prefixes);
+  if (!is_border_) {
+    const AllianceState* state = has_states() ? &states_.at(Side::kUpper)->state : nullptr;
+    const Participant* own = has_states() ? find_own_participant(*state, signing_key) : nullptr;
+    node_filter_ = NodeTrafficFilter(state, own, options_, customer_ranges_);
+    if (own != nullptr) {
+      interior_ranges_ =
+          RangeSet(options_.interior_prefixes) - own->owned - own->pending - own->sendable;
+    }
+  }
+  const SetMeanings meanings = collect_sets(signing_key);
+  std::ranges::sort(sets_, {}, &KeyedSet::key);
+  if (previous != nullptr) memberships_ = previous->memberships_;
+  memberships_.update_sets(previous != nullptr ? previous->sets_ : std::span<const KeyedSet>(),
+                           sets_);
+  for (const auto& keys : memberships_.get_combinations()) add_class(keys, meanings);
+  classes_[MembershipTable::kOverflowLabel].protection = Protection::kEnforced;
+}
+
+AddressTable::SetMeanings AddressTable::collect_sets(const PublicKey& signing_key) {
+  using enum SetRole;
+  SetMeanings meanings;
+  // `participant_key` stays the same across revisions, unlike the index `participant`.
+  const auto add_set = [&](SetRole role, const RangeSet& addresses,
+                           OwnerIndex participant = kNoOwner, SetKey participant_key = 0) {
+    if (addresses.empty()) return;
+    sets_.push_back({participant_key << 8 | static_cast<SetKey>(role), &addresses});
+    meanings[sets_.back().key] = {role, participant};
+  };
+  add_set(kNode, node_filter_.get_inner_addresses());
+  if (!has_states()) return meanings;
+
+  OwnerIndex edge = kNoOwner;
+  for (const Side side : {Side::kUpper, Side::kLower}) {
+    if (!states_.contains(side)) continue;
+    const AllianceState& state = states_.at(side)->state;
+    const Participant* own = find_own_participant(state, signing_key);
+    if (own == nullptr) continue;
+    for (const Participant& participant : state.participants) {
+      if (&participant == own && is_border_) continue;
+      const OwnerIndex index = &participant == own ? kOwnParticipant : owners_.size();
+      if (&participant != own) owners_.push_back({side, &participant});
+      if (side == Side::kUpper && state.delegation && participant.kind == ParticipantKind::kEdge)
+        edge = index;
+      const SetKey key = static_cast<SetKey>(participant.id) << 1 | static_cast<SetKey>(side);
+      add_set(kOwned, participant.owned, index, key);
+      add_set(kSendable, participant.sendable, index, key);
+      add_set(kReceivable, participant.receivable, index, key);
+      if (&participant == own) add_set(kPending, participant.pending, index, key);
+    }
+  }
+  const AllianceState& upper = states_.at(Side::kUpper)->state;
+  add_set(kCustomer, customer_ranges_);
+  add_set(kInterior, interior_ranges_);
+  add_set(kEmbedding, get_embedding_addresses());
+  add_set(kReserved, get_ipv4_mapped_addresses());
+  add_set(kProtected, upper.protected_ranges, edge);
+  if (edge != kNoOwner) add_set(kDelegated, upper.delegation->ranges);
+  add_set(kUnenforced, upper.stages.unenforced);
+  add_set(kUntagged, upper.stages.untagged);
+  return meanings;
+}
+
+void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings& meanings) {
+  using enum SetRole;
+  std::vector<SetMeaning> sets(keys.size());
+  std::ranges::transform(keys, sets.begin(), [&](SetKey key) { return meanings.at(key); });
+  const auto has_role = [&](SetRole role) {
+    return std::ranges::count(sets, role, &SetMeaning::role) > 0;
+  };
+  if (has_role(kReserved)) return classes_.push_back({.protection = Protection::kEnforced});
+
+  AddressClass& result = classes_.emplace_back(
+      AddressClass{.protection = !has_role(kProtected)   ? Protection::kNone
+                                 : has_role(kUntagged)   ? Protection::kAnnounced
+                                 : has_role(kUnenforced) ? Protection::kTrial
+                                                         : Protection::kEnforced,
+                   .is_customer = has_role(kCustomer),
+                   .is_interior = has_role(kInterior),
+                   .is_node = has_role(kNode),
+                   .embeds_ipv4 = has_role(kEmbedding),
+                   .is_in_transfer = has_role(kReceivable)});
+  for (const auto& [role, participant] : sets) {
+    if (participant == kNoOwner || (role == kProtected && has_role(kDelegated))) continue;
+    if (participant == kOwnParticipant) {
+      result.is_own_source |= role != kPending;
+      result.is_own_destination |= role == kOwned || role == kReceivable;
+      if (role != kSendable) own_protection_ = std::max(own_protection_, result.protection);
+      continue;
+    }
+    auto& users = result.users_by_side[static_cast<std::size_t>(owners_[participant].side)];
+    const bool is_owner = role == kOwned || role == kProtected;
+    if (is_owner || (role == kReceivable && users.receiver == kNoOwner))
+      users.receiver = participant;
+    if (users.sender == kNoOwner) users.sender = participant;
+    if (users.sender != participant) result.further_senders.push_back(participant);
+  }
+}
+
+PacketLabels AddressTable::find_labels(ByteView packet) const noexcept {
+  PacketLabels labels{};
+  find_labels({&packet, 1}, {&labels, 1});
+  return labels;
+}
+
+}  // namespace zanmere

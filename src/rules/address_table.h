@@ -1,0 +1,125 @@
+#pragma once
+
+#include <map>
+
+#include "alliance/lease.h"
+#include "alliance/signed_state.h"
+#include "net/membership_table.h"
+#include "rules/node_traffic.h"
+
+namespace zanmere {
+
+/// An index into `AddressTable::get_owners`. It is valid for one table only.
+using OwnerIndex = std::uint16_t;
+/// Stands for the router's own participant, which is not in that list.
+constexpr OwnerIndex kOwnParticipant = UINT16_MAX;
+constexpr OwnerIndex kNoOwner = UINT16_MAX - 1;
+
+/// Another participant of one of the router's alliances.
+struct Owner {
+  Side side = Side::kUpper;
+  const Participant* participant = nullptr;
+};
+
+/// The `Stage` of an address, if it is protected. A packet has the lower of its two addresses'.
+enum class Protection : std::uint8_t { kNone, kAnnounced, kTrial, kEnforced };
+
+/// What the rules know about all addresses with one label.
+struct AddressClass {
+  /// The other participants of one alliance that use the addresses.
+  struct Users {
+    /// Gets the packets to them: their owner or, without one, a party to their transfer.
+    OwnerIndex receiver = kNoOwner;
+    /// The first that may send from them.
+    OwnerIndex sender = kNoOwner;
+  };
+
+  Protection protection = Protection::kNone;
+  /// The network of this member router may send from the addresses.
+  bool is_own_source = false;
+  /// That network receives the packets to them.
+  bool is_own_destination = false;
+  bool is_customer = false;
+  bool is_interior = false;
+  /// They are among `NodeTrafficFilter::get_inner_addresses`.
+  bool is_node = false;
+  /// They are among `get_embedding_addresses`.
+  bool embeds_ipv4 = false;
+  bool is_in_transfer = false;
+  std::array<Users, 2> users_by_side;
+  /// The senders after the first of each side.
+  std::vector<OwnerIndex> further_senders;
+
+  [[nodiscard]] const Users& get_users(Side side) const noexcept {
+    return users_by_side[static_cast<std::size_t>(side)];
+  }
+};
+
+using StatesBySide = std::map<Side, SignedStatePointer>;
+
+/// What a router knows about each address. Immutable, so lookups are thread-safe.
+class AddressTable {
+ public:
+  /// `signing_key` identifies the router in `states`. `previous` is null or an earlier table, which
+  /// need not outlive this one. Only the addresses that differ from it take time and memory.
+  AddressTable(const PublicKey& signing_key, bool is_border, StatesBySide states,
+               RuleOptions options, const AddressTable* previous);
+  AddressTable(const AddressTable&) = delete;
+  AddressTable& operator=(const AddressTable&) = delete;
+
+  [[nodiscard]] bool is_border() const noexcept { return is_border_; }
+  [[nodiscard]] bool has_states() const noexcept { return states_.size() == (is_border_ ? 2 : 1); }
+  [[nodiscard]] const StatesBySide& get_states() const noexcept { return states_; }
+  [[nodiscard]] const RuleOptions& get_options() const noexcept { return options_; }
+  /// Omits the participants of an alliance in which the router is not registered.
+  [[nodiscard]] const std::vector<Owner>& get_owners() const noexcept { return owners_; }
+  [[nodiscard]] const NodeTrafficFilter& get_node_filter() const noexcept { return node_filter_; }
+  /// Returns `RuleOptions::interior_prefixes` without the addresses that this member may use.
+  [[nodiscard]] const RangeSet& get_interior_addresses() const noexcept { return interior_ranges_; }
+  /// Returns the highest protection among the addresses that this router's member owns or will own.
+  [[nodiscard]] Protection get_own_protection() const noexcept { return own_protection_; }
+
+  /// Stores the labels of `packets[i]`, which `measure_packet` has accepted, in `labels[i]`. The
+  /// lookups overlap, so a larger group is faster. Requires `labels.size() >= packets.size()`.
+  void find_labels(std::span<const ByteView> packets,
+                   std::span<PacketLabels> labels) const noexcept {
+    memberships_.get_labels().find_labels(packets, labels);
+  }
+  [[nodiscard]] PacketLabels find_labels(ByteView packet) const noexcept;
+  [[nodiscard]] const AddressClass& get_class(RangeLabel label) const noexcept {
+    return classes_[label];
+  }
+  [[nodiscard]] const AddressClass& find_class(const Address& address) const noexcept {
+    return get_class(memberships_.get_labels().find_label(address));
+  }
+
+ private:
+  enum class SetRole : std::uint8_t;
+  /// What it means for an address to be in a set.
+  struct SetMeaning {
+    SetRole role;
+    OwnerIndex participant;
+  };
+  using SetMeanings = std::map<SetKey, SetMeaning>;
+
+  /// Fills `owners_` and `sets_`.
+  SetMeanings collect_sets(const PublicKey& signing_key);
+  void add_class(const std::vector<SetKey>& keys, const SetMeanings& meanings);
+
+  bool is_border_;
+  /// Keeps the targets of `Owner::participant` alive.
+  StatesBySide states_;
+  RuleOptions options_;
+  std::vector<Owner> owners_;
+  RangeSet customer_ranges_;
+  RangeSet interior_ranges_;
+  NodeTrafficFilter node_filter_;
+  /// They point into the fields above.
+  std::vector<KeyedSet> sets_;
+  MembershipTable memberships_;
+  /// By label.
+  std::vector<AddressClass> classes_;
+  Protection own_protection_ = Protection::kNone;
+};
+
+}  // namespace zanmere

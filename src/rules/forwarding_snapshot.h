@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "rules/forwarding_table.h"
+#include "rules/rules.h"
+#include "tag/header.h"
+#include "tag/stamp.h"
+
+namespace zanmere {
+
+/// Everything that the packet path reads. The control thread replaces it as a whole.
+struct ForwardingSnapshot {
+  std::shared_ptr<const ForwardingTable> table;
+  Authorization authorization;
+  BootTime process_start_time;
+  bool is_shutting_down = false;
+  /// Why the host cannot carry the member's traffic; empty if it can.
+  std::string host_fault;
+  /// False if that fault is known to lose the packets that the router delivers.
+  bool can_deliver = true;
+  /// Changes with each snapshot.
+  std::uint64_t serial_number = 0;
+
+  /// The result is valid as long as `table`.
+  [[nodiscard]] Rules make_rules(Instant now) const noexcept {
+    return {table->get_addresses(), authorization, now};
+  }
+  /// Returns why peers should not send through this router, or an empty string.
+  [[nodiscard]] std::string_view get_unready_reason(Instant now) const;
+};
+
+/// The checks of a tagged datagram that precede its tag, for one snapshot at one instant.
+class HeaderChecker {
+ public:
+  /// Timestamps are compared with `tag_time`, and the lease and the clock are checked against
+  /// `now`.
+  HeaderChecker(const ForwardingSnapshot& snapshot, Instant now, WallTime tag_time) noexcept;
+
+  struct ClaimedSender {
+    /// Null if the datagram must be dropped, for `drop_reason`.
+    const Peer* sender = nullptr;
+    DropReason drop_reason{};
+  };
+
+  /// Checks the lease and the timestamp, and returns the peer whose key must verify the tag.
+  [[nodiscard]] ClaimedSender check_header(const TagHeader& header) const noexcept {
+    const WallTime timestamp = header.get_timestamp();
+    if (tag_drop_reason_ && header.carries_packets()) return {nullptr, *tag_drop_reason_};
+    if (timestamp < now_ - kTimestampTolerance) return {nullptr, DropReason::kExpiredTimestamp};
+    if (timestamp > now_ + kTimestampTolerance) return {nullptr, DropReason::kFutureTimestamp};
+    if (timestamp <= restart_timestamp_ && header.carries_packets())
+      return {nullptr, DropReason::kBeforeRestart};
+    const Side side = header.is_for_edge != 0 ? Side::kLower : Side::kUpper;
+    return {table_.find_peer(side, RouterId{header.sender_id.value()}), DropReason::kUnknownPeer};
+  }
+  /// Returns whether the previous process could have delivered a packet with `stamp`.
+  [[nodiscard]] bool is_before_restart(Stamp stamp) const noexcept {
+    return stamp.get_slot(compute_time_slot(now_)) <= compute_time_slot(restart_timestamp_);
+  }
+  [[nodiscard]] std::optional<DropReason> get_tag_drop_reason() const noexcept {
+    return tag_drop_reason_;
+  }
+
+ private:
+  const ForwardingTable& table_;
+  WallTime now_;
+  std::optional<DropReason> tag_drop_reason_;
+  /// The newest timestamp that the previous process could have accepted.
+  WallTime restart_timestamp_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,73 @@
+#include "rules/forwarding_table.h"
+
+#include "base/search.h"
+
+namespace zanmere {
+namespace {
+
+std::atomic<std::uint64_t> table_count = 0;
+
+}  // namespace
+
+ForwardingTable::ForwardingTable(const TableInputs& inputs, const ForwardingTable* previous)
+    : addresses_(inputs.signing_key, inputs.is_border, inputs.states, inputs.rule_options,
+                 previous != nullptr ? &previous->addresses_ : nullptr),
+      serial_number_(++table_count) {
+  if (!has_states()) {
+    unready_reason_ = "no alliance state";
+    return;
+  }
+  peers_.reserve(previous != nullptr ? previous->peers_.size() : 0);
+  peer_indexes_.reserve(peers_.capacity());
+  add_alliance(Side::kUpper, inputs, previous);
+  if (is_border()) add_alliance(Side::kLower, inputs, previous);
+}
+
+void ForwardingTable::add_alliance(Side side, const TableInputs& inputs,
+                                   const ForwardingTable* previous) {
+  const AllianceState& state = get_states().at(side)->state;
+  const std::optional<RouterLocation> own = state.find_router(inputs.signing_key);
+  if (!own) {
+    unready_reason_ = "not registered";
+    return;
+  }
+  if (!own->router->is_settled()) unready_reason_ = "peers may not have its key yet";
+  if (find_by(inputs.exchange_keys, &ExchangeKey::public_key,
+              own->router->get_sending_seed().exchange_key) == nullptr) {
+    unready_reason_ = "the private exchange key is missing";
+  }
+  const std::vector<Owner>& owners = addresses_.get_owners();
+  for (std::size_t owner = 0; owner < owners.size(); ++owner) {
+    if (owners[owner].side != side) continue;
+    for (const Router& router : owners[owner].participant->routers) {
+      add_peer(side, owner, *own->router, {owners[owner].participant, &router}, inputs, previous);
+    }
+  }
+  // Sibling borders share both alliances, and one session is enough.
+  if (side == Side::kLower) return;
+  for (const Router& router : own->participant->routers) {
+    if (&router == own->router) continue;
+    add_peer(side, kOwnParticipant, *own->router, {own->participant, &router}, inputs, previous);
+  }
+}
+
+void ForwardingTable::add_peer(Side side, OwnerIndex owner, const Router& own,
+                               const RouterLocation& location, const TableInputs& inputs,
+                               const ForwardingTable* previous) {
+  const Router& router = *location.router;
+  const Peer* old = previous != nullptr ? previous->find_peer(side, router.id) : nullptr;
+  Peer peer{.link = make_link(get_states().at(side)->state.id, own, inputs.exchange_keys, location,
+                              inputs.first_epoch, old != nullptr ? &old->link : nullptr),
+            .side = side,
+            .owner = owner,
+            .is_in_service = !router.is_drained && router.is_settled(),
+            .may_be_running = !router.is_switched_off,
+            .rendezvous_key = boost::endian::load_big_u64(router.descriptor.signing_key.data()) ^
+                              boost::endian::load_little_u64(inputs.signing_key.data()),
+            .state = old != nullptr ? old->state : std::make_shared<PeerState>(),
+            .location = location};
+  peer_indexes_.emplace(make_peer_key(side, router.id), peers_.size());
+  peers_.push_back(std::move(peer));
+}
+
+}  // namespace zanmere

@@ -1,0 +1,210 @@
+#include "rules/rules.h"
+
+#include "net/embedded_address.h"
+#include "net/icmp_error.h"
+
+namespace zanmere {
+namespace {
+
+using enum Protection;
+
+Verdict add_would_drop(Verdict verdict, DropReason reason) {
+  if (verdict.action == Action::kDrop) return verdict;
+  verdict.would_drop = true;
+  verdict.drop_reason = reason;
+  return verdict;
+}
+
+/// Returns whether the addresses are a customer's whose own member router validates its packets.
+bool is_member_customer(const AddressClass& addresses) {
+  return addresses.is_customer && !addresses.is_own_destination &&
+         addresses.get_users(Side::kUpper).receiver != kNoOwner;
+}
+
+Side get_other_side(Side side) { return side == Side::kUpper ? Side::kLower : Side::kUpper; }
+
+}  // namespace
+
+std::optional<DropReason> find_tag_drop_reason(const Authorization& authorization,
+                                               Instant now) noexcept {
+  if (authorization.is_removed || !authorization.has_lease(now)) return DropReason::kNoLease;
+  if (!authorization.is_clock_valid(now)) return DropReason::kClockInvalid;
+  return std::nullopt;
+}
+
+Rules::Rules(const AddressTable& table, const Authorization& authorization, Instant now) noexcept
+    : table_(table),
+      now_(authorization.correct_clock(now).wall),
+      tag_drop_reason_(find_tag_drop_reason(authorization, now)),
+      has_states_(table.has_states()),
+      may_deliver_bare_(authorization.has_lease(now) || authorization.is_removed ||
+                        table.get_options().deliver_bare_without_lease) {
+  if (table.is_border()) return;
+  const Protection own = table.get_own_protection();
+  const bool is_enrolling = table.get_options().pass_until_enrolled && own != kEnforced;
+  passes_natively_ = authorization.has_left || (is_enrolling && (tag_drop_reason_ || !has_states_));
+  is_on_trial_ = is_enrolling || own == kAnnounced || own == kTrial;
+}
+
+Verdict Rules::classify_inside_packet(ByteView packet, PacketLabels labels) const noexcept {
+  const AddressClass& source = resolve_source(packet, labels);
+  const AddressClass& destination = table_.get_class(labels.destination);
+  if (passes_natively_) return Action::kUpstream;
+  // From `upstream`, the host would route a packet to an own address back to the inside.
+  if (source.is_node && !destination.is_own_destination &&
+      is_node_traffic(packet, labels, Direction::kOutbound)) [[unlikely]] {
+    return Action::kUpstream;
+  }
+  if (!source.is_own_source) [[unlikely]]
+    return classify_foreign_source(packet, labels);
+
+  const Protection protection = std::min(source.protection, destination.protection);
+  const Action native_action =
+      destination.is_own_destination ? Action::kDeliver : Action::kUpstream;
+  if (protection < kTrial) return native_action;
+  const OwnerIndex receiver = destination.get_users(Side::kUpper).receiver;
+  if (!tag_drop_reason_) [[likely]] {
+    if (destination.is_own_destination) return Action::kDeliver;
+    if (receiver != kNoOwner) return {Action::kTag, receiver};
+  }
+  if (protection == kTrial) return native_action;
+  if (destination.is_own_destination && destination.is_node &&
+      is_node_traffic(packet, labels, Direction::kInbound)) {
+    return Action::kDeliver;
+  }
+  return tag_drop_reason_.value_or(DropReason::kNoRoute);
+}
+
+Verdict Rules::classify_foreign_source(ByteView packet, PacketLabels labels) const noexcept {
+  if (!has_states_) return DropReason::kNoLease;
+  const AddressClass& source = resolve_source(packet, labels);
+  const AddressClass& destination = table_.get_class(labels.destination);
+  if (source.is_interior && !source.is_customer) return classify_interior_packet(packet, labels);
+  const bool is_permitted = source.is_customer || table_.get_class(labels.source).is_customer ||
+                            source.protection == kAnnounced;
+  if (!is_permitted && source.protection != kTrial && !is_on_trial_)
+    return DropReason::kSourceNotOwned;
+  // The packet stays bare, so its destination's router decides, which may be this one.
+  const Verdict verdict = destination.is_own_destination && source.protection != kNone
+                              ? classify_bare_packet(packet, labels)
+                              : Action::kUpstream;
+  return is_permitted ? verdict : add_would_drop(verdict, DropReason::kSourceNotOwned);
+}
+
+Verdict Rules::classify_interior_packet(ByteView packet, PacketLabels labels) const noexcept {
+  // The provider's gateways have kept out packets with such a source.
+  const AddressClass& source = resolve_source(packet, labels);
+  if (source.is_interior && !source.is_customer) labels.source = kNoLabel;
+  return classify_bare_packet(packet, labels);
+}
+
+Verdict Rules::classify_bare_packet(ByteView packet, PacketLabels labels) const noexcept {
+  if (passes_natively_) return Action::kDeliver;
+  const AddressClass& destination = table_.get_class(labels.destination);
+  if (destination.is_node && is_node_traffic(packet, labels, Direction::kInbound)) [[unlikely]]
+    return Action::kDeliver;
+  const Verdict verdict = classify_bare_addresses(resolve_source(packet, labels), destination);
+  if (verdict.action == Action::kDeliver && !verdict.would_drop) return verdict;
+  // A flood of other packets is dropped without being parsed.
+  if (table_.is_border() || (!is_icmp_packet(packet) && !destination.is_customer && !is_on_trial_))
+    return verdict;
+  return find_exception(packet, labels, verdict);
+}
+
+Verdict Rules::classify_bare_addresses(const AddressClass& source,
+                                       const AddressClass& destination) const noexcept {
+  if (!has_states_) return DropReason::kNoLease;
+  const Protection protection = std::min(source.protection, destination.protection);
+  if (table_.is_border() || protection == kEnforced) return DropReason::kMissingTag;
+  // An announced address may have no owner yet.
+  const bool is_inside = destination.is_own_destination || destination.is_customer ||
+                         destination.protection == kAnnounced;
+  if (!is_inside && !is_on_trial_) {
+    return source.protection == kEnforced ? DropReason::kMissingTag : DropReason::kNoRoute;
+  }
+  if (is_member_customer(destination)) return Action::kDeliver;
+  if (!may_deliver_bare_) return DropReason::kNoLease;
+  if (!is_inside) return add_would_drop(Action::kDeliver, DropReason::kNoRoute);
+  return protection == kTrial ? add_would_drop(Action::kDeliver, DropReason::kMissingTag)
+                              : Action::kDeliver;
+}
+
+Verdict Rules::find_exception(ByteView packet, PacketLabels labels,
+                              Verdict verdict) const noexcept {
+  const AddressClass& source = resolve_source(packet, labels);
+  const AddressClass& destination = table_.get_class(labels.destination);
+  const PacketFields fields = parse_packet_fields(packet);
+  const bool is_for_other_member =
+      !destination.is_own_destination && destination.get_users(Side::kUpper).receiver != kNoOwner;
+  // That member may trust sources behind this router as its `interior_prefixes`.
+  const bool has_inner_source = source.is_own_destination || source.is_customer;
+  if (is_for_other_member && !has_inner_source && may_be_node_traffic(fields, now_)) {
+    if (destination.is_customer) return Action::kDeliver;
+    if (is_on_trial_) return add_would_drop(Action::kDeliver, verdict.drop_reason);
+  }
+
+  // A transit router cannot tag its ICMP errors. With the dummy source, such an error is one that
+  // any non-member could have sent.
+  const std::optional<Address> quoted = find_quoted_destination(fields);
+  if (!quoted) return verdict;
+  const bool is_about_native_packet = destination.is_node || is_member_customer(destination) ||
+                                      (destination.is_own_destination && may_deliver_bare_ &&
+                                       table_.find_class(*quoted).protection != kEnforced);
+  if (!is_about_native_packet) return verdict;
+  Verdict exception = Action::kDeliver;
+  exception.must_replace_source = verdict.action == Action::kDrop;
+  return table_.find_class(get_dummy_address(quoted->family)).protection == kEnforced ? verdict
+                                                                                      : exception;
+}
+
+Verdict Rules::classify_tagged_packet(OwnerIndex sender, ByteView packet,
+                                      PacketLabels labels) const noexcept {
+  if (tag_drop_reason_) return *tag_drop_reason_;
+  const AddressClass& source = resolve_source(packet, labels);
+  const AddressClass& destination = table_.get_class(labels.destination);
+  Side side = Side::kUpper;
+  if (sender == kOwnParticipant) [[unlikely]] {
+    // The addresses tell on which side the sibling received the packet.
+    const bool may_be_from_upper = source.get_users(Side::kUpper).sender != kNoOwner &&
+                                   destination.get_users(Side::kLower).receiver != kNoOwner;
+    if (source.get_users(Side::kLower).sender != kNoOwner && !may_be_from_upper)
+      side = Side::kLower;
+    if (source.get_users(side).sender != kNoOwner) sender = source.get_users(side).sender;
+  } else {
+    side = table_.get_owners()[sender].side;
+  }
+
+  const OwnerIndex receiver = destination.get_users(get_other_side(side)).receiver;
+  const Verdict verdict = destination.is_own_destination ? Verdict(Action::kDeliver)
+                          : receiver != kNoOwner         ? Verdict(Action::kTag, receiver)
+                                                         : Verdict(DropReason::kNoRoute);
+  if (source.get_users(side).sender == sender ||
+      std::ranges::count(source.further_senders, sender) > 0) [[likely]] {
+    return verdict;
+  }
+  // The packet would pass without a tag, and its sender may know of its right before this router.
+  if (source.protection == kAnnounced) return verdict;
+  if (source.protection == kTrial) return add_would_drop(verdict, DropReason::kSourceNotOwned);
+  return DropReason::kSourceNotOwned;
+}
+
+[[gnu::cold]] const AddressClass& Rules::resolve_embedded_source(
+    ByteView packet, const AddressClass& source) const noexcept {
+  const AddressClass* strictest = &source;
+  for (const Address& address :
+       extract_ipv4_addresses(parse_packet_fields(packet).source.address)) {
+    const AddressClass& embedded = table_.find_class(address);
+    if (embedded.protection > strictest->protection) strictest = &embedded;
+  }
+  return *strictest;
+}
+
+bool Rules::is_node_traffic(ByteView packet, PacketLabels labels,
+                            Direction direction) const noexcept {
+  const Protection protection = std::min(resolve_source(packet, labels).protection,
+                                         table_.get_class(labels.destination).protection);
+  return table_.get_node_filter().matches_packet(parse_packet_fields(packet), direction,
+                                                 protection < kTrial, now_);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,83 @@
+#pragma once
+
+#include "rules/address_table.h"
+#include "rules/drop_reason.h"
+
+namespace zanmere {
+
+enum class Action : std::uint8_t { kDrop, kTag, kDeliver, kUpstream };
+
+struct alignas(8) Verdict {
+  Verdict(Action value, OwnerIndex owner = 0) noexcept : action(value), next_owner(owner) {}
+  Verdict(DropReason reason) noexcept : drop_reason(reason) {}
+
+  Action action = Action::kDrop;
+  /// The packet passes only because an address is on trial.
+  bool would_drop = false;
+  /// For `kDeliver` of an untagged packet: the caller must apply `replace_icmp_source` first.
+  bool must_replace_source = false;
+  /// Valid for `kDrop`, and if `would_drop` is set.
+  DropReason drop_reason{};
+  /// Valid for `kTag` only: the participant to which the packet goes.
+  OwnerIndex next_owner = 0;
+
+  bool operator==(const Verdict&) const = default;
+};
+
+/// Returns why the router may neither send nor accept tagged datagrams at `now`.
+[[nodiscard]] std::optional<DropReason> find_tag_drop_reason(const Authorization& authorization,
+                                                             Instant now) noexcept;
+
+/// The forwarding rules of one table at one instant. They change no state. Each method takes a
+/// `packet` that `measure_packet` has accepted, and its `labels` from the same table.
+class Rules {
+ public:
+  /// `table` must outlive the rules.
+  Rules(const AddressTable& table, const Authorization& authorization, Instant now) noexcept;
+
+  [[nodiscard]] Verdict classify_inside_packet(ByteView packet, PacketLabels labels) const noexcept;
+  [[nodiscard]] Verdict classify_bare_packet(ByteView packet, PacketLabels labels) const noexcept;
+  /// For a bare packet from an interior link of a provider.
+  [[nodiscard]] Verdict classify_interior_packet(ByteView packet,
+                                                 PacketLabels labels) const noexcept;
+  /// Requires that the packet came in a datagram with a valid tag of a router of `sender`. That is
+  /// `kOwnParticipant` for a packet that a sibling has validated and relays.
+  [[nodiscard]] Verdict classify_tagged_packet(OwnerIndex sender, ByteView packet,
+                                               PacketLabels labels) const noexcept;
+
+  /// Returns the class of the source, or that of an IPv4 address in it if that is more protected.
+  [[nodiscard]] const AddressClass& resolve_source(ByteView packet,
+                                                   PacketLabels labels) const noexcept {
+    const AddressClass& source = table_.get_class(labels.source);
+    if (source.embeds_ipv4) [[unlikely]]
+      return resolve_embedded_source(packet, source);
+    return source;
+  }
+  /// Returns whether the router validates nothing, because its network has left or is not enrolled.
+  [[nodiscard]] bool passes_natively() const noexcept { return passes_natively_; }
+
+ private:
+  /// For a packet from the inside whose source this member may not use.
+  [[nodiscard]] Verdict classify_foreign_source(ByteView packet,
+                                                PacketLabels labels) const noexcept;
+  [[nodiscard]] Verdict classify_bare_addresses(const AddressClass& source,
+                                                const AddressClass& destination) const noexcept;
+  /// Returns `verdict`, which the addresses of a bare packet give, unless its content admits it.
+  [[nodiscard]] Verdict find_exception(ByteView packet, PacketLabels labels,
+                                       Verdict verdict) const noexcept;
+  [[nodiscard]] const AddressClass& resolve_embedded_source(
+      ByteView packet, const AddressClass& source) const noexcept;
+  [[nodiscard]] bool is_node_traffic(ByteView packet, PacketLabels labels,
+                                     Direction direction) const noexcept;
+
+  const AddressTable& table_;
+  WallTime now_;
+  std::optional<DropReason> tag_drop_reason_;
+  bool has_states_;
+  bool may_deliver_bare_;
+  bool passes_natively_ = false;
+  /// No own address is enforced yet, so the traffic of addresses that nobody has listed passes.
+  bool is_on_trial_ = false;
+};
+
+}  // namespace zanmere

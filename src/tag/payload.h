@@ -1,0 +1,118 @@
+#pragma once
+
+#include <boost/endian/arithmetic.hpp>
+#include <boost/endian/conversion.hpp>
+#include <cstring>
+#include <optional>
+
+#include "net/ip_packet.h"
+#include "tag/header.h"
+#include "tag/replay_window.h"
+#include "tag/stamp.h"
+
+// The payloads of tagged datagrams, as on the wire (docs/protocol.md).
+
+namespace zanmere {
+
+/// A fragment header holds the size of a stamp and its packet in 16 bits.
+constexpr std::size_t kMaxStampedPacketSize = UINT16_MAX - kStampSize;
+
+/// Calls `visit(stamp, packet)` for the leading stamped packets of `payload`, and returns the rest.
+template <typename Byte, typename Visitor>
+std::span<Byte> visit_stamped_packets(std::span<Byte> payload, const Visitor& visit) {
+  while (payload.size() > kStampSize) {
+    const Stamp stamp{boost::endian::load_big_u64(payload.data())};
+    const std::size_t size = measure_packet(payload.subspan(kStampSize));
+    if (!stamp.has_flag(Stamp::kMarker) || size == 0) break;
+    visit(stamp, payload.subspan(kStampSize, size));
+    payload = payload.subspan(kStampSize + size);
+  }
+  return payload;
+}
+
+constexpr Duration kFlightTimeUnit = std::chrono::milliseconds(4);
+/// Keeps one slow peer from making all senders retain and resend a second of traffic.
+constexpr std::uint8_t kMaxFlightTimeUnits = 80;
+
+/// What the sender of an acknowledgement tells its receiver about one of the receiver's siblings.
+struct SiblingReport {
+  static constexpr Duration kDistanceUnit = std::chrono::microseconds(100);
+  static constexpr std::uint16_t kFenced = UINT16_MAX;
+
+  /// The first bytes of the sibling's signing key, which is the same in both of its alliances.
+  boost::endian::big_uint32_t key_prefix = 0;
+  /// The sender's round trip to it in `kDistanceUnit`, `kFenced`, or 0 for an empty report.
+  boost::endian::big_uint16_t distance = 0;
+};
+
+struct AcknowledgementHeader {
+  static constexpr std::uint8_t kRecordType = 1;
+
+  std::uint8_t record_type = kRecordType;
+  /// 0 asks for no traffic that another router can carry.
+  std::uint8_t is_ready = 0;
+  std::uint8_t worker_count = 0;
+  /// The number of blocks of the replay window that follow, newest first.
+  std::uint8_t block_count = 0;
+  boost::endian::big_uint32_t highest_sequence = 0;
+  boost::endian::big_uint64_t stream_id = 0;
+  /// The timestamp of the stream's latest datagram, plus the time since it arrived.
+  boost::endian::big_int64_t echo_ns = 0;
+  /// The sender's wall clock minus the clock of its timestamps, for monitoring.
+  boost::endian::big_int16_t clock_step_ms = 0;
+  /// How long acknowledged packets can still be lost with this router, in `kFlightTimeUnit`.
+  std::uint8_t flight_time = 0;
+  SiblingReport sibling_report;
+  /// 1 if the sender is a border whose own link loses much of its output.
+  std::uint8_t is_congested = 0;
+
+  [[nodiscard]] std::size_t get_record_size() const noexcept {
+    return sizeof(AcknowledgementHeader) + block_count * sizeof(std::uint64_t);
+  }
+};
+
+struct StreamAcknowledgement {
+  AcknowledgementHeader header;
+  ByteView blocks;
+
+  /// Returns whether the bitmap reaches back to `sequence`, and has it. Requires that `sequence` is
+  /// at most the highest one.
+  [[nodiscard]] bool contains(std::uint32_t sequence) const noexcept {
+    constexpr std::uint32_t kBitCount = ReplayWindow::kBlockBitCount;
+    const std::size_t age = header.highest_sequence / kBitCount - sequence / kBitCount;
+    return age < header.block_count &&
+           (boost::endian::load_big_u64(&blocks[age * sizeof(std::uint64_t)]) >>
+                sequence % kBitCount &
+            1) != 0;
+  }
+};
+
+/// Returns the valid acknowledgement at the start of `bytes`, to which it refers.
+[[nodiscard]] inline std::optional<StreamAcknowledgement> parse_acknowledgement(
+    ByteView bytes) noexcept {
+  AcknowledgementHeader header;
+  if (bytes.size() < sizeof header || bytes[0] != header.record_type) return std::nullopt;
+  std::memcpy(&header, bytes.data(), sizeof header);
+  if (bytes.size() < header.get_record_size() || header.worker_count == 0 ||
+      header.worker_count > kMaxWorkerCount) {
+    return std::nullopt;
+  }
+  return {{header, bytes.first(header.get_record_size()).subspan(sizeof header)}};
+}
+
+/// The fragments of a stamped packet have consecutive sequence numbers.
+struct FragmentHeader {
+  boost::endian::big_uint16_t total_size = 0;
+  std::uint8_t index = 0;
+  std::uint8_t count = 0;
+
+  /// Returns where fragment `fragment_index` starts. Requires `count > 0`.
+  [[nodiscard]] std::size_t get_offset(std::size_t fragment_index) const noexcept {
+    return std::min<std::size_t>(fragment_index * ((total_size + count - 1) / count), total_size);
+  }
+  [[nodiscard]] std::size_t get_size() const noexcept {
+    return get_offset(index + 1) - get_offset(index);
+  }
+};
+
+}  // namespace zanmere
