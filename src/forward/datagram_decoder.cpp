@@ -66,7 +66,7 @@ Neighbor* DatagramDecoder::check_header(const BatchContext& context, ByteView da
     if (key != nullptr) return sender;
     reason = DropReason::kUnknownSeed;
   }
-  // Every start, join and pause rejects some tests, which must not look like lost traffic.
+  // Every start, join and pause rejects some probes, which must not look like lost traffic.
   if (header.carries_packets())
     counters_.record_drop(reason, /*is_from_inside=*/false, context.now, datagram);
   return nullptr;
@@ -115,7 +115,7 @@ std::optional<DropReason> DatagramDecoder::accept_datagram(const BatchContext& c
   if (header.type != DatagramType::kAcknowledgement || is_poll) {
     monitor_.schedule_acknowledgement(channel, header, context.now.boot);
   }
-  if (header.type == DatagramType::kTest) return std::nullopt;
+  if (header.type == DatagramType::kProbe) return std::nullopt;
 
   ByteView rest = header.carries_packets()
                       ? accept_packets(context, sender, payload, index, packets)

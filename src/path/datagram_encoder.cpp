@@ -10,7 +10,7 @@ namespace {
 /// directly followed its datagram's copy would wait for those stores to complete.
 constexpr std::size_t kGroupSize = 16;
 
-/// Only the acknowledgements of a slow channel without loss are piggybacked on data, and so share
+/// Only the acknowledgements of a slow channel without loss are piggybacked on data, and so weight
 /// its queue.
 constexpr std::uint32_t kMaxPiggybackedDatagramCount = 8;
 
@@ -65,10 +65,10 @@ void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channe
   }
 }
 
-void DatagramEncoder::add_test(const BatchContext& context, Channel& channel, unsigned path_index,
-                               std::optional<std::uint16_t> size) {
+void DatagramEncoder::add_probe(const BatchContext& context, Channel& channel, unsigned path_index,
+                                std::optional<std::uint16_t> size) {
   add_datagram(
-      {&channel, DatagramType::kTest, static_cast<std::uint8_t>(path_index), size.has_value()},
+      {&channel, DatagramType::kProbe, static_cast<std::uint8_t>(path_index), size.has_value()},
       size.value_or(kTagHeaderSize) - kTagHeaderSize);
   if (bundler_.is_full()) send_batch(context);
 }
@@ -153,7 +153,7 @@ void DatagramEncoder::retain_datagram(Instant now, std::size_t index) {
     neighbors_.activate_channel(channel, now.boot + neighbor.quality.get_timeout());
   }
   channel.outgoing.record_datagram({plan.position, now.boot, packets, datagram.size,
-                                    plan.packet_count, plan.path_index, plan.is_size_test});
+                                    plan.packet_count, plan.path_index, plan.is_size_probe});
   neighbor.route->budget.add_unacknowledged_packets(plan.packet_count);
 }
 
@@ -164,7 +164,7 @@ void DatagramEncoder::piggyback_acknowledgement(BootTime now, Plan& plan,
   channel.last_data_time = now;
   if (now < channel.last_acknowledgement_time + kMaxAcknowledgementDelay / 2 ||
       channel.unacknowledged_count > kMaxPiggybackedDatagramCount ||
-      channel.unacknowledged_count == 0 || channel.neighbor.quality.get_share(now) < kFullShare) {
+      channel.unacknowledged_count == 0 || channel.neighbor.quality.get_weight(now) < kFullWeight) {
     return;
   }
   for (IncomingStream& stream : channel.incoming.get_streams()) {
@@ -201,7 +201,8 @@ void DatagramEncoder::write_payload(const BatchContext& context, std::size_t ind
         {.is_ready = context.is_ready,
          .worker_count = static_cast<std::uint8_t>(config_.worker_count),
          .clock_step_ms = clock_step_ms,
-         .flight_time = neighbors_.flight_times[plan.channel->neighbor.peer->get_group_index()],
+         .retention_time =
+             neighbors_.retention_times[plan.channel->neighbor.peer->get_group_index()],
          .sibling_report = make_sibling_report(context, *plan.channel),
          .is_congested = context.table.is_border() &&
                          neighbors_.congestion_detector.is_congested(context.now.boot)},
@@ -231,7 +232,7 @@ void DatagramEncoder::write_header(const BatchContext& context, std::size_t inde
       make_stream_id(config_.worker_index, channel.neighbor.worker_count, stream_number);
   header.sequence = position;
   plan.position = position;
-  // The keys outlast the lease, so only a test or an acknowledgement can go without a valid tag.
+  // The keys outlast the lease, so only a probe or an acknowledgement can go without a valid tag.
   if (key != nullptr)
     jobs_.emplace_back() = make_mac_job(*key, {datagram.data, datagram.size}, header.tag.data());
 }

@@ -36,10 +36,10 @@ class DatagramEncoder {
       send_batch(context);
   }
 
-  /// Adds an empty test or, with a `size`, one of the MTU search.
-  void add_test(const BatchContext& context, Channel& channel, unsigned path_index,
-                std::optional<std::uint16_t> size = std::nullopt);
-  /// Unlike a test, a poll bypasses the peer's data queue, so an overloaded peer answers it too.
+  /// Adds an empty probe or, with a `size`, one of the MTU search.
+  void add_probe(const BatchContext& context, Channel& channel, unsigned path_index,
+                 std::optional<std::uint16_t> size = std::nullopt);
+  /// Unlike a probe, a poll bypasses the peer's data queue, so an overloaded peer answers it too.
   void add_poll(const BatchContext& context, Channel& channel, unsigned path_index);
   /// `channel` must record no datagram before `send_batch`.
   void add_acknowledgement(const BatchContext& context, Channel& channel, IncomingStream& stream);
@@ -52,7 +52,7 @@ class DatagramEncoder {
     Channel* channel;
     DatagramType type;
     std::uint8_t path_index;
-    bool is_size_test = false;
+    bool is_size_probe = false;
     /// Excludes redundant copies. A fragmented packet counts in its first fragment.
     std::uint16_t packet_count = 0;
     FragmentHeader fragment;

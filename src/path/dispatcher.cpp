@@ -64,7 +64,7 @@ bool Dispatcher::try_detour_packet(const BatchContext& context, Route& route,
   if (sibling == nullptr || !sibling->is_ready ||
       packet.stamp.has_flag(Stamp::kResent | Stamp::kReturned) ||
       sibling->find_usable_channel(packet.stamp.get_lane()) == nullptr ||
-      (packet.flow_hash >> 16) % kFullShare >= sibling->quality.get_share(context.now.boot)) {
+      (packet.flow_hash >> 16) % kFullWeight >= sibling->quality.get_weight(context.now.boot)) {
     return false;
   }
   monitor_.check_route(context, *sibling->route);
@@ -77,7 +77,7 @@ bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& r
                                   StampedPacket packet, unsigned path_offset) {
   const std::span siblings = neighbors_.get_siblings();
   const unsigned relay_count = packet.stamp.get_relay_count();
-  if (!context.table.is_border() || router.is_untested() ||
+  if (!context.table.is_border() || router.is_unprobed() ||
       relay_count >= std::min<std::size_t>(siblings.size(), Stamp::kMaxRelayCount)) {
     return false;
   }
@@ -88,7 +88,7 @@ bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& r
     const Neighbor& sibling = *siblings[(first_index + offset) % siblings.size()];
     if (sibling.route->routers.empty()) continue;
     monitor_.check_route(context, *sibling.route);
-    if (sibling.is_untested()) return false;
+    if (sibling.is_unprobed()) return false;
     const Health health = sibling.get_health();
     is_any_sibling_down |= health == Health::kDown;
     if (health != Health::kReady) continue;

@@ -3,7 +3,7 @@
 #include "diagnosis/forwarding_counters.h"
 #include "rules/forwarding_snapshot.h"
 
-// What the parts of one worker's packet path share.
+// What the parts of one worker's packet path weight.
 
 namespace zanmere {
 

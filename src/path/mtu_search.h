@@ -25,18 +25,18 @@ class MtuSearch {
   [[nodiscard]] std::uint16_t get_upper_bound() const noexcept { return upper_bound_; }
   /// Returns whether some paths may be too narrow for `size`.
   [[nodiscard]] bool is_large(std::size_t size) const noexcept { return size > min_size_; }
-  /// Returns whether only a test has shown that the paths carry `size`.
+  /// Returns whether only a probe has shown that the paths carry `size`.
   [[nodiscard]] bool is_confirmed(std::size_t size) const noexcept {
     return is_large(size) && size <= confirmed_size_;
   }
 
-  /// Notes that the traffic has large datagrams. The search makes no tests before that.
+  /// Notes that the traffic has large datagrams. The search makes no probes before that.
   void request_search(BootTime now) noexcept {
     if (now >= raise_time_) [[unlikely]]
       raise_upper_bound();
     is_requested_ = true;
   }
-  /// Withdraws the confirmed size. The caller must report no result of an earlier test.
+  /// Withdraws the confirmed size. The caller must report no result of an earlier probe.
   void restart_search() noexcept;
 
   struct Round {
@@ -47,7 +47,7 @@ class MtuSearch {
   [[nodiscard]] bool is_round_due() const noexcept {
     return confirmed_size_ < upper_bound_ && is_requested_ && pending_paths_ == 0;
   }
-  /// Returns the tests to send. Requires `is_round_due()` and that `usable_paths` is not empty.
+  /// Returns the probes to send. Requires `is_round_due()` and that `usable_paths` is not empty.
   [[nodiscard]] Round start_round(PathMask usable_paths) noexcept;
   void record_result(unsigned path_index, bool is_acknowledged, BootTime now) noexcept;
 
@@ -59,12 +59,12 @@ class MtuSearch {
   std::uint16_t max_size_;
   std::uint16_t confirmed_size_ = min_size_;
   std::uint16_t upper_bound_ = max_size_;
-  /// The upper bound is tested first, because it nearly always passes.
-  std::uint16_t tested_size_ = upper_bound_;
+  /// The upper bound is probed first, because it nearly always passes.
+  std::uint16_t probed_size_ = upper_bound_;
   bool is_requested_ = false;
   std::uint8_t attempt_count_ = 0;
   PathMask pending_paths_ = 0;
-  /// The paths that have not carried `tested_size_` yet.
+  /// The paths that have not carried `probed_size_` yet.
   PathMask unconfirmed_paths_ = 0;
   BootTime raise_time_ = BootTime::max();
 };

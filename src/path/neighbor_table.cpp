@@ -51,7 +51,7 @@ void NeighborTable::remove_former_neighbors(const ForwardingTable& table, BootTi
   for (auto entry = neighbors_.begin(); entry != neighbors_.end();) {
     auto& [key, neighbor] = *entry;
     const Peer* peer = table.find_peer(key.first, key.second);
-    // A new endpoint must answer a test first. The replay windows stay.
+    // A new endpoint must answer a probe first. The replay windows stay.
     if (peer == nullptr || peer->link.endpoint != neighbor.endpoint ||
         !peer->link.sending_seed_index) {
       neighbor.worker_count = 0;

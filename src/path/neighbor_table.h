@@ -34,8 +34,8 @@ struct Channel {
   std::uint8_t peer_worker_index;
   /// It is in `NeighborTable::get_active_channels`.
   bool is_active = false;
-  /// While the channel is down, tests take the paths round-robin.
-  std::uint8_t test_count = 0;
+  /// While the channel is down, probes take the paths round-robin.
+  std::uint8_t probe_count = 0;
   /// Acknowledgements always do.
   std::uint8_t acknowledgement_count = 0;
   /// The index in `Route::routers` of the router in the previous `SiblingReport`.
@@ -71,17 +71,17 @@ struct Neighbor {
   [[nodiscard]] std::span<const std::unique_ptr<Channel>> get_channels() const noexcept {
     return {channels.data(), worker_count};
   }
-  [[nodiscard]] bool is_untested() const noexcept { return worker_count == 0 && !failure_time; }
+  [[nodiscard]] bool is_unprobed() const noexcept { return worker_count == 0 && !failure_time; }
   [[nodiscard]] Health get_health() const noexcept;
 
   /// In the current forwarding table.
   const Peer* peer = nullptr;
   Route* route = nullptr;
-  /// 0 until the endpoint has acknowledged a test. All channels below this index exist.
+  /// 0 until the endpoint has acknowledged a probe. All channels below this index exist.
   std::uint8_t worker_count = 0;
   /// What its latest acknowledgement said.
   bool is_ready = false;
-  std::uint8_t flight_time = 0;
+  std::uint8_t retention_time = 0;
   /// It is one of several routers of another member, so its failure loses the packets sent to it.
   bool has_member_siblings = false;
   /// One bit for each of its workers whose acknowledgements are late. New packets wait meanwhile.
@@ -95,7 +95,7 @@ struct Neighbor {
   std::optional<BootTime> failure_time;
   /// The first poll since the peer's latest answer.
   std::optional<SentPoll> unanswered_poll;
-  BootTime last_test_time;
+  BootTime last_probe_time;
   BootTime last_reception_time;
   /// Packets with stamps up to this time must be sent to it as diverted (path/fence.h).
   WallTime fence_end;
@@ -215,7 +215,7 @@ class NeighborTable {
   /// Exactly the routes with waiting packets.
   std::vector<Route*> waiting_routes;
   /// The values for acknowledgements, by `Peer::get_group_index` of their receiver.
-  std::array<std::uint8_t, kPeerGroupCount> flight_times{};
+  std::array<std::uint8_t, kPeerGroupCount> retention_times{};
   CongestionDetector congestion_detector;
   /// This router is one of several routers of a member.
   bool has_own_member_siblings = false;

@@ -16,11 +16,11 @@ void NextHopSelector::update_candidates(std::span<const Candidate> candidates, B
     const Candidate& candidate = candidates[index];
     const PathQuality& quality = *candidate.quality;
     Rating rating{candidate.key, candidate.health,
-                  static_cast<std::uint8_t>(quality.get_share(now))};
-    if (quality.is_distance_known()) {
+                  static_cast<std::uint8_t>(quality.get_weight(now))};
+    if (quality.is_min_rtt_known()) {
       rating.nearer_count = std::ranges::count_if(candidates, [&](const Candidate& other) {
         return other.health == candidate.health &&
-               quality.is_farther_than(other.quality->get_distance(), is_distant(index));
+               quality.is_farther_than(other.quality->get_min_rtt(), is_distant(index));
       });
     }
     rating.is_lossier = std::ranges::any_of(candidates, [&](const Candidate& other) {
@@ -42,10 +42,10 @@ std::size_t NextHopSelector::find_best_router(std::size_t bucket,
   for (std::size_t index = 0; index < ratings_.size(); ++index) {
     const Rating& rating = ratings_[index];
     const std::uint64_t hash = mix_bits(mix_bits(rating.key) + bucket * 0x9e37'79b9'7f4a'7c15);
-    // Flows that no router's share includes are spread over all but the lossier ones, whatever
-    // their distance. That happens under general overload, and if this router's own link is lossy.
+    // Flows that no router's weight includes are spread over all but the lossier ones, whatever
+    // their min_rtt. That happens under general overload, and if this router's own link is lossy.
     const int preference =
-        hash % kFullShare < rating.share ? 257 - rating.nearer_count : !rating.is_lossier;
+        hash % kFullWeight < rating.weight ? 257 - rating.nearer_count : !rating.is_lossier;
     const int resend_preference =
         avoided_index == SIZE_MAX ? 0 : 2 * !rating.is_lossier + (index != avoided_index);
     best = std::max(best, {rating.health, resend_preference, preference, hash, index});

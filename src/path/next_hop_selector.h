@@ -15,7 +15,7 @@ enum class Health : std::uint8_t {
 };
 
 /// Divides flows among the routers of one participant by rendezvous hashing, so a change moves only
-/// the flows that must move. It prefers the best health, then a router whose share includes the
+/// the flows that must move. It prefers the best health, then a router whose weight includes the
 /// flow, and then the nearest ones.
 class NextHopSelector {
  public:
@@ -38,7 +38,7 @@ class NextHopSelector {
                                                 std::size_t avoided_index) const noexcept {
     return find_best_router(get_bucket(flow_hash), avoided_index);
   }
-  /// Returns whether the candidate is passed over for its distance.
+  /// Returns whether the candidate is passed over for its min_rtt.
   [[nodiscard]] bool is_distant(std::size_t index) const noexcept {
     return index < ratings_.size() && ratings_[index].nearer_count > 0;
   }
@@ -49,7 +49,7 @@ class NextHopSelector {
   struct Rating {
     std::uint64_t key = 0;
     Health health = Health::kDown;
-    std::uint8_t share = 0;
+    std::uint8_t weight = 0;
     /// The number of equally healthy routers that are clearly nearer.
     std::uint8_t nearer_count = 0;
     /// It loses far more than an equally healthy router.

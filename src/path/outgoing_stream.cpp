@@ -28,7 +28,7 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
     timeout_position_.reset();
   }
   release_acknowledged_packets(
-      now - std::min(header.flight_time, kMaxFlightTimeUnits) * kFlightTimeUnit, pool);
+      now - std::min(header.retention_time, kMaxRetentionTimeUnits) * kRetentionTimeUnit, pool);
 
   const StreamPosition lowest =
       highest - std::min<std::uint32_t>(header.highest_sequence,
@@ -39,15 +39,15 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
   for (; datagram != datagrams_.end() && datagram->position <= highest; ++datagram) {
     if (datagram->is_acknowledged || !acknowledgement.contains(datagram->position)) continue;
     datagram->is_acknowledged = true;
-    if (header.flight_time == 0 || datagram->packet_count == 0) {
+    if (header.retention_time == 0 || datagram->packet_count == 0) {
       pool.release_bytes(datagram->packets);
     } else {
-      in_flight_.append_item({datagram->packets, now});
+      acknowledged_packets_.append_item({datagram->packets, now});
     }
     failed_paths_ &= ~(1U << datagram->path_index);
     ++progress.datagram_count;
     progress.packet_count += datagram->packet_count;
-    if (datagram->is_size_test) record_size_test(*datagram, now);
+    if (datagram->is_size_probe) record_size_probe(*datagram, now);
   }
   remove_acknowledged_datagrams();
   return progress;
@@ -65,8 +65,8 @@ std::optional<BootTime> OutgoingStream::find_silence_start() const noexcept {
 OutgoingStream::Loss OutgoingStream::expire_datagram(BootTime now) {
   Loss loss{datagrams_.front()};
   datagrams_.pop_front();
-  if (loss.datagram.is_size_test) {
-    record_size_test(loss.datagram, now);
+  if (loss.datagram.is_size_probe) {
+    record_size_probe(loss.datagram, now);
   } else {
     loss.is_unexpected = analyze_loss(loss.datagram, now);
   }
@@ -81,7 +81,7 @@ bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
     is_down_ = true;
     timeout_position_ = lost.position;
     state_position_ = next_position_;
-    // Only the paths that answer a test are used afterwards.
+    // Only the paths that answer a probe are used afterwards.
     failed_paths_ = kAllPaths;
     restart_mtu_search();
     return true;
@@ -109,7 +109,7 @@ std::size_t OutgoingStream::find_carried_size(const SentDatagram& lost) const no
   return size;
 }
 
-void OutgoingStream::record_size_test(const SentDatagram& datagram, BootTime now) noexcept {
+void OutgoingStream::record_size_probe(const SentDatagram& datagram, BootTime now) noexcept {
   if (datagram.position < search_position_) return;
   mtu_search_.record_result(datagram.path_index, datagram.is_acknowledged, now);
 }

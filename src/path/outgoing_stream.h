@@ -27,7 +27,7 @@ using StreamPosition = std::uint64_t;
 struct SentDatagram {
   StreamPosition position = 0;
   BootTime send_time;
-  /// The stamped packets. Empty for a test, and if there was no memory to retain them.
+  /// The stamped packets. Empty for a probe, and if there was no memory to retain them.
   PooledBytes packets;
   /// The size of the UDP payload.
   std::uint16_t size = 0;
@@ -35,7 +35,7 @@ struct SentDatagram {
   std::uint16_t packet_count = 0;
   std::uint8_t path_index = 0;
   /// Its loss is a result of the MTU search, and no sign of a failure.
-  bool is_size_test = false;
+  bool is_size_probe = false;
   bool is_acknowledged = false;
 };
 
@@ -59,7 +59,7 @@ class OutgoingStream {
     record.size = datagram.size;
     record.packet_count = datagram.packet_count;
     record.path_index = datagram.path_index;
-    record.is_size_test = datagram.is_size_test;
+    record.is_size_probe = datagram.is_size_probe;
   }
 
   struct Progress {
@@ -98,8 +98,9 @@ class OutgoingStream {
   /// kept, up to those of `end_time`. It passes their ownership.
   template <typename Function>
   void take_acknowledged_packets(BootTime end_time, const Function& take) {
-    for (; !in_flight_.empty() && in_flight_.front().second <= end_time; in_flight_.pop_front()) {
-      take(in_flight_.front().first, in_flight_.front().second);
+    for (; !acknowledged_packets_.empty() && acknowledged_packets_.front().second <= end_time;
+         acknowledged_packets_.pop_front()) {
+      take(acknowledged_packets_.front().first, acknowledged_packets_.front().second);
     }
   }
   void release_acknowledged_packets(BootTime end_time, BlockPool& pool) {
@@ -131,7 +132,7 @@ class OutgoingStream {
   [[nodiscard]] MtuSearch& get_mtu_search() noexcept { return mtu_search_; }
   void shrink_if_empty() {
     datagrams_.shrink_if_empty();
-    in_flight_.shrink_if_empty();
+    acknowledged_packets_.shrink_if_empty();
   }
 
  private:
@@ -139,7 +140,7 @@ class OutgoingStream {
   bool analyze_loss(const SentDatagram& lost, BootTime now);
   /// Returns the largest size, up to that of `lost`, that its path has carried since.
   [[nodiscard]] std::size_t find_carried_size(const SentDatagram& lost) const noexcept;
-  void record_size_test(const SentDatagram& datagram, BootTime now) noexcept;
+  void record_size_probe(const SentDatagram& datagram, BootTime now) noexcept;
   void restart_mtu_search() noexcept;
   void remove_acknowledged_datagrams();
 
@@ -151,7 +152,7 @@ class OutgoingStream {
   /// The first is not acknowledged.
   GrowingRing<SentDatagram> datagrams_;
   /// Acknowledged packets that may not have reached the router after the peer yet.
-  GrowingRing<std::pair<PooledBytes, BootTime>> in_flight_;
+  GrowingRing<std::pair<PooledBytes, BootTime>> acknowledged_packets_;
   /// The position after the highest acknowledged one.
   StreamPosition acknowledged_end_ = 0;
   /// Earlier datagrams were sent before `is_down_` last changed, and cannot change it again.

@@ -15,7 +15,7 @@ constexpr Duration kStallDuration = 25ms;
 /// Shorter than the time from the last datagram of a failed peer to the first timeout.
 constexpr Duration kRecentReceptionTime = 60ms;
 /// Two routers that are this near may share a host or a site, and fail together.
-constexpr Duration kSameSiteDistance = 8ms;
+constexpr Duration kSameSiteMinRtt = 8ms;
 
 template <typename Value>
 void store_if_changed(std::atomic<Value>& variable, Value value) {
@@ -67,7 +67,7 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
   neighbor.quality.record_deliveries(progress->datagram_count, now.boot);
   if (progress->was_timeout_spurious) neighbor.quality.record_spurious_timeout(now.boot);
   neighbors_.congestion_detector.record_deliveries(progress->datagram_count, now.boot);
-  if (header.is_congested != 0 && neighbor.quality.clear_share(now.boot))
+  if (header.is_congested != 0 && neighbor.quality.clear_weight(now.boot))
     neighbor.route->next_check_time = {};
   neighbor.is_ready = header.is_ready != 0;
   if (progress->is_current) {
@@ -78,8 +78,8 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
     if (echo <= now.wall && echo >= now.wall - 2 * kTimestampTolerance) {
       neighbor.quality.record_round_trip(now.wall - echo, now.boot);
     }
-    neighbor.flight_time = header.flight_time;
-    update_flight_times(context, neighbor);
+    neighbor.retention_time = header.retention_time;
+    update_retention_times(context, neighbor);
     if (channel->peer_worker_index < header.worker_count &&
         record_sibling_report(neighbors_, *channel, header.sibling_report, timestamp, now.boot) &&
         !context.table.is_border()) {
@@ -103,16 +103,17 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
 
 // This router can take a packet with it until it has resent it. Packets never return to the group
 // that they came from, so no value depends on itself.
-void PathMonitor::update_flight_times(const BatchContext& context, const Neighbor& neighbor) {
+void PathMonitor::update_retention_times(const BatchContext& context, const Neighbor& neighbor) {
   if (!context.table.is_border() || !neighbor.quality.get_round_trip()) return;
-  const Duration distance = neighbor.quality.get_distance();
-  std::int64_t units = neighbor.quality.get_timeout() / kFlightTimeUnit + 1;
-  if (distance < kSameSiteDistance && !neighbor.peer->is_sibling() && !neighbor.failure_time)
-    units = std::max<std::int64_t>(units, neighbor.flight_time);
-  const std::uint8_t flight_time = std::min<std::int64_t>(units, kMaxFlightTimeUnits);
+  const Duration min_rtt = neighbor.quality.get_min_rtt();
+  std::int64_t units = neighbor.quality.get_timeout() / kRetentionTimeUnit + 1;
+  if (min_rtt < kSameSiteMinRtt && !neighbor.peer->is_sibling() && !neighbor.failure_time)
+    units = std::max<std::int64_t>(units, neighbor.retention_time);
+  const std::uint8_t retention_time = std::min<std::int64_t>(units, kMaxRetentionTimeUnits);
   for (std::size_t index = 0; index < kPeerGroupCount; ++index) {
     if (index != neighbor.peer->get_group_index())
-      neighbors_.flight_times[index] = std::max(neighbors_.flight_times[index], flight_time);
+      neighbors_.retention_times[index] =
+          std::max(neighbors_.retention_times[index], retention_time);
   }
 }
 
@@ -144,8 +145,9 @@ BootTime PathMonitor::poll_channel(const BatchContext& context, Channel& channel
     // The peer may be asking for a fence, which needs the health of its siblings.
     if (neighbor.has_member_siblings) check_route(context, *neighbor.route);
     // Only acknowledgements report fences, and this router may have no data for the peer.
-    if (neighbors_.has_own_member_siblings && now >= neighbor.last_test_time + kDistantTestInterval)
-      test_neighbor(context, neighbor);
+    if (neighbors_.has_own_member_siblings &&
+        now >= neighbor.last_probe_time + kDistantProbeInterval)
+      probe_neighbor(context, neighbor);
     for (IncomingStream& stream : channel.incoming.get_streams()) {
       const bool is_due = is_announcement ? stream.get_arrival_time() != BootTime::min()
                                           : stream.get_unacknowledged_count() > 0;
@@ -158,11 +160,11 @@ BootTime PathMonitor::poll_channel(const BatchContext& context, Channel& channel
   if (MtuSearch& search = stream.get_mtu_search();
       search.is_round_due() && !stream.is_down() &&
       !neighbors_.congestion_detector.is_congested(context.now.boot)) {
-    // The empty test tells a narrow path from a silent peer.
+    // The empty probe tells a narrow path from a silent peer.
     const unsigned path_count = channel.neighbor.get_path_count();
-    encoder_.add_test(context, channel, stream.select_path(0, path_count));
+    encoder_.add_probe(context, channel, stream.select_path(0, path_count));
     const MtuSearch::Round round = search.start_round(stream.get_usable_paths(path_count));
-    test_paths(context, channel, round.paths, round.size);
+    probe_paths(context, channel, round.paths, round.size);
   }
   const BootTime expiry_time = expire_datagrams(channel, now);
   return std::min(
@@ -180,9 +182,9 @@ BootTime PathMonitor::check_lateness(const BatchContext& context, Channel& chann
   const BootTime deadline = *silence_start + neighbor.quality.get_late_threshold();
   if (context.now.boot < deadline) return deadline;
   neighbor.late_workers |= worker_bit;
-  // No more data follows, so only a test can distinguish one lost datagram from a failure.
+  // No more data follows, so only a probe can distinguish one lost datagram from a failure.
   if (!was_late)
-    test_paths(context, channel, channel.outgoing.get_usable_paths(neighbor.get_path_count()));
+    probe_paths(context, channel, channel.outgoing.get_usable_paths(neighbor.get_path_count()));
   return BootTime::max();
 }
 
@@ -197,19 +199,19 @@ BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
 
     const bool was_usable = neighbor.get_health() != Health::kDown;
     const auto [datagram, is_unexpected] = neighbors_.expire_datagram(channel, now);
-    const unsigned share = neighbor.quality.get_share(now);
+    const unsigned weight = neighbor.quality.get_weight(now);
     if (datagram.packet_count > 0) neighbor.quality.record_loss(is_unexpected, now);
     // A silent peer has probably failed, which says nothing about the own link.
     if (now < neighbor.last_reception_time + kRecentReceptionTime)
       neighbors_.congestion_detector.record_loss(neighbor.peer->owner, now);
-    if (neighbor.quality.get_share(now) != share) neighbor.route->next_check_time = {};
+    if (neighbor.quality.get_weight(now) != weight) neighbor.route->next_check_time = {};
     if (is_unexpected && stream.is_down()) {
       counters_.failover_count.add(was_usable && neighbor.route->routers.size() > 1);
       neighbor.route->next_check_time = {};
-      if (!neighbors_.congestion_detector.is_congested(now)) neighbor.last_test_time = {};
+      if (!neighbors_.congestion_detector.is_congested(now)) neighbor.last_probe_time = {};
       neighbor.route->has_new_failure = true;
       // Silence after loss is congestion, which more copies would add to.
-      if (share == kFullShare) {
+      if (weight == kFullWeight) {
         for (const auto& other : neighbor.get_channels()) neighbors_.rewind_channel(*other, now);
       }
     }

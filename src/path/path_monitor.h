@@ -4,7 +4,7 @@
 
 namespace zanmere {
 
-/// Acknowledges what one worker receives, times out what it sends, and tests the paths that carry
+/// Acknowledges what one worker receives, times out what it sends, and probes the paths that carry
 /// no data. It keeps each route's selector up to date (docs/failover.md).
 class PathMonitor {
  public:
@@ -39,16 +39,16 @@ class PathMonitor {
       update_route(context, route);
   }
 
-  /// Adds the due acknowledgements and size tests to the encoder, and expires datagrams. Requires
+  /// Adds the due acknowledgements and size probes to the encoder, and expires datagrams. Requires
   /// that all packets received so far have been sent on.
   void poll_channels(const BatchContext& context);
-  /// Tests some peers whatever the traffic, for readiness and status.
+  /// Probes some peers whatever the traffic, for readiness and status.
   void poll_peers(const BatchContext& context);
   [[nodiscard]] BootTime get_next_poll_time() const noexcept { return next_poll_time_; }
 
  private:
-  /// While a route has traffic, its routers that get none are tested at this interval.
-  static constexpr Duration kDistantTestInterval = std::chrono::seconds(1);
+  /// While a route has traffic, its routers that get none are probed at this interval.
+  static constexpr Duration kDistantProbeInterval = std::chrono::seconds(1);
   /// This interval applies while a peer has just failed, or none answers.
   static constexpr Duration kFailurePollInterval = std::chrono::milliseconds(600);
   /// Renews a fence while it still covers the clock difference and a failover.
@@ -67,13 +67,13 @@ class PathMonitor {
   }
   void update_route(const BatchContext& context, Route& route);
   void update_detour(const BatchContext& context, Route& route);
-  /// Raises `NeighborTable::flight_times` to cover the packets that go to `neighbor`.
-  void update_flight_times(const BatchContext& context, const Neighbor& neighbor);
-  /// By default, tests the channels that are down or, if none is, the first.
-  void test_neighbor(const BatchContext& context, Neighbor& neighbor,
-                     bool tests_all_workers = false);
-  void test_paths(const BatchContext& context, Channel& channel, PathMask paths,
-                  std::optional<std::uint16_t> size = std::nullopt);
+  /// Raises `NeighborTable::retention_times` to cover the packets that go to `neighbor`.
+  void update_retention_times(const BatchContext& context, const Neighbor& neighbor);
+  /// By default, probes the channels that are down or, if none is, the first.
+  void probe_neighbor(const BatchContext& context, Neighbor& neighbor,
+                      bool probes_all_workers = false);
+  void probe_paths(const BatchContext& context, Channel& channel, PathMask paths,
+                   std::optional<std::uint16_t> size = std::nullopt);
   /// Returns the channel's next deadline.
   BootTime poll_channel(const BatchContext& context, Channel& channel);
   /// Updates the channel's bit in `Neighbor::late_workers`, and returns when it must be set.

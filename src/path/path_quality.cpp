@@ -21,21 +21,21 @@ constexpr Duration kSpuriousHalfLife = 8s;
 constexpr Duration kLateMargin = 2ms;
 constexpr int kPeakDecaySampleCount = 256;
 
-/// A window of the distance ends when it has both this duration and this many samples.
-constexpr Duration kDistanceWindow = 2s;
-constexpr std::uint32_t kDistanceSampleCount = 6;
+/// A window of the min_rtt ends when it has both this duration and this many samples.
+constexpr Duration kMinRttWindow = 2s;
+constexpr std::uint32_t kMinRttSampleCount = 6;
 /// With fewer samples, scheduling delays can be part of the lowest one.
 constexpr std::uint32_t kPreciseSampleCount = 32;
-constexpr Duration kPreciseDistanceMargin = 750us;
-constexpr Duration kImpreciseDistanceMargin = 4ms;
+constexpr Duration kPreciseMinRttMargin = 750us;
+constexpr Duration kImpreciseMinRttMargin = 4ms;
 
 constexpr Duration kLossHalfLife = 500ms;
 constexpr float kMaxLossRatio = 0.004;
 /// Single losses move no flows.
 constexpr float kMinLostCount = 2.5;
 constexpr float kPriorDeliveredCount = 10;
-constexpr Duration kShareHoldTime = 1s;
-constexpr Duration kShareStepInterval = 375ms;
+constexpr Duration kWeightHoldTime = 1s;
+constexpr Duration kWeightStepInterval = 375ms;
 
 }  // namespace
 
@@ -44,7 +44,7 @@ void PathQuality::record_round_trip(Duration sample, BootTime now) noexcept {
   round_trip_ = (round_trip_.value_or(sample) + sample) / 2;
   peak_round_trip_ =
       std::max(sample, peak_round_trip_ - (peak_round_trip_ - sample) / kPeakDecaySampleCount);
-  if (window_sample_count_ >= kDistanceSampleCount && now >= window_start_time_ + kDistanceWindow) {
+  if (window_sample_count_ >= kMinRttSampleCount && now >= window_start_time_ + kMinRttWindow) {
     min_round_trips_ = {sample, min_round_trips_[0]};
     window_start_time_ = now;
     previous_sample_count_ = std::exchange(window_sample_count_, 0);
@@ -66,7 +66,7 @@ void PathQuality::record_loss(bool is_unexpected, BootTime now) noexcept {
     return;
   // The effect of the previous reduction shows after one timeout.
   if (now < reduction_time_ + get_timeout()) return;
-  reduced_share_ = get_share(now) / 2;
+  reduced_weight_ = get_weight(now) / 2;
   reduction_time_ = now;
 }
 
@@ -77,11 +77,11 @@ void PathQuality::record_spurious_timeout(BootTime now) noexcept {
   spurious_timeout_count_ = std::min(spurious_timeout_count_ + 1, kMaxSpuriousCount);
 }
 
-bool PathQuality::clear_share(BootTime now) noexcept {
-  const bool had_share = get_share(now) > 0;
-  reduced_share_ = 0;
+bool PathQuality::clear_weight(BootTime now) noexcept {
+  const bool had_weight = get_weight(now) > 0;
+  reduced_weight_ = 0;
   reduction_time_ = now;
-  return had_share;
+  return had_weight;
 }
 
 Duration PathQuality::get_timeout() const noexcept {
@@ -96,23 +96,24 @@ Duration PathQuality::get_late_threshold() const noexcept {
   return std::min(peak_round_trip_ + kShortAcknowledgementDelay + kLateMargin, get_timeout());
 }
 
-Duration PathQuality::get_distance() const noexcept { return std::ranges::min(min_round_trips_); }
+Duration PathQuality::get_min_rtt() const noexcept { return std::ranges::min(min_round_trips_); }
 
-bool PathQuality::is_distance_known() const noexcept {
-  return previous_sample_count_ + window_sample_count_ >= kDistanceSampleCount;
+bool PathQuality::is_min_rtt_known() const noexcept {
+  return previous_sample_count_ + window_sample_count_ >= kMinRttSampleCount;
 }
 
-bool PathQuality::is_farther_than(Duration other_distance, bool was_farther) const noexcept {
+bool PathQuality::is_farther_than(Duration other_min_rtt, bool was_farther) const noexcept {
   const bool is_precise =
       was_farther || previous_sample_count_ + window_sample_count_ >= kPreciseSampleCount;
   const Duration margin =
-      other_distance / 20 + (is_precise ? kPreciseDistanceMargin : kImpreciseDistanceMargin);
-  return get_distance() - other_distance > (was_farther ? margin / 2 : margin);
+      other_min_rtt / 20 + (is_precise ? kPreciseMinRttMargin : kImpreciseMinRttMargin);
+  return get_min_rtt() - other_min_rtt > (was_farther ? margin / 2 : margin);
 }
 
-unsigned PathQuality::get_share(BootTime now) const noexcept {
-  const Duration recovery_time = std::max(now - reduction_time_ - kShareHoldTime, Duration::zero());
-  return std::min<std::int64_t>(reduced_share_ + recovery_time / kShareStepInterval, kFullShare);
+unsigned PathQuality::get_weight(BootTime now) const noexcept {
+  const Duration recovery_time =
+      std::max(now - reduction_time_ - kWeightHoldTime, Duration::zero());
+  return std::min<std::int64_t>(reduced_weight_ + recovery_time / kWeightStepInterval, kFullWeight);
 }
 
 float PathQuality::get_loss_ratio(BootTime now) const noexcept {

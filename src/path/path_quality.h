@@ -16,20 +16,20 @@ constexpr Duration kShortAcknowledgementDelay = std::chrono::milliseconds(2);
 /// window.
 constexpr std::uint32_t kMaxUnacknowledgedCount = 1024;
 
-/// A share is the number of eighths of its usual flows that a next hop gets.
-constexpr unsigned kFullShare = 8;
+/// A weight is the number of eighths of its usual flows that a next hop gets.
+constexpr unsigned kFullWeight = 8;
 
 /// The round trip to one peer and the loss on the way, as one worker has measured them.
 class PathQuality {
  public:
   void record_round_trip(Duration sample, BootTime now) noexcept;
   void record_deliveries(std::uint32_t datagram_count, BootTime now) noexcept;
-  /// A loss that a known failure explains does not reduce the share.
+  /// A loss that a known failure explains does not reduce the weight.
   void record_loss(bool is_unexpected, BootTime now) noexcept;
   /// Repeated spurious timeouts lengthen the timeout. A single stall of the peer does not.
   void record_spurious_timeout(BootTime now) noexcept;
-  /// Sets the share to 0, as after heavy loss. Returns whether that changes it.
-  bool clear_share(BootTime now) noexcept;
+  /// Sets the weight to 0, as after heavy loss. Returns whether that changes it.
+  bool clear_weight(BootTime now) noexcept;
 
   /// Returns how long a datagram may stay unacknowledged.
   [[nodiscard]] Duration get_timeout() const noexcept;
@@ -37,14 +37,14 @@ class PathQuality {
   [[nodiscard]] Duration get_late_threshold() const noexcept;
   [[nodiscard]] std::optional<Duration> get_round_trip() const noexcept { return round_trip_; }
   /// Returns the lowest recent round trip, which omits jitter, or `Duration::max()`.
-  [[nodiscard]] Duration get_distance() const noexcept;
+  [[nodiscard]] Duration get_min_rtt() const noexcept;
   /// Returns whether there are enough samples to conclude that the peer is distant.
-  [[nodiscard]] bool is_distance_known() const noexcept;
-  /// Returns whether the distance clearly exceeds `other_distance`. The margin is smaller if it
+  [[nodiscard]] bool is_min_rtt_known() const noexcept;
+  /// Returns whether the min_rtt clearly exceeds `other_min_rtt`. The margin is smaller if it
   /// `was_farther` before, which keeps flows from moving back and forth.
-  [[nodiscard]] bool is_farther_than(Duration other_distance, bool was_farther) const noexcept;
-  /// Loss halves the share in each round trip. It is full again 4 s after the last loss.
-  [[nodiscard]] unsigned get_share(BootTime now) const noexcept;
+  [[nodiscard]] bool is_farther_than(Duration other_min_rtt, bool was_farther) const noexcept;
+  /// Loss halves the weight in each round trip. It is full again 4 s after the last loss.
+  [[nodiscard]] unsigned get_weight(BootTime now) const noexcept;
   /// Returns the part of the recent datagrams that was lost. It tends to 0 without traffic.
   [[nodiscard]] float get_loss_ratio(BootTime now) const noexcept;
 
@@ -68,7 +68,7 @@ class PathQuality {
   float spurious_timeout_count_ = 0;
   BootTime decay_time_;
   BootTime spurious_timeout_time_;
-  unsigned reduced_share_ = kFullShare;
+  unsigned reduced_weight_ = kFullWeight;
   BootTime reduction_time_;
 };
 

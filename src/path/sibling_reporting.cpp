@@ -6,13 +6,13 @@ namespace zanmere {
 namespace {
 
 /// A border that uses a detour gets one report per second, so this allows for the loss of one.
-constexpr Duration kDistanceLifetimePerRouter = std::chrono::seconds(2);
+constexpr Duration kMinRttLifetimePerRouter = std::chrono::seconds(2);
 
 /// Returns whether a detour from `receiver` through `sibling` to this router can be shorter.
 bool is_detour_candidate(const Neighbor& sibling, const Neighbor& receiver, BootTime now) {
   return sibling.quality.get_round_trip() && receiver.quality.get_round_trip() &&
-         receiver.quality.is_farther_than(sibling.quality.get_distance(), /*was_farther=*/true) &&
-         sibling.get_health() == Health::kReady && sibling.quality.get_share(now) == kFullShare;
+         receiver.quality.is_farther_than(sibling.quality.get_min_rtt(), /*was_farther=*/true) &&
+         sibling.get_health() == Health::kReady && sibling.quality.get_weight(now) == kFullWeight;
 }
 
 }  // namespace
@@ -28,10 +28,10 @@ SiblingReport make_sibling_report(const BatchContext& context, Channel& channel)
       if (try_extend_fence(context, sibling, receiver))
         return {sibling.peer->get_key_prefix(), SiblingReport::kFenced};
     } else if (is_detour_candidate(sibling, receiver, context.now.boot)) {
-      const std::uint16_t distance =
-          std::clamp<std::int64_t>(sibling.quality.get_distance() / SiblingReport::kDistanceUnit, 1,
+      const std::uint16_t min_rtt =
+          std::clamp<std::int64_t>(sibling.quality.get_min_rtt() / SiblingReport::kMinRttUnit, 1,
                                    SiblingReport::kFenced - 1);
-      return {sibling.peer->get_key_prefix(), distance};
+      return {sibling.peer->get_key_prefix(), min_rtt};
     }
   }
   return {};
@@ -42,23 +42,22 @@ bool record_sibling_report(const NeighborTable& neighbors, Channel& channel,
   const auto is_named = [&](const Neighbor* sibling) {
     return sibling->peer->get_key_prefix() == report.key_prefix;
   };
-  if (report.distance == 0 || std::ranges::none_of(neighbors.get_siblings(), is_named))
-    return false;
+  if (report.min_rtt == 0 || std::ranges::none_of(neighbors.get_siblings(), is_named)) return false;
   channel.sibling_reports.record_report(report, timestamp, now);
   return true;
 }
 
-std::optional<Duration> find_reported_distance(const Route& route, const Neighbor& sibling,
-                                               BootTime now) noexcept {
+std::optional<Duration> find_reported_min_rtt(const Route& route, const Neighbor& sibling,
+                                              BootTime now) noexcept {
   const BootTime min_time =
-      now - kDistanceLifetimePerRouter * std::ssize(sibling.peer->location.participant->routers);
+      now - kMinRttLifetimePerRouter * std::ssize(sibling.peer->location.participant->routers);
   std::optional<Duration> shortest;
   for (const Neighbor* router : route.routers) {
     if (router->get_health() != Health::kReady) continue;
     for (const auto& channel : router->get_channels()) {
-      const std::optional distance =
-          channel->sibling_reports.find_distance(sibling.peer->get_key_prefix(), min_time);
-      if (distance) shortest = std::min(*distance, shortest.value_or(*distance));
+      const std::optional min_rtt =
+          channel->sibling_reports.find_min_rtt(sibling.peer->get_key_prefix(), min_time);
+      if (min_rtt) shortest = std::min(*min_rtt, shortest.value_or(*min_rtt));
     }
   }
   return shortest;

@@ -17,8 +17,8 @@ bool record_sibling_report(const NeighborTable& neighbors, Channel& channel,
                            const SiblingReport& report, WallTime timestamp, BootTime now);
 
 /// Returns the shortest round trip to `sibling` that a ready router of `route` has reported lately.
-[[nodiscard]] std::optional<Duration> find_reported_distance(const Route& route,
-                                                             const Neighbor& sibling,
-                                                             BootTime now) noexcept;
+[[nodiscard]] std::optional<Duration> find_reported_min_rtt(const Route& route,
+                                                            const Neighbor& sibling,
+                                                            BootTime now) noexcept;
 
 }  // namespace zanmere

@@ -19,9 +19,9 @@ class SiblingReports {
   void record_report(const SiblingReport& report, WallTime timestamp, BootTime now) {
     auto entry = std::ranges::find(entries_, report.key_prefix.value(), &Entry::key_prefix);
     if (entry == entries_.end()) entry = entries_.insert(entry, {report.key_prefix});
-    if (report.distance != SiblingReport::kFenced) {
-      entry->distance = report.distance.value() * SiblingReport::kDistanceUnit;
-      entry->distance_time = now;
+    if (report.min_rtt != SiblingReport::kFenced) {
+      entry->min_rtt = report.min_rtt.value() * SiblingReport::kMinRttUnit;
+      entry->min_rtt_time = now;
       return;
     }
     if (timestamp > entry->fence_end) entry->fence_start = timestamp;
@@ -29,11 +29,11 @@ class SiblingReports {
   }
 
   /// Returns the peer's round trip to the sibling, if it has reported one after `min_time`.
-  [[nodiscard]] std::optional<Duration> find_distance(std::uint32_t key_prefix,
-                                                      BootTime min_time) const noexcept {
+  [[nodiscard]] std::optional<Duration> find_min_rtt(std::uint32_t key_prefix,
+                                                     BootTime min_time) const noexcept {
     const auto entry = std::ranges::find(entries_, key_prefix, &Entry::key_prefix);
-    if (entry == entries_.end() || entry->distance_time <= min_time) return std::nullopt;
-    return entry->distance;
+    if (entry == entries_.end() || entry->min_rtt_time <= min_time) return std::nullopt;
+    return entry->min_rtt;
   }
 
   /// Returns whether the reported fences of the sibling cover all of `slot`.
@@ -47,8 +47,8 @@ class SiblingReports {
  private:
   struct Entry {
     std::uint32_t key_prefix = 0;
-    Duration distance{};
-    BootTime distance_time = BootTime::min();
+    Duration min_rtt{};
+    BootTime min_rtt_time = BootTime::min();
     WallTime fence_start;
     WallTime fence_end;
   };

@@ -12,7 +12,7 @@ namespace zanmere {
 enum class DatagramType : std::uint8_t {
   kData = 0x20,             ///< Stamped packets, an optional acknowledgement and optional padding.
   kAcknowledgement = 0x21,  ///< Not acknowledged, unless it is a poll, which has no payload.
-  kTest = 0x22,             ///< Tests a path. The receiver ignores the payload.
+  kProbe = 0x22,            ///< Probes a path. The receiver ignores the payload.
   kFragment = 0x23,         ///< A part of one stamped packet that exceeds the path MTU.
 };
 /// The bits in which all types agree.

@@ -30,19 +30,19 @@ std::span<Byte> visit_stamped_packets(std::span<Byte> payload, const Visitor& vi
   return payload;
 }
 
-constexpr Duration kFlightTimeUnit = std::chrono::milliseconds(4);
+constexpr Duration kRetentionTimeUnit = std::chrono::milliseconds(4);
 /// Keeps one slow peer from making all senders retain and resend a second of traffic.
-constexpr std::uint8_t kMaxFlightTimeUnits = 80;
+constexpr std::uint8_t kMaxRetentionTimeUnits = 80;
 
 /// What the sender of an acknowledgement tells its receiver about one of the receiver's siblings.
 struct SiblingReport {
-  static constexpr Duration kDistanceUnit = std::chrono::microseconds(100);
+  static constexpr Duration kMinRttUnit = std::chrono::microseconds(100);
   static constexpr std::uint16_t kFenced = UINT16_MAX;
 
   /// The first bytes of the sibling's signing key, which is the same in both of its alliances.
   boost::endian::big_uint32_t key_prefix = 0;
-  /// The sender's round trip to it in `kDistanceUnit`, `kFenced`, or 0 for an empty report.
-  boost::endian::big_uint16_t distance = 0;
+  /// The sender's round trip to it in `kMinRttUnit`, `kFenced`, or 0 for an empty report.
+  boost::endian::big_uint16_t min_rtt = 0;
 };
 
 struct AcknowledgementHeader {
@@ -60,8 +60,8 @@ struct AcknowledgementHeader {
   boost::endian::big_int64_t echo_ns = 0;
   /// The sender's wall clock minus the clock of its timestamps, for monitoring.
   boost::endian::big_int16_t clock_step_ms = 0;
-  /// How long acknowledged packets can still be lost with this router, in `kFlightTimeUnit`.
-  std::uint8_t flight_time = 0;
+  /// How long acknowledged packets can still be lost with this router, in `kRetentionTimeUnit`.
+  std::uint8_t retention_time = 0;
   SiblingReport sibling_report;
   /// 1 if the sender is a border whose own link loses much of its output.
   std::uint8_t is_congested = 0;

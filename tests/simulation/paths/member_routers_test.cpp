@@ -117,7 +117,7 @@ TEST_P(FenceTest, SelectiveDropsDuplicateNothing) {
     const bool is_dropped = sent.sender.stage == kLastStage
                                 ? sent.receiver.stage == kLastStage ||
                                       ((silenced_routers >> sent.sender.index & 1) != 0 &&
-                                       DatagramType{sent.datagram.bytes[0]} != DatagramType::kTest)
+                                       DatagramType{sent.datagram.bytes[0]} != DatagramType::kProbe)
                                 : sent.sender.stage == 4 && sent.receiver.stage == 3 &&
                                       sent.sender.index == silenced_border;
     if (is_dropped) sent.delays.clear();

@@ -298,9 +298,9 @@ TEST(RecoveryTest, CopiesOfAcknowledgedPacketsAreLimitedTo125000PerSecond) {
   EXPECT_GT(network.sum_counters(&ForwardingCounters::resent_count), 4000);
 }
 
-class AttackTest : public testing::TestWithParam<int> {};
+class AttackProbe : public testing::TestWithParam<int> {};
 
-TEST_P(AttackTest, DroppingDelayingAndReplayingDuplicatesNothing) {
+TEST_P(AttackProbe, DroppingDelayingAndReplayingDuplicatesNothing) {
   PathNetwork network(
       100 * take_random_seed() + GetParam(),
       {.router_counts = {1, 3, 2, 2, 3, 2 + GetParam() % 2U}, .max_worker_count = 3});
@@ -331,7 +331,7 @@ TEST_P(AttackTest, DroppingDelayingAndReplayingDuplicatesNothing) {
   EXPECT_GT(network.sum_counters(&ForwardingCounters::duplicate_count), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Recovery, AttackTest, testing::Range(0, 8));
+INSTANTIATE_TEST_SUITE_P(Recovery, AttackProbe, testing::Range(0, 8));
 
 TEST(RecoveryTest, PacketsOfRemovedSenderAreNeitherResentNorCountedAsForwarded) {
   PathNetwork network(take_random_seed(), {.router_counts = {1, 1, 1, 1, 1, 1}});

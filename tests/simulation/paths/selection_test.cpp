@@ -147,21 +147,21 @@ TEST_P(OverloadTest, BordersAtTwiceTheirCapacityStillDeliverNinetyPercentOfIt) {
 
 INSTANTIATE_TEST_SUITE_P(Selection, OverloadTest, testing::Values(1, 3));
 
-TEST(SelectionTest, EndpointThatNeverAcknowledgesGetsOnlyTests) {
+TEST(SelectionTest, EndpointThatNeverAcknowledgesGetsOnlyProbes) {
   PathNetwork network(0, {});
   PathRouter& member = network.routers.back();
   PathNetwork::kill_router(member);
-  std::size_t test_count = 0;
+  std::size_t probe_count = 0;
   network.faults.emplace_back([&](const Transmission& sent) {
     if (&sent.receiver != &member) return;
     EXPECT_EQ(sent.datagram.bytes.size(), kTagHeaderSize);
-    ++test_count;
+    ++probe_count;
   });
   network.scheduler.run_for(4s);
   network.send_traffic(2s, 500us);
 
-  EXPECT_GT(test_count, 0);
-  EXPECT_LT(test_count, 100);
+  EXPECT_GT(probe_count, 0);
+  EXPECT_LT(probe_count, 100);
 }
 
 class NarrowPathTest : public testing::TestWithParam<std::tuple<std::size_t, std::size_t>> {};

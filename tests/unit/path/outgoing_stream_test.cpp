@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Sends and acknowledges one datagram per millisecond for 2 s. Returns how many are still kept.
-std::size_t count_kept_datagrams(std::uint8_t flight_time) {
+std::size_t count_kept_datagrams(std::uint8_t retention_time) {
   BlockPool pool(1 << 24);
   OutgoingStream stream(0, MtuSearch(Family::kIpv4, 1500));
   const Bytes blocks(8, 0xff);
@@ -17,7 +17,7 @@ std::size_t count_kept_datagrams(std::uint8_t flight_time) {
     stream.record_datagram(
         {.position = position, .packets = pool.allocate_bytes(64), .packet_count = 1});
     const AcknowledgementHeader header{
-        .block_count = 1, .highest_sequence = position, .flight_time = flight_time};
+        .block_count = 1, .highest_sequence = position, .retention_time = retention_time};
     EXPECT_TRUE(stream.apply_acknowledgement({header, blocks}, now, pool));
   }
   std::size_t count = 0;
@@ -25,12 +25,12 @@ std::size_t count_kept_datagrams(std::uint8_t flight_time) {
   return count;
 }
 
-TEST(OutgoingStreamTest, KeepsAcknowledgedPacketsForThePeersFlightTime) {
+TEST(OutgoingStreamTest, KeepsAcknowledgedPacketsForThePeersRetentionTime) {
   EXPECT_EQ(count_kept_datagrams(0), 0);
   EXPECT_EQ(count_kept_datagrams(10), 40);
 }
 
-TEST(OutgoingStreamTest, LimitsTheFlightTimeThatAPeerCanRequest) {
+TEST(OutgoingStreamTest, LimitsTheRetentionTimeThatAPeerCanRequest) {
   EXPECT_EQ(count_kept_datagrams(UINT8_MAX), 320);
 }
 
