@@ -96,9 +96,9 @@ void Forwarder::route_packet(const BatchContext& context, Origin origin, std::si
   const bool is_from_inside = origin == Origin::kInside;
   const Rules& rules = context.rules;
   Verdict verdict =
-      is_from_inside ? rules.classify_inside_packet(bytes, labels_[index])
-      : details.is_tagged()
-          ? rules.classify_tagged_packet(details.sender->peer->owner, bytes, labels_[index])
+      is_from_inside        ? rules.classify_inside_packet(bytes, labels_[index])
+      : details.is_tagged() ? rules.classify_tagged_packet(details.sender->peer->owner, bytes,
+                                                           labels_[index], details.stamp)
       : origin == Origin::kInterior ? rules.classify_interior_packet(bytes, labels_[index])
                                     : rules.classify_bare_packet(bytes, labels_[index]);
   if (verdict.action == Action::kTag && bytes.size() > kMaxStampedPacketSize)

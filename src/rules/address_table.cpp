@@ -136,6 +136,7 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
     }
     auto& users = result.users_by_side[static_cast<std::size_t>(owners_[participant].side)];
     const bool is_owner = role == kOwned || role == kProtected;
+    result.has_upper_owner |= is_owner && owners_[participant].side == Side::kUpper;
     if (is_owner || (role == kReceivable && users.receiver == kNoOwner))
       users.receiver = participant;
     if (users.sender == kNoOwner) users.sender = participant;

@@ -6,6 +6,7 @@
 #include "alliance/signed_state.h"
 #include "net/membership_table.h"
 #include "rules/node_traffic.h"
+#include "tag/stamp.h"
 
 namespace zanmere {
 
@@ -34,6 +35,13 @@ struct AddressClass {
     OwnerIndex sender = kNoOwner;
   };
 
+  /// A participant that has lost the addresses in a transfer, and still gets the packets whose
+  /// stamp is earlier than `switch_slot`.
+  struct PreviousOwner {
+    TimeSlot switch_slot = 0;
+    OwnerIndex owner = kNoOwner;
+  };
+
   Protection protection = Protection::kNone;
   /// The network of this member router may send from the addresses.
   bool is_own_source = false;
@@ -45,10 +53,16 @@ struct AddressClass {
   bool is_node = false;
   /// They are among `get_embedding_addresses`.
   bool embeds_ipv4 = false;
+  /// If set, `Users::receiver` does not apply to every packet, and `Rules` must select the
+  /// receiver.
   bool is_in_transfer = false;
+  /// Another participant of the upper alliance owns them.
+  bool has_upper_owner = false;
   std::array<Users, 2> users_by_side;
   /// The senders after the first of each side.
   std::vector<OwnerIndex> further_senders;
+  /// In the order of their transfers. Empty unless `is_in_transfer` is set.
+  std::vector<PreviousOwner> previous_owners;
 
   [[nodiscard]] const Users& get_users(Side side) const noexcept {
     return users_by_side[static_cast<std::size_t>(side)];

@@ -23,6 +23,11 @@ bool is_member_customer(const AddressClass& addresses) {
 
 Side get_other_side(Side side) { return side == Side::kUpper ? Side::kLower : Side::kUpper; }
 
+bool has_user_on_both_sides(const AddressClass& addresses, OwnerIndex AddressClass::Users::*role) {
+  return addresses.get_users(Side::kLower).*role != kNoOwner &&
+         addresses.get_users(Side::kUpper).*role != kNoOwner;
+}
+
 }  // namespace
 
 std::optional<DropReason> find_tag_drop_reason(const Authorization& authorization,
@@ -62,7 +67,7 @@ Verdict Rules::classify_inside_packet(ByteView packet, PacketLabels labels) cons
   const Action native_action =
       destination.is_own_destination ? Action::kDeliver : Action::kUpstream;
   if (protection < kTrial) return native_action;
-  const OwnerIndex receiver = destination.get_users(Side::kUpper).receiver;
+  const OwnerIndex receiver = select_receiver(destination, Side::kUpper, Stamp{});
   if (!tag_drop_reason_) [[likely]] {
     if (destination.is_own_destination) return Action::kDeliver;
     if (receiver != kNoOwner) return {Action::kTag, receiver};
@@ -157,24 +162,20 @@ Verdict Rules::find_exception(ByteView packet, PacketLabels labels,
                                                                                       : exception;
 }
 
-Verdict Rules::classify_tagged_packet(OwnerIndex sender, ByteView packet,
-                                      PacketLabels labels) const noexcept {
+Verdict Rules::classify_tagged_packet(OwnerIndex sender, ByteView packet, PacketLabels labels,
+                                      Stamp stamp) const noexcept {
   if (tag_drop_reason_) return *tag_drop_reason_;
   const AddressClass& source = resolve_source(packet, labels);
   const AddressClass& destination = table_.get_class(labels.destination);
   Side side = Side::kUpper;
   if (sender == kOwnParticipant) [[unlikely]] {
-    // The addresses tell on which side the sibling received the packet.
-    const bool may_be_from_upper = source.get_users(Side::kUpper).sender != kNoOwner &&
-                                   destination.get_users(Side::kLower).receiver != kNoOwner;
-    if (source.get_users(Side::kLower).sender != kNoOwner && !may_be_from_upper)
-      side = Side::kLower;
+    side = infer_arrival_side(source, destination, stamp);
     if (source.get_users(side).sender != kNoOwner) sender = source.get_users(side).sender;
   } else {
     side = table_.get_owners()[sender].side;
   }
 
-  const OwnerIndex receiver = destination.get_users(get_other_side(side)).receiver;
+  const OwnerIndex receiver = select_receiver(destination, get_other_side(side), stamp);
   const Verdict verdict = destination.is_own_destination ? Verdict(Action::kDeliver)
                           : receiver != kNoOwner         ? Verdict(Action::kTag, receiver)
                                                          : Verdict(DropReason::kNoRoute);
@@ -186,6 +187,82 @@ Verdict Rules::classify_tagged_packet(OwnerIndex sender, ByteView packet,
   if (source.protection == kAnnounced) return verdict;
   if (source.protection == kTrial) return add_would_drop(verdict, DropReason::kSourceNotOwned);
   return DropReason::kSourceNotOwned;
+}
+
+Verdict Rules::classify_retained_packet(OwnerIndex previous_owner, bool was_tagged, ByteView packet,
+                                        Stamp stamp) const noexcept {
+  const PacketLabels labels = table_.find_labels(packet);
+  const AddressClass& source = resolve_source(packet, labels);
+  const AddressClass& destination = table_.get_class(labels.destination);
+  Verdict verdict = was_tagged ? classify_tagged_packet(kOwnParticipant, packet, labels, stamp)
+                               : classify_inside_packet(packet, labels);
+  if (!was_tagged && verdict.action != Action::kDrop && source.is_own_source) {
+    // New packets may need no tag now, but only its stamp keeps this one from being delivered
+    // twice.
+    const OwnerIndex receiver = select_receiver(destination, Side::kUpper, stamp);
+    if (receiver != kNoOwner) verdict = {Action::kTag, receiver};
+  }
+  if (verdict.action != Action::kTag || !destination.is_in_transfer || previous_owner >= kNoOwner)
+    return verdict;
+
+  // A copy follows its original to the same party of a transfer. The stamp alone could select the
+  // other party, if the switch time has arrived late or the source is valid on both sides.
+  const Side side = table_.get_owners()[previous_owner].side;
+  const bool is_party = destination.get_users(side).receiver == previous_owner ||
+                        std::ranges::count(destination.previous_owners, previous_owner,
+                                           &AddressClass::PreviousOwner::owner) > 0;
+  const bool was_returned = was_tagged && source.get_users(get_other_side(side)).sender == kNoOwner;
+  if (is_party && !was_returned) verdict.next_owner = previous_owner;
+  return verdict;
+}
+
+bool Rules::may_relay_packet(Side next_side, ByteView packet, Stamp stamp) const noexcept {
+  if (!stamp.has_flag(Stamp::kResent)) return true;
+  const PacketLabels labels = table_.find_labels(packet);
+  const AddressClass& destination = table_.get_class(labels.destination);
+  return !has_user_on_both_sides(destination, &AddressClass::Users::receiver) ||
+         infer_arrival_side(resolve_source(packet, labels), destination, stamp) != next_side;
+}
+
+bool Rules::may_return_packet(ByteView packet, Stamp stamp) const noexcept {
+  if (!stamp.has_flag(Stamp::kResent)) return true;
+  const PacketLabels labels = table_.find_labels(packet);
+  const AddressClass& source = resolve_source(packet, labels);
+  const AddressClass& destination = table_.get_class(labels.destination);
+  return !has_user_on_both_sides(destination, &AddressClass::Users::receiver) ||
+         (source.protection == kEnforced &&
+          !has_user_on_both_sides(source, &AddressClass::Users::sender));
+}
+
+OwnerIndex Rules::find_previous_owner(const AddressClass& destination, std::optional<Side> side,
+                                      Stamp stamp) const noexcept {
+  const TimeSlot current_slot = compute_time_slot(now_);
+  const TimeSlot slot = stamp.bits == 0 ? current_slot : stamp.get_slot(current_slot);
+  for (const auto& [switch_slot, owner] : destination.previous_owners) {
+    if (slot < switch_slot && (!side || table_.get_owners()[owner].side == side)) return owner;
+  }
+  return kNoOwner;
+}
+
+OwnerIndex Rules::select_receiver(const AddressClass& destination, Side side,
+                                  Stamp stamp) const noexcept {
+  if (destination.is_in_transfer) [[unlikely]] {
+    const OwnerIndex owner = find_previous_owner(destination, side, stamp);
+    if (owner != kNoOwner) return owner;
+  }
+  return destination.get_users(side).receiver;
+}
+
+Side Rules::infer_arrival_side(const AddressClass& source, const AddressClass& destination,
+                               Stamp stamp) const noexcept {
+  if (source.get_users(Side::kLower).sender == kNoOwner) return Side::kUpper;
+  if (source.get_users(Side::kUpper).sender == kNoOwner ||
+      destination.get_users(Side::kLower).receiver == kNoOwner)
+    return Side::kLower;
+  // The source is valid on both sides, so the packet is taken to travel towards its owner.
+  const OwnerIndex previous_owner = find_previous_owner(destination, std::nullopt, stamp);
+  if (previous_owner != kNoOwner) return get_other_side(table_.get_owners()[previous_owner].side);
+  return destination.has_upper_owner ? Side::kLower : Side::kUpper;
 }
 
 [[gnu::cold]] const AddressClass& Rules::resolve_embedded_source(

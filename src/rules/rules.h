@@ -41,9 +41,24 @@ class Rules {
   [[nodiscard]] Verdict classify_interior_packet(ByteView packet,
                                                  PacketLabels labels) const noexcept;
   /// Requires that the packet came in a datagram with a valid tag of a router of `sender`. That is
-  /// `kOwnParticipant` for a packet that a sibling has validated and relays.
+  /// `kOwnParticipant` for a packet that a sibling has validated and relays. In a transfer, the
+  /// time in `stamp` selects the owner. An empty `stamp` stands for the current time.
   [[nodiscard]] Verdict classify_tagged_packet(OwnerIndex sender, ByteView packet,
-                                               PacketLabels labels) const noexcept;
+                                               PacketLabels labels,
+                                               Stamp stamp = {}) const noexcept;
+  /// For a packet that this router has validated before, and has sent or queued to
+  /// `previous_owner`. That is `kOwnParticipant` for a sibling, and `kNoOwner` if it is unknown.
+  /// `was_tagged` is false for a packet from the inside.
+  [[nodiscard]] Verdict classify_retained_packet(OwnerIndex previous_owner, bool was_tagged,
+                                                 ByteView packet, Stamp stamp) const noexcept;
+
+  /// Returns whether a border may pass a packet for `next_side` to a sibling. The sibling infers
+  /// the side from the addresses. In a transfer, that can lead a resent packet to the other owner,
+  /// which would deliver a second copy.
+  [[nodiscard]] bool may_relay_packet(Side next_side, ByteView packet, Stamp stamp) const noexcept;
+  /// Returns whether a border may pass a packet back to the previous hop. That router forwards it
+  /// to the other owner in a transfer if the source is valid in both directions.
+  [[nodiscard]] bool may_return_packet(ByteView packet, Stamp stamp) const noexcept;
 
   /// Returns the class of the source, or that of an IPv4 address in it if that is more protected.
   [[nodiscard]] const AddressClass& resolve_source(ByteView packet,
@@ -57,6 +72,16 @@ class Rules {
   [[nodiscard]] bool passes_natively() const noexcept { return passes_natively_; }
 
  private:
+  /// Returns the first previous owner that gets the packets with `stamp`, or `kNoOwner`. It
+  /// considers both sides if `side` is absent.
+  [[nodiscard]] OwnerIndex find_previous_owner(const AddressClass& destination,
+                                               std::optional<Side> side,
+                                               Stamp stamp) const noexcept;
+  [[nodiscard]] OwnerIndex select_receiver(const AddressClass& destination, Side side,
+                                           Stamp stamp) const noexcept;
+  /// Returns the side on which this router or a sibling has received a packet.
+  [[nodiscard]] Side infer_arrival_side(const AddressClass& source, const AddressClass& destination,
+                                        Stamp stamp) const noexcept;
   /// For a packet from the inside whose source this member may not use.
   [[nodiscard]] Verdict classify_foreign_source(ByteView packet,
                                                 PacketLabels labels) const noexcept;
