@@ -91,6 +91,9 @@ struct Describer {
   std::string operator()(const SetRecoveryKey& change) const {
     return "registry recovery-key " + (change.key ? format_hex(*change.key) : "--remove");
   }
+  std::string operator()(const ActivateVersion& change) const {
+    return fmt::format("alliance activate {}", change.version);
+  }
 };
 
 }  // namespace

@@ -140,10 +140,16 @@ struct SetRecoveryKey {
   std::optional<PublicKey> key;
 };
 
+/// Raises `AllianceState::active_version`. Every later release must keep this encoding, by which a
+/// replica that lacks `version` knows where to halt.
+struct ActivateVersion {
+  ProtocolVersion version = 0;
+};
+
 using Change = std::variant<AddParticipant, RemoveParticipant, UpdatePrefixes, ReleasePrefix,
                             RotateSeed, AddRouter, RevokeRouter, UpdateRouter, DeclareWitness,
                             AddAdministrator, RevokeAdministrator, ReplaceReplica, AttachParent,
-                            DetachParent, UpdateChild, SetStage, SetRecoveryKey>;
+                            DetachParent, UpdateChild, SetStage, SetRecoveryKey, ActivateVersion>;
 
 /// Changes that are saved together in one revision, or refused together.
 struct ChangeRequest {

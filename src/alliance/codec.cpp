@@ -56,9 +56,9 @@ void pack_value(Packer& packer, const Prefix& prefix) {
   pack_binary(packer, {bytes.data(), 1 + get_bit_count(prefix.address.family) / 8});
 }
 
-Unpacker::Unpacker(ByteView bytes, std::span<const AnyList> external_lists)
+Unpacker::Unpacker(ByteView bytes, const DecodingOptions& options)
     : bytes_(bytes),
-      external_lists_(external_lists),
+      options_(options),
       memory_budget_(kBaseMemoryBudget + kMemoryPerInputByte * bytes.size()) {}
 
 void Unpacker::charge_memory(std::size_t size) {
@@ -68,8 +68,7 @@ void Unpacker::charge_memory(std::size_t size) {
   memory_budget_ -= size;
 }
 
-msgpack::object_handle Unpacker::parse_document(std::uint8_t format_version,
-                                                std::size_t max_element_count) {
+msgpack::object_handle Unpacker::parse_document(std::uint8_t format_version) {
   if (bytes_.empty()) throw InputError("the encoded value is empty");
   if (bytes_[0] != format_version) {
     throw InputError("format version {} is not the supported version {}", bytes_[0],
@@ -77,7 +76,7 @@ msgpack::object_handle Unpacker::parse_document(std::uint8_t format_version,
   }
   // `unpack` allocates arrays by their declared sizes, so a first pass checks and counts them.
   const std::string_view text = as_text(bytes_.subspan(1));
-  ElementCounter counter{{}, max_element_count};
+  ElementCounter counter{{}, options_.max_element_count};
   std::size_t offset = 0;
   if (!msgpack::parse(text.data(), text.size(), offset, counter) || offset != text.size()) {
     throw InputError("malformed MessagePack at byte {}", offset + 1);

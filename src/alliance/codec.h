@@ -14,6 +14,7 @@
 #include <type_traits>
 #include <variant>
 
+#include "alliance/protocol_version.h"
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/time.h"
@@ -21,9 +22,26 @@
 
 // Maps plain structures to MessagePack. A structure is an array of its fields, and a variant is an
 // array of its index and value. A decoder ignores surplus trailing fields and leaves missing ones
-// at their defaults, so appending a field needs no new format version.
+// at their defaults, so appending a field needs no new format version. A new field follows a
+// `Since` marker, so that the bytes stay those of the earlier version while it has its default.
 
 namespace zanmere {
+
+struct DecodingOptions {
+  /// Limits the elements of all arrays together.
+  std::size_t max_element_count = SIZE_MAX;
+  /// The lists that `encode_value` has left out.
+  std::span<const AnyList> external_lists;
+  /// The result is what a node of this version decodes: later fields and alternatives are unknown.
+  ProtocolVersion version = kNewestVersion;
+};
+
+/// A well-formed value has an alternative of a variant that the decoder's version lacks.
+class UnknownAlternative : public InputError {
+ public:
+  explicit UnknownAlternative(std::size_t index) : InputError("unknown alternative {}", index) {}
+};
+
 namespace codec {
 
 struct Output {
@@ -52,10 +70,9 @@ void pack_value(Packer& packer, const PrefixList& prefixes);
 /// `InputError` or `msgpack::type_error`.
 class Unpacker {
  public:
-  Unpacker(ByteView bytes, std::span<const AnyList> external_lists);
+  Unpacker(ByteView bytes, const DecodingOptions& options);
 
-  [[nodiscard]] msgpack::object_handle parse_document(std::uint8_t format_version,
-                                                      std::size_t max_element_count);
+  [[nodiscard]] msgpack::object_handle parse_document(std::uint8_t format_version);
   template <typename Value>
   void unpack_value(const Object& object, Value& value);
   static void unpack_value(const Object& object, Address& address);
@@ -64,6 +81,9 @@ class Unpacker {
   void unpack_value(const Object& object, PrefixList& prefixes);
 
  private:
+  /// Removes the encoding of `field` from the front of `fields`, and decodes it.
+  template <typename Field>
+  void consume_field(std::span<const Object>& fields, Field& field);
   template <typename Element>
   [[nodiscard]] ChunkedList<Element> unpack_sublist(const Object& object);
   template <typename Element>
@@ -71,7 +91,7 @@ class Unpacker {
   void charge_memory(std::size_t size);
 
   ByteView bytes_;
-  std::span<const AnyList> external_lists_;
+  DecodingOptions options_;
   std::size_t memory_budget_;
 };
 
@@ -80,20 +100,51 @@ constexpr bool kIsInstance = false;
 template <template <typename...> typename Template, typename... Arguments>
 constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
 
-/// Returns the number of fields up to the last one that differs from its default.
+/// The version of a `Since` marker, and 0 for any other type.
+template <typename Field>
+constexpr ProtocolVersion kMarkedVersion = 0;
+template <ProtocolVersion kVersion>
+constexpr ProtocolVersion kMarkedVersion<Since<kVersion>> = kVersion;
+
+template <typename Field>
+using IsMarker = boost::mp11::mp_bool<kMarkedVersion<Field> != 0>;
+
 template <typename Value>
+using FieldTypes = decltype(boost::pfr::structure_to_tuple(std::declval<Value>()));
+
+/// Returns the version that has added `Value` to a variant, or 0 if it has no leading marker.
+template <typename Value>
+[[nodiscard]] constexpr ProtocolVersion get_alternative_version() {
+  if constexpr (std::is_aggregate_v<Value> && !std::is_empty_v<Value>) {
+    return kMarkedVersion<boost::pfr::tuple_element_t<0, Value>>;
+  }
+  return 0;
+}
+
+/// Returns the number of fields up to the last one that differs from its default, and at least
+/// `kMinCount`.
+template <std::size_t kMinCount, typename Value>
 [[nodiscard]] std::size_t count_significant_fields(const Value& value) {
   constexpr std::size_t kFieldCount = boost::pfr::tuple_size_v<Value>;
   std::size_t count = kFieldCount;
-  if constexpr (std::equality_comparable<Value>) {
+  if constexpr (kMinCount < kFieldCount) {
     static const Value kDefault{};
-    boost::mp11::mp_for_each<boost::mp11::mp_iota_c<kFieldCount>>([&](auto offset) {
+    boost::mp11::mp_for_each<boost::mp11::mp_iota_c<kFieldCount - kMinCount>>([&](auto offset) {
       constexpr std::size_t kIndex = kFieldCount - 1 - offset;
       count -= count == kIndex + 1 &&
                boost::pfr::get<kIndex>(value) == boost::pfr::get<kIndex>(kDefault);
     });
   }
   return count;
+}
+
+/// Calls `visit` with each of the first `count` fields of `value` that is no marker.
+void visit_encoded_fields(const auto& value, std::size_t count, const auto& visit) {
+  boost::pfr::for_each_field(value, [&]<typename Field>(const Field& field, std::size_t index) {
+    if constexpr (!IsMarker<Field>::value) {
+      if (index < count) visit(field);
+    }
+  });
 }
 
 template <typename Value>
@@ -119,12 +170,15 @@ void pack_value(Packer& packer, const Value& value) {
     packer.pack_array(value.size());
     for (const auto& element : value) pack_value(packer, element);
   } else {
-    const std::size_t count = packer.external_lists != nullptr ? count_significant_fields(value)
-                                                               : boost::pfr::tuple_size_v<Value>;
-    packer.pack_array(count);
-    boost::pfr::for_each_field(value, [&](const auto& field, std::size_t index) {
-      if (index < count) pack_value(packer, field);
-    });
+    constexpr std::size_t kBaseCount = boost::mp11::mp_find_if<FieldTypes<Value>, IsMarker>::value;
+    constexpr std::size_t kMinCompactCount = std::equality_comparable<Value> ? 0 : kBaseCount;
+    const std::size_t count = packer.external_lists != nullptr
+                                  ? count_significant_fields<kMinCompactCount>(value)
+                                  : count_significant_fields<kBaseCount>(value);
+    std::size_t encoded_count = 0;
+    visit_encoded_fields(value, count, [&](const auto& /*field*/) { ++encoded_count; });
+    packer.pack_array(encoded_count);
+    visit_encoded_fields(value, count, [&](const auto& field) { pack_value(packer, field); });
   }
 }
 
@@ -150,8 +204,11 @@ void Unpacker::unpack_value(const Object& object, Value& value) {
   } else if constexpr (kIsInstance<Value, std::variant>) {
     const auto fields = get_array(object, 2);
     const auto index = fields[0].as<std::size_t>();
-    if (index >= std::variant_size_v<Value>) throw InputError("unknown alternative {}", index);
+    if (index >= std::variant_size_v<Value>) throw UnknownAlternative(index);
     boost::mp11::mp_with_index<std::variant_size_v<Value>>(index, [&](auto alternative) {
+      if (get_alternative_version<std::variant_alternative_t<alternative, Value>>() >
+          options_.version)
+        throw UnknownAlternative(index);
       unpack_value(fields[1], value.template emplace<alternative>());
     });
   } else if constexpr (kIsInstance<Value, std::map>) {
@@ -170,10 +227,18 @@ void Unpacker::unpack_value(const Object& object, Value& value) {
     auto element = get_array(object, value.size()).begin();
     for (auto& target : value) unpack_value(*element++, target);
   } else {
-    const auto fields = get_array(object);
-    boost::pfr::for_each_field(value, [&](auto& field, std::size_t index) {
-      if (index < fields.size()) unpack_value(fields[index], field);
-    });
+    std::span fields = get_array(object);
+    boost::pfr::for_each_field(value, [&](auto& field) { this->consume_field(fields, field); });
+  }
+}
+
+template <typename Field>
+void Unpacker::consume_field(std::span<const Object>& fields, Field& field) {
+  if constexpr (IsMarker<Field>::value) {
+    if (kMarkedVersion < Field >> options_.version) fields = {};
+  } else if (!fields.empty()) {
+    unpack_value(fields.front(), field);
+    fields = fields.subspan(1);
   }
 }
 
@@ -192,16 +257,15 @@ template <typename Value>
   return std::move(output.bytes);
 }
 
-/// The inverse of `encode_value`. Throws `InputError` for another version, malformed bytes or
-/// arrays with more than `max_element_count` elements in total.
+/// The inverse of `encode_value`. Throws `InputError` for another `format_version`, malformed bytes
+/// or too many elements.
 template <typename Value>
 [[nodiscard]] Value decode_value(std::uint8_t format_version, ByteView bytes,
-                                 std::size_t max_element_count = SIZE_MAX,
-                                 std::span<const AnyList> external_lists = {}) {
+                                 const DecodingOptions& options = {}) {
   try {
     Value value{};
-    codec::Unpacker unpacker(bytes, external_lists);
-    unpacker.unpack_value(unpacker.parse_document(format_version, max_element_count).get(), value);
+    codec::Unpacker unpacker(bytes, options);
+    unpacker.unpack_value(unpacker.parse_document(format_version).get(), value);
     return value;
   } catch (const msgpack::type_error&) {
     throw InputError("an encoded field has the wrong type or size");

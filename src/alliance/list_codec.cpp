@@ -153,10 +153,10 @@ void validate_parts(const std::vector<ChunkedList<Element>>& parts) {
 template <typename Element>
 ChunkedList<Element> Unpacker::unpack_sublist(const Object& object) {
   if (!object.is_nil()) return decode_chunk<Element>(get_binary(object));
-  if (external_lists_.empty()) throw msgpack::type_error();
-  const auto* list = std::get_if<ChunkedList<Element>>(&external_lists_.front());
+  if (options_.external_lists.empty()) throw msgpack::type_error();
+  const auto* list = std::get_if<ChunkedList<Element>>(&options_.external_lists.front());
   if (list == nullptr) throw msgpack::type_error();
-  external_lists_ = external_lists_.subspan(1);
+  options_.external_lists = options_.external_lists.subspan(1);
   return *list;
 }
 

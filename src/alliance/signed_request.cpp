@@ -16,11 +16,13 @@ SignedRequest sign_request(const ChangeRequest& request, const AllianceId& allia
   return {std::move(statement), signature};
 }
 
-RequestStatement verify_request(const SignedRequest& request, const AllianceId& alliance) {
+RequestStatement verify_request(const SignedRequest& request, const AllianceId& alliance,
+                                ProtocolVersion version) {
   const auto& [signer, signature] = request.signature;
   if (!verify_signature(signer, request.statement, signature))
     throw InputError("the request has no valid signature of key {}", format_hex(signer));
-  auto statement = decode_value<RequestStatement>(kRequestFormatVersion, request.statement);
+  auto statement = decode_value<RequestStatement>(kRequestFormatVersion, request.statement,
+                                                  {.version = version});
   if (statement.context != kRequestContext || statement.alliance != alliance)
     throw InputError("the signed statement is no request to alliance {}", format_hex(alliance));
   return statement;

@@ -29,8 +29,9 @@ struct RequestStatement {
                                          WallTime time, const SigningKey& key);
 
 /// Throws `InputError` unless the signature is valid and the request is addressed to `alliance`.
-/// Does not decide whether the signer may make the request.
+/// Does not decide whether the signer may make the request. Decodes it as a node of `version` does.
 [[nodiscard]] RequestStatement verify_request(const SignedRequest& request,
-                                              const AllianceId& alliance);
+                                              const AllianceId& alliance,
+                                              ProtocolVersion version = kNewestVersion);
 
 }  // namespace zanmere

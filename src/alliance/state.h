@@ -9,12 +9,13 @@
 
 #include "alliance/identifiers.h"
 #include "alliance/life_cycle.h"
+#include "alliance/protocol_version.h"
 #include "net/address.h"
 #include "net/range_set.h"
 #include "tag/keys.h"
 
 // The state that an alliance's registry publishes to its routers. These structures are encoded by
-// field position (see codec.h): append new fields, and never reorder or remove one.
+// field position (see codec.h): append new fields after a `Since`, and never reorder or remove one.
 
 namespace zanmere {
 
@@ -29,8 +30,6 @@ constexpr std::size_t kMaxReportedExclusionCount = 65'536;
 constexpr std::size_t kMaxAcceptedExclusionCount = 4 * kMaxReportedExclusionCount;
 /// Limit on the ranges of one change of stage, on all shared ranges, and on incoming prefixes.
 constexpr std::size_t kMaxRequestedRangeCount = 65'536;
-/// The current `AllianceState::rule_version`. Version 1 has no transitions and no stages.
-constexpr std::uint8_t kRuleVersion = 2;
 /// Name of the edge participant. It is not a valid user-supplied name.
 constexpr std::string_view kEdgeName = "@edge";
 
@@ -212,6 +211,9 @@ struct Delegation {
   Version request_version;
   /// The endpoints in `ranges` at which replicas and borders of the alliances above listen. Sorted.
   std::vector<Endpoint> node_endpoints;
+  Since<kRollingUpgradeVersion> since_version_3;
+  /// The parent's active version, which limits what this alliance's reports may contain.
+  ProtocolVersion parent_active_version = kLifeCycleVersion;
 
   bool operator==(const Delegation&) const = default;
 };
@@ -289,9 +291,10 @@ struct AllianceState {
   std::vector<UnfinishedRequest> unfinished_requests;
   /// The part of `orphaned` that was excluded when it was withdrawn.
   RangeSet orphaned_exclusions;
-  /// The rules by which the next revision is derived. Replicas replay log entries from different
-  /// snapshots, so each entry must give the result that it gave when it was written.
-  std::uint8_t rule_version = 1;
+  /// The formats in use, and the rules by which the next revision is derived. Replicas of different
+  /// releases replay log entries from different snapshots, so each entry must give the result that
+  /// it gave when it was written.
+  ProtocolVersion active_version = 1;
   /// Absent in a state of release 0.1.0, until a leader makes the first selection.
   std::optional<WitnessSelection> witness_selection;
   /// A key that is kept offline. It can certify a recovery in place of two replicas.

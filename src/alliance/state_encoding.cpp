@@ -51,7 +51,7 @@ StateEncoding verify_encoding(const StateCertificate& certificate, ByteView enco
 
 AllianceState decode_body(const StateCertificate& certificate, ByteView body,
                           std::span<const AnyList> lists) {
-  auto state = decode_value<AllianceState>(kStateFormatVersion, body, SIZE_MAX, lists);
+  auto state = decode_value<AllianceState>(kStateFormatVersion, body, {.external_lists = lists});
   if (state.id != certificate.alliance || state.version != certificate.version) {
     throw InputError("revision {} does not match its certificate", certificate.version.revision);
   }

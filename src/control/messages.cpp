@@ -11,7 +11,7 @@ Bytes encode_message(const Message& message) {
 }
 
 Message decode_message(ByteView bytes, std::size_t max_element_count) {
-  return decode_value<Message>(kMessageFormatVersion, bytes, max_element_count);
+  return decode_value<Message>(kMessageFormatVersion, bytes, {max_element_count});
 }
 
 }  // namespace zanmere

@@ -120,7 +120,7 @@ bool enforces_new_addresses(const AllianceState& state, const std::vector<Change
 void apply_additions(const AllianceState& previous, AllianceState& next,
                      const std::vector<Change>& changes, const ChangeContext& context) {
   const std::vector<Addition> additions = list_additions(changes);
-  if (additions.empty() || next.rule_version < kRuleVersion) return;
+  if (additions.empty() || next.active_version < kLifeCycleVersion) return;
   const RangeSet weakened = find_weakened_ranges(previous);
   std::vector<RangeSet> scopes;
   for (const auto& [name, prefixes, options] : additions) {

@@ -186,9 +186,9 @@ void settle_grants(Ledger& ledger) {
 }
 
 void upgrade_rules(Ledger& ledger) {
-  if (ledger.state.rule_version >= kRuleVersion) return;
+  if (ledger.state.active_version >= kLifeCycleVersion) return;
   AllianceState next = begin_revision(ledger.state);
-  next.rule_version = kRuleVersion;
+  next.active_version = kLifeCycleVersion;
   commit_revision(ledger, std::move(next));
 }
 

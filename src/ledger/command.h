@@ -86,6 +86,8 @@ struct ApplyGrant {
   RangeSetDelta unsettled;
   Version request_version;
   std::vector<Endpoint> node_endpoints;
+  Since<kRollingUpgradeVersion> since_version_3;
+  ProtocolVersion parent_active_version = kLifeCycleVersion;
 };
 
 /// Stands for a large request that the leader has found invalid, so that no follower receives it.
@@ -111,7 +113,8 @@ struct RecordObservations {
   bool operator==(const RecordObservations&) const = default;
 };
 
-/// Makes all later commands follow `kRuleVersion`.
+/// Raises a ledger of release 0.1.0 to `kLifeCycleVersion`. No node needs to be asked, because one
+/// without that version cannot connect. Later versions need `ActivateVersion`.
 struct UpgradeRules {};
 
 using Command = std::variant<SubmitRequest, RecordProgress, RecordReport, ApplyGrant, RecordRefusal,

@@ -139,6 +139,14 @@ class Editor {
 
   void operator()(const SetRecoveryKey& change) { state_.recovery_key = change.key; }
 
+  void operator()(const ActivateVersion& change) {
+    if (change.version < state_.active_version) {
+      throw InputError("version {} is below the active version {} of alliance {}", change.version,
+                       state_.active_version, state_.name);
+    }
+    state_.active_version = change.version;
+  }
+
   void operator()(const AttachParent& change) {
     if (change.parent.id == state_.id ||
         state_.find_child(change.parent.replicas[0].key) != nullptr) {

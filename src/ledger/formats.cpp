@@ -13,10 +13,10 @@ Bytes encode_proposal(const Proposal& proposal) {
   return encode_value(kProposalFormatVersion, proposal);
 }
 
-std::variant<Proposal, Command> decode_log_entry(ByteView bytes) {
+std::variant<Proposal, Command> decode_log_entry(ByteView bytes, ProtocolVersion active_version) {
   if (!bytes.empty() && bytes[0] == kCommandFormatVersion)
     return decode_value<Command>(kCommandFormatVersion, bytes);
-  return decode_value<Proposal>(kProposalFormatVersion, bytes);
+  return decode_value<Proposal>(kProposalFormatVersion, bytes, {.version = active_version});
 }
 
 Digest compute_request_digest(const PublicKey& actor_key, const ChangeRequest& request) {

@@ -153,7 +153,8 @@ ApplyGrant make_grant(const AllianceState& state, const AllianceState& parent,
       .unenforced = compute_delta(base.stages.unenforced, parent.stages.unenforced),
       .untagged = compute_delta(base.stages.untagged, parent.stages.untagged),
       .request_version = target.request_version,
-      .node_endpoints = target.node_endpoints};
+      .node_endpoints = target.node_endpoints,
+      .parent_active_version = target.parent_active_version};
   for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)
     grant.** delta++ = compute_delta(base.delegation.*set, target.*set);
   return grant;
@@ -164,6 +165,7 @@ AllianceState make_granted_state(const AllianceState& state, const ApplyGrant& g
   delegation.version = grant.version;
   delegation.request_version = grant.request_version;
   delegation.node_endpoints = grant.node_endpoints;
+  delegation.parent_active_version = grant.parent_active_version;
   for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)
     delegation.*set = apply_delta(delegation.*set, grant.**delta++);
   AllianceState next = begin_revision(state);

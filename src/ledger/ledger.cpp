@@ -16,7 +16,7 @@ namespace {
 AllianceState make_empty_state(const AllianceSpecification& specification) {
   const AllianceDescriptor& descriptor = specification.descriptor;
   AllianceState state{descriptor.id, descriptor.name, {.incarnation = 1}, descriptor.replicas};
-  state.rule_version = kRuleVersion;
+  state.active_version = kNewestVersion;
   state.participants.push_back(
       {ParticipantId{++state.last_identifier}, std::string(kEdgeName), ParticipantKind::kEdge});
   if (specification.parent == nullptr) return state;

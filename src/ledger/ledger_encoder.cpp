@@ -48,7 +48,8 @@ Digest digest_grant(const AllianceState& child, const std::vector<PublicKey>& re
 std::vector<Digest> LedgerEncoder::list_grant_digests(const AllianceState& state) {
   const Digest address_space_digest = digest_address_space(state);
   auto known_digests = std::exchange(delegation_digests_, {});
-  if (std::exchange(rule_version_, state.rule_version) != state.rule_version) known_digests.clear();
+  if (std::exchange(active_version_, state.active_version) != state.active_version)
+    known_digests.clear();
   std::vector<Digest> digests;
   for (const Participant& child : state.participants) {
     if (child.kind != ParticipantKind::kAlliance) continue;

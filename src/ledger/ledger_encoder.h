@@ -30,7 +30,7 @@ class LedgerEncoder {
   [[nodiscard]] std::vector<Digest> list_grant_digests(const AllianceState& state);
 
   /// The rules by which `delegation_digests_` were derived.
-  std::uint8_t rule_version_ = 0;
+  std::uint8_t active_version_ = 0;
   std::map<ParticipantId, DelegationDigest> delegation_digests_;
 };
 

@@ -37,7 +37,7 @@ void quarantine_lost_ranges(const AllianceState& previous, AllianceState& next,
 
 /// An exclusion outlives the withdrawal of its prefix, because the non-member is still there.
 void update_exclusions(const AllianceState& previous, AllianceState& next) {
-  if (!next.delegation || next.rule_version < kRuleVersion) {
+  if (!next.delegation || next.active_version < kLifeCycleVersion) {
     next.orphaned_exclusions = {};
     return;
   }
@@ -93,7 +93,7 @@ void derive_ownership(const AllianceState& previous, AllianceState& next, const 
 /// Returns the addresses for which some input of `derive_ownership` differs between the states.
 RangeSet find_changed_addresses(const AllianceState& previous, const AllianceState& next) {
   if (previous.delegation.has_value() != next.delegation.has_value() ||
-      previous.rule_version != next.rule_version)
+      previous.active_version != next.active_version)
     return RangeSet(std::array{Prefix{{Family::kIpv4}}, Prefix{{Family::kIpv6}}});
   std::vector<RangeSet> changes;
   const auto compare_sets = [&](const RangeSet& before, const RangeSet& after) {
@@ -217,7 +217,8 @@ Delegation derive_delegation(const AllianceState& state, const Participant& chil
       .unsettled = collect_unsettled_ranges(state) &
                    (registered | RangeSet(child.incoming_prefixes) | child.sendable),
       .request_version = child.request_version,
-      .node_endpoints = list_hosted_nodes(state, child)};
+      .node_endpoints = list_hosted_nodes(state, child),
+      .parent_active_version = std::max(state.active_version, kLifeCycleVersion)};
   if (state.delegation) {
     // Unlike an intersection, this keeps the chunks that lose nothing.
     delegation.assignable =
@@ -241,8 +242,9 @@ RangeSet collect_exclusions(const AllianceState& state) {
     exclusions[index] =
         exclusions[index] & (claims[index].ranges | (incoming - state.protected_ranges));
   }
-  exclusions.push_back(state.rule_version < kRuleVersion ? state.orphaned - state.protected_ranges
-                                                         : state.orphaned_exclusions);
+  exclusions.push_back(state.active_version < kLifeCycleVersion
+                           ? state.orphaned - state.protected_ranges
+                           : state.orphaned_exclusions);
   return merge_sets(exclusions);
 }
 

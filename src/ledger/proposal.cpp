@@ -31,7 +31,8 @@ class ProposalApplier {
   }
 
   Result operator()(const RequestProposal& proposal) const {
-    RequestStatement statement = verify_request(proposal.request, ledger_.state.id);
+    RequestStatement statement =
+        verify_request(proposal.request, ledger_.state.id, ledger_.state.active_version);
     const RequestIdentity identity{proposal.request.signature.signer,
                                    statement.request.idempotency_key, statement.time};
     Result outcome =

@@ -75,7 +75,9 @@ void apply_unsigned_command(Ledger& ledger, Command command);
 
 /// The versioned form of a proposal in the log.
 [[nodiscard]] Bytes encode_proposal(const Proposal& proposal);
-/// Returns a `Command` for an entry of format version 1. Throws `InputError`.
-[[nodiscard]] std::variant<Proposal, Command> decode_log_entry(ByteView bytes);
+/// Returns a `Command` for an entry of format version 1. Throws `InputError`. Every release that
+/// supports `active_version` gets the same result, even from a faulty leader's entry.
+[[nodiscard]] std::variant<Proposal, Command> decode_log_entry(
+    ByteView bytes, ProtocolVersion active_version = kNewestVersion);
 
 }  // namespace zanmere

@@ -15,7 +15,7 @@ void restrict_stages(StageMap& stages, const RangeSet& scope) {
 
 void protect_new_ranges(AllianceState& root, const RangeSet& added, const RangeSet& newly_claimed) {
   // A join without a trial must never pass unvalidated (P4). All else starts as announced.
-  RangeSet enforced = root.rule_version < kRuleVersion
+  RangeSet enforced = root.active_version < kLifeCycleVersion
                           ? added
                           : (added & newly_claimed) - root.target_stages.unenforced;
   RangeSet announced = added - enforced;

@@ -135,7 +135,7 @@ std::optional<AllianceState> end_transitions(const Ledger& ledger,
 }
 
 bool track_request(AllianceState& state, const std::vector<Change>& changes) {
-  if (state.rule_version < kRuleVersion) return false;
+  if (state.active_version < kLifeCycleVersion) return false;
   AddressCollector collector{state, changes.size() == 1};
   for (const Change& change : changes) std::visit(collector, change);
   const Revision revision = state.version.revision;

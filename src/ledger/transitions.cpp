@@ -35,7 +35,7 @@ void accept_transfer(AllianceState& next, const RangeSet& ranges) {
 }  // namespace
 
 void start_transition(AllianceState& next, Transition transition) {
-  if (transition.ranges.empty() || next.rule_version < kRuleVersion) return;
+  if (transition.ranges.empty() || next.active_version < kLifeCycleVersion) return;
   transition.version = next.version;
   next.transitions.push_back(std::move(transition));
 }
@@ -73,7 +73,7 @@ void cancel_trial_start(AllianceState& next, const RangeSet& ranges) {
 }
 
 RangeSet collect_unsettled_ranges(const AllianceState& state) {
-  if (state.rule_version < kRuleVersion) return {};
+  if (state.active_version < kLifeCycleVersion) return {};
   return merge_field(state.transitions, &Transition::ranges) |
          merge_field(state.quarantines, &Quarantine::ranges) |
          (state.delegation ? state.delegation->unsettled : RangeSet());

@@ -285,7 +285,7 @@ void Replica::send_to_replica(std::size_t slot, Bytes message) {
 }
 
 void Replica::apply_command(ByteView command, Archive& archive) try {
-  auto entry = decode_log_entry(command);
+  auto entry = decode_log_entry(command, context_.ledger.state.active_version);
   if (const auto* proposal = std::get_if<Proposal>(&entry)) {
     apply_proposal(*proposal, archive);
   } else {

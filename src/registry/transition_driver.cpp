@@ -44,7 +44,7 @@ BootTime TransitionDriver::poll(std::uint64_t term, BootTime now) {
     reports_.clear();
     return BootTime::max();
   }
-  if (ledger.state.rule_version < kRuleVersion && std::exchange(upgrade_term_, term) != term)
+  if (ledger.state.active_version < kLifeCycleVersion && std::exchange(upgrade_term_, term) != term)
     context_.propose_command(UpgradeRules{});
 
   RecordObservations observations;

@@ -28,8 +28,8 @@ TEST(CodecBudgetTest, RefusesManyLargeStructuresOfOneByteEach) {
 
 TEST(CodecBudgetTest, AppliesElementLimitOfCaller) {
   const Bytes bytes = encode_value(1, std::vector<int>(100));
-  EXPECT_EQ(decode_value<std::vector<int>>(1, bytes, 100).size(), 100);
-  EXPECT_THROW(std::ignore = decode_value<std::vector<int>>(1, bytes, 99), InputError);
+  EXPECT_EQ(decode_value<std::vector<int>>(1, bytes, {100}).size(), 100);
+  EXPECT_THROW(std::ignore = decode_value<std::vector<int>>(1, bytes, {99}), InputError);
 }
 
 TEST(CodecBudgetTest, RefusesArrayThatIsOnlyDeclared) {

@@ -188,7 +188,7 @@ TEST_F(LifeCycleTest, UnenforcedRangesBeyondTheLimitAreRefusedAndNotAcceptedFrom
 }
 
 TEST_F(LifeCycleTest, UpgradeKeepsAnOrphanedExclusionAndForgetsAReleasedPrefix) {
-  for (TestAlliance* alliance : {&root, &east, &west}) alliance->ledger.state.rule_version = 1;
+  for (TestAlliance* alliance : {&root, &east, &west}) alliance->ledger.state.active_version = 1;
   const Prefix excluded = parse_prefix("10.1.1.0/24");
   east.submit_change(UpdatePrefixes{"a", PrefixAction::kExclude, {excluded}});
   synchronize_children({&east, &west});
