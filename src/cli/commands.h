@@ -41,6 +41,6 @@ void add_prefix_commands(CLI::App& app, RegistryOptions& options);
 void add_router_administration_commands(CLI::App& app, RegistryOptions& options);
 void add_registry_commands(CLI::App& app, RegistryOptions& options);
 void add_lab_commands(CLI::App& app);
-void add_load_command(CLI::App& lab);
+void add_load_commands(CLI::App& lab);
 
 }  // namespace zanmere

@@ -105,7 +105,8 @@ void run_create_command(const LabArguments& arguments) {
   const LabSpecification specification = read_specification(arguments);
   const std::string directory = arguments.directory;
   if (arguments.hosts_file) {
-    create_distributed_lab(directory, specification, read_hosts_file(*arguments.hosts_file));
+    create_distributed_lab(directory, specification,
+                           read_hosts_file(*arguments.hosts_file, specification.topology));
     fmt::print("Copy {}/ADDRESS to each host, and start it there with `zanmere lab up`\n",
                directory);
   } else {
@@ -121,7 +122,8 @@ void define_create(CLI::App& group) {
   add_specification_options(command, arguments);
   command
       .add_option("--hosts", arguments.hosts_file,
-                  "One IP address per line; writes DIR/ADDRESS for each")
+                  "Lines of ADDRESS, or of ADDRESS ALLIANCE for a border's own host; writes "
+                  "DIR/ADDRESS for each")
       ->type_name("FILE");
 }
 
@@ -307,7 +309,7 @@ void add_lab_commands(CLI::App& app) {
                      "--to", transfer_prefix);
   define_attach(group);
   define_admin(group);
-  add_load_command(group);
+  add_load_commands(group);
   add_lab_command(group, "down", "Stop every process of the lab and keep its data",
                   run_down_command);
 }

@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
 #include <csignal>
-#include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cli/load_result.h"
 #include "cli/output.h"
 #include "lab/load/lab_scenario.h"
 #include "lab/load/run.h"
@@ -30,7 +30,9 @@ constexpr double kGeneratorsPerSinkThread = 8;
 
 struct LoadCommandOptions {
   Path directory;
-  LoadOptions load{.random_seed = generate_random<std::uint32_t>()};
+  std::optional<Path> output_file;
+  LoadOptions load;
+  std::optional<std::uint64_t> random_seed;
   TrafficSelection selection;
   double duration_seconds = 10;
   std::optional<std::uint32_t> start_unix_time;
@@ -66,75 +68,14 @@ LoadOptions make_load_options(const LoadCommandOptions& options, std::size_t mem
   return load;
 }
 
-double to_microseconds(Duration duration) { return duration.count() / 1e3; }
-
-Json describe_counts(const DeliveryCounts& counts) {
-  return {{"sent_count", counts.sent_count}, {"received_count", counts.received_count}};
-}
-
-/// The loss and the bottleneck are null for one host's share of the traffic.
-Json describe_totals(const LoadReport& report, bool is_complete) {
-  const LoadStatistics& statistics = report.statistics;
-  const auto [counts, latency] = statistics.compute_total();
-  const Bottleneck bottleneck = is_complete ? find_bottleneck(statistics) : Bottleneck::kNone;
-  Json totals = describe_counts(counts);
-  totals.update(
-      {{"lost_count", is_complete ? Json(counts.get_lost_count()) : Json()},
-       {"loss_ratio", is_complete ? Json(counts.get_loss_ratio()) : Json()},
-       {"offered_pps", std::llround(report.get_offered_pps())},
-       {"flood_count", statistics.flood_count},
-       {"spoofed_count", statistics.spoofed_count},
-       {"duplicate_count", statistics.duplicate_count},
-       {"reordered_count", statistics.reordered_count},
-       {"corrupt_count", statistics.corrupt_count},
-       {"misdelivered_count", statistics.misdelivered_count},
-       {"p50_us", to_microseconds(latency.get_quantile(0.5))},
-       {"p99_us", to_microseconds(latency.get_quantile(0.99))},
-       {"max_us", to_microseconds(latency.get_quantile(1))},
-       {"skipped_count", statistics.skipped_count},
-       {"sink_drop_count", statistics.sink_drop_count},
-       {"bottleneck", bottleneck != Bottleneck::kNone ? Json(to_string(bottleneck)) : Json()}});
-  return totals;
-}
-
-Json describe_breakdown(const LoadStatistics& statistics, const LabScenario& lab_scenario) {
-  Json seconds = Json::array();
-  for (const auto& [counts, latency] : statistics.seconds) {
-    seconds.emplace_back(describe_counts(counts))["p99_us"] =
-        to_microseconds(latency.get_quantile(0.99));
-  }
-  Json members = Json::array();
-  for (std::size_t index = 0; index < statistics.destinations.size(); ++index) {
-    members.emplace_back(Json{{"name", lab_scenario.member_names[index]}})
-        .update(describe_counts(statistics.destinations[index]));
-  }
-  return {{"seconds", seconds}, {"members", members}};
-}
-
-void print_totals(const Json& totals) {
-  Table table;
-  for (const auto& [name, value] : totals.items()) {
-    if (!value.is_null()) table.push_back({name, value.dump()});
-  }
-  print_table(table);
-}
-
-void check_promises(const LoadStatistics& statistics, bool is_complete) {
-  if (statistics.count_wrong_deliveries() > 0) {
-    throw std::runtime_error(
-        fmt::format("{} delivered packets were spoofed, corrupt, misdelivered or duplicates",
-                    statistics.count_wrong_deliveries()));
-  }
-  const double loss_ratio = statistics.compute_total().counts.get_loss_ratio();
-  if (is_complete && loss_ratio >= kMaxLossRatio) {
-    throw std::runtime_error(
-        fmt::format("loss_ratio={:.3g} must be less than {}", loss_ratio, kMaxLossRatio));
-  }
-}
-
-void run_load_command(const LoadCommandOptions& options) {
+void run_load_command(LoadCommandOptions options) {
+  // Hosts that start together must draw the same flows.
+  options.load.random_seed = options.random_seed.value_or(
+      options.start_unix_time.value_or(generate_random<std::uint32_t>()));
+  if (options.output_file) require_replaceable_result(*options.output_file);
+  const Lab lab = read_lab(options.directory);
   const LabScenario lab_scenario =
-      make_lab_scenario(read_lab(options.directory), options.selection, options.load.random_seed);
+      make_lab_scenario(lab, options.selection, options.load.random_seed);
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { is_interrupted = 1; });
   Duration next_progress_time{};
   const auto observe = [&](Duration elapsed, const DeliveryCounts& counts) {
@@ -149,28 +90,46 @@ void run_load_command(const LoadCommandOptions& options) {
   const LoadReport report =
       run_load(scenario, make_load_options(options, scenario.ports.size()), observe);
 
-  Json document = describe_totals(report, lab_scenario.is_complete);
-  document["seed"] = options.load.random_seed;
-  if (options.use_json) {
-    document.update(describe_breakdown(report.statistics, lab_scenario));
-    print_json(document);
-  } else {
-    print_totals(document);
-  }
-  check_promises(report.statistics, lab_scenario.is_complete);
+  const LoadResult result{
+      .run = {.random_seed = options.load.random_seed,
+              .parameters = fmt::format("--start-at {} --rate {} --duration {} --flows {}",
+                                        options.start_unix_time.value_or(0), options.load.rate_pps,
+                                        options.duration_seconds, options.selection.flow_count),
+              .member_names = lab_scenario.member_names,
+              .member_hosts = {lab_scenario.member_hosts.begin(), lab_scenario.member_hosts.end()}},
+      .hosts = {lab.manifest.local_host},
+      .duration_ns = report.duration.count(),
+      .statistics = report.statistics};
+  if (options.output_file) write_load_result(*options.output_file, result);
+  score_load_result(result, options.use_json);
+}
+
+struct ScoreCommandOptions {
+  std::vector<Path> files;
+  bool use_json = false;
+};
+
+void add_score_command(CLI::App& lab) {
+  auto [command, options] = add_command<ScoreCommandOptions>(
+      lab, "score", "Add up and check the results of `lab load` on several hosts",
+      [](const ScoreCommandOptions& values) {
+        score_load_result(merge_load_results(values.files), values.use_json);
+      });
+  command.add_option("FILE", options.files, "The --output file of each host")->required();
+  command.add_flag("--json", options.use_json, "Print JSON, also with counts by second and member");
 }
 
 }  // namespace
 
-void add_load_command(CLI::App& lab) {
+void add_load_commands(CLI::App& lab) {
   auto [command, options] = add_command<LoadCommandOptions>(
       lab, "load", "Send traffic between members and check every delivered packet",
       run_load_command);
   command.footer(
       "Binds the `deliver` endpoints of the destinations. SIGINT or SIGTERM ends the run early.\n"
       "Exits 1 if 0.01% of the packets are lost or a wrong one is delivered.\n"
-      "In a lab on several hosts, run it on each with equal options, --seed and --start-at, and\n"
-      "add up the counts.");
+      "In a lab on several hosts, run it on each with equal options and --start-at, and pass\n"
+      "the --output files to `lab score`.");
   command.add_option("DIR", options.directory, "Lab directory")->required();
   command.add_option("--rate", options.load.rate_pps, "Genuine packets per second")
       ->check(CLI::Range(0.0, kMaxRatePps))
@@ -197,10 +156,13 @@ void add_load_command(CLI::App& lab) {
                   "Threads each of generator, flood and sink (by rate)")
       ->check(CLI::Range(std::size_t{1}, options.load.lane_count));
   command.add_flag("!--no-offload", options.use_offload, "Use neither UDP GSO nor GRO");
-  command.add_option("--seed", options.load.random_seed,
-                     "Random seed of flows and contents (random)");
+  command.add_option("--seed", options.random_seed,
+                     "Random seed of flows and contents (the value of --start-at, or random)");
+  command.add_option("--output", options.output_file, "Write this host's result, for `lab score`")
+      ->type_name("FILE");
   command.add_option("--start-at", options.start_unix_time, "Unix time of the start (at once)");
   command.add_flag("--json", options.use_json, "Print JSON, also with counts by second and member");
+  add_score_command(lab);
 }
 
 }  // namespace zanmere

@@ -3,7 +3,6 @@
 #include "alliance/codec.h"
 #include "config/identity.h"
 #include "lab/directory_lock.h"
-#include "lab/placement.h"
 #include "lab/provisioning.h"
 #include "lab/resources.h"
 
@@ -23,13 +22,14 @@ Digest compute_specification_digest(const LabSpecification& specification) {
 }
 
 /// The result has no endpoints yet.
-Manifest plan_manifest(const LabSpecification& specification) {
+Manifest plan_manifest(const LabSpecification& specification,
+                       const BorderHosts& border_hosts = {}) {
   Manifest manifest{.settings = specification.settings,
                     .specification_digest = compute_specification_digest(specification)};
   for (const auto& [alliance, prefixes] : specification.topology.alliances) {
     manifest.alliances.push_back(alliance);
   }
-  manifest.nodes = plan_nodes(specification.topology, manifest);
+  manifest.nodes = plan_nodes(specification.topology, manifest, border_hosts);
   return manifest;
 }
 
@@ -97,12 +97,14 @@ Lab create_lab(const Path& directory, const LabSpecification& specification) {
 }
 
 void create_distributed_lab(const Path& directory, const LabSpecification& specification,
-                            const std::vector<Address>& hosts) {
-  Manifest manifest = plan_manifest(specification);
-  assign_hosts(manifest.nodes, hosts);
+                            const LabHosts& hosts) {
+  Manifest manifest = plan_manifest(specification, hosts.border_hosts);
+  assign_hosts(manifest.nodes, hosts.shared_hosts, hosts.border_hosts);
   assign_ports(manifest.nodes, manifest);
+  std::vector<Address> addresses = hosts.shared_hosts;
+  for (const auto& [alliance, host] : hosts.border_hosts) addresses.push_back(host);
   std::vector<Lab> labs;
-  for (const Address& host : hosts) {
+  for (const Address& host : addresses) {
     manifest.local_host = host;
     labs.push_back({absolute(directory) / to_string(host), manifest});
   }

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <vector>
-
-#include "lab/manifest.h"
-#include "lab/topology.h"
+#include "lab/placement.h"
 
 namespace zanmere {
 
@@ -20,6 +17,6 @@ Lab create_lab(const Path& directory, const LabSpecification& specification);
 /// Writes one lab directory per host, as `directory/ADDRESS`, with the nodes of that host.
 /// Throws `InputError` if one of them exists.
 void create_distributed_lab(const Path& directory, const LabSpecification& specification,
-                            const std::vector<Address>& hosts);
+                            const LabHosts& hosts);
 
 }  // namespace zanmere

@@ -55,9 +55,20 @@ bool is_any_port_bound(Endpoint endpoint) {
   return false;
 }
 
+void add_border_host(BorderHosts& hosts, const std::string& alliance, const Address& host,
+                     const Topology& topology) {
+  if (alliance == kRootAlliance || !topology.alliances.contains(alliance))
+    throw InputError("the lab has no alliance {} with borders", alliance);
+  if (hosts.count(alliance) == kMaxRoutersPerParticipant)
+    throw InputError("alliance {} can have at most {} borders", alliance,
+                     kMaxRoutersPerParticipant);
+  hosts.emplace(alliance, host);
+}
+
 }  // namespace
 
-std::vector<LabNode> plan_nodes(const Topology& topology, const Manifest& manifest) {
+std::vector<LabNode> plan_nodes(const Topology& topology, const Manifest& manifest,
+                                const BorderHosts& border_hosts) {
   std::set<std::string> used_names;
   for (const LabNode& node : manifest.nodes) used_names.insert(node.name);
   std::vector<LabNode> nodes;
@@ -73,7 +84,9 @@ std::vector<LabNode> plan_nodes(const Topology& topology, const Manifest& manife
   for (const auto& [alliance, prefixes] : topology.alliances) {
     add_nodes(alliance, NodeKind::kReplica, kReplicaCount);
     if (alliance != kRootAlliance) {
-      add_nodes(alliance, NodeKind::kBorder, manifest.settings.border_count);
+      const std::size_t host_count = border_hosts.count(alliance);
+      add_nodes(alliance, NodeKind::kBorder,
+                host_count > 0 ? host_count : manifest.settings.border_count);
     }
   }
   std::ranges::stable_sort(nodes, {},
@@ -91,10 +104,16 @@ Address generate_loopback_address() {
   return {Family::kIpv4, first + generate_random<std::uint64_t>() % (end - first)};
 }
 
-void assign_hosts(std::span<LabNode> nodes, const std::vector<Address>& hosts) {
+void assign_hosts(std::span<LabNode> nodes, const std::vector<Address>& hosts,
+                  BorderHosts border_hosts) {
   std::map<std::string, std::vector<LabNode*>> top_level_groups;
   std::size_t root_index = 0;
   for (LabNode& node : nodes) {
+    if (node.kind == NodeKind::kBorder && border_hosts.contains(node.alliance)) {
+      node.first_endpoint.address =
+          border_hosts.extract(border_hosts.lower_bound(node.alliance)).mapped();
+      continue;
+    }
     if (node.alliance != kRootAlliance) {
       top_level_groups[list_ancestor_paths(node.alliance)[1]].push_back(&node);
       continue;
@@ -152,22 +171,30 @@ void assign_ports(std::span<LabNode> nodes, const Manifest& manifest, PortRange 
   }
 }
 
-std::vector<Address> read_hosts_file(const Path& path) {
+LabHosts read_hosts_file(const Path& path, const Topology& topology) {
   std::istringstream lines(read_text_file(path));
-  std::vector<Address> hosts;
+  LabHosts hosts;
+  std::set<Address> addresses;
   std::string line;
   for (std::size_t line_number = 1; std::getline(lines, line); ++line_number) {
     const std::string text = boost::trim_copy(line.substr(0, line.find('#')));
     if (text.empty()) continue;
     try {
-      const Address host = parse_address(text);
-      if (std::ranges::count(hosts, host) > 0) throw InputError("host {} is listed twice", text);
-      hosts.push_back(host);
+      const std::string address = text.substr(0, text.find_first_of(" \t"));
+      const Address host = parse_address(address);
+      if (!addresses.insert(host).second) throw InputError("host {} is listed twice", address);
+      if (const std::string alliance = boost::trim_copy(text.substr(address.size()));
+          alliance.empty()) {
+        hosts.shared_hosts.push_back(host);
+      } else {
+        add_border_host(hosts.border_hosts, parse_alliance_path(alliance), host, topology);
+      }
     } catch (const InputError& error) {
       throw InputError("{}:{}: {}", path.string(), line_number, error.what());
     }
   }
-  if (hosts.empty()) throw InputError("{}:1: the file lists no host", path.string());
+  if (hosts.shared_hosts.empty())
+    throw InputError("{}:1: the file lists no host for members and replicas", path.string());
   return hosts;
 }
 

@@ -10,17 +10,30 @@
 
 namespace zanmere {
 
+/// By alliance path: the hosts that each run one of its borders, and no other node.
+using BorderHosts = std::multimap<std::string, Address>;
+
+struct LabHosts {
+  /// These run all nodes that have no host of their own.
+  std::vector<Address> shared_hosts;
+  BorderHosts border_hosts;
+};
+
 /// Returns the nodes of `topology`, grouped by alliance and without endpoints. Generated names
-/// avoid those of members and of the nodes in `manifest`.
-[[nodiscard]] std::vector<LabNode> plan_nodes(const Topology& topology, const Manifest& manifest);
+/// avoid those of members and of the nodes in `manifest`. An alliance in `border_hosts` gets one
+/// border for each of its hosts.
+[[nodiscard]] std::vector<LabNode> plan_nodes(const Topology& topology, const Manifest& manifest,
+                                              const BorderHosts& border_hosts = {});
 
 /// Returns a random address in 127.0.0.0/8. With one address per lab and no port in the ephemeral
 /// range, nothing takes the ports of a lab that is down, or those that it leaves unbound.
 [[nodiscard]] Address generate_loopback_address();
 
 /// Divides `hosts` into one consecutive group per top-level alliance, and spreads the nodes below
-/// that alliance over its group. The nodes of the root are spread over all hosts.
-void assign_hosts(std::span<LabNode> nodes, const std::vector<Address>& hosts);
+/// that alliance over its group. The nodes of the root are spread over all hosts. The borders of
+/// an alliance in `border_hosts` get those hosts instead, in order.
+void assign_hosts(std::span<LabNode> nodes, const std::vector<Address>& hosts,
+                  BorderHosts border_hosts = {});
 
 using PortRange = Range<std::uint16_t>;
 
@@ -32,8 +45,9 @@ using PortRange = Range<std::uint16_t>;
 void assign_ports(std::span<LabNode> nodes, const Manifest& manifest,
                   PortRange ephemeral_ports = read_ephemeral_ports());
 
-/// Reads one IP address per line. Empty lines and comments from `#` are skipped.
+/// Reads one IP address per line. The path of an alliance of `topology` follows the address of a
+/// border's own host. Empty lines and comments from `#` are skipped.
 /// Throws `InputError` with `FILE:LINE`.
-[[nodiscard]] std::vector<Address> read_hosts_file(const Path& path);
+[[nodiscard]] LabHosts read_hosts_file(const Path& path, const Topology& topology);
 
 }  // namespace zanmere

@@ -35,7 +35,8 @@ std::vector<Bytes> make_corpus() {
 
 void run_input(ByteView input) {
   for (const auto& [selector, payload] : split_frames(input)) {
-    if (selector == kHostsFile) std::ignore = read_hosts_file(write_input_file(payload));
+    if (selector == kHostsFile)
+      std::ignore = read_hosts_file(write_input_file(payload), generate_topology("1x1x1"));
     if (selector == kTestPacket) std::ignore = get_codec().verify_packet(payload);
     if (selector != kManifest) continue;
     remove(get_lab().get_manifest_file());

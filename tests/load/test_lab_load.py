@@ -2,10 +2,14 @@
 
 import json
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
-from support.program import BINARY
+from support.lab import Lab
+from support.program import BINARY, run_zanmere
 
 PATH_OPTIONS = ["--from", "/t0", "--to", "/t1", "--rate", 1000, "--duration", 2, "--json"]
 
@@ -35,6 +39,34 @@ def test_reports_the_loss_of_a_dead_member(lab):
     assert report["received_count"] == members[live.name]["sent_count"] > 0
     assert "nobody" in lab.run("load", "--to", "nobody", expected_status=1).stderr
     assert "later --start-at" in lab.run("load", "--start-at", 1, expected_status=1).stderr
+
+
+def test_scores_a_lab_whose_borders_have_their_own_hosts(tmp_path, require_namespaces):
+    hosts = [f"127.0.0.{index}" for index in range(2, 6)]
+    hosts_file = tmp_path / "hosts.txt"
+    hosts_file.write_text("{}\n{}\n{} /t0\n{} /t0\n".format(*hosts))
+    run_zanmere("lab", "create", tmp_path, "--shape", "2x1x1", "--borders", 1,
+                "--hosts", hosts_file)
+    results = [tmp_path / "sender.result", tmp_path / "receiver.result"]
+    other_run = tmp_path / "other.result"
+    with ExitStack() as stack, ThreadPoolExecutor() as executor:
+        labs = [stack.enter_context(Lab(tmp_path / host)) for host in hosts]
+        list(executor.map(Lab.up, labs))
+        options = [*PATH_OPTIONS, "--start-at", int(time.time()) + 15, "--output"]
+        list(executor.map(lambda lab, result: lab.run("load", *options, result), labs, results))
+        for index, lab in enumerate(labs[2:]):
+            assert [node.name for node in lab.list_nodes()] == [f"t0-border{index}"]
+        labs[1].run("load", *PATH_OPTIONS, "--output", other_run)
+        labs[1].run("load", "--output", hosts_file, expected_status=1)
+
+    report = json.loads(run_zanmere("lab", "score", "--json", *results).stdout)
+    assert report["sent_count"] == report["received_count"] == 2000
+    assert report["lost_count"] == 0
+    for files, message in ((results[:1], "host 127.0.0.3 is missing"),
+                           (results * 2, "second result of host 127.0.0.2"),
+                           ([results[0], other_run], "differ in their options"),
+                           ([hosts_file], "is not a file from")):
+        assert message in run_zanmere("lab", "score", *files, expected_status=1).stderr
 
 
 @pytest.mark.parametrize("device", [[], ["--untagged"]])

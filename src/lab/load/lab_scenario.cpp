@@ -119,7 +119,7 @@ LabScenario make_lab_scenario(const Lab& lab, const TrafficSelection& selection,
     NetworkPorts& ports = result.scenario.ports.emplace_back();
     if (is_local && network.is_source) ports.entry = node->get_endpoint(NodePort::kInside);
     if (is_local && network.is_destination) ports.exit = node->get_endpoint(NodePort::kDeliver);
-    result.is_complete &= is_local;
+    result.member_hosts.insert(node->first_endpoint.address);
     result.member_names.push_back(node->name);
     networks.push_back(network);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,8 +21,8 @@ struct LabScenario {
   LoadScenario scenario;
   /// By network index.
   std::vector<std::string> member_names;
-  /// False if some selected member is on another host.
-  bool is_complete = true;
+  /// The hosts of the selected members.
+  std::set<Address> member_hosts;
 };
 
 /// Returns traffic between the addresses that the registries say the selected members own. The

@@ -83,13 +83,33 @@ TEST(PlacementTest, ReadsAHostsFileAndLocatesErrors) {
   const TemporaryDirectory directory;
   const auto read_hosts = [&](std::string_view contents) {
     write_file(directory.get_path() / "hosts", contents);
-    return read_hosts_file(directory.get_path() / "hosts");
+    return read_hosts_file(directory.get_path() / "hosts", generate_topology("1x1x1")).shared_hosts;
   };
   EXPECT_THAT(read_hosts("\uFEFF# site\r\n 127.0.0.2 # first\r\n\r\n::1"),
               ElementsAre(parse_address("127.0.0.2"), parse_address("::1")));
   EXPECT_INPUT_ERROR(read_hosts("::1\nhost\n"), "hosts:2:");
   EXPECT_INPUT_ERROR(read_hosts("::1\n\n0::1\n"), "hosts:3: host 0::1 is listed twice");
   EXPECT_INPUT_ERROR(read_hosts("\n"), "lists no host");
+  EXPECT_INPUT_ERROR(read_hosts("::1 /t0\n"), "lists no host for members");
+  EXPECT_INPUT_ERROR(read_hosts("::1\n::2 /t1\n"), "hosts:2: the lab has no alliance /t1");
+  EXPECT_INPUT_ERROR(read_hosts("::1\n::2 /\n"), "hosts:2: the lab has no alliance / with borders");
+  std::string lines;
+  for (int index = 1; index <= 17; ++index) lines += fmt::format("::{}\t/t0\n", index);
+  EXPECT_INPUT_ERROR(read_hosts(lines), "hosts:17: alliance /t0 can have at most 16 borders");
+}
+
+TEST(PlacementTest, GivesAnAllianceOneBorderForEachOfItsOwnHosts) {
+  const std::vector<Address> hosts = make_hosts(6);
+  BorderHosts border_hosts;
+  for (const Address& host : std::span(hosts).subspan(1)) border_hosts.emplace("/t1", host);
+  auto nodes = plan_nodes(generate_topology("2x1x1"), {}, border_hosts);
+  assign_hosts(nodes, {hosts[0]}, border_hosts);
+  std::map<Address, std::vector<std::string>> names;
+  for (const LabNode& node : nodes) names[node.first_endpoint.address].push_back(node.name);
+
+  for (std::size_t index = 0; index < 5; ++index)
+    EXPECT_THAT(names[hosts[index + 1]], ElementsAre(fmt::format("t1-border{}", index)));
+  EXPECT_THAT(names[hosts[0]], testing::IsSupersetOf({"t0-border2", "t1-r0-border2"}));
 }
 
 TEST(ResourcesTest, AcceptsTheFederationOnlyOnALargeMachine) {
