@@ -2,6 +2,7 @@
 
 #include "diagnosis/counter.h"
 #include "diagnosis/drop_recorder.h"
+#include "diagnosis/utilization_meter.h"
 
 namespace zanmere {
 
@@ -17,6 +18,7 @@ struct alignas(kCacheLineSize) ForwardingCounters : DropRecorder {
   std::atomic<std::size_t> recovery_memory_size = 0;
   /// Packets that waited because no path to their next hop was known to work.
   Counter held_count;
+  UtilizationMeter utilization;
 };
 
 }  // namespace zanmere

@@ -28,6 +28,8 @@ Instant read_clocks() noexcept {
   }
 }
 
+BootTime read_boot_clock() noexcept { return BootTime(read_clock(CLOCK_BOOTTIME)); }
+
 void set_clock_offset(Duration offset) noexcept {
   clock_offset.store(offset, std::memory_order_relaxed);
 }

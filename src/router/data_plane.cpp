@@ -52,12 +52,17 @@ class SnapshotForwarder final : public BatchHandler {
                     ForwardingCounters& counters)
       : worker_index_(config.worker_index),
         snapshots_(snapshots),
+        utilization_(counters.utilization),
         forwarder_(config, generate_random<Forwarder::RandomValues>(), port, counters) {}
 
   void handle_batch(Instant now, const FrameBatch& batch) override {
     snapshots_.read_snapshot(worker_index_, [&](const ForwardingSnapshot& snapshot) {
       forwarder_.forward_batch(snapshot, now, batch);
     });
+  }
+
+  void record_busy_interval(BootTime start_time, BootTime end_time) override {
+    utilization_.record_busy_interval(start_time, end_time);
   }
 
   BootTime poll(Instant now) override {
@@ -71,6 +76,7 @@ class SnapshotForwarder final : public BatchHandler {
  private:
   std::size_t worker_index_;
   SnapshotCell& snapshots_;
+  UtilizationMeter& utilization_;
   Forwarder forwarder_;
 };
 
@@ -166,6 +172,7 @@ class DataPlane::Implementation {
       status.fragmented_count += counters.fragmented_count.get_value();
       status.recovery_memory_size += counters.recovery_memory_size;
       status.held_count += counters.held_count.get_value();
+      status.busy_times.push_back(counters.utilization.get_busy_time());
       for (std::size_t index = 0; index < kDropLabels.size(); ++index) {
         status.drop_counts[std::string(kDropLabels[index])] +=
             counters.drop_counts[index].get_value();

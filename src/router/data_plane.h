@@ -41,6 +41,8 @@ struct DataPlaneStatus {
   std::uint64_t fragmented_count = 0;
   std::uint64_t held_count = 0;
   std::size_t recovery_memory_size = 0;
+  /// By worker index.
+  std::vector<Duration> busy_times;
   std::vector<PeerStatus> peers;
 };
 

@@ -61,6 +61,13 @@ void add_packet_metrics(Metrics& metrics, const DataPlaneStatus& status) {
       status.recovery_memory_size);
 }
 
+void add_worker_metrics(Metrics& metrics, const std::vector<Duration>& busy_times) {
+  for (std::size_t index = 0; index < busy_times.size(); ++index) {
+    metrics.add_sample("zanmere_worker_busy_seconds_total", "Time that a worker spent on packets.",
+                       count_seconds(busy_times[index]), {{"worker", std::to_string(index)}});
+  }
+}
+
 void add_peer_metrics(Metrics& metrics, const std::vector<PeerStatus>& peers) {
   std::size_t down_count = 0;
   Duration max_offset{};
@@ -145,6 +152,7 @@ void add_router_metrics(Metrics& metrics, const RouterStatus& status) {
     metrics.add_sample(kStageMetric, "The lowest stage of the member's addresses.", 1,
                        {{"stage", std::string(to_string(*stage))}});
   }
+  add_worker_metrics(metrics, status.data_plane.busy_times);
   add_peer_metrics(metrics, status.data_plane.peers);
   for (const AllianceAgentStatus& alliance : status.alliances) {
     add_agent_metrics(metrics, alliance, status.time);

@@ -24,6 +24,7 @@ Worker::Worker(PortGroup& ports, std::size_t index, const HandlerFactory& make_h
 void Worker::run_loop(const std::stop_token& stop_token, BatchHandler& handler) {
   const std::stop_callback wake_for_stop(stop_token, [this] { wake(); });
   while (!stop_token.stop_requested()) {
+    const BootTime start_time = read_boot_clock();
     std::optional<Instant> now;
     for (FrameBatch batch; batch = port_->receive_batch(), !batch.frames.empty();) {
       now = read_clocks();
@@ -31,6 +32,7 @@ void Worker::run_loop(const std::stop_token& stop_token, BatchHandler& handler) 
       handler.handle_batch(*now, batch);
     }
     batch_start_time_.store(BootTime::max(), std::memory_order_relaxed);
+    if (now) handler.record_busy_interval(start_time, read_boot_clock());
     if (!now) now = read_clocks();
     port_->wait(now->boot, handler.poll(*now));
   }

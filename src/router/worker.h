@@ -16,6 +16,8 @@ class BatchHandler {
 
   /// `batch` arrived before `now`.
   virtual void handle_batch(Instant now, const FrameBatch& batch) = 0;
+  /// Follows each pass over the port's queues that had input.
+  virtual void record_busy_interval(BootTime /*start_time*/, BootTime /*end_time*/) {}
   /// Follows each pass over the port's queues. Returns the latest time for the next call.
   [[nodiscard]] virtual BootTime poll(Instant now) = 0;
 };
