@@ -25,17 +25,13 @@ void measure_tags(benchmark::State& state, const MacBackend& backend,
   std::array<MacTag, kBatchSize> tags{};
   std::vector<MacJob> jobs;
   for (std::size_t index = 0; index < kJobCount; ++index) {
-    const std::uint8_t* nonce = &buffers[index % kBatchSize * kBufferSize];
-    const std::uint8_t* header = nonce + kMacNonceSize;
-    jobs.push_back(
-        {.key = &keys[random() % keys.size()],
-         .nonce = nonce,
-         .header = header,
-         .payload = {header + kMacHeaderSize, payload_sizes[random() % payload_sizes.size()]},
-         .tag = tags[index % kBatchSize].data()});
+    jobs.push_back({.key = &keys[random() % keys.size()],
+                    .message = {&buffers[index % kBatchSize * kBufferSize],
+                                kMacPayloadOffset + payload_sizes[random() % payload_sizes.size()]},
+                    .tag = tags[index % kBatchSize].data()});
   }
   for (std::size_t index = 0; state.KeepRunningBatch(kBatchSize); index += kBatchSize) {
-    backend.compute_tags(std::span(jobs).subspan(index % kJobCount, kBatchSize));
+    backend.compute_tags(std::span(jobs).subspan(index % kJobCount, kBatchSize), {});
   }
 }
 

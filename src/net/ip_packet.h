@@ -2,12 +2,14 @@
 
 #include <netinet/in.h>
 
+#include <bit>
 #include <boost/endian/conversion.hpp>
 
 #include "base/bytes.h"
 #include "net/address.h"
 
-// Inline, because each function runs once per packet.
+// Each function runs once per packet, so it is inline. None branches on the address family, which
+// the processor cannot predict.
 
 namespace zanmere {
 
@@ -24,48 +26,45 @@ constexpr std::size_t kUdpHeaderSize = 8;
 /// Returns the size of the IP packet at the start of `bytes`, or 0 if there is no complete one.
 [[nodiscard]] inline std::size_t measure_packet(ByteView bytes) noexcept {
   if (bytes.size() < kIpv4HeaderSize) return 0;
-  std::size_t size = 0;
-  if (bytes[0] >> 4 == 4) {
-    const std::size_t header_size = (bytes[0] & 0x0f) * 4;
-    size = boost::endian::load_big_u16(&bytes[2]);
-    if (header_size < kIpv4HeaderSize || size < header_size) return 0;
-  } else if (bytes[0] >> 4 == 6) {
-    size = kIpv6HeaderSize + boost::endian::load_big_u16(&bytes[4]);
-  }
-  return size <= bytes.size() ? size : 0;
+  const std::size_t is_ipv6 = bytes[0] >> 4 == 6;
+  const std::size_t size =
+      boost::endian::load_big_u16(&bytes[2 + 2 * is_ipv6]) + kIpv6HeaderSize * is_ipv6;
+  // The first byte of IPv4 has the version and a header length from 5 to 15 words.
+  const std::size_t is_ipv4 = (bytes[0] - 0x45U <= 10) & (size >= (bytes[0] & 0x0fU) * 4);
+  return is_ipv4 + is_ipv6 != 0 && size <= bytes.size() ? size : 0;
 }
 
-/// Reads the addresses of `packet`, which `measure_packet` has accepted, and returns the hash of
-/// its 5-tuple. The fragments of a packet have equal hashes, because they leave the ports out.
-[[nodiscard]] inline std::uint32_t parse_flow(ByteView packet, Address& source,
-                                              Address& destination) noexcept {
-  using boost::endian::load_big_u32, boost::endian::load_big_u64;
-  constexpr std::uint16_t kFragmentMask = 0x3fff;
-  std::uint64_t protocol = 0;
-  std::size_t header_size = kIpv6HeaderSize;
-  if (packet[0] >> 4 == 4) {
-    source = {Family::kIpv4, load_big_u32(&packet[12])};
-    destination = {Family::kIpv4, load_big_u32(&packet[16])};
-    if ((boost::endian::load_big_u16(&packet[6]) & kFragmentMask) == 0) protocol = packet[9];
-    header_size = (packet[0] & 0x0f) * 4;
-  } else {
-    source = {Family::kIpv6, Uint128{load_big_u64(&packet[8])} << 64 | load_big_u64(&packet[16])};
-    destination = {Family::kIpv6,
-                   Uint128{load_big_u64(&packet[24])} << 64 | load_big_u64(&packet[32])};
-    protocol = packet[6];
-  }
-  const bool has_ports =
-      (protocol == IPPROTO_TCP || protocol == IPPROTO_UDP) && packet.size() >= header_size + 4;
-  const std::uint64_t ports = has_ports ? load_big_u32(&packet[header_size]) : 0;
-  const Uint128 addresses = source.value * 0x9e37'79b9'7f4a'7c15 + destination.value;
-  return mix_bits(mix_bits(addresses ^ addresses >> 64) + (protocol << 32 | ports));
+/// Returns 1 for IPv6 and 0 for IPv4. Requires that `measure_packet` has accepted `packet`, like
+/// the next function.
+[[nodiscard]] inline std::size_t get_ipv6_bit(ByteView packet) noexcept {
+  return packet[0] >> 5 & 1;
 }
 
-/// Returns the result of `parse_flow`.
+/// Returns the hash of the packet's addresses and its TCP or UDP ports. The fragments of a packet
+/// have equal hashes, because they leave the ports out.
 [[nodiscard]] inline std::uint32_t hash_flow(ByteView packet) noexcept {
-  Address source;
-  Address destination;
-  return parse_flow(packet, source, destination);
+  using boost::endian::load_big_u16, boost::endian::load_little_u32, boost::endian::load_little_u64;
+  constexpr std::uint16_t kFragmentMask = 0x3fff;
+  constexpr std::size_t kIpv4SourceOffset = 12;
+  const std::size_t ipv6_mask = -get_ipv6_bit(packet);
+  const auto select_value = [&](std::size_t for_ipv4, std::size_t for_ipv6) {
+    return for_ipv4 + ((for_ipv6 - for_ipv4) & ipv6_mask);
+  };
+  // One word holds both addresses of IPv4.
+  const auto load_word = [&](std::size_t ipv6_offset) {
+    return load_little_u64(&packet[select_value(kIpv4SourceOffset, ipv6_offset)]);
+  };
+  const std::uint64_t addresses =
+      (load_word(8) + std::rotl(load_word(16), 21)) * 0x9e37'79b9'7f4a'7c15 +
+      (std::rotl(load_word(24), 7) ^ std::rotl(load_word(32), 42));
+  // The fragment fields of IPv4 make this value differ from every protocol.
+  const std::size_t protocol =
+      select_value(packet[9] | (load_big_u16(&packet[6]) & kFragmentMask) << 8, packet[6]);
+  const std::size_t header_size = select_value((packet[0] & 0x0f) * 4, kIpv6HeaderSize);
+  const std::size_t has_ports =
+      ((protocol == IPPROTO_TCP) | (protocol == IPPROTO_UDP)) & (packet.size() >= header_size + 4);
+  const std::uint32_t ports = load_little_u32(&packet[header_size & -has_ports]) & -has_ports;
+  return mix_bits(mix_bits(addresses) + ports);
 }
 
 }  // namespace zanmere

@@ -3,14 +3,14 @@
 #include <cstdint>
 #include <span>
 
-#include "base/bytes.h"
+#include "net/ip_packet.h"
 
 // The DSCP and ECN bits of packets that `measure_packet` has accepted.
 
 namespace zanmere {
 
 [[nodiscard]] inline std::uint8_t get_traffic_class(ByteView packet) noexcept {
-  return packet[0] >> 4 == 4 ? packet[1] : packet[0] << 4 | packet[1] >> 4;
+  return boost::endian::load_big_u16(packet.data()) >> 4 * get_ipv6_bit(packet);
 }
 
 /// Returns whether the ECN field of `outer_class` is CE or ECT(1). Only these change a packet.

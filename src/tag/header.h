@@ -63,7 +63,7 @@ struct TagHeader {
   }
 };
 
-constexpr std::size_t kTagHeaderSize = kMacHeaderSize + kMacNonceSize + kMacTagSize;
+constexpr std::size_t kTagHeaderSize = kMacPayloadOffset;
 static_assert(sizeof(TagHeader) == kTagHeaderSize);
 
 [[nodiscard]] inline bool is_tagged_datagram(ByteView datagram) noexcept {
@@ -87,11 +87,7 @@ static_assert(sizeof(TagHeader) == kTagHeaderSize);
 /// Returns the job that stores in `tag` the MAC of every byte of `datagram` except its tag field.
 [[nodiscard]] inline MacJob make_mac_job(const MacKey& key, ByteView datagram,
                                          std::uint8_t* tag) noexcept {
-  return {.key = &key,
-          .nonce = datagram.data() + kMacHeaderSize,
-          .header = datagram.data(),
-          .payload = datagram.subspan(kTagHeaderSize),
-          .tag = tag};
+  return {.key = &key, .message = datagram, .tag = tag};
 }
 
 }  // namespace zanmere

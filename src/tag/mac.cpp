@@ -33,8 +33,8 @@ MacKey prepare_mac_key(std::span<const std::uint8_t, kMacKeySize> secret) noexce
   return get_fastest_backend().prepare_key(secret);
 }
 
-void compute_tags(std::span<const MacJob> jobs) noexcept {
-  get_fastest_backend().compute_tags(jobs);
+PrefetchCursor compute_tags(std::span<const MacJob> jobs, PrefetchCursor cursor) noexcept {
+  return get_fastest_backend().compute_tags(jobs, cursor);
 }
 
 }  // namespace zanmere

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <span>
 
-#include "base/bytes.h"
+#include "base/prefetcher.h"
 
 namespace zanmere {
 
@@ -15,6 +15,7 @@ constexpr std::size_t kMacNonceSize = 12;
 /// A tag is the first 96 bits of the GMAC value.
 constexpr std::size_t kMacTagSize = 12;
 constexpr std::size_t kMacHeaderSize = 16;
+constexpr std::size_t kMacPayloadOffset = kMacHeaderSize + kMacNonceSize + kMacTagSize;
 
 using MacTag = std::array<std::uint8_t, kMacTagSize>;
 
@@ -22,29 +23,37 @@ using MacTag = std::array<std::uint8_t, kMacTagSize>;
 struct alignas(64) MacKey {
   using Block = std::array<std::uint8_t, 16>;
 
-  /// Descending powers of the hash key, down to the first. Their count trades memory for fewer
-  /// reductions (journal/mac.md).
-  std::array<Block, 32> hash_powers{};
+  /// With this many powers, a datagram of up to 1,500 bytes needs a single reduction.
+  static constexpr std::size_t kPowerCount = 96;
+
+  /// Descending powers of the hash key, down to the first. Zeros follow, so that a 64-byte vector
+  /// can start at each power.
+  std::array<Block, kPowerCount + 4> hash_powers{};
   /// The AES key schedule, which starts with the secret.
   std::array<Block, 11> round_keys{};
 };
 
 [[nodiscard]] MacKey prepare_mac_key(std::span<const std::uint8_t, kMacKeySize> secret) noexcept;
 
-/// One tag to compute. The authenticated data is `header` followed by `payload`.
+/// One tag to compute.
 struct MacJob {
+  /// The offset of the payload in `copy`.
+  static constexpr std::size_t kCopyOffset = 32;
+
   const MacKey* key = nullptr;
-  /// `kMacNonceSize` bytes. A sender must never repeat a nonce under one key.
-  const std::uint8_t* nonce = nullptr;
-  /// `kMacHeaderSize` bytes.
-  const std::uint8_t* header = nullptr;
-  ByteView payload;
-  /// Receives `kMacTagSize` bytes. Must not overlap the input of any job of the same call.
+  /// A header, a nonce, space for a tag, and a payload. The header and the payload are the
+  /// authenticated data. A sender must never repeat a nonce under one key.
+  ByteView message;
+  /// Receives `kMacTagSize` bytes. It may be the space in `message`.
   std::uint8_t* tag = nullptr;
+  /// Null, or whole cache lines that receive the payload without being cached. Only this thread may
+  /// read them.
+  std::uint8_t* copy = nullptr;
 };
 
-/// Computes the AES-128-GMAC tag (NIST SP 800-38D) of each job. Thread-safe.
-void compute_tags(std::span<const MacJob> jobs) noexcept;
+/// Computes the AES-128-GMAC tag (NIST SP 800-38D) of each job. It advances `cursor` by about one
+/// cache line for each line that it reads, and returns the result. Thread-safe.
+PrefetchCursor compute_tags(std::span<const MacJob> jobs, PrefetchCursor cursor = {}) noexcept;
 
 /// Compares two tags of `kMacTagSize` bytes in constant time.
 [[nodiscard]] inline bool are_tags_equal(const std::uint8_t* left,

@@ -10,7 +10,7 @@ namespace zanmere {
 struct MacBackend {
   const char* name;
   MacKey (*prepare_key)(std::span<const std::uint8_t, kMacKeySize> secret) noexcept;
-  void (*compute_tags)(std::span<const MacJob> jobs) noexcept;
+  PrefetchCursor (*compute_tags)(std::span<const MacJob> jobs, PrefetchCursor cursor) noexcept;
 };
 
 extern const MacBackend kOpenSslMacBackend;

@@ -29,40 +29,28 @@ struct Simd128 {
     return _mm_loadu_si128(static_cast<const Vector*>(bytes));
   }
 
-  /// Returns `zero_count` zero bytes, which are whole blocks, then the header, then the payload.
-  static Vector load_head(const MacJob& job, std::size_t /*zero_count*/) {
-    return load_vector(job.header);
-  }
-
-  /// Returns the rest of `payload` from `offset`, at most one vector, padded with zeros.
-  static Vector load_tail(ByteView payload, std::size_t offset) {
-    if (offset == payload.size()) return Vector{};
-    if (payload.size() < kBlockSize) {
-      MacKey::Block copy{};
-      std::ranges::copy(payload, copy.begin());
-      return load_vector(&copy);
-    }
+  /// Returns the vector at `offset`, with zeros for the part that lies beyond `bytes`. Requires
+  /// that `bytes` has at least one block.
+  static Vector load_padded_vector(ByteView bytes, std::size_t offset) {
+    const std::size_t load_offset = std::min(offset, bytes.size() - kBlockSize);
     // The shuffle uses the low 4 bits of an index, and gives zero from 0x80 upwards.
     const Vector indices =
         _mm_add_epi8(_mm_setr_epi8(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15),
-                     _mm_set1_epi8(0x80 - (payload.size() - offset)));
-    return _mm_shuffle_epi8(load_vector(payload.last<kBlockSize>().data()), indices);
+                     _mm_set1_epi8(0x70 + offset - load_offset));
+    return _mm_shuffle_epi8(load_vector(&bytes[load_offset]), indices);
+  }
+  static void store_without_caching(Vector vector, void* output) {
+    _mm_stream_si128(static_cast<Vector*>(output), vector);
   }
 
   static Vector broadcast_block(__m128i block) { return block; }
-  /// Return `block` in one lane and zeros in the others.
-  static Vector make_first_lane(__m128i block) { return block; }
-  static Vector make_last_lane(__m128i block) { return block; }
+  template <int kLane>
+  static Vector replace_lane(Vector /*vector*/, __m128i block) {
+    return block;
+  }
   static __m128i sum_lanes(Vector vector) { return vector; }
   static Vector shuffle_bytes(Vector vector, Vector indices) {
     return _mm_shuffle_epi8(vector, indices);
-  }
-  /// Return, in each lane, the low or the high 64 bits of `left` and then those of `right`.
-  static Vector interleave_low(Vector left, Vector right) {
-    return _mm_unpacklo_epi64(left, right);
-  }
-  static Vector interleave_high(Vector left, Vector right) {
-    return _mm_unpackhi_epi64(left, right);
   }
   /// Return the carry-less product of the low or the high 64 bits of each lane.
   static Vector multiply_low(Vector left, Vector right) {
@@ -92,26 +80,12 @@ class ProductSum {
     cross_ ^= Simd::multiply_low(left ^ swap_halves(left), right ^ swap_halves(right));
   }
 
-  /// Equals two calls of `add_product`, in 15 instructions instead of 20.
-  void add_product_pair(const Vector (&left)[2], const Vector (&right)[2]) {
-    low_ ^= Simd::multiply_low(left[0], right[0]) ^ Simd::multiply_low(left[1], right[1]);
-    high_ ^= Simd::multiply_high(left[0], right[0]) ^ Simd::multiply_high(left[1], right[1]);
-    const Vector left_sums = sum_halves(left);
-    const Vector right_sums = sum_halves(right);
-    cross_ ^=
-        Simd::multiply_low(left_sums, right_sums) ^ Simd::multiply_high(left_sums, right_sums);
-  }
-
   /// Returns the sum times x^-128, modulo the POLYVAL polynomial.
   [[nodiscard]] Vector reduce_sum() const {
     return high_ ^ reduce_half(cross_ ^ low_ ^ high_ ^ reduce_half(low_));
   }
 
  private:
-  static Vector sum_halves(const Vector (&pair)[2]) {
-    return Simd::interleave_low(pair[0], pair[1]) ^ Simd::interleave_high(pair[0], pair[1]);
-  }
-
   static Vector swap_halves(Vector blocks) {
     const __m128i indices = _mm_setr_epi8(8, 9, 10, 11, 12, 13, 14, 15, 0, 1, 2, 3, 4, 5, 6, 7);
     return Simd::shuffle_bytes(blocks, Simd::broadcast_block(indices));
@@ -128,64 +102,99 @@ class ProductSum {
   Vector cross_{};
 };
 
-/// Returns GHASH of the job's authenticated data.
+/// Four blocks. Every vector width works in these units, so that the only branch that depends on a
+/// message's size is the end of one loop.
 template <typename Simd>
-__m128i compute_hash(const MacJob& job) {
+struct Line {
   using Vector = typename Simd::Vector;
-  constexpr std::size_t kVectorSize = sizeof(Vector);
-  constexpr std::size_t kPowersSize = sizeof(MacKey::hash_powers);
-  const auto* powers = reinterpret_cast<const std::uint8_t*>(&job.key->hash_powers);
-  const ByteView payload = job.payload;
-  const std::size_t data_size = kMacHeaderSize + payload.size();
-  // The data is padded to whole blocks and followed by a block with its length.
-  const std::size_t input_size = ((data_size + kBlockSize - 1) & -kBlockSize) + kBlockSize;
-  // Leading zero blocks do not change the hash. They align the end of the input with a vector and
-  // with the end of the powers.
-  const std::size_t zero_count = -input_size % kVectorSize;
-  std::size_t power_offset = -(zero_count + input_size) % kPowersSize;
+  static constexpr std::size_t kVectorCount = kCacheLineSize / sizeof(Vector);
 
+  /// Calls `visit(index, offset)` for each vector.
+  static void visit_vectors(const auto& visit) {
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < kVectorCount; ++index) visit(index, index * sizeof(Vector));
+  }
+
+  explicit Line(const std::uint8_t* bytes) {
+    visit_vectors(
+        [&](auto index, auto offset) { vectors[index] = Simd::load_vector(bytes + offset); });
+  }
+  /// Pads the line with zeros where `bytes` ends.
+  Line(ByteView bytes, std::size_t line_offset) {
+    visit_vectors([&](auto index, auto offset) {
+      vectors[index] = Simd::load_padded_vector(bytes, line_offset + offset);
+    });
+  }
+
+  template <int kIndex>
+  void replace_block(__m128i block) {
+    constexpr int kLaneCount = sizeof(Vector) / kBlockSize;
+    Vector& vector = vectors[kIndex / kLaneCount];
+    vector = Simd::template replace_lane<kIndex % kLaneCount>(vector, block);
+  }
+
+  Vector vectors[kVectorCount];
+};
+
+/// A segment is two ignored blocks and a part of the payload. This is the size of each but the
+/// last.
+constexpr std::size_t kSegmentSize = MacKey::kPowerCount * kBlockSize - kCacheLineSize;
+static_assert(MacJob::kCopyOffset == 2 * kBlockSize);
+
+/// Returns GHASH of `first_block`, the zero-padded payload of `segment`, and `last_block`. Those
+/// two blocks take the lanes of the ignored ones. With `kHasCopy`, it writes `segment` to `copy`.
+template <typename Simd, bool kHasCopy>
+__m128i hash_segment(const MacKey& key, __m128i first_block, ByteView segment, __m128i last_block,
+                     std::uint8_t* copy, PrefetchCursor& cursor) {
+  using Blocks = Line<Simd>;
   ProductSum<Simd> sum;
-  // When the powers run out, the sum so far joins the next block.
-  const auto start_blocks = [&](Vector data) {
-    Vector blocks = reverse_bytes<Simd>(data);
-    if (power_offset == kPowersSize) [[unlikely]] {
-      blocks ^= Simd::make_first_lane(Simd::sum_lanes(std::exchange(sum, {}).reduce_sum()));
-      power_offset = 0;
-    }
+  const auto add_line = [&](const Blocks& blocks, const Blocks& powers) {
+    cursor.prefetch_line();
+    Blocks::visit_vectors([&](auto index, auto /*offset*/) {
+      sum.add_product(reverse_bytes<Simd>(blocks.vectors[index]), powers.vectors[index]);
+    });
+  };
+  const auto copy_line = [&](const Blocks& blocks, std::size_t line_offset) {
+    Blocks::visit_vectors([&](auto index, auto offset) {
+      if (kHasCopy) Simd::store_without_caching(blocks.vectors[index], copy + line_offset + offset);
+    });
     return blocks;
   };
-  const auto take_powers = [&] {
-    return Simd::load_vector(powers + std::exchange(power_offset, power_offset + kVectorSize));
-  };
-  const auto add_vector = [&](Vector data) {
-    const Vector blocks = start_blocks(data);
-    sum.add_product(blocks, take_powers());
-  };
+  const auto* first_power = reinterpret_cast<const std::uint8_t*>(&key.hash_powers) +
+                            (MacKey::kPowerCount - 1) * kBlockSize;
+  const std::uint8_t* powers = first_power - ((segment.size() + kBlockSize - 1) & -kBlockSize);
 
-  Vector pending = Simd::load_head(job, zero_count);
-  if (input_size > kVectorSize) {
-    add_vector(pending);
-    std::size_t offset = kVectorSize - zero_count - kMacHeaderSize;
-    const auto has_vectors = [&](std::size_t count) {
-      return offset + count * kVectorSize <= payload.size();
-    };
-    const auto take_data = [&] {
-      return Simd::load_vector(&payload[std::exchange(offset, offset + kVectorSize)]);
-    };
-    // The powers must not run out inside a pair.
-    if (power_offset % (2 * kVectorSize) != 0 && has_vectors(1)) add_vector(take_data());
-    while (has_vectors(2)) {
-      const Vector blocks[] = {start_blocks(take_data()), reverse_bytes<Simd>(take_data())};
-      sum.add_product_pair(blocks, {take_powers(), take_powers()});
-    }
-    if (has_vectors(1)) add_vector(take_data());
-    pending = Simd::load_tail(payload, offset);
-    // A single lane has no space for both a partial block and the length.
-    if (kVectorSize == kBlockSize && offset < payload.size())
-      add_vector(std::exchange(pending, Vector{}));
-  }
-  add_vector(pending | Simd::make_last_lane(_mm_set_epi64x(0, __builtin_bswap64(8 * data_size))));
+  Blocks head = copy_line(Blocks(segment, 0), 0);
+  Blocks head_powers(powers);
+  head.template replace_block<0>(last_block);
+  head_powers.template replace_block<0>(Simd128::load_vector(first_power));
+  head.template replace_block<1>(first_block);
+  add_line(head, head_powers);
+  const std::size_t last_offset = (segment.size() - 1) & -kCacheLineSize;
+  if (last_offset > 0) [[likely]]
+    add_line(copy_line(Blocks(segment, last_offset), last_offset), Blocks(powers + last_offset));
+  for (std::size_t offset = kCacheLineSize; offset < last_offset; offset += kCacheLineSize)
+    add_line(copy_line(Blocks(&segment[offset]), offset), Blocks(powers + offset));
   return reverse_bytes<Simd128>(Simd::sum_lanes(sum.reduce_sum()));
+}
+
+/// Returns GHASH of the job's authenticated data.
+template <typename Simd, bool kHasCopy>
+__m128i compute_hash(const MacJob& job, PrefetchCursor& cursor) {
+  __m128i first_block = Simd128::load_vector(job.message.data());
+  ByteView rest = job.message.subspan(kMacPayloadOffset - MacJob::kCopyOffset);
+  const __m128i length = _mm_set_epi64x(0, __builtin_bswap64(8 * (rest.size() - kBlockSize)));
+  std::uint8_t* copy = job.copy;
+  // The two blocks that the next segment ignores end this segment's hash and start the next one's.
+  while (rest.size() >= kSegmentSize + MacJob::kCopyOffset) [[unlikely]] {
+      const __m128i hash =
+          hash_segment<Simd, kHasCopy>(*job.key, first_block, rest.first(kSegmentSize),
+                                       Simd128::load_vector(&rest[kSegmentSize]), copy, cursor);
+      rest = rest.subspan(kSegmentSize);
+      first_block = hash ^ Simd128::load_vector(&rest[kBlockSize]);
+      if (kHasCopy) copy += kSegmentSize;
+    }
+  return hash_segment<Simd, kHasCopy>(*job.key, first_block, rest, length, copy, cursor);
 }
 
 inline __m128i encrypt_block(const MacKey& key, __m128i block) {
@@ -224,8 +233,8 @@ inline __m128i multiply_by_x(__m128i block) {
   expand_round_keys(Simd128::load_vector(secret.data()), key);
   const __m128i hash_key = multiply_by_x(reverse_bytes<Simd128>(encrypt_block(key, __m128i{})));
   __m128i power = hash_key;
-  for (auto output = key.hash_powers.rbegin(); output != key.hash_powers.rend(); ++output) {
-    *output = std::bit_cast<MacKey::Block>(power);
+  for (std::size_t index = MacKey::kPowerCount; index-- > 0;) {
+    key.hash_powers[index] = std::bit_cast<MacKey::Block>(power);
     ProductSum<Simd128> product;
     product.add_product(power, hash_key);
     power = product.reduce_sum();
@@ -235,16 +244,18 @@ inline __m128i multiply_by_x(__m128i block) {
 
 /// Jobs are independent, so the processor overlaps the latency of one with the work of the next.
 template <typename Simd>
-[[gnu::flatten]] void compute_clmul_tags(std::span<const MacJob> jobs) noexcept {
+[[gnu::flatten]] PrefetchCursor compute_clmul_tags(std::span<const MacJob> jobs,
+                                                   PrefetchCursor cursor) noexcept {
   for (const MacJob& job : jobs) {
-    const __m128i nonce =
-        _mm_unpacklo_epi64(_mm_loadu_si64(job.nonce), _mm_loadu_si32(job.nonce + 8));
-    const __m128i first_counter = _mm_insert_epi8(nonce, 1, kBlockSize - 1);
+    const __m128i first_counter = _mm_insert_epi32(
+        Simd128::load_vector(&job.message[kMacHeaderSize]), __builtin_bswap32(1), 3);
     const __m128i mask = encrypt_block(*job.key, first_counter);
-    const __m128i tag = mask ^ compute_hash<Simd>(job);
+    const __m128i tag = mask ^ (job.copy == nullptr ? compute_hash<Simd, false>(job, cursor)
+                                                    : compute_hash<Simd, true>(job, cursor));
     _mm_storeu_si64(job.tag, tag);
     _mm_storeu_si32(job.tag + 8, _mm_srli_si128(tag, 8));
   }
+  return cursor;
 }
 
 }  // namespace

@@ -12,30 +12,23 @@ struct Simd256 {
   static Vector load_vector(const void* bytes) {
     return _mm256_loadu_si256(static_cast<const Vector*>(bytes));
   }
-  static Vector load_head(const MacJob& job, std::size_t zero_count) {
-    const __m128i header = Simd128::load_vector(job.header);
-    if (zero_count != 0) return make_last_lane(header);
-    return _mm256_setr_m128i(header, job.payload.size() < kBlockSize
-                                         ? Simd128::load_tail(job.payload, 0)
-                                         : Simd128::load_vector(job.payload.data()));
+  static Vector load_padded_vector(ByteView bytes, std::size_t offset) {
+    return _mm256_setr_m128i(Simd128::load_padded_vector(bytes, offset),
+                             Simd128::load_padded_vector(bytes, offset + kBlockSize));
   }
-  static Vector load_tail(ByteView payload, std::size_t offset) {
-    return make_first_lane(Simd128::load_tail(payload, offset));
+  static void store_without_caching(Vector vector, void* output) {
+    _mm256_stream_si256(static_cast<Vector*>(output), vector);
   }
   static Vector broadcast_block(__m128i block) { return _mm256_broadcastsi128_si256(block); }
-  static Vector make_first_lane(__m128i block) { return _mm256_zextsi128_si256(block); }
-  static Vector make_last_lane(__m128i block) { return _mm256_setr_m128i(__m128i{}, block); }
+  template <int kLane>
+  static Vector replace_lane(Vector vector, __m128i block) {
+    return _mm256_inserti128_si256(vector, block, kLane);
+  }
   static __m128i sum_lanes(Vector vector) {
     return _mm256_castsi256_si128(vector) ^ _mm256_extracti128_si256(vector, 1);
   }
   static Vector shuffle_bytes(Vector vector, Vector indices) {
     return _mm256_shuffle_epi8(vector, indices);
-  }
-  static Vector interleave_low(Vector left, Vector right) {
-    return _mm256_unpacklo_epi64(left, right);
-  }
-  static Vector interleave_high(Vector left, Vector right) {
-    return _mm256_unpackhi_epi64(left, right);
   }
   static Vector multiply_low(Vector left, Vector right) {
     return _mm256_clmulepi64_epi128(left, right, 0x00);

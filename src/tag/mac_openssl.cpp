@@ -29,20 +29,23 @@ MacKey prepare_openssl_key(std::span<const std::uint8_t, kMacKeySize> secret) no
   return key;
 }
 
-void compute_openssl_tags(std::span<const MacJob> jobs) noexcept {
+PrefetchCursor compute_openssl_tags(std::span<const MacJob> jobs, PrefetchCursor cursor) noexcept {
   thread_local const CipherContext thread_context = create_context();
   EVP_CIPHER_CTX* context = thread_context.get();
   for (const MacJob& job : jobs) {
+    const ByteView payload = job.message.subspan(kMacPayloadOffset);
+    if (job.copy != nullptr) std::ranges::copy(payload, job.copy + MacJob::kCopyOffset);
     int size = 0;
     check_invariant(
-        EVP_EncryptInit_ex(context, nullptr, nullptr, job.key->round_keys[0].data(), job.nonce) ==
-                1 &&
-            authenticate_bytes(context, {job.header, kMacHeaderSize}) &&
-            authenticate_bytes(context, job.payload) &&
+        EVP_EncryptInit_ex(context, nullptr, nullptr, job.key->round_keys[0].data(),
+                           &job.message[kMacHeaderSize]) == 1 &&
+            authenticate_bytes(context, job.message.first(kMacHeaderSize)) &&
+            authenticate_bytes(context, payload) &&
             EVP_EncryptFinal_ex(context, job.tag, &size) == 1 &&
             EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kMacTagSize, job.tag) == 1,
         "OpenSSL computes a GMAC tag");
   }
+  return cursor;
 }
 
 }  // namespace

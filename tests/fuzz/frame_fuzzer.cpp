@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "fuzz/fuzzer.h"
+#include "net/packet_fields.h"
 #include "unit/packet_io/frame_support.h"
 
 namespace zanmere::fuzz {
@@ -15,9 +16,8 @@ void check_bypass(ByteView frame, const ParsedFrame& parsed) {
                                               parse_prefix("2001:db8:1::/48")};
   const std::uint16_t ether_type = boost::endian::load_big_u16(&frame[parsed.offset - 2]);
   if (ether_type != ETH_P_IP && ether_type != ETH_P_IPV6) return;
-  Address source;
-  Address destination;
-  std::ignore = parse_flow(frame.subspan(parsed.offset, parsed.size), source, destination);
+  const Address destination =
+      parse_packet_fields(frame.subspan(parsed.offset, parsed.size)).destination.address;
   for (const Prefix& prefix : subscriber_prefixes) {
     check_invariant(!prefix.contains(destination), "packets for subscribers reach the rules");
   }

@@ -14,20 +14,14 @@ namespace {
 
 struct MacInput {
   std::array<std::uint8_t, kMacKeySize> secret{};
-  std::array<std::uint8_t, kMacNonceSize> nonce{};
-  std::array<std::uint8_t, kMacHeaderSize> header{};
-  ByteView payload;
+  ByteView message;
 };
 
 std::string compute_hex_tag(const MacBackend& backend, const MacInput& input) {
   const MacKey key = backend.prepare_key(input.secret);
   MacTag tag{};
-  const MacJob job{.key = &key,
-                   .nonce = input.nonce.data(),
-                   .header = input.header.data(),
-                   .payload = input.payload,
-                   .tag = tag.data()};
-  backend.compute_tags({&job, 1});
+  const MacJob job{.key = &key, .message = input.message, .tag = tag.data()};
+  backend.compute_tags({&job, 1}, {});
   return format_hex(tag);
 }
 
@@ -37,20 +31,18 @@ class MacBackendTest : public testing::TestWithParam<MacBackend> {
     std::ranges::generate(bytes, std::ref(random_));
   }
 
-  /// Overwrites `payload` with random bytes.
-  MacInput make_random_input(std::span<std::uint8_t> payload) {
-    MacInput input{.payload = payload};
+  /// Overwrites `message` with random bytes.
+  MacInput make_random_input(std::span<std::uint8_t> message) {
+    MacInput input{.message = message};
     fill_randomly(input.secret);
-    fill_randomly(input.nonce);
-    fill_randomly(input.header);
-    fill_randomly(payload);
+    fill_randomly(message);
     return input;
   }
 
-  void expect_openssl_tag(std::span<std::uint8_t> payload) {
-    const MacInput input = make_random_input(payload);
+  void expect_openssl_tag(std::span<std::uint8_t> message) {
+    const MacInput input = make_random_input(message);
     EXPECT_EQ(compute_hex_tag(GetParam(), input), compute_hex_tag(kOpenSslMacBackend, input))
-        << "payload_size=" << payload.size();
+        << "message_size=" << message.size();
   }
 
  private:
@@ -61,21 +53,24 @@ class MacBackendTest : public testing::TestWithParam<MacBackend> {
 TEST_P(MacBackendTest, MatchesPublishedVector) {
   MacInput input;
   parse_hex("77be63708971c4e240d1cb79e8d77feb", input.secret);
-  parse_hex("e0e00f19fed7ba0136a797f3", input.nonce);
-  parse_hex("7a43ec1d9c0a5a78a0b16533a6213cab", input.header);
+  std::array<std::uint8_t, kMacPayloadOffset> message{};
+  parse_hex("7a43ec1d9c0a5a78a0b16533a6213cab", std::span(message).first(kMacHeaderSize));
+  parse_hex("e0e00f19fed7ba0136a797f3", std::span(message).subspan(kMacHeaderSize, kMacNonceSize));
+  input.message = message;
   EXPECT_EQ(compute_hex_tag(GetParam(), input), "209fcc8d3675ed938e9c7166");
 }
 
 TEST_P(MacBackendTest, MatchesOpenSslAtEverySize) {
-  for (std::size_t payload_size = 0; payload_size <= 2100 && !HasFailure(); ++payload_size) {
-    Bytes payload(payload_size);
-    expect_openssl_tag(payload);
+  for (std::size_t message_size = kMacPayloadOffset; message_size <= 3200 && !HasFailure();
+       ++message_size) {
+    Bytes message(message_size);
+    expect_openssl_tag(message);
   }
 }
 
 TEST_P(MacBackendTest, MatchesOpenSslOnLargestDatagram) {
-  Bytes payload(65'535);
-  expect_openssl_tag(payload);
+  Bytes message(65'535);
+  expect_openssl_tag(message);
 }
 
 // AddressSanitizer does not check masked loads, so inaccessible pages surround the input.
@@ -85,32 +80,49 @@ TEST_P(MacBackendTest, ReadsNothingOutsideInput) {
   ASSERT_NE(mapping, MAP_FAILED);
   const std::span page(static_cast<std::uint8_t*>(mapping) + page_size, page_size);
   ASSERT_EQ(mprotect(page.data(), page_size, PROT_READ | PROT_WRITE), 0);
-  for (std::size_t payload_size = 0; payload_size <= 200 && !HasFailure(); ++payload_size) {
-    expect_openssl_tag(page.first(payload_size));
-    expect_openssl_tag(page.last(payload_size));
+  for (std::size_t message_size = kMacPayloadOffset; message_size <= 200 && !HasFailure();
+       ++message_size) {
+    expect_openssl_tag(page.first(message_size));
+    expect_openssl_tag(page.last(message_size));
   }
   munmap(mapping, 3 * page_size);
 }
 
+TEST_P(MacBackendTest, CopiesPayloadIntoItsOwnCacheLines) {
+  constexpr std::uint8_t kUnwritten = 0xa5;
+  for (std::size_t payload_size = 0; payload_size <= 3200 && !HasFailure(); ++payload_size) {
+    SCOPED_TRACE(payload_size);
+    Bytes message(kMacPayloadOffset + payload_size);
+    const MacInput input = make_random_input(message);
+    const MacKey key = GetParam().prepare_key(input.secret);
+    alignas(kCacheLineSize) std::array<std::uint8_t, 4096> copy;
+    copy.fill(kUnwritten);
+    MacTag tag{};
+    GetParam().compute_tags(std::array{MacJob{&key, message, tag.data(), copy.data()}}, {});
+    EXPECT_EQ(format_hex(tag), compute_hex_tag(kOpenSslMacBackend, input));
+    EXPECT_TRUE(
+        std::equal(message.begin() + kMacPayloadOffset, message.end(), &copy[MacJob::kCopyOffset]));
+    const std::size_t end =
+        (MacJob::kCopyOffset + payload_size + kCacheLineSize - 1) & -kCacheLineSize;
+    EXPECT_EQ(std::count(copy.begin() + end, copy.end(), kUnwritten), copy.size() - end);
+  }
+}
+
 TEST_P(MacBackendTest, ComputesEachJobOfBatchWithItsOwnKey) {
   constexpr std::size_t kJobCount = 9;
-  std::array<Bytes, kJobCount> payloads;
+  std::array<Bytes, kJobCount> messages;
   std::array<MacInput, kJobCount> inputs;
   std::array<MacKey, kJobCount> keys;
   std::array<MacTag, kJobCount> tags{};
   std::vector<MacJob> jobs;
   // In descending order, a write past one tag would damage a tag that is already complete.
   for (std::size_t index = kJobCount; index-- > 0;) {
-    payloads[index].resize(index * 150);
-    inputs[index] = make_random_input(payloads[index]);
+    messages[index].resize(kMacPayloadOffset + index * 150);
+    inputs[index] = make_random_input(messages[index]);
     keys[index] = GetParam().prepare_key(inputs[index].secret);
-    jobs.push_back({.key = &keys[index],
-                    .nonce = inputs[index].nonce.data(),
-                    .header = inputs[index].header.data(),
-                    .payload = payloads[index],
-                    .tag = tags[index].data()});
+    jobs.push_back({.key = &keys[index], .message = messages[index], .tag = tags[index].data()});
   }
-  GetParam().compute_tags(jobs);
+  GetParam().compute_tags(jobs, {});
   for (std::size_t index = 0; index < kJobCount; ++index) {
     EXPECT_EQ(format_hex(tags[index]), compute_hex_tag(kOpenSslMacBackend, inputs[index])) << index;
   }
