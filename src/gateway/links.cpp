@@ -35,7 +35,7 @@ void create_device(const std::string& name, std::uint32_t user_id) {
 void remove_qdisc(NetlinkSocket& socket, const Link& link) {
   NetlinkMessage request(RTM_NEWQDISC, tcmsg{.tcm_ifindex = link.index, .tcm_parent = TC_H_ROOT});
   request.add_string(TCA_KIND, "noqueue");
-  socket.send_request(request, NLM_F_CREATE | NLM_F_REPLACE | NLM_F_EXCL, "cannot replace a qdisc");
+  socket.send_request(request, NLM_F_CREATE | NLM_F_REPLACE, "cannot replace a qdisc");
 }
 
 void delete_link(NetlinkSocket& socket, const std::string& name, const Link& link) {

@@ -1,5 +1,6 @@
 """The command line of zanmere-gateway."""
 
+import signal
 import time
 
 import pytest
@@ -114,3 +115,14 @@ def test_forwarding_host_is_converted_and_restored_without_loss(testbed):
     traffic.assert_delivered()
     assert gateway.router.fetch_metrics()["zanmere_forwarded_packets_total"] > 0
     assert not gateway.router.is_ready()
+
+
+def test_command_succeeds_before_the_watcher_has_seen_a_new_mtu(testbed):
+    gateway = testbed.add_site("alpha", testbed.west).gateway
+    gateway.set_up()
+    gateway.signal_watcher(signal.SIGKILL)
+    gateway.uplink.set_mtu(4000)
+
+    gateway.set_up()
+
+    assert "mtu 4000 qdisc noqueue" in gateway.host.run("ip", "link", "show", "zm-inside")
