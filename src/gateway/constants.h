@@ -14,7 +14,7 @@ constexpr std::uint32_t kUpstreamTable = 7302;
 
 /// Packet mark bit that routes a packet of the host or of an interior link into the inside device.
 constexpr std::uint32_t kRedirectMark = 0x1000'0000;
-/// Packet mark bit without which no packet reaches a guarded address of the host.
+/// Packet mark bit that exempts a packet from the gateway's XFRM blocks.
 constexpr std::uint32_t kAdmitMark = 0x2000'0000;
 
 }  // namespace zanmere::gateway

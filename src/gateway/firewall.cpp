@@ -20,7 +20,8 @@ namespace {
 constexpr std::uint32_t kMaxTagOverhead =
     kIpv6HeaderSize + kUdpHeaderSize + kTagHeaderSize + kStampSize;
 
-// Forwarded packets need none of these rules to pass, so `nft flush ruleset` loses none of them.
+// Forwarded packets need none of these rules to pass, except `mark_for_policies`. On a host without
+// IPsec policies, `nft flush ruleset` therefore loses none of them.
 constexpr const char* kTableFormat = R"(
 table {ip} zanmere {{
   counter entered {{}}
@@ -50,8 +51,8 @@ table {ip} zanmere {{
 
   chain prerouting {{
     type filter hook prerouting priority filter + 10
-    iif {inside_device} {mark_for_answers} accept
-    iif {upstream_device} accept
+    iif {inside_device} {mark_for_answers} {mark_for_policies} accept
+    iif {upstream_device} {mark_for_policies} accept
     {ip} daddr {validated} iifname {upstream_links} goto redirect_input
     iifname {interior_links} {ip} saddr {interior} meta mark set meta mark | {redirect_mark}
   }}
@@ -163,6 +164,10 @@ std::string format_set(const std::set<std::string>& links) {
   return format_elements(elements, R"("/")");
 }
 
+std::string format_mark_statement(bool is_needed, std::uint32_t mark) {
+  return is_needed ? fmt::format("meta mark set meta mark | {}", mark) : "";
+}
+
 struct CommandResult {
   bool has_failed;
   /// The output, or the error message.
@@ -206,7 +211,7 @@ std::string list_tables() {
 }  // namespace
 
 std::string format_firewall_table(Family family, const Settings& settings, const Links& links,
-                                  const HostAddresses& addresses) {
+                                  const HostAddresses& addresses, bool marks_router_output) {
   using namespace fmt::literals;
   const FamilySyntax syntax = get_syntax(family);
   std::uint32_t min_mtu = links.at(kUpstreamDevice).mtu;
@@ -232,9 +237,9 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "router_user"_a = settings.router.user_id, "ephemeral_ports"_a = read_ephemeral_ports(),
       "admit_mark"_a = kAdmitMark, "redirect_mark"_a = kRedirectMark,
       "other_marks"_a = ~kRedirectMark,
-      "mark_for_answers"_a = addresses.answer_sources.contains(family)
-                                 ? fmt::format("meta mark set meta mark | {}", kRedirectMark)
-                                 : "",
+      "mark_for_answers"_a =
+          format_mark_statement(addresses.answer_sources.contains(family), kRedirectMark),
+      "mark_for_policies"_a = format_mark_statement(marks_router_output, kAdmitMark),
       "segment_size"_a = inner_mtu - syntax.tcp_header_size);
 }
 

@@ -4,9 +4,11 @@
 
 namespace zanmere::gateway {
 
-/// Returns the nftables table "zanmere" of `family`. Requires both devices in `links`.
+/// Returns the nftables table "zanmere" of `family`. Requires both devices in `links`. With
+/// `marks_router_output`, every packet from the devices gets `kAdmitMark`.
 [[nodiscard]] std::string format_firewall_table(Family family, const Settings& settings,
-                                                const Links& links, const HostAddresses& addresses);
+                                                const Links& links, const HostAddresses& addresses,
+                                                bool marks_router_output);
 
 /// The kernel's nftables tables named "zanmere".
 class Firewall {

@@ -8,31 +8,62 @@
 namespace zanmere::gateway {
 namespace {
 
-/// Identifies the gateway's policies among those of an IPsec daemon.
-constexpr std::uint32_t kPolicyPriority = 7301;
+/// The kernel applies only the matching policy with the lowest number. The gateway's allowing
+/// policies have the highest, so that they override none of the host's.
+constexpr std::uint32_t kAllowPriority = UINT32_MAX;
+constexpr std::uint32_t kBlockPriority = 7301;
 
-/// Lets packets be forwarded into a device or, if `device_index` is 0, guards `address`.
+/// By default it lets packets be forwarded into a device or, if `device_index` is 0, with
+/// `kAdmitMark`. With `kBlockPriority`, it blocks input for `address` without that mark.
 struct Policy {
   Address address;
   int device_index = 0;
+  std::uint32_t priority = kAllowPriority;
 
   auto operator<=>(const Policy&) const = default;
 };
+
+/// Returns nothing for a policy of another program.
+std::optional<Policy> parse_own_policy(const NetlinkMessage& entry) {
+  const auto [header, attributes] = entry.parse_payload<xfrm_userpolicy_info>();
+  const bool allows_device = header.sel.ifindex != 0 && header.dir == XFRM_POLICY_FWD &&
+                             header.action == XFRM_POLICY_ALLOW && !attributes.contains(XFRMA_TMPL);
+  if ((header.priority != kAllowPriority && header.priority != kBlockPriority) ||
+      (!allows_device && attributes.get_value<xfrm_mark>(XFRMA_MARK).m != kAdmitMark)) {
+    return std::nullopt;
+  }
+  return Policy{load_address(header.sel.family == AF_INET ? Family::kIpv4 : Family::kIpv6,
+                             reinterpret_cast<const std::uint8_t*>(&header.sel.daddr)),
+                header.sel.ifindex, header.priority};
+}
+
+std::vector<NetlinkMessage> list_policies(NetlinkSocket& socket) {
+  return socket.send_request(NetlinkMessage(XFRM_MSG_GETPOLICY), NLM_F_DUMP,
+                             "cannot list the XFRM policies");
+}
+
+xfrm_userpolicy_default read_default_policy(NetlinkSocket& socket) {
+  const auto replies =
+      socket.send_request({XFRM_MSG_GETDEFAULT, xfrm_userpolicy_default{}}, 0,
+                          "cannot read the default XFRM policy, which needs Linux 6.1 or later");
+  return replies.at(0).parse_payload<xfrm_userpolicy_default>().first;
+}
 
 void add_policy(NetlinkSocket& socket, const Policy& policy) {
   xfrm_userpolicy_info header{
       .sel = {.family = to_socket_family(policy.address.family), .ifindex = policy.device_index},
       .lft = {XFRM_INF, XFRM_INF, XFRM_INF, XFRM_INF},
-      .priority = kPolicyPriority,
+      .priority = policy.priority,
       .dir = XFRM_POLICY_FWD,
       .action = XFRM_POLICY_ALLOW};
-  xfrm_mark mark{};
-  if (policy.device_index == 0) {
+  xfrm_mark mark{.m = policy.device_index == 0 ? kAdmitMark : 0};
+  if (policy.priority == kBlockPriority) {
     store_address(policy.address, reinterpret_cast<std::uint8_t*>(&header.sel.daddr));
     header.sel.prefixlen_d = get_bit_count(policy.address.family);
     header.dir = XFRM_POLICY_IN;
     header.action = XFRM_POLICY_BLOCK;
-    mark = {.v = 0, .m = kAdmitMark};
+  } else if (policy.device_index == 0) {
+    mark.v = kAdmitMark;
   }
   NetlinkMessage request(XFRM_MSG_UPDPOLICY, header);
   request.add_value(XFRMA_MARK, mark);
@@ -40,15 +71,10 @@ void add_policy(NetlinkSocket& socket, const Policy& policy) {
 }
 
 void set_policies(NetlinkSocket& socket, std::set<Policy> expected, Changes& changes) {
-  for (const auto& entry : socket.send_request(NetlinkMessage(XFRM_MSG_GETPOLICY), NLM_F_DUMP,
-                                               "cannot list the XFRM policies")) {
+  for (const NetlinkMessage& entry : list_policies(socket)) {
+    const std::optional<Policy> policy = parse_own_policy(entry);
+    if (!policy || expected.erase(*policy) != 0) continue;
     const auto [header, attributes] = entry.parse_payload<xfrm_userpolicy_info>();
-    const Address address =
-        load_address(header.sel.family == AF_INET ? Family::kIpv4 : Family::kIpv6,
-                     reinterpret_cast<const std::uint8_t*>(&header.sel.daddr));
-    if (header.priority != kPolicyPriority || expected.erase({address, header.sel.ifindex}) != 0) {
-      continue;
-    }
     NetlinkMessage request(XFRM_MSG_DELPOLICY,
                            xfrm_userpolicy_id{.index = header.index, .dir = header.dir});
     request.add_value(XFRMA_MARK, attributes.get_value<xfrm_mark>(XFRMA_MARK));
@@ -62,10 +88,17 @@ void set_policies(NetlinkSocket& socket, std::set<Policy> expected, Changes& cha
 }  // namespace
 
 bool is_forwarding_blocked(NetlinkSocket& socket) {
-  const auto replies =
-      socket.send_request({XFRM_MSG_GETDEFAULT, xfrm_userpolicy_default{}}, 0,
-                          "cannot read the default XFRM policy, which needs Linux 6.1 or later");
-  return replies.at(0).parse_payload<xfrm_userpolicy_default>().first.fwd == XFRM_USERPOLICY_BLOCK;
+  return read_default_policy(socket).fwd == XFRM_USERPOLICY_BLOCK;
+}
+
+bool has_host_policies(NetlinkSocket& socket) {
+  const auto is_host_policy = [](const NetlinkMessage& entry) {
+    const int direction = entry.parse_payload<xfrm_userpolicy_info>().first.dir;
+    return (direction == XFRM_POLICY_IN || direction == XFRM_POLICY_FWD) &&
+           !parse_own_policy(entry);
+  };
+  return read_default_policy(socket).in == XFRM_USERPOLICY_BLOCK ||
+         std::ranges::any_of(list_policies(socket), is_host_policy);
 }
 
 void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked, Changes& changes) {
@@ -77,10 +110,11 @@ void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked, Changes& cha
 }
 
 void configure_policies(NetlinkSocket& socket, const Links& links, const HostAddresses& addresses,
-                        Changes& changes) {
+                        bool marks_router_output, Changes& changes) {
   std::set<Policy> policies;
-  for (const Address& address : addresses.guarded) policies.insert({address});
+  for (const Address& address : addresses.guarded) policies.insert({address, 0, kBlockPriority});
   for (const Family family : list_kernel_families()) {
+    if (marks_router_output) policies.insert({Address{family}});
     for (const char* device : {kInsideDevice, kUpstreamDevice}) {
       policies.insert({Address{family}, links.at(device).index});
     }

@@ -13,10 +13,16 @@ namespace zanmere::gateway {
 void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked, Changes& changes);
 [[nodiscard]] bool is_forwarding_blocked(NetlinkSocket& socket);
 
+/// Returns whether another program, such as an IPsec daemon, has a policy for received packets.
+/// `disable_policy` would exempt the router's output from that policy too, so the output must then
+/// pass the default policy by `kAdmitMark`.
+[[nodiscard]] bool has_host_policies(NetlinkSocket& socket);
+
 /// Lets packets be forwarded into the devices, and blocks those to a guarded address unless they
-/// have `kAdmitMark`. Requires both devices in `links`.
+/// have `kAdmitMark`. With `marks_router_output`, that mark also lets a packet be forwarded.
+/// Requires both devices in `links`.
 void configure_policies(NetlinkSocket& socket, const Links& links, const HostAddresses& addresses,
-                        Changes& changes);
+                        bool marks_router_output, Changes& changes);
 void remove_policies(NetlinkSocket& socket);
 
 }  // namespace zanmere::gateway

@@ -62,6 +62,9 @@ HostStatus Host::apply_settings(Changes& changes) {
   configure_devices(route_socket_, links, settings.user_id, choose_device_mtu(settings, links),
                     changes);
   configure_sysctls(links, settings, store_, changes);
+  // The exemption and the mark replace each other, and the new one must be in force first.
+  const bool needs_mark = has_host_policies(xfrm_socket_);
+  if (!needs_mark) configure_policy_exemptions(links, true, settings, store_, changes);
   // A host that forwards natively keeps doing so until the rules lead into open queues.
   if (is_forwarding_enabled() && !is_forwarding_blocked(xfrm_socket_)) wait_for_router(links);
 
@@ -72,11 +75,12 @@ HostStatus Host::apply_settings(Changes& changes) {
   for (const Family family : list_kernel_families()) {
     const auto fault = configure_routing(route_socket_, family, settings, links, changes);
     if (!fault.empty()) status.fault = fault;
-    tables += format_firewall_table(family, settings, links, addresses);
+    tables += format_firewall_table(family, settings, links, addresses, needs_mark);
   }
   // The tables precede the policies, since they admit the genuine packets to a guarded address.
   firewall_.load_tables(tables, changes);
-  configure_policies(xfrm_socket_, links, addresses, changes);
+  configure_policies(xfrm_socket_, links, addresses, needs_mark, changes);
+  if (needs_mark) configure_policy_exemptions(links, false, settings, store_, changes);
   block_forwarding(changes);
   enable_forwarding(links, settings, store_, changes);
   if (firewall_.is_traffic_blocked())

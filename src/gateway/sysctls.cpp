@@ -71,13 +71,12 @@ class SysctlEditor {
     }
   }
 
-  /// Exempts the devices, and no listed link, from the policy that blocks forwarding.
-  void configure_policy_exemptions() {
+  void configure_policy_exemptions(bool are_devices_exempt) {
     for (const int version : {4, 6}) {
       set_value(make_name(version, "all", "disable_policy"), 0);
       for (const std::string& link : list_transit_links()) {
         set_value(make_name(version, link, "disable_policy"),
-                  link == kInsideDevice || link == kUpstreamDevice);
+                  are_devices_exempt && (link == kInsideDevice || link == kUpstreamDevice));
       }
     }
   }
@@ -166,8 +165,12 @@ void configure_sysctls(const Links& links, Settings& settings, SettingsStore& st
   SysctlEditor editor(links, settings, store, changes);
   editor.distribute_reverse_path_filter();
   editor.keep_router_advertisements();
-  editor.configure_policy_exemptions();
   editor.configure_devices();
+}
+
+void configure_policy_exemptions(const Links& links, bool are_devices_exempt, Settings& settings,
+                                 SettingsStore& store, Changes& changes) {
+  SysctlEditor(links, settings, store, changes).configure_policy_exemptions(are_devices_exempt);
 }
 
 void enable_forwarding(const Links& links, Settings& settings, SettingsStore& store,

@@ -13,10 +13,13 @@ namespace zanmere::gateway {
 /// Keeps the kernel from sending router solicitations into `device` when it comes up.
 void disable_link_local_address(const std::string& device);
 
-/// Sets the sysctls of a gateway, except forwarding. Before it first changes one, it adds the old
-/// value to `settings` and saves them in `store`.
+/// Sets the sysctls of a gateway, except those of the next two functions. Before it first changes
+/// one, it adds the old value to `settings` and saves them in `store`.
 void configure_sysctls(const Links& links, Settings& settings, SettingsStore& store,
                        Changes& changes);
+/// Sets `disable_policy`, which no listed link may have.
+void configure_policy_exemptions(const Links& links, bool are_devices_exempt, Settings& settings,
+                                 SettingsStore& store, Changes& changes);
 void enable_forwarding(const Links& links, Settings& settings, SettingsStore& store,
                        Changes& changes);
 [[nodiscard]] bool is_forwarding_enabled();

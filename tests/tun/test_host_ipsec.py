@@ -1,0 +1,57 @@
+"""The host's own IPsec (XFRM) policies apply to the traffic that passes its router."""
+
+import pytest
+
+from carrier.host_traffic import (HostTraffic, check_flows, create_flows, create_forbidden_flows,
+                                  create_two_way_flows)
+from carrier.network import VERSIONS
+from support.waiting import wait_until
+
+# They are the defaults of `ip xfrm` and strongSwan, and the value of the gateway's own blocks.
+PRIORITIES = (0, 375_423, 7301)
+
+
+def require_esp(gateway, direction, destination, priority):
+    """Makes `gateway` refuse cleartext packets for the addresses of the host `destination`."""
+    for version in VERSIONS:
+        gateway.host.run("ip", "xfrm", "policy", "update", "dst", destination.addresses[version],
+                         "proto", "udp", "dir", direction, "priority", priority,
+                         "tmpl", "src", gateway.uplink.peer.addresses[version],
+                         "dst", gateway.uplink.addresses[version], "proto", "esp", "mode", "tunnel")
+
+
+def wait_for_exemption(gateway, expected):
+    wait_until(lambda: gateway.host.run("sysctl", "-n", "net.ipv6.conf.zm-upstream.disable_policy")
+               == f"{expected}\n", f"disable_policy is {expected}")
+
+
+@pytest.mark.parametrize("priority", PRIORITIES)
+def test_cleartext_is_dropped_where_the_host_requires_esp(testbed, priority):
+    pair = testbed.prepare_pair()
+    gateway, senders = pair.beta.gateway, (pair.alpha.host, pair.non_member)
+    receivers = {"fwd": pair.beta.host, "in": gateway.get_inside_host()}
+    for direction, receiver in receivers.items():
+        require_esp(gateway, direction, receiver, priority)
+
+    pair.enrol()
+
+    check_flows([flow for sender in senders for receiver in receivers.values()
+                 for flow in create_forbidden_flows(sender, receiver, sender.addresses)]
+                + [flow for host in senders for flow in create_flows(pair.beta.host, host)]
+                + pair.create_spoofed_flows())
+
+
+def test_policy_added_and_removed_later_costs_other_traffic_nothing(pair):
+    gateway, sender = pair.beta.gateway, pair.alpha.host
+    receiver = gateway.get_inside_host()
+
+    with HostTraffic(create_two_way_flows(sender, pair.beta.host), rate_per_flow=250) as traffic:
+        require_esp(gateway, "in", receiver, PRIORITIES[1])
+        wait_for_exemption(gateway, 0)
+        check_flows(create_forbidden_flows(sender, receiver, sender.addresses)
+                    + create_flows(pair.beta.host, pair.non_member))
+        gateway.host.run("ip", "xfrm", "policy", "deleteall", "priority", PRIORITIES[1])
+        wait_for_exemption(gateway, 1)
+        check_flows(create_flows(sender, receiver))
+
+    traffic.assert_delivered()
