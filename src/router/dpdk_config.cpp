@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <set>
 #include <sstream>
@@ -57,6 +58,15 @@ LinkNextHop parse_next_hop(const std::string& text) {
   return parse_address(text);
 }
 
+/// DPDK names a card by its PCI address in lower case, with the domain that `lspci` omits.
+std::string normalize_device(const std::string& device) {
+  std::string name = get_device_name(device);
+  const std::string arguments = device.substr(name.size());
+  const auto colon_count = std::ranges::count(name, ':');
+  if (colon_count != 0) boost::to_lower(name);
+  return (colon_count == 1 ? "0000:" : "") + name + arguments;
+}
+
 PeerRoute parse_route(const std::string& text) {
   if (text.find('/') != std::string::npos) return {parse_prefix(text)};
   const auto [address, port] = parse_endpoint(text);
@@ -93,7 +103,7 @@ class LinkReader {
 
  private:
   std::string read_device(const TomlReader& table, const std::string& key) {
-    std::string device = table.get_string(key);
+    std::string device = table.parse_string(key, normalize_device);
     const std::string name = get_device_name(device);
     if (name.empty()) table.reject_value(key, "the device's name is empty");
     if (!device_names_.insert(name).second) {

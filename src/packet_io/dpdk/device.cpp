@@ -14,18 +14,30 @@
 namespace zanmere {
 namespace {
 
-/// Vector drivers return at most this many frames per call, and nothing if asked for too few.
+/// The size of each receive request to a card. Vector drivers return nothing for much smaller ones.
+/// Those of i40e, iavf and ice refill a fixed number of descriptors per call, which is at least
+/// this. Under overload, larger requests overtake the refill and return buffers a second time.
 constexpr std::size_t kDriverBurstSize = 32;
+/// After these events a device passes no frame until it has been initialized again.
+constexpr std::array kResetEvents{RTE_ETH_EVENT_INTR_RESET, RTE_ETH_EVENT_RECOVERY_FAILED};
 constexpr Duration kMemifHandshakeTimeout = std::chrono::seconds(5);
+
+/// Runs on a thread of DPDK. `is_reset` points to an `std::atomic<bool>`.
+int record_reset(std::uint16_t /*port_id*/, rte_eth_event_type /*event*/, void* is_reset,
+                 void* /*result*/) {
+  *static_cast<std::atomic<bool>*>(is_reset) = true;
+  return 0;
+}
 
 }  // namespace
 
 Device::Device(const DeviceConfig& config, const BufferPool& pool)
     : name_(get_device_name(config.specification)),
+      is_card_(is_pci_device(name_)),
       deferred_frames_(config.descriptor_count),
       is_memif_client_(is_memif_client(config.specification)),
       ioctl_socket_(check_system_call(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket")) {
-  if (!is_pci_device(config.specification)) {
+  if (!is_card_) {
     remove_stale_socket(config.specification);
     check_call(rte_dev_probe(config.specification.c_str()) < 0 ? -ENODEV : 0, "create");
   }
@@ -42,9 +54,16 @@ Device::Device(const DeviceConfig& config, const BufferPool& pool)
   if (is_memif_client_) return;
   check_call(rte_eth_dev_start(port_id_), "start");
   is_started_ = true;
+  // The callbacks follow the start, because iavf can reset its device during the configuration.
+  for (const auto event : kResetEvents) {
+    check_call(rte_eth_dev_callback_register(port_id_, event, record_reset, &is_reset_), "monitor");
+  }
 }
 
 Device::~Device() {
+  for (const auto event : kResetEvents) {
+    rte_eth_dev_callback_unregister(port_id_, event, record_reset, &is_reset_);
+  }
   rte_eth_dev_stop(port_id_);
   rte_eth_dev_close(port_id_);
 }
@@ -52,7 +71,9 @@ Device::~Device() {
 void Device::configure_queues(const DeviceConfig& config, const BufferPool& pool) {
   rte_eth_dev_info info{};
   check_call(rte_eth_dev_info_get(port_id_, &info), "query");
-  if (!is_pci_device(name_)) kernel_index_ = info.if_index;
+  if (!is_card_ && if_indextoname(info.if_index, kernel_name_.data()) != nullptr) {
+    kernel_index_ = info.if_index;
+  }
   queue_count_ = std::min({config.queue_count, info.max_rx_queues, info.max_tx_queues});
   // That driver writes the statistics of each queue without checking the size of the arrays.
   if (name_.starts_with("net_af_xdp"))
@@ -80,6 +101,9 @@ void Device::configure_queues(const DeviceConfig& config, const BufferPool& pool
     check_call(rte_eth_tx_queue_setup(port_id_, index, transmit_count, numa_node, nullptr),
                "set up a transmit queue of");
   }
+  // The drivers mlx5 and ena do not pass the MTU in `settings` to their cards.
+  const int result = is_card_ ? rte_eth_dev_set_mtu(port_id_, config.mtu) : 0;
+  if (result != -ENOTSUP) check_call(result, "set the MTU of");
 }
 
 void Device::check_call(int result, std::string_view action) const {
@@ -98,26 +122,40 @@ std::span<rte_mbuf*> Device::receive_frames(std::size_t queue_index,
   if (queue_index >= queue_count_ || !is_started_.load(std::memory_order_acquire)) return {};
   std::size_t total_count = 0;
   std::size_t count = 0;
+  const std::size_t max_count = is_card_ ? kDriverBurstSize : buffers.size();
   do {
     count = rte_eth_rx_burst(port_id_, queue_index, &buffers[total_count],
-                             buffers.size() - total_count);
+                             std::min(buffers.size() - total_count, max_count));
     total_count += count;
   } while (count >= kDriverBurstSize && buffers.size() - total_count >= kDriverBurstSize);
   return buffers.first(total_count);
 }
 
-std::size_t Device::transmit_frames(std::size_t queue_index,
-                                    std::span<rte_mbuf*> buffers) noexcept {
-  if (queue_index >= queue_count_) return deferred_frames_.push_buffers(buffers);
+std::size_t Device::offer_frames(std::size_t queue_index, std::span<rte_mbuf*> buffers) noexcept {
   std::size_t total_count = 0;
   while (total_count < buffers.size() && is_started_.load(std::memory_order_acquire)) {
-    const std::size_t count = rte_eth_tx_burst(port_id_, queue_index, &buffers[total_count],
-                                               std::min(buffers.size() - total_count, kBurstSize));
+    rte_mbuf** burst = &buffers[total_count];
+    std::size_t count = std::min(buffers.size() - total_count, kBurstSize);
+    // The driver knows whether its device expects the sum of the pseudo-header.
+    if (is_checksum_offloaded_) count = rte_eth_tx_prepare(port_id_, queue_index, burst, count);
+    if (count == 0) [[unlikely]] {
+      rte_pktmbuf_free(buffers[total_count++]);
+      ++drop_count_;
+      continue;
+    }
+    count = rte_eth_tx_burst(port_id_, queue_index, burst, count);
     if (count == 0) break;
     total_count += count;
   }
-  free_buffers(buffers.subspan(total_count));
   return total_count;
+}
+
+std::size_t Device::transmit_frames(std::size_t queue_index,
+                                    std::span<rte_mbuf*> buffers) noexcept {
+  if (queue_index >= queue_count_) return deferred_frames_.push_buffers(buffers);
+  const std::size_t count = offer_frames(queue_index, buffers);
+  free_buffers(buffers.subspan(count));
+  return count;
 }
 
 bool Device::transmit_deferred_frames() noexcept {
@@ -125,14 +163,16 @@ bool Device::transmit_deferred_frames() noexcept {
   std::array<rte_mbuf*, 16 * kBurstSize> storage;
   const std::span buffers = deferred_frames_.pop_buffers(storage);
   if (buffers.empty()) return false;
-  deferred_drop_count_ += buffers.size() - transmit_frames(0, buffers);
+  drop_count_ += buffers.size() - transmit_frames(0, buffers);
   return true;
 }
 
 bool Device::poll_link(BootTime now) {
   rte_eth_link link{};
+  // The drivers on top of a kernel interface report a link that is up whatever its state.
   const bool is_up = is_started_ && rte_eth_link_get_nowait(port_id_, &link) == 0 &&
-                     link.link_status == RTE_ETH_LINK_UP && has_kernel_carrier();
+                     link.link_status == RTE_ETH_LINK_UP &&
+                     (kernel_index_ == 0 || has_kernel_flag(kernel_index_, IFF_RUNNING));
   if (is_up && !was_link_up_) populate_memif_regions();
   was_link_up_ = is_up;
   if (is_up) reconnect_time_ = {};
@@ -145,14 +185,18 @@ bool Device::poll_link(BootTime now) {
   return is_up;
 }
 
-/// The drivers on top of a kernel interface report a link that is up whatever its state.
-bool Device::has_kernel_carrier() const {
-  if (kernel_index_ == 0) return true;
+bool Device::has_kernel_flag(unsigned interface_index, unsigned flag) const {
   ifreq request{};
-  request.ifr_ifindex = kernel_index_;
+  request.ifr_ifindex = interface_index;
   return ioctl(ioctl_socket_.get(), SIOCGIFNAME, &request) == 0 &&
-         ioctl(ioctl_socket_.get(), SIOCGIFFLAGS, &request) == 0 &&
-         (request.ifr_flags & IFF_RUNNING) != 0;
+         ioctl(ioctl_socket_.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & flag) != 0;
+}
+
+bool Device::needs_restart() const {
+  if (kernel_index_ == 0 || is_reset_) return is_reset_;
+  // While the interface is missing or down, a restart would only interrupt the other links.
+  const unsigned index = if_nametoindex(kernel_name_.data());
+  return index != kernel_index_ && has_kernel_flag(index, IFF_UP);
 }
 
 bool Device::set_link_enabled(bool is_enabled) {
@@ -163,7 +207,7 @@ bool Device::set_link_enabled(bool is_enabled) {
 std::uint64_t Device::read_overflow_count() const {
   rte_eth_stats statistics{};
   rte_eth_stats_get(port_id_, &statistics);
-  return statistics.imissed + statistics.ierrors + deferred_drop_count_;
+  return statistics.imissed + statistics.ierrors + drop_count_;
 }
 
 }  // namespace zanmere

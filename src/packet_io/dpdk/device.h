@@ -1,5 +1,6 @@
 #pragma once
 
+#include <net/if.h>
 #include <rte_ethdev.h>
 
 #include <atomic>
@@ -38,6 +39,8 @@ class Device {
   ~Device();
 
   [[nodiscard]] const std::string& get_name() const noexcept { return name_; }
+  [[nodiscard]] std::uint16_t get_port_id() const noexcept { return port_id_; }
+  [[nodiscard]] std::size_t get_queue_count() const noexcept { return queue_count_; }
   [[nodiscard]] const MacAddress& get_mac_address() const noexcept { return mac_address_; }
   [[nodiscard]] bool is_udp_checksum_offloaded() const noexcept { return is_checksum_offloaded_; }
   /// Must precede the start of the workers.
@@ -46,6 +49,9 @@ class Device {
   /// Returns the filled part of `buffers`. The caller needs device access (grace_period.h).
   [[nodiscard]] std::span<rte_mbuf*> receive_frames(std::size_t queue_index,
                                                     std::span<rte_mbuf*> buffers) noexcept;
+  /// Takes as many of the first `buffers` as fit the queue, and returns their number. Requires
+  /// `queue_index < get_queue_count()`.
+  std::size_t offer_frames(std::size_t queue_index, std::span<rte_mbuf*> buffers) noexcept;
   /// Takes all of `buffers`, frees those that the device refuses, and returns the number of the
   /// others. Any thread may call it with `kNoQueue`.
   std::size_t transmit_frames(std::size_t queue_index, std::span<rte_mbuf*> buffers) noexcept;
@@ -56,6 +62,8 @@ class Device {
 
   /// Returns whether the link is up. Virtual devices also reconnect through this call.
   [[nodiscard]] bool poll_link(BootTime now);
+  /// Returns whether the device has been reset, or its kernel interface has been created again.
+  [[nodiscard]] bool needs_restart() const;
   /// Switches the transmitter on or off, and returns whether the driver could do so.
   bool set_link_enabled(bool is_enabled);
   /// Returns the number of frames that were dropped from full queues or as faulty, unknown to the
@@ -65,9 +73,10 @@ class Device {
  private:
   void configure_queues(const DeviceConfig& config, const BufferPool& pool);
   void check_call(int result, std::string_view action) const;
-  [[nodiscard]] bool has_kernel_carrier() const;
+  [[nodiscard]] bool has_kernel_flag(unsigned interface_index, unsigned flag) const;
 
   std::string name_;
+  bool is_card_;
   std::uint16_t port_id_ = 0;
   std::uint16_t queue_count_ = 0;
   MacAddress mac_address_{};
@@ -75,13 +84,15 @@ class Device {
   /// DPDK allows no burst on a device that is stopped.
   std::atomic<bool> is_started_ = false;
   BufferRing deferred_frames_;
-  std::atomic<std::uint64_t> deferred_drop_count_ = 0;
+  std::atomic<std::uint64_t> drop_count_ = 0;
+  std::atomic<bool> is_reset_ = false;
 
   bool was_link_up_ = false;
   bool is_memif_client_;
   BootTime reconnect_time_;
   /// The kernel's interface behind a virtual device, such as `net_af_xdp`, or 0.
   unsigned kernel_index_ = 0;
+  std::array<char, IF_NAMESIZE> kernel_name_{};
   FileDescriptor ioctl_socket_;
 };
 

@@ -137,6 +137,7 @@ void LinkMonitor::publish_status() {
   if (status.fault.empty()) status.fault = describe_fault(Exit::kInside);
   for (const auto& device : table_.get_devices()) {
     status.overflow_count += device->read_overflow_count();
+    if (device->needs_restart()) status.reset_device = device.get();
   }
   const std::scoped_lock lock(status_mutex_);
   status_ = std::move(status);

@@ -20,6 +20,8 @@ class LinkMonitor {
     /// Why the router cannot carry traffic; empty if it can.
     std::string fault;
     std::uint64_t overflow_count = 0;
+    /// A device for which `needs_restart` holds, or null.
+    const Device* reset_device = nullptr;
   };
 
   explicit LinkMonitor(const InterfaceTable& table);

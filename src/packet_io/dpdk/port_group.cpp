@@ -56,7 +56,12 @@ class DpdkPortGroup final : public PortGroup {
     return statistics;
   }
 
-  [[nodiscard]] std::string get_fault() const override { return monitor_.get_status().fault; }
+  [[nodiscard]] std::string get_fault() const override {
+    const LinkMonitor::Status status = monitor_.get_status();
+    if (status.reset_device == nullptr) return status.fault;
+    throw DeviceResetError("DPDK device " + status.reset_device->get_name() +
+                           " has been reset or created again");
+  }
 
  private:
   InterfaceTable table_;

@@ -25,7 +25,7 @@ class OuterHeaderWriter {
   /// Writes both headers so that they end at `datagram.data`, and returns their start.
   ///
   /// Over IPv4 the datagram has no UDP checksum, because the tag covers the same bytes. Over IPv6,
-  /// `is_checksum_offloaded` leaves the sum of the pseudo-header for the device to complete.
+  /// `is_checksum_offloaded` leaves the checksum 0, for the driver and the device to compute.
   std::uint8_t* prepend_to(const OutgoingDatagram& datagram,
                            bool is_checksum_offloaded) const noexcept {
     std::uint8_t* header = datagram.data - get_size();
@@ -38,7 +38,7 @@ class OuterHeaderWriter {
       write_ipv4_header(header, datagram);
     } else {
       write_ipv6_header(header, datagram);
-      write_ipv6_udp_checksum(header, udp_size, is_checksum_offloaded);
+      if (!is_checksum_offloaded) write_ipv6_udp_checksum(header, udp_size);
     }
     return header;
   }
@@ -78,16 +78,13 @@ class OuterHeaderWriter {
     store_big_u64(header + 32, destination);
   }
 
-  static void write_ipv6_udp_checksum(std::uint8_t* header, std::size_t udp_size,
-                                      bool is_offloaded) noexcept {
+  static void write_ipv6_udp_checksum(std::uint8_t* header, std::size_t udp_size) noexcept {
     // The addresses of the pseudo-header directly precede the UDP header.
     constexpr std::size_t kAddressOffset = 8;
-    const ByteView covered(header + kAddressOffset,
-                           header + kIpv6HeaderSize + (is_offloaded ? 0 : udp_size));
+    const ByteView covered(header + kAddressOffset, header + kIpv6HeaderSize + udp_size);
     const std::uint16_t sum = fold_sum(sum_words(covered) + udp_size + IPPROTO_UDP);
     // A computed checksum of 0 is sent as 0xffff (RFC 768).
-    boost::endian::store_big_u16(header + kIpv6HeaderSize + 6,
-                                 is_offloaded || sum == 0xffff ? sum : ~sum);
+    boost::endian::store_big_u16(header + kIpv6HeaderSize + 6, sum == 0xffff ? sum : ~sum);
   }
 
   Address source_;

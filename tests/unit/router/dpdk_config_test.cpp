@@ -51,6 +51,15 @@ TEST_F(DpdkConfigTest, ReadsAndWritesEveryKey) {
   EXPECT_EQ(read_router_config(path).data_plane, config.data_plane);
 }
 
+TEST_F(DpdkConfigTest, AcceptsAPciAddressWithoutDomainAndInUpperCase) {
+  constexpr std::string_view kDevice = "0000:03:00.1,key=value";
+  write_file(path, std::string(kMemberConfig)
+                       .replace(kMemberConfig.find(kDevice), kDevice.size(), "3B:00.1,Key=A:b"));
+
+  EXPECT_EQ(read_router_config(path).data_plane.dpdk->links[0].inside->device,
+            "0000:3b:00.1,Key=A:b");
+}
+
 TEST_F(DpdkConfigTest, RejectsMistakesWithTheirLine) {
   const std::array<std::string_view, 3> test_cases[] = {
       {"2-3, 8", "2-3", ":10: worker_cpus: lists 2 CPUs, but worker_count=3"},
