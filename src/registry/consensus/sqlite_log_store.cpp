@@ -16,13 +16,18 @@ constexpr std::int64_t kHeaderKey = -1;
 constexpr std::int64_t kSnapshotKey = 0;
 
 // The size limits keep an idle store at a few hundred KiB of disk and memory beyond its content.
-constexpr const char* kSetupSql = R"(
-  PRAGMA auto_vacuum = FULL;
-  PRAGMA journal_mode = WAL;
+constexpr const char* kSettingsSql = R"(
   PRAGMA synchronous = FULL;
   PRAGMA wal_autocheckpoint = 64;
   PRAGMA journal_size_limit = 524288;
   PRAGMA cache_size = 32;
+)";
+
+// These statements write, even to an existing database. They run with the first update, so that a
+// replica can start on a full disk. It then still serves as a witness and opens the others' gates.
+constexpr const char* kSchemaSql = R"(
+  PRAGMA auto_vacuum = FULL;
+  PRAGMA journal_mode = WAL;
   CREATE TABLE IF NOT EXISTS records (
     key INTEGER PRIMARY KEY, checksum BLOB NOT NULL, value BLOB NOT NULL) STRICT;
   CREATE TABLE IF NOT EXISTS archive (
@@ -183,13 +188,15 @@ SqliteLogStore::SqliteLogStore(const std::filesystem::path& data_directory)
     : lock_(lock_data_directory(data_directory)),
       database_(open_database(data_directory), sqlite3_close),
       reader_(open_database(data_directory), sqlite3_close) {
-  execute_sql(database_.get(), kSetupSql);
+  execute_sql(database_.get(), kSettingsSql);
   execute_sql(reader_.get(), "PRAGMA cache_size = 32");
 }
 
 StoredLog SqliteLogStore::load_log() {
   sqlite3* database = database_.get();
-  if (!Statement(database, "SELECT 1 FROM records WHERE key >= ?", kHeaderKey).execute_step()) {
+  if (!Statement(database, "SELECT ? FROM sqlite_schema WHERE name = 'records'", 1)
+           .execute_step() ||
+      !Statement(database, "SELECT 1 FROM records WHERE key >= ?", kHeaderKey).execute_step()) {
     return {};
   }
   const auto header = read_record<Header>(database, kHeaderKey);
@@ -207,6 +214,8 @@ void SqliteLogStore::save_update(const LogUpdate& update) {
   sqlite3* database = database_.get();
   // An error in the previous call may have left its transaction open.
   if (sqlite3_get_autocommit(database) == 0) execute_sql(database, "ROLLBACK");
+  if (!has_schema_) execute_sql(database, kSchemaSql);
+  has_schema_ = true;
   execute_sql(database,
               fmt::format("BEGIN; DELETE FROM records WHERE key BETWEEN 1 AND {} OR key >= {}",
                           update.snapshot_position.index, update.first_index));
@@ -223,6 +232,7 @@ void SqliteLogStore::save_update(const LogUpdate& update) {
 Bytes SqliteLogStore::read_snapshot() { return read_record<Bytes>(reader_.get(), kSnapshotKey); }
 
 std::optional<Bytes> SqliteLogStore::find_record(const Digest& key, std::uint64_t end_index) {
+  if (end_index == 0) return std::nullopt;
   Statement statement(
       reader_.get(),
       "SELECT checksum, key, value FROM archive WHERE id < ? AND key = ? ORDER BY id", end_index);

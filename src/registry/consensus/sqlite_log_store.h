@@ -15,7 +15,8 @@ namespace zanmere {
 class SqliteLogStore : public LogStore {
  public:
   /// Creates `data_directory` and an empty store if they are missing, and locks the store until
-  /// destruction. Throws `StorageError` if it is locked, corrupt or inaccessible.
+  /// destruction. Throws `StorageError` if it is locked, corrupt or inaccessible. It needs no free
+  /// space in an existing directory.
   explicit SqliteLogStore(const std::filesystem::path& data_directory);
 
   [[nodiscard]] StoredLog load_log() override;
@@ -33,6 +34,7 @@ class SqliteLogStore : public LogStore {
   Connection database_;
   /// Reads without waiting for a write on `database_`.
   Connection reader_;
+  bool has_schema_ = false;
 };
 
 }  // namespace zanmere
