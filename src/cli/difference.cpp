@@ -125,6 +125,11 @@ void preview_difference(const RegistrySession& session, const Difference& differ
     const ChangeRequest request{"dry-run", make_changes(difference, options)};
     authorize_request(ledger.state, session.get_signing_key().public_key, request);
     preview_changes(ledger, request.changes);
+    // Only the leader can ask the other registries.
+    const auto refusal =
+        session.read_ledger({.address_scope = RangeSet(), .previewed_changes = request.changes})
+            .refusal;
+    if (refusal) throw InputError("{}", *refusal);
   }
   print_difference(difference, session.uses_json());
 }

@@ -8,26 +8,37 @@
 namespace zanmere {
 namespace {
 
-/// The first of `arguments` is a participant unless it is a prefix; a name has no slash.
-SetStage make_stage_change(std::vector<std::string> arguments, Stage stage) {
-  SetStage change{.stage = stage};
-  if (arguments.front().find('/') == std::string::npos) {
-    change.participant = arguments.front();
-    arguments.erase(arguments.begin());
+struct StageArguments {
+  /// The first is a participant unless it is a prefix; a name has no slash.
+  std::vector<std::string> targets;
+  Stage stage = Stage::kEnforced;
+};
+
+Change make_stage_change(const StageArguments& arguments) {
+  SetStage change{.stage = arguments.stage};
+  std::vector<std::string> targets = arguments.targets;
+  if (targets.front().find('/') == std::string::npos) {
+    change.participant = targets.front();
+    targets.erase(targets.begin());
   }
-  change.prefixes = convert_arguments(arguments, parse_prefix);
+  change.prefixes = convert_arguments(targets, parse_prefix);
   return change;
 }
 
 void define_stage_change(const RegistryGroup& group, const std::string& name, Stage stage,
                          const std::string& description) {
-  auto [command, arguments] = group.add_change<std::vector<std::string>>(
-      name, description, [=](const auto& values) { return make_stage_change(values, stage); });
+  auto [command, arguments] =
+      group.add_change<StageArguments>(name, description, make_stage_change);
+  arguments.stage = stage;
   command
-      .add_option("TARGET", arguments,
+      .add_option("TARGET", arguments.targets,
                   "NAME for all addresses of a participant, NAME PREFIX... for some of them, or "
                   "PREFIX... for those of any participant")
       ->required();
+  if (stage != Stage::kTrial) return;
+  command.add_flag_callback(
+      "--announced", [&target_stage = arguments.stage] { target_stage = Stage::kAnnounced; },
+      "Also stop tagging, so that the traffic is native and needs no router");
 }
 
 struct TransferArguments {

@@ -1,10 +1,14 @@
 #include "base/error.h"
+#include "base/search.h"
 #include "cli/command_line.h"
 #include "cli/difference.h"
 #include "cli/life_cycle_commands.h"
 #include "cli/member_reports.h"
+#include "cli/output.h"
 #include "cli/registry_group.h"
 #include "config/public_files.h"
+#include "ledger/claims.h"
+#include "ledger/prefix_editor.h"
 #include "registry/enrolment.h"
 
 namespace zanmere {
@@ -89,7 +93,6 @@ struct ApplyArguments {
   std::string alliance;
   bool is_dry_run = false;
   bool allows_withdrawals = false;
-  /// The file states who owns a nested prefix.
   AdditionOptions options{.refuses_short_prefix = true};
 };
 
@@ -115,12 +118,29 @@ void refuse_withdrawals(const Path& path, const Difference& difference) {
   }
 }
 
+/// The file states who owns a nested prefix, so a takeover is reported and not refused.
+void report_takeovers(const AllianceState& state, const Difference& difference) {
+  std::vector<Prefix> added;
+  for (const MemberDifference& member : difference)
+    std::ranges::copy(member.added, std::back_inserter(added));
+  const RangeSet claimed = predict_claim(state, sort_prefixes(std::move(added)));
+  for (const Participant& owner : state.participants) {
+    RangeSet taken = owner.owned & claimed;
+    if (taken.empty()) continue;
+    if (const auto* own = find_by(difference, &MemberDifference::name, owner.name))
+      taken = taken - RangeSet(own->added);
+    if (!taken.empty())
+      report_progress(fmt::format("the file takes {} from {}", describe_ranges(taken), owner.name));
+  }
+}
+
 void apply_members(const RegistrySession& session, const ApplyArguments& arguments) {
   const std::string alliance = parse_alliance_path(
       arguments.alliance.empty() ? session.get_descriptor().name : arguments.alliance);
   const auto members = read_alliance_members(arguments.members_file, alliance);
   const Ledger ledger = session.read_ledger().ledger;
   const Difference difference = compare_members(ledger.state, members);
+  report_takeovers(ledger.state, difference);
   if (arguments.is_dry_run)
     return preview_difference(session, difference, arguments.options, ledger);
   if (!arguments.allows_withdrawals) refuse_withdrawals(arguments.members_file, difference);
@@ -140,6 +160,7 @@ void define_apply(const RegistryGroup& group) {
   command.add_flag("--prune", arguments.allows_withdrawals,
                    "Remove the members and prefixes that the file lacks");
   add_trial_option(command, arguments.options);
+  add_disconnection_option(command, arguments.options);
 }
 
 struct RotateArguments {

@@ -122,6 +122,8 @@ struct LedgerRequest {
   bool needs_certificate = false;
   /// Asks for a page of the audit chain from this index on. Honoured like `include_audit_log`.
   std::optional<std::uint64_t> audit_index;
+  /// Asks whether the leader would refuse these changes. Honoured like `include_audit_log`.
+  std::vector<Change> previewed_changes;
 };
 
 struct RouterProgress {
@@ -134,6 +136,8 @@ struct LedgerReply {
   /// The routers that are connected to the leader, with the state that each enforces.
   std::vector<RouterProgress> routers;
   std::vector<Bytes> audit_records;
+  /// Why the leader would refuse `LedgerRequest::previewed_changes`.
+  std::optional<std::string> refusal;
 };
 
 /// Member router to leader, after each election or connection and whenever a field changes.

@@ -1,15 +1,62 @@
 #include "ledger/preview.h"
 
 #include "alliance/state_limits.h"
+#include "base/error.h"
 #include "ledger/ownership.h"
 
 namespace zanmere {
+namespace {
+
+/// Returns the prefixes that `changes` register on trial, by participant name.
+std::map<std::string, std::vector<Prefix>> collect_trial_prefixes(
+    const std::vector<Change>& changes) {
+  std::map<std::string, std::vector<Prefix>> prefixes;
+  const auto add_prefixes = [&](const std::string& name, const auto& change) {
+    if (change.options.is_trial)
+      std::ranges::copy(change.prefixes, std::back_inserter(prefixes[name]));
+  };
+  for (const Change& change : changes) {
+    if (const auto* admission = std::get_if<AddParticipant>(&change))
+      add_prefixes(admission->name, *admission);
+    const auto* update = std::get_if<UpdatePrefixes>(&change);
+    if (update != nullptr && update->action == PrefixAction::kAdd)
+      add_prefixes(update->participant, *update);
+  }
+  return prefixes;
+}
+
+/// Only an explicit command lowers a stage, so an addition cannot put enforced addresses on trial.
+void refuse_enforced_trials(const AllianceState& previous, const AllianceState& next,
+                            const std::vector<Change>& changes) {
+  for (const auto& [name, prefixes] : collect_trial_prefixes(changes)) {
+    const RangeSet enforced = RangeSet(prefixes) - next.stages.unenforced;
+    const auto select_held = [&](const Participant* holder) {
+      return holder == nullptr ? RangeSet()
+                               : (enforced & holder->owned) | (enforced & holder->pending);
+    };
+    const RangeSet gained =
+        select_held(next.find_participant(name)) - select_held(previous.find_participant(name));
+    if (gained.empty()) continue;
+    throw InputError(
+        "{} cannot have {} on trial, because those addresses are already enforced; lower them "
+        "first "
+        "with `prefix relax --announced`, or omit --trial",
+        name, describe_ranges(gained));
+  }
+}
+
+}  // namespace
+
+bool starts_trial(const std::vector<Change>& changes) {
+  return !collect_trial_prefixes(changes).empty();
+}
 
 void preview_changes(const Ledger& ledger, const std::vector<Change>& changes,
                      const ChangeContext& context) {
   AllianceState next = edit_state(ledger, changes, context);
   update_ownership(ledger.state, next);
   validate_growth(ledger.state, next);
+  refuse_enforced_trials(ledger.state, next, changes);
 }
 
 }  // namespace zanmere

@@ -76,7 +76,7 @@ std::optional<RequestSession::Question> find_question(const AllianceState& state
 bool RequestService::handle_message(ConnectionId connection, const PublicKey& client_key,
                                     RequestSession& session, Message& message, Instant now) {
   auto* change = std::get_if<SignedRequest>(&message);
-  const auto* read = std::get_if<LedgerRequest>(&message);
+  auto* read = std::get_if<LedgerRequest>(&message);
   if (change == nullptr && read == nullptr) return false;
   if (!std::holds_alternative<std::monostate>(session.phase))
     throw InputError("a request is already in progress");
@@ -85,19 +85,21 @@ bool RequestService::handle_message(ConnectionId connection, const PublicKey& cl
   } else if (change != nullptr) {
     start_change(connection, client_key, session, std::move(*change), now);
   } else {
-    start_read(connection, client_key, session, *read, now.boot);
+    start_read(connection, client_key, session, std::move(*read), now);
   }
   return true;
 }
 
 void RequestService::start_read(ConnectionId connection, const PublicKey& client_key,
-                                RequestSession& session, const LedgerRequest& request,
-                                BootTime now) {
+                                RequestSession& session, LedgerRequest request, Instant now) {
   const bool is_administrator = context_.find_role(client_key) == ClientRole::kAdministrator;
-  if (!is_administrator && !reads_.take_token(client_key, kReadRate, now)) {
+  if (!is_administrator && !reads_.take_token(client_key, kReadRate, now.boot)) {
     return context_.send_message(
         connection, Redirect{.reason = describe_excess("the key", "reads", kReadRate)});
   }
+  if (is_administrator && !request.previewed_changes.empty())
+    return examine_request(client_key, session, {{.changes = std::move(request.previewed_changes)}},
+                           now);
   session.phase = RequestSession::Reading{
       context_.consensus.request_read(),
       {request.include_audit_log && is_administrator, request.address_scope,
@@ -121,11 +123,15 @@ void RequestService::start_change(ConnectionId connection, const PublicKey& clie
     const std::string cause = describe_excess("the participant", "changes", kChangeRate);
     return context_.send_message(connection, ChangeReply{ChangeStatus::kThrottled, 0, cause});
   }
-  const auto question = find_question(context_.ledger.state, request);
-  const RangeSet losses = find_guarded_losses(context_.ledger, request.changes);
-  VerifiedRequest verified{std::move(request), std::move(signed_request)};
+  examine_request(client_key, session, {std::move(request), std::move(signed_request)}, now);
+}
+
+void RequestService::examine_request(const PublicKey& client_key, RequestSession& session,
+                                     VerifiedRequest verified, Instant now) {
+  const auto question = find_question(context_.ledger.state, verified.request);
+  const RangeSet losses = find_guarded_losses(context_.ledger, verified.request.changes);
   if (!question && losses.empty())
-    return propose_request(client_key, session, std::move(verified), {now.wall});
+    return conclude_request(client_key, session, std::move(verified), {now.wall});
   RequestSession::Asking asking{std::move(verified), now.boot, question};
   if (!losses.empty()) asking.usage_query = usage_.start_query(losses, now.boot);
   if (question == RequestSession::Question::kReachability) {
@@ -149,9 +155,9 @@ bool RequestService::collect_answers(const RequestSession::Asking& asking,
   return change_context.unreachable_children.empty();
 }
 
-void RequestService::propose_request(const PublicKey& client_key, RequestSession& session,
-                                     VerifiedRequest verified, ChangeContext change_context,
-                                     const AddressUsage& usage) {
+void RequestService::conclude_request(const PublicKey& client_key, RequestSession& session,
+                                      VerifiedRequest verified, ChangeContext change_context,
+                                      const AddressUsage& usage) {
   const ChangeRequest& request = verified.request;
   change_context.entropy = entropy_ = compute_digest(entropy_);
   change_context.checks_name_case = true;
@@ -160,20 +166,29 @@ void RequestService::propose_request(const PublicKey& client_key, RequestSession
     if (!watchers.contains(witness->descriptor.signing_key))
       change_context.absent_witnesses.push_back(witness->id);
   }
-  const Digest digest = compute_request_digest(client_key, request);
-  session.phase = RequestSession::Proposed{digest};
+  std::optional<std::string> refusal;
   try {
     // Any other cause of refusal takes precedence.
-    if (usage.may_be_used() ||
+    if (!verified.signed_request || usage.may_be_used() || starts_trial(request.changes) ||
         request.changes.size() + count_prefixes(request) > kMaxUnexaminedItemCount)
       preview_changes(context_.ledger, request.changes, change_context);
     refuse_disconnection(context_.ledger.state, usage);
   } catch (const InputError& error) {
+    refusal = error.what();
+  }
+  if (!verified.signed_request) {
+    session.phase = RequestSession::Reading{
+        context_.consensus.request_read(), {.address_scope = RangeSet()}, refusal};
+    return;
+  }
+  const Digest digest = compute_request_digest(client_key, request);
+  session.phase = RequestSession::Proposed{digest};
+  if (refusal) {
     return context_.propose_command(
-        RecordRefusal{{digest, error.what()}, client_key, request.idempotency_key});
+        RecordRefusal{{digest, *refusal}, client_key, request.idempotency_key});
   }
   context_.propose_command(
-      RequestProposal{std::move(verified.signed_request), std::move(change_context)});
+      RequestProposal{std::move(*verified.signed_request), std::move(change_context)});
 }
 
 void RequestService::handle_outcome(RequestSession& session, const RequestOutcome& outcome) {
@@ -196,7 +211,7 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
         (reading->request.needs_certificate &&
          !context_.is_certified(context_.ledger.state.version.revision)))
       return true;
-    context_.send_message(connection, make_ledger_reply(reading->request));
+    context_.send_message(connection, make_ledger_reply(*reading));
     session = {};
   } else if (auto* asking = std::get_if<RequestSession::Asking>(&session.phase)) {
     ChangeContext change_context{now.wall};
@@ -207,8 +222,8 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
       handle_leadership_loss(connection, session);
     } else if ((collect_answers(*asking, change_context) && usage->unanswered_children.empty()) ||
                now.boot >= asking->arrival_time + kQuestionTimeout) {
-      propose_request(client_key, session, std::move(asking->request), std::move(change_context),
-                      *usage);
+      conclude_request(client_key, session, std::move(asking->request), std::move(change_context),
+                       *usage);
     }
   } else if (auto* applied = std::get_if<RequestSession::Applied>(&session.phase)) {
     // Routers get a change only with a second replica's signature.
@@ -229,9 +244,11 @@ ChangeReply RequestService::make_change_reply(const RequestOutcome& outcome) con
           wait.value_or("")};
 }
 
-LedgerReply RequestService::make_ledger_reply(const LedgerRequest& request) const {
+LedgerReply RequestService::make_ledger_reply(const RequestSession::Reading& reading) const {
+  const LedgerRequest& request = reading.request;
   const Ledger& ledger = context_.ledger;
   LedgerReply reply{request.include_audit_log ? ledger : copy_without_requests(ledger)};
+  reply.refusal = reading.refusal;
   reply.ledger.proof = {context_.certifier.get_chain()};
   if (request.audit_index) {
     ArchivePage page =

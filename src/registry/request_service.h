@@ -8,16 +8,18 @@
 
 namespace zanmere {
 
-/// A request whose signature the leader has verified.
+/// A request that the leader has authorized.
 struct VerifiedRequest {
   ChangeRequest request;
-  SignedRequest signed_request;
+  /// Absent for a preview, which is examined like a change but never proposed.
+  std::optional<SignedRequest> signed_request;
 };
 
 struct RequestSession {
   struct Reading {
     std::uint64_t read_id;
     LedgerRequest request;
+    std::optional<std::string> refusal;
   };
   enum class Question : std::uint8_t {
     kGrant,         ///< Has the parent delegated the address space a moment ago?
@@ -73,16 +75,21 @@ class RequestService {
 
  private:
   void start_read(ConnectionId connection, const PublicKey& client_key, RequestSession& session,
-                  const LedgerRequest& request, BootTime now);
+                  LedgerRequest request, Instant now);
   void start_change(ConnectionId connection, const PublicKey& client_key, RequestSession& session,
                     SignedRequest signed_request, Instant now);
-  void propose_request(const PublicKey& client_key, RequestSession& session,
-                       VerifiedRequest verified, ChangeContext change_context,
-                       const AddressUsage& usage = {});
+  /// Asks the other registries on whose answers the validity of the request depends.
+  void examine_request(const PublicKey& client_key, RequestSession& session,
+                       VerifiedRequest verified, Instant now);
+  /// Proposes the request or its refusal. For a preview, it starts the read that reports the
+  /// result.
+  void conclude_request(const PublicKey& client_key, RequestSession& session,
+                        VerifiedRequest verified, ChangeContext change_context,
+                        const AddressUsage& usage = {});
   /// Writes the answers so far to `change_context`, and returns whether they are complete.
   bool collect_answers(const RequestSession::Asking& asking, ChangeContext& change_context) const;
   [[nodiscard]] ChangeReply make_change_reply(const RequestOutcome& outcome) const;
-  [[nodiscard]] LedgerReply make_ledger_reply(const LedgerRequest& request) const;
+  [[nodiscard]] LedgerReply make_ledger_reply(const RequestSession::Reading& reading) const;
 
   ReplicaContext& context_;
   ParentLink& parent_;

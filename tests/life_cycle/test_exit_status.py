@@ -112,3 +112,45 @@ def test_block_is_not_taken_from_the_members_inside_it(federation):
     top.assert_refused("alliance r0 is unreachable", *command)
     federation.administer("/t1", *command, "--disconnect-members", "--timeout", "2",
                           expected_status=3)
+
+
+def test_file_takes_no_block_from_the_members_inside_it(federation, tmp_path):
+    top = Alliance(federation, "/t1")
+    cause = f"own {federation.get_node('t1-r0-m0').prefixes[0]}, "
+    members_file, prefix_file = tmp_path / "members.csv", tmp_path / "prefixes.txt"
+    members_file.write_text("alliance,member,prefix\n/t1,new,10.16.0.0/20\n")
+    prefix_file.write_text("10.16.0.0/20\n")
+    apply_members = ("member", "apply", members_file)
+    for command in (apply_members, ("prefix", "import", "r1", prefix_file, "--force")):
+        top.assert_refused(cause, *command, "--dry-run")
+        top.assert_refused(cause, *command)
+        top.run(*command, "--dry-run", "--disconnect-members")
+    result = top.run(*apply_members, "--dry-run", "--disconnect-members")
+    assert "takes 10.16.0.0/20 from r0" in result.stderr
+    members_file.write_text("alliance,member,prefix\n/t1,r0,10.16.128.0/20\n")
+    top.assert_refused(cause, *apply_members, "--prune")
+    federation.run("load", "--duration", "1")
+    top.run(*apply_members, "--prune", "--disconnect-members")
+
+    federation.kill(*federation.list_nodes("replica", "/t0/r0"))
+    members_file.write_text(f"alliance,member,prefix\n/,new,{PREFIX}\n")
+    Alliance(federation, "/").assert_refused("t0 is unreachable", *apply_members, "--dry-run")
+
+
+def test_trial_of_enforced_addresses_is_refused_until_they_are_lowered(federation, tmp_path):
+    top, region = Alliance(federation, "/t1"), Alliance(federation, "/t1/r0")
+    remote, prefix = federation.get_node("t0-r0-m0"), "10.16.200.0/24"
+    members_file = tmp_path / "members.csv"
+    members_file.write_text(f"alliance,member,prefix\n/t1/r0,new,{prefix}\n")
+    for alliance, command in [(region, f"member add new --prefix {prefix}"),
+                              (region, f"prefix add t1-r0-m0 {prefix}"),
+                              (region, f"member apply {members_file} --prune"),
+                              (region, f"member apply {members_file} --dry-run"),
+                              (top, f"prefix add r1 {prefix} --force")]:
+        alliance.assert_refused(f"{prefix} on trial", *command.split(), "--trial")
+    assert not accepts_untagged(federation, "10.16.200.1", remote)
+
+    region.run("prefix", "relax", prefix, "--announced")
+    federation.run("join", "new", "--alliance", region.path, "--prefix", prefix, "--trial")
+    assert region.read_members()["new"]["stage"] == "trial"
+    assert accepts_untagged(federation, "10.16.200.1", remote)

@@ -98,10 +98,12 @@ def test_trial_weakens_no_enforced_address(federation):
     remote = federation.get_node("t1-r1-m0")
     federation.join("nested", "/t1/r0", "198.51.100.128/25")
     join_on_trial(federation)
-    federation.run("join", "delegated", "--alliance", REGION, "--trial")
+    result = federation.run("join", "delegated", "--alliance", REGION, "--trial",
+                            "--prefix", "10.0.200.0/24", expected_status=1)
+    assert "already enforced" in result.stderr
     assert accepts_untagged(federation, ADDRESS, remote)
-    for member in ("nested", "delegated"):
-        assert not accepts_untagged(federation, federation.get_node(member).get_address(), remote)
+    for address in (federation.get_node("nested").get_address(), "10.0.200.1"):
+        assert not accepts_untagged(federation, address, remote)
 
 
 def test_departure_cuts_off_no_nested_member(federation):
