@@ -47,7 +47,10 @@ Path get_inside_memif(const Lab& lab, const LabNode& member) {
 
 DpdkConfig plan_dpdk_links(const LabNode& router, std::span<const LabNode> nodes) {
   // A memif device has rings of its own, and holds no descriptors.
-  DpdkConfig config{.descriptor_count = 256, .use_huge_pages = false, .use_sockets = true};
+  DpdkConfig config{.descriptor_count = 256,
+                    .backlog_size = 32'768,
+                    .use_huge_pages = false,
+                    .use_sockets = true};
   if (router.kind == NodeKind::kMember) {
     config.links.push_back(
         {.inside = {{make_memif_device(0, kInsideSocket, "role=server,id=0"), kNextHop}},

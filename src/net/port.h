@@ -32,6 +32,9 @@ struct Frame {
 struct FrameBatch {
   Origin origin = Origin::kOutside;
   std::span<const Frame> frames;
+  /// The frames of the next batch, if the port has them already. They are not in the cache, so the
+  /// worker should prefetch them while it computes.
+  std::span<const Frame> next_frames;
 };
 
 /// The index of a frame in the current batch. Output names a frame only if nothing else refers to
@@ -93,8 +96,8 @@ class PacketPort {
   /// Sets `data` of at most `kMaxDatagramCount` datagrams. The caller fills them and then calls
   /// `send_datagrams` with the same argument. A port without free buffers supplies scratch memory.
   virtual void allocate_datagrams(std::span<OutgoingDatagram> datagrams) = 0;
-  /// Passes the datagrams to the kernel or device. The port does not count failures, because the
-  /// sender recovers from them as from any other loss.
+  /// Passes the datagrams to the kernel or device, at the latest in `wait`. The port reports no
+  /// failure, because the sender recovers from it as from any other loss.
   virtual void send_datagrams(std::span<const OutgoingDatagram> datagrams) = 0;
 
   /// Passes IP packets to the kernel or device, and returns how many it accepted.

@@ -174,6 +174,10 @@ DpdkConfig read_dpdk_table(const TomlReader& table, const DpdkConfigContext& con
   if (!std::has_single_bit(config.descriptor_count)) {
     table.reject_value("descriptor_count", "must be a power of 2");
   }
+  // A worker would otherwise discard a part of a full receive queue after each stall.
+  const std::uint32_t min_backlog_size = 2 * std::max<std::uint32_t>(config.descriptor_count, 2048);
+  config.backlog_size = table.get_integer("backlog_size", min_backlog_size, 1 << 20,
+                                          std::max(config.backlog_size, min_backlog_size));
   config.use_huge_pages = table.get_boolean("use_huge_pages", config.use_huge_pages);
   config.use_sockets = table.get_boolean("use_sockets", config.use_sockets);
   config.eal_arguments =
@@ -203,6 +207,7 @@ void write_dpdk_table(TomlWriter& writer, const DpdkConfig& config) {
     writer.add_string("worker_cpus", fmt::format("{}", fmt::join(config.worker_cpus, ",")));
   }
   writer.add_integer("descriptor_count", config.descriptor_count);
+  writer.add_integer("backlog_size", config.backlog_size);
   writer.add_boolean("use_huge_pages", config.use_huge_pages);
   writer.add_boolean("use_sockets", config.use_sockets);
   writer.add_strings("eal_arguments", config.eal_arguments);

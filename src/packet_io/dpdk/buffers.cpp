@@ -66,8 +66,7 @@ BufferRing::BufferRing(std::size_t capacity)
 }
 
 std::size_t BufferRing::push_buffers(std::span<rte_mbuf*> buffers) noexcept {
-  const std::size_t count = rte_ring_enqueue_burst(
-      ring_.get(), reinterpret_cast<void**>(buffers.data()), buffers.size(), nullptr);
+  const std::size_t count = offer_buffers(buffers);
   free_buffers(buffers.subspan(count));
   return count;
 }

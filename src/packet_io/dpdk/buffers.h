@@ -10,8 +10,10 @@
 
 namespace zanmere {
 
-/// The most frames that a worker takes from one queue at a time.
+/// The most frames in one call of a driver's transmit function.
 constexpr std::size_t kBurstSize = 256;
+/// The most frames in a `FrameBatch`. Their headers and state fit the level 1 cache.
+constexpr std::size_t kBatchSize = 64;
 /// The most buffers that one thread's cache withholds from the others.
 constexpr std::size_t kMaxCachedBufferCount = 2 * RTE_MEMPOOL_CACHE_MAX_SIZE;
 
@@ -28,26 +30,6 @@ constexpr std::size_t kMaxCachedBufferCount = 2 * RTE_MEMPOOL_CACHE_MAX_SIZE;
 inline void set_frame(rte_mbuf& buffer, ByteView frame) noexcept {
   buffer.data_off = frame.data() - get_storage(buffer).data();
   buffer.pkt_len = buffer.data_len = frame.size();
-}
-
-/// Calls `visit(buffer)` for each of `buffers`, and meanwhile loads the next ones into the cache,
-/// with at most `max_size` bytes of their frames.
-template <typename Function>
-void visit_buffers(std::span<rte_mbuf* const> buffers, std::size_t max_size,
-                   const Function& visit) {
-  constexpr std::size_t kDistance = 16;
-  // An index before the first wraps around.
-  for (std::size_t index = 0; index < buffers.size() + 2 * kDistance; ++index) {
-    if (index < buffers.size()) {
-      rte_mbuf_prefetch_part1(buffers[index]);
-      rte_mbuf_prefetch_part2(buffers[index]);
-    }
-    if (index - kDistance < buffers.size()) {
-      const ByteView frame = get_frame(*buffers[index - kDistance]);
-      prefetch_bytes(frame.first(std::min(frame.size(), max_size)));
-    }
-    if (index - 2 * kDistance < buffers.size()) visit(buffers[index - 2 * kDistance]);
-  }
 }
 
 inline void free_buffers(std::span<rte_mbuf*> buffers) noexcept {
@@ -82,6 +64,11 @@ class BufferRing {
  public:
   explicit BufferRing(std::size_t capacity);
 
+  /// Takes the first of `buffers` that fit, and returns their number.
+  [[nodiscard]] std::size_t offer_buffers(std::span<rte_mbuf*> buffers) noexcept {
+    return rte_ring_enqueue_burst(ring_.get(), reinterpret_cast<void**>(buffers.data()),
+                                  buffers.size(), nullptr);
+  }
   /// Takes all of `buffers`, frees those that do not fit, and returns the number of the others.
   std::size_t push_buffers(std::span<rte_mbuf*> buffers) noexcept;
 

@@ -59,6 +59,8 @@ struct DpdkConfig {
   std::vector<unsigned> worker_cpus;
   /// Descriptors of each receive and transmit queue.
   std::uint16_t descriptor_count = 4096;
+  /// The frames that each worker can hold beyond those in the devices' queues.
+  std::uint32_t backlog_size = 16'384;
   bool use_huge_pages = true;
   /// Also opens the kernel sockets of a router without DPDK, for what no link carries. A lab uses
   /// this for its UDP endpoints and for routers that join later. It is off because it gains no

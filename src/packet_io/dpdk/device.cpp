@@ -132,6 +132,7 @@ std::span<rte_mbuf*> Device::receive_frames(std::size_t queue_index,
 }
 
 std::size_t Device::offer_frames(std::size_t queue_index, std::span<rte_mbuf*> buffers) noexcept {
+  if (queue_index >= queue_count_) return deferred_frames_.offer_buffers(buffers);
   std::size_t total_count = 0;
   while (total_count < buffers.size() && is_started_.load(std::memory_order_acquire)) {
     rte_mbuf** burst = &buffers[total_count];
@@ -152,7 +153,6 @@ std::size_t Device::offer_frames(std::size_t queue_index, std::span<rte_mbuf*> b
 
 std::size_t Device::transmit_frames(std::size_t queue_index,
                                     std::span<rte_mbuf*> buffers) noexcept {
-  if (queue_index >= queue_count_) return deferred_frames_.push_buffers(buffers);
   const std::size_t count = offer_frames(queue_index, buffers);
   free_buffers(buffers.subspan(count));
   return count;

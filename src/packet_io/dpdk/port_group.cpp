@@ -28,12 +28,14 @@ class DpdkPortGroup final : public PortGroup {
   DpdkPortGroup(const DpdkConfig& config, const Endpoint& outside, std::size_t worker_count,
                 std::unique_ptr<PortGroup> sockets)
       : table_(config, outside, worker_count,
-               worker_count * DpdkWorkerPort::kMaxBufferCount + 2 * LinkMonitor::kQueueCapacity),
+               worker_count * (config.backlog_size + DpdkWorkerPort::kMaxBufferCount) +
+                   2 * LinkMonitor::kQueueCapacity),
         monitor_(table_),
+        handoff_rings_(worker_count),
         sockets_(std::move(sockets)),
         mixed_ports_(worker_count) {
     for (std::size_t index = 0; index < worker_count; ++index) {
-      workers_.push_back(std::make_unique<DpdkWorkerPort>(table_, monitor_, index, workers_));
+      workers_.push_back(std::make_unique<DpdkWorkerPort>(table_, monitor_, index, handoff_rings_));
     }
   }
 
@@ -66,6 +68,7 @@ class DpdkPortGroup final : public PortGroup {
  private:
   InterfaceTable table_;
   LinkMonitor monitor_;
+  std::vector<HandoffRings> handoff_rings_;
   std::vector<std::unique_ptr<DpdkWorkerPort>> workers_;
   std::unique_ptr<PortGroup> sockets_;
   std::vector<std::unique_ptr<MixedPort>> mixed_ports_;

@@ -1,50 +1,51 @@
 #include "packet_io/dpdk/receive_queue.h"
 
-#include <rte_cycles.h>
-
 #include "tag/header.h"
 
 namespace zanmere {
 namespace {
 
-/// A worker at 75% of its capacity needs this many bursts to empty a queue of 16,384 frames. They
-/// take less than the timeout for an acknowledgement.
-constexpr std::size_t kMinFullBurstCount = 256;
-/// Applies for a second after a discard, so that a short gap in the traffic does not end an
-/// overload.
-constexpr std::size_t kRepeatedFullBurstCount = 64;
-/// No acknowledgement is lost up to this multiple of the worker's capacity.
-constexpr std::size_t kMaxBurstCountPerCall = 8;
-/// A flood of forged acknowledgements can take no more of a burst.
-constexpr std::size_t kMaxUrgentCount = 32;
+/// The device's queue stays empty up to 8 times the worker's capacity.
+constexpr std::size_t kMaxFrameCountPerCall = 8 * kBatchSize;
+/// A flood of forged acknowledgements can take no more than this part of a batch.
+constexpr std::size_t kUrgentTokenCountPerCall = kBatchSize / 8;
+constexpr std::size_t kMaxUrgentTokenCount = 256;
+constexpr std::size_t kPrefetchDistance = 32;
 
 }  // namespace
 
-std::span<rte_mbuf*> ReceiveQueue::receive_frames(
-    std::span<rte_mbuf*, kBurstSize> buffers) noexcept {
-  Device& device = interface_.device;
-  const bool is_overloaded =
-      full_burst_count_ >= kRepeatedFullBurstCount && !interface_.config.routes.empty() &&
-      (full_burst_count_ >= kMinFullBurstCount || rte_get_timer_cycles() < overload_end_cycles_);
-  const std::size_t burst_size = is_overloaded ? kBurstSize - kMaxUrgentCount : kBurstSize;
-  std::size_t count = device.receive_frames(queue_index_, buffers.first(burst_size)).size();
-  full_burst_count_ = count == burst_size ? full_burst_count_ + 1 : 0;
-  if (!is_overloaded || count < burst_size) return buffers.first(count);
+std::size_t ReceiveQueue::receive_frames() noexcept {
+  urgent_token_count_ =
+      std::min(urgent_token_count_ + kUrgentTokenCountPerCall, kMaxUrgentTokenCount);
+  const std::size_t free_count = get_limit() - std::min(get_limit(), get_size());
+  // No acknowledgement arrives on an interface without routes, so its device may drop the excess.
+  const bool may_discard = !interface_.config.routes.empty();
+  if (!may_discard && free_count < kMaxFrameCountPerCall && get_size() >= kLookaheadCount) return 0;
+  std::array<rte_mbuf*, kMaxFrameCountPerCall> storage;
+  const std::span buffers = interface_.device.receive_frames(queue_index_, storage);
+  const std::size_t kept_count = std::min(buffers.size(), may_discard ? free_count : SIZE_MAX);
+  push_buffers(buffers.first(kept_count));
+  return kept_count == buffers.size() ? 0 : discard_excess(buffers.subspan(kept_count));
+}
 
-  overload_end_cycles_ = rte_get_timer_cycles() + rte_get_timer_hz();
-  for (std::size_t burst_index = 1; burst_index < kMaxBurstCountPerCall; ++burst_index) {
-    std::array<rte_mbuf*, kBurstSize> storage;
-    const std::span burst = device.receive_frames(queue_index_, storage);
-    std::size_t drop_count = 0;
-    visit_buffers(burst, kCacheLineSize, [&](rte_mbuf* buffer) {
-      (count < kBurstSize && is_urgent(*buffer) ? buffers[count++] : storage[drop_count++]) =
-          buffer;
-    });
-    free_buffers(burst.first(drop_count));
-    overflow_count_ += drop_count;
-    if (burst.size() < kBurstSize) break;
+std::size_t ReceiveQueue::discard_excess(std::span<rte_mbuf*> buffers) noexcept {
+  std::size_t discarded_count = 0;
+  for (std::size_t index = 0; index < buffers.size() + kPrefetchDistance; ++index) {
+    if (index < buffers.size()) {
+      rte_prefetch0(get_frame(*buffers[index]).data());
+      rte_mbuf_prefetch_part2(buffers[index]);
+    }
+    if (index < kPrefetchDistance) continue;
+    rte_mbuf* buffer = buffers[index - kPrefetchDistance];
+    if (urgent_token_count_ != 0 && is_urgent(*buffer)) {
+      --urgent_token_count_;
+      push_buffer(buffer);
+    } else {
+      buffers[discarded_count++] = buffer;
+    }
   }
-  return buffers.first(count);
+  free_buffers(buffers.first(discarded_count));
+  return discarded_count;
 }
 
 bool ReceiveQueue::is_urgent(const rte_mbuf& buffer) const noexcept {

@@ -1,33 +1,33 @@
 #pragma once
 
+#include "packet_io/dpdk/backlog.h"
 #include "packet_io/dpdk/interface_table.h"
 
 namespace zanmere {
 
-/// One worker's receive queue of an interface.
+/// One worker's receive queue of an interface, extended by a backlog.
 ///
 /// An overloaded device would drop acknowledgements like any other frame, and the resulting resends
-/// would multiply the overload. So under a lasting overload the worker discards the excess itself,
+/// would multiply the overload. So once the backlog is full, the worker discards the excess itself,
 /// except for acknowledgements and link protocols.
-class ReceiveQueue {
+class ReceiveQueue : public InputBacklog {
  public:
-  ReceiveQueue(const Interface& interface, std::size_t queue_index,
-               std::atomic<std::uint64_t>& overflow_count)
-      : interface_(interface), queue_index_(queue_index), overflow_count_(overflow_count) {}
+  ReceiveQueue(const Interface& interface, std::size_t queue_index, BacklogBudget& budget)
+      : InputBacklog(budget), interface_(interface), queue_index_(queue_index) {}
 
-  /// Returns the filled part of `buffers`.
-  [[nodiscard]] std::span<rte_mbuf*> receive_frames(
-      std::span<rte_mbuf*, kBurstSize> buffers) noexcept;
+  /// Moves frames from the device to the backlog, and returns how many others it has discarded.
+  /// The caller consumes one batch after each call.
+  [[nodiscard]] std::size_t receive_frames() noexcept;
 
  private:
+  /// Keeps the urgent frames among `buffers`, frees the others, and returns the number of those.
+  std::size_t discard_excess(std::span<rte_mbuf*> buffers) noexcept;
   [[nodiscard]] bool is_urgent(const rte_mbuf& buffer) const noexcept;
 
   const Interface& interface_;
   std::size_t queue_index_;
-  std::atomic<std::uint64_t>& overflow_count_;
-  /// The number of consecutive bursts that were full.
-  std::size_t full_burst_count_ = 0;
-  std::uint64_t overload_end_cycles_ = 0;
+  /// A token bucket: the number of urgent frames that a full backlog still takes.
+  std::size_t urgent_token_count_ = 0;
 };
 
 }  // namespace zanmere

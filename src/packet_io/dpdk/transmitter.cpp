@@ -1,18 +1,36 @@
 #include "packet_io/dpdk/transmitter.h"
 
 namespace zanmere {
+namespace {
 
-Transmitter::Transmitter(const InterfaceTable& table, std::size_t worker_index)
+/// A link that refuses a frame for this long is overloaded or dead. The limit is below the resend
+/// timeout, so a datagram never waits beside its own copy.
+constexpr std::uint32_t kMaxQueueTimeMs = 25;
+
+static_assert(PacketPort::kMaxDatagramCount + kBatchSize <= Backlog::kMaxExcessCount);
+
+}  // namespace
+
+Transmitter::Transmitter(const InterfaceTable& table, std::size_t worker_index,
+                         BacklogBudget& budget, std::atomic<std::uint64_t>& overflow_count)
     : table_(table),
       worker_index_(worker_index),
-      outer_header_(table.get_outside().address),
-      queues_(table.get_interfaces().size()),
-      headers_(queues_.size()) {
-  for (auto& queue : queues_) queue.reserve(PacketPort::kMaxDatagramCount);
+      overflow_count_(overflow_count),
+      outer_header_(table.get_outside().address) {
+  for (const auto& interface : table.get_interfaces()) {
+    queues_.push_back({*interface, Backlog(budget)});
+  }
 }
 
-rte_mbuf* Transmitter::take_buffer(BatchBuffers batch, FrameIndex frame_index, ByteView bytes,
-                                   std::size_t header_size) noexcept {
+inline void Transmitter::queue_frame(Queue& queue, rte_mbuf* buffer) const noexcept {
+  // The driver reads the second line when it frees the buffer.
+  rte_mbuf_prefetch_part2(buffer);
+  buffer->hash.usr = now_ms_;
+  queue.backlog.push_buffer(buffer);
+}
+
+inline rte_mbuf* Transmitter::take_buffer(BatchBuffers batch, FrameIndex frame_index,
+                                          ByteView bytes, std::size_t header_size) noexcept {
   if (frame_index >= batch.buffers.size()) return nullptr;
   const ByteView storage = get_storage(*batch.buffers[frame_index]);
   const bool has_headroom = bytes.data() >= storage.data() + header_size &&
@@ -36,8 +54,7 @@ void Transmitter::allocate_datagrams(std::span<OutgoingDatagram> datagrams,
 
 void Transmitter::send_datagrams(std::span<const OutgoingDatagram> datagrams) noexcept {
   const std::uint16_t ether_type = get_ether_type(outer_header_.get_family());
-  for (const auto& interface : table_.get_interfaces())
-    headers_[interface->index] = interface->get_header();
+  for (Queue& queue : queues_) queue.header = queue.interface.get_header();
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
     const OutgoingDatagram& datagram = datagrams[index];
     rte_mbuf* buffer = datagram_buffers_[index];
@@ -50,7 +67,8 @@ void Transmitter::send_datagrams(std::span<const OutgoingDatagram> datagrams) no
     }
     const bool is_checksum_offloaded = interface->device.is_udp_checksum_offloaded();
     std::uint8_t* packet = outer_header_.prepend_to(datagram, is_checksum_offloaded);
-    std::uint8_t* frame = headers_[interface->index].prepend_to(packet, ether_type);
+    Queue& queue = queues_[interface->index];
+    std::uint8_t* frame = queue.header.prepend_to(packet, ether_type);
     set_frame(*buffer, {frame, datagram.data + datagram.size});
     buffer->ol_flags = 0;
     if (is_checksum_offloaded) {
@@ -58,9 +76,9 @@ void Transmitter::send_datagrams(std::span<const OutgoingDatagram> datagrams) no
       buffer->l2_len = packet - frame;
       buffer->l3_len = kIpv6HeaderSize;
     }
-    queues_[interface->index].push_back(buffer);
+    queue_frame(queue, buffer);
   }
-  flush_queues();
+  flush_queues(kBatchSize);
 }
 
 std::size_t Transmitter::send_packets(Exit exit, std::span<const BarePacket> packets,
@@ -69,44 +87,55 @@ std::size_t Transmitter::send_packets(Exit exit, std::span<const BarePacket> pac
   const Interface* interface = is_transit ? batch.opposite : table_.find_exit(exit);
   if (interface == nullptr) return 0;
   const EthernetHeader header = interface->get_header();
-  std::vector<rte_mbuf*>& queue = queues_[interface->index];
+  Queue& queue = queues_[interface->index];
   std::size_t sent_count = 0;
   for (const BarePacket& packet : packets) {
+    rte_mbuf* buffer = nullptr;
     if (is_transit && packet.frame_index != kNoFrame) {
-      queue.push_back(std::exchange(batch.buffers[packet.frame_index], nullptr));
-    } else if (interface->is_usable()) {
-      queue_packet(*interface, header, packet, batch);
+      buffer = std::exchange(batch.buffers[packet.frame_index], nullptr);
+    } else if (interface->is_usable() && packet.size <= interface->link.mtu) {
+      buffer = make_frame(header, packet, batch);
     }
-    if (queue.size() == kBurstSize) sent_count += flush_queues();
+    if (buffer == nullptr) continue;
+    queue_frame(queue, buffer);
+    ++sent_count;
+    if (sent_count % kBurstSize == 0) flush_queues(kBatchSize);
   }
-  return sent_count + flush_queues();
+  flush_queues(kBatchSize);
+  return sent_count;
 }
 
-void Transmitter::queue_packet(const Interface& interface, const EthernetHeader& header,
-                               const BarePacket& packet, BatchBuffers batch) noexcept {
-  if (packet.size > interface.link.mtu) return;
+inline rte_mbuf* Transmitter::make_frame(const EthernetHeader& header, const BarePacket& packet,
+                                         BatchBuffers batch) const noexcept {
   auto* data = const_cast<std::uint8_t*>(packet.data);
   rte_mbuf* buffer = take_buffer(batch, packet.frame_index, {data, packet.size}, header.get_size());
   if (buffer == nullptr) {
     buffer = table_.get_pool().allocate_frame(header.get_size() + packet.size);
-    if (buffer == nullptr) return;
+    if (buffer == nullptr) return nullptr;
     data = get_frame(*buffer).data() + header.get_size();
     std::memcpy(data, packet.data, packet.size);
   }
   const std::uint16_t ether_type = get_ether_type({packet.data, packet.size});
   set_frame(*buffer, {header.prepend_to(data, ether_type), data + packet.size});
   buffer->ol_flags = 0;
-  queues_[interface.index].push_back(buffer);
+  return buffer;
 }
 
-std::size_t Transmitter::flush_queues() noexcept {
-  std::size_t sent_count = 0;
-  for (const auto& interface : table_.get_interfaces()) {
-    std::vector<rte_mbuf*>& queue = queues_[interface->index];
-    if (!queue.empty()) sent_count += interface->device.transmit_frames(worker_index_, queue);
-    queue.clear();
+void Transmitter::flush_queues(std::size_t min_frame_count) noexcept {
+  for (Queue& queue : queues_) {
+    Backlog& backlog = queue.backlog;
+    if (backlog.get_size() < min_frame_count) continue;
+    const std::size_t excess_count = backlog.drain_buffers([&](std::span<rte_mbuf*> buffers) {
+      return queue.interface.device.offer_frames(worker_index_, buffers);
+    });
+    std::size_t expired_count = 0;
+    while (expired_count < backlog.get_size() &&
+           now_ms_ - backlog[expired_count]->hash.usr > kMaxQueueTimeMs) {
+      ++expired_count;
+    }
+    backlog.discard_buffers(expired_count);
+    if (excess_count + expired_count != 0) overflow_count_ += excess_count + expired_count;
   }
-  return sent_count;
 }
 
 }  // namespace zanmere

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "packet_io/dpdk/backlog.h"
 #include "packet_io/dpdk/interface_table.h"
 #include "packet_io/ethernet/outer_header.h"
 
@@ -12,34 +13,53 @@ struct BatchBuffers {
   const Interface* opposite = nullptr;
 };
 
-/// The output half of one worker's port. The methods are those of `PacketPort`.
+/// The output half of one worker's port. The first three methods are those of `PacketPort`.
+///
+/// Output collects in a backlog for each interface. The driver therefore gets few, large bursts,
+/// and a queue that is full for a moment loses nothing.
 class Transmitter {
  public:
-  Transmitter(const InterfaceTable& table, std::size_t worker_index);
+  Transmitter(const InterfaceTable& table, std::size_t worker_index, BacklogBudget& budget,
+              std::atomic<std::uint64_t>& overflow_count);
 
   void allocate_datagrams(std::span<OutgoingDatagram> datagrams, BatchBuffers batch) noexcept;
   void send_datagrams(std::span<const OutgoingDatagram> datagrams) noexcept;
   std::size_t send_packets(Exit exit, std::span<const BarePacket> packets,
                            BatchBuffers batch) noexcept;
 
+  /// Offers each backlog of at least `min_frame_count` frames to its device.
+  void flush_queues(std::size_t min_frame_count = 1) noexcept;
+  /// Sets the time from which the age of further output counts.
+  void set_time(BootTime now) noexcept {
+    now_ms_ = now.time_since_epoch() / std::chrono::milliseconds(1);
+  }
+
  private:
+  struct Queue {
+    const Interface& interface;
+    /// `hash.usr` of each buffer is the value of `now_ms_` at which it was added.
+    Backlog backlog;
+    /// A copy of `interface.get_header()`.
+    EthernetHeader header;
+  };
+
   /// Returns the buffer of `frame_index` if it holds `bytes` and `header_size` bytes before them.
   static rte_mbuf* take_buffer(BatchBuffers batch, FrameIndex frame_index, ByteView bytes,
                                std::size_t header_size) noexcept;
-  void queue_packet(const Interface& interface, const EthernetHeader& header,
-                    const BarePacket& packet, BatchBuffers batch) noexcept;
-  /// Returns the number of frames that the devices accepted.
-  std::size_t flush_queues() noexcept;
+  /// Returns `packet` in a frame with `header`, or null if no buffer is free.
+  [[nodiscard]] rte_mbuf* make_frame(const EthernetHeader& header, const BarePacket& packet,
+                                     BatchBuffers batch) const noexcept;
+  void queue_frame(Queue& queue, rte_mbuf* buffer) const noexcept;
 
   const InterfaceTable& table_;
   std::size_t worker_index_;
+  std::atomic<std::uint64_t>& overflow_count_;
   OuterHeaderWriter outer_header_;
+  std::uint32_t now_ms_ = 0;
+  /// By interface index.
+  std::vector<Queue> queues_;
   /// By datagram index; null for a datagram in `scratch_`.
   std::array<rte_mbuf*, PacketPort::kMaxDatagramCount> datagram_buffers_{};
-  /// By interface index.
-  std::vector<std::vector<rte_mbuf*>> queues_;
-  /// Copies of `Interface::get_header`, by interface index.
-  std::vector<EthernetHeader> headers_;
   Bytes scratch_ = Bytes(UINT16_MAX);
 };
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "packet_io/dpdk/grace_period.h"
-#include "tag/header.h"
 
 namespace zanmere {
 namespace {
@@ -16,8 +15,8 @@ constexpr Duration kSpinDuration = 100us;
 constexpr int kIdleTimePerSleepTime = 4;
 constexpr Duration kMaxSleepDuration = 1ms;
 
-/// The forwarder loads the rest of a frame while it computes, and only if it needs it.
-constexpr std::size_t kHeaderPrefetchSize = 2 * kCacheLineSize;
+/// The worker's timers run after this many batches.
+constexpr std::size_t kMaxPassBatchCount = 4;
 
 bool is_addressed_to(const Device& device, ByteView frame) noexcept {
   return frame.size() >= ETH_HLEN && load_mac_address(frame.data()) == device.get_mac_address();
@@ -25,29 +24,42 @@ bool is_addressed_to(const Device& device, ByteView frame) noexcept {
 
 }  // namespace
 
-FrameBatch DpdkWorkerPort::receive_batch() {
-  free_buffers(std::exchange(current_buffers_, {}).buffers);
-  const std::span interfaces = table_.get_interfaces();
-  for (;; ++source_index_) {
-    if (datagrams_.count != 0) return start_batch(Origin::kOutside, datagrams_, nullptr);
-    if (packets_.count != 0) {
-      const Interface& source = *interfaces[source_index_ - 1];
-      return start_batch(source.get_origin(), packets_, source.opposite);
-    }
-    if (source_index_ > interfaces.size()) break;
-    if (source_index_ < interfaces.size()) {
-      receive_from_interface(*interfaces[source_index_]);
-    } else if (workers_.size() > 1) {
-      receive_from_workers();
-    }
+DpdkWorkerPort::DpdkWorkerPort(const InterfaceTable& table, LinkMonitor& monitor,
+                               std::size_t worker_index, std::span<HandoffRings> handoff_rings)
+    : table_(table),
+      monitor_(monitor),
+      worker_index_(worker_index),
+      worker_count_(handoff_rings.size()),
+      budget_{.capacity = table.get_config().backlog_size},
+      transmitter_(table, worker_index, budget_, overflow_count_),
+      handoff_(handoff_rings, worker_index, budget_, overflow_count_) {
+  for (const auto& interface : table.get_interfaces()) {
+    receive_queues_.emplace_back(*interface, worker_index, budget_);
   }
-  source_index_ = 0;
-  if (worker_index_ == 0) transmit_foreign_frames();
-  report_quiescent_state();
-  return {};
+}
+
+FrameBatch DpdkWorkerPort::receive_batch() {
+  release_current_batch();
+  if (pass_batch_count_ < kMaxPassBatchCount) prepare_batches();
+  if (pass_batch_count_ == kMaxPassBatchCount || ready_count_ == 0) {
+    pass_batch_count_ = 0;
+    if (worker_index_ == 0) transmit_foreign_frames();
+    report_quiescent_state();
+    return {};
+  }
+  ++pass_batch_count_;
+  has_worked_ = true;
+  Batch& batch = *batches_[0];
+  current_buffers_ = {{batch.buffers.data(), batch.count}, batch.opposite};
+  return {.origin = batch.origin,
+          .frames = {batch.frames.data(), batch.count},
+          .next_frames = {batches_[1]->frames.data(), batches_[1]->count}};
 }
 
 void DpdkWorkerPort::wait(BootTime now, BootTime deadline) {
+  transmitter_.set_time(now);
+  transmitter_.flush_queues();
+  handoff_.flush_outputs();
   if (std::exchange(has_worked_, false)) idle_start_time_ = now;
   const Duration idle_duration = now - idle_start_time_;
   if (idle_duration < kSpinDuration || deadline <= now) return;
@@ -57,51 +69,73 @@ void DpdkWorkerPort::wait(BootTime now, BootTime deadline) {
   resume_device_access();
 }
 
-FrameBatch DpdkWorkerPort::start_batch(Origin origin, Batch& batch,
-                                       const Interface* opposite) noexcept {
-  const std::size_t count = std::exchange(batch.count, 0);
-  current_buffers_ = {{batch.buffers.data(), count}, opposite};
-  return {origin, {batch.frames.data(), count}};
+void DpdkWorkerPort::release_current_batch() noexcept {
+  if (current_buffers_.buffers.empty()) return;
+  free_buffers(current_buffers_.buffers);
+  current_buffers_ = {};
+  batches_[0]->count = 0;
+  batches_ = {batches_[1], batches_[2], batches_[0]};
+  --ready_count_;
 }
 
-void DpdkWorkerPort::receive_from_workers() noexcept {
-  std::array<rte_mbuf*, kBurstSize> storage;
-  // A flood of forged acknowledgements cannot take the whole burst.
-  for (const auto& [ring, max_count] :
-       {std::pair(&acknowledgement_ring_, kBurstSize / 2), std::pair(&data_ring_, kBurstSize)}) {
-    visit_buffers(ring->pop_buffers({storage.data(), max_count - datagrams_.count}),
-                  kHeaderPrefetchSize, [&](rte_mbuf* buffer) {
-                    const std::span payload = get_frame(*buffer);
-                    datagrams_.add_frame(buffer, {payload.data(), buffer->data_len,
-                                                  static_cast<std::uint8_t>(buffer->hash.usr)});
-                    has_worked_ = true;
-                  });
+void DpdkWorkerPort::prepare_batches() noexcept {
+  const std::span interfaces = table_.get_interfaces();
+  // Each source has two turns, because a single busy source must yield both batches.
+  const std::size_t turn_count = 2 * (interfaces.size() + 1);
+  for (std::size_t turn = 0; turn < turn_count && ready_count_ < 2; ++turn) {
+    if (turn == turn_count / 2 && budget_.used_count == 0) break;
+    if (source_index_ < interfaces.size()) {
+      receive_from_interface(*interfaces[source_index_++]);
+    } else {
+      source_index_ = 0;
+      if (worker_count_ > 1) receive_from_workers();
+    }
   }
 }
 
+void DpdkWorkerPort::commit_batch(Batch& batch, Origin origin, const Interface* opposite) noexcept {
+  if (batch.count == 0) return;
+  batch.origin = origin;
+  batch.opposite = opposite;
+  std::iter_swap(std::ranges::find(batches_, &batch), &batches_[ready_count_++]);
+}
+
+void DpdkWorkerPort::receive_from_workers() noexcept {
+  Batch& datagrams = *batches_[ready_count_];
+  handoff_.receive_datagrams().consume_batch(
+      [&](rte_mbuf* buffer) { datagrams.add_frame(buffer, get_frame(*buffer), buffer->hash.usr); });
+  commit_batch(datagrams, Origin::kOutside, nullptr);
+}
+
 void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept {
-  std::array<rte_mbuf*, kBurstSize> storage;
-  const std::span buffers = receive_queues_[interface.index].receive_frames(storage);
-  if (buffers.empty()) return;
+  ReceiveQueue& queue = receive_queues_[interface.index];
+  const std::size_t discarded_count = queue.receive_frames();
+  if (discarded_count != 0) overflow_count_ += discarded_count;
+  if (queue.get_size() == 0) return;
   has_worked_ = true;
-  visit_buffers(buffers, kHeaderPrefetchSize, [&](rte_mbuf* buffer) {
+  Batch& datagrams = *batches_[ready_count_];
+  Batch& packets = *batches_[ready_count_ + 1];
+  queue.consume_batch([&](rte_mbuf* buffer) {
+    // Some drivers chain the segments of a jumbo frame. Only one above the MTU cannot be joined.
+    const bool is_contiguous = rte_pktmbuf_linearize(buffer) == 0;
     const std::span bytes = get_frame(*buffer);
-    // Only a frame above the MTU has several segments.
-    ParsedFrame parsed = buffer->nb_segs == 1 ? interface.parser.parse_frame(bytes) : ParsedFrame{};
+    ParsedFrame parsed = is_contiguous ? interface.parser.parse_frame(bytes) : ParsedFrame{};
     if (parsed.kind == FrameKind::kPacket && interface.host_device != nullptr &&
         is_addressed_to(*interface.host_device, bytes)) {
       parsed.kind = FrameKind::kHost;
     }
-    const Frame frame{bytes.data() + parsed.offset, parsed.size, parsed.traffic_class};
+    const std::span payload(bytes.data() + parsed.offset, parsed.size);
     if (parsed.kind == FrameKind::kPacket) {
-      packets_.add_frame(buffer, frame);
-    } else if (parsed.kind == FrameKind::kDatagram) {
-      datagrams_.add_frame(buffer, frame);
-    } else {
+      packets.add_frame(buffer, payload, 0);
+    } else if (parsed.kind != FrameKind::kDatagram) [[unlikely]] {
       handle_control_frame(interface, buffer, parsed.kind);
+    } else if (worker_count_ == 1 || !handoff_.hand_over(buffer, payload, parsed.traffic_class)) {
+      datagrams.add_frame(buffer, payload, parsed.traffic_class);
     }
   });
-  if (workers_.size() > 1) hand_over_datagrams();
+  commit_batch(datagrams, Origin::kOutside, nullptr);
+  commit_batch(packets, interface.get_origin(), interface.opposite);
+  handoff_.flush_outputs(kBatchSize);
 }
 
 void DpdkWorkerPort::handle_control_frame(const Interface& interface, rte_mbuf* buffer,
@@ -130,43 +164,6 @@ void DpdkWorkerPort::handle_control_frame(const Interface& interface, rte_mbuf* 
     send_copy(*host_device);
   }
   rte_pktmbuf_free(buffer);
-}
-
-void DpdkWorkerPort::hand_over_datagrams() noexcept {
-  std::array<rte_mbuf*, kBurstSize> buffers;
-  std::array<BufferRing*, kBurstSize> rings;
-  std::size_t count = 0;
-  for (std::size_t index = 0, end = std::exchange(datagrams_.count, 0); index < end; ++index) {
-    const Frame frame = datagrams_.frames[index];
-    rte_mbuf* buffer = datagrams_.buffers[index];
-    DpdkWorkerPort& owner = !is_tagged_datagram(frame.get_bytes())
-                                ? *this
-                                : *workers_[select_worker(frame.get_bytes(), workers_.size())];
-    if (&owner == this) {
-      datagrams_.add_frame(buffer, frame);
-      continue;
-    }
-    set_frame(*buffer, frame.get_bytes());
-    buffer->hash.usr = frame.traffic_class;
-    const bool is_acknowledgement = DatagramType{frame.data[0]} == DatagramType::kAcknowledgement;
-    rings[count] = is_acknowledgement ? &owner.acknowledgement_ring_ : &owner.data_ring_;
-    buffers[count++] = buffer;
-  }
-  // Each round moves the buffers for one ring in one operation, and keeps the rest in order.
-  while (count != 0) {
-    BufferRing* ring = rings[0];
-    std::array<rte_mbuf*, kBurstSize> selected;
-    std::size_t selected_count = 0;
-    for (std::size_t index = 0, end = std::exchange(count, 0); index < end; ++index) {
-      const bool is_selected = rings[index] == ring;
-      selected[selected_count] = buffers[count] = buffers[index];
-      rings[count] = rings[index];
-      selected_count += is_selected;
-      count += !is_selected;
-    }
-    const std::size_t pushed_count = ring->push_buffers({selected.data(), selected_count});
-    if (pushed_count != selected_count) overflow_count_ += selected_count - pushed_count;
-  }
 }
 
 void DpdkWorkerPort::transmit_foreign_frames() noexcept {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "packet_io/dpdk/handoff.h"
 #include "packet_io/dpdk/link_monitor.h"
 #include "packet_io/dpdk/receive_queue.h"
 #include "packet_io/dpdk/transmitter.h"
@@ -8,30 +9,17 @@ namespace zanmere {
 
 /// One worker's queues of all devices.
 ///
-/// Receive-side scaling cannot read the tag header, so a worker hands the datagrams of other
-/// workers over to them. An idle worker polls at intervals that grow to 1 ms, which works with
-/// every driver.
+/// The port parses one batch ahead, so that the worker can prefetch it. An idle worker polls at
+/// intervals that grow to 1 ms, which works with every driver.
 class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
  public:
-  static constexpr std::size_t kDataRingCapacity = 4096;
-  static constexpr std::size_t kAcknowledgementRingCapacity = 512;
-  /// The most buffers that a port holds.
-  static constexpr std::size_t kMaxBufferCount = kDataRingCapacity + kAcknowledgementRingCapacity +
-                                                 kMaxDatagramCount + 2 * kBurstSize +
-                                                 kMaxCachedBufferCount;
+  /// The most buffers that a port holds beyond `DpdkConfig::backlog_size`.
+  static constexpr std::size_t kMaxBufferCount =
+      HandoffRings::kCapacity + Backlog::kMaxExcessCount + kMaxCachedBufferCount;
 
-  /// `workers` has the ports of all workers by the time that any is used.
+  /// `handoff_rings` has an element for each worker.
   DpdkWorkerPort(const InterfaceTable& table, LinkMonitor& monitor, std::size_t worker_index,
-                 const std::vector<std::unique_ptr<DpdkWorkerPort>>& workers)
-      : table_(table),
-        monitor_(monitor),
-        worker_index_(worker_index),
-        workers_(workers),
-        transmitter_(table, worker_index) {
-    for (const auto& interface : table.get_interfaces()) {
-      receive_queues_.emplace_back(*interface, worker_index, overflow_count_);
-    }
-  }
+                 std::span<HandoffRings> handoff_rings);
 
   [[nodiscard]] FrameBatch receive_batch() override;
   void wait(BootTime now, BootTime deadline) override;
@@ -57,46 +45,56 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   }
 
  private:
-  /// The frames of one burst that have one `Origin`.
   struct Batch {
+    Origin origin = Origin::kOutside;
+    /// As in `BatchBuffers`.
+    const Interface* opposite = nullptr;
     std::size_t count = 0;
-    std::array<Frame, kBurstSize> frames;
-    std::array<rte_mbuf*, kBurstSize> buffers;
+    std::array<Frame, kBatchSize> frames;
+    std::array<rte_mbuf*, kBatchSize> buffers;
 
-    void add_frame(rte_mbuf* buffer, const Frame& frame) noexcept {
-      frames[count] = frame;
+    void add_frame(rte_mbuf* buffer, std::span<std::uint8_t> bytes,
+                   std::uint8_t traffic_class) noexcept {
+      frames[count] = {bytes.data(), static_cast<std::uint32_t>(bytes.size()), traffic_class};
       buffers[count++] = buffer;
     }
   };
 
-  FrameBatch start_batch(Origin origin, Batch& batch, const Interface* opposite) noexcept;
+  /// Polls the sources in turn until two batches are ready, or the sources yield too little.
+  void prepare_batches() noexcept;
+  /// Makes `batch` the last ready one, unless it is empty.
+  void commit_batch(Batch& batch, Origin origin, const Interface* opposite) noexcept;
+  void release_current_batch() noexcept;
   void receive_from_workers() noexcept;
   void receive_from_interface(const Interface& interface) noexcept;
   void handle_control_frame(const Interface& interface, rte_mbuf* buffer, FrameKind kind) noexcept;
-  void hand_over_datagrams() noexcept;
   /// For worker 0: transmits the frames of the kernel and of threads without a queue.
   void transmit_foreign_frames() noexcept;
 
   const InterfaceTable& table_;
   LinkMonitor& monitor_;
   std::size_t worker_index_;
-  const std::vector<std::unique_ptr<DpdkWorkerPort>>& workers_;
-  /// Other workers push buffers whose frame is a UDP payload, with the traffic class in `hash.usr`.
-  BufferRing data_ring_{kDataRingCapacity};
-  BufferRing acknowledgement_ring_{kAcknowledgementRingCapacity};
-
-  alignas(RTE_CACHE_LINE_SIZE) Transmitter transmitter_;
+  std::size_t worker_count_;
+  std::atomic<std::uint64_t> overflow_count_ = 0;
+  std::atomic<std::uint64_t> unsupported_count_ = 0;
+  BacklogBudget budget_;
+  Transmitter transmitter_;
+  Handoff handoff_;
   /// By interface index.
   std::vector<ReceiveQueue> receive_queues_;
-  /// The next source in the current pass: an interface, or after them the other workers.
+  /// The next source to poll: an interface, or after them the other workers.
   std::size_t source_index_ = 0;
-  Batch datagrams_;
-  Batch packets_;
+  /// One batch can be ready when an interface yields two more.
+  std::array<Batch, 3> batch_storage_;
+  /// The ready batches from the oldest to the newest, and then the empty ones.
+  std::array<Batch*, 3> batches_{&batch_storage_[0], &batch_storage_[1], &batch_storage_[2]};
+  std::size_t ready_count_ = 0;
+  /// The number of batches since the last empty one.
+  std::size_t pass_batch_count_ = 0;
+  /// Those of the first batch, while the worker has it.
   BatchBuffers current_buffers_;
   bool has_worked_ = false;
   BootTime idle_start_time_;
-  std::atomic<std::uint64_t> overflow_count_ = 0;
-  std::atomic<std::uint64_t> unsupported_count_ = 0;
 };
 
 }  // namespace zanmere
