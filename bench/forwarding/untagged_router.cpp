@@ -14,27 +14,46 @@ RangeTable make_labels(std::span<const NeighborNetwork> neighbors) {
   return RangeTable(layers);
 }
 
+/// Hashes the addresses and the ports without a branch on the family, which is unpredictable.
+std::uint32_t hash_test_flow(ByteView packet) {
+  using boost::endian::load_little_u32, boost::endian::load_little_u64;
+  const std::size_t ports_offset = kIpv4HeaderSize << (packet[0] >> 5 & 1);
+  return mix_bits(load_little_u64(&packet[ports_offset - 8]) +
+                  load_little_u32(&packet[std::min(ports_offset, packet.size() - 4)]));
+}
+
+/// Like the router, it passes each group of packets through stages, prefetches the next batch, and
+/// bundles only on sockets.
 class UntaggedForwarder final : public BatchHandler {
  public:
   UntaggedForwarder(const DataPlaneConfig& config, std::span<const NeighborNetwork> neighbors,
                     const RangeTable& labels, PacketPort& port)
-      : neighbors_(neighbors),
-        labels_(labels),
+      : labels_(labels),
         port_(port),
+        is_in_place_(config.dpdk.has_value()),
         max_datagram_size_(config.path_mtu - kIpv4HeaderSize - kUdpHeaderSize),
         bundler_(0, config.use_offload),
         paths_(neighbors.size() * kMaxPathCount) {
+    for (const NeighborNetwork& neighbor : neighbors) {
+      next_hops_.push_back(
+          {neighbor.endpoint, neighbor.is_peer() ? neighbor.router_count * kMaxPathCount : 0});
+    }
     for (std::size_t index = 0; index < paths_.size(); ++index) {
-      paths_[index].destination = &neighbors[index / kMaxPathCount].endpoint;
+      paths_[index].destination = &next_hops_[index / kMaxPathCount].endpoint;
       paths_[index].source_port_index = index % kMaxPathCount;
     }
   }
 
   void handle_batch(Instant /*now*/, const FrameBatch& batch) override {
     for (FrameIndex index = 0; index < batch.frames.size(); ++index) {
+      if (index < batch.next_frames.size()) {
+        __builtin_prefetch(batch.next_frames[index].data + kIpv6HeaderSize + 3);
+      }
       const ByteView bytes = batch.frames[index].get_bytes();
       visit_packets(bytes, [&](ByteView packet) {
-        accept_packet(packet, packet.size() == bytes.size() ? index : kNoFrame);
+        packets_[pending_count_] = packet;
+        frame_indexes_[pending_count_++] = packet.size() == bytes.size() ? index : kNoFrame;
+        if (pending_count_ == kGroupSize) route_pending_packets();
       });
     }
     route_pending_packets();
@@ -49,31 +68,45 @@ class UntaggedForwarder final : public BatchHandler {
  private:
   static constexpr std::size_t kGroupSize = 64;
 
-  void accept_packet(ByteView packet, FrameIndex frame_index) {
-    packet_bytes_[pending_count_] = packet;
-    packets_[pending_count_++] = {packet, {}, hash_flow(packet), frame_index};
-    if (pending_count_ == kGroupSize) route_pending_packets();
-  }
+  struct alignas(kCacheLineSize) NextHop {
+    Endpoint endpoint;
+    /// Over all routers of the neighbor's participant. 0 for a network that gets bare packets.
+    std::uint64_t path_count;
+  };
 
   void route_pending_packets() {
+    const std::span packets = std::span(packets_).first(std::exchange(pending_count_, 0));
     std::array<RangeLabel, kGroupSize> labels;
-    labels_.find_destination_labels(std::span(packet_bytes_).first(pending_count_), labels);
-    for (std::size_t index = 0; index < pending_count_; ++index) {
+    labels_.find_destination_labels(packets, labels);
+    std::size_t datagram_count = 0;
+    for (std::size_t index = 0; index < packets.size(); ++index) {
       if (labels[index] == kNoLabel) continue;
       const std::size_t neighbor_index = labels[index] - 1;
-      const StampedPacket& packet = packets_[index];
-      if (const NeighborNetwork& neighbor = neighbors_[neighbor_index]; neighbor.is_peer()) {
-        prefetch_bytes(packet.bytes);
-        const std::size_t path_index =
-            std::uint64_t{packet.flow_hash} * neighbor.router_count * kMaxPathCount >> 32;
-        bundler_.add_packet(paths_[neighbor_index * kMaxPathCount + path_index], max_datagram_size_,
-                            packet);
-        if (bundler_.is_full()) send_bundles();
+      const StampedPacket packet{
+          packets[index], {}, hash_test_flow(packets[index]), frame_indexes_[index]};
+      const std::uint64_t path_count = next_hops_[neighbor_index].path_count;
+      const std::size_t path_index =
+          neighbor_index * kMaxPathCount + (packet.flow_hash * path_count >> 32);
+      if (path_count == 0) {
+        bare_packets_.emplace_back() = packet.remove_stamp();
+      } else if (is_in_place_ && packet.frame_index != kNoFrame) {
+        OutgoingDatagram& datagram = datagrams_[datagram_count];
+        datagram.destination = &next_hops_[path_index / kMaxPathCount].endpoint;
+        datagram.data = const_cast<std::uint8_t*>(packet.bytes.data());
+        datagram.frame_index = packet.frame_index;
+        datagram.size = packet.bytes.size();
+        datagram.source_port_index = path_index % kMaxPathCount;
+        ++datagram_count;
       } else {
-        bare_packets_.push_back(packet.remove_stamp());
+        prefetch_bytes(packet.bytes);
+        bundler_.add_packet(paths_[path_index], max_datagram_size_, packet);
+        if (bundler_.is_full()) send_bundles();
       }
     }
-    pending_count_ = 0;
+    if (datagram_count == 0) return;
+    // Every DPDK buffer has the headroom for outer headers, so the port moves no datagram.
+    port_.allocate_datagrams({datagrams_.data(), datagram_count});
+    port_.send_datagrams({datagrams_.data(), datagram_count});
   }
 
   void send_bundles() {
@@ -89,16 +122,19 @@ class UntaggedForwarder final : public BatchHandler {
     bundler_.clear();
   }
 
-  std::span<const NeighborNetwork> neighbors_;
   const RangeTable& labels_;
   PacketPort& port_;
+  bool is_in_place_;
   std::uint16_t max_datagram_size_;
   Bundler bundler_;
+  /// By neighbor index.
+  std::vector<NextHop> next_hops_;
   std::vector<BundlePath> paths_;
   std::vector<BarePacket> bare_packets_;
   std::size_t pending_count_ = 0;
-  std::array<StampedPacket, kGroupSize> packets_;
-  std::array<ByteView, kGroupSize> packet_bytes_;
+  std::array<ByteView, kGroupSize> packets_;
+  std::array<FrameIndex, kGroupSize> frame_indexes_;
+  std::array<OutgoingDatagram, kGroupSize> datagrams_;
 };
 
 }  // namespace
