@@ -35,6 +35,9 @@ struct FrameBatch {
   /// The frames of the next batch, if the port has them already. They are not in the cache, so the
   /// worker should prefetch them while it computes.
   std::span<const Frame> next_frames;
+  /// If set, the port sends output that names a frame from that frame's buffer, and keeps the order
+  /// of all datagrams, so it ignores `OutgoingDatagram::path_index`.
+  bool has_own_buffers = false;
 };
 
 /// The index of a frame in the current batch. Output names a frame only if nothing else refers to

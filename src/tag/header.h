@@ -71,6 +71,10 @@ static_assert(sizeof(TagHeader) == kTagHeaderSize);
          static_cast<DatagramType>(datagram[0] & kDatagramTypeMask) == DatagramType::kData;
 }
 
+[[nodiscard]] inline bool is_acknowledgement(ByteView datagram) noexcept {
+  return !datagram.empty() && DatagramType{datagram[0]} == DatagramType::kAcknowledgement;
+}
+
 /// Requires `datagram.size() >= kTagHeaderSize`, like the following functions.
 [[nodiscard]] inline const TagHeader& load_tag_header(ByteView datagram) noexcept {
   static_assert(alignof(TagHeader) == 1);

@@ -43,8 +43,7 @@ class Handoff {
     if (owner_index == worker_index_) return false;
     set_frame(*buffer, datagram);
     buffer->hash.usr = traffic_class;
-    const bool is_acknowledgement = DatagramType{datagram[0]} == DatagramType::kAcknowledgement;
-    outputs_[2 * owner_index + is_acknowledgement].backlog.push_buffer(buffer);
+    outputs_[2 * owner_index + is_acknowledgement(datagram)].backlog.push_buffer(buffer);
     return true;
   }
 

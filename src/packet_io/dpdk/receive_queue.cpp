@@ -18,12 +18,13 @@ std::size_t ReceiveQueue::receive_frames() noexcept {
   urgent_token_count_ =
       std::min(urgent_token_count_ + kUrgentTokenCountPerCall, kMaxUrgentTokenCount);
   const std::size_t free_count = get_limit() - std::min(get_limit(), get_size());
-  // No acknowledgement arrives on an interface without routes, so its device may drop the excess.
-  const bool may_discard = !interface_.config.routes.empty();
-  if (!may_discard && free_count < kMaxFrameCountPerCall && get_size() >= kLookaheadCount) return 0;
+  // Discarding a frame costs a third as much as forwarding it, so the device drops the excess if
+  // that cannot include an acknowledgement.
+  if (!has_acknowledgements_ && free_count == 0) return 0;
   std::array<rte_mbuf*, kMaxFrameCountPerCall> storage;
   const std::span buffers = interface_.device.receive_frames(queue_index_, storage);
-  const std::size_t kept_count = std::min(buffers.size(), may_discard ? free_count : SIZE_MAX);
+  const std::size_t kept_count =
+      std::min(buffers.size(), has_acknowledgements_ ? free_count : SIZE_MAX);
   push_buffers(buffers.first(kept_count));
   return kept_count == buffers.size() ? 0 : discard_excess(buffers.subspan(kept_count));
 }
@@ -52,8 +53,8 @@ bool ReceiveQueue::is_urgent(const rte_mbuf& buffer) const noexcept {
   const ByteView frame = get_frame(buffer);
   const ParsedFrame parsed = interface_.parser.parse_frame(frame);
   if (parsed.kind == FrameKind::kNeighbor || parsed.kind == FrameKind::kLinkScope) return true;
-  return parsed.kind == FrameKind::kDatagram && parsed.size != 0 &&
-         DatagramType{frame[parsed.offset]} == DatagramType::kAcknowledgement;
+  return parsed.kind == FrameKind::kDatagram &&
+         is_acknowledgement(frame.subspan(parsed.offset, parsed.size));
 }
 
 }  // namespace zanmere

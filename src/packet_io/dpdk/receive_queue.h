@@ -18,6 +18,8 @@ class ReceiveQueue : public InputBacklog {
   /// Moves frames from the device to the backlog, and returns how many others it has discarded.
   /// The caller consumes one batch after each call.
   [[nodiscard]] std::size_t receive_frames() noexcept;
+  /// Must be called when a frame of this queue turns out to be an acknowledgement.
+  void record_acknowledgement() noexcept { has_acknowledgements_ = true; }
 
  private:
   /// Keeps the urgent frames among `buffers`, frees the others, and returns the number of those.
@@ -26,6 +28,7 @@ class ReceiveQueue : public InputBacklog {
 
   const Interface& interface_;
   std::size_t queue_index_;
+  bool has_acknowledgements_ = false;
   /// A token bucket: the number of urgent frames that a full backlog still takes.
   std::size_t urgent_token_count_ = 0;
 };

@@ -53,7 +53,8 @@ FrameBatch DpdkWorkerPort::receive_batch() {
   current_buffers_ = {{batch.buffers.data(), batch.count}, batch.opposite};
   return {.origin = batch.origin,
           .frames = {batch.frames.data(), batch.count},
-          .next_frames = {batches_[1]->frames.data(), batches_[1]->count}};
+          .next_frames = {batches_[1]->frames.data(), batches_[1]->count},
+          .has_own_buffers = true};
 }
 
 void DpdkWorkerPort::wait(BootTime now, BootTime deadline) {
@@ -129,7 +130,9 @@ void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept
       packets.add_frame(buffer, payload, 0);
     } else if (parsed.kind != FrameKind::kDatagram) [[unlikely]] {
       handle_control_frame(interface, buffer, parsed.kind);
-    } else if (worker_count_ == 1 || !handoff_.hand_over(buffer, payload, parsed.traffic_class)) {
+    } else {
+      if (is_acknowledgement(payload)) queue.record_acknowledgement();
+      if (worker_count_ > 1 && handoff_.hand_over(buffer, payload, parsed.traffic_class)) return;
       datagrams.add_frame(buffer, payload, parsed.traffic_class);
     }
   });
