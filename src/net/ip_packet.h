@@ -30,7 +30,8 @@ constexpr std::size_t kUdpHeaderSize = 8;
   const std::size_t size =
       boost::endian::load_big_u16(&bytes[2 + 2 * is_ipv6]) + kIpv6HeaderSize * is_ipv6;
   // The first byte of IPv4 has the version and a header length from 5 to 15 words.
-  const std::size_t is_ipv4 = (bytes[0] - 0x45U <= 10) & (size >= (bytes[0] & 0x0fU) * 4);
+  const std::size_t is_ipv4 =
+      std::size_t{bytes[0] - 0x45U <= 10} & std::size_t{size >= (bytes[0] & 0x0fU) * 4};
   return is_ipv4 + is_ipv6 != 0 && size <= bytes.size() ? size : 0;
 }
 
