@@ -11,10 +11,12 @@ namespace zanmere {
 /// Tags datagrams as a peer would, without retaining them. Load generators and tests use it.
 class DatagramSealer {
  public:
-  /// `random_seed` must be random. `link` must have a sending seed.
-  DatagramSealer(Link link, std::uint64_t random_seed)
+  /// `random_seed` must be random. `link` must have a sending seed. With a `receiver_worker_count`,
+  /// each `lane` below must be reduced modulo that count.
+  DatagramSealer(Link link, std::uint64_t random_seed, std::size_t receiver_worker_count = 0)
       : link_(std::move(link)),
-        stream_id_(make_stream_id((random_seed >> 56) % kMaxWorkerCount, 0, random_seed)) {}
+        stream_id_(make_stream_id((random_seed >> 56) % kMaxWorkerCount, receiver_worker_count,
+                                  random_seed)) {}
 
   /// Returns the link with the keys for `now`.
   [[nodiscard]] const Link& get_link(WallTime now) {

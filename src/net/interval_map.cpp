@@ -8,6 +8,8 @@
 #include <bit>
 #include <utility>
 
+#include "base/vector_limit.h"
+
 namespace zanmere {
 namespace {
 
@@ -81,10 +83,11 @@ struct Avx512Comparer {
 
 }  // namespace
 
-VectorExtension detect_vector_extension() noexcept {
+VectorExtension detect_vector_extension() {
 #ifdef __x86_64__
-  if (__builtin_cpu_supports("avx512f")) return VectorExtension::kAvx512;
-  if (__builtin_cpu_supports("avx2")) return VectorExtension::kAvx2;
+  const unsigned max_bit_count = read_vector_limit();
+  if (__builtin_cpu_supports("avx512f") && max_bit_count >= 512) return VectorExtension::kAvx512;
+  if (__builtin_cpu_supports("avx2") && max_bit_count >= 256) return VectorExtension::kAvx2;
 #endif
   return VectorExtension::kNone;
 }

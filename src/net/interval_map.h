@@ -27,7 +27,7 @@ struct LabelledRange {
 /// The instructions with which a lookup compares keys. Each implies those before it.
 enum class VectorExtension : std::uint8_t { kNone, kAvx2, kAvx512 };
 
-[[nodiscard]] VectorExtension detect_vector_extension() noexcept;
+[[nodiscard]] VectorExtension detect_vector_extension();
 
 /// A map from every `Value`, an unsigned integer of 32, 64 or 128 bits, to a label. It is a B+ tree
 /// whose two lowest levels form immutable pages. A copy shares them, and an assignment replaces

@@ -1,12 +1,14 @@
 #include "tag/mac.h"
 
+#include "base/vector_limit.h"
 #include "tag/mac_backend.h"
 
 namespace zanmere {
 namespace {
 
 const MacBackend& get_fastest_backend() {
-  static const MacBackend backend = list_mac_backends().front();
+  // A forked process can set another limit before it starts its threads.
+  thread_local const MacBackend backend = list_mac_backends().front();
   return backend;
 }
 
@@ -21,9 +23,10 @@ std::vector<MacBackend> list_mac_backends() {
   const bool has_clmul256 = has_clmul128 && __builtin_cpu_supports("vpclmulqdq");
   const bool has_clmul512 = has_clmul256 && __builtin_cpu_supports("avx512bw") &&
                             __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("bmi2");
-  if (has_clmul512) backends.push_back(kClmul512MacBackend);
-  if (has_clmul256) backends.push_back(kClmul256MacBackend);
-  if (has_clmul128) backends.push_back(kClmul128MacBackend);
+  const unsigned max_bit_count = read_vector_limit();
+  if (has_clmul512 && max_bit_count >= 512) backends.push_back(kClmul512MacBackend);
+  if (has_clmul256 && max_bit_count >= 256) backends.push_back(kClmul256MacBackend);
+  if (has_clmul128 && max_bit_count >= 128) backends.push_back(kClmul128MacBackend);
 #endif
   backends.push_back(kOpenSslMacBackend);
   return backends;
