@@ -61,7 +61,7 @@ Neighbor* DatagramDecoder::check_header(const BatchContext& context, ByteView da
                             ? context.header_checker.check_header(header)
                             : HeaderChecker::ClaimedSender{nullptr, DropReason::kWrongQueue};
   if (peer != nullptr) {
-    Neighbor* sender = neighbors_.get_neighbors()[peer - context.table.get_peers().data()];
+    Neighbor* sender = &paths_.get_neighbor(peer - context.table.get_peers().data());
     key = sender->keys.find_receiving_key(peer->link, context.table.get_serial_number(), header);
     if (key != nullptr) return sender;
     reason = DropReason::kUnknownSeed;
@@ -98,7 +98,7 @@ std::optional<DropReason> DatagramDecoder::accept_datagram(const BatchContext& c
     if (!whole) return DropReason::kMalformed;
     if (whole->bytes.empty()) return std::nullopt;
     // Without memory the packet stays unacknowledged, so its sender resends it.
-    const std::span copy = dispatcher_.allocate_temporary(whole->bytes.size());
+    const std::span copy = paths_.allocate_temporary(whole->bytes.size());
     if (copy.empty()) return std::nullopt;
     std::memcpy(copy.data(), whole->bytes.data(), copy.size());
     payload = {copy.data(), static_cast<std::uint32_t>(copy.size()), whole->traffic_class};
@@ -106,14 +106,14 @@ std::optional<DropReason> DatagramDecoder::accept_datagram(const BatchContext& c
     index = kNoFrame;
   }
 
-  Channel& channel = neighbors_.get_channel(sender, header.get_sender_worker_index());
+  Channel& channel = paths_.get_channel(sender, header.get_sender_worker_index());
   const bool is_poll = header.type == DatagramType::kAcknowledgement && payload.size == 0;
   const Freshness freshness = channel.incoming.record_datagram(header, context.now, is_poll);
   if (freshness != Freshness::kFresh) {
     return freshness == Freshness::kReplay ? DropReason::kReplay : DropReason::kStreamLimit;
   }
   if (header.type != DatagramType::kAcknowledgement || is_poll) {
-    monitor_.schedule_acknowledgement(channel, header, context.now.boot);
+    paths_.schedule_acknowledgement(channel, header, context.now.boot);
   }
   if (header.type == DatagramType::kProbe) return std::nullopt;
 
@@ -121,7 +121,7 @@ std::optional<DropReason> DatagramDecoder::accept_datagram(const BatchContext& c
                       ? accept_packets(context, sender, payload, index, packets)
                       : payload.get_bytes();
   if (const auto acknowledgement = parse_acknowledgement(rest)) {
-    monitor_.handle_acknowledgement(context, sender, header.get_timestamp(), *acknowledgement);
+    paths_.handle_acknowledgement(context, sender, header.get_timestamp(), *acknowledgement);
     rest = rest.subspan(acknowledgement->header.get_record_size());
   }
   return rest.empty() || rest[0] == 0 ? std::nullopt : std::optional(DropReason::kMalformed);

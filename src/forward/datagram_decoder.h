@@ -1,6 +1,6 @@
 #pragma once
 
-#include "path/dispatcher.h"
+#include "path/path_manager.h"
 #include "path/reassembler.h"
 
 namespace zanmere {
@@ -34,16 +34,11 @@ class DatagramDecoder {
   static constexpr std::size_t kMaxFrameCount = 16;
 
   /// All arguments must outlive the decoder.
-  DatagramDecoder(const ForwarderConfig& config, NeighborTable& neighbors, PathMonitor& monitor,
-                  Dispatcher& dispatcher, ForwardingCounters& counters)
-      : config_(config),
-        neighbors_(neighbors),
-        monitor_(monitor),
-        dispatcher_(dispatcher),
-        counters_(counters) {}
+  DatagramDecoder(const ForwarderConfig& config, PathManager& paths, ForwardingCounters& counters)
+      : config_(config), paths_(paths), counters_(counters) {}
 
   /// Adds the packets of at most `kMaxFrameCount` frames, from `first_index` on, to `packets`. They
-  /// are valid until `Dispatcher::send_batch`.
+  /// are valid until `PathManager::send_batch`.
   void decode_frames(const BatchContext& context, const FrameBatch& batch, FrameIndex first_index,
                      ReceivedPackets& packets);
 
@@ -73,9 +68,7 @@ class DatagramDecoder {
                           FrameIndex index, ReceivedPackets& packets);
 
   const ForwarderConfig& config_;
-  NeighborTable& neighbors_;
-  PathMonitor& monitor_;
-  Dispatcher& dispatcher_;
+  PathManager& paths_;
   ForwardingCounters& counters_;
   Reassembler reassembler_;
   std::array<MacJob, kMaxFrameCount> jobs_;

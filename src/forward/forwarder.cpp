@@ -20,12 +20,8 @@ Forwarder::Forwarder(const ForwarderConfig& config, const RandomValues& random_v
     : config_(config),
       port_(port),
       counters_(counters),
-      neighbors_(config.path_mtu, random_values.stream_number),
-      encoder_(config_, neighbors_, port, counters),
-      monitor_(config_, neighbors_, encoder_, counters),
-      dispatcher_(neighbors_, encoder_, monitor_, counters),
-      decoder_(config_, neighbors_, monitor_, dispatcher_, counters),
-      duplicate_filter_(random_values.filter_secret),
+      paths_(config_, random_values.stream_number, random_values.filter_secret, port, counters),
+      decoder_(config_, paths_, counters),
       stamp_counter_(random_values.stamp_counter) {}
 
 void Forwarder::forward_batch(const ForwardingSnapshot& snapshot, Instant now,
@@ -38,33 +34,33 @@ void Forwarder::forward_batch(const ForwardingSnapshot& snapshot, Instant now,
   }
   route_packets(context, batch.origin);
   send_batch(context);
-  if (now.boot >= get_deadline()) run_timers(context);
+  if (now.boot >= paths_.get_deadline()) run_timers(context);
 }
 
 BootTime Forwarder::poll(const ForwardingSnapshot& snapshot, Instant now) {
-  if (now.boot >= get_deadline() || snapshot.serial_number != snapshot_serial_number_) {
+  if (now.boot >= paths_.get_deadline() || snapshot.serial_number != snapshot_serial_number_) {
     run_timers(start_batch(snapshot, now));
   }
-  return get_deadline();
+  return paths_.get_deadline();
 }
 
 BatchContext Forwarder::start_batch(const ForwardingSnapshot& snapshot, Instant now) {
   const ForwardingTable& table = *snapshot.table;
-  if (!neighbors_.has_table(table)) {
-    neighbors_.update_table(table, now.boot);
-    next_release_time_ = now.boot;
-  }
+  paths_.update_table(table, now.boot);
   if (std::exchange(snapshot_serial_number_, snapshot.serial_number) != snapshot.serial_number ||
       now.boot >= next_readiness_check_time_) {
     next_readiness_check_time_ = now.boot + kReadinessCheckInterval;
-    can_deliver_ = snapshot.can_deliver;
     const bool is_ready = snapshot.get_unready_reason(now).empty();
-    if (std::exchange(is_ready_, is_ready) != is_ready) monitor_.announce_readiness(now.boot);
+    if (std::exchange(is_ready_, is_ready) != is_ready) paths_.announce_readiness(now.boot);
   }
   const Instant filtered_now = filter_clock_steps(snapshot.authorization, now);
-  return {
-      table,        snapshot.make_rules(now),     HeaderChecker(snapshot, now, filtered_now.wall),
-      filtered_now, now.wall - filtered_now.wall, is_ready_};
+  return {table,
+          snapshot.make_rules(now),
+          HeaderChecker(snapshot, now, filtered_now.wall),
+          filtered_now,
+          now.wall - filtered_now.wall,
+          is_ready_,
+          snapshot.can_deliver};
 }
 
 // A step within the tolerance would otherwise put this router beyond that of some of its peers.
@@ -97,7 +93,7 @@ void Forwarder::route_packet(const BatchContext& context, Origin origin, std::si
   const Rules& rules = context.rules;
   Verdict verdict =
       is_from_inside        ? rules.classify_inside_packet(bytes, labels_[index])
-      : details.is_tagged() ? rules.classify_tagged_packet(details.sender->peer->owner, bytes,
+      : details.is_tagged() ? rules.classify_tagged_packet(details.sender->get_peer().owner, bytes,
                                                            labels_[index], details.stamp)
       : origin == Origin::kInterior ? rules.classify_interior_packet(bytes, labels_[index])
                                     : rules.classify_bare_packet(bytes, labels_[index]);
@@ -105,8 +101,8 @@ void Forwarder::route_packet(const BatchContext& context, Origin origin, std::si
     verdict = DropReason::kMalformed;
   if (verdict.action == Action::kDrop) {
     if (details.stamp.has_flag(Stamp::kReturned) &&
-        dispatcher_.accept_returned_packet(context, *details.sender,
-                                           {bytes, details.stamp, hash_flow(bytes)}))
+        paths_.accept_returned_packet(context, *details.sender,
+                                      {bytes, details.stamp, hash_flow(bytes)}))
       return;
     return counters_.record_drop(verdict.drop_reason, is_from_inside, context.now, bytes);
   }
@@ -116,7 +112,7 @@ void Forwarder::route_packet(const BatchContext& context, Origin origin, std::si
     replace_icmp_source({const_cast<std::uint8_t*>(bytes.data()), bytes.size()});
 
   StampedPacket packet{bytes, details.stamp, hash_flow(bytes), details.frame_index};
-  const bool is_from_sibling = details.is_tagged() && details.sender->peer->is_sibling();
+  const bool is_from_sibling = details.is_tagged() && details.sender->get_peer().is_sibling();
   packet.stamp.set_resend_count(0);
   if (!is_from_sibling) packet.stamp.set_relay_count(0);
   if (verdict.action == Action::kTag) {
@@ -126,13 +122,10 @@ void Forwarder::route_packet(const BatchContext& context, Origin origin, std::si
     }
     // This router may have sent an earlier copy elsewhere.
     if (packet.stamp.has_flag(Stamp::kResent)) packet.stamp.bits |= Stamp::kDiverted;
-    Route& route = neighbors_.get_route(verdict.next_owner);
-    if (route.detour != nullptr && !is_from_sibling &&
-        dispatcher_.try_detour_packet(context, route, packet)) [[unlikely]]
-      return;
-    dispatcher_.dispatch_packet(context, route, packet);
+    paths_.dispatch_packet(context, paths_.get_route(verdict.next_owner), packet,
+                           /*may_detour=*/!is_from_sibling);
   } else if (verdict.action == Action::kDeliver && details.is_tagged()) {
-    deliver_tagged_packet(context, packet, is_from_sibling);
+    if (paths_.accept_delivery(context, packet, is_from_sibling)) deliver_packet(packet);
   } else {
     const Exit exit = verdict.action == Action::kDeliver ? Exit::kInside : Exit::kUpstream;
     bare_packets_[static_cast<std::size_t>(exit)].push_back(packet.remove_stamp());
@@ -145,73 +138,17 @@ Stamp Forwarder::make_stamp(const BatchContext& context, std::uint32_t flow_hash
   return stamp;
 }
 
-// A diverted packet passes all unfenced routers of the member in the order of their identifiers.
-// Each records it, and the last delivers it.
-void Forwarder::deliver_tagged_packet(const BatchContext& context, const StampedPacket& packet,
-                                      bool is_from_sibling) {
-  const Neighbor* successor = nullptr;
-  if (packet.stamp.has_flag(Stamp::kDiverted)) [[unlikely]] {
-    const std::span siblings = neighbors_.get_siblings();
-    const std::size_t position = neighbors_.count_preceding_siblings();
-    std::size_t index = is_from_sibling ? position : 0;
-    while (index < siblings.size() &&
-           is_sibling_fenced(context, neighbors_, *siblings[index], packet))
-      ++index;
-    if (index < position)
-      return dispatcher_.dispatch_packet(context, *siblings[index]->route, packet);
-    if (index < siblings.size()) successor = siblings[index];
-  }
-  const auto drop_packet = [&](DropReason reason) {
-    counters_.record_drop(reason, /*is_from_inside=*/false, context.now, packet.bytes);
-  };
-  if (context.header_checker.is_before_restart(packet.stamp))
-    return drop_packet(DropReason::kBeforeRestart);
-  switch (duplicate_filter_.record_packet(packet.stamp, packet.bytes, context.now.wall)) {
-    case StampStatus::kNew:
-      if (successor != nullptr)
-        return dispatcher_.dispatch_packet(context, *successor->route, packet);
-      if (!can_deliver_ && try_delegate_delivery(context, packet)) [[unlikely]]
-        return;
-      return bare_packets_[static_cast<std::size_t>(Exit::kInside)].push_back(
-          packet.remove_stamp());
-    case StampStatus::kDuplicate:
-      return counters_.duplicate_count.add(1);
-    case StampStatus::kExpired:
-      return drop_packet(DropReason::kExpiredTimestamp);
-    case StampStatus::kFuture:
-      return drop_packet(DropReason::kFutureTimestamp);
-  }
-}
-
-// Peers fall back to an unready router, and diverted packets pass it, so it cannot refuse them. The
-// packet gets a new stamp, because the sibling may have recorded the old one.
-[[gnu::cold, gnu::noinline]] bool Forwarder::try_delegate_delivery(const BatchContext& context,
-                                                                   StampedPacket packet) {
-  if (packet.stamp.get_relay_count() > 0) return false;
-  for (const Neighbor* sibling : neighbors_.get_siblings()) {
-    const Reachability reachability = sibling->peer->state->reachability;
-    if (reachability == Reachability::kUnreachable || reachability == Reachability::kUnready ||
-        sibling->route->routers.empty())
-      continue;
-    packet.stamp = make_stamp(context, packet.flow_hash);
-    packet.stamp.set_relay_count(1);
-    dispatcher_.dispatch_packet(context, *sibling->route, packet);
-    return true;
-  }
-  return false;
-}
-
 void Forwarder::route_mtu_reports(const BatchContext& context) {
-  std::vector<ByteView>& messages = dispatcher_.get_mtu_reports();
+  std::vector<ByteView>& messages = paths_.get_mtu_reports();
   for (const ByteView message : messages) {
     StampedPacket packet{.bytes = message, .flow_hash = hash_flow(message)};
     const Verdict verdict = context.rules.classify_tagged_packet(
         kOwnParticipant, message, context.table.get_addresses().find_labels(message));
     if (!context.table.is_border()) {
-      bare_packets_[static_cast<std::size_t>(Exit::kInside)].push_back(packet.remove_stamp());
+      deliver_packet(packet);
     } else if (verdict.action == Action::kTag) {
       packet.stamp.bits = make_stamp(context, packet.flow_hash).bits & ~Stamp::kReportsMtu;
-      dispatcher_.dispatch_packet(context, neighbors_.get_route(verdict.next_owner), packet);
+      paths_.dispatch_packet(context, paths_.get_route(verdict.next_owner), packet);
     }
   }
   messages.clear();
@@ -219,6 +156,8 @@ void Forwarder::route_mtu_reports(const BatchContext& context) {
 
 void Forwarder::send_batch(const BatchContext& context) {
   route_mtu_reports(context);
+  paths_.take_skipped_packets(context,
+                              [&](const StampedPacket& packet) { deliver_packet(packet); });
   for (const Exit exit : {Exit::kInside, Exit::kUpstream}) {
     std::vector<BarePacket>& packets = bare_packets_[static_cast<std::size_t>(exit)];
     if (packets.empty()) continue;
@@ -227,22 +166,16 @@ void Forwarder::send_batch(const BatchContext& context) {
     counters_.count_drops(DropReason::kSendFailed, packets.size() - sent_count);
     packets.clear();
   }
-  dispatcher_.send_batch(context);
+  paths_.send_batch(context);
 }
 
 void Forwarder::run_timers(const BatchContext& context) {
   if (context.now.boot >= next_cleanup_time_) {
     next_cleanup_time_ = context.now.boot + kCleanupInterval;
-    neighbors_.release_idle_resources(context.now.boot);
+    paths_.release_idle_resources(context);
     decoder_.release_idle_resources();
-    duplicate_filter_.free_idle_slots(context.now.wall);
-    counters_.recovery_memory_size = neighbors_.retention_pool.get_memory_size() +
-                                     neighbors_.wait_pool.get_memory_size() +
-                                     duplicate_filter_.get_memory_size();
   }
-  monitor_.poll_peers(context);
-  monitor_.poll_channels(context);
-  next_release_time_ = dispatcher_.poll_packets(context);
+  paths_.run_timers(context);
   send_batch(context);
 }
 

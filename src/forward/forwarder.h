@@ -1,7 +1,6 @@
 #pragma once
 
 #include "forward/datagram_decoder.h"
-#include "path/duplicate_filter.h"
 
 namespace zanmere {
 
@@ -35,27 +34,18 @@ class Forwarder {
   void route_packets(const BatchContext& context, Origin origin);
   void route_packet(const BatchContext& context, Origin origin, std::size_t index);
   [[nodiscard]] Stamp make_stamp(const BatchContext& context, std::uint32_t flow_hash) noexcept;
-  void deliver_tagged_packet(const BatchContext& context, const StampedPacket& packet,
-                             bool is_from_sibling);
-  /// Has a sibling deliver `packet`. Returns false if none can.
-  bool try_delegate_delivery(const BatchContext& context, StampedPacket packet);
+  void deliver_packet(const StampedPacket& packet) {
+    bare_packets_[static_cast<std::size_t>(Exit::kInside)].push_back(packet.remove_stamp());
+  }
   void route_mtu_reports(const BatchContext& context);
   void send_batch(const BatchContext& context);
   void run_timers(const BatchContext& context);
-  [[nodiscard]] BootTime get_deadline() const noexcept {
-    return std::min(
-        {neighbors_.next_channel_deadline, next_release_time_, monitor_.get_next_poll_time()});
-  }
 
   ForwarderConfig config_;
   PacketPort& port_;
   ForwardingCounters& counters_;
-  NeighborTable neighbors_;
-  DatagramEncoder encoder_;
-  PathMonitor monitor_;
-  Dispatcher dispatcher_;
+  PathManager paths_;
   DatagramDecoder decoder_;
-  DuplicateFilter duplicate_filter_;
   std::uint32_t stamp_counter_;
 
   ReceivedPackets packets_;
@@ -65,10 +55,8 @@ class Forwarder {
 
   std::optional<Duration> wall_offset_;
   bool is_ready_ = false;
-  bool can_deliver_ = true;
   std::uint64_t snapshot_serial_number_ = 0;
   BootTime next_readiness_check_time_;
-  BootTime next_release_time_ = BootTime::max();
   /// The worker is not woken for this.
   BootTime next_cleanup_time_;
 };

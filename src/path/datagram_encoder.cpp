@@ -1,7 +1,6 @@
 #include "path/datagram_encoder.h"
 
 #include "base/cache.h"
-#include "path/sibling_reporting.h"
 
 namespace zanmere {
 namespace {
@@ -9,10 +8,6 @@ namespace {
 /// Datagrams that are written and then tagged together. They fit the level 1 cache, and a MAC that
 /// directly followed its datagram's copy would wait for those stores to complete.
 constexpr std::size_t kGroupSize = 16;
-
-/// Only the acknowledgements of a slow channel without loss are piggybacked on data, and so weight
-/// its queue.
-constexpr std::uint32_t kMaxPiggybackedDatagramCount = 8;
 
 constexpr std::size_t kPrefetchDistance = 4;
 
@@ -35,19 +30,12 @@ PooledBytes retain_packets(ByteView packets, BlockPool& pool) {
   return {copy.data + padding_size, copy.size - padding_size, copy.block_index};
 }
 
-void mark_acknowledged(Channel& channel, BootTime now) {
-  channel.unacknowledged_count = 0;
-  channel.acknowledgement_deadline = BootTime::max();
-  channel.last_acknowledgement_time = now;
-}
-
 }  // namespace
 
 void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channel,
                                     unsigned path_index, const StampedPacket& packet) {
-  const bool is_counted = packet.stamp.get_resend_count() != Stamp::kRedundantCopy;
-  const PooledBytes whole = copy_stamped_packet(packet, neighbors_.retention_pool);
-  if (whole.data == nullptr) return counters_.count_drops(DropReason::kSendFailed, is_counted);
+  const PooledBytes whole = copy_stamped_packet(packet, neighbors_.get_retention_pool());
+  if (whole.data == nullptr) return counters_.count_drops(DropReason::kSendFailed, 1);
   counters_.fragmented_count.add(1);
   MtuSearch& search = channel.outgoing.get_mtu_search();
   search.request_search(context.now.boot);
@@ -55,7 +43,7 @@ void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channe
   Plan plan{.channel = &channel,
             .type = DatagramType::kFragment,
             .path_index = static_cast<std::uint8_t>(path_index),
-            .packet_count = is_counted,
+            .packet_count = 1,
             .fragment = {static_cast<std::uint16_t>(whole.size), 0,
                          static_cast<std::uint8_t>((whole.size + max_size - 1) / max_size)},
             .fragmented_packet = whole};
@@ -80,17 +68,21 @@ void DatagramEncoder::add_poll(const BatchContext& context, Channel& channel, un
 }
 
 void DatagramEncoder::add_acknowledgement(const BatchContext& context, Channel& channel,
-                                          IncomingStream& stream) {
+                                          IncomingStream& stream, AcknowledgementHeader header) {
+  header.is_ready = context.is_ready;
+  header.worker_count = config_.worker_count;
+  header.clock_step_ms = std::clamp<std::int64_t>(context.clock_step / std::chrono::milliseconds(1),
+                                                  INT16_MIN, INT16_MAX);
   // A router without data for the peer does not learn which paths fail. The step of 5 mixes the
   // preferred paths with the spare ones.
-  const std::uint8_t path_index =
-      channel.outgoing.select_path(5 * channel.acknowledgement_count++, kMaxPathCount);
+  const std::uint8_t path_index = channel.outgoing.select_path(
+      5 * channel.acknowledgement_timer.get_acknowledgement_count(), kMaxPathCount);
   add_datagram({.channel = &channel,
                 .type = DatagramType::kAcknowledgement,
                 .path_index = path_index,
-                .acknowledged_stream = &stream},
+                .acknowledgement_index = acknowledgements_.size()},
                stream.measure_acknowledgement());
-  mark_acknowledged(channel, context.now.boot);
+  acknowledgements_.emplace_back(&stream, header);
   if (bundler_.is_full()) send_batch(context);
 }
 
@@ -110,9 +102,6 @@ void DatagramEncoder::add_datagram(const Plan& plan, std::size_t payload_size,
   if (plans_.empty()) return;
   const Instant now = context.now;
   const std::span datagrams = bundler_.get_datagrams();
-  for (std::size_t index = 0; index < datagrams.size(); ++index) {
-    piggyback_acknowledgement(now.boot, plans_[index], datagrams[index]);
-  }
   port_.allocate_datagrams(datagrams);
 
   for (std::size_t first_index = 0; first_index < datagrams.size(); first_index += kGroupSize) {
@@ -130,6 +119,7 @@ void DatagramEncoder::add_datagram(const Plan& plan, std::size_t payload_size,
   port_.send_datagrams(datagrams);
   bundler_.clear();
   plans_.clear();
+  acknowledgements_.clear();
 }
 
 void DatagramEncoder::retain_datagram(Instant now, std::size_t index) {
@@ -139,7 +129,7 @@ void DatagramEncoder::retain_datagram(Instant now, std::size_t index) {
   const std::size_t size = datagram.packet_byte_count + kStampSize * datagram.packet_count;
   const PooledBytes packets =
       plan.type == DatagramType::kData
-          ? retain_packets({datagram.data + kTagHeaderSize, size}, neighbors_.retention_pool)
+          ? retain_packets({datagram.data + kTagHeaderSize, size}, neighbors_.get_retention_pool())
           : plan.fragmented_packet;
   Channel& channel = *plan.channel;
   Neighbor& neighbor = channel.neighbor;
@@ -147,37 +137,12 @@ void DatagramEncoder::retain_datagram(Instant now, std::size_t index) {
   if (search.is_large(datagram.size)) search.request_search(now.boot);
   if (search.is_round_due() && !channel.outgoing.is_down()) [[unlikely]] {
     neighbors_.activate_channel(channel, now.boot);
-  } else if (neighbor.has_member_siblings && plan.packet_count > 0) {
-    neighbors_.activate_channel(channel, now.boot + neighbor.quality.get_late_threshold());
   } else if (!channel.outgoing.get_oldest_send_time()) {
     neighbors_.activate_channel(channel, now.boot + neighbor.quality.get_timeout());
   }
   channel.outgoing.record_datagram({plan.position, now.boot, packets, datagram.size,
                                     plan.packet_count, plan.path_index, plan.is_size_probe});
-  neighbor.route->budget.add_unacknowledged_packets(plan.packet_count);
-}
-
-void DatagramEncoder::piggyback_acknowledgement(BootTime now, Plan& plan,
-                                                OutgoingDatagram& datagram) {
-  if (plan.type != DatagramType::kData) return;
-  Channel& channel = *plan.channel;
-  channel.last_data_time = now;
-  if (now < channel.last_acknowledgement_time + kMaxAcknowledgementDelay / 2 ||
-      channel.unacknowledged_count > kMaxPiggybackedDatagramCount ||
-      channel.unacknowledged_count == 0 || channel.neighbor.quality.get_weight(now) < kFullWeight) {
-    return;
-  }
-  for (IncomingStream& stream : channel.incoming.get_streams()) {
-    // The packets of the current batch have not been sent on yet.
-    if (stream.get_unacknowledged_count() != channel.unacknowledged_count ||
-        stream.get_arrival_time() >= now ||
-        datagram.size + stream.measure_acknowledgement() > datagram.max_size) {
-      continue;
-    }
-    datagram.size += stream.measure_acknowledgement();
-    plan.acknowledged_stream = &stream;
-    return mark_acknowledged(channel, now);
-  }
+  neighbor.get_route().budget.add_unacknowledged_packets(plan.packet_count);
 }
 
 void DatagramEncoder::write_payload(const BatchContext& context, std::size_t index) {
@@ -193,20 +158,10 @@ void DatagramEncoder::write_payload(const BatchContext& context, std::size_t ind
     return;
   }
   if (plan.type == DatagramType::kData) output += bundler_.write_packets(index).size();
-  if (IncomingStream* stream = plan.acknowledged_stream) {
+  if (plan.acknowledgement_index) {
+    const auto& [stream, header] = acknowledgements_[*plan.acknowledgement_index];
     const std::size_t size = stream->measure_acknowledgement();
-    const std::int16_t clock_step_ms = std::clamp<std::int64_t>(
-        context.clock_step / std::chrono::milliseconds(1), INT16_MIN, INT16_MAX);
-    stream->write_acknowledgement(
-        {.is_ready = context.is_ready,
-         .worker_count = static_cast<std::uint8_t>(config_.worker_count),
-         .clock_step_ms = clock_step_ms,
-         .retention_time =
-             neighbors_.retention_times[plan.channel->neighbor.peer->get_group_index()],
-         .sibling_report = make_sibling_report(context, *plan.channel),
-         .is_congested = context.table.is_border() &&
-                         neighbors_.congestion_detector.is_congested(context.now.boot)},
-        context.now.boot, output);
+    stream->write_acknowledgement(header, context.now.boot, output);
     output += size;
   }
   std::fill(output, datagram.data + datagram.size, std::uint8_t{0});
@@ -217,19 +172,20 @@ void DatagramEncoder::write_header(const BatchContext& context, std::size_t inde
   Plan& plan = plans_[index];
   Channel& channel = *plan.channel;
   const bool is_acknowledgement = plan.type == DatagramType::kAcknowledgement;
-  const StreamPosition position = is_acknowledgement ? channel.neighbor.acknowledgement_position++
-                                                     : channel.outgoing.take_position();
+  const StreamPosition position = is_acknowledgement
+                                      ? channel.neighbor.take_acknowledgement_position()
+                                      : channel.outgoing.take_position();
   const std::uint64_t stream_number =
-      (position >> 32) + (is_acknowledgement ? channel.neighbor.acknowledgement_stream_number
+      (position >> 32) + (is_acknowledgement ? channel.neighbor.get_acknowledgement_stream_number()
                                              : channel.outgoing.get_stream_number());
   const auto& [key, common_header] = channel.neighbor.keys.get_sending_state(
-      channel.neighbor.peer->link, context.table.get_serial_number(), context.now.wall);
+      channel.neighbor.get_peer().link, context.table.get_serial_number(), context.now.wall);
   TagHeader& header = *new (datagram.data) TagHeader(common_header);
   header.type = plan.type;
   header.queue_index = channel.peer_worker_index;
   header.timestamp_ns = context.now.wall.time_since_epoch().count();
   header.stream_id =
-      make_stream_id(config_.worker_index, channel.neighbor.worker_count, stream_number);
+      make_stream_id(config_.worker_index, channel.neighbor.get_worker_count(), stream_number);
   header.sequence = position;
   plan.position = position;
   // The keys outlast the lease, so only a probe or an acknowledgement can go without a valid tag.

@@ -30,7 +30,7 @@ class DatagramEncoder {
         plans_.emplace_back() = {&channel, DatagramType::kData,
                                  static_cast<std::uint8_t>(path_index)};
       }
-      plans_[index].packet_count += packet.stamp.get_resend_count() != Stamp::kRedundantCopy;
+      ++plans_[index].packet_count;
     }
     if (bundler_.is_full()) [[unlikely]]
       send_batch(context);
@@ -41,8 +41,10 @@ class DatagramEncoder {
                  std::optional<std::uint16_t> size = std::nullopt);
   /// Unlike a probe, a poll bypasses the peer's data queue, so an overloaded peer answers it too.
   void add_poll(const BatchContext& context, Channel& channel, unsigned path_index);
-  /// `channel` must record no datagram before `send_batch`.
-  void add_acknowledgement(const BatchContext& context, Channel& channel, IncomingStream& stream);
+  /// `channel` must record no datagram before `send_batch`. `header` needs only its
+  /// `retention_time`, `sibling_report` and `is_congested`.
+  void add_acknowledgement(const BatchContext& context, Channel& channel, IncomingStream& stream,
+                           AcknowledgementHeader header);
 
   void send_batch(const BatchContext& context);
 
@@ -53,11 +55,11 @@ class DatagramEncoder {
     DatagramType type;
     std::uint8_t path_index;
     bool is_size_probe = false;
-    /// Excludes redundant copies. A fragmented packet counts in its first fragment.
+    /// A fragmented packet counts in its first fragment.
     std::uint16_t packet_count = 0;
     FragmentHeader fragment;
-    /// The stream whose acknowledgement follows the packets, or null.
-    IncomingStream* acknowledged_stream = nullptr;
+    /// For an acknowledgement other than a poll, the index in `acknowledgements_`.
+    std::optional<std::uint16_t> acknowledgement_index;
     /// The whole stamped packet of a fragment.
     PooledBytes fragmented_packet;
     StreamPosition position = 0;
@@ -66,7 +68,6 @@ class DatagramEncoder {
   void add_fragments(const BatchContext& context, Channel& channel, unsigned path_index,
                      const StampedPacket& packet);
   void add_datagram(const Plan& plan, std::size_t payload_size, std::uint8_t traffic_class = 0);
-  static void piggyback_acknowledgement(BootTime now, Plan& plan, OutgoingDatagram& datagram);
   void write_payload(const BatchContext& context, std::size_t index);
   /// Writes all but the tag, for which it adds to `jobs_`.
   void write_header(const BatchContext& context, std::size_t index);
@@ -79,6 +80,7 @@ class DatagramEncoder {
   Bundler bundler_;
   /// By the bundler's datagram index.
   std::vector<Plan> plans_;
+  std::vector<std::pair<IncomingStream*, AcknowledgementHeader>> acknowledgements_;
   std::vector<MacJob> jobs_;
 };
 

@@ -21,16 +21,33 @@ StampStatus DuplicateFilter::record_packet(Stamp stamp, ByteView packet, WallTim
   if (!stamp.has_flag(Stamp::kResent) && slot->index.empty()) [[likely]] {
     slot->entries.push_back(entry);
   } else {
-    if (slot->index.empty()) {
-      slot->index.reserve(slot->entries.size());
-      slot->index.insert(slot->entries.begin(), slot->entries.end());
-      entry_count_ -= slot->entries.size() - slot->index.size();
-      slot->entries.clear();
-    }
+    index_slot(*slot);
     if (!slot->index.insert(entry).second) return StampStatus::kDuplicate;
   }
   ++entry_count_;
   return StampStatus::kNew;
+}
+
+// The mark is a second entry, with all bits inverted.
+void DuplicateFilter::mark_passed_packet(Stamp stamp, ByteView packet, WallTime now) {
+  Slot& slot = *slots_[stamp.get_slot(compute_time_slot(now)) % kSlotCount];
+  index_slot(slot);
+  entry_count_ += slot.index.insert(~make_entry(stamp, packet)).second;
+}
+
+void DuplicateFilter::erase_passed_packet(Stamp stamp, ByteView packet, WallTime now) {
+  const std::unique_ptr<Slot>& slot = slots_[stamp.get_slot(compute_time_slot(now)) % kSlotCount];
+  const std::uint64_t entry = make_entry(stamp, packet);
+  if (!slot || !slot->index.contains(~entry)) return;
+  entry_count_ -= slot->index.erase(~entry) + slot->index.erase(entry);
+}
+
+void DuplicateFilter::index_slot(Slot& slot) {
+  if (slot.entries.empty()) return;
+  slot.index.reserve(slot.entries.size());
+  slot.index.insert(slot.entries.begin(), slot.entries.end());
+  entry_count_ -= slot.entries.size() - slot.index.size();
+  slot.entries.clear();
 }
 
 void DuplicateFilter::free_idle_slots(WallTime now) {

@@ -28,6 +28,11 @@ class DuplicateFilter {
   /// Returns `kNew` at most once for each stamp and source address, if all copies of `packet` but
   /// one have the flag `Stamp::kResent`.
   [[nodiscard]] StampStatus record_packet(Stamp stamp, ByteView packet, WallTime now);
+  /// Notes that the packet for which `record_packet` has just returned `kNew` went to a sibling,
+  /// and was not delivered.
+  void mark_passed_packet(Stamp stamp, ByteView packet, WallTime now);
+  /// Makes `record_packet` return `kNew` once more, if the packet has that mark.
+  void erase_passed_packet(Stamp stamp, ByteView packet, WallTime now);
 
   /// Frees the memory of expired slots.
   void free_idle_slots(WallTime now);
@@ -49,6 +54,8 @@ class DuplicateFilter {
   };
 
   [[nodiscard]] std::uint64_t make_entry(Stamp stamp, ByteView packet) const noexcept;
+  /// Moves the entries of `slot` to its index.
+  void index_slot(Slot& slot);
   void open_slot(TimeSlot number, WallTime now);
   /// Expires the slots before `end`.
   void expire_slots(TimeSlot end);

@@ -3,7 +3,7 @@
 #include "diagnosis/forwarding_counters.h"
 #include "rules/forwarding_snapshot.h"
 
-// What the parts of one worker's packet path weight.
+// What the parts of one worker's packet path share.
 
 namespace zanmere {
 
@@ -28,6 +28,8 @@ struct BatchContext {
   /// How far the wall clock is ahead of `now`, which ignores some of its steps.
   Duration clock_step;
   bool is_ready;
+  /// False if a fault of the host is known to lose the packets that this router delivers.
+  bool can_deliver;
 };
 
 }  // namespace zanmere

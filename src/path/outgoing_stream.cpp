@@ -53,15 +53,6 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
   return progress;
 }
 
-std::optional<BootTime> OutgoingStream::find_silence_start() const noexcept {
-  const auto first = std::partition_point(
-      datagrams_.begin(), datagrams_.end(),
-      [&](const SentDatagram& sent) { return sent.position < acknowledged_end_; });
-  const auto datagram = std::find_if(
-      first, datagrams_.end(), [](const SentDatagram& sent) { return sent.packet_count > 0; });
-  return datagram == datagrams_.end() ? std::nullopt : std::optional(datagram->send_time);
-}
-
 OutgoingStream::Loss OutgoingStream::expire_datagram(BootTime now) {
   Loss loss{datagrams_.front()};
   datagrams_.pop_front();
@@ -75,10 +66,15 @@ OutgoingStream::Loss OutgoingStream::expire_datagram(BootTime now) {
 }
 
 bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
-  if (is_down_ || lost.position < state_position_) return false;
+  if (lost.position < state_position_) return false;
+  if (is_down_) {
+    ++lost_probe_count_;
+    return false;
+  }
   const PathMask path = 1U << lost.path_index;
   if (lost.position >= acknowledged_end_) {
     is_down_ = true;
+    lost_probe_count_ = 0;
     timeout_position_ = lost.position;
     state_position_ = next_position_;
     // Only the paths that answer a probe are used afterwards.

@@ -31,7 +31,6 @@ struct SentDatagram {
   PooledBytes packets;
   /// The size of the UDP payload.
   std::uint16_t size = 0;
-  /// Excludes redundant copies.
   std::uint16_t packet_count = 0;
   std::uint8_t path_index = 0;
   /// Its loss is a result of the MTU search, and no sign of a failure.
@@ -81,8 +80,11 @@ class OutgoingStream {
     return datagrams_.empty() ? std::nullopt : std::optional(datagrams_.front().send_time);
   }
 
-  /// Returns when the oldest packets were sent that are newer than every acknowledged datagram.
-  [[nodiscard]] std::optional<BootTime> find_silence_start() const noexcept;
+  /// Returns when the newest of the packets that are kept for `retention_time` was acknowledged.
+  [[nodiscard]] std::optional<BootTime> get_newest_retention_start() const noexcept {
+    if (acknowledged_packets_.empty()) return std::nullopt;
+    return acknowledged_packets_.back().second;
+  }
 
   struct Loss {
     /// The caller owns its packets.
@@ -111,6 +113,11 @@ class OutgoingStream {
 
   /// Returns whether the peer's worker has stopped answering on all paths that were tried.
   [[nodiscard]] bool is_down() const noexcept { return is_down_; }
+  /// One lost datagram can take a sparse stream down. Returns whether a whole round of probes has
+  /// been lost since, which random loss does not explain.
+  [[nodiscard]] bool is_confirmed_down() const noexcept {
+    return is_down_ && lost_probe_count_ >= kMaxPathCount - 1;
+  }
   [[nodiscard]] PathMask get_failed_paths() const noexcept { return failed_paths_; }
   /// Returns those of the first `path_count` paths that have not failed. If each has, it returns
   /// the spare paths that have not, or else all paths.
@@ -148,6 +155,8 @@ class OutgoingStream {
   StreamPosition next_position_ = 0;
   bool is_down_ = false;
   PathMask failed_paths_ = 0;
+  /// The probes that were sent and lost since the stream last went down.
+  std::uint32_t lost_probe_count_ = 0;
   MtuSearch mtu_search_;
   /// The first is not acknowledged.
   GrowingRing<SentDatagram> datagrams_;

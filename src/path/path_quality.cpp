@@ -18,8 +18,6 @@ constexpr Duration kTimeoutMargin = 45ms;
 constexpr float kToleratedSpuriousCount = 2;
 constexpr float kMaxSpuriousCount = 8;
 constexpr Duration kSpuriousHalfLife = 8s;
-constexpr Duration kLateMargin = 2ms;
-constexpr int kPeakDecaySampleCount = 256;
 
 /// A window of the min_rtt ends when it has both this duration and this many samples.
 constexpr Duration kMinRttWindow = 2s;
@@ -42,8 +40,6 @@ constexpr Duration kWeightStepInterval = 375ms;
 void PathQuality::record_round_trip(Duration sample, BootTime now) noexcept {
   if (!round_trip_) window_start_time_ = now;
   round_trip_ = (round_trip_.value_or(sample) + sample) / 2;
-  peak_round_trip_ =
-      std::max(sample, peak_round_trip_ - (peak_round_trip_ - sample) / kPeakDecaySampleCount);
   if (window_sample_count_ >= kMinRttSampleCount && now >= window_start_time_ + kMinRttWindow) {
     min_round_trips_ = {sample, min_round_trips_[0]};
     window_start_time_ = now;
@@ -90,10 +86,6 @@ Duration PathQuality::get_timeout() const noexcept {
       kTimeoutMargin * std::max(1.0, 1.0 + spurious_timeout_count_ - kToleratedSpuriousCount));
   return std::min<Duration>(*round_trip_ * 9 / 8 + kMaxAcknowledgementDelay + margin,
                             kTimestampTolerance);
-}
-
-Duration PathQuality::get_late_threshold() const noexcept {
-  return std::min(peak_round_trip_ + kShortAcknowledgementDelay + kLateMargin, get_timeout());
 }
 
 Duration PathQuality::get_min_rtt() const noexcept { return std::ranges::min(min_round_trips_); }

@@ -10,7 +10,8 @@ namespace zanmere {
 
 /// The longest time for which a receiver delays an acknowledgement.
 constexpr Duration kMaxAcknowledgementDelay = std::chrono::milliseconds(20);
-/// The same for a member's router with siblings, whose failure loses the packets sent to it.
+/// The same for a member's router with siblings, whose failure duplicates the packets that it has
+/// delivered but not acknowledged.
 constexpr Duration kShortAcknowledgementDelay = std::chrono::milliseconds(2);
 /// A receiver also acknowledges after this many datagrams, so several acknowledgements fit a replay
 /// window.
@@ -33,8 +34,6 @@ class PathQuality {
 
   /// Returns how long a datagram may stay unacknowledged.
   [[nodiscard]] Duration get_timeout() const noexcept;
-  /// Returns after how long an acknowledgement with `kShortAcknowledgementDelay` is late.
-  [[nodiscard]] Duration get_late_threshold() const noexcept;
   [[nodiscard]] std::optional<Duration> get_round_trip() const noexcept { return round_trip_; }
   /// Returns the lowest recent round trip, which omits jitter, or `Duration::max()`.
   [[nodiscard]] Duration get_min_rtt() const noexcept;
@@ -53,8 +52,6 @@ class PathQuality {
   void decay_counts(BootTime now) noexcept;
 
   std::optional<Duration> round_trip_;
-  /// Rises to each higher sample, and decays slowly.
-  Duration peak_round_trip_{};
   /// The lowest samples of the current and of the previous window.
   std::array<Duration, 2> min_round_trips_{Duration::max(), Duration::max()};
   BootTime window_start_time_;

@@ -19,17 +19,15 @@ class ResendBudget {
   void remove_unacknowledged_packets(std::int64_t count) noexcept {
     unacknowledged_count_ -= count;
   }
+  [[nodiscard]] std::int64_t get_unacknowledged_count() const noexcept {
+    return unacknowledged_count_;
+  }
 
   [[nodiscard]] bool take_resend() noexcept {
     is_idle_ = false;
     if (deficit_ >= kTransmissionsPerResend * (kMinReserve + peak_count_)) return false;
     deficit_ += kTransmissionsPerResend;
     return true;
-  }
-
-  /// Returns whether so little is being resent that redundant copies displace no needed one.
-  [[nodiscard]] bool has_surplus() const noexcept {
-    return deficit_ < kTransmissionsPerResend * kMinReserve / 2;
   }
 
   /// Lets the reserve follow falling traffic. Call it every few seconds.

@@ -10,10 +10,14 @@
 
 namespace zanmere {
 
-/// The stamped packets for one participant that wait until one of its routers answers.
+/// Stamped packets for one participant that cannot be sent yet, in the order of their arrival.
 class WaitQueue {
  public:
   static constexpr Duration kMaxWaitTime = kTimestampTolerance;
+
+  /// The queue empties at `release_speed` times the rate at which it was filled. One burst would
+  /// overflow the next router's queue.
+  explicit WaitQueue(double release_speed) : release_speed_(release_speed) {}
 
   [[nodiscard]] bool is_empty() const noexcept { return size_ == 0; }
   /// Returns the total size of the packets.
@@ -32,25 +36,32 @@ class WaitQueue {
   }
 
   /// Removes the oldest packet, which the caller owns from then on.
-  void remove_packet() {
-    size_ -= entries_.front().packet.size;
+  [[nodiscard]] PooledBytes take_packet() {
+    const PooledBytes packet = entries_.front().packet;
+    size_ -= packet.size;
+    is_blocked_ = false;
     entries_.pop_front();
     entries_.shrink_if_empty();
+    return packet;
   }
 
-  /// Returns the argument of `find_packet` that empties the queue at four times the rate at which
-  /// it was filled. One burst would overflow the next router's queue. Requires a packet.
+  /// Returns the argument of `find_packet` that selects the due packets. Requires a packet.
   [[nodiscard]] BootTime advance_release_time(BootTime now) noexcept {
     const Duration elapsed =
         std::min(now - std::exchange(last_release_time_, now), kMaxReleaseInterval);
-    // An overloaded worker would otherwise neglect its input for four times its last batch.
+    // An overloaded worker would otherwise neglect its input for longer than its last batch.
     const std::size_t max_count = kMinReleaseLimit + 2 * std::exchange(added_count_, 0);
-    released_time_ = std::min(std::max(released_time_ + 4 * elapsed, entries_.front().time),
+    const auto step = std::chrono::duration_cast<Duration>(release_speed_ * elapsed);
+    released_time_ = std::min(std::max(released_time_ + step, entries_.front().time),
                               entries_.size() > max_count ? entries_[max_count].time : now);
     return released_time_;
   }
-  /// Notes that the oldest packet cannot be sent yet.
-  void reset_release_time() noexcept { released_time_ = {}; }
+  /// Notes that the oldest packet has no working path, so new packets may overtake it.
+  void mark_blocked() noexcept {
+    is_blocked_ = true;
+    released_time_ = {};
+  }
+  [[nodiscard]] bool is_blocked() const noexcept { return is_blocked_; }
 
  private:
   static constexpr Duration kMaxReleaseInterval = std::chrono::milliseconds(100);
@@ -61,6 +72,8 @@ class WaitQueue {
     BootTime time;
   };
 
+  double release_speed_;
+  bool is_blocked_ = false;
   std::size_t size_ = 0;
   /// Packets added since the last call of `advance_release_time`.
   std::size_t added_count_ = 0;

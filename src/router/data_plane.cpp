@@ -15,9 +15,6 @@ using namespace std::chrono_literals;
 
 /// Long enough for every peer to learn of a shutdown and for its packets in flight to arrive.
 constexpr Duration kShutdownDuration = 500ms;
-/// A sibling that has just become ready passes its packets through this router until its fence
-/// ends.
-constexpr Duration kMemberSiblingShutdownDuration = kFenceDuration + kTimestampTolerance;
 /// A worker that needs longer for one batch is hung. Its peers recover from a shorter stall.
 constexpr Duration kWorkerTimeout = 1s;
 
@@ -133,11 +130,7 @@ class DataPlane::Implementation {
 
   void start_shutdown() {
     update_snapshot([](ForwardingSnapshot& snapshot) { snapshot.is_shutting_down = true; });
-    const bool has_member_siblings =
-        !inputs_.is_border &&
-        std::ranges::any_of(get_snapshot().table->get_peers(), &Peer::is_sibling);
-    shutdown_deadline_ = read_clocks().boot +
-                         (has_member_siblings ? kMemberSiblingShutdownDuration : kShutdownDuration);
+    shutdown_deadline_ = read_clocks().boot + kShutdownDuration;
   }
 
   [[nodiscard]] bool is_shutdown_complete() const {

@@ -37,11 +37,10 @@ constexpr std::uint8_t kMaxRetentionTimeUnits = 80;
 /// What the sender of an acknowledgement tells its receiver about one of the receiver's siblings.
 struct SiblingReport {
   static constexpr Duration kMinRttUnit = std::chrono::microseconds(100);
-  static constexpr std::uint16_t kFenced = UINT16_MAX;
 
   /// The first bytes of the sibling's signing key, which is the same in both of its alliances.
   boost::endian::big_uint32_t key_prefix = 0;
-  /// The sender's round trip to it in `kMinRttUnit`, `kFenced`, or 0 for an empty report.
+  /// The sender's round trip to it in `kMinRttUnit`, or 0 for an empty report.
   boost::endian::big_uint16_t min_rtt = 0;
 };
 

@@ -28,8 +28,6 @@ struct Stamp {
   static constexpr std::uint64_t kReturned = std::uint64_t{1} << 54;
 
   static constexpr unsigned kMaxRelayCount = 3;
-  /// The resend count of a redundant copy, which is neither resent nor counted.
-  static constexpr unsigned kRedundantCopy = 7;
 
   /// All packets of a flow have one `lane`, which selects their worker in every router.
   [[nodiscard]] static constexpr Stamp make_stamp(TimeSlot slot, std::uint8_t lane,
@@ -60,7 +58,7 @@ struct Stamp {
 
   /// The number of times that the sender of this hop has resent the packet.
   [[nodiscard]] constexpr unsigned get_resend_count() const noexcept {
-    return bits >> kResendCountShift & kRedundantCopy;
+    return bits >> kResendCountShift & kResendCountMask;
   }
   constexpr void set_resend_count(std::uint64_t count) noexcept {
     bits ^= (get_resend_count() ^ count) << kResendCountShift;
@@ -71,6 +69,7 @@ struct Stamp {
  private:
   static constexpr unsigned kRelayCountShift = 58;
   static constexpr unsigned kResendCountShift = 55;
+  static constexpr unsigned kResendCountMask = 7;
   static constexpr unsigned kSlotShift = 40;
   static constexpr std::uint64_t kSlotMask = 0x3fff;
 };

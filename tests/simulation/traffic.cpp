@@ -17,7 +17,6 @@ Bytes make_packet(std::uint16_t identifier, const Address& source, const Address
   return packet;
 }
 
-/// The flag `Stamp::kResent` does not tell, because a first transmission to a fenced router has it.
 bool is_resent_copy(const PortOutput& output) {
   return !output.exit &&
          Stamp{boost::endian::load_big_u64(&output.bytes[kTagHeaderSize])}.get_resend_count() != 0;

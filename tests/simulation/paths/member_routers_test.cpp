@@ -1,45 +1,207 @@
-// Failures of one router of a member that has several.
+// No packet to a member is lost when one of its routers fails. `PathNetwork` checks that no router
+// delivers a packet twice, and that two routers do so only around a declared fault.
 
 #include <gtest/gtest.h>
 
-#include "simulation/paths/path_network.h"
+#include "simulation/paths/path_faults.h"
 #include "simulation/paths/test_seed.h"
 
 namespace zanmere::simulation {
 namespace {
 
 constexpr std::size_t kLastStage = kStageCount - 1;
+constexpr Duration kInterval = 1ms;
 
-/// Counts only the packets to the last member.
-std::size_t count_packets_lost_since(PathNetwork& network, Duration first_send_time) {
-  network.scheduler.run_for(5s);
-  return std::ranges::count_if(network.packets, [&](const auto& packet) {
-    return packet.send_time >= first_send_time && packet.flow_index % 2 == 0 && !packet.delay;
+/// One-way traffic to a member with two or three routers, which is `round_trip` from its borders.
+class MemberNetwork : public PathNetwork {
+ public:
+  MemberNetwork(std::uint64_t random_seed, Duration round_trip)
+      : PathNetwork(random_seed, {.router_counts = {1, 2, 2, 3, 3, 2 + mix_bits(random_seed) % 2},
+                                  .max_worker_count = 3}),
+        router(get_router(kLastStage, scheduler.draw_number(routers.back().index + 1))),
+        sibling(get_router(kLastStage, router.index == 0 ? 1 : 0)) {
+    is_one_way = true;
+    get_delay = [=, this](const PathRouter& sender, const PathRouter& receiver) {
+      const std::size_t hop = sender.stage + receiver.stage;
+      const Duration delay = hop == 2 * kLastStage - 1 ? round_trip / 2
+                             : hop == 2 * kLastStage   ? 5ms
+                                                       : 500us;
+      return delay + scheduler.draw_duration({}, delay / 20);
+    };
+    scheduler.run_for(7s);
+    send_traffic(scheduler.draw_duration(1s, 1100ms), kInterval);
+  }
+
+  /// Kills `failed_router`, which stays down for the rest of the test.
+  void kill_member_router(PathRouter& failed_router) {
+    kill_router(failed_router);
+    allow_copies(1h);
+  }
+
+  /// The router that fails first, and another one.
+  PathRouter& router;
+  PathRouter& sibling;
+};
+
+/// The parameter is the round trip in milliseconds.
+class MemberRouterTest : public testing::TestWithParam<int> {
+ protected:
+  void TearDown() override {
+    EXPECT_EQ(network_.count_lost_packets(), 0) << network_.describe_drops();
+  }
+
+  const Duration round_trip_ = GetParam() * 1ms;
+  MemberNetwork network_{1000 * take_random_seed() + GetParam(), round_trip_};
+  Scheduler& scheduler_ = network_.scheduler;
+  PathRouter& router_ = network_.router;
+};
+
+TEST_P(MemberRouterTest, KillDuplicatesOnlyWhatWasNotAcknowledged) {
+  const Duration start_time = scheduler_.get_time() - round_trip_;
+  network_.kill_member_router(router_);
+  network_.send_traffic(1s, kInterval);
+
+  // Each of up to 27 channels has delayed its acknowledgement by at most 2 ms.
+  EXPECT_LE(network_.copy_count, 4);
+  // The borders time out, and then the siblings do twice.
+  EXPECT_LT(network_.get_max_delay(start_time), 2 * round_trip_ + 300ms);
+}
+
+TEST_P(MemberRouterTest, PowerLossDuplicatesUnderOneRoundTrip) {
+  network_.kill_member_router(router_);
+  router_.has_lost_power = true;
+  network_.send_traffic(1s, kInterval);
+
+  EXPECT_LE(network_.copy_count, (round_trip_ / 2 + 4ms) / kInterval);
+}
+
+TEST_P(MemberRouterTest, HangLosesNothing) {
+  for (const Duration duration : {100ms, 500ms, 2000ms}) {
+    router_.paused_until = scheduler_.get_time() + duration;
+    network_.allow_copies(duration);
+    network_.send_traffic(duration + 500ms, kInterval);
+  }
+}
+
+TEST_P(MemberRouterTest, FailureWhilePassingPacketsToASiblingLosesNothing) {
+  // The failure of a border causes diverted packets, and the router takes the first with it.
+  PathNetwork::kill_router(network_.get_router(4, 0));
+  bool has_passed_packet = false;
+  drop_datagrams(network_, [&](const Transmission& sent) {
+    const bool is_passed = &sent.sender == &router_ && sent.receiver.stage == kLastStage &&
+                           sent.datagram.has_packets();
+    has_passed_packet |= is_passed;
+    return is_passed;
   });
+  network_.allow_copies(1h);
+  for (int count = 0; count < 500 && !has_passed_packet; ++count)
+    network_.send_traffic(2 * kInterval, kInterval);
+  network_.send_traffic(40ms, kInterval);
+  network_.kill_member_router(router_);
+  network_.faults.clear();
+
+  EXPECT_TRUE(has_passed_packet);
 }
 
-class MemberRouterFailureTest : public testing::TestWithParam<int> {};
-
-TEST_P(MemberRouterFailureTest, CostsUnderOneRoundTripAnd15Ms) {
-  const Duration round_trip = GetParam() * 1ms;
-  PathNetwork network(take_random_seed(),
-                      {.router_counts = {1, 1, 1, 1, 3, 2}, .max_worker_count = 2});
-  network.get_delay = [&](const PathRouter& sender, const PathRouter& receiver) {
-    return sender.stage + receiver.stage == 2 * kLastStage - 1 ? round_trip / 2 : 100us;
-  };
-  network.scheduler.run_for(4s);
-  network.send_traffic(2s, 200us);
-  PathNetwork::kill_router(network.get_router(kLastStage, 0));
-  network.send_traffic(1s, 200us);
-
-  ASSERT_GT(network.count_lost_packets(), 0);
-  std::erase_if(network.packets, [](const auto& packet) { return packet.delay.has_value(); });
-  EXPECT_LT(network.packets.size(), (round_trip * 5 / 4 + 15ms) / 200us / 4);
-  EXPECT_LT((network.packets.back().send_time - network.packets.front().send_time) / 1ms,
-            GetParam() + 30);
+TEST_P(MemberRouterTest, SiblingFailsJustAfterARecovery) {
+  network_.kill_member_router(router_);
+  network_.send_traffic(5s, 20ms);
+  network_.start_router(router_);
+  network_.send_traffic(3s, 4ms);
+  network_.kill_member_router(network_.sibling);
+  network_.send_traffic(1s, kInterval);
 }
 
-INSTANTIATE_TEST_SUITE_P(MemberRouters, MemberRouterFailureTest, testing::Values(2, 20, 200));
+TEST_P(MemberRouterTest, RecoveredRouterStopsTheCopies) {
+  PathNetwork::kill_router(router_);
+  network_.allow_copies(4s);
+  network_.send_traffic(1s, 20ms);
+  network_.start_router(router_);
+  network_.send_traffic(5s, 20ms);
+  network_.send_traffic(500ms, kInterval);
+  PathNetwork::kill_router(network_.get_router(4, 0));
+  network_.send_traffic(1s, kInterval);
+
+  EXPECT_GT(network_.sum_counters(&ForwardingCounters::duplicate_count), 0);
+}
+
+TEST_P(MemberRouterTest, LossyLinkLosesNothingWhileARouterAndABorderAreDown) {
+  network_.kill_member_router(router_);
+  PathNetwork::kill_router(network_.get_router(4, 0));
+  drop_datagrams(network_, [&](const Transmission& sent) {
+    return sent.receiver.stage >= 2 && scheduler_.draw_boolean(1);
+  });
+  network_.send_traffic(3s, 2ms);
+  // The router returns without a lease at first.
+  network_.start_router(router_);
+  const Authorization authorization = std::exchange(router_.snapshot.authorization, {});
+  network_.send_traffic(4s, 4ms);
+  router_.snapshot.authorization = authorization;
+  network_.send_traffic(1s, 4ms);
+}
+
+TEST_P(MemberRouterTest, UnnoticedRestartLosesNothing) {
+  // The router then gets stamps that are older than its process may deliver.
+  scheduler_.run_for(1s);
+  for (PathRouter& other : network_.routers) other.clock_error = {};
+  network_.routers.front().clock_error = -400ms;
+  network_.start_router(network_.routers.front());
+  scheduler_.run_for(5s);
+  network_.start_router(router_);
+  network_.allow_copies(3s);
+  scheduler_.run_for(1550ms);
+  network_.send_traffic(500ms, kInterval);
+}
+
+TEST_P(MemberRouterTest, RouterThatCannotDeliverDelegatesEachPacketOnce) {
+  scheduler_.run_for(1s);
+  const std::size_t first_index = network_.packets.size();
+  router_.snapshot.host_fault = "the inside link is down";
+  router_.snapshot.can_deliver = false;
+  network_.allow_copies(1h);
+  // The borders resend to a sibling the packets that the router also delegates to it.
+  drop_datagrams(network_, [&](const Transmission& sent) {
+    return &sent.sender == &router_ && sent.receiver.stage != kLastStage;
+  });
+  network_.send_traffic(1s, kInterval);
+
+  EXPECT_GT(network_.sum_counters(&ForwardingCounters::duplicate_count), 0);
+  for (const auto& packet : std::span(network_.packets).subspan(first_index))
+    ASSERT_EQ(packet.delivering_routers >> router_.index & 1, 0);
+}
+
+TEST_P(MemberRouterTest, RoutersThatAreCutOffFromEachOtherLoseNothing) {
+  // The acknowledgements of one router after another are dropped too.
+  drop_datagrams(network_, [&](const Transmission& sent) {
+    const std::size_t silent_index = scheduler_.get_time() / 1s % 2;
+    return sent.sender.stage == kLastStage &&
+           (sent.receiver.stage == kLastStage || sent.sender.index == silent_index);
+  });
+  network_.allow_copies(4s);
+  network_.send_traffic(4s, 2ms);
+  network_.faults.clear();
+
+  EXPECT_GT(network_.copy_count, 0);
+}
+
+TEST_P(MemberRouterTest, RandomLossOnAllLinksDuplicatesNothing) {
+  drop_datagrams(network_, [&](const Transmission&) { return scheduler_.draw_boolean(3); });
+  network_.send_traffic(3s, 2ms);
+}
+
+TEST_P(MemberRouterTest, LostAcknowledgementsAloneDuplicateNothing) {
+  drop_datagrams(network_, [&](const Transmission& sent) {
+    const std::size_t silent_index = scheduler_.get_time() / 1s % 2;
+    return sent.sender.stage == kLastStage && sent.receiver.stage != kLastStage &&
+           sent.sender.index == silent_index;
+  });
+  network_.send_traffic(4s, 2ms);
+
+  EXPECT_GT(network_.sum_counters(&ForwardingCounters::duplicate_count), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(MemberRouters, MemberRouterTest, testing::Values(2, 20, 80, 200),
+                         testing::PrintToStringParamName());
 
 TEST(MemberRoutersTest, StallsOfOneRouterKeepThePacketOrder) {
   PathNetwork network(take_random_seed(),
@@ -54,87 +216,6 @@ TEST(MemberRoutersTest, StallsOfOneRouterKeepThePacketOrder) {
   EXPECT_EQ(network.count_lost_packets(), 0);
   EXPECT_EQ(network.reordered_count, 0);
 }
-
-/// The parameter selects the number of the member's routers, and which of them fails.
-class FenceTest : public testing::TestWithParam<unsigned> {
- protected:
-  FenceTest() { scheduler_.run_for(20s); }
-
-  const unsigned router_count_ = 2 + GetParam() % 2;
-  PathNetwork network_{100 * take_random_seed() + GetParam(),
-                       {.router_counts = {1, 2, 1, 1, 3, router_count_}, .max_worker_count = 3}};
-  Scheduler& scheduler_ = network_.scheduler;
-  PathRouter& router_ = network_.get_router(kLastStage, GetParam() / 2 % router_count_);
-};
-
-TEST_P(FenceTest, BorderFailuresLoseNothingWhileOneRouterIsDown) {
-  const Duration interval = scheduler_.draw_boolean(25) ? 20ms : 1ms;
-  network_.send_traffic(1s, interval);
-  PathNetwork::kill_router(router_);
-  network_.send_traffic(6s, interval);
-  const Duration start_time = scheduler_.get_time();
-  for (const std::size_t stage : {1, 4}) {
-    PathNetwork::kill_router(network_.get_router(stage, 0));
-    network_.send_traffic(2s, interval);
-  }
-
-  EXPECT_EQ(count_packets_lost_since(network_, start_time), 0) << network_.describe_drops();
-}
-
-TEST_P(FenceTest, LossyBorderLosesNothingWhileOneRouterRestarts) {
-  PathNetwork::kill_router(router_);
-  network_.send_traffic(6s, 2ms);
-  const Duration start_time = scheduler_.get_time();
-  network_.faults.emplace_back([&](Transmission& sent) {
-    if (sent.receiver.stage == 2 && scheduler_.draw_boolean(3)) sent.delays.clear();
-  });
-  network_.start_router(router_);
-  const Authorization authorization = std::exchange(router_.snapshot.authorization, {});
-  network_.send_traffic(4s, 2ms);
-  router_.snapshot.authorization = authorization;
-  network_.send_traffic(4s, 2ms);
-
-  EXPECT_EQ(count_packets_lost_since(network_, start_time), 0) << network_.describe_drops();
-}
-
-TEST_P(FenceTest, FencedRouterResumesWithoutLoss) {
-  network_.send_traffic(1s, 2ms);
-  router_.paused_until = scheduler_.get_time() + 6s;
-  network_.send_traffic(5s, 2ms);
-  const Duration start_time = scheduler_.get_time();
-  network_.send_traffic(5s, 2ms);
-
-  EXPECT_EQ(count_packets_lost_since(network_, start_time), 0) << network_.describe_drops();
-}
-
-// The member's routers cannot reach each other. Their acknowledgements are dropped for long enough
-// to fence them, and those of a border are dropped so that it forwards packets that are also
-// resent.
-TEST_P(FenceTest, SelectiveDropsDuplicateNothing) {
-  std::uint64_t silenced_routers = 0;
-  std::size_t silenced_border = 0;
-  network_.faults.emplace_back([&](Transmission& sent) {
-    const bool is_dropped = sent.sender.stage == kLastStage
-                                ? sent.receiver.stage == kLastStage ||
-                                      ((silenced_routers >> sent.sender.index & 1) != 0 &&
-                                       DatagramType{sent.datagram.bytes[0]} != DatagramType::kProbe)
-                                : sent.sender.stage == 4 && sent.receiver.stage == 3 &&
-                                      sent.sender.index == silenced_border;
-    if (is_dropped) sent.delays.clear();
-  });
-  for (int round = 0; round < 8; ++round) {
-    silenced_routers = round % 2 == 0 ? 1 + scheduler_.draw_number(7) : 0;
-    for (int step = 0; step < (round % 2 == 0 ? 36 : 12); ++step) {
-      silenced_border = step % 3;
-      network_.send_traffic(150ms, 4ms);
-    }
-  }
-
-  EXPECT_LT(network_.count_lost_packets(), network_.packets.size());
-  EXPECT_GT(network_.sum_counters(&ForwardingCounters::duplicate_count), 0);
-}
-
-INSTANTIATE_TEST_SUITE_P(MemberRouters, FenceTest, testing::Range(0U, 6U));
 
 }  // namespace
 }  // namespace zanmere::simulation

@@ -227,10 +227,16 @@ void PathNetwork::check_delivery(const PathRouter& router, const Bytes& packet) 
     return reported_mtus.push_back(boost::endian::load_big_u16(&packet[26]));
   const std::uint32_t number = boost::endian::load_big_u32(&packet[kNumberOffset]);
   PacketRecord& record = packets.at(number);
-  require_that(!record.delay, "packet {} is delivered twice", number);
+  require_that((record.delivering_routers >> router.index & 1) == 0,
+               "packet {} is delivered twice by one router", number);
+  require_that(!record.delay || record.send_time < copy_end_time_,
+               "packet {} is delivered by two routers without a fault of either", number);
+  record.delivering_routers |= 1U << router.index;
   require_that(
       packet == make_numbered_packet(number) && get_end(router.stage) != record.flow_index % 2,
       "packet {} is changed or misrouted", number);
+  copy_count += record.delay.has_value();
+  if (record.delay) return;
   record.delay = scheduler.get_time() - record.send_time;
   std::uint32_t& highest_number = highest_numbers_[record.flow_index];
   reordered_count += number < highest_number;

@@ -68,7 +68,10 @@ class PathNetwork {
     Duration send_time;
     std::uint32_t flow_index = 0;
     std::uint16_t size = 0;
+    /// That of the first delivery.
     std::optional<Duration> delay;
+    /// One bit for each `PathRouter::index` that has delivered the packet.
+    std::uint8_t delivering_routers = 0;
   };
 
   /// Starts all routers. They are ready after 3 s.
@@ -82,8 +85,12 @@ class PathNetwork {
   static void remove_first_member(PathRouter& router);
 
   /// Sends packets in both directions for `duration`, one per `interval`. Throws `Violation` as
-  /// soon as one is delivered twice, changed or at the wrong member.
+  /// soon as one is delivered changed, at the wrong member, or twice without `allow_copies`.
   void send_traffic(Duration duration, Duration interval);
+  /// Declares that a router of the last member is down, hung, unready or cut off from a sibling for
+  /// `duration` from now. Each of its routers may then deliver a packet once, if that is sent
+  /// within 2 s of the fault's end. No router may ever deliver a packet twice.
+  void allow_copies(Duration duration) { copy_end_time_ = scheduler.get_time() + duration + 2s; }
   /// Waits until no packet can arrive any more, and returns how many have not.
   [[nodiscard]] std::size_t count_lost_packets();
   [[nodiscard]] Duration get_max_delay(Duration first_send_time) const;
@@ -102,6 +109,8 @@ class PathNetwork {
   bool is_one_way = false;
   std::vector<PacketRecord> packets;
   std::size_t reordered_count = 0;
+  /// The deliveries that `allow_copies` has excused.
+  std::size_t copy_count = 0;
   /// The values of the Packet Too Big messages that the members have delivered.
   std::vector<std::size_t> reported_mtus;
 
@@ -117,6 +126,7 @@ class PathNetwork {
   [[nodiscard]] Bytes make_numbered_packet(std::uint32_t number) const;
 
   std::size_t max_worker_count_;
+  Duration copy_end_time_{};
   std::array<std::uint32_t, kFlowCount> highest_numbers_{};
 };
 

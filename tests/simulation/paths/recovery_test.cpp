@@ -2,128 +2,11 @@
 
 #include <gtest/gtest.h>
 
-#include "simulation/paths/path_network.h"
+#include "simulation/paths/path_faults.h"
 #include "simulation/paths/test_seed.h"
 
 namespace zanmere::simulation {
 namespace {
-
-struct Fault {
-  const char* name;
-  /// Starts the fault at a border.
-  void (*start)(PathNetwork&, PathRouter&);
-  /// The delay is at most two round trips and 100 ms, and otherwise `max_delay_ms`.
-  bool is_process_fault = false;
-  int max_delay_ms = 999;
-};
-
-template <typename Predicate>
-void drop_datagrams(PathNetwork& network, Predicate is_dropped) {
-  network.faults.emplace_back([=](Transmission& transmission) {
-    if (is_dropped(transmission)) transmission.delays.clear();
-  });
-}
-
-bool involves(const Transmission& transmission, const PathRouter& router) {
-  return &transmission.sender == &router || &transmission.receiver == &router;
-}
-
-template <unsigned Percent>
-void make_link_lossy(PathNetwork& network, PathRouter& border) {
-  drop_datagrams(network, [&](const auto& sent) {
-    return involves(sent, border) && network.scheduler.draw_boolean(Percent);
-  });
-}
-
-/// Limits each direction to 0.7 Mbit/s, with bursts of 100 ms.
-void cap_link(PathNetwork& network, PathRouter& border) {
-  network.faults.emplace_back(
-      [&, refill_times = std::array<Duration, 2>()](Transmission& sent) mutable {
-        if (!involves(sent, border)) return;
-        Duration& refill_time = refill_times[&sent.sender == &border];
-        const Duration now = network.scheduler.get_time();
-        if (refill_time > now + 100ms) return sent.delays.clear();
-        refill_time = std::max(refill_time, now) +
-                      Duration(8s) * (std::ssize(sent.datagram.bytes) + 28) / 700'000;
-      });
-}
-
-const Fault kFaults[] = {
-    {"Kill", [](PathNetwork&, PathRouter& border) { PathNetwork::kill_router(border); }, true},
-    {"Hang",
-     [](PathNetwork& network, PathRouter& border) {
-       border.paused_until =
-           network.scheduler.get_time() + network.scheduler.draw_duration(10ms, 2s);
-     },
-     true},
-    {"NoReception",
-     [](PathNetwork& network, PathRouter& border) {
-       drop_datagrams(network, [&](const auto& sent) { return &sent.receiver == &border; });
-     }},
-    {"NoTransmission",
-     [](PathNetwork& network, PathRouter& border) {
-       drop_datagrams(network, [&](const auto& sent) { return &sent.sender == &border; });
-     }},
-    {"HostWithoutReception",
-     [](PathNetwork& network, PathRouter& border) {
-       const auto is_on_host = [&](const PathRouter& router) {
-         return router.inputs.is_border && router.index == border.index;
-       };
-       drop_datagrams(network, [=](const auto& sent) {
-         return is_on_host(sent.receiver) && !is_on_host(sent.sender);
-       });
-     }},
-    {"CutFromNextStage",
-     [](PathNetwork& network, PathRouter& border) {
-       drop_datagrams(network, [&](const auto& sent) {
-         return &sent.sender == &border && sent.receiver.stage > border.stage;
-       });
-     }},
-    {"TwoBordersCutFromNextStage",
-     [](PathNetwork& network, PathRouter& border) {
-       drop_datagrams(network, [&](const auto& sent) {
-         return sent.sender.stage == border.stage && &sent.sender != &border &&
-                sent.receiver.stage > border.stage;
-       });
-     }},
-    {"CutFromNextStageAndSiblings",
-     [](PathNetwork& network, PathRouter& border) {
-       drop_datagrams(network, [&](const auto& sent) {
-         return involves(sent, border) &&
-                sent.sender.stage + sent.receiver.stage >= 2 * border.stage;
-       });
-     }},
-    {"BlockedSourcePort",
-     [](PathNetwork& network, PathRouter& border) {
-       drop_datagrams(network, [&](const auto& sent) {
-         return involves(sent, border) && sent.datagram.source_port_index == border.index;
-       });
-     }},
-    {"MostSourcePortsBlocked",
-     [](PathNetwork& network, PathRouter&) {
-       drop_datagrams(network, [selection = network.scheduler.draw_number()](const auto& sent) {
-         const std::uint64_t offset = mix_bits(selection + sent.sender.inputs.signing_key[0]);
-         const std::size_t path_index =
-             sent.datagram.source_port_index / sent.receiver.workers.size();
-         return sent.sender.inputs.is_border && (path_index + offset) % 8 < 6;
-       });
-     },
-     false, 2000},
-    {"CappedLink", cap_link, false, 2000},
-    {"OnePercentLoss", make_link_lossy<1>},
-    {"TenPercentLoss", make_link_lossy<10>},
-    {"LowCapacity", [](PathNetwork&, PathRouter& border) { border.processing_time = 5ms; }},
-    {"ClockStep",
-     [](PathNetwork& network, PathRouter& border) {
-       border.clock_error += network.scheduler.draw_boolean(50) ? 1200ms : -1200ms;
-     }},
-    {"NarrowedPath",
-     [](PathNetwork& network, PathRouter& border) {
-       drop_datagrams(network, [&](const auto& sent) {
-         return involves(sent, border) && sent.datagram.bytes.size() > 1372;
-       });
-     }},
-};
 
 class FaultTest : public testing::TestWithParam<std::tuple<Fault, int>> {};
 
@@ -160,7 +43,7 @@ TEST_P(FaultTest, LosesAndDuplicatesNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Recovery, FaultTest,
-                         testing::Combine(testing::ValuesIn(kFaults),
+                         testing::Combine(testing::ValuesIn(list_border_faults()),
                                           testing::Values(2, 20, 80, 200)),
                          [](const auto& entry) {
                            return std::get<0>(entry.param).name +
@@ -298,28 +181,38 @@ TEST(RecoveryTest, CopiesOfAcknowledgedPacketsAreLimitedTo125000PerSecond) {
   EXPECT_GT(network.sum_counters(&ForwardingCounters::resent_count), 4000);
 }
 
-class AttackProbe : public testing::TestWithParam<int> {};
+/// From 8 on, the parameter spares the last member's routers, one of its borders, and their
+/// links. Those routers then stay ready, and must deliver no second copy.
+class AttackTest : public testing::TestWithParam<int> {};
 
-TEST_P(AttackProbe, DroppingDelayingAndReplayingDuplicatesNothing) {
+TEST_P(AttackTest, DroppingDelayingAndReplayingDuplicatesNothing) {
   PathNetwork network(
       100 * take_random_seed() + GetParam(),
       {.router_counts = {1, 3, 2, 2, 3, 2 + GetParam() % 2U}, .max_worker_count = 3});
   Scheduler& scheduler = network.scheduler;
+  const bool spares_member = GetParam() >= 8;
   scheduler.run_for(4s);
   for (int round = 0; round < 16; ++round) {
+    if (!spares_member) network.allow_copies(1500ms);
     network.faults.resize(std::min<std::size_t>(network.faults.size(), scheduler.draw_number(3)));
     const std::uint64_t selection = scheduler.draw_number();
     network.faults.emplace_back([&, selection](Transmission& sent) {
       const std::uint64_t choice =
           mix_bits(selection + 64 * sent.sender.inputs.signing_key[0] +
                    2 * sent.datagram.destination.port + sent.datagram.has_packets());
-      if (choice % 4 != 0) return;
+      const auto is_spared = [&](const PathRouter& router) {
+        return spares_member &&
+               (router.stage == kStageCount - 1 || &router == &network.routers[10]);
+      };
+      if (choice % 4 != 0 || (is_spared(sent.sender) && is_spared(sent.receiver))) return;
       if (scheduler.draw_boolean(choice / 4 % 3 * 50)) sent.delays.clear();
       if (scheduler.draw_boolean(choice / 16 % 3 * 40))
         sent.delays.push_back(scheduler.draw_duration(0s, 2400ms));
     });
-    PathRouter& router = scheduler.draw_boolean(40) ? network.get_router(kStageCount - 1, round % 2)
-                                                    : scheduler.draw_element(network.routers);
+    PathRouter& router = spares_member ? network.routers[scheduler.draw_number(10)]
+                         : scheduler.draw_boolean(40)
+                             ? network.get_router(kStageCount - 1, round % 2)
+                             : scheduler.draw_element(network.routers);
     if (scheduler.draw_boolean(25)) {
       network.start_router(router);
     } else {
@@ -331,7 +224,7 @@ TEST_P(AttackProbe, DroppingDelayingAndReplayingDuplicatesNothing) {
   EXPECT_GT(network.sum_counters(&ForwardingCounters::duplicate_count), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Recovery, AttackProbe, testing::Range(0, 8));
+INSTANTIATE_TEST_SUITE_P(Recovery, AttackTest, testing::Range(0, 16));
 
 TEST(RecoveryTest, PacketsOfRemovedSenderAreNeitherResentNorCountedAsForwarded) {
   PathNetwork network(take_random_seed(), {.router_counts = {1, 1, 1, 1, 1, 1}});

@@ -1,0 +1,75 @@
+#pragma once
+
+#include "path/bundler.h"
+#include "path/incoming_streams.h"
+#include "path/outgoing_stream.h"
+#include "path/path_quality.h"
+
+namespace zanmere {
+
+class Neighbor;
+
+/// Decides when a channel acknowledges the datagrams that it has received.
+class AcknowledgementTimer {
+ public:
+  /// The next acknowledgement is due `min_interval` after the previous one. A sparse channel thus
+  /// acknowledges at once, which saves a wake-up, and a busy one covers many datagrams at a time.
+  void record_datagram(Duration min_interval) noexcept {
+    if (++datagram_count_ >= kMaxUnacknowledgedCount) min_interval = {};
+    deadline_ = std::min(deadline_, last_acknowledgement_time_ + min_interval);
+  }
+  /// Makes an acknowledgement due even if no datagram needs one.
+  void request_announcement() noexcept { deadline_ = last_acknowledgement_time_; }
+  void record_acknowledgement(BootTime now) noexcept {
+    ++acknowledgement_count_;
+    datagram_count_ = 0;
+    deadline_ = BootTime::max();
+    last_acknowledgement_time_ = now;
+  }
+
+  [[nodiscard]] BootTime get_deadline() const noexcept { return deadline_; }
+  [[nodiscard]] bool has_new_datagrams() const noexcept { return datagram_count_ > 0; }
+  /// Wraps around. Successive acknowledgements use it to rotate their paths and sibling reports.
+  [[nodiscard]] unsigned get_acknowledgement_count() const noexcept {
+    return acknowledgement_count_;
+  }
+
+ private:
+  std::uint32_t acknowledgement_count_ = 0;
+  /// The received datagrams that no acknowledgement has covered yet.
+  std::uint32_t datagram_count_ = 0;
+  BootTime deadline_ = BootTime::max();
+  BootTime last_acknowledgement_time_;
+};
+
+/// The exchange between this worker and one worker of a peer, in both directions.
+class Channel {
+ public:
+  Channel(Neighbor& owner, std::uint8_t worker_index, std::uint64_t stream_number,
+          const MtuSearch& mtu_search)
+      : neighbor(owner), peer_worker_index(worker_index), outgoing(stream_number, mtu_search) {}
+
+  /// Returns the index of one of `candidates`, round-robin. Requires `candidates != 0`.
+  [[nodiscard]] unsigned select_probe_path(PathMask candidates) noexcept {
+    do {
+      probe_path_index_ = (probe_path_index_ + 1) % kMaxPathCount;
+    } while ((candidates >> probe_path_index_ & 1) == 0);
+    return probe_path_index_;
+  }
+
+  Neighbor& neighbor;
+  const std::uint8_t peer_worker_index;
+  AcknowledgementTimer acknowledgement_timer;
+  OutgoingStream outgoing;
+  IncomingStreams incoming;
+  std::array<BundlePath, kMaxPathCount> paths;
+
+ private:
+  friend class NeighborTable;
+
+  /// The channel is in the table's list of those that may have a deadline.
+  bool is_active_ = false;
+  std::uint8_t probe_path_index_ = 0;
+};
+
+}  // namespace zanmere

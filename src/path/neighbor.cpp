@@ -1,0 +1,60 @@
+#include "path/neighbor.h"
+
+#include <algorithm>
+
+namespace zanmere {
+namespace {
+
+/// A shorter silence, such as a stall, does not show in readiness and status.
+constexpr Duration kUnreachableTime = std::chrono::seconds(1);
+
+}  // namespace
+
+Health Neighbor::get_health() const noexcept {
+  const auto is_down = [](const auto& channel) { return channel->outgoing.is_down(); };
+  if (worker_count_ == 0 || std::ranges::any_of(get_channels(), is_down)) return Health::kDown;
+  return is_ready_ && peer_->is_in_service ? Health::kReady : Health::kUnready;
+}
+
+bool Neighbor::is_in_ring() const noexcept {
+  const auto is_confirmed_down = [](const auto& channel) {
+    return channel->outgoing.is_confirmed_down();
+  };
+  if (worker_count_ == 0) return is_unprobed();
+  return is_ready_ && std::ranges::none_of(get_channels(), is_confirmed_down);
+}
+
+void Neighbor::record_acknowledgement(const AcknowledgementHeader& header,
+                                      bool is_current) noexcept {
+  is_ready_ = header.is_ready != 0;
+  if (!is_current) return;
+  retention_time_ = header.retention_time;
+  failure_time_.reset();
+  unanswered_poll_.reset();
+}
+
+void Neighbor::record_silence(BootTime now) noexcept {
+  if (!failure_time_) failure_time_ = now;
+  if (unanswered_poll_ && now >= unanswered_poll_->send_time + kUnreachableTime)
+    publish_reachability(Reachability::kUnreachable);
+}
+
+void Neighbor::record_poll(BootTime now) noexcept {
+  if (!unanswered_poll_) unanswered_poll_ = {now, acknowledgement_position_};
+}
+
+void Neighbor::record_poll_answer(const AcknowledgementHeader& header) noexcept {
+  const std::optional<StreamPosition> highest =
+      find_highest_position(header, acknowledgement_stream_number_, acknowledgement_position_);
+  if (!unanswered_poll_ || highest < unanswered_poll_->position) return;
+  unanswered_poll_.reset();
+  publish_reachability(header.is_ready != 0 ? Reachability::kReady : Reachability::kUnready);
+}
+
+void Neighbor::publish_reachability(Reachability reachability) const noexcept {
+  // All workers share the variable, so a needless store would invalidate their cache lines.
+  std::atomic<Reachability>& published = peer_->state->reachability;
+  if (published.load(std::memory_order_relaxed) != reachability) published = reachability;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,119 @@
+#pragma once
+
+#include "path/resender.h"
+#include "path/sibling_ring.h"
+
+namespace zanmere {
+
+/// One worker's recovery and path management (docs/failover.md). The pipeline uses no other class
+/// of this directory that has behavior of its own. It gets routes, neighbors and channels as
+/// handles, which `update_table` invalidates.
+///
+/// Each part depends only on those before it:
+///
+///     NeighborTable    owns the state about the peers
+///     DatagramEncoder  writes, tags and retains datagrams
+///     Prober           probes idle paths, and updates each route's selection
+///     PathMonitor      sends and applies acknowledgements, and times datagrams out
+///     Dispatcher       sends, relays, returns or holds a packet
+///     Resender         schedules lost packets, and passes them to the dispatcher
+///     SiblingRing      decides which router of a member delivers a packet
+///
+/// The bytes of each packet that is passed in must stay valid until `send_batch`.
+class PathManager {
+ public:
+  /// `stream_number` and `filter_secret` must be random. The other arguments must outlive the
+  /// manager.
+  PathManager(const ForwarderConfig& config, std::uint64_t stream_number,
+              std::uint64_t filter_secret, PacketPort& port, ForwardingCounters& counters);
+  PathManager(const PathManager&) = delete;
+
+  /// Must precede each batch.
+  void update_table(const ForwardingTable& table, BootTime now) {
+    if (neighbors_.has_table(table)) return;
+    neighbors_.update_table(table, now);
+    monitor_.update_table(table);
+  }
+  /// Must follow each change of this router's readiness.
+  void announce_readiness(BootTime now) { monitor_.announce_readiness(now); }
+
+  // Receiving datagrams.
+
+  [[nodiscard]] Neighbor& get_neighbor(std::size_t peer_index) const noexcept {
+    return *neighbors_.get_neighbors()[peer_index];
+  }
+  [[nodiscard]] Channel& get_channel(Neighbor& neighbor, std::size_t worker_index) {
+    return neighbors_.get_channel(neighbor, worker_index);
+  }
+  void schedule_acknowledgement(Channel& channel, const TagHeader& header, BootTime now) {
+    monitor_.schedule_acknowledgement(channel, header, now);
+  }
+  void handle_acknowledgement(const BatchContext& context, Neighbor& sender, WallTime timestamp,
+                              const StreamAcknowledgement& acknowledgement) {
+    monitor_.handle_acknowledgement(context, sender, timestamp, acknowledgement);
+  }
+  /// Returns memory that is valid until `send_batch`, or an empty span.
+  [[nodiscard]] std::span<std::uint8_t> allocate_temporary(std::size_t size) {
+    return dispatcher_.allocate_temporary(size);
+  }
+
+  // Forwarding and delivering packets. `Dispatcher` and `SiblingRing` state the contracts.
+
+  [[nodiscard]] Route& get_route(OwnerIndex owner) const noexcept {
+    return neighbors_.get_route(owner);
+  }
+  void dispatch_packet(const BatchContext& context, Route& route, const StampedPacket& packet,
+                       bool may_detour = false) {
+    dispatcher_.dispatch_packet(context, route, packet, may_detour);
+  }
+  bool accept_returned_packet(const BatchContext& context, const Neighbor& sender,
+                              const StampedPacket& packet) {
+    return dispatcher_.accept_returned_packet(context, sender, packet);
+  }
+  /// Returns true if the caller must deliver the tagged `packet` to the own member.
+  [[nodiscard]] bool accept_delivery(const BatchContext& context, const StampedPacket& packet,
+                                     bool is_from_sibling) {
+    return ring_.accept_packet(context, packet, is_from_sibling);
+  }
+
+  // Ending a batch, in this order.
+
+  /// Returns the Packet Too Big messages of this batch. The caller routes and removes them.
+  [[nodiscard]] std::vector<ByteView>& get_mtu_reports() noexcept {
+    return dispatcher_.get_mtu_reports();
+  }
+  /// Calls `deliver(packet)` for the packets that this router must deliver in place of a sibling.
+  template <typename Function>
+  void take_skipped_packets(const BatchContext& context, const Function& deliver) {
+    std::vector<SkippedPacket>& packets = dispatcher_.get_skipped_packets();
+    for (const SkippedPacket& skipped : packets) {
+      if (ring_.accept_skipped_packet(context, skipped)) deliver(skipped.packet);
+    }
+    packets.clear();
+  }
+  void send_batch(const BatchContext& context) { dispatcher_.send_batch(context); }
+
+  /// Adds the due acknowledgements, probes and resends to a new batch, which the caller then ends.
+  void run_timers(const BatchContext& context);
+  /// Returns when to call `run_timers`.
+  [[nodiscard]] BootTime get_deadline() const noexcept {
+    return std::min({neighbors_.get_deadline(), next_packet_time_, prober_.get_next_poll_time()});
+  }
+  /// Frees unused memory, and publishes the size of the rest. Call it every second.
+  void release_idle_resources(const BatchContext& context);
+
+ private:
+  ForwardingCounters& counters_;
+  NeighborTable neighbors_;
+  CongestionDetector congestion_detector_;
+  DatagramEncoder encoder_;
+  Prober prober_;
+  PathMonitor monitor_;
+  Dispatcher dispatcher_;
+  Resender resender_;
+  SiblingRing ring_;
+  /// When the next lost or waiting packet is due.
+  BootTime next_packet_time_ = BootTime::max();
+};
+
+}  // namespace zanmere

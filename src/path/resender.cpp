@@ -1,0 +1,143 @@
+#include "path/resender.h"
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr unsigned kMaxResendCount = 6;
+/// Marks a rewound packet. Rewinding it again would let a flapping path multiply its copies.
+constexpr unsigned kRewoundResendCount = 7;
+/// Later resends wait for `kResendBackoff`, which gives the traffic time to leave a congested link.
+constexpr unsigned kMaxPromptResendCount = 2;
+constexpr Duration kResendBackoff = 200ms;
+/// Only a pause of this process makes a retained packet this old.
+constexpr Duration kMaxResendAge = kTimestampTolerance + 500ms;
+/// Most acknowledged packets have arrived, so their copies must not overload the other borders.
+/// They leave at up to `kRewindSpeed` times their original rate, and this far apart.
+constexpr Duration kMinRewindInterval = 8us;
+constexpr int kRewindSpeed = 4;
+
+bool is_recent(Stamp stamp, WallTime now) {
+  const TimeSlot slot = stamp.get_slot(compute_time_slot(now));
+  return slot > compute_time_slot(now - kMaxResendAge) &&
+         slot <= compute_time_slot(now + kTimestampTolerance);
+}
+
+}  // namespace
+
+BootTime Resender::resend_due_packets(const BatchContext& context) {
+  const BootTime now = context.now.boot;
+  BootTime first_acknowledgement_time = BootTime::max();
+  neighbors_.take_lost_packets([&](const LostPackets& lost) {
+    if (!lost.was_acknowledged) return resend_packets(context, lost);
+    first_acknowledgement_time = std::min(first_acknowledgement_time, lost.time);
+    schedule_rewind(lost, now + (lost.time - first_acknowledgement_time) / kRewindSpeed, now);
+  });
+
+  BootTime deadline = BootTime::max();
+  for (GrowingRing<ScheduledPackets>* queue : {&postponed_packets_, &rewound_packets_}) {
+    for (; !queue->empty() && now >= queue->front().due_time; queue->pop_front())
+      resend_packets(context, queue->front().lost);
+    if (!queue->empty()) deadline = std::min(deadline, queue->front().due_time);
+  }
+  return deadline;
+}
+
+void Resender::schedule_rewind(const LostPackets& lost, BootTime earliest_time, BootTime now) {
+  BootTime due_time = std::max(last_rewind_time_, earliest_time);
+  visit_stamped_packets(lost.packets.get_bytes(),
+                        [&](Stamp, ByteView) { due_time += kMinRewindInterval; });
+  last_rewind_time_ = std::min<BootTime>(due_time, now + kTimestampTolerance);
+  rewound_packets_.append_item({last_rewind_time_, lost});
+}
+
+void Resender::resend_packets(const BatchContext& context, const LostPackets& lost) {
+  if (lost.packets.data == nullptr)
+    counters_.count_drops(DropReason::kUnacknowledged, lost.packet_count);
+  const Neighbor* receiver = lost.receiver ? neighbors_.find_neighbor(*lost.receiver) : nullptr;
+  visit_stamped_packets(lost.packets.get_bytes(), [&](Stamp stamp, ByteView bytes) {
+    const StampedPacket packet{bytes, stamp, hash_flow(bytes)};
+    if (!try_postpone_packet(lost, packet, context.now.boot))
+      resend_packet(context, lost, receiver, packet);
+  });
+  dispatcher_.release_after_batch(*lost.pool, lost.packets);
+}
+
+bool Resender::try_postpone_packet(LostPackets lost, const StampedPacket& packet, BootTime now) {
+  const BootTime due_time = lost.time + kResendBackoff;
+  if (lost.was_acknowledged || packet.stamp.get_resend_count() < kMaxPromptResendCount ||
+      now >= due_time) {
+    return false;
+  }
+  lost.pool = &neighbors_.get_wait_pool();
+  lost.packets = copy_stamped_packet(packet, *lost.pool);
+  if (lost.packets.data == nullptr) return false;
+  postponed_packets_.append_item({due_time, lost});
+  return true;
+}
+
+void Resender::resend_packet(const BatchContext& context, const LostPackets& lost,
+                             const Neighbor* receiver, StampedPacket packet) {
+  Stamp& stamp = packet.stamp;
+  if (lost.was_acknowledged) {
+    if (stamp.get_resend_count() == kRewoundResendCount) return;
+    stamp.set_resend_count(kRewoundResendCount);
+    monitor_.record_rewound_packet();
+  }
+  Route* previous_route = receiver != nullptr ? &receiver->get_route() : nullptr;
+  Route* route = dispatcher_.reroute_packet(context, previous_route, lost.was_for_sibling, packet);
+  if (route == nullptr) return;
+
+  ResendBudget& budget = (previous_route != nullptr ? previous_route : route)->budget;
+  // A rewind is paced instead of charged, so it displaces no packet that is known to be lost.
+  if (!lost.was_acknowledged && !try_charge_resend(context, lost.time, budget, stamp)) {
+    if (!route->is_sibling())
+      return dispatcher_.drop_packet(context, DropReason::kUnacknowledged, packet);
+    // The packet is for the own member. The highest relay count makes this router deliver it.
+    stamp.set_relay_count(Stamp::kMaxRelayCount);
+    return dispatcher_.get_skipped_packets().push_back({packet, receiver});
+  }
+
+  // A relay or a return that was lost does not count.
+  if (previous_route != nullptr && previous_route != route) {
+    stamp.set_relay_count(std::max(stamp.get_relay_count(), 1U) - 1);
+    if (!lost.was_for_sibling) stamp.bits &= ~Stamp::kReturned;
+  }
+  // A copy for another router of a member must pass all of them, so an equally healthy one keeps
+  // it.
+  const Neighbor& other_router = route->select_other_router(packet.flow_hash, receiver);
+  const bool keeps_router = route->is_member() && previous_route == route &&
+                            !lost.was_acknowledged &&
+                            receiver->get_health() >= other_router.get_health() &&
+                            receiver->find_usable_channel(stamp.get_lane()) != nullptr;
+  const Neighbor& router = keeps_router ? *receiver : other_router;
+  stamp.bits |= keeps_router ? Stamp::kResent : Stamp::kResent | Stamp::kDiverted;
+  counters_.resent_count.add(1);
+  // Each attempt takes another path. The first attempt with another router takes the flow's usual
+  // path, because the flow's next packets will follow it there.
+  const bool follows_flow =
+      &router != receiver && (stamp.get_resend_count() == 1 || lost.was_acknowledged);
+  dispatcher_.send_packet(context, router, packet, follows_flow ? 0 : stamp.get_resend_count());
+}
+
+bool Resender::try_charge_resend(const BatchContext& context, BootTime send_time,
+                                 ResendBudget& budget, Stamp& stamp) const {
+  const unsigned count = stamp.get_resend_count();
+  // Congestion of a border ends when its flows have moved, so further attempts can succeed. The
+  // age of the stamp limits those, and the attempts of a rewound packet, which has no count.
+  const bool is_limited_by_age =
+      count == kRewoundResendCount || congestion_detector_.is_congested(context.now.boot);
+  const bool has_attempts =
+      count < kMaxResendCount || (is_limited_by_age && is_recent(stamp, context.now.wall));
+  if (!has_attempts || context.now.boot > send_time + kMaxResendAge) return false;
+  if (count < kMaxResendCount) stamp.set_resend_count(count + 1);
+  return budget.take_resend();
+}
+
+void Resender::release_idle_resources() {
+  postponed_packets_.shrink_if_empty();
+  rewound_packets_.shrink_if_empty();
+}
+
+}  // namespace zanmere

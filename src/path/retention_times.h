@@ -1,0 +1,61 @@
+#pragma once
+
+#include "path/neighbor.h"
+
+namespace zanmere {
+
+/// The `retention_time` that this worker states in its acknowledgements.
+///
+/// A router acknowledges a packet once it has sent it on. If that transmission is lost, and the
+/// router fails before it resends the packet, only the previous hop can recover it. The previous
+/// hop therefore retains acknowledged packets for as long as this router's resend timeout.
+class RetentionTimes {
+ public:
+  /// Makes a border's times cover the packets that it sends to `next_hop`. Packets never return to
+  /// the group of peers that they came from, so no time depends on itself.
+  void cover_next_hop(const Neighbor& next_hop) noexcept {
+    if (!next_hop.quality.get_round_trip()) return;
+    std::uint8_t time = compute_time(next_hop);
+    if (next_hop.quality.get_min_rtt() < kSameSiteMinRtt && !next_hop.get_peer().is_sibling() &&
+        !next_hop.get_failure_time()) {
+      time = std::clamp(next_hop.get_retention_time(), time, kMaxRetentionTimeUnits);
+    }
+    for (std::size_t index = 0; index < kPeerGroupCount; ++index) {
+      if (index != next_hop.get_peer().get_group_index())
+        times_[index] = std::max(times_[index], time);
+    }
+  }
+
+  /// Raises the times until a packet that goes to `next_hop` now has timed out. A member's router
+  /// otherwise states 0, because its failure would duplicate the packets that it has delivered.
+  void cover_packet(const Neighbor& next_hop, BootTime now) noexcept {
+    raised_time_ = std::max(get_raised_time(now), compute_time(next_hop));
+    raise_end_time_ = now + raised_time_ * kRetentionTimeUnit;
+  }
+
+  /// Returns the time for the packets from `sender`, in `kRetentionTimeUnit`.
+  [[nodiscard]] std::uint8_t get_time(const Neighbor& sender, BootTime now) const noexcept {
+    return std::max(times_[sender.get_peer().get_group_index()], get_raised_time(now));
+  }
+
+ private:
+  /// Two routers that are this near may share a host or a site, and fail together. The previous hop
+  /// then retains the packets for both.
+  static constexpr Duration kSameSiteMinRtt = std::chrono::milliseconds(8);
+
+  [[nodiscard]] static std::uint8_t compute_time(const Neighbor& next_hop) noexcept {
+    return std::min<std::int64_t>(next_hop.quality.get_timeout() / kRetentionTimeUnit + 1,
+                                  kMaxRetentionTimeUnits);
+  }
+
+  [[nodiscard]] std::uint8_t get_raised_time(BootTime now) const noexcept {
+    return now < raise_end_time_ ? raised_time_ : 0;
+  }
+
+  /// By `Peer::get_group_index` of the sender.
+  std::array<std::uint8_t, kPeerGroupCount> times_{};
+  std::uint8_t raised_time_ = 0;
+  BootTime raise_end_time_;
+};
+
+}  // namespace zanmere

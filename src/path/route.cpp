@@ -1,0 +1,51 @@
+#include "path/route.h"
+
+namespace zanmere {
+namespace {
+
+/// A failover queues about three times as many packets as are unacknowledged when it starts. Above
+/// this count, the work could overflow a busy worker's input queue, and loss is worse than
+/// reordering.
+constexpr std::int64_t kMaxOrderedPacketCount = 16'384;
+/// Covers the resend timeout of a round trip of 250 ms.
+constexpr Duration kMaxFailoverWaitTime = std::chrono::milliseconds(350);
+
+}  // namespace
+
+bool Route::update_selection(const Neighbor* detour, BootTime now) {
+  next_check_time_ = now + kRouteCheckInterval;
+  detour_ = detour;
+  boost::container::small_vector<NextHopSelector::Candidate, kMaxRoutersPerParticipant> candidates;
+  for (const Neighbor* router : routers_) {
+    candidates.push_back(
+        {router->get_peer().rendezvous_key, router->get_health(), &router->quality});
+  }
+  selector_.update_candidates({candidates.data(), candidates.size()}, now);
+  return std::exchange(has_new_failure_, false);
+}
+
+void Route::record_failure(const Neighbor& router, BootTime now) {
+  request_check();
+  has_new_failure_ = true;
+  // Resends to a member's other router wait there for the failed one, so they are overtaken anyway.
+  const std::int64_t packet_count = budget.get_unacknowledged_count();
+  if (!failover_ && !is_member_ && routers_.size() > 1 && packet_count > 0 &&
+      packet_count <= kMaxOrderedPacketCount) {
+    failover_ = std::make_unique<Failover>(Failover{.selector = selector_, .start_time = now});
+  }
+  if (failover_) failover_->failed_routers[find_index(&router)] = true;
+}
+
+bool Route::has_pending_resends(BootTime now) const noexcept {
+  const BootTime start_time = failover_->start_time;
+  const auto has_earlier_datagram = [&](const std::unique_ptr<Channel>& channel) {
+    return channel->outgoing.get_oldest_send_time().value_or(BootTime::max()) <= start_time;
+  };
+  return now < start_time + kMaxFailoverWaitTime &&
+         std::ranges::any_of(routers_, [&](const Neighbor* router) {
+           return router->get_failure_time() &&
+                  std::ranges::any_of(router->get_channels(), has_earlier_datagram);
+         });
+}
+
+}  // namespace zanmere

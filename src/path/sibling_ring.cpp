@@ -1,0 +1,74 @@
+#include "path/sibling_ring.h"
+
+namespace zanmere {
+
+bool SiblingRing::accept_skipped_packet(const BatchContext& context, SkippedPacket skipped) {
+  const Link* link = skipped.sibling != nullptr ? &skipped.sibling->get_peer().link : nullptr;
+  const bool was_for_successor = link != nullptr && link->peer_id > link->own_id;
+  skipped.packet.stamp.set_resend_count(0);
+  return accept_exceptional_packet(context, skipped.packet, was_for_successor);
+}
+
+bool SiblingRing::accept_exceptional_packet(const BatchContext& context,
+                                            const StampedPacket& packet,
+                                            bool has_passed_predecessors) {
+  const std::span siblings = neighbors_.get_siblings();
+  const std::size_t position = neighbors_.count_preceding_siblings();
+  const bool is_delegated = packet.stamp.get_relay_count() > 0;
+  const bool is_in_ring = packet.stamp.has_flag(Stamp::kDiverted) && !is_delegated;
+  // Routers record a packet only in ascending order. Otherwise each of two copies could be
+  // discarded by the router that has recorded the other.
+  if (is_in_ring && !has_passed_predecessors &&
+      try_pass_packet(context, siblings.first(position), packet)) {
+    return false;
+  }
+  // The previous process of this router may have delivered the packet, so only a sibling may.
+  if (context.header_checker.is_before_restart(packet.stamp)) {
+    if (!try_delegate_packet(context, packet)) {
+      counters_.record_drop(DropReason::kBeforeRestart, /*is_from_inside=*/false, context.now,
+                            packet.bytes);
+    }
+    return false;
+  }
+  // If this router has only passed an earlier copy on, that copy may be lost. This one takes the
+  // same way, so it is discarded by the router that has delivered the other.
+  if (is_in_ring || is_delegated)
+    duplicate_filter_.erase_passed_packet(packet.stamp, packet.bytes, context.now.wall);
+  if (!record_packet(context, packet)) return false;
+
+  // Peers fall back to an unready router, so one that cannot deliver still receives packets.
+  const bool is_passed =
+      (is_in_ring && try_pass_packet(context, siblings.subspan(position), packet)) ||
+      (!context.can_deliver && try_delegate_packet(context, packet));
+  if (is_passed) duplicate_filter_.mark_passed_packet(packet.stamp, packet.bytes, context.now.wall);
+  return !is_passed;
+}
+
+bool SiblingRing::try_pass_packet(const BatchContext& context, std::span<Neighbor* const> siblings,
+                                  const StampedPacket& packet) {
+  const auto sibling = std::ranges::find_if(siblings, &Neighbor::is_in_ring);
+  if (sibling == siblings.end()) return false;
+  monitor_.raise_retention_time(**sibling, context.now.boot);
+  dispatcher_.dispatch_packet(context, (*sibling)->get_route(), packet);
+  return true;
+}
+
+// The packet keeps its identity, because the sibling may also get a copy that skips this router.
+bool SiblingRing::try_delegate_packet(const BatchContext& context, StampedPacket packet) {
+  const std::span siblings = neighbors_.get_siblings();
+  const unsigned relay_count = packet.stamp.get_relay_count();
+  if (relay_count >= std::min<std::size_t>(siblings.size(), Stamp::kMaxRelayCount)) return false;
+  packet.stamp.set_relay_count(relay_count + 1);
+  packet.stamp.bits = (packet.stamp.bits | Stamp::kResent) & ~Stamp::kDiverted;
+  return try_pass_packet(context, siblings, packet);
+}
+
+void SiblingRing::count_discarded_packet(const BatchContext& context, const StampedPacket& packet,
+                                         StampStatus status) {
+  if (status == StampStatus::kDuplicate) return counters_.duplicate_count.add(1);
+  const DropReason reason = status == StampStatus::kExpired ? DropReason::kExpiredTimestamp
+                                                            : DropReason::kFutureTimestamp;
+  counters_.record_drop(reason, /*is_from_inside=*/false, context.now, packet.bytes);
+}
+
+}  // namespace zanmere
