@@ -17,6 +17,7 @@ namespace zanmere {
 namespace {
 
 constexpr std::size_t kMemberCount = 3000;
+constexpr std::size_t kMaxPrefixCount = 420'000;
 
 std::string decompress_xz(std::string_view compressed) {
   boost::iostreams::filtering_istreambuf input;
@@ -55,7 +56,8 @@ Prefix draw_prefix(const Prefix& pool, unsigned length, TrafficRandom& random) {
 
 }  // namespace
 
-AddressPlan read_address_plan(const Path& data_directory, std::uint64_t random_seed) {
+AddressPlan read_address_plan(const Path& data_directory, TableSize size,
+                              std::uint64_t random_seed) {
   std::unordered_map<std::string, std::vector<Prefix>> systems;
   for (const Path& path : list_routing_tables(data_directory)) {
     const auto text =
@@ -64,27 +66,36 @@ AddressPlan read_address_plan(const Path& data_directory, std::uint64_t random_s
       systems[std::string(values[0])].push_back(parse_prefix(values[1]));
     });
   }
-  std::vector<std::pair<std::string, std::vector<Prefix>>> members;
-  std::sample(systems.begin(), systems.end(), std::back_inserter(members), kMemberCount,
-              TrafficRandom(random_seed));
+  std::vector<std::pair<std::string, std::vector<Prefix>>> members(systems.begin(), systems.end());
+  std::ranges::shuffle(members, TrafficRandom(random_seed));
+  if (size == TableSize::kLargest) {
+    std::ranges::stable_sort(members, std::greater(),
+                             [](const auto& member) { return member.second.size(); });
+  }
+  members.resize(std::min(members.size(), kMemberCount));
   AddressPlan plan;
   for (std::size_t index = 0; index < members.size(); ++index) {
     for (const Prefix& prefix : members[index].second) plan.push_back({prefix, index});
   }
-  return normalize_plan(std::move(plan));
+  // Several routing tables together have more prefixes than one federation.
+  plan = normalize_plan(std::move(plan));
+  AddressPlan sample;
+  std::sample(plan.begin(), plan.end(), std::back_inserter(sample), kMaxPrefixCount,
+              TrafficRandom(random_seed));
+  return sample;
 }
 
-AddressPlan generate_address_plan(std::uint64_t random_seed) {
-  constexpr std::size_t kIpv4PrefixCount = 13 * kMemberCount;
+AddressPlan generate_address_plan(TableSize size, std::uint64_t random_seed) {
+  const std::size_t ipv6_prefix_count = (size == TableSize::kLargest ? 10 : 1) * kMemberCount;
   const Prefix ipv4_pool = parse_prefix("0.0.0.0/0");
   const Prefix ipv6_pool = parse_prefix("2000::/4");
   TrafficRandom random(random_seed);
   AddressPlan plan;
-  for (std::size_t index = 0; index < kIpv4PrefixCount; ++index) {
+  for (std::size_t index = 0; index < 13 * ipv6_prefix_count; ++index) {
     plan.push_back({draw_prefix(ipv4_pool, 19 + random() % 6, random), index % kMemberCount});
   }
-  for (std::size_t index = 0; index < kMemberCount; ++index) {
-    plan.push_back({draw_prefix(ipv6_pool, 32 + random() % 17, random), index});
+  for (std::size_t index = 0; index < ipv6_prefix_count; ++index) {
+    plan.push_back({draw_prefix(ipv6_pool, 32 + random() % 17, random), index % kMemberCount});
   }
   return normalize_plan(std::move(plan));
 }

@@ -21,22 +21,23 @@ std::vector<int> list_available_cpus() {
 }
 
 std::vector<int> assign_cpus(std::span<const int> cpus, std::size_t device_cpu_count,
-                             LoadOptions& options, std::size_t load_factor) {
+                             LoadOptions& options, bool is_wire) {
   const auto device_cpus = cpus.last(std::clamp<std::size_t>(cpus.size() / 2, 1, device_cpu_count));
   if (cpus.size() > 1) cpus = cpus.first(cpus.size() - device_cpus.size());
 
   std::size_t used_count = 0;
   const auto place_threads = [&](std::size_t cpu_count, std::size_t max_per_device_cpu) {
     ThreadPlacement placement{std::clamp<std::size_t>(
-        cpu_count, 1, load_factor * max_per_device_cpu * device_cpus.size())};
+        cpu_count, 1, (is_wire ? 3 : 1) * max_per_device_cpu * device_cpus.size())};
     while (placement.cpus.size() < placement.thread_count) {
       placement.cpus.push_back(cpus[used_count++ % cpus.size()]);
     }
     return placement;
   };
   // Over loopback the sender pays for most of the kernel's work, so the generator gets the most.
-  options.sink = place_threads(cpus.size() / 3, 3);
-  if (options.flood_pps > 0) options.flood = place_threads(cpus.size() / 4, 1);
+  const bool has_flood = options.flood_pps > 0;
+  options.sink = place_threads(cpus.size() / (is_wire && !has_flood ? 2 : 3), 3);
+  if (has_flood) options.flood = place_threads(cpus.size() / 3, 1);
   options.generator = place_threads(cpus.size() - std::min(used_count, cpus.size()), 4);
   return {device_cpus.begin(), device_cpus.end()};
 }

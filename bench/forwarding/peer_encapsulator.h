@@ -38,8 +38,7 @@ class PeerEncapsulator final : public Encapsulator {
   [[nodiscard]] Session& get_session(std::size_t neighbor_index, std::size_t router_index,
                                      std::size_t worker_index);
   /// Keeps the order of the packets, as the wire from many peers would.
-  void write_single_packets(std::size_t lane_index, std::span<const BurstPacket> packets,
-                            DatagramWriter& writer);
+  void write_single_packets(std::span<const BurstPacket> packets, DatagramWriter& writer);
   /// Returns false if the datagram is invalid.
   bool extract_tagged_packets(std::uint32_t neighbor_index, ByteView datagram, Instant now,
                               std::vector<ByteView>& packets);
@@ -51,7 +50,9 @@ class PeerEncapsulator final : public Encapsulator {
   /// By neighbor index. Empty for a member's own network.
   std::vector<std::vector<Session>> sessions_;
   Reassembler reassembler_;
-  /// The results of the last call of `extract_packets` that are not in its datagrams.
+  /// The time of the first call of `extract_packets` since `poll`.
+  std::optional<Instant> receive_time_;
+  /// The results of those calls that are not in their datagrams.
   std::vector<Bytes> reassembled_packets_;
   Bundler bundler_;
   DatagramLayout layout_;

@@ -17,6 +17,11 @@ std::string summarize_values(std::vector<double> values, double unit) {
   return fmt::format("{:.2f} ({:.2f})", values[values.size() / 2] / unit, values.front() / unit);
 }
 
+std::string summarize_saturation(const DeviceResult& device) {
+  const bool is_lower_bound = 2 * device.limited_round_count > device.saturation_pps.size();
+  return (is_lower_bound ? "over " : "") + summarize_values(device.saturation_pps, 1e6);
+}
+
 std::string format_rate(const RateResult& result) {
   const std::string validity = get_validity(result);
   return fmt::format("{:.3f}{}", result.trial.offered_pps / 1e6,
@@ -38,7 +43,9 @@ Json describe_trial(const Trial& trial) {
           {"loss_ratio", trial.loss_ratio},
           {"cpu_cores", trial.cpu_cores},
           {"p99_us", trial.p99_latency / 1us},
-          {"violation_count", trial.violation_count}};
+          {"violation_count", trial.violation_count},
+          {"bottleneck", to_string(trial.bottleneck)},
+          {"has_passed", trial.has_passed()}};
 }
 
 Json describe_measurements(std::span<const Measurement> measurements) {
@@ -56,9 +63,10 @@ Json describe_measurements(std::span<const Measurement> measurements) {
     if (!devices.front().saturation_pps.empty()) row["peer_pps"] = nullptr;
     for (std::size_t index = 0; index < devices.size(); ++index) {
       const std::string name = kDeviceNames.at(index);
-      const auto& [rate, saturation_pps] = devices[index];
+      const auto& [rate, saturation_pps, limited_round_count] = devices[index];
       row[name + "_pps"] = std::llround(rate.trial.offered_pps);
       row[name + "_validity"] = get_validity(rate);
+      row[name + "_limited_round_count"] = limited_round_count;
       for (const double pps : saturation_pps)
         row[name + "_saturation_pps"].push_back(std::llround(pps));
     }
@@ -88,14 +96,13 @@ Table tabulate_saturation(std::span<const Measurement> measurements) {
   for (const auto& [workload, role, worker_count, devices] : measurements) {
     const std::vector<double>& tagged_pps = devices.front().saturation_pps;
     if (tagged_pps.empty()) continue;
-    std::vector row{fmt::format("{} {}", workload, to_string(role)),
-                    summarize_values(tagged_pps, 1e6)};
+    std::vector row{fmt::format("{} {} x{}", workload, to_string(role), worker_count),
+                    summarize_saturation(devices.front())};
     for (const DeviceResult& other : std::span(devices).subspan(1)) {
       std::vector<double> ratios;
       std::ranges::transform(tagged_pps, other.saturation_pps, std::back_inserter(ratios),
                              std::divides());
-      row.insert(row.end(),
-                 {summarize_values(other.saturation_pps, 1e6), summarize_values(ratios, 1)});
+      row.insert(row.end(), {summarize_saturation(other), summarize_values(ratios, 1)});
     }
     row.resize(table.front().size(), "-");
     table.push_back(row);

@@ -23,6 +23,14 @@ struct Workload {
   LoadOptions load;
   /// Absent for a device on UDP sockets.
   std::optional<WireParameters> wire;
+  std::vector<Role> roles{Role::kIngress, Role::kBorder, Role::kEgress};
+  /// Whether ipsec-secgw is measured too.
+  bool has_peer_device = false;
+  TableSize table_size = TableSize::kTypical;
+  /// The device's value of `kVectorLimitVariable`, unless it is empty.
+  std::string vector_limit;
+  /// If set, this rate is tried in place of a search.
+  std::optional<double> fixed_rate_pps;
 };
 
 enum class DeviceKind : std::uint8_t { kRouter, kUntagged, kIpsecGateway };
@@ -43,9 +51,9 @@ class RoleTestbed {
   void stop_routers();
 
  private:
-  void start_wire_device(const std::shared_ptr<RoleTopology>& topology, DeviceKind device,
-                         const WireParameters& wire, std::span<const int> cpus);
-  void start_routers(const RoleTopology& topology, DeviceKind device);
+  void start_wire_device(const Workload& workload, Role role, DeviceKind device,
+                         const std::shared_ptr<RoleTopology>& topology, std::span<const int> cpus);
+  void start_routers(const Workload& workload, DeviceKind device, const RoleTopology& topology);
 
   Testbed testbed_;
   std::size_t worker_count_ = 0;

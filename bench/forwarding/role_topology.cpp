@@ -22,9 +22,7 @@ const Router& add_router(AllianceState& state, Participant& participant,
 class TopologyBuilder {
  public:
   TopologyBuilder(const RoleParameters& parameters, const AddressPlan& plan)
-      : parameters_(parameters),
-        plan_(plan),
-        topology_{.has_bundled_input = !parameters.is_wire, .is_native = parameters.is_native} {}
+      : parameters_(parameters), plan_(plan), topology_{.parameters = parameters} {}
 
   RoleTopology build_member(bool is_ingress) {
     // A member's only peer with several routers is the edge.
@@ -160,7 +158,8 @@ std::vector<TrafficFlow> generate_role_flows(const RoleTopology& topology, std::
   std::vector<TrafficNetwork> networks;
   networks.reserve(topology.neighbors.size());
   for (const NeighborNetwork& neighbor : topology.neighbors) {
-    const bool has_traffic = !neighbor.owned.empty() && !(topology.is_native && neighbor.is_peer());
+    const bool has_traffic =
+        !neighbor.owned.empty() && !(topology.parameters.is_native && neighbor.is_peer());
     networks.push_back(
         {neighbor.owned, has_traffic && neighbor.is_source, has_traffic && !neighbor.is_source});
   }

@@ -25,10 +25,14 @@ struct RoleParameters {
   std::size_t border_count = 1;
   std::size_t worker_count = 1;
   bool use_offload = true;
-  /// As on a real link, each alliance among the peers has three routers, and each datagram that
-  /// arrives has one packet.
+  /// As on a real link, each alliance among the peers has three routers.
   bool is_wire = false;
-  /// For the ingress role: the destinations are not members.
+  /// Otherwise each datagram that arrives has one packet.
+  bool has_bundled_input = true;
+  /// The card gives each datagram of a peer to its worker, as one with the router's flow rules
+  /// does.
+  bool has_steering = true;
+  /// For the ingress role: the last neighbor is the only destination, and no member.
   bool is_native = false;
 };
 
@@ -58,12 +62,10 @@ struct TestedRouter {
 
 /// Routers in one role, and the alliance states that a registry would give them.
 struct RoleTopology {
+  RoleParameters parameters;
   std::vector<TestedRouter> routers;
   std::map<Side, SignedStatePointer> states;
   std::vector<NeighborNetwork> neighbors;
-  bool has_bundled_input = true;
-  /// If set, the last neighbor is the only destination, and no member.
-  bool is_native = false;
 };
 
 /// The neighbors share all of `plan`, so the lookup table has an owner for every prefix of a

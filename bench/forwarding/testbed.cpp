@@ -17,6 +17,7 @@ constexpr Duration kStartTimeout = 30s;
 constexpr Duration kMaxShortTrialDuration = 1s;
 /// A search has time for this many short trials, less the gaps between them.
 constexpr int kShortTrialCount = 18;
+constexpr int kMaxSaturationTrialCount = 8;
 
 Duration read_total_cpu_time(std::span<const pid_t> processes) {
   Duration sum{};
@@ -76,19 +77,30 @@ Trial Testbed::run_trial(double rate_pps, Duration duration) const {
   return trial;
 }
 
-RateResult Testbed::measure_rate(Duration time_limit) const {
+RateResult Testbed::measure_rate(Duration time_limit, std::optional<double> fixed_rate_pps) const {
   const BootTime deadline = read_clocks().boot + time_limit;
   const TrialRunner runner = std::bind_front(&Testbed::run_trial, this);
   const Duration trial_duration = std::min(time_limit / kShortTrialCount, kMaxShortTrialDuration);
+  if (fixed_rate_pps) {
+    return {run_trial(*fixed_rate_pps,
+                      time_limit > kLongTrialDuration ? kLongTrialDuration : trial_duration)};
+  }
   const RateResult estimate = find_rate(runner, trial_duration, deadline);
   return time_limit > kLongTrialDuration ? confirm_rate(runner, estimate, deadline) : estimate;
 }
 
-double Testbed::measure_saturation(double estimate_pps, Duration duration) const {
-  for (double rate_pps = 1.25 * std::max(estimate_pps, 1e6);; rate_pps *= 1.25) {
+RateResult Testbed::measure_saturation(double estimate_pps, Duration duration) const {
+  double rate_pps = 1.25 * std::max(estimate_pps, 1e5);
+  for (int trial_count = 1;; ++trial_count) {
     const Trial trial = run_trial(rate_pps, duration);
-    if (trial.loss_ratio > 0.1 || trial.offered_pps < 0.8 * rate_pps)
-      return trial.get_delivered_pps();
+    const double overload = trial.offered_pps / trial.get_delivered_pps();
+    const bool is_saturated = overload >= 1.1;
+    if (trial.offered_pps < 0.8 * rate_pps || trial_count == kMaxSaturationTrialCount ||
+        (is_saturated && overload <= 1.6)) {
+      if (trial.bottleneck == Bottleneck::kSink) return {trial, Bottleneck::kSink};
+      return {trial, is_saturated ? Bottleneck::kNone : Bottleneck::kGenerator};
+    }
+    rate_pps *= is_saturated ? 0.7 : 1.3;
   }
 }
 

@@ -23,12 +23,14 @@ struct Testbed {
   /// have exceeded its loss budget for a whole second.
   Trial run_trial(double rate_pps, Duration duration) const;
 
-  /// Finds the rate with short trials, and confirms it if `time_limit` allows a long one.
-  [[nodiscard]] RateResult measure_rate(Duration time_limit) const;
+  /// Finds the rate with short trials, and confirms it if `time_limit` allows a long one. With
+  /// `fixed_rate_pps`, it tries only that rate.
+  [[nodiscard]] RateResult measure_rate(Duration time_limit,
+                                        std::optional<double> fixed_rate_pps) const;
 
-  /// Returns what the device forwards when it is offered at least a tenth more, or if the generator
-  /// cannot offer that, a lower bound.
-  [[nodiscard]] double measure_saturation(double estimate_pps, Duration duration) const;
+  /// Returns a trial that offers 1.1 to 1.6 times what the device forwards. A higher overload would
+  /// measure how fast the device discards the excess.
+  [[nodiscard]] RateResult measure_saturation(double estimate_pps, Duration duration) const;
 
   /// Returns once a low rate arrives without loss. Throws `std::runtime_error` after a timeout.
   void wait_until_forwarding() const;

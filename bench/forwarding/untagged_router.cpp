@@ -14,14 +14,6 @@ RangeTable make_labels(std::span<const NeighborNetwork> neighbors) {
   return RangeTable(layers);
 }
 
-/// Hashes the addresses and the ports without a branch on the family, which is unpredictable.
-std::uint32_t hash_test_flow(ByteView packet) {
-  using boost::endian::load_little_u32, boost::endian::load_little_u64;
-  const std::size_t ports_offset = kIpv4HeaderSize << (packet[0] >> 5 & 1);
-  return mix_bits(load_little_u64(&packet[ports_offset - 8]) +
-                  load_little_u32(&packet[std::min(ports_offset, packet.size() - 4)]));
-}
-
 /// Like the router, it passes each group of packets through stages, prefetches the next batch, and
 /// bundles only on sockets.
 class UntaggedForwarder final : public BatchHandler {

@@ -20,6 +20,15 @@ bool visit_packets(ByteView payload, const Visitor& visit) {
   return payload.empty() || payload[0] == 0;
 }
 
+/// Hashes the ports and the 8 address bytes before them, without a branch on the family, which is
+/// unpredictable.
+[[nodiscard]] inline std::uint32_t hash_test_flow(ByteView packet) {
+  using boost::endian::load_little_u32, boost::endian::load_little_u64;
+  const std::size_t ports_offset = kIpv4HeaderSize << (packet[0] >> 5 & 1);
+  return mix_bits(load_little_u64(&packet[ports_offset - 8]) +
+                  load_little_u32(&packet[std::min(ports_offset, packet.size() - 4)]));
+}
+
 /// The baseline: the router's ports, workers, source ports and bundling, with one destination
 /// lookup per packet and nothing else. Its bundles have no header.
 class UntaggedRouter {

@@ -26,11 +26,12 @@ Duration allocate_time(Duration remaining_time, std::ptrdiff_t search_count) {
 class RoleMeasurement {
  public:
   RoleMeasurement(const Workload& workload, Role role, const Campaign& campaign)
-      : is_wire_(workload.wire), result_{workload.name, role} {
+      : has_saturation_(workload.wire && !workload.fixed_rate_pps),
+        fixed_rate_pps_(workload.fixed_rate_pps),
+        result_{workload.name, role} {
     add_device(workload, DeviceKind::kRouter, campaign);
     add_device(workload, DeviceKind::kUntagged, campaign);
-    if (is_wire_ && role == Role::kIngress && workload.parameters.worker_count == 1 &&
-        !workload.parameters.is_native) {
+    if (workload.has_peer_device && result_.worker_count == 1) {
       add_device(workload, DeviceKind::kIpsecGateway, campaign);
     }
   }
@@ -43,32 +44,35 @@ class RoleMeasurement {
     std::vector<std::size_t> order(testbeds_.size());
     std::iota(order.begin(), order.end(), 0);
     std::mt19937_64 random(campaign.random_seed);
-    for (int round = is_wire_ ? (campaign.is_quick ? 1 : kSaturationRoundCount) : 0; round > 0;
-         --round) {
+    for (int round = has_saturation_ ? (campaign.is_quick ? 1 : kSaturationRoundCount) : 0;
+         round > 0; --round) {
       std::ranges::shuffle(order, random);
       for (const std::size_t index : order) {
         std::vector<double>& rates = result_.devices[index].saturation_pps;
         const Testbed& testbed = resume_device(index);
-        rates.push_back(
-            testbed.measure_saturation(rates.empty() ? kInitialSaturationPps : rates.back(),
-                                       campaign.is_quick ? 100ms : 400ms));
+        const RateResult result = testbed.measure_saturation(
+            rates.empty() ? result_.worker_count * kInitialSaturationPps : rates.back(),
+            campaign.is_quick ? 100ms : 400ms);
+        rates.push_back(result.trial.get_delivered_pps());
+        result_.devices[index].limited_round_count += result.bottleneck != Bottleneck::kNone;
         testbeds_[index].set_paused(true);
       }
     }
   }
 
   void measure_rate(std::size_t index, Duration time_limit) {
-    result_.devices[index].rate = resume_device(index).measure_rate(time_limit);
+    result_.devices[index].rate = resume_device(index).measure_rate(time_limit, fixed_rate_pps_);
     testbeds_[index].set_paused(true);
   }
 
  private:
   static constexpr int kSaturationRoundCount = 9;
-  static constexpr double kInitialSaturationPps = 5e6;
+  static constexpr double kInitialSaturationPps = 3e6;
 
   void add_device(const Workload& workload, DeviceKind device, const Campaign& campaign) {
     const RoleTestbed& testbed =
-        testbeds_.emplace_back(workload, result_.role, device, campaign.plan, campaign.random_seed);
+        testbeds_.emplace_back(workload, result_.role, device,
+                               campaign.plans.at(workload.table_size), campaign.random_seed);
     testbed.set_paused(true);
     result_.worker_count = testbed.get_worker_count();
     result_.devices.emplace_back();
@@ -80,7 +84,8 @@ class RoleMeasurement {
     return testbeds_[index].get_testbed();
   }
 
-  bool is_wire_;
+  bool has_saturation_;
+  std::optional<double> fixed_rate_pps_;
   Measurement result_;
   std::deque<RoleTestbed> testbeds_;
 };
@@ -88,34 +93,35 @@ class RoleMeasurement {
 }  // namespace
 
 std::vector<Workload> list_workloads() {
-  const LoadOptions no_offload{.lane_count = 256, .use_gso = false, .use_gro = false};
-  const RoleParameters wire{.peer_count = 50};
-  const LoadOptions wire_load{.use_gso = false, .ungrouped_burst_size = 64};
-  LoadOptions small_load = wire_load;
-  small_load.sizes = SizeMix::kSmall;
-  LoadOptions flood_load = wire_load;
-  flood_load.flood_pps = 10'000'000;
-  return {
-      {.name = "wire", .parameters = wire, .load = wire_load, .wire = WireParameters()},
-      {.name = "wire-small", .parameters = wire, .load = small_load, .wire = WireParameters()},
-      {.name = "wire-workers",
-       .parameters = {.peer_count = 50, .worker_count = 4},
-       .load = wire_load,
-       .wire = WireParameters()},
-      {.name = "wire-flood",
-       .parameters = {.peer_count = 50, .worker_count = 2},
-       .load = flood_load,
-       .wire = WireParameters()},
-      {.name = "wire-native",
-       .parameters = {.peer_count = 50, .is_native = true},
-       .load = wire_load,
-       .wire = WireParameters()},
-      {.name = "imix"},
-      {.name = "plain", .parameters = {.use_offload = false}, .load = no_offload},
-      {.name = "plain",
-       .parameters = {.worker_count = 8, .use_offload = false},
-       .load = no_offload},
+  std::vector<Workload> workloads;
+  const auto add_wire_workload = [&](const char* name, std::size_t worker_count = 1) -> Workload& {
+    return workloads.emplace_back(Workload{
+        .name = name,
+        .parameters = {.peer_count = 50, .worker_count = worker_count, .has_bundled_input = false},
+        .load = {.use_gso = false, .ungrouped_burst_size = 64},
+        .wire = WireParameters()});
   };
+  add_wire_workload("wire").has_peer_device = true;
+  add_wire_workload("wire-small").has_peer_device = true;
+  workloads.back().load.sizes = SizeMix::kSmall;
+  add_wire_workload("wire-bundled").parameters.has_bundled_input = true;
+  workloads.back().roles = {Role::kBorder, Role::kEgress};
+  add_wire_workload("wire-table").table_size = TableSize::kLargest;
+  workloads.back().roles = {Role::kBorder};
+  add_wire_workload("wire-avx2").vector_limit = "256";
+  add_wire_workload("wire-workers", 4);
+  add_wire_workload("wire-workers", 8).roles = {Role::kBorder};
+  add_wire_workload("wire-flood", 2).load.flood_pps = 10'000'000;
+  workloads.back().fixed_rate_pps = 2'000'000;
+  add_wire_workload("wire-native").parameters.is_native = true;
+  workloads.back().roles = {Role::kIngress};
+  workloads.push_back({.name = "imix"});
+  for (const std::size_t worker_count : {1, 8}) {
+    workloads.push_back({.name = "plain",
+                         .parameters = {.worker_count = worker_count, .use_offload = false},
+                         .load = {.lane_count = 256, .use_gso = false, .use_gro = false}});
+  }
+  return workloads;
 }
 
 std::vector<Measurement> measure_workload(const std::vector<Workload>& variants,
@@ -126,7 +132,7 @@ std::vector<Measurement> measure_workload(const std::vector<Workload>& variants,
   std::ptrdiff_t search_count = 0;
   for (const Workload& workload : variants) {
     for (const Role role : campaign.roles) {
-      if (workload.parameters.is_native && role != Role::kIngress) continue;
+      if (std::ranges::count(workload.roles, role) == 0) continue;
       search_count += roles.emplace_back(workload, role, campaign).get_device_count();
     }
   }

@@ -7,13 +7,15 @@
 
 namespace zanmere {
 
-/// Returns the standard workloads. `plain` appears twice, with 1 and with 8 workers.
+/// Returns the standard workloads. One with several worker counts appears once for each.
 [[nodiscard]] std::vector<Workload> list_workloads();
 
 struct DeviceResult {
   RateResult rate;
   /// What the device forwards when it is offered more, by round. Empty for UDP sockets.
   std::vector<double> saturation_pps;
+  /// The rounds in which the generator or the sink was the bottleneck.
+  std::size_t limited_round_count = 0;
 };
 
 struct Measurement {
@@ -21,13 +23,13 @@ struct Measurement {
   Role role = Role::kIngress;
   /// Below the workload's if the machine has too few CPUs.
   std::size_t worker_count = 0;
-  /// By `DeviceKind`. The IPsec gateway is absent where it cannot do the router's job.
+  /// By `DeviceKind`. The IPsec gateway is absent from most workloads.
   std::vector<DeviceResult> devices;
 };
 
 struct Campaign {
   std::vector<Role> roles;
-  AddressPlan plan;
+  std::map<TableSize, AddressPlan> plans;
   std::uint64_t random_seed = 0;
   /// Skips the long trials.
   bool is_quick = false;

@@ -69,11 +69,13 @@ def test_scores_a_lab_whose_borders_have_their_own_hosts(tmp_path, require_names
         assert message in run_zanmere("lab", "score", *files, expected_status=1).stderr
 
 
-@pytest.mark.parametrize("device", [[], ["--untagged"]])
 @pytest.mark.parametrize("role", ["ingress", "border", "egress"])
-@pytest.mark.parametrize("workload", ["imix", "wire"])
-def test_benchmark_testbed_forwards(workload, role, device):
+@pytest.mark.parametrize("workload, options", [
+    ("imix", ["--workers=2"]), ("imix", ["--workers=2", "--untagged"]),
+    ("wire", ["--workers=2"]), ("wire", ["--workers=2", "--untagged"]), ("wire", ["--ipsec"]),
+    ("wire-bundled", ["--workers=2", "--no-steering"])])
+def test_benchmark_testbed_forwards(workload, role, options):
     command = [BINARY.with_name("zanmere-bench"), "trial", f"--workload={workload}",
-               f"--role={role}", "--workers=2", "--rate=1000", "--duration=0.2", *device]
+               f"--role={role}", "--rate=1000", "--duration=0.2", *options]
     trial = json.loads(subprocess.check_output(command))
     assert trial["delivered_pps"] > 0 and trial["violation_count"] == 0

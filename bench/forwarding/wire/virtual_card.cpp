@@ -84,12 +84,12 @@ FileDescriptor set_timeout(int socket) {
 }  // namespace
 
 // DPDK maps its memory directly after two arrays, and the length of one follows from the size.
-std::string make_memory_argument() {
+std::string make_memory_argument(std::size_t worker_count) {
   constexpr std::size_t kPageSize = 4096;
   const auto measure_array = [](std::size_t count, std::size_t item_size) {
     return RTE_ALIGN_CEIL(count * item_size + count / 8 + sizeof(std::uint64_t), kPageSize);
   };
-  for (std::size_t mebibytes = 2048;; ++mebibytes) {
+  for (std::size_t mebibytes = 512 + 320 * worker_count;; ++mebibytes) {
     const std::size_t offset = measure_array(RTE_MAX_MEMZONE, sizeof(rte_memzone)) +
                                measure_array((mebibytes << 20) / kPageSize, sizeof(rte_memseg));
     if (offset % kHugePageSize == 0) return fmt::format("-m{}", mebibytes);

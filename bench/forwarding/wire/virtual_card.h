@@ -10,7 +10,7 @@ namespace zanmere {
 
 /// Returns DPDK's argument for the memory size of a device under test. It aligns that memory, so
 /// that a card can move it to transparent huge pages and the host need not reserve any.
-[[nodiscard]] std::string make_memory_argument();
+[[nodiscard]] std::string make_memory_argument(std::size_t worker_count);
 
 /// Stands in for one port of a network card. It is a memif server, and the device under test is its
 /// client, with DPDK's driver. Like a card, and unlike DPDK's server, it lets many threads write
