@@ -1,0 +1,1 @@
+"""Compares a running router with a model of the documented protocol and rules."""

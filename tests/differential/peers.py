@@ -1,0 +1,63 @@
+"""The receiving half of a router's peer."""
+
+import collections
+import itertools
+import secrets
+import time
+
+from differential import payloads
+from support import protocol
+
+
+class ReceivingPeer:
+    """Verifies and acknowledges what `router` sends to a peer.
+
+    `keys` is that peer's `support.peer.Peer`, and `router_id` identifies `router` in its alliance.
+    """
+
+    def __init__(self, keys, router, router_id):
+        self._router_id = router_id
+        self.name = keys.node.name
+        self.pair_seed = keys.pair_seeds[router.name]
+        # A valid header of a datagram for `router`.
+        self.header = protocol.parse_header(keys.build_bundle(router, []))
+        self._reassembler = payloads.Reassembler()
+        self._sequences = collections.defaultdict(set)
+        # By stream: the newest header that has not been acknowledged.
+        self._pending_headers = {}
+        self._own_stream = secrets.randbits(48)
+        self._own_sequences = itertools.count()
+
+    def receive_datagram(self, datagram, traffic_class):
+        """Returns the pairs of a stamp and a packet that `datagram` contains or completes."""
+        header, payload = protocol.parse_header(datagram), datagram[protocol.PAYLOAD]
+        if header.sender != self._router_id:
+            # The lab's other routers also probe this peer.
+            return []
+        assert datagram[protocol.TAG] == protocol.compute_tag(self.pair_seed, datagram)
+        sequence = header.sequence
+        assert sequence not in self._sequences[header.stream], f"{header=} repeats a nonce"
+        if header.version_and_type == protocol.FRAGMENT:
+            sequence, payload = self._reassembler.add_fragment(header, payload)
+            if payload is None:
+                return []
+        self._sequences[header.stream].add(sequence)
+        if header.version_and_type != protocol.ACKNOWLEDGEMENT or not payload:
+            self._pending_headers[header.stream] = header
+        if header.version_and_type in (protocol.ACKNOWLEDGEMENT, protocol.TEST):
+            return []
+        packets = payloads.parse_data(payload)
+        assert packets, f"payload={payload.hex()} has no packets or is malformed"
+        assert {payloads.get_traffic_class(packet) for _, packet in packets} == {traffic_class}
+        return packets
+
+    def build_acknowledgements(self):
+        while self._pending_headers:
+            stream, header = self._pending_headers.popitem()
+            own_header = self.header._replace(
+                version_and_type=protocol.ACKNOWLEDGEMENT, queue=stream >> 56,
+                timestamp_ns=time.time_ns(), stream=self._own_stream,
+                sequence=next(self._own_sequences))
+            yield protocol.seal_datagram(
+                self.pair_seed, own_header,
+                payloads.build_acknowledgement(header, self._sequences[stream]))
