@@ -1,5 +1,7 @@
 #include "net/embedded_address.h"
 
+#include <array>
+
 namespace zanmere {
 namespace {
 
@@ -16,17 +18,6 @@ constexpr Prefix kSixToFour = make_ipv6_prefix(0x2002'0000'0000'0000, 0, 16);
 
 Address make_ipv4_address(Uint128 bits) { return {Family::kIpv4, bits & UINT32_MAX}; }
 
-/// A translator may use a /48, /56, /64 or /96 of the local prefix. The IPv4 address follows it,
-/// skipping the ninth byte, and the remaining bits are zero. Returns the address in the low bits.
-Uint128 extract_local_nat64_bits(Uint128 value) {
-  constexpr Uint128 kLowMask = (Uint128{1} << 56) - 1;
-  const Uint128 joined = value >> 64 << 56 | (value & kLowMask);
-  for (const unsigned suffix_length : {40, 32, 24}) {
-    if (joined % (Uint128{1} << suffix_length) == 0) return joined >> suffix_length;
-  }
-  return value;
-}
-
 }  // namespace
 
 const RangeSet& get_embedding_addresses() {
@@ -35,12 +26,17 @@ const RangeSet& get_embedding_addresses() {
   return addresses;
 }
 
-std::array<Address, 2> extract_ipv4_addresses(const Address& address) noexcept {
-  Uint128 bits = address.value;
+EmbeddedAddresses extract_ipv4_addresses(const Address& address) noexcept {
+  const Uint128 bits = address.value;
   if (kTeredo.contains(address)) return {make_ipv4_address(~bits), make_ipv4_address(bits >> 64)};
-  if (kSixToFour.contains(address)) bits >>= 80;
-  if (kLocalNat64.contains(address)) bits = extract_local_nat64_bits(bits);
-  return {make_ipv4_address(bits), make_ipv4_address(bits)};
+  if (kSixToFour.contains(address)) return {make_ipv4_address(bits >> 80)};
+  if (!kLocalNat64.contains(address)) return {make_ipv4_address(bits)};
+  // A translator may use a /48, /56, /64 or /96 of the local prefix. The IPv4 address follows it,
+  // skipping the ninth byte. The translator ignores the remaining bits (RFC 6052, section 2.2), so
+  // they do not show which layout it uses.
+  const Uint128 joined = bits >> 64 << 56 | bits % (Uint128{1} << 56);
+  return {make_ipv4_address(joined >> 40), make_ipv4_address(joined >> 32),
+          make_ipv4_address(joined >> 24), make_ipv4_address(bits)};
 }
 
 }  // namespace zanmere

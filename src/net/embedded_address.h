@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <boost/container/static_vector.hpp>
 
 #include "net/range_set.h"
 
@@ -10,8 +10,9 @@ namespace zanmere {
 /// (RFC 3056), Teredo (RFC 4380), IPv4-compatible (RFC 4291) and IPv4-translated (RFC 2765).
 [[nodiscard]] const RangeSet& get_embedding_addresses();
 
-/// Returns the IPv4 addresses in one of those: for Teredo the client's and then the server's, and
-/// otherwise the same address twice.
-[[nodiscard]] std::array<Address, 2> extract_ipv4_addresses(const Address& address) noexcept;
+using EmbeddedAddresses = boost::container::static_vector<Address, 4>;
+
+/// Returns every IPv4 address that a translator, relay or server could read from one of those.
+[[nodiscard]] EmbeddedAddresses extract_ipv4_addresses(const Address& address) noexcept;
 
 }  // namespace zanmere

@@ -18,18 +18,13 @@ bool is_icmp_error(const PacketFields& fields) noexcept {
          (type == ICMP_UNREACH || type == ICMP_TIMXCEED || type == ICMP_PARAMPROB);
 }
 
-std::optional<Address> find_quoted_destination(const PacketFields& fields) noexcept {
+bool is_error_about_own_packet(const PacketFields& fields) noexcept {
   const Family family = fields.source.address.family;
   const bool is_ipv4 = family == Family::kIpv4;
-  if (!is_icmp_error(fields) ||
-      fields.payload.size() < ICMP_MINLEN + (is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize)) {
-    return std::nullopt;
-  }
-  const ByteView quoted = fields.payload.subspan(ICMP_MINLEN);
-  if (load_address(family, &quoted[is_ipv4 ? 12 : 8]) != fields.destination.address) {
-    return std::nullopt;
-  }
-  return load_address(family, &quoted[is_ipv4 ? 16 : 24]);
+  return is_icmp_error(fields) &&
+         fields.payload.size() >= ICMP_MINLEN + (is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize) &&
+         load_address(family, &fields.payload[ICMP_MINLEN + (is_ipv4 ? 12 : 8)]) ==
+             fields.destination.address;
 }
 
 void replace_icmp_source(std::span<std::uint8_t> packet) noexcept {

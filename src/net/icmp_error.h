@@ -2,8 +2,6 @@
 
 #include <netinet/in.h>
 
-#include <optional>
-
 #include "net/packet_fields.h"
 
 namespace zanmere {
@@ -16,9 +14,9 @@ namespace zanmere {
   return packet[is_ipv4 ? 9 : 6] == (is_ipv4 ? int{IPPROTO_ICMP} : int{IPPROTO_ICMPV6});
 }
 
-/// If `fields` are those of an ICMP or ICMPv6 error about a packet that the error's destination has
-/// sent, returns the destination of that packet. A redirect does not count as an error.
-[[nodiscard]] std::optional<Address> find_quoted_destination(const PacketFields& fields) noexcept;
+/// Returns whether `fields` are those of an ICMP or ICMPv6 error about a packet that the error's
+/// destination has sent. A redirect does not count as an error.
+[[nodiscard]] bool is_error_about_own_packet(const PacketFields& fields) noexcept;
 
 /// Returns the source address for an ICMP error whose real one cannot be used: 192.0.0.8 (RFC 7600)
 /// or 100:0:0:1::1 (RFC 9780).

@@ -3,9 +3,50 @@
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
+#include <array>
+
 #include "net/ip_packet.h"
 
 namespace zanmere {
+namespace {
+
+/// EIGRP, OSPF and VRRP.
+constexpr std::array<std::uint8_t, 3> kRoutingProtocols{88, 89, 112};
+/// RIP, RIPng, and BFD for one hop, echoes, several hops and aggregated links (RFC 5881, RFC 5883,
+/// RFC 7130).
+constexpr std::array<std::uint16_t, 6> kRoutingUdpPorts{520, 521, 3784, kBfdEchoPort, 4784, 6784};
+
+bool has_source_route_option(ByteView options) {
+  while (!options.empty() && options[0] != IPOPT_EOL) {
+    std::size_t size = 1;
+    if (options[0] != IPOPT_NOP) {
+      if (options[0] == IPOPT_LSRR || options[0] == IPOPT_SSRR || options.size() < 2) return true;
+      size = options[1];
+      if (size < 2 || size > options.size()) return true;
+    }
+    options = options.subspan(size);
+  }
+  return false;
+}
+
+/// `headers` follows the fixed IPv6 header, whose next header is `type`.
+bool has_routing_header(std::uint8_t type, ByteView headers) {
+  constexpr std::size_t kMinSize = 8;
+  while (type == IPPROTO_HOPOPTS || type == IPPROTO_ROUTING || type == IPPROTO_FRAGMENT ||
+         type == IPPROTO_AH || type == IPPROTO_DSTOPTS) {
+    if (headers.size() < kMinSize || (type == IPPROTO_ROUTING && headers[3] != 0)) return true;
+    const bool is_fragment = type == IPPROTO_FRAGMENT;
+    // The first fragment has all headers (RFC 7112), and no other is of use without it.
+    if (is_fragment && boost::endian::load_big_u16(&headers[2]) >> 3 != 0) return false;
+    const std::size_t unit_size = is_fragment ? 0 : type == IPPROTO_AH ? 4 : 8;
+    type = headers[0];
+    headers = headers.subspan(std::min(kMinSize + headers[1] * unit_size, headers.size()));
+  }
+  return false;
+}
+
+}  // namespace
 
 PacketFields parse_packet_fields(ByteView packet) noexcept {
   using boost::endian::load_big_u16;
@@ -15,7 +56,7 @@ PacketFields parse_packet_fields(ByteView packet) noexcept {
               {load_address(Family::kIpv4, &packet[16])},
               packet[9],
               packet.subspan((packet[0] & 0x0f) * 4)};
-    if ((load_big_u16(&packet[6]) & (IP_MF | IP_OFFMASK)) != 0) fields.protocol = IPPROTO_FRAGMENT;
+    if ((load_big_u16(&packet[6]) & (IP_MF | IP_OFFMASK)) != 0) fields.payload = {};
   } else {
     fields = {{load_address(Family::kIpv6, &packet[8])},
               {load_address(Family::kIpv6, &packet[24])},
@@ -28,6 +69,18 @@ PacketFields parse_packet_fields(ByteView packet) noexcept {
     fields.destination.port = load_big_u16(&fields.payload[2]);
   }
   return fields;
+}
+
+bool has_source_route(ByteView packet) noexcept {
+  if (packet[0] >> 4 == 6) return has_routing_header(packet[6], packet.subspan(kIpv6HeaderSize));
+  return has_source_route_option(packet.first((packet[0] & 0x0f) * 4).subspan(kIpv4HeaderSize));
+}
+
+bool is_routing_protocol(const PacketFields& fields) noexcept {
+  if (fields.protocol == IPPROTO_UDP)
+    return std::ranges::count(kRoutingUdpPorts, fields.destination.port) > 0;
+  return fields.source.port == kBgpPort || fields.destination.port == kBgpPort ||
+         std::ranges::count(kRoutingProtocols, fields.protocol) > 0;
 }
 
 Bytes make_empty_packet(const Address& source, const Address& destination) {

@@ -90,11 +90,25 @@ void reject_loops(const TomlReader& table, const MemberEndpoints& member, const 
   }
 }
 
+RangeSet collect_link_addresses(const DpdkConfig& config) {
+  std::vector<Prefix> subnets;
+  std::vector<Prefix> upstream_routers;
+  for (const LinkConfig& link : config.links) {
+    if (!link.inside || !link.outside) continue;
+    std::ranges::copy(link.prefixes, std::back_inserter(subnets));
+    if (const auto* address = std::get_if<Address>(&link.outside->next_hop))
+      upstream_routers.push_back(make_prefix(*address, get_bit_count(address->family)));
+  }
+  return RangeSet(subnets) - RangeSet(upstream_routers);
+}
+
 void read_member_table(const TomlReader& table, RouterConfig& config) {
   config.data_plane.member =
       config.data_plane.uses_sockets() ? read_member_endpoints(table) : MemberEndpoints();
   reject_loops(table, *config.data_plane.member, config.data_plane.outside);
   config.options.rules = read_rule_options(table);
+  if (config.data_plane.dpdk)
+    config.options.rules.link_addresses = collect_link_addresses(*config.data_plane.dpdk);
 }
 
 void write_member_table(TomlWriter& writer, const MemberEndpoints& endpoints,

@@ -7,6 +7,7 @@ namespace zanmere {
 enum class AddressTable::SetRole : std::uint8_t {
   kCustomer,
   kInterior,
+  kLink,
   kNode,
   kEmbedding,
   /// Enforced and without an owner, whatever the state says.
@@ -98,6 +99,7 @@ AddressTable::SetMeanings AddressTable::collect_sets(const PublicKey& signing_ke
   const AllianceState& upper = states_.at(Side::kUpper)->state;
   add_set(kCustomer, customer_ranges_);
   add_set(kInterior, interior_ranges_);
+  add_set(kLink, options_.link_addresses);
   add_set(kEmbedding, get_embedding_addresses());
   add_set(kReserved, get_ipv4_mapped_addresses());
   add_set(kProtected, upper.protected_ranges, edge);
@@ -123,6 +125,7 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
                                                          : Protection::kEnforced,
                    .is_customer = has_role(kCustomer),
                    .is_interior = has_role(kInterior),
+                   .is_on_link = has_role(kLink),
                    .is_node = has_role(kNode),
                    .embeds_ipv4 = has_role(kEmbedding),
                    .is_in_transfer = has_role(kReceivable)});

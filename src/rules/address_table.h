@@ -49,6 +49,8 @@ struct AddressClass {
   bool is_own_destination = false;
   bool is_customer = false;
   bool is_interior = false;
+  /// They are among `RuleOptions::link_addresses`.
+  bool is_on_link = false;
   /// They are among `NodeTrafficFilter::get_inner_addresses`.
   bool is_node = false;
   /// They are among `get_embedding_addresses`.

@@ -9,9 +9,7 @@
 namespace zanmere {
 namespace {
 
-constexpr std::uint16_t kBgpPort = 179;
-/// Single-hop and multihop (RFC 5881, RFC 5883).
-constexpr std::array<std::uint16_t, 2> kBfdPorts{3784, 4784};
+constexpr std::array<std::uint16_t, 2> kDhcpPorts{67, 68};
 constexpr std::uint16_t kFirstEphemeralPort = 32'768;
 /// It only tells tagged datagrams from other UDP traffic. Their receiver checks the timestamp.
 constexpr std::chrono::hours kMaxTimestampError{1};
@@ -26,10 +24,9 @@ bool contains_tagged_datagram(const PacketFields& fields, WallTime now) {
          header.get_timestamp() < now + kMaxTimestampError;
 }
 
-bool is_routing_protocol(const PacketFields& fields) {
-  if (fields.protocol == IPPROTO_UDP)
-    return std::ranges::count(kBfdPorts, fields.destination.port) > 0;
-  return fields.source.port == kBgpPort || fields.destination.port == kBgpPort;
+bool is_dhcp_message(const PacketFields& fields) {
+  return fields.protocol == IPPROTO_UDP &&
+         std::ranges::count(kDhcpPorts, fields.destination.port) > 0;
 }
 
 /// Requires a complete TCP header.
@@ -96,8 +93,9 @@ void NodeTrafficFilter::add_state(const AllianceState& state, const Participant*
 
 bool NodeTrafficFilter::matches_packet(const PacketFields& fields, Direction direction,
                                        bool are_addresses_native, WallTime now) const noexcept {
+  if (is_routing_session(fields) || (is_dhcp_message(fields) && is_between_routing_peers(fields)))
+    return true;
   if (fields.source.port == 0 || fields.destination.port == 0) return false;
-  if (is_routing_session(fields)) return true;
   const bool is_inbound = direction == Direction::kInbound;
   const Endpoint& inner = is_inbound ? fields.destination : fields.source;
   const Endpoint& outer = is_inbound ? fields.source : fields.destination;
@@ -121,12 +119,19 @@ bool NodeTrafficFilter::matches_packet(const PacketFields& fields, Direction dir
 }
 
 bool NodeTrafficFilter::is_routing_session(const PacketFields& fields) const noexcept {
-  if (!is_routing_protocol(fields) || fields.source.address == fields.destination.address)
+  if (!is_routing_protocol(fields)) return false;
+  // A router addresses a BFD echo to itself, and its neighbour returns it.
+  if (fields.source.address == fields.destination.address &&
+      (fields.protocol != IPPROTO_UDP || fields.destination.port != kBfdEchoPort))
     return false;
   // The source port alone must not open a connection to another service.
   if (fields.protocol == IPPROTO_TCP && fields.destination.port != kBgpPort &&
       is_connection_request(fields))
     return false;
+  return is_between_routing_peers(fields);
+}
+
+bool NodeTrafficFilter::is_between_routing_peers(const PacketFields& fields) const noexcept {
   return std::ranges::binary_search(routing_peers_, fields.source.address) &&
          std::ranges::binary_search(routing_peers_, fields.destination.address);
 }

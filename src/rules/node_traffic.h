@@ -32,6 +32,7 @@ class NodeTrafficFilter {
  private:
   void add_state(const AllianceState& state, const Participant* own, const RangeSet& customers);
   [[nodiscard]] bool is_routing_session(const PacketFields& fields) const noexcept;
+  [[nodiscard]] bool is_between_routing_peers(const PacketFields& fields) const noexcept;
 
   // The lists are sorted.
   /// TCP endpoints of replicas and witnesses.

@@ -16,8 +16,11 @@ struct RuleOptions {
   bool pass_until_enrolled = false;
   /// Endpoints of replicas and routers behind the router that its alliance's state does not name.
   std::vector<Endpoint> hosted_nodes;
-  /// The addresses at both ends of the BGP and BFD sessions that cross the router.
+  /// The addresses at both ends of the routing sessions that cross the router.
   std::vector<Address> routing_peers;
+  /// The subnets of the links in which a DPDK router is a bump, without the upstream routers. The
+  /// edge router has its addresses there, and they usually belong to the upstream.
+  RangeSet link_addresses;
   /// The content of `alliance_file`, which names the replicas until the router has a newer state.
   std::optional<AllianceDescriptor> alliance;
 

@@ -28,6 +28,15 @@ bool has_user_on_both_sides(const AddressClass& addresses, OwnerIndex AddressCla
          addresses.get_users(Side::kUpper).*role != kNoOwner;
 }
 
+bool have_same_senders(const AddressClass& left, const AddressClass& right) {
+  const auto list_senders = [](const AddressClass& addresses) {
+    return std::tie(addresses.is_own_source, addresses.is_interior, addresses.further_senders,
+                    addresses.get_users(Side::kLower).sender,
+                    addresses.get_users(Side::kUpper).sender);
+  };
+  return list_senders(left) == list_senders(right);
+}
+
 }  // namespace
 
 std::optional<DropReason> find_tag_drop_reason(const Authorization& authorization,
@@ -84,8 +93,9 @@ Verdict Rules::classify_foreign_source(ByteView packet, PacketLabels labels) con
   if (!has_states_) return DropReason::kNoLease;
   const AddressClass& source = resolve_source(packet, labels);
   const AddressClass& destination = table_.get_class(labels.destination);
-  if (source.is_interior && !source.is_customer) return classify_interior_packet(packet, labels);
-  const bool is_permitted = source.is_customer || table_.get_class(labels.source).is_customer ||
+  const bool is_behind_router = source.is_customer || source.is_on_link;
+  if (source.is_interior && !is_behind_router) return classify_interior_packet(packet, labels);
+  const bool is_permitted = is_behind_router || table_.get_class(labels.source).is_customer ||
                             source.protection == kAnnounced;
   if (!is_permitted && source.protection != kTrial && !is_on_trial_)
     return DropReason::kSourceNotOwned;
@@ -108,7 +118,12 @@ Verdict Rules::classify_bare_packet(ByteView packet, PacketLabels labels) const 
   const AddressClass& destination = table_.get_class(labels.destination);
   if (destination.is_node && is_node_traffic(packet, labels, Direction::kInbound)) [[unlikely]]
     return Action::kDeliver;
-  const Verdict verdict = classify_bare_addresses(resolve_source(packet, labels), destination);
+  const AddressClass& source = resolve_source(packet, labels);
+  const Verdict verdict = classify_bare_addresses(source, destination);
+  // The destination is not enforced, but it could pass the packet on to an address that is.
+  if (verdict.action == Action::kDeliver && source.protection == kEnforced &&
+      table_.get_own_protection() == kEnforced && has_source_route(packet)) [[unlikely]]
+    return DropReason::kMissingTag;
   if (verdict.action == Action::kDeliver && !verdict.would_drop) return verdict;
   // A flood of other packets is dropped without being parsed.
   if (table_.is_border() || (!is_icmp_packet(packet) && !destination.is_customer && !is_on_trial_))
@@ -123,7 +138,7 @@ Verdict Rules::classify_bare_addresses(const AddressClass& source,
   if (table_.is_border() || protection == kEnforced) return DropReason::kMissingTag;
   // An announced address may have no owner yet.
   const bool is_inside = destination.is_own_destination || destination.is_customer ||
-                         destination.protection == kAnnounced;
+                         destination.is_on_link || destination.protection == kAnnounced;
   if (!is_inside && !is_on_trial_) {
     return source.protection == kEnforced ? DropReason::kMissingTag : DropReason::kNoRoute;
   }
@@ -143,23 +158,22 @@ Verdict Rules::find_exception(ByteView packet, PacketLabels labels,
       !destination.is_own_destination && destination.get_users(Side::kUpper).receiver != kNoOwner;
   // That member may trust sources behind this router as its `interior_prefixes`.
   const bool has_inner_source = source.is_own_destination || source.is_customer;
-  if (is_for_other_member && !has_inner_source && may_be_node_traffic(fields, now_)) {
+  if (is_for_other_member && !has_inner_source && may_be_node_traffic(fields, now_) &&
+      !has_source_route(packet)) {
     if (destination.is_customer) return Action::kDeliver;
     if (is_on_trial_) return add_would_drop(Action::kDeliver, verdict.drop_reason);
   }
 
   // A transit router cannot tag its ICMP errors. With the dummy source, such an error is one that
   // any non-member could have sent.
-  const std::optional<Address> quoted = find_quoted_destination(fields);
-  if (!quoted) return verdict;
-  const bool is_about_native_packet = destination.is_node || is_member_customer(destination) ||
-                                      (destination.is_own_destination && may_deliver_bare_ &&
-                                       table_.find_class(*quoted).protection != kEnforced);
-  if (!is_about_native_packet) return verdict;
+  const bool accepts_non_members =
+      destination.is_node || is_member_customer(destination) ||
+      ((destination.is_own_destination || destination.is_on_link) && may_deliver_bare_);
+  if (!accepts_non_members || !is_error_about_own_packet(fields)) return verdict;
   Verdict exception = Action::kDeliver;
   exception.must_replace_source = verdict.action == Action::kDrop;
-  return table_.find_class(get_dummy_address(quoted->family)).protection == kEnforced ? verdict
-                                                                                      : exception;
+  const Address dummy = get_dummy_address(fields.source.address.family);
+  return table_.find_class(dummy).protection == kEnforced ? verdict : exception;
 }
 
 Verdict Rules::classify_tagged_packet(OwnerIndex sender, ByteView packet, PacketLabels labels,
@@ -271,6 +285,10 @@ Side Rules::infer_arrival_side(const AddressClass& source, const AddressClass& d
   for (const Address& address :
        extract_ipv4_addresses(parse_packet_fields(packet).source.address)) {
     const AddressClass& embedded = table_.find_class(address);
+    // No sender has the right to both addresses. That label is enforced, and has no owner.
+    if (std::min(embedded.protection, strictest->protection) == kEnforced &&
+        !have_same_senders(embedded, *strictest))
+      return table_.get_class(MembershipTable::kOverflowLabel);
     if (embedded.protection > strictest->protection) strictest = &embedded;
   }
   return *strictest;
@@ -281,7 +299,8 @@ bool Rules::is_node_traffic(ByteView packet, PacketLabels labels,
   const Protection protection = std::min(resolve_source(packet, labels).protection,
                                          table_.get_class(labels.destination).protection);
   return table_.get_node_filter().matches_packet(parse_packet_fields(packet), direction,
-                                                 protection < kTrial, now_);
+                                                 protection < kTrial, now_) &&
+         !has_source_route(packet);
 }
 
 }  // namespace zanmere

@@ -1,24 +1,18 @@
 """What a DPDK member router does to the frames and the links between two Linux routers."""
 
-import socket
-import struct
 import time
 
 import pytest
 
 from carrier.back_ends import DpdkGateway
-from carrier.capture import ETH_P_ALL
-from carrier.host_traffic import HostTraffic, check_flows, create_flows, open_socket
+from carrier.frames import add_ether_type, check_frames
+from carrier.host_traffic import HostTraffic, check_flows, create_flows
 from carrier.network import VERSIONS
 from carrier.testbed import CarrierTestbed
 from support.dpdk import add_tap_device
 from support.packets import build_udp_packet
-from support.waiting import DEFAULT_TIMEOUT_S, wait_until
+from support.waiting import wait_until
 
-# Of two stations that do not exist, so that no kernel reacts to the frames.
-MAC_ADDRESSES = bytes.fromhex("020000000a01 020000000a02")
-IPV4_TYPE = bytes.fromhex("0800")
-SOL_PACKET, PACKET_AUXDATA, TP_STATUS_VLAN_VALID = 263, 8, 1 << 4
 FLOW_MOVE_DEADLINE_S = 2
 
 
@@ -33,24 +27,6 @@ def testbed(require_namespaces, tmp_path, outer_version):
         yield instance
 
 
-def open_frame_socket(interface):
-    frame_socket = open_socket(interface.host, socket.AF_PACKET, socket.SOCK_RAW)
-    frame_socket.setsockopt(SOL_PACKET, PACKET_AUXDATA, 1)
-    frame_socket.settimeout(DEFAULT_TIMEOUT_S)
-    frame_socket.bind((interface.name, ETH_P_ALL))
-    return frame_socket
-
-
-def receive_contents(frame_socket):
-    """Returns the next test frame after its addresses, with the tag that the kernel removed."""
-    while True:
-        frame, [(_, _, details)], _, _ = frame_socket.recvmsg(2048, 64)
-        if frame.startswith(MAC_ADDRESSES):
-            status, tag, tag_type = struct.unpack("I12xHH", details)
-            prefix = struct.pack("!HH", tag_type, tag) if status & TP_STATUS_VLAN_VALID else b""
-            return prefix + frame.removeprefix(MAC_ADDRESSES)
-
-
 @pytest.mark.asan
 def test_frames_pass_unchanged_unless_they_hide_a_spoofed_packet(testbed):
     _, alpha, beta, non_member = testbed.build_pair()
@@ -63,20 +39,13 @@ def test_frames_pass_unchanged_unless_they_hide_a_spoofed_packet(testbed):
     link_frames = [bytes.fromhex(text).ljust(48, b"\0")
                    for text in ("88cc", "8809", "002efefe0383")]
 
-    for entry, exit_interface, source, destination in ((uplink, uplink.peer, own, other),
-                                                       (uplink.peer, uplink, other, own)):
+    for entry, source, destination in (uplink, own, other), (uplink.peer, other, own):
         genuine, spoofed = (build_udp_packet(address, destination) for address in (source, victim))
-        dropped = [tags + IPV4_TYPE + spoofed for tags in vlan_tags]
+        dropped = [tags + add_ether_type(spoofed) for tags in vlan_tags]
         dropped += [header + spoofed for header in unsupported_headers]
-        expected = [tags + IPV4_TYPE + genuine + bytes(padding_size)
+        expected = [tags + add_ether_type(genuine) + bytes(padding_size)
                     for tags in vlan_tags for padding_size in (0, 18)]
-        expected += [*link_frames, IPV4_TYPE + build_udp_packet(victim, "224.0.0.5")]
-        with open_frame_socket(entry) as sender, open_frame_socket(exit_interface) as receiver:
-            for contents in dropped:
-                sender.send(MAC_ADDRESSES + contents)
-            for contents in expected:
-                sender.send(MAC_ADDRESSES + contents)
-                assert receive_contents(receiver) == contents
+        check_frames(entry, expected + link_frames, dropped)
 
     metrics = beta.gateway.router.fetch_metrics()
     assert (metrics['zanmere_dropped_packets_total{reason="unsupported_frame"}']

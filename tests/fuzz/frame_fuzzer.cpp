@@ -10,16 +10,17 @@ namespace {
 
 constexpr std::array kFamilies{Family::kIpv4, Family::kIpv6};
 
-/// A frame that bypasses the rules must not be one that a router would forward to a subscriber.
+/// A frame that bypasses the rules must have no subscriber's address.
 void check_bypass(ByteView frame, const ParsedFrame& parsed) {
   static const std::array subscriber_prefixes{parse_prefix("10.0.0.0/8"),
                                               parse_prefix("2001:db8:1::/48")};
   const std::uint16_t ether_type = boost::endian::load_big_u16(&frame[parsed.offset - 2]);
   if (ether_type != ETH_P_IP && ether_type != ETH_P_IPV6) return;
-  const Address destination =
-      parse_packet_fields(frame.subspan(parsed.offset, parsed.size)).destination.address;
+  const PacketFields fields = parse_packet_fields(frame.subspan(parsed.offset, parsed.size));
   for (const Prefix& prefix : subscriber_prefixes) {
-    check_invariant(!prefix.contains(destination), "packets for subscribers reach the rules");
+    check_invariant(
+        !prefix.contains(fields.source.address) && !prefix.contains(fields.destination.address),
+        "packets from and for subscribers reach the rules");
   }
 }
 

@@ -4,28 +4,49 @@
 
 #include <algorithm>
 
+#include "net/packet_fields.h"
+
 namespace zanmere {
 namespace {
 
+using namespace std::string_view_literals;
+
 constexpr std::array kLinkLocalPrefixes{Prefix{{Family::kIpv4, 0xa9fe'0000}, 16},
                                         Prefix{{Family::kIpv6, Uint128{0xfe80} << 112}, 10}};
-constexpr Prefix kLinkMulticastPrefix{{Family::kIpv6, Uint128{0xff02} << 112}, 16};
+constexpr std::array kLinkMulticastPrefixes{Prefix{{Family::kIpv4, INADDR_UNSPEC_GROUP}, 24},
+                                            Prefix{{Family::kIpv4, INADDR_BROADCAST}, 32},
+                                            Prefix{{Family::kIpv6, Uint128{0xff02} << 112}, 16}};
 
-/// The starts of IEEE 802.2 payloads. Other service access points, such as SNAP, can carry IP.
-constexpr std::string_view kIsIsHeader = "\xfe\xfe\x03\x83";
-constexpr std::string_view kSpanningTreeHeader = "\x42\x42\x03";
+/// Replaces the length of an IEEE 802.2 frame above 1,500 bytes, such as a padded IS-IS hello.
+constexpr std::uint16_t kJumboLlcType = 0x8870;
+
+/// The starts of the IEEE 802.2 payloads that pass. Others can carry IP.
+constexpr std::array kLlcHeaders{
+    "\xfe\xfe\x03\x83"sv,                  // IS-IS
+    "\x42\x42\x03"sv,                      // Spanning tree
+    "\xaa\xaa\x03\x00\x00\x0c\x01\x0b"sv,  // Per-VLAN spanning tree
+    "\xaa\xaa\x03\x00\x00\x0c\x01\x04"sv,  // PAgP
+    "\xaa\xaa\x03\x00\x00\x0c\x01\x11"sv,  // UDLD
+    "\xaa\xaa\x03\x00\x00\x0c\x20\x00"sv,  // CDP
+    "\xaa\xaa\x03\x00\x00\x0c\x20\x03"sv,  // VTP
+    "\xaa\xaa\x03\x00\x00\x0c\x20\x04"sv,  // DTP
+};
+
+bool is_in_prefixes(const Address& address, std::span<const Prefix> prefixes) {
+  return std::ranges::any_of(prefixes,
+                             [&](const Prefix& prefix) { return prefix.contains(address); });
+}
 
 bool is_neighbor_discovery(ByteView packet) {
-  return packet[6] == IPPROTO_ICMPV6 && packet[7] == UINT8_MAX && packet.size() > kIpv6HeaderSize &&
-         packet[kIpv6HeaderSize] >= ND_ROUTER_SOLICIT && packet[kIpv6HeaderSize] <= ND_REDIRECT;
+  return packet[0] >> 4 == 6 && packet[6] == IPPROTO_ICMPV6 && packet[7] == UINT8_MAX &&
+         packet.size() > kIpv6HeaderSize && packet[kIpv6HeaderSize] >= ND_ROUTER_SOLICIT &&
+         packet[kIpv6HeaderSize] <= ND_REDIRECT;
 }
 
 }  // namespace
 
 bool is_on_link(const Address& address, std::span<const Prefix> link_prefixes) noexcept {
-  const auto contains_address = [&](const Prefix& prefix) { return prefix.contains(address); };
-  return std::ranges::any_of(kLinkLocalPrefixes, contains_address) ||
-         std::ranges::any_of(link_prefixes, contains_address);
+  return is_in_prefixes(address, kLinkLocalPrefixes) || is_in_prefixes(address, link_prefixes);
 }
 
 FrameKind FrameParser::classify_link_protocol(std::uint16_t ether_type, ByteView payload) noexcept {
@@ -34,21 +55,32 @@ FrameKind FrameParser::classify_link_protocol(std::uint16_t ether_type, ByteView
       return FrameKind::kNeighbor;
     case ETH_P_SLOW:
     case ETH_P_LLDP:
+    case ETH_P_PAE:
     case ETH_P_CFM:
     case ETH_P_1588:
       return FrameKind::kLinkScope;
     default:
-      const bool is_known =
-          ether_type <= ETH_DATA_LEN && (as_text(payload).starts_with(kIsIsHeader) ||
-                                         as_text(payload).starts_with(kSpanningTreeHeader));
+      const auto starts_payload = [&](std::string_view header) {
+        return as_text(payload).starts_with(header);
+      };
+      const bool is_known = (ether_type <= ETH_DATA_LEN || ether_type == kJumboLlcType) &&
+                            std::ranges::any_of(kLlcHeaders, starts_payload);
       return is_known ? FrameKind::kLinkScope : FrameKind::kUnsupported;
   }
 }
 
-FrameKind FrameParser::classify_ipv6_scope(ByteView packet) const noexcept {
-  const Address destination = load_address(Family::kIpv6, &packet[24]);
-  const bool has_link_scope =
-      kLinkMulticastPrefix.contains(destination) || is_on_link(destination, {});
+FrameKind FrameParser::classify_scope(ByteView packet) const noexcept {
+  const PacketFields fields = parse_packet_fields(packet);
+  const Address& source = fields.source.address;
+  const Address& destination = fields.destination.address;
+  // A station sends from the unspecified address until it has one of its own.
+  if ((source.value != 0 && !is_on_link(source, link_prefixes_)) || has_source_route(packet)) {
+    return FrameKind::kPacket;
+  }
+  // Some routers forward IPv4 packets from a global source to a link-local destination.
+  const bool is_link_local =
+      is_on_link(destination, {}) && (source.family == Family::kIpv6 || is_on_link(source, {}));
+  const bool has_link_scope = is_link_local || is_in_prefixes(destination, kLinkMulticastPrefixes);
   if (is_neighbor_discovery(packet) && (has_link_scope || destination == outside_.address ||
                                         is_on_link(destination, link_prefixes_))) {
     return FrameKind::kNeighbor;

@@ -31,7 +31,7 @@ struct ParsedFrame {
 /// Decides what the router does with each frame of one link. It accepts any bytes.
 class FrameParser {
  public:
-  /// Neighbour discovery for a global address bypasses the rules only within `link_prefixes`.
+  /// A packet with a global source bypasses the rules only if that is in `link_prefixes`.
   FrameParser(const Endpoint& outside, std::vector<Prefix> link_prefixes)
       : outside_(outside), link_prefixes_(std::move(link_prefixes)) {}
 
@@ -66,8 +66,7 @@ class FrameParser {
   }
 
   [[nodiscard]] ParsedFrame parse_ipv4_packet(ByteView packet) const noexcept {
-    constexpr std::uint32_t kLinkMulticastBlock = 0xe0'0000;  // 224.0.0.0/24
-    constexpr std::uint32_t kLinkLocalBlock = 0xa9fe;         // 169.254.0.0/16
+    constexpr std::uint32_t kLinkLocalBlock = 0xa9fe;  // 169.254.0.0/16
     constexpr std::uint16_t kFragmentMask = 0x3fff;
     const std::uint32_t destination = boost::endian::load_big_u32(&packet[16]);
     if (outside_.address == Address{Family::kIpv4, destination}) {
@@ -75,16 +74,16 @@ class FrameParser {
       if (is_fragment || packet[9] != IPPROTO_UDP) return make_result(FrameKind::kHost, packet);
       return parse_local_udp(packet, (packet[0] & 0x0f) * 4, packet[1]);
     }
-    const bool has_link_scope = destination >> 8 == kLinkMulticastBlock ||
-                                (destination >> 16 == kLinkLocalBlock &&
-                                 boost::endian::load_big_u16(&packet[12]) == kLinkLocalBlock);
-    return make_result(has_link_scope ? FrameKind::kLinkScope : FrameKind::kPacket, packet);
+    if (destination >= INADDR_UNSPEC_GROUP || destination >> 16 == kLinkLocalBlock) [[unlikely]] {
+      return make_result(classify_scope(packet), packet);
+    }
+    return make_result(FrameKind::kPacket, packet);
   }
 
   [[nodiscard]] ParsedFrame parse_ipv6_packet(ByteView packet) const noexcept {
     using boost::endian::load_big_u64;
     if (packet[6] == IPPROTO_ICMPV6 || packet[24] >= 0xfe) [[unlikely]] {
-      const FrameKind kind = classify_ipv6_scope(packet);
+      const FrameKind kind = classify_scope(packet);
       if (kind != FrameKind::kPacket) return make_result(kind, packet);
     }
     const Uint128 destination =
@@ -113,7 +112,8 @@ class FrameParser {
 
   [[nodiscard]] static FrameKind classify_link_protocol(std::uint16_t ether_type,
                                                         ByteView payload) noexcept;
-  [[nodiscard]] FrameKind classify_ipv6_scope(ByteView packet) const noexcept;
+  /// Returns `kPacket` unless `packet` comes from a station on the link and cannot leave it.
+  [[nodiscard]] FrameKind classify_scope(ByteView packet) const noexcept;
 
   Endpoint outside_;
   std::vector<Prefix> link_prefixes_;

@@ -1,3 +1,4 @@
+#include <netinet/ip.h>
 #include <netinet/tcp.h>
 
 #include "net/checksum.h"
@@ -41,6 +42,14 @@ Bytes make_icmp_error(std::string_view source, std::string_view destination,
   packet[is_ipv4 ? 9 : 6] = is_ipv4 ? 1 : 58;
   packet[offset] = is_ipv4 ? 3 : 2;
   std::ranges::copy(original, &packet[offset + 8]);
+  return packet;
+}
+
+/// Returns the IPv4 `packet` with a loose source route to 10.1.1.1.
+Bytes add_source_route(Bytes packet) {
+  packet.insert(packet.begin() + kIpv4HeaderSize, {IPOPT_NOP, IPOPT_LSRR, 7, 4, 10, 1, 1, 1});
+  packet[0] += 2;
+  boost::endian::store_big_u16(&packet[2], packet.size());
   return packet;
 }
 
@@ -136,6 +145,34 @@ TEST_F(NodeTrafficTest, RoutingSessionsPassBetweenListedAddressesOnly) {
   EXPECT_EQ(classify_bare(make_datagram("10.2.0.1:50000", "10.1.1.1:4784")), "deliver");
 }
 
+TEST_F(NodeTrafficTest, OnlyABfdEchoPassesFromARoutingPeerToItself) {
+  options.routing_peers = {parse_address("10.1.1.1")};
+  EXPECT_EQ(classify_bare(make_datagram("10.1.1.1:50000", "10.1.1.1:3785")), "deliver");
+  EXPECT_EQ(classify_bare(make_datagram("10.1.1.1:50000", "10.1.1.1:3784")), "missing_tag");
+  EXPECT_EQ(classify_bare(make_segment("10.1.1.1:179", "10.1.1.1:3785")), "missing_tag");
+  EXPECT_EQ(classify_bare(make_datagram("10.1.1.2:50000", "10.1.1.2:3785")), "missing_tag");
+}
+
+TEST_F(NodeTrafficTest, NoExceptionCarriesASourceRoute) {
+  options.routing_peers = {parse_address("10.3.0.1"), parse_address("10.1.1.2")};
+  options.customer_prefixes = {parse_prefix("10.2.0.0/16"), parse_prefix("192.0.2.0/24")};
+  options.link_addresses = make_ranges({"198.51.100.2/32"});
+  const Bytes packets[] = {make_segment("10.3.0.1:64512", "10.1.1.9:7000"),
+                           make_tagged_datagram("10.3.0.1:7400", "10.1.1.8:7400"),
+                           make_segment("10.3.0.1:40000", "10.1.1.2:179"),
+                           make_segment("10.3.0.1:7000", "10.2.0.1:64512"),
+                           make_datagram("10.3.0.1:1", "192.0.2.1:1"),
+                           make_datagram("10.3.0.1:1", "198.51.100.2:1")};
+  for (const Bytes& packet : packets) {
+    SCOPED_TRACE(testing::Message() << "index=" << &packet - packets);
+    EXPECT_EQ(classify_bare(packet), "deliver");
+    EXPECT_EQ(classify_bare(add_source_route(packet)), "missing_tag");
+  }
+  EXPECT_EQ(classify_inside(add_source_route(packets[2])), "source_not_owned");
+  EXPECT_EQ(classify_bare(add_source_route(make_datagram("203.0.113.1:1", "10.1.1.2:1"))),
+            "deliver");
+}
+
 TEST_F(NodeTrafficTest, IcmpErrorFromAMembersAddressLosesThatAddress) {
   const auto classify_error = [&](const char* source, const char* sender, const char* target) {
     return classify_bare(make_icmp_error(source, "10.1.1.1", make_packet(sender, target)));
@@ -143,7 +180,7 @@ TEST_F(NodeTrafficTest, IcmpErrorFromAMembersAddressLosesThatAddress) {
   EXPECT_EQ(classify_error("10.2.0.1", "10.1.1.1", "192.0.2.1"), "deliver from dummy");
   EXPECT_EQ(classify_error("192.0.2.9", "10.1.1.1", "192.0.2.1"), "deliver");
   EXPECT_EQ(classify_error("10.2.0.1", "10.1.1.2", "192.0.2.1"), "missing_tag");
-  EXPECT_EQ(classify_error("10.2.0.1", "10.1.1.1", "10.1.2.1"), "missing_tag");
+  EXPECT_EQ(classify_error("10.2.0.1", "10.1.1.1", "10.1.2.1"), "deliver from dummy");
 
   Bytes error =
       make_icmp_error("2001:db8:2::1", "2001:db8:1::1", make_packet("2001:db8:1::1", "3fff::1"));

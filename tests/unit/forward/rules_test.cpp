@@ -13,8 +13,8 @@ struct EmbeddedSource {
 
 constexpr EmbeddedSource kEmbeddedSources[] = {
     {"Nat64", "64:ff9b::10.1.1.1", "64:ff9b::10.1.2.1", "64:ff9b::192.0.2.1"},
-    {"LocalNat64Of96", "64:ff9b:1:a01::a01:101", "64:ff9b:1:a01::a01:201",
-     "64:ff9b:1:a01::c000:201"},
+    {"LocalNat64Of96", "64:ff9b:1:fffe::a01:101", "64:ff9b:1:fffe::a01:201",
+     "64:ff9b:1:fffe::c000:201"},
     {"LocalNat64Of64", "64:ff9b:1:7:a:101:100:0", "64:ff9b:1:7:a:102:100:0",
      "64:ff9b:1:7:c0:2:100:0"},
     {"LocalNat64Of56", "64:ff9b:1:70a:1:101::", "64:ff9b:1:70a:1:201::", "64:ff9b:1:7c0:0:201::"},
@@ -57,6 +57,38 @@ struct RulesTest : RulesFixture {
   Bytes remote_to_bob = make_packet("10.2.0.1", "10.1.2.1");
   Bytes unlisted = make_packet("198.51.100.1", "192.0.2.1");
 };
+
+TEST_F(RulesTest, EveryLayoutOfALocalNat64SourceCountsWhateverItsOtherBits) {
+  for (const char* source :
+       {"64:ff9b:1:a00:0:900:0:1", "64:ff9b:1:a01:ff02:100:c000:201", "64:ff9b:1:70a:1:201:0:1",
+        "64:ff9b:1:7:a:102:100:1", "64:ff9b:1:7::a00:0", "64:ff9b:1:a01::c000:201"}) {
+    EXPECT_EQ(classify_bare(make_packet(source, "2001:db8:1::1")), "missing_tag") << source;
+  }
+}
+
+TEST_F(RulesTest, OwnEmbeddedAddressDoesNotAdmitAnotherMembers) {
+  // Each source embeds an address of Alice and one of Bob.
+  for (const char* source : {"64:ff9b:1:a01:1:100:a01:201", "64:ff9b:1:a01:2:100:a01:101",
+                             "2001:0:a01:201::f5fe:fefe"}) {
+    EXPECT_EQ(classify_inside(make_packet(source, "2001:db8:2::1")), "source_not_owned") << source;
+    EXPECT_EQ(classify_tagged("bob", make_packet(source, "2001:db8:1::1")), "source_not_owned")
+        << source;
+  }
+  EXPECT_EQ(classify_inside(make_packet("64:ff9b:1:a01:1:100:a01:102", "2001:db8:2::1")),
+            "tag bob");
+}
+
+TEST_F(RulesTest, EdgeRouterUsesAddressesOfItsUpstreamNatively) {
+  options.link_addresses = make_ranges({"198.51.100.2/32", "10.1.2.2/32"});
+  options.interior_prefixes = {parse_prefix("10.1.2.0/24")};
+  for (const char* address : {"198.51.100.2", "10.1.2.2"}) {
+    EXPECT_EQ(classify_inside(make_packet(address, "10.2.0.1")), "upstream");
+    EXPECT_EQ(classify_bare(make_packet("192.0.2.1", address)), "deliver");
+  }
+  EXPECT_EQ(classify_bare(make_packet("10.2.0.1", "10.1.2.2")), "missing_tag");
+  EXPECT_EQ(classify_inside(make_packet("10.1.2.2", "10.1.1.1")), "missing_tag");
+  EXPECT_EQ(classify_inside(unlisted), "source_not_owned");
+}
 
 TEST_F(RulesTest, ProviderPassesNativeTrafficOfAMemberEvenWithoutLease) {
   options.customer_prefixes = {parse_prefix("10.1.0.0/16")};

@@ -23,6 +23,17 @@ std::string replace_text(std::string text, std::string_view old_text, std::strin
   return text.replace(text.find(old_text), old_text.size(), new_text);
 }
 
+std::string replace_source(const std::string& packet, std::string_view source) {
+  return replace_text(packet,
+                      encode_address(packet.starts_with("0800") ? "192.0.2.2" : "2001:db8::2"),
+                      encode_address(source));
+}
+
+/// `options` has 8 bytes.
+std::string encode_multicast_with_options(const std::string& options) {
+  return replace_text(encode_packet("224.0.0.1", IPPROTO_IGMP, options), "45b9", "47b9");
+}
+
 struct FrameTestCase {
   const char* name;
   std::string contents;
@@ -62,6 +73,42 @@ const FrameTestCase kTestCases[] = {
     {"LinkLocalIpv6", encode_udp("fe80::1"), {kLinkScope, 0, 14, 51}},
     {"LinkMulticastIpv6", encode_udp("ff02::5"), {kLinkScope, 0, 14, 51}},
     {"RoutedMulticastIpv6", encode_udp("ff0e::5"), {kPacket, 0, 14, 51}},
+    {"MulticastFromBeyondTheLink",
+     replace_source(encode_udp("224.0.0.1"), "10.0.0.1"),
+     {kPacket, 0, 14, 31}},
+    {"LinkLocalFromBeyondTheLink",
+     replace_source(encode_udp("fe80::1"), "2001:db8:1::1"),
+     {kPacket, 0, 14, 51}},
+    {"DiscoveryWithSourceBeyondTheLink",
+     replace_source(encode_discovery("2001:db8::3"), "2001:db8:1::1"),
+     {kPacket, 0, 14, 48}},
+    {"BroadcastWithoutSource",
+     replace_source(encode_udp("255.255.255.255"), "0.0.0.0"),
+     {kLinkScope, 0, 14, 31}},
+    {"RouterAlert", encode_multicast_with_options("94040000 01010000"), {kLinkScope, 0, 14, 28}},
+    {"LooseSourceRoute", encode_multicast_with_options("01830704 0a000001"), {kPacket, 0, 14, 28}},
+    {"StrictSourceRoute", encode_multicast_with_options("8907040a 00000100"), {kPacket, 0, 14, 28}},
+    {"OptionOfSizeZero", encode_multicast_with_options("94000000 00000000"), {kPacket, 0, 14, 28}},
+    {"RouterAlertIpv6",
+     encode_packet("ff02::16", IPPROTO_HOPOPTS, "3a00 05020000 0100"),
+     {kLinkScope, 0, 14, 48}},
+    {"RoutingHeader",
+     encode_packet("fe80::1", IPPROTO_ROUTING, "1100 0401 00000000"),
+     {kPacket, 0, 14, 48}},
+    {"FinishedRoutingHeader",
+     encode_packet("fe80::1", IPPROTO_ROUTING, "1100 0400 00000000"),
+     {kLinkScope, 0, 14, 48}},
+    {"RoutingHeaderAfterOthers",
+     encode_packet("fe80::1", IPPROTO_FRAGMENT,
+                   "33ff 0001 00000000 3c01 0000 00000000 00000000"
+                   "2b00 0104 00000000 1100 0401 00000000"),
+     {kPacket, 0, 14, 76}},
+    {"FirstFragmentWithoutAllHeaders",
+     encode_packet("fe80::1", IPPROTO_FRAGMENT, "3c00 0001 00000000"),
+     {kPacket, 0, 14, 48}},
+    {"LaterFragment",
+     encode_packet("ff02::5", IPPROTO_FRAGMENT, "3300 0008 00000000"),
+     {kLinkScope, 0, 14, 48}},
     {"MulticastDiscovery", encode_discovery("ff02::1:ff00:3"), {kNeighbor, 0, 14, 48}},
     {"UnicastDiscovery", encode_discovery("2001:db8::3"), {kNeighbor, 0, 14, 48}},
     {"DiscoveryBeyondTheLink", encode_discovery("2001:db8:1::1"), {kPacket, 0, 14, 48}},
