@@ -10,7 +10,7 @@ from carrier.back_ends import DpdkGateway
 from carrier.frames import add_ether_type, check_frames, open_frame_socket
 from carrier.gateways import TunGateway
 from carrier.host_traffic import UDP_PORT, open_receiver
-from carrier.network import parse_networks
+from carrier.network import enable_forwarding, parse_networks
 from support.packets import IP_HEADER_SIZES, build_ip_packet, build_udp_packet
 
 LINK_DESTINATIONS = {4: ["224.0.0.1", "224.0.0.5", "255.255.255.255"], 6: ["fe80::1", "ff02::1"]}
@@ -69,3 +69,23 @@ def test_segment_routing_header_takes_no_spoofed_packet_to_an_inside_host(testbe
         for _ in range(2):
             send_packet(non_member, CUSTOMER_ADDRESS, b"genuine")
             assert receiver.recv(100) == b"genuine"
+
+
+@pytest.mark.parametrize("gateway_class", [DpdkGateway])
+def test_host_device_takes_no_spoofed_packet_to_an_inside_host(testbed):
+    _, alpha, beta, non_member = testbed.build_pair()
+    wire = beta.gateway.router.host
+    management = testbed.network.connect(wire, "management", beta.host)
+    management.add_route(beta.prefixes[0])
+    enable_forwarding(wire)
+    mac_address = wire.run("cat", "/sys/class/net/zm-host/address").replace(":", "")
+
+    with (open_frame_socket(beta.gateway.uplink.peer) as sender,
+          open_receiver(beta.host) as receiver, open_receiver(wire) as relay):
+        for source, destination in (alpha.host, beta.host), (non_member, wire):
+            sender.send(bytes.fromhex(mac_address + "020000000b02") + add_ether_type(
+                build_udp_packet(source.addresses[4], destination.addresses[4],
+                                 source.namespace.encode(), destination_port=UDP_PORT)))
+        relay.sendto(relay.recv(100), (f"::ffff:{beta.host.addresses[4]}", UDP_PORT))
+
+        assert receiver.recv(100) == non_member.namespace.encode()

@@ -1,5 +1,6 @@
 """A DPDK router needs no change of the two routers whose link it is in."""
 
+import re
 import socket
 
 import pytest
@@ -7,7 +8,9 @@ import pytest
 from carrier.back_ends import DpdkGateway
 from carrier.frames import add_ether_type, check_frames
 from carrier.host_traffic import check_flows, check_tcp, create_flows, create_forbidden_flows
+from carrier.network import VERSIONS
 from carrier.test_infrastructure import build_pair_behind_transit_of_alpha
+from support.dpdk import prepare_veth_end
 from support.hosts import Host
 from support.packets import build_ip_packet, build_udp_packet
 from support.waiting import wait_until
@@ -73,3 +76,74 @@ def test_protocols_of_the_neighbors_pass_without_a_state(testbed):
         link_frames = [bytes.fromhex(text).ljust(56, b"\0") for text in LINK_PROTOCOL_HEADERS]
         check_frames(entry, [*map(add_ether_type, expected), *link_frames],
                      map(add_ether_type, dropped))
+
+
+@pytest.mark.asan
+def test_packet_above_the_mtu_of_the_inside_is_fragmented_or_reported(testbed):
+    pair = testbed.prepare_pair()
+    pair.beta.gateway.link["mtu"] = pair.beta.gateway.router.settings["path_mtu"] = 1300
+    pair.enrol()
+    sender, addresses = pair.alpha.host, pair.beta.host.addresses
+
+    # The sender's kernel splits the larger request, so the router splits fragments.
+    for size in 1472, 4000:
+        sender.ping(addresses[4], "-M", "dont", "-s", size)
+    for address in addresses.values():
+        wait_until(lambda: re.search("mtu ?= ?1300",
+                                     sender.ping(address, "-M", "do", "-s", 1300, check=False)),
+                   "the sender gets Packet Too Big")
+
+
+def split_link(gateway, second_link_match):
+    """Replaces the router's link by two, and returns their settings.
+
+    As on an aggregated link, the neighbours accept frames from both. They send those that match
+    the nftables expression `second_link_match` on the second, which has no host device.
+    """
+    wire, links = gateway.router.host, [gateway.link, dict(gateway.link)]
+    del links[1]["host_device"]
+
+    def add_chain(device, rules):
+        wire.run("sysctl", f"net.ipv6.conf.{device}.disable_ipv6=1")
+        wire.run("nft", f"add table netdev bond; add chain netdev bond {device} "
+                 f"{{ type filter hook ingress device {device} priority 1; {rules}; }}")
+
+    for side in "inside", "outside":
+        for index, link in enumerate(links):
+            name = f"{side}{index}"
+            wire.run("ip", "link", "add", f"{name}p", "up", "type", "veth", "peer", name)
+            link[f"{side}_device"] = prepare_veth_end(wire, name)
+            add_chain(f"{name}p", f"fwd to {side}")
+        add_chain(side, f"{second_link_match} fwd to {side}1p; fwd to {side}0p")
+    gateway.router.settings["dpdk"]["link"] = links
+    return links
+
+
+@pytest.mark.parametrize("outer_version", VERSIONS)
+def test_links_of_an_aggregate_share_the_host_device_and_one_mac_address(testbed, outer_version):
+    pair = testbed.prepare_pair()
+    wire, upstream = pair.beta.gateway.router.host, pair.beta.gateway.upstream.host
+    split_link(pair.beta.gateway, "")
+    pair.enrol()
+    mac_address = wire.run("cat", "/sys/class/net/outside0/address").strip()
+
+    def check_traffic():
+        check_tcp(wire, pair.non_member)
+        check_flows(pair.create_flows())
+        assert mac_address in upstream.run("ip", "neighbor", "show", wire.addresses[outer_version])
+
+    check_traffic()
+    for side in "inside", "outside":
+        wire.run("ip", "link", "set", f"{side}0p", "down")
+    check_traffic()
+
+
+def test_host_device_receives_from_a_separate_link(testbed):
+    pair = testbed.prepare_pair()
+    _, second_link = split_link(pair.beta.gateway, "meta l4proto tcp")
+    second_link |= {"prefixes": [], "outside_routes": [], "outside_next_hop": "02:00:00:00:0a:01"}
+    del second_link["inside_device"], second_link["inside_next_hop"]
+
+    pair.enrol()
+
+    check_tcp(pair.beta.gateway.router.host, pair.non_member, [4])

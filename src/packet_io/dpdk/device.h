@@ -42,6 +42,10 @@ class Device {
   [[nodiscard]] std::uint16_t get_port_id() const noexcept { return port_id_; }
   [[nodiscard]] std::size_t get_queue_count() const noexcept { return queue_count_; }
   [[nodiscard]] const MacAddress& get_mac_address() const noexcept { return mac_address_; }
+  /// Requires that `frame` has an Ethernet header.
+  [[nodiscard]] bool is_destination_of(ByteView frame) const noexcept {
+    return load_mac_address(frame.data()) == mac_address_;
+  }
   [[nodiscard]] bool is_udp_checksum_offloaded() const noexcept { return is_checksum_offloaded_; }
   /// Must precede the start of the workers.
   void set_mac_address(const MacAddress& address);

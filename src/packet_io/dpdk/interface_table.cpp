@@ -33,6 +33,14 @@ std::vector<DeviceConfig> list_devices(const DpdkConfig& config, Family family,
   return devices;
 }
 
+/// Parallel links between the same two routers in the same subnets form an aggregated link.
+bool are_aggregated(const LinkConfig& left, const LinkConfig& right) {
+  return left.inside && left.outside && right.inside && right.outside && !left.prefixes.empty() &&
+         std::ranges::is_permutation(left.prefixes, right.prefixes) && left.vlan == right.vlan &&
+         left.inside->next_hop == right.inside->next_hop &&
+         left.outside->next_hop == right.outside->next_hop;
+}
+
 }  // namespace
 
 InterfaceTable::InterfaceTable(DpdkConfig config, const Endpoint& outside, std::size_t worker_count,
@@ -53,6 +61,7 @@ InterfaceTable::InterfaceTable(DpdkConfig config, const Endpoint& outside, std::
     devices_.push_back(std::make_unique<Device>(device, *pool_));
   }
   for (const LinkConfig& link : config_.links) add_link(link);
+  for (const auto& interface : interfaces_) join_aggregate(*interface);
   std::ranges::stable_sort(routes_, std::greater(), &Route::length);
 }
 
@@ -64,11 +73,21 @@ void InterfaceTable::add_link(const LinkConfig& link) {
   Interface* outside = add_interface(link, Exit::kUpstream);
   Interface* inside = add_interface(link, Exit::kInside);
   if (inside != nullptr) inside->opposite = outside;
-  if (outside == nullptr) return;
-  outside->opposite = inside;
-  if (outside->host_device != nullptr) {
-    outside->host_device->set_mac_address(outside->device.get_mac_address());
+  if (outside != nullptr) outside->opposite = inside;
+}
+
+void InterfaceTable::join_aggregate(Interface& interface) const {
+  for (const auto& other : interfaces_) {
+    const bool is_own_link = &other->link == &interface.link;
+    if (other->side != interface.side ||
+        !(is_own_link || are_aggregated(other->link, interface.link)))
+      continue;
+    interface.aggregate.push_back(other.get());
+    if (!other->link.host_device.empty() && (is_own_link || interface.host_device == nullptr))
+      interface.host_device = &get_device(other->link.host_device);
   }
+  if (interface.side == Exit::kUpstream && !interface.link.host_device.empty())
+    interface.host_device->set_mac_address(interface.aggregate.front()->device.get_mac_address());
 }
 
 Interface* InterfaceTable::add_interface(const LinkConfig& link, Exit side) {
@@ -76,7 +95,6 @@ Interface* InterfaceTable::add_interface(const LinkConfig& link, Exit side) {
   if (!config) return nullptr;
   Interface& interface = *interfaces_.emplace_back(std::make_unique<Interface>(
       interfaces_.size(), side, link, *config, outside_, get_device(config->device)));
-  if (!link.host_device.empty()) interface.host_device = &get_device(link.host_device);
   for (const auto& [prefix, port] : config->routes) {
     routes_.push_back({.first_address = prefix.address,
                        .last_address = prefix.get_last_address().value,
@@ -113,6 +131,13 @@ Interface* InterfaceTable::find_exit(Exit side) const noexcept {
         interface->is_usable()) {
       return interface.get();
     }
+  }
+  return nullptr;
+}
+
+const Interface* InterfaceTable::find_host_interface() const noexcept {
+  for (const auto& interface : interfaces_) {
+    if (interface->host_device != nullptr) return interface.get();
   }
   return nullptr;
 }

@@ -46,9 +46,12 @@ struct Interface {
   const InterfaceConfig& config;
   Device& device;
   FrameParser parser;
-  /// The interface on the link's other side, and the link's host device. Either may be null.
+  /// The interface on the link's other side, and the aggregate's host device. Either may be null.
   Interface* opposite = nullptr;
   Device* host_device = nullptr;
+  /// This side's interfaces of all links that form one aggregated link, including this one. A frame
+  /// for any of them can arrive on any other. The neighbours learn the MAC address of the first.
+  std::vector<const Interface*> aggregate;
   /// Written by the `LinkMonitor`.
   std::atomic<NextHop> next_hop{NextHop{}};
 };
@@ -79,6 +82,8 @@ class InterfaceTable {
 
   /// Returns the first usable interface on `side` that carries bare packets, or null.
   [[nodiscard]] Interface* find_exit(Exit side) const noexcept;
+  /// Returns the first interface with a host device, or null.
+  [[nodiscard]] const Interface* find_host_interface() const noexcept;
 
  private:
   struct Route {
@@ -101,6 +106,8 @@ class InterfaceTable {
   void add_link(const LinkConfig& link);
   /// Returns null if `link` lacks `side`.
   Interface* add_interface(const LinkConfig& link, Exit side);
+  /// Sets `aggregate` and `host_device`. Requires that all interfaces exist.
+  void join_aggregate(Interface& interface) const;
 
   DpdkConfig config_;
   Endpoint outside_;

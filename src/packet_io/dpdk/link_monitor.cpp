@@ -17,7 +17,8 @@ constexpr Duration kNegotiationTimeout = std::chrono::seconds(10);
 NeighborConfig make_neighbor_config(const Interface& interface, const Address& own_address) {
   NeighborConfig config{.own_mac_address = interface.device.get_mac_address(),
                         .own_address = own_address,
-                        .is_own_address_on_link = is_on_link(own_address, interface.link.prefixes),
+                        .is_own_address_on_link = &interface == interface.aggregate.front() &&
+                                                  is_on_link(own_address, interface.link.prefixes),
                         .vlan = interface.link.vlan};
   if (const auto* address = std::get_if<Address>(&interface.config.next_hop)) {
     config.next_hop = *address;
@@ -72,10 +73,14 @@ void LinkMonitor::handle_frames(BootTime now) {
   std::array<rte_mbuf*, kQueueCapacity> storage;
   const std::span buffers = frames_.pop_buffers(storage);
   for (const rte_mbuf* buffer : buffers) {
-    InterfaceState& state = states_[buffer->port];
+    const Interface& interface = states_[buffer->port].interface;
     const ByteView frame = get_frame(*buffer);
-    send_frame(state.interface,
-               state.agent.handle_frame(frame, state.interface.parser.parse_frame(frame), now));
+    const ParsedFrame parsed = interface.parser.parse_frame(frame);
+    for (const Interface* member : interface.aggregate) {
+      if (member == &interface || is_multicast_frame(frame) ||
+          member->device.is_destination_of(frame))
+        send_frame(interface, states_[member->index].agent.handle_frame(frame, parsed, now));
+    }
   }
   free_buffers(buffers);
 }

@@ -1,5 +1,8 @@
 #include "packet_io/dpdk/transmitter.h"
 
+#include "net/fragmentation.h"
+#include "net/packet_too_big.h"
+
 namespace zanmere {
 namespace {
 
@@ -95,6 +98,8 @@ std::size_t Transmitter::send_packets(Exit exit, std::span<const BarePacket> pac
       buffer = std::exchange(batch.buffers[packet.frame_index], nullptr);
     } else if (interface->is_usable() && packet.size <= interface->link.mtu) {
       buffer = make_frame(header, packet, batch);
+    } else if (interface->is_usable()) {
+      sent_count += handle_oversized_packet(queue, {packet.data, packet.size});
     }
     if (buffer == nullptr) continue;
     queue_frame(queue, buffer);
@@ -119,6 +124,34 @@ inline rte_mbuf* Transmitter::make_frame(const EthernetHeader& header, const Bar
   set_frame(*buffer, {header.prepend_to(data, ether_type), data + packet.size});
   buffer->ol_flags = 0;
   return buffer;
+}
+
+[[gnu::cold]] bool Transmitter::handle_oversized_packet(Queue& queue, ByteView packet) noexcept {
+  if (!Fragmenter::may_fragment(packet)) {
+    if (queue.interface.side == Exit::kInside) add_mtu_report(packet, queue.interface.link.mtu);
+    return false;
+  }
+  const EthernetHeader header = queue.interface.get_header();
+  Fragmenter fragmenter(packet, queue.interface.link.mtu);
+  while (const std::size_t size = fragmenter.measure_fragment()) {
+    rte_mbuf* buffer = table_.get_pool().allocate_frame(header.get_size() + size);
+    if (buffer == nullptr) return false;
+    const std::span fragment = get_frame(*buffer).last(size);
+    fragmenter.write_fragment(fragment);
+    header.prepend_to(fragment.data(), ETH_P_IP);
+    queue_frame(queue, buffer);
+    flush_queues(kBatchSize);
+  }
+  return true;
+}
+
+void Transmitter::add_mtu_report(ByteView packet, std::size_t mtu) noexcept {
+  const std::size_t size = measure_packet_too_big(packet);
+  if (size == 0 || mtu_reports_.size() == MtuReports::capacity()) return;
+  rte_mbuf* buffer = table_.get_pool().allocate_frame(size);
+  if (buffer == nullptr) return;
+  write_packet_too_big(packet, mtu, get_frame(*buffer));
+  mtu_reports_.push_back(buffer);
 }
 
 void Transmitter::flush_queues(std::size_t min_frame_count) noexcept {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+
 #include "packet_io/dpdk/backlog.h"
 #include "packet_io/dpdk/interface_table.h"
 #include "packet_io/ethernet/outer_header.h"
@@ -19,6 +21,8 @@ struct BatchBuffers {
 /// and a queue that is full for a moment loses nothing.
 class Transmitter {
  public:
+  using MtuReports = boost::container::static_vector<rte_mbuf*, kBatchSize>;
+
   Transmitter(const InterfaceTable& table, std::size_t worker_index, BacklogBudget& budget,
               std::atomic<std::uint64_t>& overflow_count);
 
@@ -26,6 +30,10 @@ class Transmitter {
   void send_datagrams(std::span<const OutgoingDatagram> datagrams) noexcept;
   std::size_t send_packets(Exit exit, std::span<const BarePacket> packets,
                            BatchBuffers batch) noexcept;
+
+  /// Returns the ICMP errors about packets that were too large for the inside, without Ethernet
+  /// headers. The caller removes them, and routes them like packets from the inside.
+  [[nodiscard]] MtuReports& get_mtu_reports() noexcept { return mtu_reports_; }
 
   /// Offers each backlog of at least `min_frame_count` frames to its device.
   void flush_queues(std::size_t min_frame_count = 1) noexcept;
@@ -50,6 +58,9 @@ class Transmitter {
   [[nodiscard]] rte_mbuf* make_frame(const EthernetHeader& header, const BarePacket& packet,
                                      BatchBuffers batch) const noexcept;
   void queue_frame(Queue& queue, rte_mbuf* buffer) const noexcept;
+  /// Queues the fragments of `packet`, or reports the MTU. Returns whether the packet is sent.
+  bool handle_oversized_packet(Queue& queue, ByteView packet) noexcept;
+  void add_mtu_report(ByteView packet, std::size_t mtu) noexcept;
 
   const InterfaceTable& table_;
   std::size_t worker_index_;
@@ -60,6 +71,7 @@ class Transmitter {
   std::vector<Queue> queues_;
   /// By datagram index; null for a datagram in `scratch_`.
   std::array<rte_mbuf*, PacketPort::kMaxDatagramCount> datagram_buffers_{};
+  MtuReports mtu_reports_;
   Bytes scratch_ = Bytes(UINT16_MAX);
 };
 

@@ -18,10 +18,6 @@ constexpr Duration kMaxSleepDuration = 1ms;
 /// The worker's timers run after this many batches.
 constexpr std::size_t kMaxPassBatchCount = 4;
 
-bool is_addressed_to(const Device& device, ByteView frame) noexcept {
-  return frame.size() >= ETH_HLEN && load_mac_address(frame.data()) == device.get_mac_address();
-}
-
 }  // namespace
 
 DpdkWorkerPort::DpdkWorkerPort(const InterfaceTable& table, LinkMonitor& monitor,
@@ -90,6 +86,8 @@ void DpdkWorkerPort::prepare_batches() noexcept {
     } else {
       source_index_ = 0;
       if (worker_count_ > 1) receive_from_workers();
+      if (!transmitter_.get_mtu_reports().empty()) [[unlikely]]
+        receive_mtu_reports();
     }
   }
 }
@@ -108,6 +106,14 @@ void DpdkWorkerPort::receive_from_workers() noexcept {
   commit_batch(datagrams, Origin::kOutside, nullptr);
 }
 
+void DpdkWorkerPort::receive_mtu_reports() noexcept {
+  Batch& packets = *batches_[ready_count_];
+  Transmitter::MtuReports& reports = transmitter_.get_mtu_reports();
+  for (rte_mbuf* buffer : reports) packets.add_frame(buffer, get_frame(*buffer), 0);
+  reports.clear();
+  commit_batch(packets, Origin::kInside, nullptr);
+}
+
 void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept {
   ReceiveQueue& queue = receive_queues_[interface.index];
   const std::size_t discarded_count = queue.receive_frames();
@@ -121,15 +127,15 @@ void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept
     const bool is_contiguous = rte_pktmbuf_linearize(buffer) == 0;
     const std::span bytes = get_frame(*buffer);
     ParsedFrame parsed = is_contiguous ? interface.parser.parse_frame(bytes) : ParsedFrame{};
-    if (parsed.kind == FrameKind::kPacket && interface.host_device != nullptr &&
-        is_addressed_to(*interface.host_device, bytes)) {
-      parsed.kind = FrameKind::kHost;
-    }
     const std::span payload(bytes.data() + parsed.offset, parsed.size);
+    if (parsed.kind == FrameKind::kPacket && interface.host_device != nullptr &&
+        interface.host_device->is_destination_of(bytes)) {
+      parsed.kind = interface.parser.classify_host_packet(payload);
+    }
     if (parsed.kind == FrameKind::kPacket) {
       packets.add_frame(buffer, payload, 0);
     } else if (parsed.kind != FrameKind::kDatagram) [[unlikely]] {
-      handle_control_frame(interface, buffer, parsed.kind);
+      handle_control_frame(interface, buffer, parsed);
     } else {
       if (is_acknowledgement(payload)) queue.record_acknowledgement();
       if (worker_count_ > 1 && handoff_.hand_over(buffer, payload, parsed.traffic_class)) return;
@@ -142,42 +148,59 @@ void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept
 }
 
 void DpdkWorkerPort::handle_control_frame(const Interface& interface, rte_mbuf* buffer,
-                                          FrameKind kind) noexcept {
+                                          ParsedFrame parsed) noexcept {
   const std::span frame = get_frame(*buffer);
-  const auto send_copy = [&](Device& device) {
-    rte_mbuf* copy = table_.get_pool().copy_frame(frame);
-    if (copy == nullptr || device.transmit_frames(worker_index_, {&copy, 1}) == 0) {
-      ++overflow_count_;
-    }
-  };
-  Device* host_device = interface.host_device;
-  if (kind == FrameKind::kUnsupported) {
+  if (parsed.kind == FrameKind::kUnsupported) {
     ++unsupported_count_;
-  } else if (kind != FrameKind::kHost) {
-    if (kind == FrameKind::kNeighbor) monitor_.submit_frame(interface, frame);
-    const bool is_own = is_addressed_to(interface.device, frame);
-    const bool is_multicast = (frame[0] & 1) != 0;
-    if (host_device != nullptr && interface.side == Exit::kUpstream && (is_own || is_multicast)) {
-      send_copy(*host_device);
+  } else if (parsed.kind == FrameKind::kHost) {
+    send_to_host(interface, frame, parsed);
+  } else {
+    if (parsed.kind == FrameKind::kNeighbor) monitor_.submit_frame(interface, frame);
+    Device* host_device = interface.host_device;
+    if (host_device != nullptr && interface.side == Exit::kUpstream &&
+        (is_multicast_frame(frame) || host_device->is_destination_of(frame))) {
+      send_copy(*host_device, frame);
     }
-    if (interface.opposite != nullptr && !is_own) send_copy(interface.opposite->device);
-  } else if (host_device != nullptr) {
-    // A routed address has the MAC address of the router on the other side.
-    std::ranges::copy(host_device->get_mac_address(), frame.begin());
-    send_copy(*host_device);
+    const bool is_own = std::ranges::any_of(interface.aggregate, [&](const Interface* member) {
+      return member->device.is_destination_of(frame);
+    });
+    if (interface.opposite != nullptr && !is_own) send_copy(interface.opposite->device, frame);
   }
   rte_pktmbuf_free(buffer);
+}
+
+void DpdkWorkerPort::send_to_host(const Interface& interface, std::span<std::uint8_t> frame,
+                                  ParsedFrame parsed) noexcept {
+  if (interface.host_device != nullptr) {
+    // A routed address has the MAC address of the router on the other side.
+    std::ranges::copy(interface.host_device->get_mac_address(), frame.begin());
+    send_copy(*interface.host_device, frame);
+  } else if (const Interface* other = table_.find_host_interface()) {
+    // Any link can carry a routed address. The kernel expects it in the VLAN of its own link.
+    const EthernetHeader header{other->host_device->get_mac_address(),
+                                load_mac_address(&frame[ETH_ALEN]), other->link.vlan};
+    const std::span packet = frame.subspan(parsed.offset);
+    send_copy(*other->host_device, {header.prepend_to(packet.data(), get_ether_type(packet)),
+                                    header.get_size() + packet.size()});
+  }
+}
+
+void DpdkWorkerPort::send_copy(Device& device, ByteView frame) noexcept {
+  rte_mbuf* copy = table_.get_pool().copy_frame(frame);
+  if (copy == nullptr || device.transmit_frames(worker_index_, {&copy, 1}) == 0) ++overflow_count_;
 }
 
 void DpdkWorkerPort::transmit_foreign_frames() noexcept {
   for (const auto& device : table_.get_devices()) has_worked_ |= device->transmit_deferred_frames();
   for (const auto& interface : table_.get_interfaces()) {
-    if (interface->host_device == nullptr || interface->side != Exit::kUpstream) continue;
+    if (interface->link.host_device.empty() || interface->side != Exit::kUpstream) continue;
     std::array<rte_mbuf*, kBurstSize> storage;
     const std::span buffers = interface->host_device->receive_frames(0, storage);
     if (buffers.empty()) continue;
     has_worked_ = true;
-    overflow_count_ += buffers.size() - interface->device.transmit_frames(0, buffers);
+    const auto member = std::ranges::find_if(interface->aggregate, &Interface::is_usable);
+    Device& device = member != interface->aggregate.end() ? (*member)->device : interface->device;
+    overflow_count_ += buffers.size() - device.transmit_frames(0, buffers);
   }
 }
 

@@ -66,8 +66,13 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   void commit_batch(Batch& batch, Origin origin, const Interface* opposite) noexcept;
   void release_current_batch() noexcept;
   void receive_from_workers() noexcept;
+  void receive_mtu_reports() noexcept;
   void receive_from_interface(const Interface& interface) noexcept;
-  void handle_control_frame(const Interface& interface, rte_mbuf* buffer, FrameKind kind) noexcept;
+  void handle_control_frame(const Interface& interface, rte_mbuf* buffer,
+                            ParsedFrame parsed) noexcept;
+  void send_to_host(const Interface& interface, std::span<std::uint8_t> frame,
+                    ParsedFrame parsed) noexcept;
+  void send_copy(Device& device, ByteView frame) noexcept;
   /// For worker 0: transmits the frames of the kernel and of threads without a queue.
   void transmit_foreign_frames() noexcept;
 

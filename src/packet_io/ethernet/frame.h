@@ -28,6 +28,10 @@ constexpr std::size_t kMaxEthernetHeaderSize = ETH_HLEN + kMaxVlanTagCount * kVl
   return address;
 }
 
+[[nodiscard]] inline bool is_multicast_frame(ByteView frame) noexcept {
+  return (frame[0] & 1) != 0;
+}
+
 [[nodiscard]] constexpr std::uint16_t get_ether_type(Family family) noexcept {
   return family == Family::kIpv4 ? ETH_P_IP : ETH_P_IPV6;
 }

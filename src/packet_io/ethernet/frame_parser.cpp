@@ -49,6 +49,13 @@ bool is_on_link(const Address& address, std::span<const Prefix> link_prefixes) n
   return is_in_prefixes(address, kLinkLocalPrefixes) || is_in_prefixes(address, link_prefixes);
 }
 
+FrameKind FrameParser::classify_host_packet(ByteView packet) const noexcept {
+  if (packet.empty() || has_source_route(packet)) return FrameKind::kPacket;
+  const Address destination = parse_packet_fields(packet).destination.address;
+  const bool is_local = destination == outside_.address || is_on_link(destination, link_prefixes_);
+  return is_local ? FrameKind::kHost : FrameKind::kPacket;
+}
+
 FrameKind FrameParser::classify_link_protocol(std::uint16_t ether_type, ByteView payload) noexcept {
   switch (ether_type) {
     case ETH_P_ARP:

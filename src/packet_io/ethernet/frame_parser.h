@@ -48,6 +48,10 @@ class FrameParser {
     return {};
   }
 
+  /// For a packet that is addressed to the router's host, by its IP or MAC address. Returns
+  /// `kPacket` instead of `kHost` if the kernel could forward the packet past the rules.
+  [[nodiscard]] FrameKind classify_host_packet(ByteView packet) const noexcept;
+
  private:
   [[nodiscard]] static ParsedFrame make_result(FrameKind kind, ByteView payload) noexcept {
     return {.kind = kind, .size = static_cast<std::uint32_t>(payload.size())};
@@ -71,7 +75,8 @@ class FrameParser {
     const std::uint32_t destination = boost::endian::load_big_u32(&packet[16]);
     if (outside_.address == Address{Family::kIpv4, destination}) {
       const bool is_fragment = (boost::endian::load_big_u16(&packet[6]) & kFragmentMask) != 0;
-      if (is_fragment || packet[9] != IPPROTO_UDP) return make_result(FrameKind::kHost, packet);
+      if (is_fragment || packet[9] != IPPROTO_UDP)
+        return make_result(classify_host_packet(packet), packet);
       return parse_local_udp(packet, (packet[0] & 0x0f) * 4, packet[1]);
     }
     if (destination >= INADDR_UNSPEC_GROUP || destination >> 16 == kLinkLocalBlock) [[unlikely]] {
@@ -91,7 +96,7 @@ class FrameParser {
     if (outside_.address != Address{Family::kIpv6, destination}) {
       return make_result(FrameKind::kPacket, packet);
     }
-    if (packet[6] != IPPROTO_UDP) return make_result(FrameKind::kHost, packet);
+    if (packet[6] != IPPROTO_UDP) return make_result(classify_host_packet(packet), packet);
     return parse_local_udp(packet, kIpv6HeaderSize,
                            boost::endian::load_big_u16(packet.data()) >> 4);
   }
@@ -102,7 +107,7 @@ class FrameParser {
     const ByteView udp = packet.subspan(ip_header_size);
     if (udp.size() < kUdpHeaderSize || boost::endian::load_big_u16(&udp[2]) != outside_.port ||
         boost::endian::load_big_u16(&udp[4]) != udp.size()) {
-      return make_result(FrameKind::kHost, packet);
+      return make_result(classify_host_packet(packet), packet);
     }
     return {.kind = FrameKind::kDatagram,
             .traffic_class = traffic_class,
