@@ -1,55 +1,54 @@
 #include "forward/datagram_decoder.h"
 
-#include "base/cache.h"
-
 namespace zanmere {
+namespace {
+
+FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
+  return batch.has_own_buffers ? &frame - batch.frames.data() : kNoFrame;
+}
+
+}  // namespace
 
 [[gnu::flatten]] void DatagramDecoder::decode_frames(const BatchContext& context,
                                                      const FrameBatch& batch,
-                                                     FrameIndex first_index,
-                                                     ReceivedPackets& packets) {
-  const FrameIndex end_index = std::min(first_index + kMaxFrameCount, batch.frames.size());
+                                                     std::span<const Frame> frames,
+                                                     PacketGroup& packets) {
   if (batch.origin != Origin::kOutside) {
-    for (FrameIndex index = first_index; index < end_index; ++index) {
-      accept_bare_frame(context, batch.origin, batch.frames[index], index, packets);
-    }
-    return;
+    return context.run_stage(frames.size(), [&](std::size_t index) {
+      accept_bare_frame(context, batch, frames[index], packets);
+    });
   }
-  std::array<Claim, kMaxFrameCount> claims;
-  std::size_t claim_count = 0;
-  std::size_t job_count = 0;
-  for (FrameIndex index = first_index; index < end_index; ++index) {
-    const ByteView bytes = batch.frames[index].get_bytes();
-    const MacKey* key = nullptr;
-    if (first_index == 0) prefetch_bytes(bytes);
-    if (!is_tagged_datagram(bytes)) {
-      claims[claim_count++] = {index, nullptr};
-    } else if (Neighbor* sender = check_header(context, bytes, key)) {
-      Claim& claim = claims[claim_count++] = {index, sender};
-      jobs_[job_count++] = make_mac_job(*key, bytes, claim.expected_tag.data());
-    }
-  }
-  compute_tags({jobs_.data(), job_count});
-  for (const Claim& claim : std::span(claims).first(claim_count)) {
-    const Frame& frame = batch.frames[claim.frame_index];
-    // The next group arrives from memory while this one is processed.
-    if (claim.frame_index + kMaxFrameCount < batch.frames.size())
-      prefetch_bytes(batch.frames[claim.frame_index + kMaxFrameCount].get_bytes());
-    if (claim.sender == nullptr) {
-      accept_bare_frame(context, batch.origin, frame, claim.frame_index, packets);
-      continue;
-    }
-    const std::optional<DropReason> reason =
-        are_tags_equal(claim.expected_tag.data(), frame.data + offsetof(TagHeader, tag))
-            ? accept_datagram(context, *claim.sender, frame, claim.frame_index, packets)
-            : DropReason::kTagMismatch;
-    if (reason)
-      counters_.record_drop(*reason, /*is_from_inside=*/false, context.now, frame.get_bytes());
-  }
+  streams_.update_version(context.table, context.now.wall);
+  const std::size_t count = check_headers(context, batch, frames, packets);
+  context.prefetch_cursor = compute_tags({jobs_.data(), count}, context.prefetch_cursor);
+  accept_datagrams(context, {claims_.data(), count}, packets);
 }
 
-Neighbor* DatagramDecoder::check_header(const BatchContext& context, ByteView datagram,
-                                        const MacKey*& key) {
+[[gnu::flatten, gnu::noinline]] std::size_t DatagramDecoder::check_headers(
+    const BatchContext& context, const FrameBatch& batch, std::span<const Frame> frames,
+    PacketGroup& packets) {
+  std::size_t count = 0;
+  context.run_stage(frames.size(), [&](std::size_t index) {
+    const Frame& frame = frames[index];
+    const ByteView bytes = frame.get_bytes();
+    if (!is_tagged_datagram(bytes)) return accept_bare_frame(context, batch, frame, packets);
+    const TagHeader& header = load_tag_header(bytes);
+    Claim& claim = claims_[count];
+    const StreamRecord* record = streams_.find_record(header);
+    if (record != nullptr && !context.header_checker.check_time(header)) [[likely]] {
+      claim.record = *record;
+    } else if (!find_sender(context, bytes, claim.record)) {
+      return;
+    }
+    claim.frame = &frame;
+    claim.frame_index = get_buffer_index(batch, frame);
+    jobs_[count++] = make_mac_job(*claim.record.key, bytes, claim.expected_tag.data());
+  });
+  return count;
+}
+
+[[gnu::noinline]] bool DatagramDecoder::find_sender(const BatchContext& context, ByteView datagram,
+                                                    StreamRecord& record) {
   const TagHeader& header = load_tag_header(datagram);
   // With another count, a packet could reach another worker than its copies do.
   const std::uint32_t assumed_count =
@@ -61,87 +60,145 @@ Neighbor* DatagramDecoder::check_header(const BatchContext& context, ByteView da
                             ? context.header_checker.check_header(header)
                             : HeaderChecker::ClaimedSender{nullptr, DropReason::kWrongQueue};
   if (peer != nullptr) {
-    Neighbor* sender = &paths_.get_neighbor(peer - context.table.get_peers().data());
-    key = sender->keys.find_receiving_key(peer->link, context.table.get_serial_number(), header);
-    if (key != nullptr) return sender;
+    Neighbor& sender = paths_.get_neighbor(peer - context.table.get_peers().data());
+    record = {.key = sender.keys.find_receiving_key(peer->link, context.table.get_serial_number(),
+                                                    header),
+              .sender = &sender,
+              .sender_owner = peer->owner};
+    if (record.key != nullptr) return true;
     reason = DropReason::kUnknownSeed;
   }
   // Every start, join and pause rejects some probes, which must not look like lost traffic.
   if (header.carries_packets())
     counters_.record_drop(reason, /*is_from_inside=*/false, context.now, datagram);
-  return nullptr;
+  return false;
 }
 
-void DatagramDecoder::accept_bare_frame(const BatchContext& context, Origin origin,
-                                        const Frame& frame, FrameIndex index,
-                                        ReceivedPackets& packets) {
+void DatagramDecoder::accept_bare_frame(const BatchContext& context, const FrameBatch& batch,
+                                        const Frame& frame, PacketGroup& packets) {
   const ByteView bytes = frame.get_bytes();
-  if (bytes.empty() || measure_packet(bytes) != bytes.size()) {
-    counters_.record_drop(DropReason::kMalformed, origin == Origin::kInside, context.now, bytes);
-  } else if (origin == Origin::kOutside && !config_.accepts_bare_datagrams) {
+  if (bytes.empty() || measure_packet(bytes) != bytes.size()) [[unlikely]] {
+    counters_.record_drop(DropReason::kMalformed, batch.origin == Origin::kInside, context.now,
+                          bytes);
+  } else if (batch.origin == Origin::kOutside && !config_.accepts_bare_datagrams) {
     counters_.record_drop(DropReason::kMissingTag, /*is_from_inside=*/false, context.now, bytes);
   } else {
-    packets.add_packet(bytes, {.frame_index = index});
+    packets.add_packet(bytes, {.frame_index = get_buffer_index(batch, frame)});
   }
+}
+
+[[gnu::flatten, gnu::noinline]] void DatagramDecoder::accept_datagrams(const BatchContext& context,
+                                                                       std::span<Claim> claims,
+                                                                       PacketGroup& packets) {
+  context.run_stage(claims.size(), [&](std::size_t index) {
+    Claim& claim = claims[index];
+    const ByteView bytes = claim.frame->get_bytes();
+    const std::size_t previous_count = packets.get_count();
+    const std::optional<DropReason> reason =
+        are_tags_equal(claim.expected_tag.data(), load_tag_header(bytes).tag.data())
+            ? accept_datagram(context, claim, packets)
+            : DropReason::kTagMismatch;
+    if (!reason) [[likely]]
+      return;
+    packets.remove_packets_from(previous_count);
+    counters_.record_drop(*reason, /*is_from_inside=*/false, context.now, bytes);
+  });
 }
 
 std::optional<DropReason> DatagramDecoder::accept_datagram(const BatchContext& context,
-                                                           Neighbor& sender, const Frame& frame,
-                                                           FrameIndex index,
-                                                           ReceivedPackets& packets) {
-  TagHeader header = load_tag_header(frame.get_bytes());
-  if (header.get_sender_worker_index() >= kMaxWorkerCount) return DropReason::kMalformed;
-  Frame payload{frame.data + kTagHeaderSize,
-                static_cast<std::uint32_t>(frame.size - kTagHeaderSize), frame.traffic_class};
-  if (header.type == DatagramType::kFragment) [[unlikely]] {
-    const auto whole = reassembler_.add_fragment(frame.get_bytes(), frame.traffic_class);
-    if (!whole) return DropReason::kMalformed;
-    if (whole->bytes.empty()) return std::nullopt;
-    // Without memory the packet stays unacknowledged, so its sender resends it.
-    const std::span copy = paths_.allocate_temporary(whole->bytes.size());
-    if (copy.empty()) return std::nullopt;
-    std::memcpy(copy.data(), whole->bytes.data(), copy.size());
-    payload = {copy.data(), static_cast<std::uint32_t>(copy.size()), whole->traffic_class};
-    header.sequence = whole->sequence;
-    index = kNoFrame;
-  }
-
-  Channel& channel = paths_.get_channel(sender, header.get_sender_worker_index());
-  const bool is_poll = header.type == DatagramType::kAcknowledgement && payload.size == 0;
-  const Freshness freshness = channel.incoming.record_datagram(header, context.now, is_poll);
-  if (freshness != Freshness::kFresh) {
-    return freshness == Freshness::kReplay ? DropReason::kReplay : DropReason::kStreamLimit;
-  }
-  if (header.type != DatagramType::kAcknowledgement || is_poll) {
-    paths_.schedule_acknowledgement(channel, header, context.now.boot);
-  }
-  if (header.type == DatagramType::kProbe) return std::nullopt;
-
-  ByteView rest = header.carries_packets()
-                      ? accept_packets(context, sender, payload, index, packets)
-                      : payload.get_bytes();
-  if (const auto acknowledgement = parse_acknowledgement(rest)) {
-    paths_.handle_acknowledgement(context, sender, header.get_timestamp(), *acknowledgement);
-    rest = rest.subspan(acknowledgement->header.get_record_size());
-  }
-  return rest.empty() || rest[0] == 0 ? std::nullopt : std::optional(DropReason::kMalformed);
+                                                           Claim& claim, PacketGroup& packets) {
+  const Frame& frame = *claim.frame;
+  const TagHeader& header = load_tag_header(frame.get_bytes());
+  if (header.type == DatagramType::kFragment) [[unlikely]]
+    return accept_fragment(context, claim, packets);
+  const std::uint32_t payload_size =
+      header.type == DatagramType::kProbe ? 0 : frame.size - kTagHeaderSize;
+  return accept_payload(context, claim, header,
+                        {frame.data + kTagHeaderSize, payload_size, frame.traffic_class}, packets);
 }
 
-ByteView DatagramDecoder::accept_packets(const BatchContext& context, const Neighbor& sender,
-                                         const Frame& payload, FrameIndex index,
-                                         ReceivedPackets& packets) {
-  const std::size_t previous_count = packets.details.size();
-  const ByteView rest =
-      visit_stamped_packets(payload.get_bytes(), [&](Stamp stamp, std::span<std::uint8_t> packet) {
-        if (has_ecn_signal(payload.traffic_class) &&
-            !apply_ecn_signal(payload.traffic_class, packet)) {
-          return counters_.record_drop(DropReason::kCongestion, /*is_from_inside=*/false,
-                                       context.now, packet);
-        }
-        packets.add_packet(packet, {stamp, kNoFrame, &sender});
+[[gnu::noinline]] std::optional<DropReason> DatagramDecoder::accept_fragment(
+    const BatchContext& context, Claim& claim, PacketGroup& packets) {
+  const auto whole =
+      reassembler_.add_fragment(claim.frame->get_bytes(), claim.frame->traffic_class);
+  if (!whole) return DropReason::kMalformed;
+  if (whole->bytes.empty()) return std::nullopt;
+  // Without memory the packet stays unacknowledged, so its sender resends it.
+  const std::span copy = paths_.allocate_temporary(whole->bytes.size());
+  if (copy.empty()) return std::nullopt;
+  std::ranges::copy(whole->bytes, copy.begin());
+  TagHeader header = load_tag_header(claim.frame->get_bytes());
+  header.sequence = whole->sequence;
+  claim.frame_index = kNoFrame;
+  return accept_payload(
+      context, claim, header,
+      {copy.data(), static_cast<std::uint32_t>(copy.size()), whole->traffic_class}, packets);
+}
+
+std::optional<DropReason> DatagramDecoder::accept_payload(const BatchContext& context, Claim& claim,
+                                                          const TagHeader& header,
+                                                          const Frame& payload,
+                                                          PacketGroup& packets) {
+  StreamRecord& record = claim.record;
+  const std::size_t first_index = packets.get_count();
+  ByteView acknowledgement;
+  const bool is_well_formed =
+      parse_payload(payload.get_bytes(), acknowledgement, [&](Stamp stamp, ByteView packet) {
+        packets.add_packet(packet, {stamp, record.sender, kNoFrame, record.sender_owner});
       });
-  if (packets.details.size() == previous_count + 1) packets.details.back().frame_index = index;
-  return rest;
+  const std::size_t packet_count = packets.get_count() - first_index;
+  // An acknowledgement would make the sender discard packets that this router could not read.
+  if (!is_well_formed || (packet_count > 0 && !header.carries_packets())) [[unlikely]]
+    return DropReason::kMalformed;
+
+  if (record.stream == nullptr || !record.stream->matches_header(header)) [[unlikely]] {
+    if (const std::optional<DropReason> reason = open_stream(context, header, record))
+      return reason;
+  }
+  const bool is_poll = header.type == DatagramType::kAcknowledgement && payload.size == 0;
+  if (!record.stream->accept_datagram(header, context.now.boot, is_poll)) [[unlikely]]
+    return DropReason::kReplay;
+  if (header.type != DatagramType::kAcknowledgement || is_poll)
+    paths_.schedule_acknowledgement(*record.channel, header, context.now.boot);
+
+  // The headers of the last packet overwrite the others. At a border, those are copied before that.
+  if (packet_count == 1 || (packet_count > 1 && context.table.is_border())) [[likely]]
+    packets.details.back().frame_index = claim.frame_index;
+  if (has_ecn_signal(payload.traffic_class)) [[unlikely]]
+    propagate_congestion(context, payload.traffic_class, first_index, packets);
+  if (!acknowledgement.empty()) [[unlikely]]
+    paths_.handle_acknowledgement(context, *record.sender, header.get_timestamp(),
+                                  *parse_acknowledgement(acknowledgement));
+  return std::nullopt;
+}
+
+[[gnu::noinline]] std::optional<DropReason> DatagramDecoder::open_stream(
+    const BatchContext& context, const TagHeader& header, StreamRecord& record) {
+  if (header.get_sender_worker_index() >= kMaxWorkerCount) return DropReason::kMalformed;
+  record.channel = &paths_.get_channel(*record.sender, header.get_sender_worker_index());
+  IncomingStreams& streams = record.channel->incoming;
+  record.stream = streams.open_stream(header, context.now.wall);
+  if (record.stream == nullptr)
+    return streams.may_be_evicted(header) ? DropReason::kReplay : DropReason::kStreamLimit;
+  streams_.add_record(header, record);
+  return std::nullopt;
+}
+
+[[gnu::noinline]] void DatagramDecoder::propagate_congestion(const BatchContext& context,
+                                                             std::uint8_t outer_class,
+                                                             std::size_t first_index,
+                                                             PacketGroup& packets) {
+  std::size_t kept_count = first_index;
+  for (std::size_t index = first_index; index < packets.get_count(); ++index) {
+    const ByteView bytes = packets.bytes[index];
+    if (apply_ecn_signal(outer_class, {const_cast<std::uint8_t*>(bytes.data()), bytes.size()})) {
+      packets.bytes[kept_count] = bytes;
+      packets.details[kept_count++] = packets.details[index];
+    } else {
+      counters_.record_drop(DropReason::kCongestion, /*is_from_inside=*/false, context.now, bytes);
+    }
+  }
+  packets.remove_packets_from(kept_count);
 }
 
 }  // namespace zanmere

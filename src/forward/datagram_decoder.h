@@ -1,77 +1,76 @@
 #pragma once
 
+#include "forward/packet_group.h"
+#include "forward/stream_index.h"
 #include "path/path_manager.h"
 #include "path/reassembler.h"
 
 namespace zanmere {
 
-/// The packets of some frames, whose addresses are looked up together.
-struct ReceivedPackets {
-  struct Details {
-    /// Valid for a tagged packet only, like `sender`.
-    Stamp stamp;
-    FrameIndex frame_index = kNoFrame;
-    const Neighbor* sender = nullptr;
-
-    [[nodiscard]] bool is_tagged() const noexcept { return stamp.has_flag(Stamp::kMarker); }
-  };
-
-  void add_packet(ByteView packet, const Details& packet_details) {
-    bytes.emplace_back() = packet;
-    details.emplace_back() = packet_details;
-  }
-
-  /// They refer to mutable memory.
-  std::vector<ByteView> bytes;
-  std::vector<Details> details;
-};
-
-/// Turns received frames into packets. It verifies tagged datagrams, and passes on what they say
-/// about paths (docs/protocol.md).
+/// The pipeline's first three stages, which turn frames into packets (docs/protocol.md).
+///
+/// The first two only read. A datagram that is forged or replayed therefore changes no state of a
+/// peer, causes no output, and costs neither an address lookup nor a second MAC.
 class DatagramDecoder {
  public:
-  /// Frames whose tags are verified together. They fit the level 1 cache.
-  static constexpr std::size_t kMaxFrameCount = 16;
+  /// `index_secret` must be random. The other arguments must outlive the decoder.
+  DatagramDecoder(const ForwarderConfig& config, std::uint64_t index_secret, PathManager& paths,
+                  ForwardingCounters& counters)
+      : config_(config), paths_(paths), counters_(counters), streams_(index_secret) {}
 
-  /// All arguments must outlive the decoder.
-  DatagramDecoder(const ForwarderConfig& config, PathManager& paths, ForwardingCounters& counters)
-      : config_(config), paths_(paths), counters_(counters) {}
-
-  /// Adds the packets of at most `kMaxFrameCount` frames, from `first_index` on, to `packets`. They
-  /// are valid until `PathManager::send_batch`.
-  void decode_frames(const BatchContext& context, const FrameBatch& batch, FrameIndex first_index,
-                     ReceivedPackets& packets);
+  /// Adds the packets of `frames` to `packets`. They are at most `kFrameGroupSize` frames of
+  /// `batch`.
+  void decode_frames(const BatchContext& context, const FrameBatch& batch,
+                     std::span<const Frame> frames, PacketGroup& packets);
 
   /// Call it every few seconds.
   void release_idle_resources() { reassembler_.free_if_idle(); }
 
  private:
-  /// A frame whose header is valid, or a bare one.
+  /// A datagram whose header is valid.
   struct Claim {
-    FrameIndex frame_index;
-    /// Null for a bare frame.
-    Neighbor* sender;
+    StreamRecord record;
+    const Frame* frame;
     MacTag expected_tag;
+    /// As in `PacketGroup::Details`.
+    FrameIndex frame_index;
   };
 
-  /// Returns null if it drops the datagram. Otherwise sets `key`.
-  Neighbor* check_header(const BatchContext& context, ByteView datagram, const MacKey*& key);
-  void accept_bare_frame(const BatchContext& context, Origin origin, const Frame& frame,
-                         FrameIndex index, ReceivedPackets& packets);
-  /// Requires a verified tag. Returns why the datagram, or its remainder, is dropped.
-  [[nodiscard]] std::optional<DropReason> accept_datagram(const BatchContext& context,
-                                                          Neighbor& sender, const Frame& frame,
-                                                          FrameIndex index,
-                                                          ReceivedPackets& packets);
-  /// Returns the rest of `payload`.
-  ByteView accept_packets(const BatchContext& context, const Neighbor& sender, const Frame& payload,
-                          FrameIndex index, ReceivedPackets& packets);
+  /// Fills `claims_` and `jobs_`, and returns their length. Bare frames go straight to `packets`.
+  std::size_t check_headers(const BatchContext& context, const FrameBatch& batch,
+                            std::span<const Frame> frames, PacketGroup& packets);
+  /// The slow way to fill `record`, for a header that `streams_` lacks. Returns false after
+  /// dropping the datagram.
+  bool find_sender(const BatchContext& context, ByteView datagram, StreamRecord& record);
+  void accept_bare_frame(const BatchContext& context, const FrameBatch& batch, const Frame& frame,
+                         PacketGroup& packets);
+
+  void accept_datagrams(const BatchContext& context, std::span<Claim> claims, PacketGroup& packets);
+  /// Requires a verified tag. Returns why the datagram is dropped, in which case the caller removes
+  /// the packets that have been added.
+  [[nodiscard]] std::optional<DropReason> accept_datagram(const BatchContext& context, Claim& claim,
+                                                          PacketGroup& packets);
+  [[nodiscard]] std::optional<DropReason> accept_fragment(const BatchContext& context, Claim& claim,
+                                                          PacketGroup& packets);
+  [[nodiscard]] std::optional<DropReason> accept_payload(const BatchContext& context, Claim& claim,
+                                                         const TagHeader& header,
+                                                         const Frame& payload,
+                                                         PacketGroup& packets);
+  /// Sets the channel and the stream of `record`.
+  [[nodiscard]] std::optional<DropReason> open_stream(const BatchContext& context,
+                                                      const TagHeader& header,
+                                                      StreamRecord& record);
+  /// Marks or drops the packets from `first_index` on.
+  void propagate_congestion(const BatchContext& context, std::uint8_t outer_class,
+                            std::size_t first_index, PacketGroup& packets);
 
   const ForwarderConfig& config_;
   PathManager& paths_;
   ForwardingCounters& counters_;
+  StreamIndex streams_;
   Reassembler reassembler_;
-  std::array<MacJob, kMaxFrameCount> jobs_;
+  std::array<Claim, kFrameGroupSize> claims_;
+  std::array<MacJob, kFrameGroupSize> jobs_;
 };
 
 }  // namespace zanmere

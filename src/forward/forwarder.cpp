@@ -1,6 +1,5 @@
 #include "forward/forwarder.h"
 
-#include "base/cache.h"
 #include "net/icmp_error.h"
 
 namespace zanmere {
@@ -8,10 +7,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// The addresses of about this many packets are looked up together.
-constexpr std::size_t kLookupGroupSize = 64;
 constexpr Duration kCleanupInterval = 1s;
 constexpr Duration kReadinessCheckInterval = 10ms;
+
+/// Returns the stamp of a received packet without the counts that applied to the previous hop.
+Stamp reset_hop_counts(const PacketGroup::Details& details) {
+  Stamp stamp = details.stamp;
+  stamp.set_resend_count(0);
+  if (!details.is_from_sibling()) stamp.set_relay_count(0);
+  return stamp;
+}
 
 }  // namespace
 
@@ -21,19 +26,21 @@ Forwarder::Forwarder(const ForwarderConfig& config, const RandomValues& random_v
       port_(port),
       counters_(counters),
       paths_(config_, random_values.stream_number, random_values.filter_secret, port, counters),
-      decoder_(config_, paths_, counters),
+      decoder_(config_, mix_bits(random_values.filter_secret), paths_, counters),
       stamp_counter_(random_values.stamp_counter) {}
 
 void Forwarder::forward_batch(const ForwardingSnapshot& snapshot, Instant now,
                               const FrameBatch& batch) {
   const BatchContext context = start_batch(snapshot, now);
-  for (std::size_t index = 0; index < batch.frames.size();
-       index += DatagramDecoder::kMaxFrameCount) {
-    decoder_.decode_frames(context, batch, index, packets_);
-    if (packets_.bytes.size() >= kLookupGroupSize) route_packets(context, batch.origin);
+  for (std::span rest = batch.frames; !rest.empty();) {
+    const std::span group = rest.first(std::min(rest.size(), kFrameGroupSize));
+    rest = rest.subspan(group.size());
+    start_prefetch(context, rest.empty() ? batch.next_frames : rest);
+    decoder_.decode_frames(context, batch, group, packets_);
+    route_packets(context, batch.origin);
   }
-  route_packets(context, batch.origin);
   send_batch(context);
+  context.prefetch_cursor.prefetch_remaining_lines();
   if (now.boot >= paths_.get_deadline()) run_timers(context);
 }
 
@@ -76,60 +83,101 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
       {now.boot, WallTime(now.boot.time_since_epoch() + *wall_offset_)});
 }
 
-[[gnu::flatten, gnu::noinline]] void Forwarder::route_packets(const BatchContext& context,
-                                                              Origin origin) {
-  const std::size_t count = packets_.bytes.size();
-  if (labels_.size() < count) labels_.resize(count);
-  context.table.get_addresses().find_labels(packets_.bytes, labels_);
-  for (std::size_t index = 0; index < count; ++index) route_packet(context, origin, index);
-  packets_.bytes.clear();
-  packets_.details.clear();
+[[gnu::noinline]] void Forwarder::start_prefetch(const BatchContext& context,
+                                                 std::span<const Frame> frames) {
+  context.prefetch_cursor.prefetch_remaining_lines();
+  const std::size_t count = prefetches_payloads_ ? std::min(frames.size(), kFrameGroupSize) : 0;
+  context.prefetch_cursor = prefetch_list_.assign_buffers(
+      frames.first(count), [](const Frame& frame) { return frame.get_bytes(); });
 }
 
-void Forwarder::route_packet(const BatchContext& context, Origin origin, std::size_t index) {
+[[gnu::flatten, gnu::noinline]] void Forwarder::route_packets(const BatchContext& context,
+                                                              Origin origin) {
+  const std::size_t count = packets_.get_count();
+  if (labels_.size() < count) labels_.resize(count);
+  context.table.get_addresses().find_labels(packets_.bytes, labels_);
+  context.run_stage(count, [&](std::size_t index) { classify_packet(context, origin, index); });
+  context.run_stage(packets_to_dispatch_.size(), [&](std::size_t position) {
+    const auto [index, next_owner] = packets_to_dispatch_[position];
+    dispatch_packet(context, index, next_owner);
+  });
+  context.run_stage(packets_to_deliver_.size(), [&](std::size_t position) {
+    deliver_tagged_packet(context, packets_to_deliver_[position]);
+  });
+  prefetches_payloads_ = 8 * (packets_to_dispatch_.size() + packets_to_deliver_.size()) >= count;
+  packets_.remove_packets_from(0);
+  packets_to_dispatch_.clear();
+  packets_to_deliver_.clear();
+}
+
+void Forwarder::classify_packet(const BatchContext& context, Origin origin, std::size_t index) {
   const ByteView bytes = packets_.bytes[index];
-  const ReceivedPackets::Details& details = packets_.details[index];
-  const bool is_from_inside = origin == Origin::kInside;
+  const PacketGroup::Details& details = packets_.details[index];
   const Rules& rules = context.rules;
   Verdict verdict =
-      is_from_inside        ? rules.classify_inside_packet(bytes, labels_[index])
-      : details.is_tagged() ? rules.classify_tagged_packet(details.sender->get_peer().owner, bytes,
-                                                           labels_[index], details.stamp)
+      details.is_tagged()
+          ? rules.classify_tagged_packet(details.sender_owner, bytes, labels_[index], details.stamp)
+      : origin == Origin::kInside   ? rules.classify_inside_packet(bytes, labels_[index])
       : origin == Origin::kInterior ? rules.classify_interior_packet(bytes, labels_[index])
                                     : rules.classify_bare_packet(bytes, labels_[index]);
-  if (verdict.action == Action::kTag && bytes.size() > kMaxStampedPacketSize)
+  if (bytes.size() > kMaxStampedPacketSize && verdict.action == Action::kTag) [[unlikely]]
     verdict = DropReason::kMalformed;
+  if ((verdict.action == Action::kDrop || verdict.would_drop || verdict.must_replace_source) &&
+      !apply_exceptional_verdict(context, origin, index, verdict)) [[unlikely]] {
+    return;
+  }
+  if (verdict.action == Action::kTag) {
+    packets_to_dispatch_.emplace_back(index, verdict.next_owner);
+  } else if (verdict.action == Action::kDeliver && details.is_tagged()) {
+    packets_to_deliver_.emplace_back(index);
+  } else {
+    const Exit exit = verdict.action == Action::kDeliver ? Exit::kInside : Exit::kUpstream;
+    bare_packets_[static_cast<std::size_t>(exit)].emplace_back() = {
+        bytes.data(), static_cast<std::uint32_t>(bytes.size()), details.frame_index};
+  }
+}
+
+[[gnu::noinline]] bool Forwarder::apply_exceptional_verdict(const BatchContext& context,
+                                                            Origin origin, std::size_t index,
+                                                            Verdict verdict) {
+  const ByteView bytes = packets_.bytes[index];
+  const PacketGroup::Details& details = packets_.details[index];
+  const bool is_from_inside = origin == Origin::kInside;
   if (verdict.action == Action::kDrop) {
-    if (details.stamp.has_flag(Stamp::kReturned) &&
+    const bool is_returned =
+        details.stamp.has_flag(Stamp::kReturned) &&
         paths_.accept_returned_packet(context, *details.sender,
-                                      {bytes, details.stamp, hash_flow(bytes)}))
-      return;
-    return counters_.record_drop(verdict.drop_reason, is_from_inside, context.now, bytes);
+                                      {bytes, details.stamp, hash_flow(bytes)});
+    if (!is_returned)
+      counters_.record_drop(verdict.drop_reason, is_from_inside, context.now, bytes);
+    return false;
   }
   if (verdict.would_drop)
     counters_.record_would_drop(verdict.drop_reason, is_from_inside, context.now, bytes);
   if (verdict.must_replace_source)
     replace_icmp_source({const_cast<std::uint8_t*>(bytes.data()), bytes.size()});
+  return true;
+}
 
-  StampedPacket packet{bytes, details.stamp, hash_flow(bytes), details.frame_index};
-  const bool is_from_sibling = details.is_tagged() && details.sender->get_peer().is_sibling();
-  packet.stamp.set_resend_count(0);
-  if (!is_from_sibling) packet.stamp.set_relay_count(0);
-  if (verdict.action == Action::kTag) {
-    if (!details.is_tagged()) {
-      prefetch_bytes(bytes);
-      packet.stamp = make_stamp(context, packet.flow_hash);
-    }
-    // This router may have sent an earlier copy elsewhere.
-    if (packet.stamp.has_flag(Stamp::kResent)) packet.stamp.bits |= Stamp::kDiverted;
-    paths_.dispatch_packet(context, paths_.get_route(verdict.next_owner), packet,
-                           /*may_detour=*/!is_from_sibling);
-  } else if (verdict.action == Action::kDeliver && details.is_tagged()) {
-    if (paths_.accept_delivery(context, packet, is_from_sibling)) deliver_packet(packet);
-  } else {
-    const Exit exit = verdict.action == Action::kDeliver ? Exit::kInside : Exit::kUpstream;
-    bare_packets_[static_cast<std::size_t>(exit)].push_back(packet.remove_stamp());
-  }
+void Forwarder::dispatch_packet(const BatchContext& context, std::size_t index,
+                                OwnerIndex next_owner) {
+  const ByteView bytes = packets_.bytes[index];
+  const PacketGroup::Details& details = packets_.details[index];
+  const std::uint32_t flow_hash = hash_flow(bytes);
+  Stamp stamp = details.is_tagged() ? reset_hop_counts(details) : make_stamp(context, flow_hash);
+  // This router may have sent an earlier copy elsewhere.
+  if (stamp.has_flag(Stamp::kResent)) stamp.bits |= Stamp::kDiverted;
+  paths_.dispatch_packet(context, paths_.get_route(next_owner),
+                         {bytes, stamp, flow_hash, details.frame_index},
+                         /*may_detour=*/!details.is_from_sibling());
+}
+
+void Forwarder::deliver_tagged_packet(const BatchContext& context, std::size_t index) {
+  const PacketGroup::Details& details = packets_.details[index];
+  StampedPacket packet{packets_.bytes[index], reset_hop_counts(details), 0, details.frame_index};
+  // Only a packet that goes on to a sibling needs the hash, to select a path. Its lane suffices.
+  packet.flow_hash = packet.stamp.get_lane() * 0x0101'0101U;
+  if (paths_.accept_delivery(context, packet, details.is_from_sibling())) deliver_packet(packet);
 }
 
 Stamp Forwarder::make_stamp(const BatchContext& context, std::uint32_t flow_hash) noexcept {

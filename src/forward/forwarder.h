@@ -4,7 +4,23 @@
 
 namespace zanmere {
 
-/// One worker's packet path. It reads no clock, and does its I/O through a port.
+/// One worker's packet pipeline, for every role and port. It reads no clock, and does its I/O
+/// through the port.
+///
+/// A group of frames passes through one stage after the other. Each stage is a short loop, so the
+/// processor overlaps the cache misses of several packets.
+///
+///     check headers   `DatagramDecoder`   finds each datagram's stream and key
+///     verify          `compute_tags`
+///     accept          `DatagramDecoder`   rejects replays, and extracts the packets
+///     look up         `AddressTable`      labels both addresses
+///     classify        `Rules`             drops a packet, or names its next stage
+///     dispatch        `PathManager`       selects the next hop of each packet that needs a tag
+///     deliver         `PathManager`       discards the copies of packets for the own member
+///     write, record   `DatagramEncoder`
+///     tag and retain  `compute_tags`
+///
+/// Meanwhile the stages prefetch the frames of the next group.
 class Forwarder {
  public:
   /// The random numbers that a forwarder needs.
@@ -31,11 +47,20 @@ class Forwarder {
   /// Returns `now` without any step of the wall clock that has led away from the reference.
   [[nodiscard]] Instant filter_clock_steps(const Authorization& authorization,
                                            Instant now) noexcept;
+  void start_prefetch(const BatchContext& context, std::span<const Frame> frames);
   void route_packets(const BatchContext& context, Origin origin);
-  void route_packet(const BatchContext& context, Origin origin, std::size_t index);
+
+  // The stages. Each takes an index in `packets_`.
+  void classify_packet(const BatchContext& context, Origin origin, std::size_t index);
+  /// Handles a verdict that drops, records or modifies the packet. Returns whether it goes on.
+  bool apply_exceptional_verdict(const BatchContext& context, Origin origin, std::size_t index,
+                                 Verdict verdict);
+  void dispatch_packet(const BatchContext& context, std::size_t index, OwnerIndex next_owner);
+  void deliver_tagged_packet(const BatchContext& context, std::size_t index);
+
   [[nodiscard]] Stamp make_stamp(const BatchContext& context, std::uint32_t flow_hash) noexcept;
   void deliver_packet(const StampedPacket& packet) {
-    bare_packets_[static_cast<std::size_t>(Exit::kInside)].push_back(packet.remove_stamp());
+    bare_packets_[static_cast<std::size_t>(Exit::kInside)].emplace_back() = packet.remove_stamp();
   }
   void route_mtu_reports(const BatchContext& context);
   void send_batch(const BatchContext& context);
@@ -48,8 +73,14 @@ class Forwarder {
   DatagramDecoder decoder_;
   std::uint32_t stamp_counter_;
 
-  ReceivedPackets packets_;
+  PacketGroup packets_;
   std::vector<PacketLabels> labels_;
+  /// The indexes of the packets for the stages after `classify_packet`.
+  std::vector<std::pair<std::uint32_t, OwnerIndex>> packets_to_dispatch_;
+  std::vector<std::uint32_t> packets_to_deliver_;
+  PrefetchList<kFrameGroupSize> prefetch_list_;
+  /// Enough of the last group needed a MAC to make a prefetch of whole frames worthwhile.
+  bool prefetches_payloads_ = true;
   /// By `Exit`.
   std::array<std::vector<BarePacket>, 2> bare_packets_;
 

@@ -72,8 +72,6 @@ enum class Exit : std::uint8_t { kInside, kUpstream };
 struct BarePacket {
   const std::uint8_t* data = nullptr;
   std::uint32_t size = 0;
-  /// Only packets with equal hashes must stay in order.
-  std::uint32_t flow_hash = 0;
   FrameIndex frame_index = kNoFrame;
 };
 
@@ -103,7 +101,8 @@ class PacketPort {
   /// failure, because the sender recovers from it as from any other loss.
   virtual void send_datagrams(std::span<const OutgoingDatagram> datagrams) = 0;
 
-  /// Passes IP packets to the kernel or device, and returns how many it accepted.
+  /// Passes IP packets to the kernel or device, and returns how many it accepted. The packets of
+  /// each flow stay in order.
   virtual std::size_t send_packets(Exit exit, std::span<const BarePacket> packets) = 0;
 };
 

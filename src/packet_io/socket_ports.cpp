@@ -5,6 +5,7 @@
 #include <atomic>
 #include <bitset>
 
+#include "net/ip_packet.h"
 #include "packet_io/handoff_queues.h"
 #include "packet_io/udp/backlog_pacer.h"
 #include "packet_io/udp/bare_queue.h"
@@ -108,7 +109,7 @@ class SocketPort final : public PacketPort {
     }
     const std::uint64_t failure_count = bare_sender_->get_failure_count();
     for (const BarePacket& packet : packets)
-      bare_queue_->add_packet({packet.data, packet.size}, packet.flow_hash);
+      bare_queue_->add_packet({packet.data, packet.size}, hash_flow({packet.data, packet.size}));
     bare_queue_->write_packets(std::get<Endpoint>(target), *bare_sender_);
     bare_sender_->flush();
     return packets.size() - (bare_sender_->get_failure_count() - failure_count);

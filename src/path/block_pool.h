@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <span>
 #include <vector>
 
@@ -13,66 +12,66 @@ struct PooledBytes {
   /// Null, with a size of 0, for no allocation.
   std::uint8_t* data = nullptr;
   std::uint32_t size = 0;
-  std::uint32_t block_index = 0;
 
   [[nodiscard]] std::span<std::uint8_t> get_bytes() const noexcept { return {data, size}; }
 };
 
-/// Bounded memory for byte strings that are released in about the order of their allocation. It
-/// calls the system's allocator only while the total in use grows.
+/// A log of fixed capacity for byte strings that are released in about the order of their
+/// allocation. It appends to one block at a time, and reuses a block once all of it is released.
+///
+/// The pool maps its own address range, so the memory that it frees goes back to the kernel.
 class BlockPool {
  public:
   static constexpr std::size_t kBlockSize = std::size_t{256} << 10;
 
-  explicit BlockPool(std::size_t max_size) : max_block_count_(max_size / kBlockSize) {}
+  /// The first `resident_size` bytes are backed by memory at once, and are never freed.
+  explicit BlockPool(std::size_t max_size, std::size_t resident_size = 0);
+  BlockPool(const BlockPool&) = delete;
+  ~BlockPool();
 
-  /// Returns no allocation if the pool is exhausted. Requires `0 < size <= kBlockSize`.
-  /// The result is aligned for `copy_without_caching`.
-  [[nodiscard]] PooledBytes allocate_bytes(std::uint32_t size) {
-    if (used_size_ + size > kBlockSize && !open_block()) [[unlikely]]
+  /// Returns no allocation if the pool is exhausted. Requires `0 < size <= kBlockSize`. The result
+  /// shares no cache line with another.
+  [[nodiscard]] PooledBytes allocate_bytes(std::uint32_t size) noexcept {
+    if (size > free_size_ && !open_block()) [[unlikely]]
       return {};
-    Block& block = blocks_[current_index_];
-    ++block.allocation_count;
-    const std::size_t offset = used_size_;
-    used_size_ += size + -size % kUncachedCopyUnit;
-    return {&block.memory[offset], size, current_index_};
+    const std::size_t padded_size = size + -size % kCacheLineSize;
+    std::uint8_t* data = block_end_ - free_size_;
+    free_size_ -= padded_size;
+    ++allocation_counts_[current_index_];
+    return {data, size};
   }
 
-  void release_bytes(const PooledBytes& bytes) {
-    if (bytes.data == nullptr || --blocks_[bytes.block_index].allocation_count > 0) return;
-    if (bytes.block_index == current_index_) {
-      used_size_ = 0;
-    } else {
-      spare_indexes_.push_back(bytes.block_index);
-    }
+  /// `bytes` may be any part of an allocation, and releases all of it.
+  void release_bytes(const PooledBytes& bytes) noexcept {
+    if (bytes.data == nullptr) return;
+    const std::size_t index = static_cast<std::size_t>(bytes.data - memory_) / kBlockSize;
+    if (--allocation_counts_[index] == 0) [[unlikely]]
+      recycle_block(index);
   }
 
   /// Frees the blocks that have not been needed since the previous call.
-  void free_idle_blocks();
+  void free_idle_blocks() noexcept;
 
-  [[nodiscard]] std::size_t get_memory_size() const noexcept {
-    return (blocks_.size() - freed_indexes_.size()) * kBlockSize;
-  }
+  [[nodiscard]] std::size_t get_memory_size() const noexcept { return backed_count_ * kBlockSize; }
   [[nodiscard]] bool is_half_full() const noexcept {
-    return 2 * (blocks_.size() - freed_indexes_.size() - spare_indexes_.size()) > max_block_count_;
+    return 2 * (allocation_counts_.size() - spare_indexes_.size()) > max_block_count_;
   }
 
  private:
-  struct Block {
-    std::unique_ptr<std::uint8_t[]> memory;
-    std::uint32_t allocation_count = 0;
-  };
+  bool open_block() noexcept;
+  void recycle_block(std::size_t index) noexcept;
 
-  bool open_block();
-
-  std::size_t max_block_count_;
-  std::vector<Block> blocks_;
-  std::uint32_t current_index_ = 0;
-  std::size_t used_size_ = kBlockSize;
-  /// Unused blocks with memory. The last was used most recently, so a cache may still hold it.
+  std::uint8_t* block_end_ = nullptr;
+  std::size_t free_size_ = 0;
+  std::size_t current_index_ = SIZE_MAX;
+  std::uint8_t* memory_;
+  /// By block index, up to the highest block that was in use since the last `free_idle_blocks`.
+  std::vector<std::uint16_t> allocation_counts_;
+  /// A heap of the unused ones among them. The lowest is reused first, so the end becomes idle.
   std::vector<std::uint32_t> spare_indexes_;
-  std::size_t min_spare_count_ = 0;
-  std::vector<std::uint32_t> freed_indexes_;
+  std::size_t max_block_count_;
+  std::size_t resident_count_;
+  std::size_t backed_count_ = resident_count_;
 };
 
 }  // namespace zanmere

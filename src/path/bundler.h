@@ -20,7 +20,7 @@ struct StampedPacket {
   FrameIndex frame_index = kNoFrame;
 
   [[nodiscard]] BarePacket remove_stamp() const noexcept {
-    return {bytes.data(), static_cast<std::uint32_t>(bytes.size()), flow_hash, frame_index};
+    return {bytes.data(), static_cast<std::uint32_t>(bytes.size()), frame_index};
   }
 };
 
@@ -96,7 +96,6 @@ class Bundler {
                               is_enabled_ ? max_size : header_size_ + record_size, traffic_class);
       path.newest_index_ = index;
       packet_lists_[index] = {packet_index, packet_index};
-      propose_frame(datagrams_[index], packet);
     }
     if (!fills_gap) path.later_flows_ |= flow_bit;
     OutgoingDatagram& datagram = datagrams_[index];
@@ -104,6 +103,33 @@ class Bundler {
     datagram.packet_byte_count += packet.bytes.size();
     ++datagram.packet_count;
     return index;
+  }
+
+  /// Adds a datagram around a packet that has a frame, and writes the stamp in front of the packet.
+  /// Returns false instead if the packet fits a bundle that `path` has already.
+  bool try_add_frame(BundlePath& path, const StampedPacket& packet) {
+    const std::uint16_t record_size = kStampSize + packet.bytes.size();
+    const bool is_path_open = path.batch_number_ == batch_number_;
+    if (is_path_open) [[unlikely]] {
+      if (get_free_size(path.newest_index_) >= record_size) return false;
+      path.newest_index_ = path.gap_index_ = BundlePath::kNoDatagram;
+    }
+    std::uint8_t* record = const_cast<std::uint8_t*>(packet.bytes.data()) - kStampSize;
+    OutgoingDatagram& datagram = datagrams_.emplace_back();
+    datagram.destination = path.destination;
+    // Only the port knows whether the frame has that much headroom, so this is not pointer
+    // arithmetic.
+    datagram.data =
+        reinterpret_cast<std::uint8_t*>(reinterpret_cast<std::uintptr_t>(record) - header_size_);
+    datagram.frame_index = packet.frame_index;
+    datagram.size = datagram.max_size = header_size_ + record_size;
+    datagram.packet_byte_count = packet.bytes.size();
+    datagram.packet_count = 1;
+    datagram.path_index = is_path_open ? path.path_index_ : path_count_++;
+    datagram.source_port_index = path.source_port_index;
+    datagram.traffic_class = get_traffic_class(packet.bytes);
+    boost::endian::store_big_u64(record, packet.stamp.bits);
+    return true;
   }
 
   /// Adds a datagram whose payload the caller writes. No later packet of `path` overtakes it.
@@ -133,7 +159,6 @@ class Bundler {
 
   void clear() noexcept {
     datagrams_.clear();
-    packet_lists_.clear();
     packets_.clear();
     path_count_ = 0;
     ++batch_number_;
@@ -174,16 +199,8 @@ class Bundler {
                                  .path_index = path.path_index_,
                                  .source_port_index = path.source_port_index,
                                  .traffic_class = traffic_class};
-    packet_lists_.emplace_back();
+    if (packet_lists_.size() < datagrams_.size()) packet_lists_.resize(2 * datagrams_.size());
     return datagrams_.size() - 1;
-  }
-
-  void propose_frame(OutgoingDatagram& datagram, const StampedPacket& packet) const noexcept {
-    datagram.frame_index = packet.frame_index;
-    // Only the port knows whether the frame has that much headroom, so this is not pointer
-    // arithmetic.
-    datagram.data = reinterpret_cast<std::uint8_t*>(
-        reinterpret_cast<std::uintptr_t>(packet.bytes.data()) - header_size_ - stamp_size_);
   }
 
   std::size_t header_size_;

@@ -5,8 +5,8 @@
 
 namespace zanmere {
 
-/// Collects one batch of output for channels. `send_batch` then writes it into a port's buffers,
-/// tags it and retains it.
+/// Collects one batch of output for channels. `send_batch` then runs the pipeline's last stages,
+/// which write it into the port's buffers, tag it and retain it.
 class DatagramEncoder {
  public:
   /// All arguments must outlive the encoder.
@@ -19,18 +19,18 @@ class DatagramEncoder {
         bundler_(kTagHeaderSize, config.use_bundles) {}
 
   /// Splits a packet that exceeds the channel's MTU. Its bytes must stay valid until `send_batch`.
+  /// A packet with a `frame_index` stays in its frame, and the bytes before it are overwritten.
   void add_packet(const BatchContext& context, Channel& channel, unsigned path_index,
                   const StampedPacket& packet) {
     const std::uint16_t max_size = channel.outgoing.get_mtu_search().get_limit();
+    BundlePath& path = channel.paths[path_index];
     if (kTagHeaderSize + kStampSize + packet.bytes.size() > max_size) [[unlikely]] {
       add_fragments(context, channel, path_index, packet);
-    } else {
-      const std::size_t index = bundler_.add_packet(channel.paths[path_index], max_size, packet);
-      if (index == plans_.size()) {
-        plans_.emplace_back() = {&channel, DatagramType::kData,
-                                 static_cast<std::uint8_t>(path_index)};
-      }
-      ++plans_[index].packet_count;
+    } else if (packet.frame_index != kNoFrame && bundler_.try_add_frame(path, packet)) {
+      add_plan(channel, DatagramType::kData, path_index).stamped_packet =
+          packet.bytes.data() - kStampSize;
+    } else if (bundler_.add_packet(path, max_size, packet) == plans_.size()) {
+      add_plan(channel, DatagramType::kData, path_index);
     }
     if (bundler_.is_full()) [[unlikely]]
       send_batch(context);
@@ -49,29 +49,38 @@ class DatagramEncoder {
   void send_batch(const BatchContext& context);
 
  private:
+  /// The datagrams that pass through each stage together. They fit the level 1 cache.
+  static constexpr std::size_t kGroupSize = 32;
+
   /// What the bundler does not know about a datagram.
   struct Plan {
-    Channel* channel;
-    DatagramType type;
-    std::uint8_t path_index;
+    Channel* channel = nullptr;
+    /// For a packet in its own frame, and for a fragment: the start of the whole stamped packet.
+    const std::uint8_t* stamped_packet = nullptr;
+    DatagramType type{};
+    std::uint8_t path_index = 0;
     bool is_size_probe = false;
-    /// A fragmented packet counts in its first fragment.
-    std::uint16_t packet_count = 0;
     FragmentHeader fragment;
-    /// For an acknowledgement other than a poll, the index in `acknowledgements_`.
-    std::optional<std::uint16_t> acknowledgement_index;
-    /// The whole stamped packet of a fragment.
-    PooledBytes fragmented_packet;
-    StreamPosition position = 0;
   };
 
+  Plan& add_plan(Channel& channel, DatagramType type, unsigned path_index) {
+    Plan& plan = plans_.emplace_back();
+    plan.channel = &channel;
+    plan.type = type;
+    plan.path_index = path_index;
+    return plan;
+  }
+  Plan& add_datagram(Channel& channel, DatagramType type, unsigned path_index,
+                     std::size_t payload_size, std::uint8_t traffic_class = 0);
   void add_fragments(const BatchContext& context, Channel& channel, unsigned path_index,
                      const StampedPacket& packet);
-  void add_datagram(const Plan& plan, std::size_t payload_size, std::uint8_t traffic_class = 0);
+
+  // The stages. Each takes the index of a datagram.
   void write_payload(const BatchContext& context, std::size_t index);
-  /// Writes all but the tag, for which it adds to `jobs_`.
-  void write_header(const BatchContext& context, std::size_t index);
-  void retain_datagram(Instant now, std::size_t index);
+  /// Writes all of the header but the tag, records the datagram, and fills its `job`.
+  void write_header(const BatchContext& context, std::size_t index, MacJob& job);
+  /// Adds the datagram to its stream, and returns the value for `MacJob::copy`.
+  std::uint8_t* record_datagram(BootTime now, const Plan& plan, const OutgoingDatagram& datagram);
 
   const ForwarderConfig& config_;
   NeighborTable& neighbors_;
@@ -80,8 +89,9 @@ class DatagramEncoder {
   Bundler bundler_;
   /// By the bundler's datagram index.
   std::vector<Plan> plans_;
-  std::vector<std::pair<IncomingStream*, AcknowledgementHeader>> acknowledgements_;
-  std::vector<MacJob> jobs_;
+  /// The contents of the acknowledgements that are not written yet, in the order of their plans.
+  GrowingRing<std::pair<IncomingStream*, AcknowledgementHeader>> acknowledgements_;
+  std::array<MacJob, kGroupSize> jobs_;
 };
 
 }  // namespace zanmere

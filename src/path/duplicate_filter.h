@@ -18,11 +18,10 @@ class DuplicateFilter {
  public:
   /// Covers the clock difference between the first and the last router, and the time of recovery.
   static constexpr Duration kMaxAge = 2 * kTimestampTolerance;
-  /// At 11 million packets per second the oldest slots start to expire early.
-  static constexpr std::size_t kMaxEntryCount = std::size_t{1} << 25;
 
   /// `secret` must be random, so that no sender can make its entries collide with another's.
-  explicit DuplicateFilter(std::uint64_t secret, std::size_t max_entry_count = kMaxEntryCount)
+  /// At `max_entry_count`, the oldest slots expire early.
+  explicit DuplicateFilter(std::uint64_t secret, std::size_t max_entry_count = SIZE_MAX)
       : secret_(secret), max_entry_count_(max_entry_count) {}
 
   /// Returns `kNew` at most once for each stamp and source address, if all copies of `packet` but

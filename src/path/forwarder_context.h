@@ -7,6 +7,21 @@
 
 namespace zanmere {
 
+/// How one worker divides its memory for recovery. A quarter is left for the queues and indexes
+/// that refer to the packets.
+struct RecoveryMemory {
+  std::size_t max_size = std::size_t{1} << 30;
+  /// This much is mapped at the start and never freed. Page faults at the start of a burst would
+  /// otherwise take a large part of a fast worker's capacity.
+  std::size_t resident_size = 0;
+
+  [[nodiscard]] std::size_t get_max_retained_size() const noexcept { return max_size / 8 * 3; }
+  [[nodiscard]] std::size_t get_max_waiting_size() const noexcept { return max_size / 4; }
+  [[nodiscard]] std::size_t get_max_stamp_count() const noexcept {
+    return max_size / 8 / (2 * kStampSize);
+  }
+};
+
 struct ForwarderConfig {
   std::uint32_t worker_index = 0;
   std::uint32_t worker_count = 1;
@@ -17,6 +32,7 @@ struct ForwarderConfig {
   bool accepts_bare_datagrams = true;
   /// The inside is a real network, whose hosts are told the path MTU.
   bool reports_mtu = false;
+  RecoveryMemory recovery_memory;
 };
 
 /// The conditions under which one batch is processed.
@@ -30,6 +46,18 @@ struct BatchContext {
   bool is_ready;
   /// False if a fault of the host is known to lose the packets that this router delivers.
   bool can_deliver;
+  /// The cache lines of the next group of frames that are not prefetched yet.
+  mutable PrefetchCursor prefetch_cursor;
+
+  /// Runs one stage of the pipeline: it calls `process(index)` for each index below `count`, and
+  /// prefetches one cache line each time.
+  template <typename Function>
+  void run_stage(std::size_t count, const Function& process) const {
+    for (std::size_t index = 0; index < count; ++index) {
+      prefetch_cursor.prefetch_line();
+      process(index);
+    }
+  }
 };
 
 }  // namespace zanmere

@@ -1,33 +1,63 @@
 #pragma once
 
 #include <algorithm>
-#include <boost/circular_buffer.hpp>
+#include <bit>
+#include <cstdint>
+#include <memory>
 
 namespace zanmere {
 
-/// A queue that, unlike `std::deque`, allocates only when it reaches a new length.
+/// A queue that, unlike `std::deque`, allocates only when it reaches a new length. The position of
+/// an item is the number of items that were appended before it.
 template <typename Item>
-class GrowingRing : public boost::circular_buffer<Item> {
+class GrowingRing {
  public:
-  void append_item(const Item& item) { append_item() = item; }
+  [[nodiscard]] bool empty() const noexcept { return begin_ == end_; }
+  [[nodiscard]] std::size_t size() const noexcept { return end_ - begin_; }
+  [[nodiscard]] std::uint64_t get_begin_position() const noexcept { return begin_; }
+  [[nodiscard]] std::uint64_t get_end_position() const noexcept { return end_; }
 
-  /// Returns a new default item.
-  Item& append_item() {
-    if (this->full()) [[unlikely]]
-      this->set_capacity(std::max(2 * this->capacity(), kMinCapacity));
-    // A temporary would pass through the stack, and wait for all earlier stores.
-    static constexpr Item kDefaultItem{};
-    this->push_back(kDefaultItem);
-    return this->back();
+  [[nodiscard]] Item& get_item(std::uint64_t position) const noexcept {
+    return items_[position & (capacity_ - 1)];
   }
+  [[nodiscard]] Item& operator[](std::size_t index) const noexcept {
+    return get_item(begin_ + index);
+  }
+  [[nodiscard]] Item& front() const noexcept { return get_item(begin_); }
+  [[nodiscard]] Item& back() const noexcept { return get_item(end_ - 1); }
 
-  void shrink_if_empty() {
-    if (this->empty() && this->capacity() > kMaxIdleCapacity) this->set_capacity(kMinCapacity);
+  void append_item(const Item& item) { append_item() = item; }
+  /// Returns the new item, whose value the caller must replace.
+  Item& append_item() {
+    if (size() == capacity_) [[unlikely]]
+      fit_capacity();
+    // A long ring does not stay in the caches.
+    __builtin_prefetch(&get_item(end_ + kMinCapacity), /*rw=*/1);
+    return get_item(end_++);
+  }
+  void pop_front() noexcept { ++begin_; }
+
+  void shrink_if_sparse() {
+    if (capacity_ > std::max(16 * size(), kMaxIdleCapacity)) fit_capacity();
   }
 
  private:
   static constexpr std::size_t kMinCapacity = 4;
   static constexpr std::size_t kMaxIdleCapacity = 256;
+
+  [[gnu::noinline]] void fit_capacity() {
+    const std::size_t capacity = std::bit_ceil(std::max(2 * size(), kMinCapacity));
+    auto items = std::make_unique<Item[]>(capacity);
+    for (std::uint64_t position = begin_; position < end_; ++position)
+      items[position & (capacity - 1)] = get_item(position);
+    items_ = std::move(items);
+    capacity_ = capacity;
+  }
+
+  std::unique_ptr<Item[]> items_;
+  std::size_t capacity_ = 0;
+  std::uint64_t begin_ = 0;
+  std::uint64_t end_ = 0;
 };
 
 }  // namespace zanmere

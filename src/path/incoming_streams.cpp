@@ -6,17 +6,6 @@
 
 namespace zanmere {
 
-bool IncomingStream::accept_datagram(const TagHeader& header, BootTime now, bool is_poll) noexcept {
-  newest_timestamp_ = std::max(newest_timestamp_, header.get_timestamp());
-  if (!window_.accept_sequence(header.sequence)) return false;
-  if (header.type == DatagramType::kAcknowledgement && !is_poll) return true;
-  latest_timestamp_ = header.get_timestamp();
-  arrival_time_ = now;
-  ++unacknowledged_count_;
-  lowest_sequences_[0] = std::min<std::uint32_t>(lowest_sequences_[0], header.sequence);
-  return true;
-}
-
 std::uint8_t IncomingStream::count_blocks() const noexcept {
   const std::uint32_t highest = window_.get_highest_sequence();
   const std::uint32_t lowest = std::min(std::ranges::min(lowest_sequences_), highest);
@@ -46,28 +35,18 @@ void IncomingStream::write_acknowledgement(AcknowledgementHeader header, BootTim
   lowest_sequences_[0] = UINT32_MAX;
 }
 
-Freshness IncomingStreams::record_datagram(const TagHeader& header, Instant now, bool is_poll) {
-  if (header.get_timestamp() <= newest_evicted_timestamp_) return Freshness::kReplay;
-  auto stream = std::ranges::find(streams_, header.stream_id.value(),
-                                  [](const IncomingStream& item) { return item.get_id(); });
-  if (stream == streams_.end()) {
-    evict_expired_streams(now.wall);
-    if (streams_.size() == kMaxStreamCount) return Freshness::kStreamLimit;
-    stream = streams_.emplace(streams_.begin(), header.stream_id);
+IncomingStream* IncomingStreams::open_stream(const TagHeader& header, WallTime now) {
+  IncomingStream* expired = nullptr;
+  for (IncomingStream& stream : streams_) {
+    if (stream.matches_header(header)) return &stream;
+    if (stream.get_newest_timestamp() < now - kTimestampTolerance) expired = &stream;
   }
-  return stream->accept_datagram(header, now.boot, is_poll) ? Freshness::kFresh
-                                                            : Freshness::kReplay;
-}
-
-void IncomingStreams::evict_expired_streams(WallTime now) {
-  const auto end =
-      std::remove_if(streams_.begin(), streams_.end(), [&](const IncomingStream& stream) {
-        if (stream.get_newest_timestamp() >= now - kTimestampTolerance) return false;
-        newest_evicted_timestamp_ =
-            std::max(newest_evicted_timestamp_, stream.get_newest_timestamp());
-        return true;
-      });
-  streams_.erase(end, streams_.end());
+  if (may_be_evicted(header)) return nullptr;
+  const IncomingStream stream(header.stream_id, newest_evicted_timestamp_);
+  if (expired == nullptr)
+    return streams_.size() == kMaxStreamCount ? nullptr : &streams_.emplace_back(stream);
+  newest_evicted_timestamp_ = std::max(newest_evicted_timestamp_, expired->get_newest_timestamp());
+  return &(*expired = stream);
 }
 
 }  // namespace zanmere

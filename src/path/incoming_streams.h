@@ -1,22 +1,40 @@
 #pragma once
 
 #include <array>
-#include <boost/container/small_vector.hpp>
+#include <list>
 
 #include "tag/payload.h"
 
 namespace zanmere {
 
 /// What a receiver has accepted of one stream.
-class IncomingStream {
+class alignas(kCacheLineSize) IncomingStream {
  public:
-  explicit IncomingStream(std::uint64_t id) : id_(id) { lowest_sequences_.fill(UINT32_MAX); }
+  /// An earlier stream with this `id` may have accepted timestamps up to `evicted_timestamp`.
+  IncomingStream(std::uint64_t id, WallTime evicted_timestamp)
+      : id_(id), evicted_timestamp_(evicted_timestamp) {
+    lowest_sequences_.fill(UINT32_MAX);
+  }
 
+  /// Returns whether `accept_datagram` can tell if the datagram is new.
+  [[nodiscard]] bool matches_header(const TagHeader& header) const noexcept {
+    return header.stream_id == id_ && header.get_timestamp() > evicted_timestamp_;
+  }
   /// Returns false if the datagram may have been accepted before.
   [[nodiscard]] bool accept_datagram(const TagHeader& header, BootTime now,
-                                     bool is_poll = false) noexcept;
+                                     bool is_poll = false) noexcept {
+    const WallTime timestamp = header.get_timestamp();
+    const std::uint32_t sequence = header.sequence;
+    newest_timestamp_ = std::max(newest_timestamp_, timestamp);
+    if (!window_.accept_sequence(sequence)) return false;
+    if (header.type == DatagramType::kAcknowledgement && !is_poll) return true;
+    latest_timestamp_ = timestamp;
+    arrival_time_ = now;
+    ++unacknowledged_count_;
+    lowest_sequences_[0] = std::min(lowest_sequences_[0], sequence);
+    return true;
+  }
 
-  [[nodiscard]] std::uint64_t get_id() const noexcept { return id_; }
   [[nodiscard]] WallTime get_newest_timestamp() const noexcept { return newest_timestamp_; }
   [[nodiscard]] std::uint32_t get_unacknowledged_count() const noexcept {
     return unacknowledged_count_;
@@ -33,7 +51,10 @@ class IncomingStream {
  private:
   [[nodiscard]] std::uint8_t count_blocks() const noexcept;
 
+  /// Its last field shares a cache line with the following ones.
+  ReplayWindow window_;
   std::uint64_t id_;
+  WallTime evicted_timestamp_;
   WallTime newest_timestamp_;
   WallTime latest_timestamp_;
   BootTime arrival_time_ = BootTime::min();
@@ -41,13 +62,6 @@ class IncomingStream {
   /// The lowest new sequence number of the next acknowledgement, and those of the previous ones.
   /// Each acknowledgement repeats them all, so the loss of a few causes no resend.
   std::array<std::uint32_t, 4> lowest_sequences_;
-  ReplayWindow window_;
-};
-
-enum class Freshness : std::uint8_t {
-  kFresh,
-  kReplay,       ///< The datagram may have been accepted before.
-  kStreamLimit,  ///< `kMaxStreamCount` other streams have not expired.
 };
 
 /// The streams from one worker of a peer to one own worker.
@@ -55,21 +69,21 @@ class IncomingStreams {
  public:
   static constexpr std::size_t kMaxStreamCount = 32;
 
-  /// Records a datagram whose tag has been verified.
-  [[nodiscard]] Freshness record_datagram(const TagHeader& header, Instant now,
-                                          bool is_poll = false);
-  /// The result is valid until the next call of `record_datagram`.
-  [[nodiscard]] std::span<IncomingStream> get_streams() noexcept {
-    return {streams_.data(), streams_.size()};
+  /// Returns the stream of a datagram whose tag has been verified. Returns null if the stream
+  /// `may_be_evicted`, or if `kMaxStreamCount` other streams have not expired.
+  ///
+  /// A new stream reuses the object of an expired one. The result thus stays a valid pointer, but
+  /// each later use requires `matches_header`.
+  [[nodiscard]] IncomingStream* open_stream(const TagHeader& header, WallTime now);
+  [[nodiscard]] bool may_be_evicted(const TagHeader& header) const noexcept {
+    return header.get_timestamp() <= newest_evicted_timestamp_;
   }
+  [[nodiscard]] std::list<IncomingStream>& get_streams() noexcept { return streams_; }
 
  private:
-  void evict_expired_streams(WallTime now);
-
   /// Keeps evicted streams from passing again after the clock steps back.
   WallTime newest_evicted_timestamp_;
-  /// A worker usually has one stream of data and one of acknowledgements.
-  boost::container::small_vector<IncomingStream, 2> streams_;
+  std::list<IncomingStream> streams_;
 };
 
 }  // namespace zanmere

@@ -36,6 +36,13 @@ class MtuSearch {
       raise_upper_bound();
     is_requested_ = true;
   }
+  /// Calls `request_search` for a large datagram. It tests `size` last, because the processor
+  /// cannot predict that branch.
+  void record_datagram_size(std::size_t size, BootTime now) noexcept {
+    if (is_requested_ && now < raise_time_) [[likely]]
+      return;
+    if (is_large(size)) request_search(now);
+  }
   /// Withdraws the confirmed size. The caller must report no result of an earlier probe.
   void restart_search() noexcept;
 

@@ -152,7 +152,7 @@ OutgoingStream::Loss NeighborTable::expire_datagram(Channel& channel, BootTime n
   Route& route = channel.neighbor.get_route();
   route.budget.remove_unacknowledged_packets(datagram.packet_count);
   if (datagram.packet_count > 0) {
-    lost_packets_.push_back({datagram.packets, &retention_pool_, datagram.packet_count,
+    lost_packets_.push_back({datagram.get_packets(), &retention_pool_, datagram.packet_count,
                              datagram.send_time, channel.neighbor.get_key(), route.is_sibling()});
   }
   return {datagram, is_unexpected};
@@ -180,7 +180,7 @@ void NeighborTable::release_idle_resources(BootTime now) {
     for (const auto& channel : neighbor->channels_) {
       if (!channel) continue;
       channel->outgoing.release_acknowledged_packets(now - kTimestampTolerance, retention_pool_);
-      channel->outgoing.shrink_if_empty();
+      channel->outgoing.shrink_if_sparse();
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "path/forwarder_context.h"
 #include "path/route.h"
 
 namespace zanmere {
@@ -26,13 +27,13 @@ struct LostPackets {
 /// forwarding tables. No other thread uses it.
 class NeighborTable {
  public:
-  /// Holds 1.4 s of 2 million packets per second of usual sizes.
-  static constexpr std::size_t kMaxRetainedSize = std::size_t{1} << 30;
-  static constexpr std::size_t kMaxWaitingSize = std::size_t{512} << 20;
-
   /// `random_seed` must be random. It determines the stream numbers.
-  NeighborTable(std::size_t path_mtu, std::uint64_t random_seed)
-      : path_mtu_(path_mtu), next_stream_number_(random_seed) {}
+  NeighborTable(const ForwarderConfig& config, std::uint64_t random_seed)
+      : path_mtu_(config.path_mtu),
+        next_stream_number_(random_seed),
+        retention_pool_(config.recovery_memory.get_max_retained_size(),
+                        config.recovery_memory.resident_size),
+        wait_pool_(config.recovery_memory.get_max_waiting_size()) {}
 
   /// Follows `table`, which the other methods then use. That invalidates all references to routes
   /// and neighbors. The packets of former peers become lost packets.
@@ -136,8 +137,8 @@ class NeighborTable {
   std::uint64_t next_stream_number_;
   std::uint64_t table_serial_number_ = 0;
   BootTime deadline_ = BootTime::max();
-  BlockPool retention_pool_{kMaxRetainedSize};
-  BlockPool wait_pool_{kMaxWaitingSize};
+  BlockPool retention_pool_;
+  BlockPool wait_pool_;
   std::map<NeighborKey, Neighbor> neighbors_;
   std::map<RouteKey, Route> routes_;
   /// Stands for every participant that has no router.

@@ -16,13 +16,13 @@ std::optional<StreamPosition> find_highest_position(const AcknowledgementHeader&
 std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
     const StreamAcknowledgement& acknowledgement, BootTime now, BlockPool& pool) {
   const AcknowledgementHeader& header = acknowledgement.header;
-  const auto position = find_highest_position(header, stream_number_, next_position_);
-  if (!position) return std::nullopt;
-  const StreamPosition highest = *position;
+  const auto highest_position = find_highest_position(header, stream_number_, get_next_position());
+  if (!highest_position) return std::nullopt;
+  const StreamPosition highest = *highest_position;
 
   Progress progress{.is_current = highest >= std::max(acknowledged_end_, state_position_)};
   acknowledged_end_ = std::max(acknowledged_end_, highest + 1);
-  if (progress.is_current && std::exchange(is_down_, false)) state_position_ = next_position_;
+  if (progress.is_current && std::exchange(is_down_, false)) state_position_ = get_next_position();
   if (timeout_position_ && *timeout_position_ <= highest) {
     progress.was_timeout_spurious = acknowledgement.contains(*timeout_position_);
     timeout_position_.reset();
@@ -33,21 +33,23 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
   const StreamPosition lowest =
       highest - std::min<std::uint32_t>(header.highest_sequence,
                                         header.block_count * ReplayWindow::kBlockBitCount);
-  auto datagram =
-      std::partition_point(datagrams_.begin(), datagrams_.end(),
-                           [&](const SentDatagram& sent) { return sent.position < lowest; });
-  for (; datagram != datagrams_.end() && datagram->position <= highest; ++datagram) {
-    if (datagram->is_acknowledged || !acknowledgement.contains(datagram->position)) continue;
-    datagram->is_acknowledged = true;
-    if (header.retention_time == 0 || datagram->packet_count == 0) {
-      pool.release_bytes(datagram->packets);
-    } else {
-      acknowledged_packets_.append_item({datagram->packets, now});
-    }
-    failed_paths_ &= ~(1U << datagram->path_index);
+  for (StreamPosition position = std::max(lowest, datagrams_.get_begin_position());
+       position <= highest; ++position) {
+    SentDatagram& datagram = datagrams_.get_item(position);
+    if (datagram.is_acknowledged || !acknowledgement.contains(position)) continue;
+    datagram.is_acknowledged = true;
+    failed_paths_ &= ~(1U << datagram.path_index);
     ++progress.datagram_count;
-    progress.packet_count += datagram->packet_count;
-    if (datagram->is_size_probe) record_size_probe(*datagram, now);
+    progress.packet_count += datagram.packet_count;
+    if (datagram.is_size_probe) [[unlikely]]
+      record_size_probe(position, now);
+    if (header.retention_time == 0 || datagram.packet_count == 0) {
+      pool.release_bytes(datagram.get_packets());
+    } else {
+      auto& [packets, time] = acknowledged_packets_.append_item();
+      packets = datagram.get_packets();
+      time = now;
+    }
   }
   remove_acknowledged_datagrams();
   return progress;
@@ -55,28 +57,29 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
 
 OutgoingStream::Loss OutgoingStream::expire_datagram(BootTime now) {
   Loss loss{datagrams_.front()};
-  datagrams_.pop_front();
   if (loss.datagram.is_size_probe) {
-    record_size_probe(loss.datagram, now);
+    record_size_probe(datagrams_.get_begin_position(), now);
   } else {
     loss.is_unexpected = analyze_loss(loss.datagram, now);
   }
+  datagrams_.pop_front();
   remove_acknowledged_datagrams();
   return loss;
 }
 
 bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
-  if (lost.position < state_position_) return false;
+  const StreamPosition position = datagrams_.get_begin_position();
+  if (position < state_position_) return false;
   if (is_down_) {
     ++lost_probe_count_;
     return false;
   }
   const PathMask path = 1U << lost.path_index;
-  if (lost.position >= acknowledged_end_) {
+  if (position >= acknowledged_end_) {
     is_down_ = true;
     lost_probe_count_ = 0;
-    timeout_position_ = lost.position;
-    state_position_ = next_position_;
+    timeout_position_ = position;
+    state_position_ = get_next_position();
     // Only the paths that answer a probe are used afterwards.
     failed_paths_ = kAllPaths;
     restart_mtu_search();
@@ -88,7 +91,7 @@ bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
   const std::size_t carried_size = find_carried_size(lost);
   if (carried_size == 0) failed_paths_ |= path;
   if (carried_size < lost.size && mtu_search_.is_confirmed(lost.size) &&
-      lost.position >= search_position_) {
+      position >= search_position_) {
     restart_mtu_search();
   }
   return true;
@@ -96,8 +99,9 @@ bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
 
 std::size_t OutgoingStream::find_carried_size(const SentDatagram& lost) const noexcept {
   std::size_t size = 0;
-  for (const SentDatagram& later : datagrams_) {
-    if (later.position >= acknowledged_end_ || size >= lost.size) break;
+  for (StreamPosition position = datagrams_.get_begin_position() + 1;
+       position < acknowledged_end_ && size < lost.size; ++position) {
+    const SentDatagram& later = datagrams_.get_item(position);
     if (later.is_acknowledged && later.path_index == lost.path_index) {
       size = std::max<std::size_t>(size, later.size);
     }
@@ -105,17 +109,18 @@ std::size_t OutgoingStream::find_carried_size(const SentDatagram& lost) const no
   return size;
 }
 
-void OutgoingStream::record_size_probe(const SentDatagram& datagram, BootTime now) noexcept {
-  if (datagram.position < search_position_) return;
+void OutgoingStream::record_size_probe(StreamPosition position, BootTime now) noexcept {
+  if (position < search_position_) return;
+  const SentDatagram& datagram = datagrams_.get_item(position);
   mtu_search_.record_result(datagram.path_index, datagram.is_acknowledged, now);
 }
 
 void OutgoingStream::restart_mtu_search() noexcept {
   mtu_search_.restart_search();
-  search_position_ = next_position_;
+  search_position_ = get_next_position();
 }
 
-void OutgoingStream::remove_acknowledged_datagrams() {
+void OutgoingStream::remove_acknowledged_datagrams() noexcept {
   while (!datagrams_.empty() && datagrams_.front().is_acknowledged) datagrams_.pop_front();
 }
 

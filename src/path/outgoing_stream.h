@@ -25,17 +25,24 @@ using StreamPosition = std::uint64_t;
     StreamPosition next_position) noexcept;
 
 struct SentDatagram {
-  StreamPosition position = 0;
+  /// Returns the stamped packets. They are empty for a probe, and if there was no memory for them.
+  [[nodiscard]] PooledBytes get_packets() const noexcept { return {packet_data, packet_data_size}; }
+  void set_packets(const PooledBytes& packets) noexcept {
+    packet_data = packets.data;
+    packet_data_size = packets.size;
+  }
+
   BootTime send_time;
-  /// The stamped packets. Empty for a probe, and if there was no memory to retain them.
-  PooledBytes packets;
+  /// These two replace a `PooledBytes`, whose padding would make each record a third larger.
+  std::uint8_t* packet_data = nullptr;
+  std::uint16_t packet_data_size = 0;
   /// The size of the UDP payload.
   std::uint16_t size = 0;
   std::uint16_t packet_count = 0;
   std::uint8_t path_index = 0;
   /// Its loss is a result of the MTU search, and no sign of a failure.
-  bool is_size_probe = false;
-  bool is_acknowledged = false;
+  bool is_size_probe : 1 = false;
+  bool is_acknowledged : 1 = false;
 };
 
 /// The datagrams from one worker to one worker of a peer that await an acknowledgement, and what
@@ -47,18 +54,12 @@ class OutgoingStream {
       : stream_number_(stream_number), mtu_search_(mtu_search) {}
 
   [[nodiscard]] std::uint64_t get_stream_number() const noexcept { return stream_number_; }
-  [[nodiscard]] StreamPosition take_position() noexcept { return next_position_++; }
-  /// Requires ascending positions. The stream owns `datagram.packets` from now on.
-  void record_datagram(const SentDatagram& datagram) {
-    // A copy of the whole would read the caller's fields back, and so wait for all earlier stores.
-    SentDatagram& record = datagrams_.append_item();
-    record.position = datagram.position;
-    record.send_time = datagram.send_time;
-    record.packets = datagram.packets;
-    record.size = datagram.size;
-    record.packet_count = datagram.packet_count;
-    record.path_index = datagram.path_index;
-    record.is_size_probe = datagram.is_size_probe;
+  [[nodiscard]] StreamPosition get_next_position() const noexcept {
+    return datagrams_.get_end_position();
+  }
+  /// Returns the record for the next position. The stream owns the packets that the caller sets.
+  SentDatagram& add_datagram(BootTime now, std::uint16_t size, std::uint8_t path_index) {
+    return datagrams_.append_item() = {.send_time = now, .size = size, .path_index = path_index};
   }
 
   struct Progress {
@@ -137,29 +138,29 @@ class OutgoingStream {
   }
 
   [[nodiscard]] MtuSearch& get_mtu_search() noexcept { return mtu_search_; }
-  void shrink_if_empty() {
-    datagrams_.shrink_if_empty();
-    acknowledged_packets_.shrink_if_empty();
+  void shrink_if_sparse() {
+    datagrams_.shrink_if_sparse();
+    acknowledged_packets_.shrink_if_sparse();
   }
 
  private:
-  /// Updates the state of the paths, and returns `Loss::is_unexpected`.
+  /// Updates the state of the paths, and returns `Loss::is_unexpected`. `lost` is the first of
+  /// `datagrams_`.
   bool analyze_loss(const SentDatagram& lost, BootTime now);
   /// Returns the largest size, up to that of `lost`, that its path has carried since.
   [[nodiscard]] std::size_t find_carried_size(const SentDatagram& lost) const noexcept;
-  void record_size_probe(const SentDatagram& datagram, BootTime now) noexcept;
+  void record_size_probe(StreamPosition position, BootTime now) noexcept;
   void restart_mtu_search() noexcept;
-  void remove_acknowledged_datagrams();
+  void remove_acknowledged_datagrams() noexcept;
 
   std::uint64_t stream_number_;
-  StreamPosition next_position_ = 0;
+  /// By position. The first is not acknowledged.
+  GrowingRing<SentDatagram> datagrams_;
   bool is_down_ = false;
   PathMask failed_paths_ = 0;
   /// The probes that were sent and lost since the stream last went down.
   std::uint32_t lost_probe_count_ = 0;
   MtuSearch mtu_search_;
-  /// The first is not acknowledged.
-  GrowingRing<SentDatagram> datagrams_;
   /// Acknowledged packets that may not have reached the router after the peer yet.
   GrowingRing<std::pair<PooledBytes, BootTime>> acknowledged_packets_;
   /// The position after the highest acknowledged one.

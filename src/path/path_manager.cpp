@@ -6,13 +6,14 @@ PathManager::PathManager(const ForwarderConfig& config, std::uint64_t stream_num
                          std::uint64_t filter_secret, PacketPort& port,
                          ForwardingCounters& counters)
     : counters_(counters),
-      neighbors_(config.path_mtu, stream_number),
+      neighbors_(config, stream_number),
       encoder_(config, neighbors_, port, counters),
       prober_(config, neighbors_, encoder_, congestion_detector_),
       monitor_(neighbors_, encoder_, prober_, congestion_detector_, counters),
       dispatcher_(neighbors_, encoder_, prober_, monitor_, counters),
       resender_(neighbors_, monitor_, dispatcher_, congestion_detector_, counters),
-      ring_(filter_secret, neighbors_, monitor_, dispatcher_, counters) {}
+      ring_(filter_secret, config.recovery_memory.get_max_stamp_count(), neighbors_, monitor_,
+            dispatcher_, counters) {}
 
 void PathManager::run_timers(const BatchContext& context) {
   prober_.poll_peers(context);

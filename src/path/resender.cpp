@@ -136,8 +136,8 @@ bool Resender::try_charge_resend(const BatchContext& context, BootTime send_time
 }
 
 void Resender::release_idle_resources() {
-  postponed_packets_.shrink_if_empty();
-  rewound_packets_.shrink_if_empty();
+  postponed_packets_.shrink_if_sparse();
+  rewound_packets_.shrink_if_sparse();
 }
 
 }  // namespace zanmere

@@ -17,13 +17,14 @@ namespace zanmere {
 class SiblingRing {
  public:
   /// `filter_secret` must be random. The other arguments must outlive the ring.
-  SiblingRing(std::uint64_t filter_secret, const NeighborTable& neighbors, PathMonitor& monitor,
-              Dispatcher& dispatcher, ForwardingCounters& counters)
+  SiblingRing(std::uint64_t filter_secret, std::size_t max_stamp_count,
+              const NeighborTable& neighbors, PathMonitor& monitor, Dispatcher& dispatcher,
+              ForwardingCounters& counters)
       : neighbors_(neighbors),
         monitor_(monitor),
         dispatcher_(dispatcher),
         counters_(counters),
-        duplicate_filter_(filter_secret) {}
+        duplicate_filter_(filter_secret, max_stamp_count) {}
 
   /// Returns true if the caller must deliver `packet`. Otherwise it has been passed to a sibling,
   /// or discarded and counted.

@@ -41,7 +41,7 @@ class WaitQueue {
     size_ -= packet.size;
     is_blocked_ = false;
     entries_.pop_front();
-    entries_.shrink_if_empty();
+    entries_.shrink_if_sparse();
     return packet;
   }
 

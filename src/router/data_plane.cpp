@@ -4,6 +4,7 @@
 
 #include "forward/forwarder.h"
 #include "platform/clock.h"
+#include "platform/memory_limit.h"
 #include "platform/random.h"
 #include "router/snapshot_cell.h"
 #include "router/worker.h"
@@ -30,6 +31,18 @@ PeerStatus describe_peer(const Peer& peer) {
   return status;
 }
 
+RecoveryMemory plan_worker_memory(const DataPlaneConfig& config) {
+  /// A worker retains 1 s of 3 million packets per second of usual sizes in its part of this.
+  constexpr std::size_t kMaxDefaultSize = std::size_t{4} << 30;
+  constexpr std::size_t kDpdkResidentSize = std::size_t{256} << 20;
+  const std::size_t total_size =
+      config.recovery_memory_mib != 0
+          ? config.recovery_memory_mib << 20
+          : std::min(read_memory_limit() / 4, config.worker_count * kMaxDefaultSize);
+  return {.max_size = total_size / config.worker_count,
+          .resident_size = config.dpdk ? kDpdkResidentSize : 0};
+}
+
 ForwarderConfig make_forwarder_config(const DataPlaneConfig& config, std::uint32_t worker_index) {
   const MemberEndpoints member = config.member.value_or(MemberEndpoints());
   return {
@@ -39,7 +52,8 @@ ForwarderConfig make_forwarder_config(const DataPlaneConfig& config, std::uint32
       .use_bundles = config.use_offload,
       .accepts_bare_datagrams =
           config.uses_sockets() && std::holds_alternative<Endpoint>(member.upstream),
-      .reports_mtu = !config.uses_sockets() || std::holds_alternative<TunDevice>(member.deliver)};
+      .reports_mtu = !config.uses_sockets() || std::holds_alternative<TunDevice>(member.deliver),
+      .recovery_memory = plan_worker_memory(config)};
 }
 
 /// Runs one worker's forwarder on the current snapshot.

@@ -21,6 +21,8 @@ struct DataPlaneConfig {
   /// Limit on outer IP packets.
   std::size_t path_mtu = 1500;
   bool use_offload = true;
+  /// For all workers together. 0 selects a size that fits the host.
+  std::size_t recovery_memory_mib = 0;
   std::optional<DpdkConfig> dpdk;
 
   /// If not, `member` has no endpoints, and only tells a member router from a border.

@@ -11,6 +11,9 @@ namespace {
 
 constexpr std::int64_t kMinPathMtu = 1280;
 constexpr std::int64_t kMaxPathMtu = 65535;
+/// For each worker.
+constexpr std::int64_t kMinRecoveryMemoryMib = 16;
+constexpr std::int64_t kMaxRecoveryMemoryMib = 1 << 20;
 
 /// The two alternative keys of a `BareTarget`.
 struct TargetKeys {
@@ -31,6 +34,9 @@ void read_packet_settings(const TomlReader& root, DataPlaneConfig& config) {
       root.get_integer("worker_count", 1, kMaxConfiguredWorkerCount, config.worker_count);
   config.path_mtu = root.get_integer("path_mtu", kMinPathMtu, kMaxPathMtu, config.path_mtu);
   config.use_offload = root.get_boolean("use_offload", config.use_offload);
+  config.recovery_memory_mib =
+      root.get_integer("recovery_memory_mib", kMinRecoveryMemoryMib * config.worker_count,
+                       kMaxRecoveryMemoryMib, config.recovery_memory_mib);
   if (!root.contains("dpdk")) return;
   config.dpdk = read_dpdk_table(root.get_table("dpdk"), {.is_member = !root.contains("border"),
                                                          .family = config.outside.address.family,
@@ -156,6 +162,8 @@ void write_router_config(const Path& path, const RouterConfig& config, Durabilit
   writer.add_integer("worker_count", data_plane.worker_count);
   writer.add_integer("path_mtu", data_plane.path_mtu);
   writer.add_boolean("use_offload", data_plane.use_offload);
+  if (data_plane.recovery_memory_mib != 0)
+    writer.add_integer("recovery_memory_mib", data_plane.recovery_memory_mib);
   if (data_plane.member) write_member_table(writer, *data_plane.member, config.options);
   if (config.border) write_border_table(writer, *config.border);
   if (data_plane.dpdk) write_dpdk_table(writer, *data_plane.dpdk);

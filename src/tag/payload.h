@@ -99,6 +99,39 @@ struct StreamAcknowledgement {
   return {{header, bytes.first(header.get_record_size()).subspan(sizeof header)}};
 }
 
+/// The records from this type on must be understood. A receiver skips the lower ones that it does
+/// not know, by the length that follows their type.
+constexpr std::uint8_t kFirstCriticalRecordType = 0x40;
+
+/// Returns the size of the acknowledgement or optional record at the start of `bytes`, or 0 if
+/// there is no complete one.
+[[nodiscard, gnu::noinline]] inline std::size_t measure_record(ByteView bytes) noexcept {
+  constexpr std::size_t kHeaderSize = 3;
+  if (bytes.size() < kHeaderSize || bytes[0] >= kFirstCriticalRecordType) return 0;
+  if (bytes[0] == AcknowledgementHeader::kRecordType) {
+    const std::optional acknowledgement = parse_acknowledgement(bytes);
+    return acknowledgement ? acknowledgement->header.get_record_size() : 0;
+  }
+  const std::size_t size = kHeaderSize + boost::endian::load_big_u16(&bytes[1]);
+  return size <= bytes.size() ? size : 0;
+}
+
+/// Calls `visit(stamp, packet)` for each stamped packet, and returns whether all of `payload` is
+/// well-formed. If it has an acknowledgement, `acknowledgement` becomes the bytes from there on.
+template <typename Visitor>
+[[nodiscard]] bool parse_payload(ByteView payload, ByteView& acknowledgement,
+                                 const Visitor& visit) {
+  while (true) {
+    payload = visit_stamped_packets(payload, visit);
+    if (payload.empty() || payload[0] == 0) [[likely]]
+      return true;
+    const std::size_t size = measure_record(payload);
+    if (size == 0) return false;
+    if (payload[0] == AcknowledgementHeader::kRecordType) acknowledgement = payload;
+    payload = payload.subspan(size);
+  }
+}
+
 /// The fragments of a stamped packet have consecutive sequence numbers.
 struct FragmentHeader {
   boost::endian::big_uint16_t total_size = 0;

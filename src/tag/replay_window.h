@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -13,7 +14,17 @@ class ReplayWindow {
   static constexpr std::uint32_t kBlockBitCount = 64;
   static constexpr std::uint32_t kBlockCount = kSize / kBlockBitCount + 1;
 
-  [[nodiscard]] bool accept_sequence(std::uint32_t sequence) noexcept;
+  [[nodiscard]] bool accept_sequence(std::uint32_t sequence) noexcept {
+    const std::uint32_t block = sequence / kBlockBitCount;
+    if (block != highest_sequence_ / kBlockBitCount && !open_block(block)) [[unlikely]]
+      return false;
+    highest_sequence_ = std::max(highest_sequence_, sequence);
+    std::uint64_t& bits = blocks_[block % kBlockCount];
+    const std::uint64_t bit = std::uint64_t{1} << sequence % kBlockBitCount;
+    const bool is_new = (bits & bit) == 0;
+    bits |= bit;
+    return is_new;
+  }
 
   [[nodiscard]] std::uint32_t get_highest_sequence() const noexcept { return highest_sequence_; }
   /// Returns the accepted sequence numbers of the block that is `age` blocks before that of the
@@ -23,8 +34,11 @@ class ReplayWindow {
   }
 
  private:
-  std::uint32_t highest_sequence_ = 0;
+  /// Advances the window to `block` if that is newer. Returns false if the window has passed it.
+  bool open_block(std::uint32_t block) noexcept;
+
   std::array<std::uint64_t, kBlockCount> blocks_{};
+  std::uint32_t highest_sequence_ = 0;
 };
 
 }  // namespace zanmere

@@ -104,13 +104,13 @@ class RouterModel:
             sequence, payload = self._reassembler.add_fragment(header, payload)
             if payload is None:
                 return None
+        packets = [] if header.version_and_type == protocol.TEST else payloads.parse_data(payload)
+        if packets is None:
+            return "malformed"
         sequences = self._sequences[peer.name, header.stream, header.queue % self._worker_count]
         if sequence in sequences or max(sequences, default=0) - sequence >= REPLAY_WINDOW_SIZE:
             return "replay"
         sequences.add(sequence)
-        packets = [] if header.version_and_type == protocol.TEST else payloads.parse_data(payload)
-        if packets is None:
-            return "malformed"
         for stamp, packet in packets:
             marked = apply_ecn(item.traffic_class % 4, packet)
             self._record_result(

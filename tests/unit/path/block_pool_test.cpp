@@ -19,7 +19,7 @@ TEST(BlockPoolTest, KeepsToItsLimitAndFreesIdleMemory) {
     pool.free_idle_blocks();
     EXPECT_EQ(pool.get_memory_size(), 4 * BlockPool::kBlockSize);
     pool.free_idle_blocks();
-    EXPECT_EQ(pool.get_memory_size(), BlockPool::kBlockSize);
+    EXPECT_EQ(pool.get_memory_size(), 0);
   }
 }
 

@@ -13,9 +13,10 @@ std::size_t count_kept_datagrams(std::uint8_t retention_time) {
   OutgoingStream stream(0, MtuSearch(Family::kIpv4, 1500));
   const Bytes blocks(8, 0xff);
   for (BootTime now; now < BootTime(2s); now += 1ms) {
-    const std::uint32_t position = stream.take_position();
-    stream.record_datagram(
-        {.position = position, .packets = pool.allocate_bytes(64), .packet_count = 1});
+    const std::uint32_t position = stream.get_next_position();
+    SentDatagram& datagram = stream.add_datagram(now, 104, 0);
+    datagram.set_packets(pool.allocate_bytes(64));
+    datagram.packet_count = 1;
     const AcknowledgementHeader header{
         .block_count = 1, .highest_sequence = position, .retention_time = retention_time};
     EXPECT_TRUE(stream.apply_acknowledgement({header, blocks}, now, pool));

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "path/neighbor.h"
+
+namespace zanmere {
+
+/// The frames that pass through each stage together. They fit the level 1 cache.
+constexpr std::size_t kFrameGroupSize = 64;
+
+/// The packets of one group of frames.
+struct PacketGroup {
+  struct Details {
+    /// These two are valid for a tagged packet only, like `sender_owner`.
+    Stamp stamp;
+    const Neighbor* sender = nullptr;
+    /// The frame whose buffer the packet may take.
+    FrameIndex frame_index = kNoFrame;
+    OwnerIndex sender_owner = kNoOwner;
+
+    [[nodiscard]] bool is_tagged() const noexcept { return sender != nullptr; }
+    [[nodiscard]] bool is_from_sibling() const noexcept { return sender_owner == kOwnParticipant; }
+  };
+
+  [[nodiscard]] std::size_t get_count() const noexcept { return bytes.size(); }
+  void add_packet(ByteView packet, const Details& packet_details) {
+    bytes.emplace_back() = packet;
+    details.emplace_back() = packet_details;
+  }
+  void remove_packets_from(std::size_t index) {
+    bytes.resize(index);
+    details.resize(index);
+  }
+
+  /// They refer to mutable memory that is valid until the end of the batch.
+  std::vector<ByteView> bytes;
+  std::vector<Details> details;
+};
+
+}  // namespace zanmere
