@@ -1,7 +1,6 @@
 """A faulty path between running routers loses no packet and duplicates none."""
 
 import itertools
-import signal
 import time
 
 import pytest
@@ -18,8 +17,6 @@ FAULT_DURATION_S = 4
 # Gives flows to every border and source port.
 PAIR_REPEAT_COUNT = 50
 PACKET_RATE = 2000
-# A router skips no fenced sibling in its first 18 s.
-FIRST_FENCE_DELAY_S = 18
 
 pytestmark = pytest.mark.usefixtures("require_namespaces")
 
@@ -114,39 +111,4 @@ def test_dropped_and_replayed_datagrams_duplicate_nothing_with_two_routers_per_m
     for router in member_routers:
         assert sum_metric([router], "zanmere_duplicate_packets_total") > 0
         assert sum_metric([router], 'zanmere_dropped_packets_total{reason="replay"}') > 0
-    traffic.report.assert_delivered()
-
-
-def test_border_failures_lose_nothing_while_one_router_of_the_member_is_down(lab):
-    lab.up("--shape", "1x2x1", "--workers", 2, "--skew-ms", 500)
-    first, second = members = lab.list_nodes("member")
-    flows = create_flows([(first, second)] * PAIR_REPEAT_COUNT)
-    lab.wait_until_ready(sibling := lab.add_second_router(second))
-    lab.kill(sibling)
-    # The packets that are sent to the dead router until its peers notice are lost.
-    with Traffic(members, flows, PACKET_RATE):
-        time.sleep(FIRST_FENCE_DELAY_S)
-
-    with Traffic(members, flows, PACKET_RATE) as traffic:
-        for member in members:
-            borders = lab.list_nodes("border", member.alliance)
-            time.sleep(1)
-            lab.kill(max(borders, key=lambda border: border.forwarded_count))
-        time.sleep(1)
-
-    traffic.report.assert_delivered()
-
-
-def test_rolling_restart_of_the_routers_of_a_member_loses_nothing(lab):
-    lab.up("--shape", "1x2x1", "--workers", 2, "--skew-ms", 500)
-    first, second = members = lab.list_nodes("member")
-    lab.wait_until_ready(sibling := lab.add_second_router(second))
-
-    with Traffic(members, create_flows([(first, second)] * PAIR_REPEAT_COUNT),
-                 PACKET_RATE) as traffic:
-        for router in sibling, second, sibling:
-            lab.kill(router, signal_number=signal.SIGTERM)
-            lab.start(router)
-            lab.wait_until_ready(router)
-
     traffic.report.assert_delivered()

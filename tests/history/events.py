@@ -41,8 +41,6 @@ class Fault:
     start_time: float
     end_time: float
     ready_time: float = math.inf
-    # The fault took effect at most this long after `start_time`.
-    injection_duration_s: float = 0
 
     def overlaps(self, start_time, end_time):
         return self.start_time < end_time and start_time <= self.end_time

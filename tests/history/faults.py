@@ -78,7 +78,6 @@ class Injector(contextlib.ExitStack):
             sleep_until(fault.start_time)
             fault.start_time = time.time()
             with self._create_fault_context(fault.kind, node):
-                fault.injection_duration_s = time.time() - fault.start_time
                 sleep_until(fault.end_time)
                 fault.end_time = time.time()
             fault.ready_time = measure_ready_time(node)

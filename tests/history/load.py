@@ -14,9 +14,6 @@ NON_MEMBER_ADDRESSES = [ipaddress.ip_address("192.0.2.1"), ipaddress.ip_address(
 NON_MEMBER_PACKET_RATE = 200
 # Forged datagrams per packet of the main sender.
 FLOOD_SHARE = 0.1
-# Packets for members with two routers, per packet of the main sender. The failure of such a router
-# loses the packets in flight to it, and P2 counts them. This gives each 0.8% of the lab's traffic.
-MULTIHOMED_SHARE = 0.025
 # A round costs one system call per flow, whatever the number of its packets.
 ROUND_INTERVAL_S = 0.004
 FLOOD_ROUND_INTERVAL_S = 0.02
@@ -58,12 +55,6 @@ def create_mapped_source_flow(victim, receiver):
                 build_template(source, receiver.get_address(6)), None)
 
 
-def create_multihomed_flows(own_routers, others):
-    """Returns flows to those of `others` that have two routers, enough for each to receive some."""
-    return create_flows([(router, other) for router in own_routers
-                         for other in others if other.has_sibling] * 4)
-
-
 def record_member_traffic(lab, record_directory, nodes, member, workload):
     with record_part(record_directory) as history, Recorder([member]) as recorder:
         own_routers = [node for node in nodes if node.member_name == member.name]
@@ -71,23 +62,21 @@ def record_member_traffic(lab, record_directory, nodes, member, workload):
         distant = next(other for other in others if other.alliance != member.alliance)
         routes = [(border, distant) for border in select_nodes(nodes, "border", member.alliance)]
         flows = create_flows([(router, other) for router in (own_routers[0], own_routers[-1])
-                              for other in others if not other.has_sibling])
+                              for other in others])
         bare_flows = [create_mapped_source_flow(distant, member)]
         for router in own_routers:
             for victim in others[0], others[-1]:
                 flows += create_spoofed_flows(victim, router)
             bare_flows += create_non_member_flows(router)
         sender = Sender(flows, workload.packet_rate, ROUND_INTERVAL_S)
-        multihomed_sender = Sender(create_multihomed_flows(own_routers, others),
-                                   workload.packet_rate * MULTIHOMED_SHARE, ROUND_INTERVAL_S)
         non_member_sender = Sender(bare_flows, NON_MEMBER_PACKET_RATE)
         flood = CopiedTagFlood(Peer(lab, member), routes, workload.packet_rate * FLOOD_SHARE)
         history.recordings.append(recorder.deliveries)
-        history.member_logs += [sender.log, multihomed_sender.log]
+        history.member_logs.append(sender.log)
         history.non_member_logs.append(non_member_sender.log)
         history.other_logs.append(flood.log)
         sleep_until(workload.start_time)
-        with sender, multihomed_sender, non_member_sender, flood:
+        with sender, non_member_sender, flood:
             sleep_until(workload.end_time)
         # A member that joins at the end has yet to be validated.
         sleep_until(workload.end_time + MEMBERSHIP_DEADLINE_S)

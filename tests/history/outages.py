@@ -3,7 +3,7 @@
 import math
 
 from history.link_faults import LINK_FAULTS, RECOVERABLE_LINK_FAULTS
-from support.promises import LEASE_S, RECOVERY_DEADLINE_S, TIMESTAMP_TOLERANCE_S
+from support.promises import COPY_WINDOW_S, LEASE_S, RECOVERY_DEADLINE_S, TIMESTAMP_TOLERANCE_S
 
 # While its registry is down, a router asks the witnesses 6 s after its last renewal.
 MIN_REMAINING_LEASE_S = LEASE_S - 6
@@ -11,8 +11,6 @@ MIN_REMAINING_LEASE_S = LEASE_S - 6
 MAX_DELAY_S = 1
 # A member's router keeps forwarding through these.
 HARMLESS_FAULTS = (*RECOVERABLE_LINK_FAULTS, "block_registry")
-# A router announces that it is not ready before these stop it.
-ANNOUNCED_FAULTS = ("terminate", "isolate")
 
 
 def is_outage(fault):
@@ -48,16 +46,12 @@ def list_outage_seconds(faults, flow):
             for second in list_affected_seconds(find_stop_time(fault), fault.end_time)}
 
 
-def list_failovers(faults, flow):
-    """Returns the `faults` that stop one of two receiving routers of `flow` without notice."""
-    return [fault for fault in faults
-            if is_outage(fault) and fault.kind not in ANNOUNCED_FAULTS
-            and fault.nodes[0].has_sibling and is_receiver(fault.nodes[0], flow)]
-
-
-def was_in_flight(send_time, fault):
-    """Returns whether a packet can have been on its way to the router of `fault` as that failed."""
-    return -MAX_DELAY_S < send_time - fault.start_time < fault.injection_duration_s + MAX_DELAY_S
+def may_duplicate(faults, flow, delivery_time):
+    """Returns whether one of two receiving routers was down, hung, unready or cut off then."""
+    return any(is_outage(fault) and fault.kind != "lose_10_percent"
+               and fault.nodes[0].has_sibling and is_receiver(fault.nodes[0], flow)
+               and find_stop_time(fault) <= min(delivery_time, fault.ready_time)
+               and delivery_time <= fault.ready_time + COPY_WINDOW_S for fault in faults)
 
 
 def may_send_natively(fault, flow, delivery, enforcement_time):

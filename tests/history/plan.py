@@ -40,13 +40,13 @@ def shuffle_repeatedly(generator, values):
 
 
 class RoundPlanner:
-    def __init__(self, generator, sibling_faults):
+    def __init__(self, generator):
         self._generator = generator
         self._border_kinds, self._member_kinds, self._border_link_kinds, self._member_link_kinds = (
             shuffle_repeatedly(generator, list(kinds)) for kinds in (
                 ROUTER_FAULTS, MEMBER_FAULTS, LINK_FAULTS, RECOVERABLE_LINK_FAULTS))
         self._long_member_kinds = itertools.cycle(LONG_MEMBER_FAULTS)
-        self._sibling_kinds = shuffle_repeatedly(generator, sibling_faults)
+        self._sibling_kinds = shuffle_repeatedly(generator, MEMBER_FAULTS)
         self._registry_faults = shuffle_repeatedly(generator, [
             *((kind, 1) for kind in REPLICA_FAULTS), *((kind, 3) for kind in REGISTRY_FAULTS)])
 
@@ -87,11 +87,11 @@ def exclude_last_border(nodes, faults):
     return [node for node in nodes if [node] != siblings]
 
 
-def plan_faults(nodes, random_seed, start_time, end_time, sibling_faults):
+def plan_faults(nodes, random_seed, start_time, end_time):
     """A host fails before the first round of the second half, and stays down."""
     generator = random.Random(random_seed)
     nodes = sorted(nodes, key=str)
-    planner, plan = RoundPlanner(generator, sibling_faults), Plan([], [])
+    planner, plan = RoundPlanner(generator), Plan([], [])
     half_time = (start_time + end_time) / 2
     for duration_s in shuffle_repeatedly(generator, [*SHORT_DURATIONS_S, LONG_DURATION_S]):
         if start_time > half_time and not plan.host_outage:

@@ -13,7 +13,7 @@ from history.life_cycles import LifeCycleClient, LifeCycleRecorder
 from history.load import record_member_traffic
 from history.memberships import MembershipChanger, MembershipRecorder
 from history.nodes import add_second_routers, select_members
-from history.plan import MEMBER_FAULTS, plan_faults
+from history.plan import plan_faults
 from history.record_files import record_part
 from support.node import is_process_running
 from support.promises import MEMBERSHIP_DEADLINE_S
@@ -34,8 +34,6 @@ class Workload(NamedTuple):
     packet_rate: int
     # The same on every host. None starts as soon as the only host is ready.
     start_time: float | None = None
-    # The kinds of fault of one of a member's two routers.
-    sibling_faults: list = MEMBER_FAULTS
 
     @property
     def end_time(self):
@@ -89,7 +87,7 @@ def record_history(lab, workload, record_directory, has_clients=True):
         injector.prepare_nodes()
         workload = workload._replace(start_time=workload.start_time or time.time() + START_DELAY_S)
         plan = plan_faults(nodes, workload.random_seed, workload.start_time + FAULT_DELAY_S,
-                           workload.end_time, workload.sibling_faults)
+                           workload.end_time)
         tasks = [CounterSampler(record_directory, node) for node in local_nodes
                  if node.kind != "replica"]
         if has_clients:

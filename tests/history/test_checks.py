@@ -63,21 +63,39 @@ def test_loss_check_judges_windows(lost_counts, faults, is_valid):
     assert (list(check_windows(traffic.member_loss)) == []) == is_valid
 
 
+@pytest.mark.parametrize("node", [BORDER, SIBLING])
 @pytest.mark.parametrize("kind", ["terminate", "kill", "isolate", "narrow_path"])
 @pytest.mark.parametrize("lost_second, is_valid", [(20, False), (25, False), (40, True)])
-def test_border_check_allows_no_loss(kind, lost_second, is_valid):
-    traffic = create_traffic_check({lost_second: 1}, [Fault(kind, [BORDER], 20, 21)])
+def test_failover_check_allows_no_loss(node, kind, lost_second, is_valid):
+    traffic = create_traffic_check({lost_second: 1}, [Fault(kind, [node], 20, 21)])
 
-    assert (list(traffic.check_border_faults()) == []) == is_valid
+    assert (list(traffic.check_failovers()) == []) == is_valid
 
 
-@pytest.mark.parametrize("kind, lost_second, is_valid", [
-    ("kill", 20, True), ("kill", 22, False), ("terminate", 20, False)])
-def test_border_check_attributes_only_packets_in_flight_to_a_sibling(kind, lost_second, is_valid):
-    traffic = create_traffic_check(
-        {lost_second: 1}, [Fault("kill", [BORDER], 20, 30), Fault(kind, [SIBLING], 20, 30)])
+@pytest.mark.parametrize("kind, node, delivery_time, sources, is_valid", [
+    ("kill", SIBLING, 20, ["first", "second"], True),
+    ("pause", SIBLING, 27, ["first", "second"], True),
+    ("drop_incoming", SIBLING, 21, ["first", "second"], True),
+    ("kill", SIBLING, 19.9, ["first", "second"], False),
+    ("kill", SIBLING, 27.1, ["first", "second"], False),
+    ("kill", SIBLING, 21, ["first", "first"], False),
+    ("kill", SIBLING, 21, ["first", "second", "restarted first"], False),
+    ("kill", RECEIVER, 21, ["first", "restarted first"], False),
+    ("kill", SENDER, 21, ["first", "second"], False),
+    ("kill", BORDER, 21, ["first", "second"], False),
+    ("isolate", SIBLING, 21, ["first", "second"], False),
+    ("block_registry", SIBLING, 21, ["first", "second"], False),
+    ("lose_10_percent", SIBLING, 21, ["first", "second"], False)])
+def test_only_a_fault_of_a_sibling_excuses_a_copy(kind, node, delivery_time, sources, is_valid):
+    log = SendLog([FLOW])
+    log.record_round(delivery_time, 1)
+    deliveries = [Delivery("receiver", 0, 1, delivery_time, delivery_time, source)
+                  for source in sources]
 
-    assert (list(traffic.check_border_faults()) == []) == is_valid
+    traffic = TrafficCheck(History(faults=[Fault(kind, [node], 20, 22, 25)], other_logs=[log],
+                                   recordings=[{FLOW.template: deliveries}]))
+
+    assert (traffic.check_deliveries() == []) == is_valid
 
 
 @pytest.mark.parametrize("kind, node, start_time, is_valid", [

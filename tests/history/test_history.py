@@ -2,20 +2,17 @@
 
 import pytest
 
-from history.outages import HARMLESS_FAULTS
 from history.record_files import load_history
 from history.recording import Workload, record_history
 from history.verdict import check_history
 from support.report import AvailabilityError
 
-LOSS_CHECKS = {"P2", "border", "non-member"}
+LOSS_CHECKS = {"P2", "failover", "non-member"}
 
 
 @pytest.mark.timeout(3600)
 @pytest.mark.parametrize("workload", [
-    # The loss at a crash of one of two routers grows with the machine's stalls.
-    pytest.param(Workload(random_seed=1, duration_s=120, packet_rate=1000,
-                          sibling_faults=HARMLESS_FAULTS), id="short"),
+    pytest.param(Workload(random_seed=1, duration_s=120, packet_rate=1000), id="short"),
     pytest.param(Workload(random_seed=2, duration_s=1800, packet_rate=180_000), id="long",
                  marks=pytest.mark.long)])
 def test_random_faults_break_no_promise(lab, require_loop_devices, workload):

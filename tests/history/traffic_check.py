@@ -1,12 +1,13 @@
 """P1, P2, P4 and P5. Each check yields descriptions of violations."""
 
+import functools
 import math
 from collections import Counter, defaultdict
 
 from history.events import COMPLETE
 from history.loss import LossCounter
-from history.outages import (MAX_DELAY_S, is_endpoint_outage, list_affected_seconds, list_failovers,
-                             list_outage_seconds, may_send_natively, was_in_flight)
+from history.outages import (MAX_DELAY_S, is_endpoint_outage, list_affected_seconds,
+                             list_outage_seconds, may_duplicate, may_send_natively)
 from support.promises import MAX_LOSS_RATIO, MEMBERSHIP_DEADLINE_S, RECOVERY_DEADLINE_S
 from support.report import Report
 
@@ -39,7 +40,7 @@ class TrafficCheck:
         for cycle in history.life_cycles:
             discard_native_packets_of_outages(deliveries, cycle, history.faults)
         self.report = Report(history.member_logs + history.non_member_logs + history.other_logs,
-                             dict(deliveries))
+                             dict(deliveries), functools.partial(may_duplicate, history.faults))
         self._history = history
         self.member_loss, self.non_member_loss = (
             LossCounter(logs, self.report.losses, history.faults)
@@ -52,12 +53,12 @@ class TrafficCheck:
         """P1: nothing spoofed, forged, expired, replayed, corrupt or misdirected is delivered."""
         return self.report.violations
 
-    def check_border_faults(self):
-        """No packet is lost while a border or its link fails, or while it returns."""
+    def check_failovers(self):
+        """No packet is lost while a router that has a sibling, or its link, fails or returns."""
         lost_counts = Counter(int(time) for flow in self._list_member_flows()
                               for time in self.list_loss_times(flow))
         for fault in self._history.faults:
-            if fault.nodes[0].kind == "border":
+            if fault.nodes[0].kind == "border" or fault.nodes[0].has_sibling:
                 seconds = list_affected_seconds(fault.start_time, fault.end_time)
                 if lost_count := sum(lost_counts[second] for second in seconds):
                     yield f"{lost_count=} during {fault}"
@@ -112,21 +113,15 @@ class TrafficCheck:
     def list_loss_times(self, flow, end_time=math.inf):
         """Yields when each packet of `flow` was sent that is lost and was overdue at `end_time`.
 
-        It omits those that the failure of a member's router explains.
+        It omits those for which `flow` had no router at one end.
         """
         if not self._losses_by_flow[flow]:
             return
         outage_seconds = list_outage_seconds(self._history.faults, flow)
-        failovers = list_failovers(self._history.faults, flow)
         for loss in self._losses_by_flow[flow]:
             times = map(loss.log.get_send_time, range(loss.start_sequence, loss.end_sequence))
             yield from (time for time in times
-                        if time < end_time - MAX_DELAY_S and int(time) not in outage_seconds
-                        and not any(was_in_flight(time, fault) for fault in failovers))
-
-    def count_unexplained_losses(self):
-        """Counts what `list_loss_times` yields for the flows between permanent members."""
-        return sum(1 for flow in self._list_member_flows() for _ in self.list_loss_times(flow))
+                        if time < end_time - MAX_DELAY_S and int(time) not in outage_seconds)
 
     def _list_member_flows(self):
         return [flow for log in self._history.member_logs for flow in log.list_genuine_flows()]

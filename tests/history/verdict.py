@@ -34,7 +34,7 @@ def summarize_history(history, traffic):
     return {
         "genuine_count": traffic.member_loss.sent_counts.total(),
         "lost_count": traffic.member_loss.lost_counts.total(),
-        "unexplained_lost_count": traffic.count_unexplained_losses(),
+        "copy_count": traffic.report.copy_count,
         "reordered_count": traffic.count_reordered(),
         "max_delay_s": max(traffic.list_delays(), default=[None])[0],
         "spoofed_count": sum(log.sequence_count * (len(log.flows) - len(log.list_genuine_flows()))
@@ -82,7 +82,7 @@ def check_history(history):
         "P3": check_registry(history.changes, history.reads),
         "P4": list(traffic.check_memberships()),
         "P5": list(traffic.check_recoveries()),
-        "border": list(traffic.check_border_faults()),
+        "failover": list(traffic.check_failovers()),
         "non-member": list(check_windows(traffic.non_member_loss)),
         "life cycle": [violation for cycle in history.life_cycles
                        for violation in check_life_cycle(cycle, traffic)],

@@ -10,3 +10,5 @@ LOSS_WINDOW_S = 60
 MEMBERSHIP_DEADLINE_S = 2 * PERIOD_S
 # P5
 RECOVERY_DEADLINE_S = PERIOD_S
+# Each of a member's routers may deliver a packet once, within this time of a fault of one of them.
+COPY_WINDOW_S = 2

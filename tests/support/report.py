@@ -49,6 +49,8 @@ class Delivery:
     end_sequence: int
     start_time: float
     end_time: float
+    # The UDP endpoint that they came from. A router uses one for all packets of a flow.
+    source: tuple | None = None
 
 
 class Loss(NamedTuple):
@@ -69,9 +71,15 @@ class Loss(NamedTuple):
 
 
 class Report:
-    """`losses` lists missing packets; `violations` describes deliveries that must never happen."""
+    """`losses` lists missing packets; `violations` describes deliveries that must never happen.
 
-    def __init__(self, logs, deliveries):
+    `may_duplicate(flow, time)` returns whether a fault of one of the receiver's two routers excuses
+    a second copy at `time`. That copy must come from the other router. `copy_count` counts those.
+    """
+
+    def __init__(self, logs, deliveries, may_duplicate=lambda flow, time: False):
+        self._may_duplicate = may_duplicate
+        self.copy_count = 0
         self.logs = logs
         self.deliveries = deliveries
         self.losses = []
@@ -118,17 +126,28 @@ class Report:
         return [loss for loss in self.losses if flows is None or loss.flow in flows]
 
     def _compare_flow(self, log, flow):
-        next_sequence = 0
+        next_sequence, overlapping = 0, []
         deliveries = self.deliveries.get(flow.template, [])
         for delivery in sorted(deliveries, key=lambda delivery: delivery.start_sequence):
             if (delivery.receiver not in (flow.receiver, *flow.other_receivers)
                     or delivery.end_sequence > log.sequence_count):
                 self.violations.append(f"forbidden delivery of {flow}: {delivery}")
                 continue
-            if delivery.start_sequence < next_sequence:
-                self.violations.append(f"duplicate of {flow}: {delivery}")
+            overlapping = [other for other in overlapping
+                           if other.end_sequence > delivery.start_sequence]
+            if overlapping:
+                self._check_copy(flow, delivery, *overlapping)
             elif delivery.start_sequence > next_sequence:
                 self.losses.append(Loss(flow, log, next_sequence, delivery.start_sequence))
+            overlapping.append(delivery)
             next_sequence = max(next_sequence, delivery.end_sequence)
         if flow.receiver and next_sequence < log.sequence_count:
             self.losses.append(Loss(flow, log, next_sequence, log.sequence_count))
+
+    def _check_copy(self, flow, delivery, other, *further_copies):
+        if (further_copies or delivery.receiver != other.receiver or delivery.source == other.source
+                or not self._may_duplicate(flow, max(delivery.end_time, other.end_time))):
+            self.violations.append(f"duplicate of {flow}: {delivery} and {other}")
+        else:
+            end_sequence = min(delivery.end_sequence, other.end_sequence)
+            self.copy_count += end_sequence - delivery.start_sequence

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import selectors
 import socket
 import sys
@@ -10,6 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support.flows import create_mesh_flows, create_spoofed_flows, parse_packet
+from support.promises import COPY_WINDOW_S
 from support.report import Delivery, Report, SendLog
 from support.sockets import MAX_DATAGRAM_SIZE, bind_receiver
 from support.waiting import DEFAULT_TIMEOUT_S, wait_until
@@ -117,7 +119,7 @@ class Recorder(BackgroundTask):
             self._selector.close()
 
     def _receive_packets(self, receiver, name):
-        data, ancillary, _, _ = receiver.recvmsg(MAX_DATAGRAM_SIZE, socket.CMSG_SPACE(4))
+        data, ancillary, _, source = receiver.recvmsg(MAX_DATAGRAM_SIZE, socket.CMSG_SPACE(4))
         now = time.time()
         size = int.from_bytes(ancillary[0][2], sys.byteorder) if ancillary else len(data)
         for offset in range(0, len(data), size):
@@ -125,10 +127,10 @@ class Recorder(BackgroundTask):
             deliveries = self.deliveries.setdefault(template, [])
             last = deliveries[-1] if deliveries else None
             if (last and last.end_sequence == sequence and last.receiver == name
-                    and now - last.start_time < MAX_DELIVERY_DURATION_S):
+                    and last.source == source and now - last.start_time < MAX_DELIVERY_DURATION_S):
                 last.end_sequence, last.end_time = sequence + 1, now
             else:
-                deliveries.append(Delivery(name, sequence, sequence + 1, now, now))
+                deliveries.append(Delivery(name, sequence, sequence + 1, now, now, source))
 
 
 class Traffic(contextlib.ExitStack):
@@ -151,6 +153,7 @@ class Traffic(contextlib.ExitStack):
         self.report = None
         self._main_sender = sender_class(flows, packet_rate)
         self._senders = []
+        self._copy_intervals = []
 
     def __enter__(self):
         self.enter_context(self.recorder)
@@ -178,8 +181,19 @@ class Traffic(contextlib.ExitStack):
             wait_until(lambda: self.recorder.has_delivered(flow, sequence), f"{flow} is delivered",
                        self.delivery_timeout_s)
 
+    @contextlib.contextmanager
+    def allow_copies(self):
+        """Declares that one of a receiver's two routers is down, hung or unready in the context."""
+        self._copy_intervals.append(interval := [time.time(), math.inf])
+        yield
+        interval[1] = time.time() + COPY_WINDOW_S
+
+    def _may_duplicate(self, _, delivery_time):
+        return any(start <= delivery_time <= end for start, end in self._copy_intervals)
+
     def _create_report(self):
-        return Report([sender.log for sender in self._senders], dict(self.recorder.deliveries))
+        return Report([sender.log for sender in self._senders], dict(self.recorder.deliveries),
+                      self._may_duplicate)
 
     def _wait_for_arrivals(self):
         """Waits for every recent packet, because a resent one arrives after the last."""
