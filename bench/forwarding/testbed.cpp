@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kArrivalTimeout = 50ms;
 constexpr Duration kStartTimeout = 30s;
+constexpr Duration kMinShortTrialDuration = 20ms;
 constexpr Duration kMaxShortTrialDuration = 1s;
 /// A search has time for this many short trials, less the gaps between them.
 constexpr int kShortTrialCount = 18;
@@ -80,7 +81,8 @@ Trial Testbed::run_trial(double rate_pps, Duration duration) const {
 RateResult Testbed::measure_rate(Duration time_limit, std::optional<double> fixed_rate_pps) const {
   const BootTime deadline = read_clocks().boot + time_limit;
   const TrialRunner runner = std::bind_front(&Testbed::run_trial, this);
-  const Duration trial_duration = std::min(time_limit / kShortTrialCount, kMaxShortTrialDuration);
+  const Duration trial_duration =
+      std::clamp(time_limit / kShortTrialCount, kMinShortTrialDuration, kMaxShortTrialDuration);
   if (fixed_rate_pps) {
     return {run_trial(*fixed_rate_pps,
                       time_limit > kLongTrialDuration ? kLongTrialDuration : trial_duration)};

@@ -110,7 +110,7 @@ std::vector<Workload> list_workloads() {
   workloads.back().roles = {Role::kBorder};
   add_wire_workload("wire-avx2").vector_limit = "256";
   add_wire_workload("wire-workers", 4);
-  add_wire_workload("wire-workers", 8).roles = {Role::kBorder};
+  add_wire_workload("wire-8-workers", 8).roles = {Role::kBorder};
   add_wire_workload("wire-flood", 2).load.flood_pps = 10'000'000;
   workloads.back().fixed_rate_pps = 2'000'000;
   add_wire_workload("wire-native").parameters.is_native = true;

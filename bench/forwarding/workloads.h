@@ -7,7 +7,7 @@
 
 namespace zanmere {
 
-/// Returns the standard workloads. One with several worker counts appears once for each.
+/// Returns the standard workloads. `plain` appears twice, with 1 and with 8 workers.
 [[nodiscard]] std::vector<Workload> list_workloads();
 
 struct DeviceResult {

@@ -1,7 +1,10 @@
 add_executable(memif-load memif_load.cpp)
 target_link_libraries(memif-load zanmere_lab zanmere_dpdk)
 
-add_executable(device_test EXCLUDE_FROM_ALL device_test.cpp)
-target_link_libraries(device_test zanmere_dpdk GTest::gmock_main)
-add_dependencies(unit_tests device_test)
-add_test(NAME device COMMAND device_test)
+# A process can start DPDK only once, so each of these is a program of its own.
+foreach(name device worker_port)
+  add_executable(${name}_test EXCLUDE_FROM_ALL ${name}_test.cpp)
+  target_link_libraries(${name}_test zanmere_dpdk GTest::gmock_main)
+  add_dependencies(unit_tests ${name}_test)
+  add_test(NAME ${name} COMMAND ${name}_test)
+endforeach()

@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include "packet_io/dpdk/environment.h"
+#include "packet_io/dpdk/flow_rules.h"
 #include "packet_io/dpdk/grace_period.h"
 #include "packet_io/dpdk/mixed_port.h"
 #include "platform/huge_pages.h"
@@ -34,6 +35,7 @@ class DpdkPortGroup final : public PortGroup {
         handoff_rings_(worker_count),
         sockets_(std::move(sockets)),
         mixed_ports_(worker_count) {
+    install_flow_rules(table_, worker_count);
     for (std::size_t index = 0; index < worker_count; ++index) {
       workers_.push_back(std::make_unique<DpdkWorkerPort>(table_, monitor_, index, handoff_rings_));
     }

@@ -1,0 +1,250 @@
+#include <gmock/gmock.h>
+#include <rte_flow.h>
+
+#include <deque>
+#include <map>
+#include <numeric>
+#include <thread>
+
+#include "packet_io/dpdk/device.h"
+#include "packet_io/dpdk/grace_period.h"
+#include "packet_io/dpdk/port_group.h"
+#include "packet_io/ethernet/outer_header.h"
+#include "tag/header.h"
+
+// Runs the ports of several workers on one thread. The device is DPDK's null driver, with the burst
+// functions and the flow rules of a model of a card.
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// It does not divide `kFirstOuterSourcePort`.
+constexpr std::size_t kWorkerCount = 5;
+constexpr std::uint32_t kBacklogSize = 10'000;
+constexpr std::size_t kPayloadOffset = ETH_HLEN + kIpv4HeaderSize + kUdpHeaderSize;
+constexpr Endpoint kOutside{{Family::kIpv4, 0xc0'00'02'01}, 7400};
+
+/// The sequence numbers of tagged datagrams.
+using Sequences = std::vector<std::uint32_t>;
+
+struct CardModel {
+  rte_mempool* pool = nullptr;
+  /// The frames in the receive queue of worker 0.
+  std::deque<Bytes> input;
+  /// The number of frames that the transmit queues still take.
+  std::size_t free_descriptor_count = 0;
+  Sequences output;
+  /// By UDP source port.
+  std::map<std::uint16_t, std::uint16_t> rule_queue_indexes;
+} card;
+
+std::uint16_t receive_burst(void* queue, rte_mbuf** buffers, std::uint16_t max_count) {
+  if (queue != rte_eth_fp_ops[0].rxq.data[0]) return 0;
+  std::uint16_t count = 0;
+  for (; count < max_count && !card.input.empty(); ++count, card.input.pop_front()) {
+    buffers[count] = rte_pktmbuf_alloc(card.pool);
+    const Bytes& frame = card.input.front();
+    std::ranges::copy(frame, rte_pktmbuf_append(buffers[count], frame.size()));
+  }
+  return count;
+}
+
+std::uint16_t transmit_burst(void* /*queue*/, rte_mbuf** buffers, std::uint16_t max_count) {
+  const std::span taken(buffers, std::min<std::size_t>(max_count, card.free_descriptor_count));
+  for (const rte_mbuf* buffer : taken) {
+    card.output.push_back(load_tag_header(get_frame(*buffer).subspan(kPayloadOffset)).sequence);
+  }
+  free_buffers(taken);
+  card.free_descriptor_count -= taken.size();
+  return taken.size();
+}
+
+Sequences list_sequences(std::uint32_t begin, std::uint32_t end) {
+  Sequences sequences(end - begin);
+  std::iota(sequences.begin(), sequences.end(), begin);
+  return sequences;
+}
+
+class WorkerPortTest : public testing::Test {
+ protected:
+  static void SetUpTestSuite() {
+    const DpdkConfig config{.links = {{.outside = {{"net_null0", MacAddress(), {PeerRoute()}}}}},
+                            .descriptor_count = 64,
+                            .backlog_size = kBacklogSize,
+                            .use_huge_pages = false};
+    group = open_dpdk_ports(config, kOutside, kWorkerCount);
+    card.pool = rte_mempool_lookup("zanmere0");
+    rte_eth_fp_ops[0].rx_pkt_burst = receive_burst;
+    rte_eth_fp_ops[0].tx_pkt_burst = transmit_burst;
+    for (std::size_t index = 0; index < kWorkerCount; ++index) {
+      ports[index] = &group->bind_worker(index);
+    }
+    while (!group->get_fault().empty()) std::this_thread::sleep_for(1ms);
+  }
+
+  static void TearDownTestSuite() {
+    pause_device_access();
+    group.reset();
+  }
+
+  void TearDown() override {
+    EXPECT_EQ(rte_mempool_in_use_count(card.pool), 0);
+    card.output.clear();
+    card.free_descriptor_count = 0;
+  }
+
+  static void add_input(const TagHeader& header) {
+    Bytes& frame = card.input.emplace_back(kPayloadOffset + sizeof header);
+    const OutgoingDatagram datagram{
+        .destination = &kOutside, .data = &frame[kPayloadOffset], .size = sizeof header};
+    std::memcpy(datagram.data, &header, sizeof header);
+    EthernetHeader().prepend_to(OuterHeaderWriter(kOutside.address).prepend_to(datagram, false),
+                                ETH_P_IP);
+  }
+
+  /// Runs the loop of a worker until a pass moves no frame, and returns what the worker has got.
+  Sequences run_worker(std::size_t worker_index) const {
+    PacketPort& port = *ports[worker_index];
+    Sequences sequences;
+    for (bool is_busy = true; is_busy; port.wait(now, now)) {
+      is_busy = worker_index == 0 && !card.input.empty();
+      for (FrameBatch batch; batch = port.receive_batch(), !batch.frames.empty(); is_busy = true) {
+        for (const Frame& frame : batch.frames) {
+          sequences.push_back(load_tag_header(frame.get_bytes()).sequence);
+        }
+      }
+    }
+    return sequences;
+  }
+
+  void send_datagrams(const Sequences& sequences) const {
+    ports[0]->wait(now, now);
+    for (const std::uint32_t sequence : sequences) {
+      const TagHeader header{.sequence = sequence};
+      OutgoingDatagram datagram{.destination = &kOutside, .size = sizeof header};
+      ports[0]->allocate_datagrams({&datagram, 1});
+      std::memcpy(datagram.data, &header, sizeof header);
+      ports[0]->send_datagrams({&datagram, 1});
+    }
+    ports[0]->wait(now, now);
+  }
+
+  [[nodiscard]] std::uint64_t count_overflows() const {
+    return group->read_statistics().overflow_count - initial_overflow_count;
+  }
+
+  static inline std::unique_ptr<PortGroup> group;
+  static inline std::array<PacketPort*, kWorkerCount> ports;
+  std::uint64_t initial_overflow_count = group->read_statistics().overflow_count;
+  BootTime now;
+};
+
+TEST_F(WorkerPortTest, OutputWaitsForAFullQueueUpToTheLimitOfTheBacklog) {
+  card.free_descriptor_count = 100;
+  send_datagrams(list_sequences(0, 30'000));
+
+  card.free_descriptor_count = SIZE_MAX;
+  run_worker(0);
+
+  Sequences expected = list_sequences(0, 100);
+  std::ranges::copy(list_sequences(22'000, 30'000), std::back_inserter(expected));
+  EXPECT_EQ(card.output, expected);
+  EXPECT_EQ(count_overflows(), 30'000 - expected.size());
+}
+
+TEST_F(WorkerPortTest, OutputWaitsFor25Milliseconds) {
+  send_datagrams({1});
+  now += 1ms;
+  send_datagrams({2});
+  now += 25ms;
+  send_datagrams({3});
+
+  card.free_descriptor_count = SIZE_MAX;
+  run_worker(0);
+
+  EXPECT_THAT(card.output, testing::ElementsAre(2, 3));
+  EXPECT_EQ(count_overflows(), 1);
+}
+
+TEST_F(WorkerPortTest, InputWithinTheLimitOfTheBacklogArrivesInOrder) {
+  add_input({.type = DatagramType::kAcknowledgement});
+  for (const std::uint32_t sequence : list_sequences(1, 8000)) {
+    add_input({.type = DatagramType::kData, .sequence = sequence});
+  }
+
+  EXPECT_EQ(run_worker(0), list_sequences(0, 8000));
+}
+
+TEST_F(WorkerPortTest, OverloadDiscardsDataButNoAcknowledgement) {
+  constexpr std::uint32_t kCount = 100'000;
+  constexpr std::uint32_t kInterval = 100;
+  const auto is_urgent = [](std::uint32_t sequence) { return sequence % kInterval == 0; };
+  for (const std::uint32_t sequence : list_sequences(0, kCount)) {
+    add_input({.type = is_urgent(sequence) ? DatagramType::kAcknowledgement : DatagramType::kData,
+               .sequence = sequence});
+  }
+
+  const Sequences sequences = run_worker(0);
+
+  EXPECT_TRUE(std::ranges::is_sorted(sequences));
+  EXPECT_EQ(std::ranges::count_if(sequences, is_urgent), kCount / kInterval);
+  EXPECT_GT(count_overflows(), kCount / 2);
+  EXPECT_EQ(sequences.size() + count_overflows(), kCount);
+}
+
+TEST_F(WorkerPortTest, DatagramsWaitForAStalledWorker) {
+  std::array<Sequences, 2> expected;
+  for (const std::uint32_t sequence : list_sequences(0, 7000)) {
+    const bool is_for_other = sequence % 10 != 9;
+    add_input({.type = DatagramType::kData,
+               .queue_index = static_cast<std::uint8_t>(kWorkerCount + is_for_other),
+               .sequence = sequence});
+    expected[is_for_other].push_back(sequence);
+  }
+
+  EXPECT_EQ(run_worker(0), expected[0]);
+
+  Sequences sequences;
+  for (Sequences part; part = run_worker(1), !part.empty(); run_worker(0)) {
+    std::ranges::copy(part, std::back_inserter(sequences));
+  }
+  EXPECT_EQ(sequences, expected[1]);
+}
+
+TEST_F(WorkerPortTest, BatchAnnouncesTheFramesOfTheNextOne) {
+  for (const std::uint32_t sequence : list_sequences(0, kBatchSize + 1)) {
+    add_input({.type = DatagramType::kData, .sequence = sequence});
+  }
+
+  const FrameBatch batch = ports[0]->receive_batch();
+
+  ASSERT_EQ(batch.next_frames.size(), 1);
+  EXPECT_EQ(load_tag_header(batch.next_frames[0].get_bytes()).sequence, kBatchSize);
+  EXPECT_THAT(run_worker(0), testing::ElementsAre(kBatchSize));
+}
+
+TEST_F(WorkerPortTest, FlowRulesSelectTheWorkerThatTheSourcePortNames) {
+  for (std::size_t index = 0; index <= UINT8_MAX; ++index) {
+    EXPECT_EQ(card.rule_queue_indexes.at(kFirstOuterSourcePort + index), index % kWorkerCount);
+  }
+}
+
+}  // namespace
+}  // namespace zanmere
+
+/// This definition precedes that of DPDK in symbol lookup.
+rte_flow* rte_flow_create(uint16_t /*port_id*/, const rte_flow_attr* /*attr*/,
+                          const rte_flow_item* pattern, const rte_flow_action* actions,
+                          rte_flow_error* /*error*/) {
+  using namespace zanmere;
+  const rte_ipv4_hdr& ipv4 = static_cast<const rte_flow_item_ipv4*>(pattern[1].spec)->hdr;
+  const rte_udp_hdr& udp = static_cast<const rte_flow_item_udp*>(pattern[2].spec)->hdr;
+  const Endpoint destination{{Family::kIpv4, rte_be_to_cpu_32(ipv4.dst_addr)},
+                             rte_be_to_cpu_16(udp.dst_port)};
+  EXPECT_EQ(destination, kOutside);
+  card.rule_queue_indexes[rte_be_to_cpu_16(udp.src_port)] =
+      static_cast<const rte_flow_action_queue*>(actions[0].conf)->index;
+  return reinterpret_cast<rte_flow*>(&card);
+}
