@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 #include <deque>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "lab/dpdk_links.h"
@@ -21,16 +22,18 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kBufferCount = 8192;
+constexpr std::size_t kBufferCount = 16'384;
 constexpr std::size_t kMemorySize = 128 << 20;
+/// The rate for which one more thread generates packets.
+constexpr double kRatePerThreadPps = 2e6;
 
 /// By network index.
 using Devices = std::deque<Device>;
 
 class FrameWriter final : public Encapsulator {
  public:
-  FrameWriter(const BufferPool& pool, Devices& devices)
-      : pool_(pool), devices_(devices), queues_(devices.size()) {}
+  FrameWriter(const BufferPool& pool, Devices& devices, std::mutex& transmit_mutex)
+      : pool_(pool), devices_(devices), transmit_mutex_(transmit_mutex), queues_(devices.size()) {}
 
   void write_packets(std::span<const NetworkPorts> /*ports*/, std::size_t /*lane_index*/,
                      std::span<const BurstPacket> packets, DatagramWriter& /*writer*/) override {
@@ -42,6 +45,8 @@ class FrameWriter final : public Encapsulator {
       EthernetHeader().prepend_to(packet, get_ether_type(bytes));
       queues_[source_index].push_back(buffer);
     }
+    // A member's socket has one queue, which the threads share.
+    const std::scoped_lock lock(transmit_mutex_);
     for (std::size_t index = 0; index < queues_.size(); ++index) {
       devices_[index].transmit_frames(0, queues_[index]);
       queues_[index].clear();
@@ -51,6 +56,7 @@ class FrameWriter final : public Encapsulator {
  private:
   const BufferPool& pool_;
   Devices& devices_;
+  std::mutex& transmit_mutex_;
   std::vector<std::vector<rte_mbuf*>> queues_;
 };
 
@@ -105,7 +111,10 @@ LoadStatistics send_traffic(const Lab& lab, const TrafficSelection& selection,
   for (const std::string& name : plan.member_names) {
     connect_device(devices, get_inside_memif(lab, lab.get_local_node(name)), pool);
   }
-  plan.scenario.make_encapsulator = [&] { return std::make_unique<FrameWriter>(pool, devices); };
+  std::mutex transmit_mutex;
+  plan.scenario.make_encapsulator = [&] {
+    return std::make_unique<FrameWriter>(pool, devices, transmit_mutex);
+  };
   const TestPacketCodec codec(plan.scenario.flows, options.random_seed);
   LoadProgress progress;
   const LoadContext context{plan.scenario, options, codec, progress};
@@ -145,13 +154,16 @@ int main(int argc, char** argv) {
   CLI::App app("Sends checked traffic through the memif sockets of a DPDK lab");
   std::string directory;
   TrafficSelection selection;
-  LoadOptions options{.use_gso = false, .random_seed = generate_random<std::uint64_t>()};
+  LoadOptions options{.use_gso = false,
+                      .ungrouped_burst_size = 64,
+                      .random_seed = generate_random<std::uint64_t>()};
   unsigned duration_s = 10;
   app.add_option("DIR", directory, "The lab's directory")->required();
   app.add_option("--rate", options.rate_pps, "Packets per second");
   app.add_option("--duration", duration_s, "Seconds");
   app.add_option("--from", selection.sources, "Members or alliances that send");
   CLI11_PARSE(app, argc, argv);
+  options.generator.thread_count = 1 + options.rate_pps / kRatePerThreadPps;
   options.duration = std::chrono::seconds(duration_s);
   fmt::print("{}\n", format_result(send_traffic(read_lab(directory), selection, options)).dump());
 }
