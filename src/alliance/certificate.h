@@ -6,7 +6,7 @@
 #include "alliance/state.h"
 
 // Whom a node trusts. Nothing but a certificate that is valid under the replicas that a node
-// already trusts changes that. The fields of `StateCertificate` are signed, so none can be added.
+// already trusts changes that.
 
 namespace zanmere {
 
@@ -36,6 +36,7 @@ struct StateCertificate {
   std::optional<PublicKey> recovery_key;
   /// Each covers all other fields. A relay may have added invalid ones.
   std::vector<KeySignature> signatures;
+  UnknownFields unknown_fields;
 
   bool operator==(const StateCertificate&) const = default;
 };

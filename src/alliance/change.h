@@ -144,6 +144,8 @@ struct SetRecoveryKey {
 /// replica that lacks `version` knows where to halt.
 struct ActivateVersion {
   ProtocolVersion version = 0;
+  /// Skips the routers that are not connected to the leader.
+  bool is_forced = false;
 };
 
 using Change = std::variant<AddParticipant, RemoveParticipant, UpdatePrefixes, ReleasePrefix,
@@ -162,7 +164,8 @@ struct ChangeRequest {
 /// next.
 [[nodiscard]] std::array<Change, 2> list_departure_steps(const std::string& member);
 
-/// Returns one line of bounded length for the audit log, such as "member remove as64500".
+/// Returns one line of bounded length for the audit log, such as "member remove as64500". The audit
+/// chain of `kLifeCycleVersion` hashes this text, so it is fixed for the changes of that version.
 [[nodiscard]] std::string describe_changes(const std::vector<Change>& changes);
 
 }  // namespace zanmere

@@ -86,6 +86,19 @@ msgpack::object_handle Unpacker::parse_document(std::uint8_t format_version) {
   return msgpack::unpack(text.data(), text.size(), reference_input);
 }
 
+UnknownFields Unpacker::copy_unknown_fields(std::span<const Object> fields,
+                                            std::size_t first_index) const {
+  if (options_.version < kMarkedVersion<UnknownFields>) return {};
+  Output output;
+  Packer packer(output);
+  for (const Object& field : fields.subspan(first_index)) packer.pack(field);
+  if (output.bytes.size() > UnknownFields::kMaxSize) {
+    throw InputError("unknown fields of {} bytes exceed the limit of {}", output.bytes.size(),
+                     UnknownFields::kMaxSize);
+  }
+  return {first_index, fields.size() - first_index, std::move(output.bytes)};
+}
+
 ByteView get_binary(const Object& object) {
   if (object.type != msgpack::type::BIN) throw msgpack::type_error();
   return as_bytes({object.via.bin.ptr, object.via.bin.size});

@@ -34,12 +34,8 @@ struct DecodingOptions {
   std::span<const AnyList> external_lists;
   /// The result is what a node of this version decodes: later fields and alternatives are unknown.
   ProtocolVersion version = kNewestVersion;
-};
-
-/// A well-formed value has an alternative of a variant that the decoder's version lacks.
-class UnknownAlternative : public InputError {
- public:
-  explicit UnknownAlternative(std::size_t index) : InputError("unknown alternative {}", index) {}
+  /// Throws `UnknownElementError` for an unknown field, as for an unknown alternative.
+  bool rejects_unknown_fields = false;
 };
 
 namespace codec {
@@ -81,9 +77,10 @@ class Unpacker {
   void unpack_value(const Object& object, PrefixList& prefixes);
 
  private:
-  /// Removes the encoding of `field` from the front of `fields`, and decodes it.
-  template <typename Field>
-  void consume_field(std::span<const Object>& fields, Field& field);
+  template <typename Value>
+  void unpack_structure(std::span<const Object> fields, Value& value);
+  [[nodiscard]] UnknownFields copy_unknown_fields(std::span<const Object> fields,
+                                                  std::size_t first_index) const;
   template <typename Element>
   [[nodiscard]] ChunkedList<Element> unpack_sublist(const Object& object);
   template <typename Element>
@@ -100,11 +97,14 @@ constexpr bool kIsInstance = false;
 template <template <typename...> typename Template, typename... Arguments>
 constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
 
-/// The version of a `Since` marker, and 0 for any other type.
+/// The version of a marker, which is a member that is no field of the encoding. It is 0 for any
+/// other type.
 template <typename Field>
 constexpr ProtocolVersion kMarkedVersion = 0;
 template <ProtocolVersion kVersion>
 constexpr ProtocolVersion kMarkedVersion<Since<kVersion>> = kVersion;
+template <>
+inline constexpr ProtocolVersion kMarkedVersion<UnknownFields> = kRollingUpgradeVersion;
 
 template <typename Field>
 using IsMarker = boost::mp11::mp_bool<kMarkedVersion<Field> != 0>;
@@ -138,13 +138,30 @@ template <std::size_t kMinCount, typename Value>
   return count;
 }
 
-/// Calls `visit` with each of the first `count` fields of `value` that is no marker.
-void visit_encoded_fields(const auto& value, std::size_t count, const auto& visit) {
-  boost::pfr::for_each_field(value, [&]<typename Field>(const Field& field, std::size_t index) {
+template <typename Value>
+void pack_value(Packer& packer, const Value& value);
+
+template <typename Value>
+void pack_structure(Packer& packer, const Value& value, const UnknownFields& unknown_fields) {
+  constexpr std::size_t kBaseCount = boost::mp11::mp_find_if<FieldTypes<Value>, IsMarker>::value;
+  constexpr std::size_t kMinCompactCount = std::equality_comparable<Value> ? 0 : kBaseCount;
+  const std::size_t significant_count = packer.external_lists != nullptr
+                                            ? count_significant_fields<kMinCompactCount>(value)
+                                            : count_significant_fields<kBaseCount>(value);
+  std::size_t count = 0;
+  boost::pfr::for_each_field(value, [&]<typename Field>(const Field& /*field*/, std::size_t index) {
+    count += index < significant_count && !IsMarker<Field>::value;
+  });
+  if (unknown_fields.count > 0) count = unknown_fields.first_index;
+  packer.pack_array(count + unknown_fields.count);
+  std::size_t index = 0;
+  boost::pfr::for_each_field(value, [&]<typename Field>(const Field& field) {
     if constexpr (!IsMarker<Field>::value) {
-      if (index < count) visit(field);
+      if (index++ < count) pack_value(packer, field);
     }
   });
+  const std::string_view encoding = as_text(unknown_fields.encoding);
+  if (!encoding.empty()) packer.pack_bin_body(encoding.data(), encoding.size());
 }
 
 template <typename Value>
@@ -169,16 +186,10 @@ void pack_value(Packer& packer, const Value& value) {
   } else if constexpr (requires { value.begin(); }) {
     packer.pack_array(value.size());
     for (const auto& element : value) pack_value(packer, element);
+  } else if constexpr (requires { value.unknown_fields; }) {
+    pack_structure(packer, value, value.unknown_fields);
   } else {
-    constexpr std::size_t kBaseCount = boost::mp11::mp_find_if<FieldTypes<Value>, IsMarker>::value;
-    constexpr std::size_t kMinCompactCount = std::equality_comparable<Value> ? 0 : kBaseCount;
-    const std::size_t count = packer.external_lists != nullptr
-                                  ? count_significant_fields<kMinCompactCount>(value)
-                                  : count_significant_fields<kBaseCount>(value);
-    std::size_t encoded_count = 0;
-    visit_encoded_fields(value, count, [&](const auto& /*field*/) { ++encoded_count; });
-    packer.pack_array(encoded_count);
-    visit_encoded_fields(value, count, [&](const auto& field) { pack_value(packer, field); });
+    pack_structure(packer, value, {});
   }
 }
 
@@ -204,11 +215,12 @@ void Unpacker::unpack_value(const Object& object, Value& value) {
   } else if constexpr (kIsInstance<Value, std::variant>) {
     const auto fields = get_array(object, 2);
     const auto index = fields[0].as<std::size_t>();
-    if (index >= std::variant_size_v<Value>) throw UnknownAlternative(index);
+    if (index >= std::variant_size_v<Value>)
+      throw UnknownElementError("unknown alternative {}", index);
     boost::mp11::mp_with_index<std::variant_size_v<Value>>(index, [&](auto alternative) {
       if (get_alternative_version<std::variant_alternative_t<alternative, Value>>() >
           options_.version)
-        throw UnknownAlternative(index);
+        throw UnknownElementError("unknown alternative {}", index);
       unpack_value(fields[1], value.template emplace<alternative>());
     });
   } else if constexpr (kIsInstance<Value, std::map>) {
@@ -227,19 +239,25 @@ void Unpacker::unpack_value(const Object& object, Value& value) {
     auto element = get_array(object, value.size()).begin();
     for (auto& target : value) unpack_value(*element++, target);
   } else {
-    std::span fields = get_array(object);
-    boost::pfr::for_each_field(value, [&](auto& field) { this->consume_field(fields, field); });
+    unpack_structure(get_array(object), value);
   }
 }
 
-template <typename Field>
-void Unpacker::consume_field(std::span<const Object>& fields, Field& field) {
-  if constexpr (IsMarker<Field>::value) {
-    if (kMarkedVersion < Field >> options_.version) fields = {};
-  } else if (!fields.empty()) {
-    unpack_value(fields.front(), field);
-    fields = fields.subspan(1);
-  }
+template <typename Value>
+void Unpacker::unpack_structure(std::span<const Object> fields, Value& value) {
+  std::size_t index = 0;
+  bool is_known = true;
+  boost::pfr::for_each_field(value, [&]<typename Field>(Field& field) {
+    if constexpr (IsMarker<Field>::value) {
+      is_known = kMarkedVersion<Field> <= options_.version;
+    } else if (is_known && index < fields.size()) {
+      unpack_value(fields[index++], field);
+    }
+  });
+  if (index == fields.size()) return;
+  if (options_.rejects_unknown_fields) throw UnknownElementError("unknown field {}", index);
+  if constexpr (requires { value.unknown_fields; })
+    value.unknown_fields = copy_unknown_fields(fields, index);
 }
 
 }  // namespace codec

@@ -3,6 +3,9 @@
 #include <compare>
 #include <cstdint>
 
+#include "base/bytes.h"
+#include "base/error.h"
+
 // A protocol version names a set of formats and of the registry's rules. The nodes of an alliance
 // write and apply only what `AllianceState::active_version` allows, whatever they support.
 
@@ -24,6 +27,33 @@ constexpr ProtocolVersion kNewestVersion = 3;
 template <ProtocolVersion kVersion>
 struct Since {
   auto operator<=>(const Since&) const = default;
+};
+
+/// The last member, named `unknown_fields`, of a signed structure that travels without its exact
+/// bytes. It keeps the fields of later versions, so that encoding the structure again gives the
+/// bytes that were signed.
+struct UnknownFields {
+  static constexpr std::size_t kMaxSize = 1'024;
+
+  /// The position of the first of them in the structure's encoding.
+  std::size_t first_index = 0;
+  std::size_t count = 0;
+  Bytes encoding;
+
+  bool operator==(const UnknownFields&) const = default;
+};
+
+/// A well-formed value has an alternative or a field that the decoder's version lacks.
+class UnknownElementError : public InputError {
+ public:
+  using InputError::InputError;
+};
+
+/// An administrator has activated a version that this program does not support. It is no
+/// `InputError`, because the other replicas apply the same log entry.
+class UnsupportedVersionError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
 };
 
 }  // namespace zanmere

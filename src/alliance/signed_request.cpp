@@ -28,4 +28,22 @@ RequestStatement verify_request(const SignedRequest& request, const AllianceId& 
   return statement;
 }
 
+void require_request_version(const SignedRequest& request, ProtocolVersion active_version) try {
+  std::ignore =
+      decode_value<RequestStatement>(kRequestFormatVersion, request.statement,
+                                     {.version = active_version, .rejects_unknown_fields = true});
+} catch (const UnknownElementError&) {
+  throw InputError(
+      "the request needs a later protocol version than the alliance's active version {}; see "
+      "`alliance activate`",
+      active_version);
+}
+
+std::string describe_request(const SignedRequest& request) try {
+  return describe_changes(
+      decode_value<RequestStatement>(kRequestFormatVersion, request.statement).request.changes);
+} catch (const InputError& error) {
+  return fmt::format("a request that this release cannot decode ({})", error.what());
+}
+
 }  // namespace zanmere

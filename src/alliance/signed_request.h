@@ -34,4 +34,10 @@ struct RequestStatement {
                                               const AllianceId& alliance,
                                               ProtocolVersion version = kNewestVersion);
 
+/// Throws `InputError` if `request` has a change or a field that `active_version` lacks.
+void require_request_version(const SignedRequest& request, ProtocolVersion active_version);
+
+/// Returns the result of `describe_changes`. Does not verify the signature.
+[[nodiscard]] std::string describe_request(const SignedRequest& request);
+
 }  // namespace zanmere

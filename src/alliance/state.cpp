@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cctype>
 
+#include "alliance/release.h"
 #include "base/error.h"
 #include "base/search.h"
 
@@ -103,6 +104,8 @@ void validate_name(std::string_view name, std::string_view subject) {
 }
 
 void validate_structure(const AllianceState& state) {
+  if (state.active_version > get_own_release().supported_version)
+    throw InputError("{}", describe_unsupported_version(state.active_version));
   if (state.participants.empty() || state.participants.front().kind != ParticipantKind::kEdge) {
     throw InputError("the state's first participant is not the edge");
   }

@@ -346,7 +346,8 @@ void visit_address_lists(auto& state, const auto& visit) {
 /// The message calls it `subject`.
 void validate_name(std::string_view name, std::string_view subject = "name");
 
-/// Throws `InputError` if a decoded state lacks the edge, or a router its seeds or endpoints.
+/// Throws `InputError` if a decoded state has an unsupported active version, or lacks the edge, or
+/// a router its seeds or endpoints.
 void validate_structure(const AllianceState& state);
 
 }  // namespace zanmere

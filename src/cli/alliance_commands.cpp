@@ -86,6 +86,36 @@ void define_export(const RegistryGroup& group) {
   command.add_option("FILE", output_file, "The public file to write")->required();
 }
 
+void activate_version(const RegistrySession& session, const ActivateVersion& change) {
+  const LedgerReply reply = session.read_ledger({.address_scope = RangeSet()});
+  if (reply.release.supported_version >= kRollingUpgradeVersion)
+    return session.submit_changes({change});
+  // A leader of release 0.2.0 cannot decode the request, and knows no router's release.
+  const AllianceState& state = reply.ledger.state;
+  std::vector<std::string> endpoints;
+  for (auto replica = state.replicas.begin();
+       const auto& answer : session.query_replicas(state.replicas)) {
+    if (find_release(answer) == reply.release) endpoints.push_back(to_string(replica->endpoint));
+    ++replica;
+  }
+  throw InputError(
+      "refused: alliance {} cannot activate a version: the replicas at {} have release {}",
+      state.name, fmt::join(endpoints, ", "), to_string(reply.release));
+}
+
+void define_activate(const RegistryGroup& group) {
+  auto [command, change] = group.add_update<ActivateVersion>(
+      "activate", "Raise the protocol version after an upgrade; no node can go back afterwards",
+      activate_version);
+  change.version = kNewestVersion;
+  command
+      .add_option("VERSION", change.version,
+                  fmt::format("The version (default: {})", kNewestVersion))
+      ->check(CLI::Range(1, UINT8_MAX));
+  command.add_flag("--force", change.is_forced,
+                   "Skip offline routers; one that is too old then gets no lease");
+}
+
 struct AdministratorArguments {
   std::string name;
   Path public_file;
@@ -122,7 +152,8 @@ void list_administrators(const RegistrySession& session, std::monostate /*argume
 }  // namespace
 
 void add_alliance_commands(CLI::App& app, RegistryOptions& options) {
-  CLI::App& alliance_group = add_group(app, "alliance", "Create, attach and detach alliances");
+  CLI::App& alliance_group =
+      add_group(app, "alliance", "Create, attach, detach and upgrade alliances");
   define_init(alliance_group);
   const RegistryGroup alliances(alliance_group, options);
   define_attach(alliances);
@@ -130,6 +161,7 @@ void add_alliance_commands(CLI::App& app, RegistryOptions& options) {
       "detach", "Make the alliance a root after its parent has removed it");
   detach_command.add_flag("--force", detachment.is_forced, "Also if the parent does not answer");
   define_export(alliances);
+  define_activate(alliances);
 
   const RegistryGroup administrators(add_group(app, "admin", "Add, revoke and list administrators"),
                                      options);

@@ -8,6 +8,7 @@
 #include "cli/lab_reports.h"
 #include "cli/output.h"
 #include "cli/registry_group.h"
+#include "lab/activation.h"
 #include "lab/attachment.h"
 #include "lab/creation.h"
 #include "lab/directory_lock.h"
@@ -133,12 +134,19 @@ void run_up_command(const LabArguments& arguments) {
       !arguments.shape && !arguments.members_file && arguments.settings == LabSettings();
   Lab lab = is_resumption ? locate_lab(arguments.directory)
                           : create_lab(arguments.directory, read_specification(arguments));
+  bool was_down = false;
   {
     const FileDescriptor lock = lock_lab(lab);
+    was_down = std::ranges::none_of(lab.list_local_nodes(), [&](const LabNode& node) {
+      return find_process(lab, node).has_value();
+    });
     start_nodes(lab, lab.list_local_nodes(), kProgram);
   }
   const std::vector<LabNode> nodes = lab.list_local_nodes();
   wait_until_ready(lab, nodes, arguments.get_timeout(), report_progress);
+  // A running lab, or one on several hosts, is upgraded in steps, and must stay able to go back.
+  if (was_down && nodes.size() == lab.manifest.nodes.size())
+    activate_lab(lab, arguments.get_timeout(), report_progress);
   fmt::print("{} is up: {} nodes on {}\n", arguments.directory.string(), nodes.size(),
              to_string(lab.manifest.local_host));
 }

@@ -224,6 +224,7 @@ void print_routers(const LedgerReply& reply, bool use_json) {
   for (const Participant& participant : state.participants) {
     for (const Router& router : participant.routers) {
       const auto* progress = find_by(reply.routers, &RouterProgress::name, router.descriptor.name);
+      const auto release = reply.node_releases.find(router.descriptor.signing_key);
       records.push_back(
           {{"name", router.descriptor.name},
            {"participant", participant.name},
@@ -231,7 +232,10 @@ void print_routers(const LedgerReply& reply, bool use_json) {
            {"witness", std::ranges::count(witnesses, router.descriptor.name, &Witness::name) > 0},
            {"outside", to_string(router.descriptor.outside)},
            {"control", format_endpoint(router.descriptor.control)},
-           {"enforced_revision", progress ? Json(progress->version.revision) : Json()}});
+           {"enforced_revision", progress ? Json(progress->version.revision) : Json()},
+           {"online", progress != nullptr && !progress->is_silent},
+           {"release",
+            release != reply.node_releases.end() ? Json(to_string(release->second)) : Json()}});
     }
   }
   print_records("routers", std::move(records), state.version.revision, use_json);

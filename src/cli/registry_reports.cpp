@@ -26,9 +26,11 @@ Json format_replicas(const ReplicaSet& replicas,
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
     const std::optional<Message>& answer = answers.at(slot);
     const auto* redirect = answer ? std::get_if<Redirect>(&*answer) : nullptr;
+    const std::optional<Release> release = find_release(answer);
     records.push_back({{"slot", slot},
                        {"endpoint", to_string(replicas[slot].endpoint)},
                        {"state", get_replica_state(answer)},
+                       {"release", release ? Json(to_string(*release)) : Json()},
                        {"detail", redirect ? Json(redirect->reason) : Json()}});
   }
   return records;
@@ -37,6 +39,7 @@ Json format_replicas(const ReplicaSet& replicas,
 Json summarize_ledger(const Ledger& ledger) {
   const AllianceState& state = ledger.state;
   return {{"parent", state.parent ? Json(state.parent->name) : Json()},
+          {"active_version", state.active_version},
           {"incarnation", state.version.incarnation},
           {"revision", state.version.revision},
           {"confirmed_revision", ledger.confirmed_revision},
@@ -51,6 +54,13 @@ std::string format_time(WallTime time) {
 }
 
 }  // namespace
+
+std::optional<Release> find_release(const std::optional<Message>& answer) {
+  if (!answer) return std::nullopt;
+  if (const auto* reply = std::get_if<LedgerReply>(&*answer)) return reply->release;
+  const auto* redirect = std::get_if<Redirect>(&*answer);
+  return redirect != nullptr ? std::optional(redirect->release) : std::nullopt;
+}
 
 void print_registry_status(const AllianceDescriptor& descriptor,
                            const std::vector<std::optional<Message>>& answers, const Ledger* ledger,
@@ -89,7 +99,7 @@ void print_audit_log(const Ledger& ledger, AuditReader audit_reader, const Audit
     Json record{{"revision", entry.revision},
                 {"time", format_time(entry.time)},
                 {"actor", entry.actor},
-                {"change", entry.description}};
+                {"change", describe_entry(entry)}};
     if (options.verifies_signatures) {
       const SignatureStatus status = verifier.verify_entry(entry);
       record["signature"] = to_string(status);

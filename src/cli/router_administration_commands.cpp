@@ -78,7 +78,7 @@ void define_key_rotation(CLI::App& group, RegistryOptions& options) {
 void add_router_administration_commands(CLI::App& app, RegistryOptions& options) {
   CLI::App& router_group = *app.get_subcommand("router");
   const RegistryGroup routers(router_group, options);
-  routers.add_query<std::monostate>("list", "List routers with the revision that each enforces",
+  routers.add_query<std::monostate>("list", "List routers, whether each is online, and its release",
                                     list_routers);
   define_add(routers);
   define_named_change(routers, "revoke", RevokeRouter{}, "Remove a router and reject its keys");

@@ -14,4 +14,10 @@ Message decode_message(ByteView bytes, std::size_t max_element_count) {
   return decode_value<Message>(kMessageFormatVersion, bytes, {max_element_count});
 }
 
+std::optional<Message> decode_known_message(ByteView bytes, std::size_t max_element_count) try {
+  return decode_message(bytes, max_element_count);
+} catch (const UnknownElementError&) {
+  return std::nullopt;
+}
+
 }  // namespace zanmere

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
@@ -23,6 +24,8 @@ struct Watch {
   Digest digest{};
   /// From a witness server, for a recovery: its last renewal is not overdue.
   bool has_fresh_lease = false;
+  Since<kRollingUpgradeVersion> since_version_3;
+  Release release;
 };
 
 /// Leader to router: every revision up to `revision` is confirmed.
@@ -70,6 +73,8 @@ struct ReplicaHello {
   AllianceId alliance{};
   std::uint32_t incarnation = 0;
   CertificateChain chain;
+  Since<kRollingUpgradeVersion> since_version_3;
+  Release release;
 };
 
 /// Replica to replica: the sender's signature on a state that it has computed.
@@ -89,6 +94,8 @@ struct Redirect {
   std::optional<ServerAddress> leader;
   /// Why this replica cannot serve, such as the restart gate, a storage error or a rate limit.
   std::string reason;
+  Since<kRollingUpgradeVersion> since_version_3;
+  Release release;
 };
 
 /// The server does not know the client's key. A replica that lags can be wrong about that.
@@ -129,6 +136,9 @@ struct LedgerRequest {
 struct RouterProgress {
   std::string name;
   Version version;
+  Since<kRollingUpgradeVersion> since_version_3;
+  /// The connection is open, but the router's lease request is overdue.
+  bool is_silent = false;
 };
 
 struct LedgerReply {
@@ -138,6 +148,11 @@ struct LedgerReply {
   std::vector<Bytes> audit_records;
   /// Why the leader would refuse `LedgerRequest::previewed_changes`.
   std::optional<std::string> refusal;
+  Since<kRollingUpgradeVersion> since_version_3;
+  /// The leader's own.
+  Release release;
+  /// The last one that each node has reported to this replica, by signing key.
+  std::map<PublicKey, Release> node_releases;
 };
 
 /// Member router to leader, after each election or connection and whenever a field changes.
@@ -170,12 +185,19 @@ struct UsageReply {
   RangeSet used;
 };
 
+/// Server to a client whose release does not support the alliance's active version.
+struct VersionRefusal {
+  Since<kRollingUpgradeVersion> since_version_3;
+  ProtocolVersion active_version = 0;
+};
+
 using Message =
     std::variant<Watch, StateUpdate, Confirmation, Acknowledgement, LeaseRequest, LeaseReply,
                  Revocation, SignedReport, ReplicaHello, ConsensusMessage, Redirect, AccessDenied,
                  SignedRequest, ChangeReply, LedgerRequest, LedgerReply, RouterReport,
                  ReachabilityRequest, ReachabilityReply, Endorsement, Standby, AttestationRequest,
-                 Attestation, WitnessQuery, WitnessReport, UsageRequest, UsageReply, SelectService>;
+                 Attestation, WitnessQuery, WitnessReport, UsageRequest, UsageReply, SelectService,
+                 VersionRefusal>;
 
 /// No message to a router has a long list. Decoding a faulty peer's would delay lease renewals.
 constexpr std::size_t kMaxRouterElementCount = 2'048;
@@ -183,5 +205,8 @@ constexpr std::size_t kMaxRouterElementCount = 2'048;
 /// The versioned wire form of a message. Decoding throws `InputError`.
 [[nodiscard]] Bytes encode_message(const Message& message);
 [[nodiscard]] Message decode_message(ByteView bytes, std::size_t max_element_count = SIZE_MAX);
+/// Returns `std::nullopt` for a message type of a later version, which the receiver ignores.
+[[nodiscard]] std::optional<Message> decode_known_message(ByteView bytes,
+                                                          std::size_t max_element_count = SIZE_MAX);
 
 }  // namespace zanmere

@@ -73,8 +73,11 @@ void Subscription::exchange_state(ConnectionId connection, StateFeed& feed,
 
 void Subscription::send_watch(ConnectionId connection, bool has_fresh_lease) {
   const StateCertificate current = publisher_.get_certificate();
-  transport_.send(connection, encode_message(Watch{descriptor_.id, current.version, current.digest,
-                                                   has_fresh_lease}));
+  transport_.send(connection, encode_message(Watch{.alliance = descriptor_.id,
+                                                   .version = current.version,
+                                                   .digest = current.digest,
+                                                   .has_fresh_lease = has_fresh_lease,
+                                                   .release = get_own_release()}));
 }
 
 void Subscription::send_acknowledgement(ConnectionId connection, Revision confirmed_revision) {
@@ -87,7 +90,8 @@ bool Subscription::handle_message(ConnectionId connection, ByteView bytes, BootT
   Server* server = find_server(connection);
   if (server == nullptr) return false;
   try {
-    dispatch_message(*server, *server->session, decode_message(bytes, kMaxRouterElementCount), now);
+    if (const auto message = decode_known_message(bytes, kMaxRouterElementCount))
+      dispatch_message(*server, *server->session, *message, now);
   } catch (const InputError& error) {
     fail_session(*server, error.what(), now);
   }
@@ -109,6 +113,8 @@ void Subscription::dispatch_message(Server& server, Session& session, const Mess
     if (denial->is_leader && !server.is_witness) denial_time_ = now;
     throw InputError("{}", is_revoked() ? kRemovedMessage : "this node's key is not registered");
   }
+  if (const auto* refusal = std::get_if<VersionRefusal>(&message))
+    throw InputError("{}", describe_unsupported_version(refusal->active_version));
   if (server.is_witness) return exchange_state(session.connection, session.feed, message);
 
   if (const auto* confirmation = std::get_if<Confirmation>(&message)) {
@@ -267,7 +273,8 @@ BootTime Subscription::poll_standby(Server& server, bool is_monitored, BootTime 
   if (session.request && !server.is_witness) return BootTime::max();
   if (std::exchange(session.is_watching, false) || !session.standby_time ||
       (is_monitored && now >= *session.standby_time + kKeepAliveInterval)) {
-    transport_.send(session.connection, encode_message(Standby{descriptor_.id}));
+    transport_.send(session.connection, encode_message(Standby{.alliance = descriptor_.id,
+                                                               .release = get_own_release()}));
     session.standby_time = now;
   }
   return BootTime::max();

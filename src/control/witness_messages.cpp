@@ -15,12 +15,14 @@ struct AttestationStatement {
   AllianceId alliance;
   AttestationRequest request;
   Version version;
+  /// Those of the `Attestation`, which has as many earlier fields.
+  UnknownFields unknown_fields;
 };
 
 Bytes encode_statement(const Attestation& attestation, const AllianceId& alliance) {
   return encode_value(kStatementFormatVersion,
                       AttestationStatement{"zanmere attestation", alliance, attestation.request,
-                                           attestation.version});
+                                           attestation.version, attestation.unknown_fields});
 }
 
 }  // namespace

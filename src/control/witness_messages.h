@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 
+#include "alliance/release.h"
 #include "alliance/state.h"
 #include "ledger/lease_tracker.h"
 
@@ -22,6 +23,8 @@ struct SelectService {
 /// `AttestationRequest`s to a witness. No state is exchanged until the next `Watch`.
 struct Standby {
   AllianceId alliance{};
+  Since<kRollingUpgradeVersion> since_version_3;
+  Release release;
 };
 
 /// Router to witness server, which passes it to every auxiliary witness that is connected to it.
@@ -30,6 +33,7 @@ struct AttestationRequest {
   PublicKey requester{};
   /// Unpredictable, so that the server cannot obtain the answers in advance.
   Digest challenge{};
+  UnknownFields unknown_fields;
 };
 
 /// Answers `request`, through the same server: the witness has nothing newer than `version`.
@@ -38,6 +42,7 @@ struct Attestation {
   PublicKey witness{};
   Version version;
   Signature signature{};
+  UnknownFields unknown_fields;
 };
 
 [[nodiscard]] Attestation sign_attestation(const AttestationRequest& request,

@@ -23,7 +23,8 @@ void WitnessServer::handle_message(ConnectionId connection, ByteView message, In
   if (client == nullptr) return;
   client->last_activity_time = now.boot;
   try {
-    dispatch_message(connection, *client, decode_message(message, kMaxRouterElementCount), now);
+    if (const auto decoded = decode_known_message(message, kMaxRouterElementCount))
+      dispatch_message(connection, *client, *decoded, now);
   } catch (const InputError&) {
     clients_.close(connection);
   }
@@ -37,9 +38,12 @@ void WitnessServer::dispatch_message(ConnectionId connection, Client& client,
     if (client.agent == nullptr)
       client.agent = find_agent(watch != nullptr ? watch->alliance : standby->alliance);
     client.is_on_standby = standby != nullptr;
+    client.supported_version =
+        (watch != nullptr ? watch->release : standby->release).supported_version;
   }
   if (client.agent == nullptr || !client.agent->is_authorized(client.key))
     return deny_access(connection);
+  if (!check_version(connection, client)) return clients_.close(connection);
 
   if (const auto* request = std::get_if<LeaseRequest>(&message)) {
     const LeaseReply reply{request->nonce, now.wall,
@@ -96,6 +100,14 @@ void WitnessServer::relay_attestation(const Client& witness, const Attestation& 
   }
 }
 
+bool WitnessServer::check_version(ConnectionId connection, const Client& client) {
+  const ProtocolVersion version =
+      client.agent->get_subscription().get_state()->state.active_version;
+  if (client.supported_version >= version) return true;
+  transport_.send(connection, encode_message(VersionRefusal{.active_version = version}));
+  return false;
+}
+
 void WitnessServer::deny_access(ConnectionId connection) {
   transport_.send(connection, encode_message(AccessDenied{}));
   clients_.close(connection);
@@ -105,9 +117,10 @@ void WitnessServer::poll(BootTime now) {
   for (AllianceAgent& agent : agents_) {
     if (const auto request = agent.take_local_request()) broadcast_request(agent, *request);
   }
-  clients_.serve_clients(now, [](ConnectionId connection, Client& client) {
+  clients_.serve_clients(now, [this](ConnectionId connection, Client& client) {
     if (client.agent == nullptr) return true;
-    if (!client.agent->is_authorized(client.key)) return false;
+    if (!client.agent->is_authorized(client.key) || !check_version(connection, client))
+      return false;
     if (!client.is_on_standby)
       client.agent->get_subscription().get_publisher().send_update(connection, client.feed);
     return true;

@@ -27,6 +27,7 @@ class WitnessServer {
   struct Session {
     /// Null until the client has sent `Watch` or `Standby`.
     AllianceAgent* agent = nullptr;
+    ProtocolVersion supported_version = 0;
     StateFeed feed;
     /// How many answers each auxiliary witness may still send to this client.
     std::map<PublicKey, int> awaited_counts;
@@ -42,6 +43,8 @@ class WitnessServer {
                                            const AttestationRequest& request);
   void relay_request(Client& requester, const Digest& challenge, BootTime now);
   void relay_attestation(const Client& witness, const Attestation& attestation);
+  /// Returns whether `client` supports the active version, and tells it if it does not.
+  bool check_version(ConnectionId connection, const Client& client);
   void deny_access(ConnectionId connection);
 
   std::list<AllianceAgent>& agents_;

@@ -6,6 +6,11 @@ namespace zanmere {
 
 constexpr std::uint8_t kAuditFormatVersion = 1;
 
+std::string describe_entry(const AuditEntry& entry) {
+  return entry.request && entry.description.empty() ? describe_request(*entry.request)
+                                                    : entry.description;
+}
+
 Digest compute_audit_key(const PublicKey& actor_key, const std::string& idempotency_key) {
   return compute_digest(as_bytes(std::string(as_text(actor_key)) + idempotency_key));
 }

@@ -16,6 +16,9 @@ struct AuditRecord {
   AuditEntry entry;
 };
 
+/// Returns the entry's change as one line of English.
+[[nodiscard]] std::string describe_entry(const AuditEntry& entry);
+
 /// Returns the key under which the record of a request is found when the request is repeated.
 [[nodiscard]] Digest compute_audit_key(const PublicKey& actor_key,
                                        const std::string& idempotency_key);

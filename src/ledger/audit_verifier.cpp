@@ -16,9 +16,10 @@ SignatureStatus AuditVerifier::verify_entry(const AuditEntry& entry) try {
   }
   has_seen_signature_ = true;
   const ChangeRequest request = verify_request(*entry.request, alliance_).request;
-  const bool matches = entry.request->signature.signer == entry.actor_key &&
-                       request.idempotency_key == entry.idempotency_key &&
-                       describe_changes(request.changes) == entry.description;
+  const bool matches =
+      entry.request->signature.signer == entry.actor_key &&
+      request.idempotency_key == entry.idempotency_key &&
+      (entry.description.empty() || describe_changes(request.changes) == entry.description);
   return matches ? SignatureStatus::kValid : SignatureStatus::kInvalid;
 } catch (const InputError&) {
   return SignatureStatus::kInvalid;

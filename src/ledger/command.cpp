@@ -84,7 +84,7 @@ AuditEntry save_request(Ledger& ledger, const SubmitRequest& command, const Dige
         (!entry->request && entry->description == describe_changes(request.changes)))
       return *entry;
     throw InputError("idempotency key {} was used for another request: {}", entry->idempotency_key,
-                     entry->description);
+                     describe_entry(*entry));
   }
   if (command.may_be_replay) {
     throw InputError(
@@ -107,10 +107,12 @@ AuditEntry save_request(Ledger& ledger, const SubmitRequest& command, const Dige
     if (const auto* removal = std::get_if<RemoveParticipant>(&change); removal && removal->has_left)
       record_departure(ledger, previous.find_participant(removal->name));
   }
+  const bool stores_text =
+      !command.signed_request || previous.active_version < kRollingUpgradeVersion;
   append_bounded(ledger.audit_log,
                  {ledger.state.version.revision, command.context.time, actor, command.actor_key,
-                  describe_changes(request.changes), request.idempotency_key, digest, completion,
-                  command.signed_request},
+                  stores_text ? describe_changes(request.changes) : "", request.idempotency_key,
+                  digest, completion, command.signed_request},
                  command.signed_request ? SIZE_MAX : kMaxUnsignedEntryCount);
   return ledger.audit_log.back();
 }

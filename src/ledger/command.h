@@ -60,6 +60,7 @@ struct ChildReport {
   TransferRestrictions restrictions;
   /// The requests that no grant has acknowledged yet, oldest first.
   std::vector<AddressRequest> requests;
+  UnknownFields unknown_fields;
 
   bool operator==(const ChildReport&) const = default;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "alliance/release.h"
 #include "alliance/state_limits.h"
 #include "base/error.h"
 #include "base/search.h"
@@ -144,6 +145,8 @@ class Editor {
       throw InputError("version {} is below the active version {} of alliance {}", change.version,
                        state_.active_version, state_.name);
     }
+    if (change.version > get_own_release().supported_version)
+      throw UnsupportedVersionError(describe_unsupported_version(change.version));
     state_.active_version = change.version;
   }
 
@@ -272,6 +275,10 @@ AllianceState begin_revision(const AllianceState& state) {
 AllianceState edit_state(const Ledger& ledger, const std::vector<Change>& changes,
                          const ChangeContext& context) {
   if (changes.empty()) throw InputError("the request has no change");
+  for (const Change& change : changes) {
+    if (changes.size() > 1 && std::holds_alternative<ActivateVersion>(change))
+      throw InputError("the activation of a version must be the only change of its request");
+  }
   AllianceState next = begin_revision(ledger.state);
   Editor editor(ledger, context, next);
   for (const Change& change : changes) std::visit(editor, change);

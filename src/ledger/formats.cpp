@@ -1,6 +1,7 @@
 // The versioned encodings of log entries and ledgers.
 
 #include "alliance/codec.h"
+#include "alliance/release.h"
 #include "ledger/proposal.h"
 
 namespace zanmere {
@@ -25,10 +26,18 @@ Digest compute_request_digest(const PublicKey& actor_key, const ChangeRequest& r
                    std::pair<const PublicKey&, const ChangeRequest&>(actor_key, request)));
 }
 
-Bytes encode_ledger(const Ledger& ledger) { return encode_value(kLedgerFormatVersion, ledger); }
+Bytes encode_ledger(const Ledger& ledger) {
+  // The format byte keeps an earlier release from opening a ledger whose new fields it would lose.
+  const ProtocolVersion version = ledger.state.active_version;
+  return encode_value(version < kRollingUpgradeVersion ? kLedgerFormatVersion : version, ledger);
+}
 
 Ledger decode_ledger(ByteView bytes) {
-  auto ledger = decode_value<Ledger>(kLedgerFormatVersion, bytes);
+  const std::uint8_t format_version =
+      bytes.empty() || bytes[0] < kRollingUpgradeVersion ? kLedgerFormatVersion : bytes[0];
+  if (format_version > get_own_release().supported_version)
+    throw InputError("{}", describe_unsupported_version(format_version));
+  auto ledger = decode_value<Ledger>(format_version, bytes);
   validate_structure(ledger.state);
   if (ledger.witness_sets.empty()) throw InputError("the ledger has no witness set");
   return ledger;

@@ -27,6 +27,8 @@ struct AuditEntry {
   /// The name of the administrator or router that sent the request.
   std::string actor;
   PublicKey actor_key{};
+  /// Empty from `kRollingUpgradeVersion` on if there is a `request`, so that the audit chain does
+  /// not depend on a release's wording (see `describe_entry`).
   std::string description;
   std::string idempotency_key;
   Digest request_digest{};

@@ -151,7 +151,10 @@ std::optional<std::string> describe_wait(const Ledger& ledger, const RouterPosit
     return describe_unfinished_request(ledger, positions, *request);
   if (completion == Completion::kAssigned || !state.parent || ledger.settled_grant != Version{})
     return std::nullopt;
-  if (ledger.unsettled_grants.empty()) return "a delegation from alliance " + state.parent->name;
+  if (ledger.unsettled_grants.empty()) {
+    return fmt::format("a delegation from alliance {}, whose active version must not exceed {}",
+                       state.parent->name, state.active_version);
+  }
   return describe_settlement(ledger, positions, ledger.unsettled_grants.front().revision, {});
 }
 

@@ -18,6 +18,9 @@ struct SignedReport {
   Signature signature{};
   /// The child's, for a parent that knows too few of the present replicas.
   Successions successions;
+  Since<kRollingUpgradeVersion> since_version_3;
+  /// The child's.
+  ProtocolVersion active_version = kLifeCycleVersion;
 };
 
 [[nodiscard]] Signature sign_report(const ChildReport& report, const AllianceId& parent,

@@ -72,18 +72,18 @@ class Call final : private ControlNode {
   void handle_accept(ConnectionId, const PublicKey&, Instant) override {}
 
   void handle_message(ConnectionId connection, ByteView bytes, Instant now) override {
-    if (outcome_) return;
+    std::optional<Message> message = decode_known_message(bytes);
+    if (outcome_ || !message) return;
     Candidate& candidate = *find_by(candidates_, &Candidate::connection, std::optional(connection));
-    Message message = decode_message(bytes);
-    if (const auto* denial = std::get_if<AccessDenied>(&message)) {
+    if (const auto* denial = std::get_if<AccessDenied>(&*message)) {
       return handle_denial(candidate, *denial, now);
     }
     candidate.has_accepted_key = true;
-    if (const auto* redirect = std::get_if<Redirect>(&message)) {
+    if (const auto* redirect = std::get_if<Redirect>(&*message)) {
       schedule_retry(candidate, redirect->reason.empty() ? "not the leader" : redirect->reason,
                      now);
       if (redirect->leader) add_candidate(*redirect->leader);
-    } else if (handle_reply_(message)) {
+    } else if (handle_reply_(*message)) {
       finish(CallOutcome::kAnswered);
     }
   }

@@ -99,6 +99,7 @@ void ParentLink::send_report(ConnectionId connection) {
   if (!signed_report_ || signed_report_->report != report_)
     signed_report_ = {report_, sign_report(report_, subscription_->get_descriptor().id, key_)};
   signed_report_->successions = context_.certifier.get_chain().successions;
+  signed_report_->active_version = context_.ledger.state.active_version;
   context_.send_message(connection, *signed_report_);
 }
 
@@ -142,7 +143,9 @@ BootTime ParentLink::poll(BootTime now) {
   const auto connection = subscription_->get_leader_connection();
   if (!connection || !context_.certifier.is_verified()) {
     next_report_time_ = BootTime::min();
-  } else if (now >= next_report_time_) {
+  } else if (now >= next_report_time_ ||
+             (signed_report_ &&
+              signed_report_->active_version != context_.ledger.state.active_version)) {
     send_report(*connection);
     next_report_time_ = now + kLeaseRenewalInterval;
   }

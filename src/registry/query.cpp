@@ -30,8 +30,8 @@ class Query final : private ControlNode {
   void handle_accept(ConnectionId, const PublicKey&, Instant) override {}
 
   void handle_message(ConnectionId connection, ByteView bytes, Instant) override {
-    Message message = decode_message(bytes);
-    if (!is_answer_(message)) return;
+    std::optional<Message> message = decode_known_message(bytes);
+    if (!message || !is_answer_(*message)) return;
     answers_[pending_indexes_.extract(connection).mapped()] = std::move(message);
     transport_->close(connection);
   }

@@ -154,7 +154,8 @@ std::vector<WitnessAnswer> fetch_witness_states(const std::vector<ServerAddress>
     return std::holds_alternative<StateUpdate>(message);
   };
   std::vector<WitnessAnswer> answers;
-  for (const auto& answer : query_servers(witnesses, key, Watch{trusted.id}, is_update, timeout)) {
+  Watch request{.alliance = trusted.id, .release = get_own_release()};
+  for (const auto& answer : query_servers(witnesses, key, request, is_update, timeout)) {
     SignedStatePointer& state = answers.emplace_back().state;
     try {
       if (answer) state = apply_update(std::get<StateUpdate>(*answer), /*base=*/nullptr, trusted);
@@ -167,7 +168,7 @@ std::vector<WitnessAnswer> fetch_witness_states(const std::vector<ServerAddress>
   };
   for (std::size_t index = 0; index < answers.size(); ++index) {
     if (!answers[index].state) continue;
-    const Watch request{trusted.id, answers[index].state->state.version};
+    request.version = answers[index].state->state.version;
     const auto reply = query_servers({&witnesses[index], 1}, key, request, is_watch, timeout)[0];
     const Watch* watch = reply ? &std::get<Watch>(*reply) : nullptr;
     answers[index].has_fresh_lease =

@@ -39,7 +39,7 @@ Replica::Replica(const AllianceDescriptor& descriptor, const SigningKey& key, Lo
       consensus_(slot_, store, *this, boost::endian::load_big_u64(&random_seed[0])),
       certifier_(descriptor, key),
       context_{transport, consensus_, certifier_},
-      mesh_(certifier_, slot_, transport, consensus_),
+      mesh_(certifier_, slot_, context_),
       probe_(context_),
       usage_(context_),
       parent_(context_, probe_, usage_, key, boost::endian::load_big_u64(&random_seed[8])),
@@ -48,7 +48,9 @@ Replica::Replica(const AllianceDescriptor& descriptor, const SigningKey& key, Lo
       requests_(
           context_, parent_, probe_, usage_, [this] { return list_watchers(); }, random_seed),
       transitions_(context_),
-      clients_(transport) {}
+      clients_(transport) {
+  context_.versions.releases[own_key_] = get_own_release();
+}
 
 void Replica::handle_accept(ConnectionId connection, const PublicKey& key, Instant now) {
   if (!get_retirement_reason().empty()) return context_.transport.close(connection);
@@ -95,7 +97,9 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
     return clients_.close(connection);
   }
   consensus_.announce_work(bytes.size());
-  Message message = decode_message(bytes);
+  std::optional<Message> decoded = decode_known_message(bytes);
+  if (!decoded) return;
+  Message& message = *decoded;
   if (client.role) {
     client.last_activity_time = now.boot;
     if (std::holds_alternative<Watch>(message)) client.is_on_standby = false;
@@ -127,6 +131,15 @@ BootTime Replica::poll(Instant now) {
     mesh_.close_connections();
     return BootTime::max();
   }
+  try {
+    return poll_services(now);
+  } catch (const UnsupportedVersionError& error) {
+    halt_reason_ = error.what();
+    return now.boot;
+  }
+}
+
+BootTime Replica::poll_services(Instant now) {
   BootTime deadline = mesh_.poll(now.boot);
   consensus_.poll(now.boot);
   update_certificates();
@@ -153,9 +166,11 @@ BootTime Replica::poll(Instant now) {
 void Replica::update_certificates() {
   certifier_.certify_states();
   mesh_.follow_certifier();
-  // Inside the restart gate only the snapshot is applied, so it must name the current replicas.
+  // Inside the restart gate only the snapshot is applied, so it must name the current replicas and
+  // the active version.
   const SnapshotEssentials essentials{context_.ledger.state.replicas,
-                                      certifier_.get_trusted().replicas, certifier_.is_verified()};
+                                      certifier_.get_trusted().replicas, certifier_.is_verified(),
+                                      context_.ledger.state.active_version};
   if (std::exchange(snapshot_essentials_, essentials).value_or(essentials) != essentials)
     consensus_.request_snapshot();
 }
@@ -182,14 +197,19 @@ void Replica::update_roles() {
   for (auto& [connection, client] : clients_) client.role = context_.find_role(client.key);
   // A revoked witness's position matters until its revocation is confirmed.
   if (ledger.witness_sets.size() == 1) {
-    std::erase_if(context_.positions,
-                  [&](const auto& entry) { return !context_.roles.contains(entry.first); });
+    const auto is_unregistered = [&](const auto& entry) {
+      return !context_.roles.contains(entry.first) && entry.first != own_key_;
+    };
+    std::erase_if(context_.positions, is_unregistered);
+    std::erase_if(context_.request_times, is_unregistered);
+    std::erase_if(context_.versions.releases, is_unregistered);
+    std::erase_if(context_.versions.child_versions, is_unregistered);
   }
 }
 
 void Replica::update_leadership() {
   const ConsensusStatus status = consensus_.get_status();
-  context_.redirect = {.reason = get_unready_reason()};
+  context_.redirect = {.reason = get_unready_reason(), .release = get_own_release()};
   if (status.leader_slot && status.leader_slot != slot_) {
     context_.redirect.leader = mesh_.get_descriptor().replicas[*status.leader_slot];
   }
@@ -210,6 +230,11 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
   if (client.role) {
     // The router has been added again, and its messages in between were ignored.
     if (client.is_revocation_sent) return false;
+    const ProtocolVersion version = context_.ledger.state.active_version;
+    if (client.watch.supported_version.value_or(version) < version) {
+      context_.send_message(connection, VersionRefusal{.active_version = version});
+      return false;
+    }
     if (has_request) client.last_activity_time = now.boot;
     if (client.is_on_standby) return true;
     watches_.serve_session(connection, client.key, *client.role, client.watch, now);
@@ -252,6 +277,7 @@ std::map<PublicKey, Version> Replica::list_watchers() const {
 std::string Replica::get_retirement_reason() const {
   const AllianceDescriptor& descriptor = mesh_.get_descriptor();
   const AllianceState& state = context_.ledger.state;
+  if (!halt_reason_.empty()) return halt_reason_;
   if (descriptor.replicas[slot_].key != own_key_) return "this replica has been replaced";
   if (state.version == Version{}) return {};
   if (state.id != descriptor.id) return "the data directory belongs to another alliance";
@@ -293,7 +319,9 @@ void Replica::apply_command(ByteView command, Archive& archive) try {
   }
   certifier_.observe_ledger(context_.ledger);
 } catch (const InputError&) {
-  // Only a faulty leader commits a malformed or forged entry, and every replica skips it.
+  // Only a faulty leader commits an entry that is forged, malformed or newer than the active
+  // version. Replicas of every release skip it, because a halt would let one host stop the
+  // alliance.
   certifier_.observe_ledger(context_.ledger);
 }
 

@@ -63,6 +63,7 @@ class Replica final : public ControlNode, private ConsensusHost {
     ReplicaSet applied_replicas;
     ReplicaSet trusted_replicas;
     bool is_verified;
+    ProtocolVersion active_version;
 
     bool operator==(const SnapshotEssentials&) const = default;
   };
@@ -75,6 +76,7 @@ class Replica final : public ControlNode, private ConsensusHost {
   void restore_snapshot(ByteView snapshot) override;
   void complete_reads(std::uint64_t read_id) override;
 
+  BootTime poll_services(Instant now);
   [[nodiscard]] std::string get_unready_reason() const;
   [[nodiscard]] std::optional<Revocation> find_revocation(const PublicKey& key) const;
   void dispatch_message(ConnectionId connection, Client& client, ByteView bytes, Instant now);
@@ -108,6 +110,8 @@ class Replica final : public ControlNode, private ConsensusHost {
   Version logged_certificate_version_;
   BootTime next_certificate_time_ = BootTime::max();
   std::uint64_t term_ = 0;
+  /// Why the next log entry cannot be applied. The replica stays halted until it is upgraded.
+  std::string halt_reason_;
 };
 
 }  // namespace zanmere

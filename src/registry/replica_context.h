@@ -8,10 +8,15 @@
 #include "control/transport.h"
 #include "ledger/progress.h"
 #include "ledger/proposal.h"
+#include "registry/activation.h"
 #include "registry/certifier.h"
 #include "registry/consensus/consensus.h"
 
 namespace zanmere {
+
+/// A router counts as running until its lease request is this late. That covers a restart of its
+/// process, and the search for a new leader.
+constexpr std::chrono::seconds kMaxRequestDelay{2};
 
 /// What the parts of a replica share. `Replica` updates it before it polls them.
 struct ReplicaContext {
@@ -22,6 +27,9 @@ struct ReplicaContext {
   /// Derived from `ledger.state`.
   std::map<PublicKey, ClientRole> roles;
   RouterPositions positions;
+  NodeVersions versions;
+  /// When each watcher last asked this replica for a lease, by signing key.
+  std::map<PublicKey, BootTime> request_times;
   bool is_leader = false;
   /// Whether the replica leads or is in contact with a leader, and has verified its ledger.
   bool is_ready = false;

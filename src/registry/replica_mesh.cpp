@@ -15,13 +15,11 @@ constexpr Duration kHelloInterval = 2s;
 
 }  // namespace
 
-ReplicaMesh::ReplicaMesh(Certifier& certifier, std::size_t own_slot, Transport& transport,
-                         Consensus& consensus)
+ReplicaMesh::ReplicaMesh(Certifier& certifier, std::size_t own_slot, ReplicaContext& context)
     : certifier_(certifier),
       descriptor_(certifier.get_trusted()),
       own_slot_(own_slot),
-      transport_(transport),
-      consensus_(consensus) {}
+      context_(context) {}
 
 void ReplicaMesh::follow_certifier() {
   const Version endorsed_version = certifier_.get_endorsement().version;
@@ -38,7 +36,7 @@ void ReplicaMesh::follow_certifier() {
     close_connection(peers_[slot].outgoing);
     close_connection(peers_[slot].incoming);
     peers_[slot] = {};
-    consensus_.forget_replica(slot);
+    context_.consensus.forget_replica(slot);
     // The third replica must have left the old one too before it answers the restart gate.
     for (const Peer& peer : peers_) {
       if (peer.outgoing) send_hello(*peer.outgoing);
@@ -55,7 +53,7 @@ bool ReplicaMesh::handle_accept(ConnectionId connection, const PublicKey& key) {
   peer.incarnation = 0;
   // The peer may have restarted: connect to it, or test the old connection, at once.
   peer.next_hello_time = BootTime::min();
-  transport_.admit(connection, {.max_connection_count = 1});
+  context_.transport.admit(connection, {.max_connection_count = 1});
   return true;
 }
 
@@ -70,10 +68,13 @@ bool ReplicaMesh::handle_message(ConnectionId connection, ByteView bytes, BootTi
       certifier_.handle_endorsement(peer - peers_.data(), endorsement->certificate);
     } else if (!std::holds_alternative<ConsensusMessage>(message)) {
       handle_close(connection, now);
-    } else if (peer->incarnation == descriptor_.version.incarnation) {
-      consensus_.handle_message(peer - peers_.data(), std::get<ConsensusMessage>(message).payload,
-                                now);
+    } else if (peer->incarnation == descriptor_.version.incarnation &&
+               peer->supported_version >= context_.ledger.state.active_version) {
+      context_.consensus.handle_message(peer - peers_.data(),
+                                        std::get<ConsensusMessage>(message).payload, now);
     }
+  } catch (const UnknownElementError&) {
+    // A later version may add control and consensus messages that this one can ignore.
   } catch (const InputError&) {
     handle_close(connection, now);
   }
@@ -85,6 +86,8 @@ void ReplicaMesh::handle_hello(Peer& peer, ConnectionId connection, const Replic
   if (hello.alliance != descriptor_.id) throw InputError("the replica serves another alliance");
   if (connection == peer.incoming) {
     peer.incarnation = hello.incarnation;
+    peer.supported_version = hello.release.supported_version;
+    context_.versions.releases[descriptor_.replicas[&peer - peers_.data()].key] = hello.release;
     send_hello(connection);
   } else {
     peer.last_reply_time = now;
@@ -104,7 +107,7 @@ bool ReplicaMesh::handle_close(ConnectionId connection, BootTime now) {
 void ReplicaMesh::send_to_replica(std::size_t slot, Bytes payload) {
   const auto& connection = peers_[slot].outgoing;
   if (connection)
-    transport_.send(*connection, encode_message(ConsensusMessage{std::move(payload)}));
+    context_.transport.send(*connection, encode_message(ConsensusMessage{std::move(payload)}));
 }
 
 BootTime ReplicaMesh::poll(BootTime now) {
@@ -115,7 +118,7 @@ BootTime ReplicaMesh::poll(BootTime now) {
     if (now >= peer.next_hello_time) {
       if (!peer.outgoing || now >= peer.last_reply_time + kUnresponsiveTimeout) {
         close_connection(peer.outgoing);
-        peer.outgoing = transport_.connect(descriptor_.replicas[slot]);
+        peer.outgoing = context_.transport.connect(descriptor_.replicas[slot]);
         peer.last_reply_time = now;
       }
       send_hello(*peer.outgoing);
@@ -140,19 +143,21 @@ ReplicaMesh::Peer* ReplicaMesh::find_peer(ConnectionId connection) {
 }
 
 void ReplicaMesh::send_hello(ConnectionId connection) {
-  transport_.send(connection,
-                  encode_message(ReplicaHello{descriptor_.id, descriptor_.version.incarnation,
-                                              certifier_.get_chain()}));
+  context_.transport.send(
+      connection, encode_message(ReplicaHello{.alliance = descriptor_.id,
+                                              .incarnation = descriptor_.version.incarnation,
+                                              .chain = certifier_.get_chain(),
+                                              .release = get_own_release()}));
 }
 
 void ReplicaMesh::send_endorsement(const Peer& peer) {
   const StateCertificate& endorsement = certifier_.get_endorsement();
   if (peer.outgoing && !endorsement.signatures.empty())
-    transport_.send(*peer.outgoing, encode_message(Endorsement{endorsement}));
+    context_.transport.send(*peer.outgoing, encode_message(Endorsement{endorsement}));
 }
 
 void ReplicaMesh::close_connection(std::optional<ConnectionId>& connection) {
-  if (connection) transport_.close(*connection);
+  if (connection) context_.transport.close(*connection);
   connection.reset();
 }
 

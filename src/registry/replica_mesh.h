@@ -3,10 +3,7 @@
 #include <array>
 #include <optional>
 
-#include "control/messages.h"
-#include "control/transport.h"
-#include "registry/certifier.h"
-#include "registry/consensus/consensus.h"
+#include "registry/replica_context.h"
 
 namespace zanmere {
 
@@ -15,8 +12,7 @@ namespace zanmere {
 /// replaced replica.
 class ReplicaMesh {
  public:
-  ReplicaMesh(Certifier& certifier, std::size_t own_slot, Transport& transport,
-              Consensus& consensus);
+  ReplicaMesh(Certifier& certifier, std::size_t own_slot, ReplicaContext& context);
 
   [[nodiscard]] const AllianceDescriptor& get_descriptor() const { return descriptor_; }
   /// Sends the certifier's newest signature, and then switches to the replicas that it trusts.
@@ -38,6 +34,9 @@ class ReplicaMesh {
     std::optional<ConnectionId> incoming;
     /// As announced on `incoming`. Consensus messages of another incarnation are ignored.
     std::uint32_t incarnation = 0;
+    /// As announced on `incoming`. A replica that lacks the active version would skip log entries,
+    /// so its consensus messages are ignored, and it stays in the restart gate.
+    ProtocolVersion supported_version = 0;
     /// When to connect or, if connected, to send the next hello.
     BootTime next_hello_time = BootTime::min();
     BootTime last_reply_time;
@@ -53,8 +52,7 @@ class ReplicaMesh {
   AllianceDescriptor descriptor_;
   Version endorsed_version_;
   std::size_t own_slot_;
-  Transport& transport_;
-  Consensus& consensus_;
+  ReplicaContext& context_;
   std::array<Peer, kReplicaCount> peers_;
 };
 

@@ -24,8 +24,12 @@ bool can_have_replica_witnesses(const AllianceState& state) {
          std::ranges::any_of(state.participants, has_router);
 }
 
-bool selects_service(ByteView message, ReplicaServiceKind service) {
-  return std::ranges::equal(message, encode_message(SelectService{service}));
+std::optional<ReplicaServiceKind> find_selected_service(ByteView bytes) try {
+  const Message message = decode_message(bytes, kMaxRouterElementCount);
+  const auto* selection = std::get_if<SelectService>(&message);
+  return selection != nullptr ? std::optional(selection->service) : std::nullopt;
+} catch (const InputError&) {
+  return std::nullopt;
 }
 
 }  // namespace
@@ -55,11 +59,12 @@ void ReplicaNode::handle_message(ConnectionId connection, ByteView message, Inst
 
 void ReplicaNode::dispatch_connection(ConnectionId connection, const PublicKey& key,
                                       ByteView first_message, Instant now) {
-  if (selects_service(first_message, ReplicaServiceKind::kWitness)) {
+  const std::optional<ReplicaServiceKind> service = find_selected_service(first_message);
+  if (service == ReplicaServiceKind::kWitness) {
     // Inside the restart gate, the ledger can be older than every router.
     start_witness();
     witness_->handle_accept(connection, key, now);
-  } else if (selects_service(first_message, ReplicaServiceKind::kRegistry)) {
+  } else if (service == ReplicaServiceKind::kRegistry) {
     replica_.accept_client(connection, key, now);
   } else {
     replica_.handle_accept(connection, key, now);

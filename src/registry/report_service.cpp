@@ -11,6 +11,9 @@ void ReportService::handle_report(const PublicKey& client_key, SignedReport repo
   const Participant* child = context_.ledger.state.find_child(client_key);
   if (child == nullptr) throw InputError("only a child registry may report");
   validate_chain(report.successions, {});
+  context_.versions.child_versions[client_key] = report.active_version;
+  // A child with a lower version could not apply a grant, so it does not attach.
+  if (report.active_version < context_.ledger.state.active_version) return;
   reports_[client_key] = std::move(report);
   due_children_.insert(child->id);
 }

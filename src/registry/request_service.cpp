@@ -31,10 +31,11 @@ std::string describe_excess(std::string_view subject, std::string_view events,
 }
 
 ChangeRequest verify_own_request(const SignedRequest& request, const PublicKey& client_key,
-                                 const AllianceId& alliance, WallTime now) {
+                                 const AllianceState& state, WallTime now) {
   if (request.signature.signer != client_key)
     throw InputError("the request is not signed by the key of its connection");
-  RequestStatement statement = verify_request(request, alliance);
+  require_request_version(request, state.active_version);
+  RequestStatement statement = verify_request(request, state.id);
   if (statement.time > now + kMaxSigningTimeLead) {
     throw InputError("the requester's clock is more than {} h ahead of the registry's",
                      kMaxSigningTimeLead.count());
@@ -59,13 +60,18 @@ bool exceeds_delegation(const AllianceState& state, const ChangeRequest& request
          });
 }
 
+template <typename ChangeType>
+bool has_change(const ChangeRequest& request) {
+  return std::ranges::any_of(request.changes, [](const Change& change) {
+    return std::holds_alternative<ChangeType>(change);
+  });
+}
+
 std::optional<RequestSession::Question> find_question(const AllianceState& state,
                                                       const ChangeRequest& request) {
   using enum RequestSession::Question;
-  const auto is_detachment = [](const Change& change) {
-    return std::holds_alternative<DetachParent>(change);
-  };
-  if (state.delegation && std::ranges::any_of(request.changes, is_detachment)) return kListing;
+  if (has_change<ActivateVersion>(request)) return kSupport;
+  if (state.delegation && has_change<DetachParent>(request)) return kListing;
   if (enforces_new_addresses(state, request.changes)) return kReachability;
   if (exceeds_delegation(state, request)) return kGrant;
   return std::nullopt;
@@ -94,8 +100,9 @@ void RequestService::start_read(ConnectionId connection, const PublicKey& client
                                 RequestSession& session, LedgerRequest request, Instant now) {
   const bool is_administrator = context_.find_role(client_key) == ClientRole::kAdministrator;
   if (!is_administrator && !reads_.take_token(client_key, kReadRate, now.boot)) {
-    return context_.send_message(
-        connection, Redirect{.reason = describe_excess("the key", "reads", kReadRate)});
+    return context_.send_message(connection,
+                                 Redirect{.reason = describe_excess("the key", "reads", kReadRate),
+                                          .release = get_own_release()});
   }
   if (is_administrator && !request.previewed_changes.empty())
     return examine_request(client_key, session, {{.changes = std::move(request.previewed_changes)}},
@@ -113,7 +120,7 @@ void RequestService::start_change(ConnectionId connection, const PublicKey& clie
   Actor actor;
   try {
     // These checks keep unauthorized requests out of the log. The binding ones are made on commit.
-    request = verify_own_request(signed_request, client_key, context_.ledger.state.id, now.wall);
+    request = verify_own_request(signed_request, client_key, context_.ledger.state, now.wall);
     actor = authorize_request(context_.ledger.state, client_key, request);
   } catch (const InputError& error) {
     session.phase = RequestSession::Applied{{.refusal = error.what()}};
@@ -145,6 +152,10 @@ void RequestService::examine_request(const PublicKey& client_key, RequestSession
 bool RequestService::collect_answers(const RequestSession::Asking& asking,
                                      ChangeContext& change_context) const {
   if (!asking.question) return true;
+  if (asking.question == RequestSession::Question::kSupport)
+    return find_activation_error(context_.ledger, context_.versions, list_watchers_(),
+                                 asking.request.request.changes)
+        .empty();
   if (asking.question == RequestSession::Question::kGrant)
     return parent_.has_grants_until(asking.arrival_time);
   if (asking.question == RequestSession::Question::kListing) {
@@ -168,6 +179,9 @@ void RequestService::conclude_request(const PublicKey& client_key, RequestSessio
   }
   std::optional<std::string> refusal;
   try {
+    const std::string cause =
+        find_activation_error(context_.ledger, context_.versions, watchers, request.changes);
+    if (!cause.empty()) throw InputError("{}", cause);
     // Any other cause of refusal takes precedence.
     if (!verified.signed_request || usage.may_be_used() || starts_trial(request.changes) ||
         request.changes.size() + count_prefixes(request) > kMaxUnexaminedItemCount)
@@ -211,7 +225,7 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
         (reading->request.needs_certificate &&
          !context_.is_certified(context_.ledger.state.version.revision)))
       return true;
-    context_.send_message(connection, make_ledger_reply(*reading));
+    context_.send_message(connection, make_ledger_reply(*reading, now.boot));
     session = {};
   } else if (auto* asking = std::get_if<RequestSession::Asking>(&session.phase)) {
     ChangeContext change_context{now.wall};
@@ -244,7 +258,8 @@ ChangeReply RequestService::make_change_reply(const RequestOutcome& outcome) con
           wait.value_or("")};
 }
 
-LedgerReply RequestService::make_ledger_reply(const RequestSession::Reading& reading) const {
+LedgerReply RequestService::make_ledger_reply(const RequestSession::Reading& reading,
+                                              BootTime now) const {
   const LedgerRequest& request = reading.request;
   const Ledger& ledger = context_.ledger;
   LedgerReply reply{request.include_audit_log ? ledger : copy_without_requests(ledger)};
@@ -262,10 +277,16 @@ LedgerReply RequestService::make_ledger_reply(const RequestSession::Reading& rea
   for (const Participant& participant : ledger.state.participants) {
     for (const Router& router : participant.routers) {
       const auto watcher = watchers.find(router.descriptor.signing_key);
-      if (watcher != watchers.end())
-        reply.routers.push_back({router.descriptor.name, watcher->second});
+      if (watcher == watchers.end()) continue;
+      const auto request_time = context_.request_times.find(watcher->first);
+      const bool is_silent = request_time == context_.request_times.end() ||
+                             now > request_time->second + kLeaseRenewalInterval + kMaxRequestDelay;
+      reply.routers.push_back(
+          {.name = router.descriptor.name, .version = watcher->second, .is_silent = is_silent});
     }
   }
+  reply.release = get_own_release();
+  reply.node_releases = context_.versions.releases;
   return reply;
 }
 

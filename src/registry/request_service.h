@@ -25,6 +25,7 @@ struct RequestSession {
     kGrant,         ///< Has the parent delegated the address space a moment ago?
     kListing,       ///< Does the parent still list this alliance?
     kReachability,  ///< Can every registry below apply new address space?
+    kSupport,       ///< Do all nodes and children support the version to activate?
   };
   /// The request is proposed once other registries have answered `question` and `usage_query`, or
   /// have failed to.
@@ -89,7 +90,8 @@ class RequestService {
   /// Writes the answers so far to `change_context`, and returns whether they are complete.
   bool collect_answers(const RequestSession::Asking& asking, ChangeContext& change_context) const;
   [[nodiscard]] ChangeReply make_change_reply(const RequestOutcome& outcome) const;
-  [[nodiscard]] LedgerReply make_ledger_reply(const RequestSession::Reading& reading) const;
+  [[nodiscard]] LedgerReply make_ledger_reply(const RequestSession::Reading& reading,
+                                              BootTime now) const;
 
   ReplicaContext& context_;
   ParentLink& parent_;

@@ -13,6 +13,8 @@ void WatchService::handle_message(const PublicKey& client_key, WatchSession& ses
   if (const auto* watch = std::get_if<Watch>(&message)) {
     if (watch->alliance != context_.ledger.state.id)
       throw InputError("the client watches another alliance");
+    context_.versions.releases[client_key] = watch->release;
+    session.supported_version = watch->release.supported_version;
     session.feed.record_position(watch->version, watch->digest);
     // A router that has the state from another server is sent no update that it would acknowledge.
     record_acknowledgement(client_key, session, {watch->version});
@@ -22,6 +24,7 @@ void WatchService::handle_message(const PublicKey& client_key, WatchSession& ses
   } else if (const auto* report = std::get_if<WitnessReport>(&message)) {
     witnesses_.handle_report(client_key, session.witness, *report, now);
   } else if (const auto* request = std::get_if<LeaseRequest>(&message)) {
+    context_.request_times[client_key] = now;
     session.lease = {request->nonce};
     session.has_leader = request->has_leader;
     if (!context_.is_leader) {
@@ -84,7 +87,8 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
     if (context_.is_leader || !session.has_leader) publisher_.send_update(connection, session.feed);
   } else if (session.lease && !context_.is_leader) {
     // The child must report to the leader first, which may be a replacement that it does not know.
-    context_.send_message(connection, ReplicaHello{.chain = context_.certifier.get_chain()});
+    context_.send_message(connection, ReplicaHello{.chain = context_.certifier.get_chain(),
+                                                   .release = get_own_release()});
   }
 
   // Routers acknowledge every confirmation. Other watchers need one, to find the leader.

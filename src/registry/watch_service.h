@@ -16,6 +16,8 @@ struct WatchSession {
     std::optional<std::uint64_t> read_id;
   };
 
+  /// Absent until the client has sent `Watch`.
+  std::optional<ProtocolVersion> supported_version;
   StateFeed feed;
   std::optional<PendingLease> lease;
   std::optional<Revision> sent_confirmation;

@@ -10,9 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A router counts as running until its lease request is this late. That covers a restart of its
-/// process, and the search for a new leader.
-constexpr Duration kMaxRequestDelay = 2s;
 constexpr Duration kSelectionInterval = 250ms;
 
 }  // namespace

@@ -32,6 +32,8 @@ void add_alliance_state_metrics(Metrics& metrics, const AllianceState& state,
                      state.version.incarnation, labels);
   metrics.add_sample("zanmere_state_revision", "Revision of the alliance state in use.",
                      state.version.revision, labels);
+  metrics.add_sample("zanmere_active_version", "Active protocol version of the alliance.",
+                     state.active_version, labels);
   metrics.add_sample("zanmere_protected_ranges", "Address ranges in the protected set.",
                      state.protected_ranges.get_range_count(), labels);
 }

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "alliance/node_ports.h"
+#include "alliance/release.h"
 #include "platform/clock.h"
 #include "platform/http_server.h"
 #include "platform/log.h"
@@ -81,6 +82,11 @@ class Process {
   Metrics collect_metrics() {
     Metrics metrics;
     metrics.add_sample(kReadyMetric, "Whether /readyz succeeds.", check_readiness().empty());
+    const Release release = get_own_release();
+    metrics.add_sample("zanmere_build_info",
+                       "The program's release, and its newest protocol version.", 1,
+                       {{"release", to_string(release)},
+                        {"supported_version", std::to_string(release.supported_version)}});
     metrics.add_sample(kReloadCountMetric, "Reloads, applied or refused.", reload_count_);
     metrics.add_sample(kReloadFailedMetric, "Whether the last reload was refused.",
                        has_reload_failed_);

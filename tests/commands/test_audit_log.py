@@ -55,7 +55,8 @@ def test_audit_log_survives_the_loss_of_each_replica_and_then_of_all(root, tmp_p
     command = ["registry", "recover", "--data-directory", replicas[0].data_directory,
                "--output", tmp_path / "root.toml", "--backup"]
     backup = backup_file.read_bytes()
-    for contents in backup[:-1], backup.replace(b"member add first", b"member add other"):
+    # The last occurrence of the member's name is in an audit record.
+    for contents in backup[:-1], b"other".join(backup.rsplit(b"first", 1)):
         damaged_file.write_bytes(contents)
         assert "damaged" in root.run(*command, damaged_file, expected_status=1).stderr
         assert not replicas[0].data_directory.exists()

@@ -35,7 +35,8 @@ def test_router_is_added_updated_and_revoked(region, tmp_path):
     result = region.read_json("router", "update", "second", "--outside", "127.0.0.1:7101")
     assert region.read_routers()["second"] == {
         "name": "second", "participant": "as64500", "state": "active", "witness": False,
-        "outside": "127.0.0.1:7101", "control": None, "enforced_revision": None}
+        "outside": "127.0.0.1:7101", "control": None, "enforced_revision": None,
+        "online": False, "release": None}
     wait_until(lambda: region.read_routers()["as64501"]["enforced_revision"] >= result["revision"],
                "a running router enforces the update")
     region.run("router", "revoke", "second")

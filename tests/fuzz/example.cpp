@@ -30,7 +30,7 @@ std::vector<Bytes> Example::make_messages() const {
       sign_state(state, {root.replicas[0]->key, root.replicas[1]->key});
   const StateCertificate& certificate = signed_state->certificate;
   const Message messages[] = {
-      Watch{state.id},
+      Watch{.alliance = state.id, .release = get_own_release()},
       make_update(*signed_state, nullptr),
       Confirmation{1},
       Acknowledgement{state.version, 1},
@@ -41,7 +41,10 @@ std::vector<Bytes> Example::make_messages() const {
           {state.version, state.version, state.participants[1].replica_keys, RangeSet(prefix)},
           {},
           {certificate}},
-      ReplicaHello{state.id, state.version.incarnation, {{certificate}, certificate}},
+      ReplicaHello{.alliance = state.id,
+                   .incarnation = state.version.incarnation,
+                   .chain = {{certificate}, certificate},
+                   .release = get_own_release()},
       Endorsement{sign_state(state, {root.replicas[0]->key})->certificate},
       ConsensusMessage{},
       Redirect{state.replicas[0]},

@@ -75,7 +75,7 @@ def run_traffic(lab, record_directory, nodes, members, workload):
         future.result()
 
 
-def record_history(lab, workload, record_directory, has_clients=True):
+def record_history(lab, workload, record_directory, has_clients=True, injector_class=Injector):
     """`lab` must be unchanged since its creation, with at least 2 regions of at least 3 members.
 
     `record_directory` must not exist. Exactly one host of a lab sets `has_clients`.
@@ -83,7 +83,7 @@ def record_history(lab, workload, record_directory, has_clients=True):
     record_directory.mkdir()
     nodes = add_second_routers(lab)
     local_nodes = lab.list_nodes()
-    with record_part(record_directory) as history, Injector(lab, local_nodes) as injector:
+    with record_part(record_directory) as history, injector_class(lab, local_nodes) as injector:
         injector.prepare_nodes()
         workload = workload._replace(start_time=workload.start_time or time.time() + START_DELAY_S)
         plan = plan_faults(nodes, workload.random_seed, workload.start_time + FAULT_DELAY_S,

@@ -7,6 +7,11 @@ ControlNode& ReplicaHost::create_node() {
   return node_.emplace(descriptor, key, store, *this, scheduler.draw_secret());
 }
 
+bool ReplicaHost::can_open_disk() const {
+  return store.log.snapshot.empty() ||
+         store.log.snapshot.front() <= get_own_release().supported_version;
+}
+
 void ReplicaHost::inspect_node() {
   if (scheduler.is_tracing()) trace_status();
   const Ledger& ledger = get_replica().get_ledger();

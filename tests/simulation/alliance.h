@@ -24,6 +24,7 @@ class ReplicaHost final : public Host {
 
  private:
   ControlNode& create_node() override;
+  [[nodiscard]] bool can_open_disk() const override;
   void inspect_node() override;
   void trace_status();
 

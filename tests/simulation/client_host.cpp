@@ -15,7 +15,9 @@ void ClientHost::send_request(const ChangeRequest& request, ReplyHandler handle_
 }
 
 void ClientHost::handle_message(ConnectionId connection, ByteView bytes, Instant now) {
-  const Message reply = decode_message(bytes);
+  const std::optional<Message> message = decode_known_message(bytes);
+  if (!message) return;
+  const Message& reply = *message;
   if (!std::holds_alternative<ChangeReply>(reply) && !std::holds_alternative<LedgerReply>(reply)) {
     return handle_close(connection, now);
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulation/next_release.h"
+
 namespace zanmere::simulation {
 
 constexpr WallTime kStartTime{1'800'000'000s};
@@ -18,7 +20,8 @@ Host::Host(Network& network, std::string host_name)
                     kStartTime + scheduler.draw_duration(-kMaxClockSkew, kMaxClockSkew)} {}
 
 void Host::start_process() {
-  if (is_running() || !is_enabled_) return;
+  select_release(*this);
+  if (is_running() || !is_enabled_ || !can_open_disk()) return;
   scheduler.trace_event("{} starts", name);
   node_ = &create_node();
   schedule_poll(0s);
@@ -49,6 +52,7 @@ Instant Host::read_clock() const {
 }
 
 ControlNode& Host::wake_node() {
+  select_release(*this);
   schedule_poll(0s);
   return *node_;
 }
@@ -58,7 +62,9 @@ ConnectionId Host::connect(const ServerAddress& server) {
 }
 
 void Host::send(ConnectionId connection, Bytes message) {
-  network_.send_message(connection, std::move(message));
+  if (!has_next_release) return network_.send_message(connection, std::move(message));
+  for (Bytes& bytes : extend_message(*this, std::move(message)))
+    network_.send_message(connection, std::move(bytes));
 }
 
 void Host::schedule_poll(Duration delay) {
@@ -70,6 +76,7 @@ void Host::poll_node() {
   if (poll_time_ != scheduler.get_time()) return;
   poll_time_ = Duration::max();
   if (!is_running() || is_paused_) return;
+  select_release(*this);
   const Instant now = read_clock();
   const BootTime deadline = node_->poll(now);
   schedule_poll(std::clamp(deadline, now.boot, now.boot + kMaxPollInterval) - now.boot);

@@ -40,11 +40,15 @@ class Host : public Transport {
   SigningKey key;
   /// The error of the wall clock beyond its permitted skew.
   Duration clock_step{};
+  /// See next_release.h.
+  bool has_next_release = false;
 
   static constexpr Duration kMaxClockSkew = 400ms;
 
  private:
   virtual ControlNode& create_node() = 0;
+  /// Returns false if the process would exit at its start.
+  [[nodiscard]] virtual bool can_open_disk() const { return true; }
   /// Called after each poll, to check what the node has done.
   virtual void inspect_node() {}
 

@@ -5,6 +5,7 @@
 #include "simulation/administration.h"
 #include "simulation/faults.h"
 #include "simulation/invariants.h"
+#include "simulation/next_release.h"
 #include "simulation/traffic.h"
 
 namespace zanmere::simulation {
@@ -36,11 +37,12 @@ void wait_until_passing(Scheduler& scheduler, Duration timeout,
   }
 }
 
-void run_schedule(Scheduler& scheduler, bool is_flat) {
+void run_schedule(Scheduler& scheduler, bool is_flat, bool has_upgrade) {
   Federation federation(scheduler, /*min_border_count=*/1, is_flat);
   Administration administration(federation);
   FaultInjector fault_injector(federation);
   Traffic traffic(federation);
+  RollingUpgrade upgrade(federation);
 
   federation.network.max_delay = scheduler.draw_element(std::array{1ms, 10ms, 60ms});
   federation.network.loss_percent = scheduler.draw_element(std::array{0U, 0U, 1U, 5U});
@@ -54,6 +56,7 @@ void run_schedule(Scheduler& scheduler, bool is_flat) {
   repeat_action(
       scheduler, 100ms, [&] { traffic.send_random_packet(); },
       kFaultPhaseDuration + kMaxFaultDuration);
+  if (has_upgrade) repeat_action(scheduler, 500ms, [&] { upgrade.take_random_step(); });
   scheduler.run_for(kFaultPhaseDuration + kMaxFaultDuration);
 
   federation.network.loss_percent = 0;
@@ -61,6 +64,7 @@ void run_schedule(Scheduler& scheduler, bool is_flat) {
   for (Alliance& alliance : federation.alliances) administration.check_read(alliance);
   const auto wait_for_convergence = [&] {
     wait_until_passing(scheduler, kConvergenceTimeout, [&] {
+      if (has_upgrade) upgrade.finish_upgrade();
       require_that(!administration.is_waiting(), "an operation has not ended");
       check_convergence(federation);
     });
@@ -91,11 +95,13 @@ int main(int argument_count, char** arguments) {
   std::uint64_t first_random_seed = 0;
   std::uint64_t schedule_count = 1;
   bool is_tracing = false;
+  bool has_upgrade = false;
   CLI::App command("Checks Zanmere's promises in a deterministic simulation.");
   command.add_option("--seed", first_random_seed, "Random seed of the first schedule");
   command.add_option("--count", schedule_count,
                      "Number of schedules, with consecutive random seeds");
   command.add_flag("--trace", is_tracing, "Print every fault, request, revision and lease");
+  command.add_flag("--upgrade", has_upgrade, "Also upgrade the nodes to an invented next release");
   CLI11_PARSE(command, argument_count, arguments);
 
   EventCounts event_counts;
@@ -106,7 +112,7 @@ int main(int argument_count, char** arguments) {
     fmt::print(stderr, "seed {}\n", random_seed);
     Scheduler scheduler(random_seed, is_tracing, event_counts);
     try {
-      run_schedule(scheduler, /*is_flat=*/random_seed % 8 == 7);
+      run_schedule(scheduler, /*is_flat=*/random_seed % 8 == 7, has_upgrade);
     } catch (const std::exception& error) {
       ++failure_count;
       fmt::print("FAILED seed {} at {:.3f} s: {}\n", random_seed, scheduler.get_time() / 1.0s,

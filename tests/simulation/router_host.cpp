@@ -89,6 +89,9 @@ ControlNode& RouterHost::create_node() {
     const std::size_t min_count = std::min<std::size_t>(may_lose_disk ? 1 : 2, side.states.size());
     if (scheduler.draw_boolean(50))
       side.states.resize(std::max(min_count, 1 + scheduler.draw_number(side.states.size())));
+    // A router ignores a stored state that it cannot decode.
+    if (side.states.back() && side.get_state().active_version > get_own_release().supported_version)
+      side.states.resize(1);
     configs.push_back({side.side, *side.descriptor, side.states.back()});
   }
   table_inputs_.states.clear();

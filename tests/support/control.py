@@ -17,6 +17,8 @@ from support.waiting import DEFAULT_TIMEOUT_S
 FORMAT_VERSION = b"\x02"
 STATEMENT_FORMAT_VERSION = b"\x01"
 LENGTH_SIZE = 4
+PROTOCOL_VERSION = 3
+RELEASE = [[0, 3, 0], PROTOCOL_VERSION]
 
 Message = enum.IntEnum("Message", """
     WATCH STATE_UPDATE CONFIRMATION ACKNOWLEDGEMENT LEASE_REQUEST LEASE_REPLY REVOCATION
@@ -53,7 +55,7 @@ def sign_report(signing_key, parent_id, version, replica_keys):
     no_addresses = [[], []]
     report = [version, version, replica_keys, no_addresses, no_addresses, [no_addresses] * 2, []]
     statement = STATEMENT_FORMAT_VERSION + msgpack.packb(["zanmere report", parent_id, report])
-    return report, signing_key.sign(statement)
+    return report, signing_key.sign(statement), [], PROTOCOL_VERSION
 
 
 def encode_frame(message_type, *fields):
@@ -104,7 +106,7 @@ class ControlConnection:
             return False
 
     def send_watch(self, alliance_id):
-        return self.send(Message.WATCH, alliance_id, [0, 0], bytes(32))
+        return self.send(Message.WATCH, alliance_id, [0, 0], bytes(32), False, RELEASE)
 
     def receive_messages(self):
         """Yields (type, fields) until the server closes the connection."""

@@ -30,6 +30,8 @@ class Lab:
         self.directory = Path(directory)
         # The Unix group in which `start` runs a node, by name.
         self.group_ids = {}
+        # The program that `start` runs in place of the one under test, by name.
+        self.programs = {}
         self._is_up = False
         self._killed_names = set()
         # The nodes of `add_second_router`, which `zanmere lab` does not know, by name.
@@ -165,7 +167,8 @@ class Lab:
             if name in self._second_routers:
                 self._start_second_router(name)
             else:
-                self.run("start", name, group=self.group_ids.get(name))
+                self.run("start", name, group=self.group_ids.get(name),
+                         program=self.programs.get(name, BINARY))
             self._killed_names.discard(name)
 
     def set_clock_offset(self, node, offset_ms):
@@ -186,8 +189,9 @@ class Lab:
     def _start_second_router(self, name):
         """Detaches the process, as `lab start` does."""
         path = self.get_config_path(name).resolve()
+        program = self.programs.get(name, BINARY)
         pid = subprocess.check_output(
-            ["sh", "-c", '"$@" >> node.log 2>&1 & echo $!', "sh", BINARY, "router", "run", path],
+            ["sh", "-c", '"$@" >> node.log 2>&1 & echo $!', "sh", program, "router", "run", path],
             cwd=path.parent, env=os.environ | SANITIZER_ENVIRONMENT, group=self.group_ids.get(name),
             start_new_session=True)
         self._second_routers[name] = self._second_routers[name].replace(pid=int(pid))

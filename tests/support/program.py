@@ -18,12 +18,12 @@ SANITIZER_ENVIRONMENT = {
 DOCUMENTED_STATUSES = range(4)
 
 
-def run_zanmere(*arguments, expected_status=0, **options):
+def run_zanmere(*arguments, expected_status=0, program=BINARY, **options):
     """Returns the `CompletedProcess`, with text output. `options` go to `subprocess.run`.
 
     `expected_status=None` accepts every documented status, but no signal or sanitizer report.
     """
-    command = [str(BINARY), *map(str, arguments)]
+    command = [str(program), *map(str, arguments)]
     result = subprocess.run(command, capture_output=True, text=True, errors="replace",
                             env=os.environ | SANITIZER_ENVIRONMENT, **options)
     allowed_statuses = DOCUMENTED_STATUSES if expected_status is None else [expected_status]

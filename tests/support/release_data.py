@@ -6,7 +6,7 @@ import tarfile
 from support.administration import Alliance
 from support.program import REPOSITORY_ROOT
 
-DATA_DIRECTORY = REPOSITORY_ROOT / "tests/data/0.1.0"
+DATA_DIRECTORY = REPOSITORY_ROOT / "tests/data"
 ARCHIVE_NAME = "files.tar.xz"
 ALLIANCE_PATHS = ("/", "/t0", "/t0/r0", "/t0/r1")
 REGION = "/t0/r0"
@@ -14,12 +14,12 @@ LISTING_COMMANDS = ("member list --verbose", "prefix list", "router list", "admi
                     "registry audit")
 # These advance when a registry or router merely runs.
 VOLATILE_FIELDS = {"revision", "confirmed_revision", "settled_revision", "enforced_revision",
-                   "witness"}
+                   "witness", "online", "release"}
 
 
-def extract_files(directory):
+def extract_files(release, directory):
     """Extracts the archive into `directory` and returns the release's listings, by alliance."""
-    with tarfile.open(DATA_DIRECTORY / ARCHIVE_NAME) as archive:
+    with tarfile.open(DATA_DIRECTORY / release / ARCHIVE_NAME) as archive:
         archive.extractall(directory)
     return json.loads((directory / "listings.json").read_text())
 

@@ -1,4 +1,4 @@
-"""Everything that release 0.1.0 stored opens, whole. `write_release_data.py` made the files."""
+"""Everything that earlier releases stored opens, whole. `write_release_data.py` made the files."""
 
 import shutil
 import tomllib
@@ -13,9 +13,14 @@ from support.release_data import (ALLIANCE_PATHS, REGION, assert_preserved, extr
 from support.traffic import Traffic
 
 
+@pytest.fixture(params=["0.1.0", "0.2.0"])
+def release(request):
+    return request.param
+
+
 @pytest.fixture
-def listings(tmp_path):
-    return extract_files(tmp_path)
+def listings(release, tmp_path):
+    return extract_files(release, tmp_path)
 
 
 @pytest.fixture
@@ -25,8 +30,16 @@ def lab(tmp_path, listings, require_namespaces):
         yield instance
 
 
+def read_upgraded_listings(lab, path):
+    """Checks that `lab up` has activated the new version, and omits that entry of the audit log."""
+    listings = read_listings(lab, path)
+    assert listings["registry audit"]["entries"].pop()["change"] == "alliance activate 3"
+    assert Alliance(lab, path).read_json("registry", "status")["active_version"] == 3
+    return listings
+
+
 def assert_traffic_is_validated(lab):
-    with Traffic(lab.list_nodes("member")) as traffic:
+    with Traffic([node for node in lab.list_nodes("member") if node.name != "leaver"]) as traffic:
         traffic.wait_for_delivery()
     traffic.report.assert_delivered()
 
@@ -38,7 +51,7 @@ def test_lab_resumes_with_every_record_and_accepts_changes(lab, listings):
     lab.up()
 
     for path in ALLIANCE_PATHS:
-        assert_preserved(listings[path], read_listings(lab, path), path)
+        assert_preserved(listings[path], read_upgraded_listings(lab, path), path)
     for log_file in lab.directory.rglob("*.log"):
         assert "ignored the stored state" not in log_file.read_text(), log_file
     assert_traffic_is_validated(lab)
@@ -54,7 +67,7 @@ def test_replica_with_an_empty_disk_catches_up_during_the_upgrade(lab, listings)
     lab.up()
     lab.kill("t0-r0-replica0")
 
-    assert_preserved(listings[REGION], read_listings(lab, REGION), REGION)
+    assert_preserved(listings[REGION], read_upgraded_listings(lab, REGION), REGION)
     lab.administer(REGION, "member", "remove", "portable")
 
 
@@ -66,7 +79,7 @@ def test_replicas_with_different_snapshots_sign_the_same_state_and_audit_log(lab
         lab.administer(path, "registry", "audit", "--verify")
 
 
-def test_public_files_identities_and_idempotency_keys_stay_valid(lab, listings, tmp_path):
+def test_public_files_identities_and_idempotency_keys_stay_valid(lab, release, listings, tmp_path):
     lab.up()
     region, public_directory = Alliance(lab, REGION), tmp_path / "public"
     entries = listings[REGION]["registry audit"]["entries"]
@@ -82,7 +95,10 @@ def test_public_files_identities_and_idempotency_keys_stay_valid(lab, listings, 
     region.run("seed", "rotate", "t0-r0-m0", "--identity", public_directory / "admin")
     verified_entries = region.read_json("registry", "audit", "--verify")["entries"]
     signatures = [entry["signature"] for entry in verified_entries]
-    assert signatures == ["unsigned"] * len(entries) + ["valid"]
+    unsigned_count = len(entries) if release == "0.1.0" else 1
+    # The activation and the seed change follow the release's entries.
+    valid_count = len(entries) - unsigned_count + 2
+    assert signatures == ["unsigned"] * unsigned_count + ["valid"] * valid_count
     region.run("member", "add", "departed", "--router", public_directory / "router.toml")
     expected_key = tomllib.loads((public_directory / "router.toml").read_text())["signing_key"]
     assert region.read_members()["departed"]["routers"][0]["signing_key"] == expected_key
@@ -101,7 +117,7 @@ def test_registry_is_recovered_from_one_stored_file(lab, listings, tmp_path, opt
     shutil.copy(tmp_path / "region.toml", lab.directory / "alliances/t0/r0/_alliance.toml")
     lab.up()
 
-    expected, actual = listings[REGION], read_listings(lab, REGION)
+    expected, actual = listings[REGION], read_upgraded_listings(lab, REGION)
     entries = expected.pop("registry audit")["entries"]
     expected_entries = entries if option == "--backup" else []
     assert_preserved(expected_entries, actual["registry audit"]["entries"][:-1], "audit log")

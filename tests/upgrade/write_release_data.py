@@ -46,12 +46,23 @@ def write_log_entries(lab, public_directory):
     region.run("admin", "add", "limited", create_identity(public_directory / "admin", "admin"),
                "--participant", "t0-r0-m0")
     region.run("seed", "rotate", "t0-r0-m0", "--identity", public_directory / "admin")
-    # Release 0.1.0 lets a border's key change its sibling.
     region.run("router", "drain", "t0-r0-border2",
-               "--identity", region.get_identity_directory("t0-r0-border0"))
+               "--identity", region.get_identity_directory("t0-r0-border2"))
     run_zanmere("router", "rotate-key", lab.get_config_path("t0-r0-m0"))
     create_identity(public_directory / "replica", "replica", "--control", "127.0.0.1:9")
     lab.join("joined", "/t0/r1")
+
+
+def write_life_cycles(lab):
+    """Leaves a share, a finished transfer, a departure and a prefix that is only announced."""
+    lab.run("join", "leaver", "--alliance", REGION, "--trial", "--prefix", "198.51.100.0/24",
+            "--prefix", "203.0.113.0/24")
+    lab.run("enforce", "leaver")
+    lab.run("transfer", "203.0.113.0/24", "--to", "joined")
+    lab.run("share", "203.0.113.128/25", "--with", "t0-r0-m0")
+    lab.run("leave", "leaver")
+    for path, participant in ("/", "t0"), ("/t0", "r0"):
+        lab.administer(path, "prefix", "add", participant, "198.18.0.0/24", "--trial")
 
 
 def renew_snapshots(lab):
@@ -77,6 +88,7 @@ def write_release_data(output_directory, directory):
         fill_snapshot(region)
         (directory / "public").mkdir()
         write_log_entries(lab, directory / "public")
+        write_life_cycles(lab)
         renew_snapshots(lab)
         time.sleep(SETTLEMENT_TIME_S)
         region.run("registry", "backup", directory / "region.backup")

@@ -98,7 +98,10 @@ PeerMessage Adversary::forge_consensus_message(const Host& receiver, PeerMessage
 
 Message Adversary::forge_hello(const AllianceState& state) {
   const Successions successions = forger_.forge_successions(state);
-  return ReplicaHello{state.id, state.version.incarnation, {successions, successions.back()}};
+  return ReplicaHello{.alliance = state.id,
+                      .incarnation = state.version.incarnation,
+                      .chain = {successions, successions.back()},
+                      .release = get_own_release()};
 }
 
 Message Adversary::forge_state_message(const AllianceState& state) {

@@ -22,7 +22,9 @@ TEST(ConfirmationTest, CountsWitnessesThatHaveTheStateFromAnotherServer) {
   std::deque<SenderHost> routers;
   for (const RouterHost& router : federation.routers) {
     routers.emplace_back(federation.network, root.descriptor.replicas, router.key)
-        .broadcast_message(encode_message(Watch{root.descriptor.id, root.get_state().version}));
+        .broadcast_message(encode_message(Watch{.alliance = root.descriptor.id,
+                                                .version = root.get_state().version,
+                                                .release = get_own_release()}));
   }
   scheduler.run_for(10s);
   EXPECT_TRUE(root.administrator.is_idle());

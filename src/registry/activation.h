@@ -1,0 +1,25 @@
+#pragma once
+
+#include <map>
+
+#include "alliance/release.h"
+#include "ledger/ledger.h"
+
+namespace zanmere {
+
+/// What a replica has last heard from the nodes of its alliance and its children, by signing key.
+/// It is not replicated.
+struct NodeVersions {
+  std::map<PublicKey, Release> releases;
+  /// The active version of the alliance of each child's replica.
+  std::map<PublicKey, ProtocolVersion> child_versions;
+};
+
+/// Returns why the leader must refuse an `ActivateVersion` among `changes`, or an empty string.
+/// Each attached child must have activated the version, because it stores this alliance's grants,
+/// and its nodes can go back until then. `watchers` has the keys of the connected routers.
+[[nodiscard]] std::string find_activation_error(const Ledger& ledger, const NodeVersions& versions,
+                                                const std::map<PublicKey, Version>& watchers,
+                                                const std::vector<Change>& changes);
+
+}  // namespace zanmere

@@ -1,0 +1,59 @@
+"""Releases in listings and metrics, and the activation of a version in a lab of release 0.2.0."""
+
+import pytest
+
+from support.administration import Alliance
+from support.lab import Lab
+from support.program import run_zanmere
+from support.release_data import ALLIANCE_PATHS, REGION, extract_files
+from support.waiting import wait_until
+
+
+@pytest.fixture
+def lab(tmp_path, require_namespaces):
+    """Has every node but one member's router, each started by itself as in a rolling upgrade."""
+    extract_files("0.2.0", tmp_path)
+    with Lab(tmp_path / "lab") as instance:
+        nodes = [node for node in instance.list_nodes() if node.name not in ("joined", "leaver")]
+        instance.start(*nodes)
+        instance.wait_until_ready(*nodes)
+        yield instance
+
+
+@pytest.mark.asan
+def test_alliances_activate_after_their_children(lab):
+    top, region = Alliance(lab, "/t0"), Alliance(lab, "/t0/r1")
+    assert top.read_json("registry", "status")["active_version"] == 2
+    top.assert_refused("child alliance r0", "alliance", "activate", "--force")
+    region.assert_refused("router joined (offline", "alliance", "activate")
+    region.assert_refused("replica 0 at", "alliance", "activate", 4, "--force")
+    region.run("alliance", "activate", "--force")
+    region.assert_refused("below the active version 3", "alliance", "activate", 2)
+
+    for path in reversed(ALLIANCE_PATHS):
+        lab.administer(path, "alliance", "activate")
+        assert Alliance(lab, path).read_json("registry", "status")["active_version"] == 3
+    lab.wait_until_ready(lab.join("later", REGION, "192.0.2.0/24"))
+
+
+def test_listings_and_metrics_show_releases_and_offline_routers(lab):
+    release = run_zanmere("--version").stdout.split()[-1]
+    region = Alliance(lab, REGION)
+
+    def list_offline_routers():
+        return {name for name, router in region.read_routers().items() if not router["online"]}
+
+    replicas = region.read_json("registry", "status")["replicas"]
+    assert [replica["release"] for replica in replicas] == [release] * 3
+    for name in "t0-r0-replica0", "t0-r0-m0":
+        metrics = lab.get_node(name).fetch_metrics()
+        assert metrics[f'zanmere_build_info{{release="{release}",supported_version="3"}}'] == 1
+        assert [value for series, value in metrics.items()
+                if series.startswith("zanmere_active_version")] == [2]
+    wait_until(lambda: not list_offline_routers(), "every router is online")
+
+    lab.kill("t0-r0-m0")
+    lab.pause("t0-r0-border0")
+    wait_until(lambda: list_offline_routers() == {"t0-r0-m0", "t0-r0-border0"},
+               "the killed and the paused router are offline")
+    assert {router["release"] for router in region.read_routers().values()} == {release}
