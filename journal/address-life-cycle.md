@@ -91,6 +91,36 @@ The statement at first lived only in memory, because an old disk with it could b
 would then pass spoofed packets. But a gateway that restarted after leaving dropped all traffic until its registry
 repeated the statement. The router now stores it, and the registry refuses that router's key in a new join.
 
+That refusal first used the list of revoked keys, which holds the last 4,096. An older key could join again, and a recovery
+without a backup lost the whole list. An unbounded list in the ledger would have fixed only the first case. The signed state
+now holds 8 bytes of each departed key, because every recovery starts from a state. A collision would only refuse a new
+identity.
+
+## Commands that did not do what they said
+
+`member apply` did not ask the children, and no dry run asked any other registry. A dry run is now a read that carries
+the changes, and the leader examines it with the code that examines a change.
+
+`--trial` inside an enforced block exited 0 and enforced the member. Lowering the addresses as a side effect would break
+the rule that only an explicit command does so, so the leader refuses the request. Neither fix changes how a log entry
+is applied, so both work before version 3 is active.
+
+## A trial whose routers are down
+
+Other members kept tagging packets for a dead router, although nothing protected the addresses yet.
+
+| Option | Cost |
+|---|---|
+| The last hop sends natively when the member does not answer | A border has no native port. |
+| The region requests `announced`, as `member leave` does | That lowers any stage, so it could overtake a `prefix enforce` at the root. |
+| The region requests a suspension, which the root applies only to addresses whose target is not `enforced` (chosen) | A new action, which needs version 3 up to the root |
+
+In a `2x2x1` lab, a member of another top-level alliance installed the lower stage 10.2 s after the router was killed.
+
+The first version counted only lease requests as activity, so it could suspend a trial between the
+router's first report and its next renewal. Addresses that only pass through `trial` on their way to `announced` are not
+suspended, because the registry would then restart the trial against the administrator's command.
+
 ## Checks
 
 Each row removes one check, and counts the failures.
@@ -115,5 +145,5 @@ of 3,000 members. Ten of its routers have been dead for longer than a lease. The
 | Join on trial | 4.0 | 3 s from the router's start |
 | Enforce | 0.4 | |
 | Share; unshare | 0.3; 0.2 | |
-| Transfer | 2.2 | 1.5 s for packets in flight |
+| Transfer, before it had a [switch time](transfer-switch.md) | 2.2 | 1.5 s for packets in flight |
 | Leave | 2.7 | 1.5 s for packets in flight |

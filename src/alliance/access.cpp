@@ -23,6 +23,17 @@ bool affects_sibling(const RouterLocation& location, const Change& change) {
                            : location.participant->routers.size() > 1;
 }
 
+/// A member whose routers have failed must not depend on another carrier to get its traffic back.
+/// The change covers all of its addresses, so that it cannot fragment the federation's stages.
+bool lowers_own_stage(const AllianceState& state, const Participant& member,
+                      const ChangeRequest& request) {
+  const auto* change =
+      request.changes.size() == 1 ? std::get_if<SetStage>(&request.changes.front()) : nullptr;
+  return state.active_version >= kRollingUpgradeVersion && change != nullptr &&
+         member.kind == ParticipantKind::kMember && change->participant == member.name &&
+         change->prefixes.empty() && change->stage == Stage::kAnnounced;
+}
+
 Actor authorize_participant(const std::string& actor, const Participant* participant,
                             const ChangeRequest& request) {
   if (participant == nullptr || !std::ranges::all_of(request.changes, [&](const Change& change) {
@@ -79,8 +90,10 @@ Actor authorize_request(const AllianceState& state, const PublicKey& key,
   validate_request(request);
   if (const Administrator* administrator = state.find_administrator(key)) {
     if (!administrator->participant) return {administrator->name};
-    return authorize_participant(administrator->name,
-                                 state.find_participant(*administrator->participant), request);
+    const Participant* participant = state.find_participant(*administrator->participant);
+    if (participant != nullptr && lowers_own_stage(state, *participant, request))
+      return {administrator->name, participant->id};
+    return authorize_participant(administrator->name, participant, request);
   }
   if (const auto location = state.find_router(key)) {
     const std::string& name = location->router->descriptor.name;

@@ -4,6 +4,8 @@
 #include <string_view>
 
 #include "alliance/identifiers.h"
+#include "alliance/protocol_version.h"
+#include "base/time.h"
 #include "net/range_set.h"
 
 // The parts of an alliance's state that describe addresses between two owners or stages. Append new
@@ -51,6 +53,7 @@ enum class AddressAction : std::uint8_t {
   kEnforce,         ///< To enforce the addresses, from any stage.
   kEndShares,       ///< To withdraw all rights to send, because the owner is gone.
   kAcceptTransfer,  ///< To move prefixes whose transfer is prepared.
+  kSuspendTrial,    ///< Since version 3: to make those addresses announced that are on trial.
 };
 
 /// What ends a `Transition`.
@@ -59,6 +62,9 @@ enum class TransitionEnd : std::uint8_t {
   kGracePeriod,      ///< That, and the packets of earlier revisions have arrived.
   kRouterStart,      ///< That, and a router of `participant` accepts tags.
   kAcknowledgement,  ///< The parent has applied `action`.
+  /// Since version 3: its revision is settled here, and the leader has set a switch time. It then
+  /// becomes a grace period with that time.
+  kSwitchTime,
 };
 
 /// Transitions with equal keys wait for the same timer.
@@ -79,13 +85,21 @@ struct Transition {
   std::optional<ParticipantId> participant;
   /// Performed here at the end of the transition or, for `kAcknowledgement`, by the parent.
   AddressAction action = AddressAction::kNone;
+  Since<kRollingUpgradeVersion> since_version_3;
+  /// `participant` has lost `ranges` in a transfer, and gets the packets with an earlier stamp.
+  std::optional<WallTime> switch_time;
 
   bool operator==(const Transition&) const = default;
 
   [[nodiscard]] TransitionKey get_key() const { return {version, end, participant}; }
   /// Returns whether it ends only on an observation of the leader.
   [[nodiscard]] bool has_timer() const {
-    return end == TransitionEnd::kGracePeriod || end == TransitionEnd::kRouterStart;
+    return end == TransitionEnd::kGracePeriod || end == TransitionEnd::kRouterStart ||
+           end == TransitionEnd::kSwitchTime;
+  }
+  /// Returns whether packets to `ranges` still go to `participant`, which is their previous owner.
+  [[nodiscard]] bool is_owner_switch() const {
+    return end == TransitionEnd::kSwitchTime || switch_time.has_value();
   }
 };
 

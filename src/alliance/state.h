@@ -185,7 +185,8 @@ struct Participant {
 struct Administrator {
   std::string name;
   PublicKey key{};
-  /// If set, the key may change only this participant's seed, router keys and endpoints.
+  /// If set, the key may change only this participant's seed, router keys and endpoints. It may
+  /// also make all addresses of a member announced.
   std::optional<std::string> participant;
 
   bool operator==(const Administrator&) const = default;
@@ -299,6 +300,10 @@ struct AllianceState {
   std::optional<WitnessSelection> witness_selection;
   /// A key that is kept offline. It can certify a recovery in place of two replicas.
   std::optional<PublicKey> recovery_key;
+  Since<kRollingUpgradeVersion> since_version_3;
+  /// The first 8 bytes of the signing key of every router that has left, sorted. Such a key is
+  /// refused for ever, so the list is part of the state, which every recovery has.
+  std::vector<std::uint64_t> departed_keys;
 
   bool operator==(const AllianceState&) const = default;
 

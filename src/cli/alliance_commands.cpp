@@ -134,7 +134,8 @@ void define_administrator_addition(const RegistryGroup& group) {
   command.add_option("FILE", arguments.public_file, "The administrator's public file")->required();
   command
       .add_option("--participant", arguments.participant,
-                  "Limit the key to this participant's seed, router keys and endpoints")
+                  "Limit the key to this participant's seed, router keys and endpoints, and to "
+                  "`prefix relax NAME --announced`")
       ->type_name("NAME");
 }
 

@@ -48,7 +48,8 @@ BootTime AllianceAgent::poll(Instant now) {
       now.boot, {.needs_every_server = is_registered && (is_registry_overdue || has_clock_mismatch),
                  .uses_witnesses = is_registered,
                  .is_witness = is_registered && find_witness(own_key_.public_key) != nullptr,
-                 .renewal_interval = renewal_interval_});
+                 .renewal_interval = renewal_interval_,
+                 .wall_offset = now.get_wall_offset()});
 
   extend_lease(subscription_.get_read_time(), LeaseSource::kRegistry);
   if (subscription_.is_revoked()) {

@@ -45,6 +45,9 @@ struct LeaseRequest {
   std::uint64_t nonce = 0;
   /// The client gets its states from the leader, so a follower sends none until the next request.
   bool has_leader = false;
+  Since<kRollingUpgradeVersion> since_version_3;
+  /// A router's clock, from which the leader derives the switch time of a transfer.
+  std::optional<WallTime> time;
 };
 
 struct LeaseReply {

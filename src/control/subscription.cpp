@@ -206,6 +206,7 @@ std::vector<WitnessConnection> Subscription::list_witness_connections() const {
 
 BootTime Subscription::poll(BootTime now, const SubscriptionMode& mode) {
   renewal_interval_ = mode.renewal_interval;
+  wall_offset_ = mode.wall_offset;
   if (!are_servers_current_) update_servers();
   apply_evidence();
   const Session* leader = find_leader();
@@ -244,7 +245,9 @@ void Subscription::send_lease_request(Session& session, bool has_leader, BootTim
   }
   session.request = {++last_nonce_, now, now + kKeepAliveInterval};
   session.next_request_time = next_round_time_;
-  transport_.send(session.connection, encode_message(LeaseRequest{last_nonce_, has_leader}));
+  LeaseRequest request{last_nonce_, has_leader};
+  if (wall_offset_) request.time = WallTime(now.time_since_epoch() + *wall_offset_);
+  transport_.send(session.connection, encode_message(request));
 }
 
 bool Subscription::open_session(Server& server, BootTime now) {

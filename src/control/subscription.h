@@ -22,6 +22,8 @@ struct SubscriptionMode {
   /// Tests those connections regularly, because other routers reach this one through them.
   bool is_witness = false;
   Duration renewal_interval = kLeaseRenewalInterval;
+  /// The `Instant::get_wall_offset` of a router, whose lease requests carry its time.
+  std::optional<Duration> wall_offset;
 };
 
 /// Follows one alliance's state and collects evidence that it is current. It asks the leader and
@@ -159,6 +161,7 @@ class Subscription {
   StateHandler state_handler_;
   MessageHandler message_handler_;
   Duration renewal_interval_{};
+  std::optional<Duration> wall_offset_;
   std::minstd_rand random_;
   StatePublisher publisher_;
   std::vector<Server> servers_;

@@ -181,7 +181,8 @@ void settle_grants(Ledger& ledger) {
     grants.clear();
     ledger.settled_grant = {};
   }
-  while (!grants.empty() && is_settled_below(ledger, grants.front().revision)) {
+  while (!grants.empty() && is_settled_below(ledger, grants.front().revision) &&
+         !awaits_owner_switch(ledger, grants.front().revision)) {
     ledger.settled_grant = grants.front().parent_version;
     grants.erase(grants.begin());
   }

@@ -110,6 +110,11 @@ struct RecordObservations {
   std::vector<RouterSetting> router_settings;
   /// Transitions whose router has started, or whose grace period has passed.
   std::vector<TransitionKey> elapsed_transitions;
+  Since<kRollingUpgradeVersion> since_version_3;
+  /// For those of the transitions that wait for a switch time.
+  WallTime switch_time;
+  /// Members on trial that have no running router.
+  std::vector<ParticipantId> stopped_members;
 
   bool operator==(const RecordObservations&) const = default;
 };

@@ -1,6 +1,7 @@
 #include "ledger/editor.h"
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 
 #include "alliance/release.h"
 #include "alliance/state_limits.h"
@@ -15,6 +16,8 @@ namespace zanmere {
 namespace {
 
 constexpr std::size_t kMaxParticipantCount = 10'000;
+
+std::uint64_t truncate_key(const PublicKey& key) { return boost::endian::load_big_u64(key.data()); }
 
 /// Makes one change of each type to the next revision.
 class Editor {
@@ -50,8 +53,17 @@ class Editor {
   }
 
   void operator()(const RemoveParticipant& change) {
-    if (change.has_left) validate_departure(state_, get_member(change.name));
-    const ParticipantId id = get_member(change.name).id;
+    const Participant& member = get_member(change.name);
+    if (change.has_left) {
+      validate_departure(state_, member);
+      for (const Router& router : member.routers)
+        record_departed_key(router.descriptor.signing_key);
+      // The registry also tells the member's revoked routers of the departure.
+      for (const RevokedKey& revoked : ledger_.revoked_keys) {
+        if (revoked.participant == member.id) record_departed_key(revoked.key);
+      }
+    }
+    const ParticipantId id = member.id;
     std::erase_if(state_.participants, [&](const auto& entry) { return entry.id == id; });
     std::erase_if(state_.administrators,
                   [&](const auto& entry) { return entry.participant == change.name; });
@@ -148,6 +160,9 @@ class Editor {
     if (change.version > get_own_release().supported_version)
       throw UnsupportedVersionError(describe_unsupported_version(change.version));
     state_.active_version = change.version;
+    for (const RevokedKey& revoked : ledger_.revoked_keys) {
+      if (revoked.has_left) record_departed_key(revoked.key);
+    }
   }
 
   void operator()(const AttachParent& change) {
@@ -230,10 +245,19 @@ class Editor {
       add_seed(router, state_.version.revision, context_.entropy);
   }
 
+  void record_departed_key(const PublicKey& key) {
+    std::vector<std::uint64_t>& keys = state_.departed_keys;
+    const auto matches = std::ranges::equal_range(keys, truncate_key(key));
+    if (state_.active_version >= kRollingUpgradeVersion && matches.empty())
+      keys.insert(matches.begin(), truncate_key(key));
+  }
+
   /// With its stored departure, such a router passes spoofed packets until it has a lease.
   void refuse_departed_router(const RouterDescriptor& router) const {
     const RevokedKey* revoked = find_by(ledger_.revoked_keys, &RevokedKey::key, router.signing_key);
-    if (revoked == nullptr || !revoked->has_left) return;
+    if ((revoked == nullptr || !revoked->has_left) &&
+        !std::ranges::binary_search(state_.departed_keys, truncate_key(router.signing_key)))
+      return;
     throw InputError(
         "router {} has left, and may still pass traffic natively; give it a new identity",
         router.name);

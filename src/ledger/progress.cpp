@@ -83,7 +83,7 @@ std::string describe_transition(const Ledger& ledger, const RouterPositions& pos
       state.find_participant(transition.participant.value_or(ParticipantId{}));
   if (transition.end == TransitionEnd::kRouterStart && member != nullptr)
     return fmt::format("a router of {} to connect and become ready", member->name);
-  return "the packets in flight";
+  return transition.is_owner_switch() ? "the switch to the new owner" : "the packets in flight";
 }
 
 std::string describe_unfinished_request(const Ledger& ledger, const RouterPositions& positions,

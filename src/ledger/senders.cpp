@@ -86,6 +86,16 @@ void end_obsolete_shares(const AllianceState& previous, AllianceState& next,
   perform_action(next, AddressAction::kEndShares, obsolete);
 }
 
+/// Keeps packets to `lost` flowing towards `previous_owner` until every router has a switch time.
+void start_owner_switch(AllianceState& next, const Participant& previous_owner,
+                        const RangeSet& lost, const RangeSet& owned) {
+  const bool has_switch_time = next.active_version >= kRollingUpgradeVersion;
+  start_transition(
+      next, {.end = has_switch_time ? TransitionEnd::kSwitchTime : TransitionEnd::kGracePeriod,
+             .ranges = has_switch_time ? lost : lost & owned,
+             .participant = previous_owner.id});
+}
+
 /// `owned` is what all participants of `next` own.
 void update_outgoing(const AllianceState& previous, AllianceState& next,
                      const RangeSet& transferred, const RangeSet& owned) {
@@ -97,17 +107,22 @@ void update_outgoing(const AllianceState& previous, AllianceState& next,
     start_transition(next, {.ranges = gained | lost, .participant = participant.id});
     participant.outgoing = (participant.outgoing | lost) - participant.owned;
   }
+  if (next.delegation) {
+    start_owner_switch(
+        next, next.participants.front(),
+        get_external_transfers(previous) & next.delegation->receivable & next.delegation->ranges,
+        {});
+  }
   for (Participant& participant : next.participants) {
     if (participant.outgoing.empty()) continue;
     // Inside the alliance, a transfer ends after a grace period that follows both settlements
     // above.
     const RangeSet lost = participant.outgoing & previous.find_participant(participant.id)->owned;
-    start_transition(next, {.end = TransitionEnd::kGracePeriod,
-                            .ranges = lost & owned,
-                            .participant = participant.id});
+    start_owner_switch(next, participant, lost, owned);
     RangeSet unfinished = get_external_transfers(next);
     for (const Transition& transition : next.transitions) {
-      if (transition.end == TransitionEnd::kGracePeriod && transition.participant == participant.id)
+      if ((transition.end == TransitionEnd::kGracePeriod || transition.is_owner_switch()) &&
+          transition.participant == participant.id)
         unfinished = unfinished | (transition.ranges & owned);
     }
     participant.outgoing = participant.outgoing & unfinished;
@@ -188,9 +203,13 @@ RangeSet advance_transfers(const AllianceState& previous, AllianceState& next) {
     if (!participant.accepted.empty())
       moved = moved | move_accepted_prefixes(previous, next, participant);
   }
-  if (!previous.delegation || !next.delegation) return moved;
-  const RangeSet departed = get_external_transfers(next) & previous.delegation->ranges;
-  if (!departed.empty()) withdraw_departed_prefixes(next, *next.delegation, departed);
+  RangeSet departed;
+  if (previous.delegation) departed = get_external_transfers(next) & previous.delegation->ranges;
+  if (next.delegation && !departed.empty())
+    withdraw_departed_prefixes(next, *next.delegation, departed);
+  // The transfer would otherwise stay unsettled until a router of the previous owner starts.
+  if (next.active_version >= kRollingUpgradeVersion && !(moved.empty() && departed.empty()))
+    cancel_trial_start(next, moved | departed);
   return moved;
 }
 

@@ -7,6 +7,10 @@
 // A transfer first makes a prefix receivable for both participants that lead to its old and its new
 // owner, in each alliance between the two. No router returns a packet to where it came from, so a
 // packet then reaches one of the owners, in whatever order the routers learn of the move.
+//
+// One participant chooses the direction of a packet, in the alliance where the packet joins that
+// path. All its routers must choose the same for all copies. Each alliance therefore publishes a
+// switch time in advance, and its routers compare that with the time in the packet's stamp.
 
 namespace zanmere {
 

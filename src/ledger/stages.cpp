@@ -58,6 +58,7 @@ void set_target_stage(StageMap& target, const RangeSet& protected_ranges, Addres
   if (action == AddressAction::kAnnounce) announce_ranges(target, ranges - protected_ranges);
   if (action == AddressAction::kStopTagging) announce_ranges(target, ranges);
   if (action == AddressAction::kStartTrial) target.untagged = target.untagged - ranges;
+  if (action == AddressAction::kSuspendTrial) announce_ranges(target, ranges & target.unenforced);
   if (action == AddressAction::kRelax) target.unenforced = target.unenforced | ranges;
   if (action == AddressAction::kEnforce)
     target = {target.unenforced - ranges, target.untagged - ranges};

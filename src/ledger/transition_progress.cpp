@@ -89,6 +89,8 @@ bool is_transition_due(const Ledger& ledger, const Transition& transition) {
   const AllianceState& state = ledger.state;
   if (transition.end == TransitionEnd::kAcknowledgement)
     return !state.delegation || state.delegation->request_version >= transition.version;
+  if (transition.end == TransitionEnd::kSwitchTime)
+    return ledger.settled_revision >= transition.version.revision;
   if (!is_settled_below(ledger, transition.version.revision, transition.participant)) return false;
   if (transition.end == TransitionEnd::kSettlement && transition.action == AddressAction::kNone)
     return true;
@@ -115,7 +117,12 @@ std::optional<AllianceState> end_transitions(const Ledger& ledger,
       remaining.push_back(transition);
     }
   }
-  if (remaining.size() == state.transitions.size() && observations.router_settings.empty())
+  const auto has_trial = [&](ParticipantId id) {
+    const Participant* member = state.find_participant(id);
+    return member != nullptr && member->owned.overlaps(collect_settled_trials(state));
+  };
+  if (remaining.size() == state.transitions.size() && observations.router_settings.empty() &&
+      std::ranges::none_of(observations.stopped_members, has_trial))
     return std::nullopt;
 
   AllianceState next = begin_revision(state);
@@ -128,10 +135,31 @@ std::optional<AllianceState> end_transitions(const Ledger& ledger,
     }
   }
   for (const Transition* transition : ended) {
-    if (transition->end != TransitionEnd::kAcknowledgement)
+    if (transition->end == TransitionEnd::kSwitchTime) {
+      start_transition(next, {.end = TransitionEnd::kGracePeriod,
+                              .ranges = transition->ranges,
+                              .participant = transition->participant,
+                              .switch_time = observations.switch_time});
+    } else if (transition->end != TransitionEnd::kAcknowledgement) {
       perform_action(next, transition->action, transition->ranges);
+    }
   }
+  for (const ParticipantId member : observations.stopped_members)
+    suspend_trial(state, next, member);
   return next;
+}
+
+bool awaits_owner_switch(const Ledger& ledger, Revision revision) {
+  const std::optional<Delegation>& delegation = ledger.state.delegation;
+  // The grace period of a parent at version 2 is shorter than the wait for the switch time.
+  const bool does_parent_wait =
+      !delegation || delegation->parent_active_version >= kRollingUpgradeVersion;
+  return std::ranges::any_of(ledger.state.transitions, [&](const Transition& transition) {
+    if (transition.end == TransitionEnd::kSwitchTime)
+      return transition.version.revision <= revision;
+    return transition.switch_time &&
+           (!does_parent_wait || transition.version.revision > ledger.settled_revision);
+  });
 }
 
 bool track_request(AllianceState& state, const std::vector<Change>& changes) {

@@ -14,9 +14,14 @@ namespace zanmere {
 
 /// Returns the next revision without the transitions that can end, and with their actions
 /// performed, or `std::nullopt` if it would be the same. `observations` also changes the routers'
-/// settings.
+/// settings, and suspends trials.
 [[nodiscard]] std::optional<AllianceState> end_transitions(const Ledger& ledger,
                                                            const RecordObservations& observations);
+
+/// Returns whether a transfer keeps the grant that made `revision` from counting as settled. The
+/// parent starts its grace period on that report, so every router must have the switch time by
+/// then.
+[[nodiscard]] bool awaits_owner_switch(const Ledger& ledger, Revision revision);
 
 /// Records what `changes`, which have just made `state`, still wait for. Returns false for nothing.
 bool track_request(AllianceState& state, const std::vector<Change>& changes);

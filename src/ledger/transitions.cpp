@@ -42,6 +42,7 @@ void start_transition(AllianceState& next, Transition transition) {
 
 void perform_action(AllianceState& next, AddressAction action, const RangeSet& ranges) {
   if (action == AddressAction::kNone || ranges.empty()) return;
+  if (action == AddressAction::kSuspendTrial && !can_suspend_trials(next)) return;
   if (action == AddressAction::kEndShares) return end_shares(next, ranges);
   if (action == AddressAction::kAcceptTransfer) return accept_transfer(next, ranges);
   if (action == AddressAction::kStopTagging || action == AddressAction::kEnforce)
@@ -77,6 +78,32 @@ RangeSet collect_unsettled_ranges(const AllianceState& state) {
   return merge_field(state.transitions, &Transition::ranges) |
          merge_field(state.quarantines, &Quarantine::ranges) |
          (state.delegation ? state.delegation->unsettled : RangeSet());
+}
+
+bool can_suspend_trials(const AllianceState& state) {
+  return state.active_version >= kRollingUpgradeVersion &&
+         (!state.delegation || state.delegation->parent_active_version >= kRollingUpgradeVersion);
+}
+
+RangeSet collect_settled_trials(const AllianceState& state) {
+  RangeSet ranges = state.stages.unenforced - state.stages.untagged;
+  if (state.delegation) ranges = (ranges & state.delegation->ranges) - state.delegation->unsettled;
+  for (const Transition& transition : state.transitions) {
+    if (transition.end != TransitionEnd::kRouterStart) ranges = ranges - transition.ranges;
+  }
+  return ranges;
+}
+
+void suspend_trial(const AllianceState& previous, AllianceState& next, ParticipantId member_id) {
+  const Participant* member = previous.find_participant(member_id);
+  if (member == nullptr || member->kind != ParticipantKind::kMember) return;
+  const RangeSet ranges = member->owned & collect_settled_trials(previous);
+  cancel_trial_start(next, ranges);
+  perform_action(next, AddressAction::kSuspendTrial, ranges);
+  start_transition(next, {.end = TransitionEnd::kRouterStart,
+                          .ranges = ranges,
+                          .participant = member_id,
+                          .action = AddressAction::kStartTrial});
 }
 
 RangeSet find_unenforceable_ranges(const AllianceState& state, const Participant& participant) {

@@ -24,6 +24,13 @@ void cancel_trial_start(AllianceState& next, const RangeSet& ranges);
 /// Returns the addresses for which a change here or above is not yet in force everywhere.
 [[nodiscard]] RangeSet collect_unsettled_ranges(const AllianceState& state);
 
+/// Returns whether the active versions of the alliance and its parent have `kSuspendTrial`.
+[[nodiscard]] bool can_suspend_trials(const AllianceState& state);
+/// Returns the addresses on trial, without those that only pass that stage on their way to another.
+[[nodiscard]] RangeSet collect_settled_trials(const AllianceState& state);
+/// Makes the member's addresses on trial announced, until one of its routers accepts tags again.
+void suspend_trial(const AllianceState& previous, AllianceState& next, ParticipantId member_id);
+
 /// Returns the addresses of `participant` that cannot be enforced, because their member has no
 /// running router or one with `pass_until_enrolled`.
 [[nodiscard]] RangeSet find_unenforceable_ranges(const AllianceState& state,

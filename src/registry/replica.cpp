@@ -103,10 +103,10 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
   if (client.role) {
     client.last_activity_time = now.boot;
     if (std::holds_alternative<Watch>(message)) client.is_on_standby = false;
+    transitions_.observe_message(client.key, connection, message, now.boot);
+    if (std::holds_alternative<RouterReport>(message)) return;
     if (std::holds_alternative<Standby>(message)) {
       client.is_on_standby = true;
-    } else if (const auto* report = std::get_if<RouterReport>(&message)) {
-      transitions_.record_report(client.key, *report);
     } else if (const auto* reply = std::get_if<ReachabilityReply>(&message)) {
       probe_.handle_reply(client.key, client.probe, *reply);
     } else if (const auto* usage_reply = std::get_if<UsageReply>(&message)) {
@@ -147,7 +147,7 @@ BootTime Replica::poll_services(Instant now) {
   update_leadership();
   deadline = std::min({deadline, propose_certificates(now.boot), parent_.poll(now.boot),
                        reports_.poll(now.boot), watches_.poll(term_, now.boot),
-                       transitions_.poll(term_, now.boot)});
+                       transitions_.poll(term_, now)});
   probe_.poll(term_);
   usage_.poll(term_, now.boot);
   clients_.serve_clients(now.boot, [&](ConnectionId connection, Client& client) {

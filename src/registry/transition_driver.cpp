@@ -3,22 +3,51 @@
 #include <algorithm>
 
 #include "ledger/transition_progress.h"
+#include "ledger/transitions.h"
 #include "tag/constants.h"
 
 namespace zanmere {
+namespace {
 
-void TransitionDriver::record_report(const PublicKey& router_key, const RouterReport& report) {
-  reports_[router_key] = report;
-  compared_version_ = {};
+/// A trial is suspended when its routers have missed three lease renewals.
+constexpr std::chrono::seconds kTrialTimeout{10};
+constexpr std::chrono::seconds kTrialCheckInterval{2};
+
+/// The time from the choice of a switch time until that time. A border that misses the revision is
+/// unready before the first packet with a later stamp arrives, even from a clock that is ahead.
+constexpr Duration kSwitchDelay = kBorderRenewalTimeout + kTimestampTolerance;
+
+/// No router accepts a datagram that is older than the tolerance, or a stamp that is twice as old.
+Duration get_grace_period(const Transition& transition) {
+  return transition.switch_time ? kSwitchDelay + 2 * kTimestampTolerance : kTimestampTolerance;
+}
+
+}  // namespace
+
+void TransitionDriver::observe_message(const PublicKey& router_key, ConnectionId connection,
+                                       const Message& message, BootTime now) {
+  RouterObservation& router = routers_[router_key];
+  if (const auto* report = std::get_if<RouterReport>(&message)) {
+    router.report = *report;
+    router.report_connection = connection;
+    compared_version_ = {};
+  } else if (const auto* request = std::get_if<LeaseRequest>(&message)) {
+    if (request->time) router.wall_offset = Instant{now, *request->time}.get_wall_offset();
+  } else if (std::holds_alternative<Watch>(message) && router.report &&
+             connection != router.report_connection) {
+    // A restarted process acknowledges the state before it sends its first report.
+    router.report->accepts_tags = false;
+  }
+  if (router.report && router.report->accepts_tags) router.activity_time = now;
 }
 
 bool TransitionDriver::has_started_router(const Transition& transition) const {
   const Participant* member =
       context_.ledger.state.find_participant(transition.participant.value_or(ParticipantId{}));
   return member != nullptr && std::ranges::any_of(member->routers, [&](const Router& router) {
-           const auto report = reports_.find(router.descriptor.signing_key);
+           const auto report = get_observation(router).report;
            const auto position = context_.positions.find(router.descriptor.signing_key);
-           return router.is_settled() && report != reports_.end() && report->second.accepts_tags &&
+           return router.is_settled() && report && report->accepts_tags &&
                   position != context_.positions.end() &&
                   position->second.applied_revision >= transition.version.revision;
          });
@@ -28,20 +57,51 @@ std::vector<RouterSetting> TransitionDriver::list_changed_settings() const {
   std::vector<RouterSetting> settings;
   for (const Participant& participant : context_.ledger.state.participants) {
     for (const Router& router : participant.routers) {
-      const auto report = reports_.find(router.descriptor.signing_key);
-      if (report != reports_.end() &&
-          report->second.passes_until_enrolled != router.passes_until_enrolled) {
-        settings.push_back({router.id, report->second.passes_until_enrolled});
-      }
+      const auto report = get_observation(router).report;
+      if (report && report->passes_until_enrolled != router.passes_until_enrolled)
+        settings.push_back({router.id, report->passes_until_enrolled});
     }
   }
   return settings;
 }
 
-BootTime TransitionDriver::poll(std::uint64_t term, BootTime now) {
+TransitionDriver::RouterObservation TransitionDriver::get_observation(const Router& router) const {
+  const auto entry = routers_.find(router.descriptor.signing_key);
+  return entry == routers_.end() ? RouterObservation{} : entry->second;
+}
+
+std::vector<ParticipantId> TransitionDriver::list_stopped_members(BootTime now) const {
+  const AllianceState& state = context_.ledger.state;
+  if (!can_suspend_trials(state)) return {};
+  const RangeSet trials = collect_settled_trials(state);
+  const auto is_running = [&](const Router& router) {
+    return get_observation(router).activity_time > now - kTrialTimeout;
+  };
+  std::vector<ParticipantId> members;
+  for (const Participant& member : state.participants) {
+    if (member.kind == ParticipantKind::kMember && member.owned.overlaps(trials) &&
+        std::ranges::none_of(member.routers, is_running))
+      members.push_back(member.id);
+  }
+  return members;
+}
+
+WallTime TransitionDriver::estimate_router_time(Instant now) const {
+  std::vector<Duration> offsets{now.get_wall_offset()};
+  for (const Participant& participant : context_.ledger.state.participants) {
+    for (const Router& router : participant.routers) {
+      if (const auto offset = get_observation(router).wall_offset) offsets.push_back(*offset);
+    }
+  }
+  std::ranges::sort(offsets);
+  return WallTime(now.boot.time_since_epoch() + offsets[offsets.size() / 2]);
+}
+
+BootTime TransitionDriver::poll(std::uint64_t term, Instant now) {
   const Ledger& ledger = context_.ledger;
   if (!context_.is_leader) {
-    reports_.clear();
+    routers_.clear();
+    next_trial_check_time_.reset();
     return BootTime::max();
   }
   if (ledger.state.active_version < kLifeCycleVersion && std::exchange(upgrade_term_, term) != term)
@@ -52,20 +112,30 @@ BootTime TransitionDriver::poll(std::uint64_t term, BootTime now) {
     changed_settings_ = list_changed_settings();
   observations.router_settings = changed_settings_;
 
+  // The leader's heartbeats cause enough polls, so this check needs no deadline.
+  if (!next_trial_check_time_) next_trial_check_time_ = now.boot + kTrialTimeout;
+  if (now.boot >= *next_trial_check_time_) {
+    // If this process was paused, the routers first need time to renew their leases.
+    const bool was_paused = now.boot >= *next_trial_check_time_ + kTrialCheckInterval;
+    next_trial_check_time_ = now.boot + (was_paused ? kTrialTimeout : kTrialCheckInterval);
+    if (auto members = list_stopped_members(now.boot); !members.empty() && !was_paused)
+      context_.propose_command(RecordObservations{.stopped_members = std::move(members)});
+  }
+
   BootTime next_deadline = BootTime::max();
   auto earlier_deadlines = std::exchange(grace_deadlines_, {});
   for (const Transition& transition : ledger.state.transitions) {
     if (!transition.has_timer() || !is_transition_due(ledger, transition)) continue;
     const TransitionKey key = transition.get_key();
-    if (transition.end == TransitionEnd::kRouterStart) {
-      if (has_started_router(transition)) observations.elapsed_transitions.push_back(key);
+    if (transition.end != TransitionEnd::kGracePeriod) {
+      if (transition.end == TransitionEnd::kSwitchTime || has_started_router(transition))
+        observations.elapsed_transitions.push_back(key);
       continue;
     }
-    // No router accepts an older datagram.
     const BootTime deadline =
-        earlier_deadlines.emplace(key, now + kTimestampTolerance).first->second;
+        earlier_deadlines.emplace(key, now.boot + get_grace_period(transition)).first->second;
     grace_deadlines_[key] = deadline;
-    if (now >= deadline) {
+    if (now.boot >= deadline) {
       observations.elapsed_transitions.push_back(key);
     } else {
       next_deadline = std::min(next_deadline, deadline);
@@ -73,7 +143,11 @@ BootTime TransitionDriver::poll(std::uint64_t term, BootTime now) {
   }
   const bool is_new =
       std::exchange(proposal_, {term, observations}) != std::pair(term, observations);
-  if (is_new && observations != RecordObservations{}) context_.propose_command(observations);
+  if (!is_new || observations == RecordObservations{}) return next_deadline;
+  if (std::ranges::count(observations.elapsed_transitions, TransitionEnd::kSwitchTime,
+                         &TransitionKey::end) > 0)
+    observations.switch_time = estimate_router_time(now) + kSwitchDelay;
+  context_.propose_command(observations);
   return next_deadline;
 }
 

@@ -7,23 +7,41 @@
 namespace zanmere {
 
 /// Proposes what only the leader can observe about the address life cycle: the routers' settings,
-/// that a router accepts tags, and that the packets of an earlier revision have arrived.
+/// that a member's routers have started or stopped, the switch time of a transfer, and that the
+/// packets of an earlier revision have arrived.
 class TransitionDriver {
  public:
   explicit TransitionDriver(ReplicaContext& context) : context_(context) {}
 
-  void record_report(const PublicKey& router_key, const RouterReport& report);
+  /// Must see every message that a router sends to this replica.
+  void observe_message(const PublicKey& router_key, ConnectionId connection, const Message& message,
+                       BootTime now);
   /// Returns the time of the next timeout.
-  BootTime poll(std::uint64_t term, BootTime now);
+  BootTime poll(std::uint64_t term, Instant now);
 
  private:
+  struct RouterObservation {
+    std::optional<RouterReport> report;
+    ConnectionId report_connection{};
+    /// The last message of a process that accepts tags.
+    BootTime activity_time = BootTime::min();
+    /// The router's wall clock minus this replica's boot clock.
+    std::optional<Duration> wall_offset;
+  };
+
+  [[nodiscard]] RouterObservation get_observation(const Router& router) const;
   [[nodiscard]] bool has_started_router(const Transition& transition) const;
   [[nodiscard]] std::vector<RouterSetting> list_changed_settings() const;
+  [[nodiscard]] std::vector<ParticipantId> list_stopped_members(BootTime now) const;
+  /// Returns the median of the routers' clocks and this replica's, any one of which may be wrong.
+  [[nodiscard]] WallTime estimate_router_time(Instant now) const;
 
   ReplicaContext& context_;
-  /// The last report of each router since this replica became the leader.
-  std::map<PublicKey, RouterReport> reports_;
-  /// The state with which `reports_` has been compared, and the result.
+  /// By signing key, since this replica became the leader.
+  std::map<PublicKey, RouterObservation> routers_;
+  /// Absent while this replica does not lead.
+  std::optional<BootTime> next_trial_check_time_;
+  /// The state with which `routers_` has been compared, and the result.
   Version compared_version_;
   std::vector<RouterSetting> changed_settings_;
   std::map<TransitionKey, BootTime> grace_deadlines_;

@@ -22,6 +22,7 @@ enum class AddressTable::SetRole : std::uint8_t {
   kPending,
   kSendable,
   kReceivable,
+  kPreviouslyOwned,
 };
 
 namespace {
@@ -69,10 +70,11 @@ AddressTable::SetMeanings AddressTable::collect_sets(const PublicKey& signing_ke
   SetMeanings meanings;
   // `participant_key` stays the same across revisions, unlike the index `participant`.
   const auto add_set = [&](SetRole role, const RangeSet& addresses,
-                           OwnerIndex participant = kNoOwner, SetKey participant_key = 0) {
+                           OwnerIndex participant = kNoOwner, SetKey participant_key = 0,
+                           TimeSlot switch_slot = 0) {
     if (addresses.empty()) return;
     sets_.push_back({participant_key << 8 | static_cast<SetKey>(role), &addresses});
-    meanings[sets_.back().key] = {role, participant};
+    meanings[sets_.back().key] = {role, participant, switch_slot};
   };
   add_set(kNode, node_filter_.get_inner_addresses());
   if (!has_states()) return meanings;
@@ -94,6 +96,18 @@ AddressTable::SetMeanings AddressTable::collect_sets(const PublicKey& signing_ke
       add_set(kSendable, participant.sendable, index, key);
       add_set(kReceivable, participant.receivable, index, key);
       if (&participant == own) add_set(kPending, participant.pending, index, key);
+    }
+  }
+  for (OwnerIndex index = 0; index < owners_.size(); ++index) {
+    const auto& [side, owner] = owners_[index];
+    if (owner->receivable.empty()) continue;
+    SetKey transition_index = 0;
+    for (const Transition& transition : states_.at(side)->state.transitions) {
+      if (!transition.is_owner_switch()) continue;
+      const SetKey key = transition_index++ << 1 | static_cast<SetKey>(side);
+      if (transition.participant != owner->id) continue;
+      add_set(kPreviouslyOwned, transition.ranges, index, key,
+              compute_time_slot(transition.switch_time.value_or(WallTime::max())));
     }
   }
   const AllianceState& upper = states_.at(Side::kUpper)->state;
@@ -129,7 +143,11 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
                    .is_node = has_role(kNode),
                    .embeds_ipv4 = has_role(kEmbedding),
                    .is_in_transfer = has_role(kReceivable)});
-  for (const auto& [role, participant] : sets) {
+  for (const auto& [role, participant, switch_slot] : sets) {
+    if (role == kPreviouslyOwned) {
+      result.previous_owners.push_back({switch_slot, participant});
+      continue;
+    }
     if (participant == kNoOwner || (role == kProtected && has_role(kDelegated))) continue;
     if (participant == kOwnParticipant) {
       result.is_own_source |= role != kPending;

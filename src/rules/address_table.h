@@ -115,6 +115,8 @@ class AddressTable {
   struct SetMeaning {
     SetRole role;
     OwnerIndex participant;
+    /// For `kPreviouslyOwned`.
+    TimeSlot switch_slot = 0;
   };
   using SetMeanings = std::map<SetKey, SetMeaning>;
 

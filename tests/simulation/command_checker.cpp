@@ -11,6 +11,21 @@ std::array<RangeSet, 3> get_protection(const AllianceState& state, const RangeSe
           state.stages.untagged & scope};
 }
 
+/// Returns the addresses that move between announced and on trial without a request.
+RangeSet collect_suspended_ranges(const Federation& federation) {
+  RangeSet ranges;
+  for (const Alliance& alliance : federation.alliances)
+    ranges = ranges | alliance.history.suspended_ranges;
+  return ranges;
+}
+
+bool is_same_protection(const Federation& federation, std::array<RangeSet, 3> left,
+                        std::array<RangeSet, 3> right) {
+  const RangeSet suspended = collect_suspended_ranges(federation);
+  for (RangeSet* untagged : {&left.back(), &right.back()}) *untagged = *untagged - suspended;
+  return left == right;
+}
+
 std::map<std::string, std::array<RangeSet, 2>> get_rights(const AllianceState& state,
                                                           const RangeSet& scope) {
   std::map<std::string, std::array<RangeSet, 2>> rights;
@@ -83,8 +98,10 @@ void CommandChecker::end_request(const std::string& key, ChangeStatus status) {
   federation_.scheduler.count_event("commands checked");
   const auto expected = get_protection(get_root(), request.exclusive_ranges);
   for (const auto& [router, side] : list_leased_sides()) {
-    require_that(get_protection(side->get_state(), request.exclusive_ranges) == expected,
-                 "{} is complete before it is in force at {}", key, router->name);
+    require_that(
+        is_same_protection(federation_, get_protection(side->get_state(), request.exclusive_ranges),
+                           expected),
+        "{} is complete before it is in force at {}", key, router->name);
   }
   check_effect(key, request);
   final_ranges_ = final_ranges_ | request.exclusive_ranges;
@@ -92,9 +109,10 @@ void CommandChecker::end_request(const std::string& key, ChangeStatus status) {
 }
 
 void CommandChecker::check_finality() const {
-  require_that(get_protection(get_root(), final_ranges_) == final_protection_,
-               "revision {} of the root changes the protection of a completed request's addresses",
-               get_root().version.revision);
+  require_that(
+      is_same_protection(federation_, get_protection(get_root(), final_ranges_), final_protection_),
+      "revision {} of the root changes the protection of a completed request's addresses",
+      get_root().version.revision);
 }
 
 void CommandChecker::check_effect(const std::string& key, const Request& request) const {
@@ -112,7 +130,8 @@ void CommandChecker::check_effect(const std::string& key, const Request& request
                  : owned - (setting->stage == Stage::kTrial ? stages.unenforced : stages.untagged);
   } else if (const auto* addition = std::get_if<AddParticipant>(&request.change)) {
     missed = select_owned(addition->name) &
-             (addition->options.is_trial ? stages.untagged : stages.unenforced);
+             (addition->options.is_trial ? stages.untagged - collect_suspended_ranges(federation_)
+                                         : stages.unenforced);
   } else if (const auto* update = std::get_if<UpdatePrefixes>(&request.change)) {
     // A concurrent removal undoes the right, although it could not name the addresses.
     if (update->action >= PrefixAction::kShare &&

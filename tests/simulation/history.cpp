@@ -7,6 +7,16 @@ void History::record_state(const AllianceState& state) {
   require_that(states_.try_emplace(state.version, state).first->second == state,
                "P3: {} has two different states with revision {}", state.name,
                state.version.revision);
+  // The root lowers the stage in the revision of the suspension, and another alliance later.
+  const auto entry = states_.find(state.version);
+  const StageMap& earlier = (entry == states_.begin() ? entry : std::prev(entry))->second.stages;
+  const RangeSet on_trial =
+      (earlier.unenforced - earlier.untagged) | (state.stages.unenforced - state.stages.untagged);
+  for (const Transition& transition : state.transitions) {
+    if (transition.end == TransitionEnd::kRouterStart &&
+        transition.action == AddressAction::kStartTrial)
+      suspended_ranges = suspended_ranges | (transition.ranges & on_trial);
+  }
 }
 
 void History::record_ledger(const Ledger& ledger, const Archive& archive, Duration time) {

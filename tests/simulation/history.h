@@ -23,6 +23,8 @@ class History {
 
   /// The longest that a replica has had, which a recovery takes from a backup or a state file.
   Successions successions;
+  /// The addresses whose trial this alliance has ever suspended.
+  RangeSet suspended_ranges;
   /// Records nothing, because a faulty leader makes the replicas diverge.
   bool is_frozen = false;
 

@@ -105,6 +105,7 @@ TEST_P(LifeCycleTest, NetworkJoinsMovesAndLeavesWithoutLoss) {
   scheduler.run_for(10s);
   complete_change(origin, SetStage{"first", {prefix}, Stage::kEnforced});
   is_enforced = true;
+  EXPECT_TRUE(origin.history.suspended_ranges.empty());
 
   RouterHost& successor = create_gateway("second");
   Alliance& target = get_alliance(successor);

@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "alliance/stage_lookup.h"
@@ -24,11 +25,13 @@ class LifeCycleTest : public testing::Test {
     }
   }
 
-  static void settle_transitions(TestAlliance& alliance) {
+  void settle_transitions(TestAlliance& alliance) const {
     alliance.settle_revision();
     RecordObservations observations;
-    for (const Transition& transition : alliance.ledger.state.transitions)
-      observations.elapsed_transitions.push_back(transition.get_key());
+    for (const Transition& transition : alliance.ledger.state.transitions) {
+      if (are_routers_running || transition.action != AddressAction::kStartTrial)
+        observations.elapsed_transitions.push_back(transition.get_key());
+    }
     apply_command(alliance.ledger, observations);
   }
 
@@ -49,6 +52,14 @@ class LifeCycleTest : public testing::Test {
         RecordReport{root.ledger.state.find_participant(child.ledger.state.name)->id, report});
   }
 
+  void report_stopped_member() {
+    apply_command(
+        east.ledger,
+        RecordObservations{.stopped_members = {east.ledger.state.find_participant("a")->id}});
+  }
+
+  /// If false, no trial starts.
+  bool are_routers_running = true;
   const Prefix owned = parse_prefix("10.1.0.0/16");
   const Prefix portable = parse_prefix("198.51.100.0/24");
   TestAlliance root{"root", {add_child("east", "10.0.0.0/8"), add_child("west", "11.0.0.0/8")}};
@@ -88,6 +99,101 @@ TEST_F(LifeCycleTest, MemberLeavesOnlyOnceNoRouterTagsItsTraffic) {
   }
   rejoin.routers = {make_router("a2", /*is_border=*/false)};
   EXPECT_FALSE(east.submit_change(rejoin).refusal);
+}
+
+TEST_F(LifeCycleTest, DepartedRouterIsRefusedAfterAnyNumberOfRevocationsAndAfterARecovery) {
+  for (const ProtocolVersion version : {kLifeCycleVersion, kRollingUpgradeVersion}) {
+    const AddParticipant join = add_member("a", "10.1.0.0/16");
+    TestAlliance flat{"flat", {join, add_member("b", "10.2.0.0/16")}};
+    flat.ledger.state.active_version = version;
+    for (const Change& step : list_departure_steps("a")) {
+      ASSERT_FALSE(flat.submit_change(step).refusal);
+      for (int round = 0; round < 4; ++round) settle_transitions(flat);
+    }
+    EXPECT_EQ(flat.ledger.state.departed_keys.empty(), version == kLifeCycleVersion);
+    ASSERT_FALSE(flat.submit_change(ActivateVersion{.version = kRollingUpgradeVersion}).refusal);
+
+    for (int index = 0; flat.ledger.revoked_keys.front().has_left; ++index) {
+      const RouterDescriptor router = make_router(fmt::format("r{}", index), /*is_border=*/false);
+      ASSERT_FALSE(flat.submit_change(AddRouter{"b", router}).refusal);
+      ASSERT_FALSE(flat.submit_change(RevokeRouter{router.name}).refusal);
+      flat.ledger.audit_log.clear();
+    }
+    EXPECT_THAT(flat.submit_change(join).refusal, Optional(HasSubstr("router a has left")));
+    flat.ledger = recover_ledger({}, flat.ledger.state, flat.ledger.state.replicas, WallTime());
+    EXPECT_THAT(flat.submit_change(AddRouter{"b", join.routers[0]}).refusal,
+                Optional(HasSubstr("router a has left")));
+  }
+}
+
+TEST_F(LifeCycleTest, TrialOfAStoppedMemberIsSuspendedUntilItsRouterStarts) {
+  const Prefix on_trial = parse_prefix("10.1.0.0/17");
+  east.submit_change(SetStage{"a", {on_trial}, Stage::kTrial});
+  synchronize_children({&east, &west});
+  are_routers_running = false;
+  report_stopped_member();
+  synchronize_children({&east, &west});
+  EXPECT_EQ(root.ledger.state.stages, (StageMap{RangeSet(on_trial), RangeSet(on_trial)}));
+
+  are_routers_running = true;
+  synchronize_children({&east, &west});
+  EXPECT_EQ(root.ledger.state.stages, StageMap{RangeSet(on_trial)});
+}
+
+TEST_F(LifeCycleTest, SuspensionLowersNoAddressThatTheRootHasEnforcedMeanwhile) {
+  east.submit_change(SetStage{"a", {}, Stage::kTrial});
+  synchronize_children({&east, &west});
+  are_routers_running = false;
+  ASSERT_FALSE(root.submit_change(SetStage{"east"}).refusal);
+  report_stopped_member();
+  ASSERT_EQ(make_report(east.ledger).requests.at(0).action, AddressAction::kSuspendTrial);
+  synchronize_children({&east, &west});
+  EXPECT_EQ(get_stage(owned), Stage::kEnforced);
+}
+
+TEST_F(LifeCycleTest, AddressesThatPassTheTrialOnTheirWayDownAreNotSuspended) {
+  const auto outcome = east.submit_change(SetStage{"a", {}, Stage::kAnnounced});
+  synchronize_children({&east});
+  ASSERT_EQ(get_stage(owned), Stage::kTrial);
+  report_stopped_member();
+  synchronize_children({&east, &west});
+  EXPECT_TRUE(is_complete(east, outcome));
+  EXPECT_EQ(get_stage(owned), Stage::kAnnounced);
+}
+
+TEST_F(LifeCycleTest, TransferFromASuspendedMemberCompletes) {
+  east.submit_change(add_member("c", "10.2.0.0/16"));
+  east.submit_change(SetStage{"a", {}, Stage::kTrial});
+  synchronize_children({&east, &west});
+  are_routers_running = false;
+  report_stopped_member();
+  const auto outcome = east.submit_change(UpdatePrefixes{"c", PrefixAction::kTransfer, {owned}});
+  synchronize_children({&east, &west});
+  EXPECT_TRUE(is_complete(east, outcome));
+}
+
+TEST_F(LifeCycleTest, ChildReportsATransferOnceItsParentMayStartTheGracePeriod) {
+  root.submit_change(UpdatePrefixes{"west", PrefixAction::kTransfer, {owned}});
+  synchronize_children({&east, &west});
+  west.submit_change(UpdatePrefixes{"b", PrefixAction::kTransfer, {owned}});
+  synchronize_children({&west});
+  east.synchronize_with(root);
+  const Ledger before = east.ledger;
+  const auto is_reported = [&] {
+    east.settle_revision();
+    return make_report(east.ledger).settled_grant == east.ledger.state.get_grant_version();
+  };
+  for (const ProtocolVersion parent_version : {kLifeCycleVersion, kRollingUpgradeVersion}) {
+    east.ledger = before;
+    east.ledger.state.delegation.value().parent_active_version = parent_version;
+    EXPECT_FALSE(is_reported());
+    settle_transitions(east);
+    ASSERT_TRUE(east.ledger.state.transitions.back().switch_time);
+    // A parent at version 2 waits too briefly, so the child first ends its own grace period.
+    EXPECT_EQ(is_reported(), parent_version == kRollingUpgradeVersion);
+    settle_transitions(east);
+    EXPECT_TRUE(is_reported());
+  }
 }
 
 TEST_F(LifeCycleTest, ReleasedAddressesOfADepartedMemberAreEnforcedForTheCoveringOwner) {
