@@ -36,7 +36,8 @@ void DatagramEncoder::add_poll(const BatchContext& context, Channel& channel, un
 
 void DatagramEncoder::add_acknowledgement(const BatchContext& context, Channel& channel,
                                           IncomingStream& stream, AcknowledgementHeader header) {
-  header.is_ready = context.is_ready;
+  header.is_ready =
+      context.is_ready ? 1 + counters_.utilization.get_percentage(context.now.boot) : 0;
   header.worker_count = config_.worker_count;
   header.clock_step_ms = std::clamp<std::int64_t>(context.clock_step / std::chrono::milliseconds(1),
                                                   INT16_MIN, INT16_MAX);

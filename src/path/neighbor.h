@@ -26,10 +26,8 @@ class Neighbor {
 
   /// Returns 0 until the peer's endpoint has acknowledged a probe.
   [[nodiscard]] std::uint8_t get_worker_count() const noexcept { return worker_count_; }
-  /// Returns how many paths each channel has, so that about 8 lead to the peer.
-  [[nodiscard]] unsigned get_path_count() const noexcept {
-    return worker_count_ <= 1 ? kMaxPathCount : kMaxPathCount / 2;
-  }
+  /// Returns how many paths each channel uses while they work. It is a power of 2.
+  [[nodiscard]] unsigned get_path_count() const noexcept { return path_count_; }
   /// Returns null unless the channel that carries `lane` may be sent packets.
   [[nodiscard]] Channel* find_usable_channel(std::uint8_t lane) const noexcept {
     if (worker_count_ == 0) return nullptr;
@@ -98,6 +96,7 @@ class Neighbor {
   Route* route_ = nullptr;
   /// All channels below this index exist.
   std::uint8_t worker_count_ = 0;
+  std::uint8_t path_count_ = kMaxPathCount;
   bool is_ready_ = false;
   std::uint8_t retention_time_ = 0;
   /// By the index of the peer's worker.

@@ -1,6 +1,7 @@
 #include "path/neighbor_table.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace zanmere {
 namespace {
@@ -136,6 +137,10 @@ void NeighborTable::create_channel(Neighbor& neighbor, std::size_t worker_index)
 
 void NeighborTable::set_worker_count(Neighbor& neighbor, std::uint8_t worker_count) {
   neighbor.worker_count_ = worker_count;
+  // Only packets of one path share a datagram, so the channels divide the paths among them. Each
+  // keeps two, to tell a failed path from a failed peer.
+  const unsigned channel_count = std::max<unsigned>(worker_count, own_worker_count_);
+  neighbor.path_count_ = std::max(std::bit_floor(kMaxPathCount / channel_count), 2U);
   neighbor.get_route().request_check();
   for (std::size_t index = 0; index < worker_count; ++index)
     assign_source_ports(get_channel(neighbor, index));

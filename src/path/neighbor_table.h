@@ -30,6 +30,7 @@ class NeighborTable {
   /// `random_seed` must be random. It determines the stream numbers.
   NeighborTable(const ForwarderConfig& config, std::uint64_t random_seed)
       : path_mtu_(config.path_mtu),
+        own_worker_count_(config.worker_count),
         next_stream_number_(random_seed),
         retention_pool_(config.recovery_memory.get_max_retained_size(),
                         config.recovery_memory.resident_size),
@@ -134,6 +135,7 @@ class NeighborTable {
   void remove_empty_routes(BootTime now);
 
   std::size_t path_mtu_;
+  unsigned own_worker_count_;
   std::uint64_t next_stream_number_;
   std::uint64_t table_serial_number_ = 0;
   BootTime deadline_ = BootTime::max();

@@ -15,18 +15,19 @@ enum class Health : std::uint8_t {
 };
 
 /// Divides flows among the routers of one participant by rendezvous hashing, so a change moves only
-/// the flows that must move. It prefers the best health, then a router whose weight includes the
-/// flow, and then the nearest ones.
+/// the flows that must move. It prefers the best health, then a router that has given up the flow
+/// neither for loss nor for load, and then the nearest ones.
 class NextHopSelector {
  public:
   struct Candidate {
     /// Identifies the router, and differs between senders.
     std::uint64_t key = 0;
     Health health = Health::kDown;
-    const PathQuality* quality = nullptr;
+    PathQuality* quality = nullptr;
   };
 
-  /// Requires at most 256 candidates. Allocates only if their number grows.
+  /// Also updates the candidates' shed flows. Requires at most 256 candidates. Allocates only if
+  /// their number grows.
   void update_candidates(std::span<const Candidate> candidates, BootTime now);
 
   /// Returns the index of a candidate.
@@ -54,6 +55,7 @@ class NextHopSelector {
     std::uint8_t nearer_count = 0;
     /// It loses far more than an equally healthy router.
     bool is_lossier = false;
+    std::uint16_t shed_threshold = 0;
 
     bool operator==(const Rating&) const = default;
   };

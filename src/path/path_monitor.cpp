@@ -87,7 +87,7 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
   }
   const WallTime echo{Duration(header.echo_ns)};
   if (echo <= now.wall && echo >= now.wall - 2 * kTimestampTolerance) {
-    neighbor.quality.record_round_trip(now.wall - echo, now.boot);
+    neighbor.quality.record_round_trip(now.wall - echo, header.get_utilization(), now.boot);
   }
   prober_.record_answer(neighbor);
   if (!context.table.is_border()) return;

@@ -26,6 +26,10 @@ constexpr std::uint32_t kMinRttSampleCount = 6;
 constexpr std::uint32_t kPreciseSampleCount = 32;
 constexpr Duration kPreciseMinRttMargin = 750us;
 constexpr Duration kImpreciseMinRttMargin = 4ms;
+/// Between those two limits, the margin is this multiple of the jitter. A smaller difference does
+/// not show in the packets' delay, and would leave borders of the same site unused.
+constexpr int kJitterMarginFactor = 8;
+constexpr int kJitterSampleCount = 16;
 
 constexpr Duration kLossHalfLife = 500ms;
 constexpr float kMaxLossRatio = 0.004;
@@ -37,7 +41,7 @@ constexpr Duration kWeightStepInterval = 375ms;
 
 }  // namespace
 
-void PathQuality::record_round_trip(Duration sample, BootTime now) noexcept {
+void PathQuality::record_round_trip(Duration sample, float utilization, BootTime now) noexcept {
   if (!round_trip_) window_start_time_ = now;
   round_trip_ = (round_trip_.value_or(sample) + sample) / 2;
   if (window_sample_count_ >= kMinRttSampleCount && now >= window_start_time_ + kMinRttWindow) {
@@ -47,6 +51,14 @@ void PathQuality::record_round_trip(Duration sample, BootTime now) noexcept {
   }
   ++window_sample_count_;
   min_round_trips_[0] = std::min(min_round_trips_[0], sample);
+  jitter_ +=
+      (std::min(sample - get_min_rtt(), kImpreciseMinRttMargin) - jitter_) / kJitterSampleCount;
+  shedder_.record_sample(utilization, sample, get_min_rtt(), now);
+}
+
+void PathQuality::update_shed_flows(float mean_load, BootTime now) noexcept {
+  const bool has_new_loss = reduced_weight_ < kFullWeight && now < reduction_time_ + get_timeout();
+  shedder_.update_shed_flows(mean_load, has_new_loss, round_trip_.value_or(Duration()), now);
 }
 
 void PathQuality::record_deliveries(std::uint32_t datagram_count, BootTime now) noexcept {
@@ -97,8 +109,10 @@ bool PathQuality::is_min_rtt_known() const noexcept {
 bool PathQuality::is_farther_than(Duration other_min_rtt, bool was_farther) const noexcept {
   const bool is_precise =
       was_farther || previous_sample_count_ + window_sample_count_ >= kPreciseSampleCount;
+  const Duration jitter_margin =
+      std::clamp(kJitterMarginFactor * jitter_, kPreciseMinRttMargin, kImpreciseMinRttMargin);
   const Duration margin =
-      other_min_rtt / 20 + (is_precise ? kPreciseMinRttMargin : kImpreciseMinRttMargin);
+      other_min_rtt / 20 + (is_precise ? jitter_margin : kImpreciseMinRttMargin);
   return get_min_rtt() - other_min_rtt > (was_farther ? margin / 2 : margin);
 }
 

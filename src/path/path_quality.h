@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "path/load_shedder.h"
 
 namespace zanmere {
 
@@ -23,7 +24,8 @@ constexpr unsigned kFullWeight = 8;
 /// The round trip to one peer and the loss on the way, as one worker has measured them.
 class PathQuality {
  public:
-  void record_round_trip(Duration sample, BootTime now) noexcept;
+  /// `utilization` is that of the peer's worker, from 0 to 1.
+  void record_round_trip(Duration sample, float utilization, BootTime now) noexcept;
   void record_deliveries(std::uint32_t datagram_count, BootTime now) noexcept;
   /// A loss that a known failure explains does not reduce the weight.
   void record_loss(bool is_unexpected, BootTime now) noexcept;
@@ -31,6 +33,8 @@ class PathQuality {
   void record_spurious_timeout(BootTime now) noexcept;
   /// Sets the weight to 0, as after heavy loss. Returns whether that changes it.
   bool clear_weight(BootTime now) noexcept;
+  /// `mean_load` is that of the participant's ready routers.
+  void update_shed_flows(float mean_load, BootTime now) noexcept;
 
   /// Returns how long a datagram may stay unacknowledged.
   [[nodiscard]] Duration get_timeout() const noexcept;
@@ -46,6 +50,7 @@ class PathQuality {
   [[nodiscard]] unsigned get_weight(BootTime now) const noexcept;
   /// Returns the part of the recent datagrams that was lost. It tends to 0 without traffic.
   [[nodiscard]] float get_loss_ratio(BootTime now) const noexcept;
+  [[nodiscard]] const LoadShedder& get_shedder() const noexcept { return shedder_; }
 
  private:
   [[nodiscard]] float get_decay_factor(BootTime now) const noexcept;
@@ -57,6 +62,8 @@ class PathQuality {
   BootTime window_start_time_;
   std::uint32_t window_sample_count_ = 0;
   std::uint32_t previous_sample_count_ = 0;
+  /// The mean excess of the samples over min_rtt.
+  Duration jitter_{};
 
   /// These counts decay exponentially.
   float delivered_count_ = 0;
@@ -67,6 +74,7 @@ class PathQuality {
   BootTime spurious_timeout_time_;
   unsigned reduced_weight_ = kFullWeight;
   BootTime reduction_time_;
+  LoadShedder shedder_;
 };
 
 }  // namespace zanmere

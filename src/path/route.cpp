@@ -16,7 +16,7 @@ bool Route::update_selection(const Neighbor* detour, BootTime now) {
   next_check_time_ = now + kRouteCheckInterval;
   detour_ = detour;
   boost::container::small_vector<NextHopSelector::Candidate, kMaxRoutersPerParticipant> candidates;
-  for (const Neighbor* router : routers_) {
+  for (Neighbor* router : routers_) {
     candidates.push_back(
         {router->get_peer().rendezvous_key, router->get_health(), &router->quality});
   }

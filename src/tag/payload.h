@@ -48,7 +48,8 @@ struct AcknowledgementHeader {
   static constexpr std::uint8_t kRecordType = 1;
 
   std::uint8_t record_type = kRecordType;
-  /// 0 asks for no traffic that another router can carry.
+  /// 0 asks for no traffic that another router can carry. Otherwise it is 1 plus the utilization of
+  /// the sending worker in percent.
   std::uint8_t is_ready = 0;
   std::uint8_t worker_count = 0;
   /// The number of blocks of the replay window that follow, newest first.
@@ -65,6 +66,9 @@ struct AcknowledgementHeader {
   /// 1 if the sender is a border whose own link loses much of its output.
   std::uint8_t is_congested = 0;
 
+  [[nodiscard]] float get_utilization() const noexcept {
+    return std::clamp(is_ready - 1, 0, 100) / 100.0F;
+  }
   [[nodiscard]] std::size_t get_record_size() const noexcept {
     return sizeof(AcknowledgementHeader) + block_count * sizeof(std::uint64_t);
   }

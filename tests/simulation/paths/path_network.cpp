@@ -101,7 +101,7 @@ void PathNetwork::remove_first_member(PathRouter& router) {
 
 void PathNetwork::send_traffic(Duration duration, Duration interval) {
   for (auto count = duration / interval; count > 0; --count) {
-    const std::uint32_t flow_index = scheduler.draw_number(kFlowCount) & ~std::uint32_t{is_one_way};
+    const std::uint32_t flow_index = draw_flow_index() & ~std::uint32_t{is_one_way};
     packets.push_back({scheduler.get_time(), flow_index, scheduler.draw_element(packet_sizes)});
     PathRouter& router = flow_index % 2 == 0 ? routers.front() : routers.back();
     queue_input(router, flow_index / 2,
@@ -196,6 +196,10 @@ void PathNetwork::run_worker(PathRouter& router, std::size_t worker_index) {
       worker.forwarder->forward_batch(router.snapshot, now, {queue.front().origin, frames});
     queue.erase(queue.begin(), queue.begin() + frames.size());
   }
+  // The workers share their counters, so each reports the mean utilization of all.
+  const Duration busy_time =
+      (worker.busy_until - scheduler.get_time()) / std::ssize(router.workers);
+  router.counters.utilization.record_busy_interval(now.boot - busy_time, now.boot);
   const Duration delay = worker.forwarder->poll(router.snapshot, now) - now.boot;
   for (PortOutput& output : worker.port.take_outputs()) {
     if (output.exit) {

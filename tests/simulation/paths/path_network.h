@@ -107,6 +107,10 @@ class PathNetwork {
   std::vector<std::uint16_t> packet_sizes{64, 64, 64, 200, 576, 1400};
   /// Only the first member sends.
   bool is_one_way = false;
+  /// Returns the flow of the next packet. Even flows start at the first member.
+  std::function<std::uint16_t()> draw_flow_index = [this] {
+    return scheduler.draw_number(kFlowCount);
+  };
   std::vector<PacketRecord> packets;
   std::size_t reordered_count = 0;
   /// The deliveries that `allow_copies` has excused.
@@ -127,7 +131,7 @@ class PathNetwork {
 
   std::size_t max_worker_count_;
   Duration copy_end_time_{};
-  std::array<std::uint32_t, kFlowCount> highest_numbers_{};
+  std::vector<std::uint32_t> highest_numbers_ = std::vector<std::uint32_t>(UINT16_MAX + 1);
 };
 
 }  // namespace zanmere::simulation
