@@ -49,3 +49,4 @@ time with each lease request, and the leader takes the median.
 `TransferTest` follows copies of each packet through random borders for 2 s, while routers lose their control connections
 and one replica's clock per alliance is up to a minute off. In 300 schedules of two transfers each, no copy was dropped or reached
 the other owner.
+With the leader's own clock in place of the median, 12 of 30 schedules fail.

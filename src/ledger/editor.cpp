@@ -247,9 +247,9 @@ class Editor {
 
   void record_departed_key(const PublicKey& key) {
     std::vector<std::uint64_t>& keys = state_.departed_keys;
-    const auto matches = std::ranges::equal_range(keys, truncate_key(key));
-    if (state_.active_version >= kRollingUpgradeVersion && matches.empty())
-      keys.insert(matches.begin(), truncate_key(key));
+    const auto [first, last] = std::equal_range(keys.begin(), keys.end(), truncate_key(key));
+    if (state_.active_version >= kRollingUpgradeVersion && first == last)
+      keys.insert(first, truncate_key(key));
   }
 
   /// With its stored departure, such a router passes spoofed packets until it has a lease.

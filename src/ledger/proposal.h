@@ -6,9 +6,9 @@
 #include "alliance/signed_state.h"
 #include "ledger/signed_report.h"
 
-// The entries of a registry's log. The leader may be faulty, so an entry that acts for a principal
-// else carries that party's signatures, and every replica verifies them when it applies the entry.
-// Append new fields and alternatives only.
+// The entries of a registry's log. The leader may be faulty, so an entry that acts for another
+// principal carries that principal's signatures, and every replica verifies them when it applies
+// the entry. Append new fields and alternatives only.
 
 namespace zanmere {
 

@@ -27,7 +27,7 @@ void add_seed(Router& router, Revision revision, const Secret& entropy) {
       "{} {} {}", format_hex(entropy), static_cast<std::uint32_t>(router.id), revision)));
   std::copy_n(digest.begin(), seed.salt.size(), seed.salt.begin());
 
-  // Nobody sends with the newest pending seed. The older ones stay, so that one of them settles
+  // No router sends with the newest pending seed. The older ones stay, so that one of them settles
   // even if changes never pause.
   if (std::ranges::count(seeds, SeedPhase::kPending, &Seed::phase) == kMaxPendingCount)
     seeds.pop_back();

@@ -98,7 +98,7 @@ AddressTable::SetMeanings AddressTable::collect_sets(const PublicKey& signing_ke
       if (&participant == own) add_set(kPending, participant.pending, index, key);
     }
   }
-  for (OwnerIndex index = 0; index < owners_.size(); ++index) {
+  for (std::size_t index = 0; index < owners_.size(); ++index) {
     const auto& [side, owner] = owners_[index];
     if (owner->receivable.empty()) continue;
     SetKey transition_index = 0;

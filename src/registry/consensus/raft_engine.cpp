@@ -107,7 +107,7 @@ void RaftEngine::set_context(BootTime now, LogPosition required_position,
   required_position_ = required_position;
   timeouts_ = timeouts;
   adjust_election_timeout();
-  // Nobody can answer a vote or a candidacy before it is written.
+  // No peer can answer a vote or a candidacy before it is written.
   if (!is_leader() && log_.is_writing() && !log_.is_vote_durable())
     raft_.election_timer_start = now_;
 }
