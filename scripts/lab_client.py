@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import subprocess
 import tempfile
 import time
@@ -9,7 +10,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-PROGRAM = Path(__file__).resolve().parents[1] / "build/bin/zanmere"
+PROGRAM = Path(os.environ.get("ZANMERE_BINARY",
+                              Path(__file__).resolve().parents[1] / "build/bin/zanmere"))
 
 # One element of the output of `lab status --json`.
 Node = dict[str, Any]
