@@ -165,6 +165,7 @@ std::uint8_t* DatagramEncoder::record_datagram(BootTime now, const Plan& plan,
     record.size = 0;
   }
   channel.neighbor.get_route().budget.add_unacknowledged_packets(record.packet_count);
+  channel.neighbor.limiter.record_transmissions(record.packet_count);
   return copy;
 }
 

@@ -9,6 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReleaseInterval = 1ms;
+constexpr Duration kMaxSpeculationTime = 1s;
 /// Once half of the memory for waiting packets is in use, a route gets no more than this.
 constexpr std::size_t kGuaranteedWaitSize = std::size_t{4} << 20;
 constexpr RateLimit kMtuReportLimit{.burst_count = 100, .interval = 1ms};
@@ -27,6 +28,14 @@ bool may_be_reversed(const BatchContext& context, ByteView packet, Side side) {
          context.rules.resolve_source(packet, labels).get_users(side).sender != kNoOwner;
 }
 
+/// Returns the participant from which a border gets a packet that leaves on `next_side`, or
+/// `kNoOwner`.
+OwnerIndex find_previous_owner(const BatchContext& context, Side next_side, ByteView packet) {
+  const AddressClass& source =
+      context.rules.resolve_source(packet, context.table.get_addresses().find_labels(packet));
+  return source.get_users(next_side == Side::kUpper ? Side::kLower : Side::kUpper).sender;
+}
+
 }  // namespace
 
 void Dispatcher::dispatch_exceptional_packet(const BatchContext& context, Route& route,
@@ -34,6 +43,8 @@ void Dispatcher::dispatch_exceptional_packet(const BatchContext& context, Route&
   if (!route.has_routers()) return drop_packet(context, DropReason::kNoRoute, packet);
   prober_.check_route(context, route);
   if (may_detour && try_detour_packet(context, route, packet)) return;
+  Neighbor& router = route.select_router(packet.flow_hash);
+  if (!admit_packet(context, router, packet, /*is_resend=*/false)) return;
   route.budget.record_first_transmission();
   if (route.is_flow_in_failover(packet.flow_hash) &&
       try_queue_packet(*route.find_failover_queue(), packet, context.now.boot)) {
@@ -41,7 +52,29 @@ void Dispatcher::dispatch_exceptional_packet(const BatchContext& context, Route&
   }
   if (!route.wait_queue.is_empty() && !route.wait_queue.is_blocked())
     return hold_packet(context, route, packet);
-  send_packet(context, route.select_router(packet.flow_hash), packet);
+  send_packet(context, router, packet);
+}
+
+bool Dispatcher::admit_packet(const BatchContext& context, Neighbor& router,
+                              const StampedPacket& packet, bool is_resend) {
+  const BootTime now = context.now.boot;
+  if (!router.limiter.is_active(now) ||
+      router.limiter.admit_packet(find_origin(context, router, packet), packet.bytes.size(),
+                                  is_resend, now)) {
+    return true;
+  }
+  drop_packet(context, DropReason::kOverload, packet);
+  return false;
+}
+
+// The validated source address determines the previous participant. If that is a member, the stamp
+// is ignored, because the member could forge it.
+OriginKey Dispatcher::find_origin(const BatchContext& context, const Neighbor& router,
+                                  const StampedPacket& packet) const {
+  if (!context.table.is_border()) return 0;
+  const OwnerIndex sender = find_previous_owner(context, router.get_peer().side, packet.bytes);
+  const bool is_from_member = sender != kNoOwner && neighbors_.get_route(sender).is_member();
+  return OriginKey{sender} << 16 | (is_from_member ? 0 : packet.stamp.get_origin());
 }
 
 bool Dispatcher::try_detour_packet(const BatchContext& context, const Route& route,
@@ -58,7 +91,7 @@ bool Dispatcher::try_detour_packet(const BatchContext& context, const Route& rou
   return try_send_packet(context, *sibling, packet);
 }
 
-// The siblings form a ring, so a packet visits each at most once.
+// The siblings form a ring, so a packet visits each at most once before it is back.
 bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& router,
                                   StampedPacket packet, unsigned path_offset) {
   if (!context.table.is_border()) return false;
@@ -68,8 +101,9 @@ bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& r
   }
   const std::span siblings = neighbors_.get_siblings();
   const unsigned relay_count = packet.stamp.get_relay_count();
-  if (relay_count >= std::min<std::size_t>(siblings.size(), Stamp::kMaxRelayCount) ||
-      !context.rules.may_relay_packet(router.get_peer().side, packet.bytes, packet.stamp)) {
+  const unsigned ring_size = std::min<std::size_t>(siblings.size() + 1, Stamp::kMaxRelayCount);
+  if (!context.rules.may_relay_packet(router.get_peer().side, packet.bytes, packet.stamp) ||
+      !router.get_route().relay_limiter.admit_relay(relay_count, ring_size, context.now.boot)) {
     return false;
   }
   packet.stamp.set_relay_count(relay_count + 1);
@@ -95,10 +129,7 @@ bool Dispatcher::try_return_packet(const BatchContext& context, Side next_side,
   if (packet.stamp.has_flag(Stamp::kReturned) ||
       !context.rules.may_return_packet(packet.bytes, packet.stamp))
     return false;
-  const AddressClass& source = context.rules.resolve_source(
-      packet.bytes, context.table.get_addresses().find_labels(packet.bytes));
-  const OwnerIndex sender =
-      source.get_users(next_side == Side::kUpper ? Side::kLower : Side::kUpper).sender;
+  const OwnerIndex sender = find_previous_owner(context, next_side, packet.bytes);
   if (sender == kNoOwner) return false;
   Route& route = neighbors_.get_route(sender);
   if (!route.has_routers()) return false;
@@ -127,6 +158,21 @@ bool Dispatcher::accept_returned_packet(const BatchContext& context, const Neigh
   prober_.check_route(context, route);
   send_packet(context, route.select_other_router(packet.flow_hash, &sender), packet);
   return true;
+}
+
+// If only the reverse direction is congested, the router still receives everything. New packets
+// therefore continue to go there for a while, and wait only after their own timeout.
+void Dispatcher::handle_missing_path(const BatchContext& context, const Neighbor& router,
+                                     StampedPacket packet) {
+  const std::optional<BootTime> failure_time = router.get_failure_time();
+  if (!failure_time || context.now.boot > *failure_time + kMaxSpeculationTime ||
+      router.get_worker_count() == 0 || router.get_route().is_sibling() ||
+      packet.stamp.get_resend_count() > 0) {
+    return hold_packet(context, router.get_route(), packet);
+  }
+  router.get_route().budget.grant_resend();
+  Channel& channel = *router.get_channels()[packet.stamp.get_lane() % router.get_worker_count()];
+  encoder_.add_packet(context, channel, (packet.flow_hash >> 8) % router.get_path_count(), packet);
 }
 
 void Dispatcher::hold_packet(const BatchContext& context, Route& route,

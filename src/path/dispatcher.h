@@ -45,8 +45,15 @@ class Dispatcher {
   void send_packet(const BatchContext& context, const Neighbor& router, const StampedPacket& packet,
                    unsigned path_offset = 0) {
     if (!try_send_packet(context, router, packet, path_offset)) [[unlikely]]
-      hold_packet(context, router.get_route(), packet);
+      handle_missing_path(context, router, packet);
   }
+
+  /// Returns false after dropping `packet` as excess traffic for an overloaded router.
+  [[nodiscard]] bool admit_packet(const BatchContext& context, Neighbor& router,
+                                  const StampedPacket& packet, bool is_resend);
+  /// Returns the key under which the limiter of `router` counts `packet`.
+  [[nodiscard]] OriginKey find_origin(const BatchContext& context, const Neighbor& router,
+                                      const StampedPacket& packet) const;
 
   /// Sends a packet that the border `sender` could not forward to one of its siblings. Returns
   /// false unless this router's rules would send the packet to their participant.
@@ -101,6 +108,9 @@ class Dispatcher {
   bool try_relay_packet(const BatchContext& context, const Neighbor& router, StampedPacket packet,
                         unsigned path_offset);
   bool try_return_packet(const BatchContext& context, Side next_side, StampedPacket packet);
+  /// Sends `packet` to `router` although that is down, or else holds it.
+  void handle_missing_path(const BatchContext& context, const Neighbor& router,
+                           StampedPacket packet);
   void hold_packet(const BatchContext& context, Route& route, const StampedPacket& packet);
   /// Returns false if there is no memory for a copy of `packet`.
   bool try_queue_packet(WaitQueue& queue, const StampedPacket& packet, BootTime now);

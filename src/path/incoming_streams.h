@@ -60,8 +60,8 @@ class alignas(kCacheLineSize) IncomingStream {
   BootTime arrival_time_ = BootTime::min();
   std::uint32_t unacknowledged_count_ = 0;
   /// The lowest new sequence number of the next acknowledgement, and those of the previous ones.
-  /// Each acknowledgement repeats them all, so the loss of a few causes no resend.
-  std::array<std::uint32_t, 4> lowest_sequences_;
+  /// Each acknowledgement repeats them all, so a congested reverse path causes no resend.
+  std::array<std::uint32_t, 16> lowest_sequences_;
 };
 
 /// The streams from one worker of a peer to one own worker.

@@ -8,7 +8,14 @@ namespace {
 constexpr std::size_t kMinIpv4Mtu = 576;
 /// Data uses this size until the search has a result. It is the minimum of IPv6.
 constexpr std::size_t kBaseMtu = 1280;
-constexpr unsigned kMaxAttemptCount = 3;
+/// A size fails after `kMinAttemptCount` lost probes, plus `kAttemptsPerRandomLoss` times the
+/// random loss count. Data stops using a doubted size after half of the latter.
+constexpr unsigned kMinAttemptCount = 3;
+constexpr unsigned kAttemptsPerRandomLoss = 6;
+/// A few probes underestimate the random loss, so a lossy path verifies its result with this many.
+constexpr unsigned kMinStrictAttemptCount = 64;
+constexpr std::uint16_t kMaxRandomLossCount = 32;
+constexpr std::chrono::seconds kRandomLossLifetime{2};
 /// A path that was too narrow is probed for the configured size again after this time.
 constexpr std::chrono::seconds kRaiseInterval{60};
 
@@ -23,15 +30,31 @@ MtuSearch::MtuSearch(Family family, std::size_t path_mtu) noexcept
       base_size_(compute_payload_size(family, kBaseMtu)),
       max_size_(compute_payload_size(family, path_mtu)) {}
 
-void MtuSearch::restart_search() noexcept {
+void MtuSearch::restart_search(BootTime now) noexcept {
   // A search in progress continues with its next size.
   if (confirmed_size_ == upper_bound_) probed_size_ = upper_bound_;
-  confirmed_size_ = min_size_;
+  doubted_size_ = std::max(doubted_size_, confirmed_size_);
+  confirmed_size_ = min_size_ - 1;
+  paths_ = {};
   attempt_count_ = 0;
   pending_paths_ = 0;
+  if (now > random_loss_time_ + kRandomLossLifetime) random_loss_count_ = 0;
+  limit_ = compute_limit();
+}
+
+bool MtuSearch::record_loss(unsigned path_index, std::uint16_t size, std::size_t later_size,
+                            BootTime now) noexcept {
+  if (later_size >= size) random_loss_time_ = now;
+  if (later_size >= size || !is_large(size) || size > confirmed_size_) return false;
+  PathHistory& path = paths_[path_index];
+  path.lost_size = std::max(path.lost_size, size);
+  ++path.loss_count;
+  return path.loss_count > kAttemptsPerRandomLoss * random_loss_count_ ||
+         now > random_loss_time_ + kRandomLossLifetime;
 }
 
 MtuSearch::Round MtuSearch::start_round(PathMask usable_paths) noexcept {
+  usable_paths_ = usable_paths;
   unconfirmed_paths_ &= usable_paths;
   if (attempt_count_++ == 0 || unconfirmed_paths_ == 0) unconfirmed_paths_ = usable_paths;
   pending_paths_ = unconfirmed_paths_;
@@ -41,24 +64,73 @@ MtuSearch::Round MtuSearch::start_round(PathMask usable_paths) noexcept {
 void MtuSearch::record_result(unsigned path_index, bool is_acknowledged, BootTime now) noexcept {
   pending_paths_ &= ~(1U << path_index);
   if (is_acknowledged) unconfirmed_paths_ &= ~(1U << path_index);
+  if (is_acknowledged && attempt_count_ > 1) {
+    random_loss_count_ =
+        std::clamp<std::uint16_t>(attempt_count_ - 1, random_loss_count_, kMaxRandomLossCount);
+    random_loss_time_ = now;
+  }
   if (pending_paths_ != 0) return;
-  if (unconfirmed_paths_ == 0) {
+  const bool is_strict = is_verifying_ && now <= random_loss_time_ + kRaiseInterval;
+  const unsigned max_attempt_count = (is_strict ? kMinStrictAttemptCount : kMinAttemptCount) +
+                                     kAttemptsPerRandomLoss * random_loss_count_;
+  if (random_loss_count_ >= min_failure_attempt_count_) {
+    // Random loss explains an earlier failure.
+    raise_upper_bound();
+  } else if (unconfirmed_paths_ == 0 || attempt_count_ >= max_attempt_count) {
+    finish_size(unconfirmed_paths_ == 0, now);
+  }
+  limit_ = compute_limit();
+}
+
+std::uint16_t MtuSearch::compute_limit() const noexcept {
+  if (attempt_count_ < kAttemptsPerRandomLoss / 2 * random_loss_count_ &&
+      doubted_size_ > base_size_ && doubted_size_ <= upper_bound_)
+    return doubted_size_;
+  std::uint16_t carried_size = upper_bound_;
+  for (unsigned index = 0; index < kMaxPathCount; ++index) {
+    if ((usable_paths_ >> index & 1) != 0)
+      carried_size = std::min(carried_size, paths_[index].carried_size);
+  }
+  return std::max(
+      {confirmed_size_, carried_size, upper_bound_ >= base_size_ ? base_size_ : min_size_});
+}
+
+void MtuSearch::finish_size(bool has_passed, BootTime now) noexcept {
+  if (has_passed) {
     confirmed_size_ = probed_size_;
-  } else if (attempt_count_ == kMaxAttemptCount) {
-    upper_bound_ = probed_size_ - 1;
-    raise_time_ = now + kRaiseInterval;
+    if (confirmed_size_ > verified_bound_) verified_bound_ = max_size_;
   } else {
-    return;
+    upper_bound_ = probed_size_ - 1;
+    min_failure_attempt_count_ = std::min(min_failure_attempt_count_, attempt_count_);
+    raise_time_ = now + kRaiseInterval;
   }
   attempt_count_ = 0;
-  const unsigned lower_bound = get_limit() < upper_bound_ ? get_limit() : upper_bound_ - 1;
-  probed_size_ = (lower_bound + upper_bound_ + 1) / 2;
+
+  if (is_verifying_) {
+    is_verifying_ = false;
+    if (has_passed) return raise_upper_bound();
+    if (confirmed_size_ == upper_bound_ && random_loss_count_ < kMaxRandomLossCount)
+      verified_bound_ = upper_bound_;
+  }
+  if (confirmed_size_ < upper_bound_) {
+    // Data must not keep using the base size unconfirmed.
+    const std::uint16_t limit = compute_limit();
+    probed_size_ = confirmed_size_ < limit ? limit : (confirmed_size_ + upper_bound_ + 1) / 2;
+  } else if (upper_bound_ >= min_size_ && upper_bound_ < verified_bound_) {
+    is_verifying_ = true;
+    probed_size_ = ++upper_bound_;
+  } else {
+    doubted_size_ = 0;
+    min_failure_attempt_count_ = UINT16_MAX;
+  }
 }
 
 void MtuSearch::raise_upper_bound() noexcept {
   if (pending_paths_ != 0) return;
   probed_size_ = upper_bound_ = max_size_;
   attempt_count_ = 0;
+  is_verifying_ = false;
+  min_failure_attempt_count_ = UINT16_MAX;
   raise_time_ = BootTime::max();
 }
 

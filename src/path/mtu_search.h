@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "base/time.h"
@@ -10,25 +11,27 @@ namespace zanmere {
 
 /// A set of the paths of one channel, by bit.
 using PathMask = std::uint8_t;
+/// The most source ports that one channel uses. Each gives a path, which ECMP may route
+/// differently.
+constexpr unsigned kMaxPathCount = 8;
+constexpr PathMask kAllPaths = (1U << kMaxPathCount) - 1;
 
 /// Finds the largest UDP payload that all paths of a channel carry, without ICMP (RFC 8899).
+///
+/// Congestion also loses probes. The search measures that as the number of consecutive losses after
+/// which a path still carried a probe, and repeats each probe in proportion to it.
 class MtuSearch {
  public:
   /// `path_mtu` is the configured limit on outer IP packets of `family`, at least 1,280.
   MtuSearch(Family family, std::size_t path_mtu) noexcept;
 
   /// Returns the size to use for data.
-  [[nodiscard]] std::uint16_t get_limit() const noexcept {
-    return upper_bound_ >= base_size_ ? std::max(confirmed_size_, base_size_) : confirmed_size_;
-  }
-  /// Returns a size above which datagrams are known to be lost.
-  [[nodiscard]] std::uint16_t get_upper_bound() const noexcept { return upper_bound_; }
+  [[nodiscard]] std::uint16_t get_limit() const noexcept { return limit_; }
+  /// Returns a size above which datagrams are known to be lost. Hosts keep a reported MTU for
+  /// minutes, so only the verified result of a complete search lowers it.
+  [[nodiscard]] std::uint16_t get_upper_bound() const noexcept { return verified_bound_; }
   /// Returns whether some paths may be too narrow for `size`.
   [[nodiscard]] bool is_large(std::size_t size) const noexcept { return size > min_size_; }
-  /// Returns whether only a probe has shown that the paths carry `size`.
-  [[nodiscard]] bool is_confirmed(std::size_t size) const noexcept {
-    return is_large(size) && size <= confirmed_size_;
-  }
 
   /// Notes that the traffic has large datagrams. The search makes no probes before that.
   void request_search(BootTime now) noexcept {
@@ -43,8 +46,8 @@ class MtuSearch {
       return;
     if (is_large(size)) request_search(now);
   }
-  /// Withdraws the confirmed size. The caller must report no result of an earlier probe.
-  void restart_search() noexcept;
+  /// Doubts the confirmed size. The caller must report no result of an earlier probe.
+  void restart_search(BootTime now) noexcept;
 
   struct Round {
     std::uint16_t size = 0;
@@ -57,22 +60,58 @@ class MtuSearch {
   /// Returns the probes to send. Requires `is_round_due()` and that `usable_paths` is not empty.
   [[nodiscard]] Round start_round(PathMask usable_paths) noexcept;
   void record_result(unsigned path_index, bool is_acknowledged, BootTime now) noexcept;
+  /// Both are for the datagrams that were sent since `restart_search`.
+  void record_delivery(unsigned path_index, std::uint16_t size) noexcept {
+    PathHistory& path = paths_[path_index];
+    path.carried_size = std::max(path.carried_size, size);
+    if (path.loss_count > 0 && size >= path.lost_size) [[unlikely]]
+      path = {path.carried_size};
+  }
+  /// The path has carried `later_size` after the lost datagram. Returns whether it has now lost
+  /// more large datagrams than random loss explains.
+  [[nodiscard]] bool record_loss(unsigned path_index, std::uint16_t size, std::size_t later_size,
+                                 BootTime now) noexcept;
 
  private:
+  struct PathHistory {
+    /// A full queue can refuse every probe and still accept the smaller datagrams of data.
+    std::uint16_t carried_size = 0;
+    /// The path has lost `loss_count` large datagrams since it last carried the largest of them.
+    std::uint16_t lost_size = 0;
+    std::uint16_t loss_count = 0;
+  };
+
+  /// Returns the size for data that follows from the results so far.
+  [[nodiscard]] std::uint16_t compute_limit() const noexcept;
+  void finish_size(bool has_passed, BootTime now) noexcept;
   void raise_upper_bound() noexcept;
 
   std::uint16_t min_size_;
   std::uint16_t base_size_;
   std::uint16_t max_size_;
-  std::uint16_t confirmed_size_ = min_size_;
+  std::uint16_t limit_ = base_size_;
+  /// The confirmed size from before `restart_search`, until a complete search replaces it.
+  std::uint16_t doubted_size_ = 0;
+  std::uint16_t verified_bound_ = max_size_;
+  /// The search also probes `min_size_`. Only congestion can explain the loss of those probes.
+  std::uint16_t confirmed_size_ = min_size_ - 1;
   std::uint16_t upper_bound_ = max_size_;
   /// The upper bound is probed first, because it nearly always passes.
   std::uint16_t probed_size_ = upper_bound_;
   bool is_requested_ = false;
-  std::uint8_t attempt_count_ = 0;
+  /// The search has converged, and now probes the next larger size again.
+  bool is_verifying_ = false;
+  std::uint16_t attempt_count_ = 0;
+  /// The most probes that a path has recently lost before it carried one of the same size.
+  std::uint16_t random_loss_count_ = 0;
+  /// The fewest attempts after which a size has failed since the last verified result.
+  std::uint16_t min_failure_attempt_count_ = UINT16_MAX;
+  PathMask usable_paths_ = kAllPaths;
   PathMask pending_paths_ = 0;
   /// The paths that have not carried `probed_size_` yet.
   PathMask unconfirmed_paths_ = 0;
+  std::array<PathHistory, kMaxPathCount> paths_;
+  BootTime random_loss_time_ = BootTime::min();
   BootTime raise_time_ = BootTime::max();
 };
 

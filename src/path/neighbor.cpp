@@ -2,11 +2,16 @@
 
 #include <algorithm>
 
+#include "path/route.h"
+
 namespace zanmere {
 namespace {
 
 /// A shorter silence, such as a stall, does not show in readiness and status.
 constexpr Duration kUnreachableTime = std::chrono::seconds(1);
+constexpr Duration kStarvationMargin = std::chrono::milliseconds(30);
+/// More loss may mean that one of several equal-cost links is full.
+constexpr float kMaxStarvedLossRatio = 0.05;
 
 }  // namespace
 
@@ -24,6 +29,19 @@ bool Neighbor::is_in_ring() const noexcept {
   return is_ready_ && std::ranges::none_of(get_channels(), is_confirmed_down);
 }
 
+Duration Neighbor::get_failure_timeout() const noexcept {
+  const Duration resend_timeout = quality.get_timeout();
+  const Duration timeout = std::max(resend_timeout, silence_timeout_.get_duration());
+  if (timeout == resend_timeout || route_->get_routers().size() <= 1) return timeout;
+  // The other routers could take its packets, so it gets at most twice their margin.
+  Duration other_timeout = resend_timeout;
+  for (const Neighbor* other : route_->get_routers()) {
+    if (other != this)
+      other_timeout = std::max(other_timeout, other->silence_timeout_.get_duration());
+  }
+  return std::min(timeout, 2 * other_timeout - quality.get_round_trip().value_or(other_timeout));
+}
+
 void Neighbor::record_acknowledgement(const AcknowledgementHeader& header,
                                       bool is_current) noexcept {
   is_ready_ = header.is_ready != 0;
@@ -31,6 +49,14 @@ void Neighbor::record_acknowledgement(const AcknowledgementHeader& header,
   retention_time_ = header.retention_time;
   failure_time_.reset();
   unanswered_poll_.reset();
+}
+
+void Neighbor::record_acknowledgement_delay(BootTime send_time, BootTime now) noexcept {
+  silence_timeout_.record_acknowledgement(send_time, quality.get_min_rtt(), now);
+  // A change reorders packets once, so the threshold has a hysteresis.
+  const Duration threshold = quality.get_timeout() + (is_starved_ ? Duration() : kStarvationMargin);
+  is_starved_ = silence_timeout_.get_duration() > threshold &&
+                quality.get_loss_ratio(now) < kMaxStarvedLossRatio;
 }
 
 void Neighbor::record_silence(BootTime now) noexcept {

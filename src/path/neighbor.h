@@ -6,6 +6,7 @@
 #include "path/channel.h"
 #include "path/detour.h"
 #include "path/next_hop_selector.h"
+#include "path/overload_limiter.h"
 #include "rules/forwarding_table.h"
 #include "rules/key_cache.h"
 
@@ -26,8 +27,9 @@ class Neighbor {
 
   /// Returns 0 until the peer's endpoint has acknowledged a probe.
   [[nodiscard]] std::uint8_t get_worker_count() const noexcept { return worker_count_; }
-  /// Returns how many paths each channel uses while they work. It is a power of 2.
-  [[nodiscard]] unsigned get_path_count() const noexcept { return path_count_; }
+  /// Returns how many paths each channel uses while they work. It is a power of 2. A peer that
+  /// lacks CPU time gets one, because its packets then fill fewer datagrams.
+  [[nodiscard]] unsigned get_path_count() const noexcept { return is_starved_ ? 1 : path_count_; }
   /// Returns null unless the channel that carries `lane` may be sent packets.
   [[nodiscard]] Channel* find_usable_channel(std::uint8_t lane) const noexcept {
     if (worker_count_ == 0) return nullptr;
@@ -62,6 +64,8 @@ class Neighbor {
   void record_reception(BootTime now) noexcept { last_reception_time_ = now; }
   /// `is_current` is that of `OutgoingStream::Progress`. Only then does a failure end.
   void record_acknowledgement(const AcknowledgementHeader& header, bool is_current) noexcept;
+  /// Follows each acknowledgement of new datagrams. `send_time` is that of the oldest.
+  void record_acknowledgement_delay(BootTime send_time, BootTime now) noexcept;
   /// Follows each timeout on a channel that is down. Publishes that the peer is unreachable once it
   /// has also left polls unanswered for a second.
   void record_silence(BootTime now) noexcept;
@@ -80,7 +84,11 @@ class Neighbor {
     return acknowledgement_position_++;
   }
 
+  /// Returns after how long a silence of the peer counts as a failure.
+  [[nodiscard]] Duration get_failure_timeout() const noexcept;
+
   PathQuality quality;
+  OverloadLimiter limiter;
   SiblingReports sibling_reports;
   KeyCache keys;
 
@@ -98,11 +106,14 @@ class Neighbor {
   std::uint8_t worker_count_ = 0;
   std::uint8_t path_count_ = kMaxPathCount;
   bool is_ready_ = false;
+  /// The peer is often late, although its paths lose nothing.
+  bool is_starved_ = false;
   std::uint8_t retention_time_ = 0;
   /// By the index of the peer's worker.
   boost::container::small_vector<std::unique_ptr<Channel>, 8> channels_;
   NeighborKey key_;
   Endpoint endpoint_;
+  SilenceTimeout silence_timeout_;
   std::optional<BootTime> failure_time_;
   /// The first poll since the peer's latest answer.
   std::optional<SentPoll> unanswered_poll_;

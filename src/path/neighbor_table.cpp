@@ -114,7 +114,7 @@ void NeighborTable::remove_empty_routes(BootTime now) {
   std::erase_if(routes_, [](const auto& entry) { return !entry.second.has_routers(); });
 }
 
-const Neighbor* NeighborTable::find_neighbor(NeighborKey key) const noexcept {
+Neighbor* NeighborTable::find_neighbor(NeighborKey key) noexcept {
   const auto entry = neighbors_.find(key);
   return entry == neighbors_.end() ? nullptr : &entry->second;
 }
@@ -153,14 +153,16 @@ void NeighborTable::add_waiting_route(Route& route, BootTime now) {
 }
 
 OutgoingStream::Loss NeighborTable::expire_datagram(Channel& channel, BootTime now) {
-  const auto [datagram, is_unexpected] = channel.outgoing.expire_datagram(now);
+  const OutgoingStream::Loss loss = channel.outgoing.expire_datagram(now);
+  const SentDatagram& datagram = loss.datagram;
   Route& route = channel.neighbor.get_route();
   route.budget.remove_unacknowledged_packets(datagram.packet_count);
+  channel.neighbor.limiter.record_timeouts(datagram.packet_count, loss.is_reported);
   if (datagram.packet_count > 0) {
     lost_packets_.push_back({datagram.get_packets(), &retention_pool_, datagram.packet_count,
                              datagram.send_time, channel.neighbor.get_key(), route.is_sibling()});
   }
-  return {datagram, is_unexpected};
+  return loss;
 }
 
 void NeighborTable::rewind_neighbor(const Neighbor& neighbor, BootTime now) {

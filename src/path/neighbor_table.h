@@ -48,7 +48,7 @@ class NeighborTable {
     return neighbors_by_peer_;
   }
   /// Returns null unless `key` names a current peer.
-  [[nodiscard]] const Neighbor* find_neighbor(NeighborKey key) const noexcept;
+  [[nodiscard]] Neighbor* find_neighbor(NeighborKey key) noexcept;
   [[nodiscard]] Route& get_route(OwnerIndex owner) const noexcept {
     return *routes_by_owner_[owner];
   }

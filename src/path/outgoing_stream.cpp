@@ -19,26 +19,32 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
   const auto highest_position = find_highest_position(header, stream_number_, get_next_position());
   if (!highest_position) return std::nullopt;
   const StreamPosition highest = *highest_position;
+  constexpr StreamPosition kBitCount = ReplayWindow::kBlockBitCount;
+  const StreamPosition block_count =
+      std::min<StreamPosition>(header.block_count, header.highest_sequence / kBitCount + 1);
+  const StreamPosition lowest = (highest / kBitCount + 1 - block_count) * kBitCount;
+  if (lowest > acknowledged_end_) reported_start_ = lowest;
 
   Progress progress{.is_current = highest >= std::max(acknowledged_end_, state_position_)};
   acknowledged_end_ = std::max(acknowledged_end_, highest + 1);
   if (progress.is_current && std::exchange(is_down_, false)) state_position_ = get_next_position();
   if (timeout_position_ && *timeout_position_ <= highest) {
-    progress.was_timeout_spurious = acknowledgement.contains(*timeout_position_);
+    if (acknowledgement.contains(*timeout_position_))
+      progress.oldest_send_time = timeout_send_time_;
     timeout_position_.reset();
   }
   release_acknowledged_packets(
       now - std::min(header.retention_time, kMaxRetentionTimeUnits) * kRetentionTimeUnit, pool);
 
-  const StreamPosition lowest =
-      highest - std::min<std::uint32_t>(header.highest_sequence,
-                                        header.block_count * ReplayWindow::kBlockBitCount);
   for (StreamPosition position = std::max(lowest, datagrams_.get_begin_position());
        position <= highest; ++position) {
     SentDatagram& datagram = datagrams_.get_item(position);
     if (datagram.is_acknowledged || !acknowledgement.contains(position)) continue;
     datagram.is_acknowledged = true;
     failed_paths_ &= ~(1U << datagram.path_index);
+    if (position >= search_position_)
+      mtu_search_.record_delivery(datagram.path_index, datagram.size);
+    if (!progress.oldest_send_time) progress.oldest_send_time = datagram.send_time;
     ++progress.datagram_count;
     progress.packet_count += datagram.packet_count;
     if (datagram.is_size_probe) [[unlikely]]
@@ -57,6 +63,7 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
 
 OutgoingStream::Loss OutgoingStream::expire_datagram(BootTime now) {
   Loss loss{datagrams_.front()};
+  loss.is_reported = !is_silent() && datagrams_.get_begin_position() >= reported_start_;
   if (loss.datagram.is_size_probe) {
     record_size_probe(datagrams_.get_begin_position(), now);
   } else {
@@ -71,7 +78,7 @@ bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
   const StreamPosition position = datagrams_.get_begin_position();
   if (position < state_position_) return false;
   if (is_down_) {
-    ++lost_probe_count_;
+    lost_probe_count_ += lost.packet_count == 0;
     return false;
   }
   const PathMask path = 1U << lost.path_index;
@@ -79,10 +86,11 @@ bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
     is_down_ = true;
     lost_probe_count_ = 0;
     timeout_position_ = position;
+    timeout_send_time_ = lost.send_time;
     state_position_ = get_next_position();
     // Only the paths that answer a probe are used afterwards.
     failed_paths_ = kAllPaths;
-    restart_mtu_search();
+    restart_mtu_search(now);
     return true;
   }
   if ((failed_paths_ & path) != 0 || lost.size > mtu_search_.get_limit()) return false;
@@ -90,9 +98,9 @@ bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
   if (std::exchange(last_analysis_time_, now) == now) return true;
   const std::size_t carried_size = find_carried_size(lost);
   if (carried_size == 0) failed_paths_ |= path;
-  if (carried_size < lost.size && mtu_search_.is_confirmed(lost.size) &&
-      position >= search_position_) {
-    restart_mtu_search();
+  if (position >= search_position_ &&
+      mtu_search_.record_loss(lost.path_index, lost.size, carried_size, now)) {
+    restart_mtu_search(now);
   }
   return true;
 }
@@ -115,8 +123,8 @@ void OutgoingStream::record_size_probe(StreamPosition position, BootTime now) no
   mtu_search_.record_result(datagram.path_index, datagram.is_acknowledged, now);
 }
 
-void OutgoingStream::restart_mtu_search() noexcept {
-  mtu_search_.restart_search();
+void OutgoingStream::restart_mtu_search(BootTime now) noexcept {
+  mtu_search_.restart_search(now);
   search_position_ = get_next_position();
 }
 

@@ -9,11 +9,6 @@
 
 namespace zanmere {
 
-/// The most source ports that one channel uses. Each gives a path, which ECMP may route
-/// differently.
-constexpr unsigned kMaxPathCount = 8;
-constexpr PathMask kAllPaths = (1U << kMaxPathCount) - 1;
-
 /// Counts the datagrams of a stream. The bits above the 32 of a sequence number are added to the
 /// stream number, so a nonce never repeats.
 using StreamPosition = std::uint64_t;
@@ -65,8 +60,9 @@ class OutgoingStream {
   struct Progress {
     /// The acknowledgement covers a new datagram, sent since the stream last went down.
     bool is_current = false;
-    /// The datagram whose timeout took the stream down has arrived after all.
-    bool was_timeout_spurious = false;
+    /// When the oldest newly acknowledged datagram was sent. That may be the one whose timeout took
+    /// the stream down.
+    std::optional<BootTime> oldest_send_time;
     std::uint32_t datagram_count = 0;
     std::uint32_t packet_count = 0;
   };
@@ -87,11 +83,18 @@ class OutgoingStream {
     return acknowledged_packets_.back().second;
   }
 
+  /// Returns whether nothing that followed the oldest unacknowledged datagram is acknowledged.
+  [[nodiscard]] bool is_silent() const noexcept {
+    return !datagrams_.empty() && datagrams_.get_begin_position() >= acknowledged_end_;
+  }
+
   struct Loss {
     /// The caller owns its packets.
     SentDatagram datagram;
     /// No earlier loss explains this one.
     bool is_unexpected = false;
+    /// An acknowledgement has shown that it is missing. Otherwise it may have arrived.
+    bool is_reported = false;
   };
 
   /// Declares the oldest unacknowledged datagram lost. Requires that there is one.
@@ -150,7 +153,7 @@ class OutgoingStream {
   /// Returns the largest size, up to that of `lost`, that its path has carried since.
   [[nodiscard]] std::size_t find_carried_size(const SentDatagram& lost) const noexcept;
   void record_size_probe(StreamPosition position, BootTime now) noexcept;
-  void restart_mtu_search() noexcept;
+  void restart_mtu_search(BootTime now) noexcept;
   void remove_acknowledged_datagrams() noexcept;
 
   std::uint64_t stream_number_;
@@ -165,10 +168,13 @@ class OutgoingStream {
   GrowingRing<std::pair<PooledBytes, BootTime>> acknowledged_packets_;
   /// The position after the highest acknowledged one.
   StreamPosition acknowledged_end_ = 0;
+  /// The bitmaps of the received acknowledgements cover all positions from here to there.
+  StreamPosition reported_start_ = 0;
   /// Earlier datagrams were sent before `is_down_` last changed, and cannot change it again.
   StreamPosition state_position_ = 0;
   /// The datagram whose timeout took the stream down, until it is acknowledged.
   std::optional<StreamPosition> timeout_position_;
+  BootTime timeout_send_time_;
   /// Like `state_position_`, for the last restart of the MTU search.
   StreamPosition search_position_ = 0;
   BootTime last_analysis_time_;

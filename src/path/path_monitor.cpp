@@ -69,7 +69,13 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
   counters_.forwarded_count.add(progress.packet_count - rewound_count);
   route.budget.remove_unacknowledged_packets(progress.packet_count);
   neighbor.quality.record_deliveries(progress.datagram_count, now.boot);
-  if (progress.was_timeout_spurious) neighbor.quality.record_spurious_timeout(now.boot);
+  // A long queue or a limit hides the loss that would have moved flows to the other routers.
+  if (neighbor.limiter.record_deliveries(progress.packet_count, neighbor.quality, now.boot) &&
+      neighbor.quality.clear_weight(now.boot)) {
+    route.request_check();
+  }
+  if (progress.oldest_send_time)
+    neighbor.record_acknowledgement_delay(*progress.oldest_send_time, now.boot);
   congestion_detector_.record_deliveries(progress.datagram_count, now.boot);
   const bool has_become_congested =
       header.is_congested != 0 && neighbor.quality.clear_weight(now.boot);
@@ -141,7 +147,10 @@ void PathMonitor::send_acknowledgements(const BatchContext& context, Channel& ch
 
 BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
   while (const std::optional<BootTime> send_time = channel.outgoing.get_oldest_send_time()) {
-    const BootTime deadline = *send_time + channel.neighbor.quality.get_timeout();
+    const Neighbor& peer = channel.neighbor;
+    const BootTime deadline =
+        *send_time +
+        (channel.outgoing.is_silent() ? peer.get_failure_timeout() : peer.quality.get_timeout());
     if (now > deadline + kStallDuration && deadline > grace_end_time_)
       grace_end_time_ = now + kStallDuration;
     if (now < std::max(deadline, grace_end_time_)) return std::max(deadline, grace_end_time_);
@@ -158,7 +167,7 @@ void PathMonitor::expire_datagram(Channel& channel, BootTime now) {
   const PathMask previous_failed_paths = stream.get_failed_paths();
   const unsigned previous_weight = neighbor.quality.get_weight(now);
 
-  const auto [datagram, is_unexpected] = neighbors_.expire_datagram(channel, now);
+  const auto [datagram, is_unexpected, is_reported] = neighbors_.expire_datagram(channel, now);
   if (datagram.packet_count > 0) neighbor.quality.record_loss(is_unexpected, now);
   // A silent peer has probably failed, which says nothing about the own link.
   if (now < neighbor.get_last_reception_time() + kRecentReceptionTime)

@@ -4,20 +4,10 @@
 #include <cmath>
 #include <utility>
 
-#include "tag/constants.h"
-
 namespace zanmere {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr Duration kInitialTimeout = 500ms;
-/// For jitter and scheduling. A false timeout costs only a resend.
-constexpr Duration kTimeoutMargin = 45ms;
-/// Each recent spurious timeout beyond the tolerated ones adds another `kTimeoutMargin`.
-constexpr float kToleratedSpuriousCount = 2;
-constexpr float kMaxSpuriousCount = 8;
-constexpr Duration kSpuriousHalfLife = 8s;
 
 /// A window of the min_rtt ends when it has both this duration and this many samples.
 constexpr Duration kMinRttWindow = 2s;
@@ -44,7 +34,9 @@ constexpr Duration kWeightStepInterval = 375ms;
 void PathQuality::record_round_trip(Duration sample, float utilization, BootTime now) noexcept {
   if (!round_trip_) window_start_time_ = now;
   round_trip_ = (round_trip_.value_or(sample) + sample) / 2;
-  if (window_sample_count_ >= kMinRttSampleCount && now >= window_start_time_ + kMinRttWindow) {
+  // The queue of an overloaded peer would otherwise pass for distance, and cause futile detours.
+  if (window_sample_count_ >= kMinRttSampleCount && now >= window_start_time_ + kMinRttWindow &&
+      get_weight(now) > 0) {
     min_round_trips_ = {sample, min_round_trips_[0]};
     window_start_time_ = now;
     previous_sample_count_ = std::exchange(window_sample_count_, 0);
@@ -78,26 +70,11 @@ void PathQuality::record_loss(bool is_unexpected, BootTime now) noexcept {
   reduction_time_ = now;
 }
 
-void PathQuality::record_spurious_timeout(BootTime now) noexcept {
-  // One stall affects all channels to the peer.
-  if (now < std::exchange(spurious_timeout_time_, now) + kTimeoutMargin) return;
-  decay_counts(now);
-  spurious_timeout_count_ = std::min(spurious_timeout_count_ + 1, kMaxSpuriousCount);
-}
-
 bool PathQuality::clear_weight(BootTime now) noexcept {
   const bool had_weight = get_weight(now) > 0;
   reduced_weight_ = 0;
   reduction_time_ = now;
   return had_weight;
-}
-
-Duration PathQuality::get_timeout() const noexcept {
-  if (!round_trip_) return kInitialTimeout;
-  const auto margin = std::chrono::duration_cast<Duration>(
-      kTimeoutMargin * std::max(1.0, 1.0 + spurious_timeout_count_ - kToleratedSpuriousCount));
-  return std::min<Duration>(*round_trip_ * 9 / 8 + kMaxAcknowledgementDelay + margin,
-                            kTimestampTolerance);
 }
 
 Duration PathQuality::get_min_rtt() const noexcept { return std::ranges::min(min_round_trips_); }
@@ -133,8 +110,6 @@ float PathQuality::get_decay_factor(BootTime now) const noexcept {
 
 void PathQuality::decay_counts(BootTime now) noexcept {
   const float factor = get_decay_factor(now);
-  spurious_timeout_count_ *=
-      std::exp2(-std::chrono::duration<float>(now - decay_time_) / kSpuriousHalfLife);
   decay_time_ = now;
   unexpected_loss_count_ *= factor;
   delivered_count_ *= factor;

@@ -4,15 +4,13 @@
 #include <cstdint>
 #include <optional>
 
-#include "base/time.h"
 #include "path/load_shedder.h"
+#include "path/resend_timeout.h"
 
 namespace zanmere {
 
-/// The longest time for which a receiver delays an acknowledgement.
-constexpr Duration kMaxAcknowledgementDelay = std::chrono::milliseconds(20);
-/// The same for a member's router with siblings, whose failure duplicates the packets that it has
-/// delivered but not acknowledged.
+/// The acknowledgement delay of a member's router with siblings, whose failure duplicates the
+/// packets that it has delivered but not acknowledged.
 constexpr Duration kShortAcknowledgementDelay = std::chrono::milliseconds(2);
 /// A receiver also acknowledges after this many datagrams, so several acknowledgements fit a replay
 /// window.
@@ -29,15 +27,15 @@ class PathQuality {
   void record_deliveries(std::uint32_t datagram_count, BootTime now) noexcept;
   /// A loss that a known failure explains does not reduce the weight.
   void record_loss(bool is_unexpected, BootTime now) noexcept;
-  /// Repeated spurious timeouts lengthen the timeout. A single stall of the peer does not.
-  void record_spurious_timeout(BootTime now) noexcept;
   /// Sets the weight to 0, as after heavy loss. Returns whether that changes it.
   bool clear_weight(BootTime now) noexcept;
   /// `mean_load` is that of the participant's ready routers.
   void update_shed_flows(float mean_load, BootTime now) noexcept;
 
   /// Returns how long a datagram may stay unacknowledged.
-  [[nodiscard]] Duration get_timeout() const noexcept;
+  [[nodiscard]] Duration get_timeout() const noexcept {
+    return compute_resend_timeout(round_trip_);
+  }
   [[nodiscard]] std::optional<Duration> get_round_trip() const noexcept { return round_trip_; }
   /// Returns the lowest recent round trip, which omits jitter, or `Duration::max()`.
   [[nodiscard]] Duration get_min_rtt() const noexcept;
@@ -69,9 +67,7 @@ class PathQuality {
   float delivered_count_ = 0;
   float lost_count_ = 0;
   float unexpected_loss_count_ = 0;
-  float spurious_timeout_count_ = 0;
   BootTime decay_time_;
-  BootTime spurious_timeout_time_;
   unsigned reduced_weight_ = kFullWeight;
   BootTime reduction_time_;
   LoadShedder shedder_;

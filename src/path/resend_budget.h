@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <utility>
 
 namespace zanmere {
 
@@ -23,9 +22,18 @@ class ResendBudget {
     return unacknowledged_count_;
   }
 
-  [[nodiscard]] bool take_resend() noexcept {
+  /// Adds one resend, for a packet that is sent to a silent peer instead of waiting at no charge.
+  void grant_resend() noexcept { ++granted_count_; }
+  /// `has_priority` grants a larger reserve, which lasts until an overload is limited at its
+  /// source.
+  [[nodiscard]] bool take_resend(bool has_priority = false) noexcept {
     is_idle_ = false;
-    if (deficit_ >= kTransmissionsPerResend * (kMinReserve + peak_count_)) return false;
+    if (granted_count_ > 0) {
+      --granted_count_;
+      return true;
+    }
+    const std::int64_t reserve = (has_priority ? kMinPriorityReserve : kMinReserve) + peak_count_;
+    if (deficit_ >= kTransmissionsPerResend * reserve) return false;
     deficit_ += kTransmissionsPerResend;
     return true;
   }
@@ -34,17 +42,21 @@ class ResendBudget {
   void decay_reserve() noexcept {
     peak_count_ -= (peak_count_ - unacknowledged_count_) / 2;
     // Sparse traffic would otherwise take hours to earn its reserve again.
-    if (std::exchange(is_idle_, true)) deficit_ /= 2;
+    if (is_idle_) deficit_ /= 2;
+    is_idle_ = true;
+    granted_count_ = std::min(granted_count_, unacknowledged_count_);
   }
 
  private:
   static constexpr std::int64_t kTransmissionsPerResend = 6;
   static constexpr std::int64_t kMinReserve = 1024;
+  static constexpr std::int64_t kMinPriorityReserve = 4 * kMinReserve;
 
   /// The first transmissions after which the reserve is full again.
   std::int64_t deficit_ = 0;
   std::int64_t unacknowledged_count_ = 0;
   std::int64_t peak_count_ = 0;
+  std::int64_t granted_count_ = 0;
   /// Nothing has needed a resend since the last decay.
   bool is_idle_ = true;
 };

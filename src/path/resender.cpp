@@ -55,7 +55,7 @@ void Resender::schedule_rewind(const LostPackets& lost, BootTime earliest_time, 
 void Resender::resend_packets(const BatchContext& context, const LostPackets& lost) {
   if (lost.packets.data == nullptr)
     counters_.count_drops(DropReason::kUnacknowledged, lost.packet_count);
-  const Neighbor* receiver = lost.receiver ? neighbors_.find_neighbor(*lost.receiver) : nullptr;
+  Neighbor* receiver = lost.receiver ? neighbors_.find_neighbor(*lost.receiver) : nullptr;
   visit_stamped_packets(lost.packets.get_bytes(), [&](Stamp stamp, ByteView bytes) {
     const StampedPacket packet{bytes, stamp, hash_flow(bytes)};
     if (!try_postpone_packet(lost, packet, context.now.boot))
@@ -78,7 +78,7 @@ bool Resender::try_postpone_packet(LostPackets lost, const StampedPacket& packet
 }
 
 void Resender::resend_packet(const BatchContext& context, const LostPackets& lost,
-                             const Neighbor* receiver, StampedPacket packet) {
+                             Neighbor* receiver, StampedPacket packet) {
   Stamp& stamp = packet.stamp;
   if (lost.was_acknowledged) {
     if (stamp.get_resend_count() == kRewoundResendCount) return;
@@ -89,9 +89,10 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
   Route* route = dispatcher_.reroute_packet(context, previous_route, lost.was_for_sibling, packet);
   if (route == nullptr) return;
 
-  ResendBudget& budget = (previous_route != nullptr ? previous_route : route)->budget;
+  Neighbor& charged_router =
+      receiver != nullptr ? *receiver : route->select_router(packet.flow_hash);
   // A rewind is paced instead of charged, so it displaces no packet that is known to be lost.
-  if (!lost.was_acknowledged && !try_charge_resend(context, lost.time, budget, stamp)) {
+  if (!lost.was_acknowledged && !try_charge_resend(context, lost.time, charged_router, packet)) {
     if (!route->is_sibling())
       return dispatcher_.drop_packet(context, DropReason::kUnacknowledged, packet);
     // The packet is for the own member. The highest relay count makes this router deliver it.
@@ -106,12 +107,13 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
   }
   // A copy for another router of a member must pass all of them, so an equally healthy one keeps
   // it.
-  const Neighbor& other_router = route->select_other_router(packet.flow_hash, receiver);
+  Neighbor& other_router = route->select_other_router(packet.flow_hash, receiver);
   const bool keeps_router = route->is_member() && previous_route == route &&
                             !lost.was_acknowledged &&
                             receiver->get_health() >= other_router.get_health() &&
                             receiver->find_usable_channel(stamp.get_lane()) != nullptr;
-  const Neighbor& router = keeps_router ? *receiver : other_router;
+  Neighbor& router = keeps_router ? *receiver : other_router;
+  if (!dispatcher_.admit_packet(context, router, packet, /*is_resend=*/true)) return;
   stamp.bits |= keeps_router ? Stamp::kResent : Stamp::kResent | Stamp::kDiverted;
   counters_.resent_count.add(1);
   // Each attempt takes another path. The first attempt with another router takes the flow's usual
@@ -121,8 +123,9 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
   dispatcher_.send_packet(context, router, packet, follows_flow ? 0 : stamp.get_resend_count());
 }
 
-bool Resender::try_charge_resend(const BatchContext& context, BootTime send_time,
-                                 ResendBudget& budget, Stamp& stamp) const {
+bool Resender::try_charge_resend(const BatchContext& context, BootTime send_time, Neighbor& router,
+                                 StampedPacket& packet) const {
+  Stamp& stamp = packet.stamp;
   const unsigned count = stamp.get_resend_count();
   // Congestion of a border ends when its flows have moved, so further attempts can succeed. The
   // age of the stamp limits those, and the attempts of a rewound packet, which has no count.
@@ -132,7 +135,17 @@ bool Resender::try_charge_resend(const BatchContext& context, BootTime send_time
       count < kMaxResendCount || (is_limited_by_age && is_recent(stamp, context.now.wall));
   if (!has_attempts || context.now.boot > send_time + kMaxResendAge) return false;
   if (count < kMaxResendCount) stamp.set_resend_count(count + 1);
-  return budget.take_resend();
+  ResendBudget& budget = router.get_route().budget;
+  if (budget.take_resend()) return true;
+
+  // A member's router cannot compare its traffic with that of others, so it counts as light until
+  // its own limit starts.
+  OverloadLimiter& limiter = router.limiter;
+  limiter.activate(context.now.boot);
+  const bool is_heavy = context.table.is_border()
+                            ? limiter.is_heavy(dispatcher_.find_origin(context, router, packet))
+                            : limiter.is_limiting();
+  return !is_heavy && budget.take_resend(/*has_priority=*/true);
 }
 
 void Resender::release_idle_resources() {

@@ -32,11 +32,12 @@ class Resender {
   /// Returns false if `packet` must be resent at once.
   bool try_postpone_packet(LostPackets lost, const StampedPacket& packet, BootTime now);
   /// `receiver` is the router that lost `packet`, or null.
-  void resend_packet(const BatchContext& context, const LostPackets& lost, const Neighbor* receiver,
+  void resend_packet(const BatchContext& context, const LostPackets& lost, Neighbor* receiver,
                      StampedPacket packet);
-  /// Charges a resend to `budget` and to the count in `stamp`. Returns false at a limit.
-  bool try_charge_resend(const BatchContext& context, BootTime send_time, ResendBudget& budget,
-                         Stamp& stamp) const;
+  /// Charges a resend to the route of `router` and to the stamp of `packet`. Returns false at a
+  /// limit.
+  bool try_charge_resend(const BatchContext& context, BootTime send_time, Neighbor& router,
+                         StampedPacket& packet) const;
 
   NeighborTable& neighbors_;
   PathMonitor& monitor_;

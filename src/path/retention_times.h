@@ -44,7 +44,7 @@ class RetentionTimes {
   static constexpr Duration kSameSiteMinRtt = std::chrono::milliseconds(8);
 
   [[nodiscard]] static std::uint8_t compute_time(const Neighbor& next_hop) noexcept {
-    return std::min<std::int64_t>(next_hop.quality.get_timeout() / kRetentionTimeUnit + 1,
+    return std::min<std::int64_t>(next_hop.get_failure_timeout() / kRetentionTimeUnit + 1,
                                   kMaxRetentionTimeUnits);
   }
 

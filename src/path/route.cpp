@@ -21,6 +21,8 @@ bool Route::update_selection(const Neighbor* detour, BootTime now) {
         {router->get_peer().rendezvous_key, router->get_health(), &router->quality});
   }
   selector_.update_candidates({candidates.data(), candidates.size()}, now);
+  has_active_limiter_ = std::ranges::any_of(
+      routers_, [&](const Neighbor* router) { return router->limiter.is_active(now); });
   return std::exchange(has_new_failure_, false);
 }
 

@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "path/neighbor.h"
+#include "path/relay_limiter.h"
 #include "path/resend_budget.h"
 #include "path/wait_queue.h"
 
@@ -23,12 +24,12 @@ class Route {
 
   /// The selections require `has_routers()`, and must follow `Prober::check_route`.
   [[nodiscard]] const NextHopSelector& get_selector() const noexcept { return selector_; }
-  [[nodiscard]] const Neighbor& select_router(std::uint32_t flow_hash) const noexcept {
+  [[nodiscard]] Neighbor& select_router(std::uint32_t flow_hash) const noexcept {
     return *routers_[selector_.select_router(flow_hash)];
   }
   /// Returns `avoided`, which may be null, only if no other router is as good.
-  [[nodiscard]] const Neighbor& select_other_router(std::uint32_t flow_hash,
-                                                    const Neighbor* avoided) const noexcept {
+  [[nodiscard]] Neighbor& select_other_router(std::uint32_t flow_hash,
+                                              const Neighbor* avoided) const noexcept {
     return *routers_[selector_.select_other_router(flow_hash, find_index(avoided))];
   }
   /// Returns the sibling border through which the participant is clearly nearer, or null.
@@ -37,7 +38,7 @@ class Route {
   [[nodiscard]] BootTime get_next_check_time() const noexcept { return next_check_time_; }
   /// Returns whether a first transmission needs no more than `select_router` and a usable channel.
   [[nodiscard]] bool can_bypass_dispatcher(BootTime now) const noexcept {
-    return now < next_check_time_ && !is_waiting() && detour_ == nullptr;
+    return now < next_check_time_ && !is_waiting() && detour_ == nullptr && !has_active_limiter_;
   }
   /// Must follow each change of a router's health, weight, worker count or usable paths.
   void request_check() noexcept { next_check_time_ = {}; }
@@ -76,6 +77,7 @@ class Route {
   /// The packets that have no working path.
   WaitQueue wait_queue{/*release_speed=*/4};
   ResendBudget budget;
+  RelayLimiter relay_limiter;
 
  private:
   friend class NeighborTable;
@@ -99,6 +101,7 @@ class Route {
   std::vector<Neighbor*> routers_;
   NextHopSelector selector_;
   BootTime next_probe_round_time_;
+  bool has_active_limiter_ = false;
   bool has_new_failure_ = false;
   bool is_sibling_ = false;
   bool is_member_ = false;

@@ -27,6 +27,7 @@ enum class DropReason : std::uint8_t {
   kCongestion,        ///< The datagram had a congestion mark, and the packet does not support ECN.
   kPeerUnreachable,   ///< No router of the next participant answered while the packet waited.
   kUnacknowledged,    ///< The packet may not be resent again. It may have arrived nevertheless.
+  kOverload,          ///< The next hop is overloaded, and the packet is from its heaviest origin.
   kQueueTimeout,      ///< The packet waited in the router for more than the tolerance.
   kUnsupportedFrame,  ///< The rules cannot inspect the protocol of the Ethernet frame.
   kSendFailed,        ///< The kernel or the device refused the datagram.
@@ -34,12 +35,11 @@ enum class DropReason : std::uint8_t {
 
 /// By reason. Alert rules match these labels, so renaming one is a breaking change.
 constexpr auto kDropLabels = std::to_array<std::string_view>(
-    {"malformed",        "no_lease",          "clock_invalid",    "missing_tag",
-     "wrong_queue",      "expired_timestamp", "future_timestamp", "before_restart",
-     "unknown_peer",     "unknown_seed",      "tag_mismatch",     "stream_limit",
-     "replay",           "source_not_owned",  "no_route",         "congestion",
-     "peer_unreachable", "unacknowledged",    "queue_timeout",    "unsupported_frame",
-     "send_failed"});
+    {"malformed",         "no_lease",         "clock_invalid",  "missing_tag",      "wrong_queue",
+     "expired_timestamp", "future_timestamp", "before_restart", "unknown_peer",     "unknown_seed",
+     "tag_mismatch",      "stream_limit",     "replay",         "source_not_owned", "no_route",
+     "congestion",        "peer_unreachable", "unacknowledged", "overload",         "queue_timeout",
+     "unsupported_frame", "send_failed"});
 static_assert(kDropLabels.size() == static_cast<std::size_t>(DropReason::kSendFailed) + 1);
 
 }  // namespace zanmere

@@ -39,6 +39,9 @@ struct Stamp {
     return (bits & flag) != 0;
   }
   [[nodiscard]] constexpr std::uint8_t get_lane() const noexcept { return bits >> 32; }
+  /// Returns the high bits of the counter. They start at random in each worker of a first router,
+  /// and change every 262,144 packets, so two workers seldom share them and never for long.
+  [[nodiscard]] constexpr std::uint16_t get_origin() const noexcept { return bits >> 18 & 0x3fff; }
   /// Returns the bits that all copies of the packet share.
   [[nodiscard]] constexpr std::uint64_t get_identity() const noexcept { return bits % kReturned; }
 

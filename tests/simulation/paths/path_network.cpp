@@ -6,7 +6,6 @@ namespace zanmere::simulation {
 namespace {
 
 constexpr std::size_t kLastStage = kStageCount - 1;
-constexpr std::size_t kMaxQueueLength = 400;
 constexpr std::size_t kMaxBatchSize = 32;
 constexpr std::size_t kNumberOffset = 32;
 constexpr std::array<std::string_view, 2> kPrefixes{"10.1.0.0/16", "10.2.0.0/16"};
@@ -112,6 +111,12 @@ void PathNetwork::send_traffic(Duration duration, Duration interval) {
   }
 }
 
+void PathNetwork::send_packet(PathRouter& router, std::uint16_t size) {
+  const std::uint32_t flow_index = scheduler.draw_number(kFlowCount) & ~1U;
+  packets.push_back({scheduler.get_time(), flow_index, size});
+  queue_input(router, flow_index / 2, {Origin::kInside, make_numbered_packet(packets.size() - 1)});
+}
+
 std::size_t PathNetwork::count_lost_packets() {
   scheduler.run_for(5s);
   return std::ranges::count_if(packets, [](const PacketRecord& packet) { return !packet.delay; });
@@ -153,7 +158,7 @@ void PathNetwork::queue_input(PathRouter& router, std::size_t worker_index,
   worker_index %= router.workers.size();
   auto& queue = router.workers[worker_index]
                     .queues[DatagramType{input.bytes[0]} != DatagramType::kAcknowledgement];
-  if (queue.size() < kMaxQueueLength) queue.push_back(std::move(input));
+  if (queue.size() < max_queue_length) queue.push_back(std::move(input));
   wake_worker(router, worker_index, {});
 }
 

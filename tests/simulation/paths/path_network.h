@@ -91,6 +91,8 @@ class PathNetwork {
   /// `duration` from now. Each of its routers may then deliver a packet once, if that is sent
   /// within 2 s of the fault's end. No router may ever deliver a packet twice.
   void allow_copies(Duration duration) { copy_end_time_ = scheduler.get_time() + duration + 2s; }
+  /// Sends one packet from `router` of the first member.
+  void send_packet(PathRouter& router, std::uint16_t size);
   /// Waits until no packet can arrive any more, and returns how many have not.
   [[nodiscard]] std::size_t count_lost_packets();
   [[nodiscard]] Duration get_max_delay(Duration first_send_time) const;
@@ -111,6 +113,8 @@ class PathNetwork {
   std::function<std::uint16_t()> draw_flow_index = [this] {
     return scheduler.draw_number(kFlowCount);
   };
+  /// The datagrams that each input queue of a worker holds.
+  std::size_t max_queue_length = 400;
   std::vector<PacketRecord> packets;
   std::size_t reordered_count = 0;
   /// The deliveries that `allow_copies` has excused.

@@ -1,0 +1,54 @@
+#include "path/resend_timeout.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "tag/constants.h"
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kInitialTimeout = 500ms;
+/// Covers jitter and scheduling.
+constexpr Duration kTimeoutMargin = 45ms;
+constexpr float kSilenceFactor = 8;
+/// One lost acknowledgement causes this silence, and does not predict a longer one.
+constexpr Duration kIgnoredSilence = kMaxAcknowledgementDelay;
+/// A silence counts as repeated only within a few seconds, but then lengthens the timeout for
+/// longer.
+constexpr Duration kLongestSilenceHalfLife = 600ms;
+constexpr Duration kRepeatedSilenceHalfLife = 4s;
+
+}  // namespace
+
+Duration compute_resend_timeout(std::optional<Duration> round_trip) noexcept {
+  if (!round_trip) return kInitialTimeout;
+  return std::min<Duration>(*round_trip * 9 / 8 + kMaxAcknowledgementDelay + kTimeoutMargin,
+                            kTimestampTolerance);
+}
+
+void SilenceTimeout::record_acknowledgement(BootTime send_time, Duration min_rtt,
+                                            BootTime now) noexcept {
+  const Seconds elapsed = now - decay_time_;
+  decay_time_ = now;
+  longest_silence_ *= std::exp2(-elapsed / kLongestSilenceHalfLife);
+  repeated_silence_ *= std::exp2(-elapsed / kRepeatedSilenceHalfLife);
+
+  const Duration usual_delay =
+      std::min(min_rtt, now - send_time) + kMaxAcknowledgementDelay + kIgnoredSilence;
+  const Seconds silence = now - send_time - usual_delay;
+  // One stall delays every datagram that was sent before its end, on all channels.
+  if (send_time >= longest_silence_end_time_)
+    repeated_silence_ = std::max(repeated_silence_, std::min(silence, longest_silence_));
+  if (silence > longest_silence_) {
+    longest_silence_ = silence;
+    longest_silence_end_time_ = now;
+  }
+  duration_ = std::min<Duration>(
+      usual_delay + std::chrono::duration_cast<Duration>(kSilenceFactor * repeated_silence_),
+      kTimestampTolerance);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,193 @@
+// Congestion costs light senders nothing, and is not taken for a failure or a narrow path.
+
+#include <gtest/gtest.h>
+
+#include "simulation/paths/congested_network.h"
+#include "simulation/paths/test_seed.h"
+
+namespace zanmere::simulation {
+namespace {
+
+constexpr PathTopology kSingleRouters{.router_counts = {1, 1, 1, 1, 1, 1}};
+
+std::string get_scenario_name(const testing::TestParamInfo<CongestionScenario>& entry) {
+  return entry.param.name;
+}
+
+/// Checks the 6 s that begin 5 s from now.
+void expect_isolation(CongestedNetwork& congested) {
+  congested.send_load(5s);
+  const CongestedNetwork::Result result = congested.measure_load(6s);
+
+  EXPECT_EQ(result.light_lost_count, 0) << congested.network.describe_drops();
+  EXPECT_LT(result.light_p99_delay / 1ms, 110);
+  EXPECT_GT(result.goodput, 0.9 * congested.link_capacity);
+  EXPECT_EQ(congested.network.reported_mtus.size(), 0);
+}
+
+const CongestionScenario kOverloads[] = {
+    {.name = "FirstBorder", .stage = 1, .is_cpu_bound = true, .queue_delay = 100ms},
+    {.name = "FirstBorderWithDeepQueue", .stage = 1, .is_cpu_bound = true, .queue_delay = 3s},
+    {.name = "LaterBorder", .is_cpu_bound = true, .queue_delay = 400ms},
+    {.name = "ThreeLaterBorders",
+     .is_cpu_bound = true,
+     .capacity = 12000,
+     .border_count = 3,
+     .queue_delay = 400ms},
+    {.name = "FirstLink", .stage = 1},
+    {.name = "FirstLinkWithLargeLightSender", .stage = 1, .light_load = 0.3},
+    {.name = "FirstLinkWithFourHeavySenders", .stage = 1, .heavy_sender_count = 4},
+    {.name = "ThreeFirstLinks",
+     .stage = 1,
+     .capacity = 12000,
+     .border_count = 3,
+     .max_worker_count = 3},
+    {.name = "LaterLink", .packet_size = 1400},
+    {.name = "LaterLinkWithLargeLightSender", .light_load = 0.3},
+    {.name = "LaterLinkWithFourHeavySenders", .heavy_sender_count = 4},
+    {.name = "LaterLinkWithShallowQueue", .queue_delay = 5ms},
+    {.name = "LaterLinkWithMediumQueue", .queue_delay = 35ms},
+    {.name = "LaterLinkWithDeepQueue", .queue_delay = 200ms},
+    {.name = "LaterLinkAtFiveTimesItsCapacity", .heavy_load = 5},
+    {.name = "LongLink", .hop_delay = 40ms},
+    {.name = "ThreeLaterLinks", .capacity = 12000, .border_count = 3, .max_worker_count = 3},
+    {.name = "LastLinkBehindThreeBorders",
+     .stage = 5,
+     .capacity = 12000,
+     .border_count = 3,
+     .max_worker_count = 3},
+};
+
+class IsolationTest : public testing::TestWithParam<CongestionScenario> {};
+
+TEST_P(IsolationTest, OnlyHeavySendersLosePackets) {
+  CongestedNetwork congested(take_random_seed(), GetParam());
+  expect_isolation(congested);
+}
+
+INSTANTIATE_TEST_SUITE_P(Congestion, IsolationTest, testing::ValuesIn(kOverloads),
+                         get_scenario_name);
+
+TEST(CongestionTest, LimitFollowsTheCapacityAndEndsWithTheOverload) {
+  CongestedNetwork congested(take_random_seed(), {.name = "CapacitySteps"});
+  congested.send_load(4s);
+  for (const double link_capacity : {0.3, 0.6}) {
+    congested.link_capacity = link_capacity;
+    expect_isolation(congested);
+  }
+  congested.link_capacity = 3;
+  congested.send_load(8s);
+
+  EXPECT_NEAR(congested.measure_load(1s).goodput, 2.05, 0.01);
+}
+
+const CongestionScenario kFloods[] = {
+    {.name = "Flood40", .heavy_load = 1, .native_load = 0.4, .packet_size = 1400},
+    {.name = "Flood70", .heavy_load = 1, .native_load = 0.7, .packet_size = 1400},
+    {.name = "Flood110", .heavy_load = 0.3, .native_load = 1.1, .packet_size = 1400},
+    {.name = "Flood200", .heavy_load = 0.5, .native_load = 2, .packet_size = 1400},
+    {.name = "Flood500", .heavy_load = 0.5, .native_load = 5, .packet_size = 1400},
+    {.name = "DeepQueue", .queue_delay = 200ms, .heavy_load = 0.5, .native_load = 2},
+};
+
+class NativeFloodTest : public testing::TestWithParam<CongestionScenario> {};
+
+TEST_P(NativeFloodTest, TaggedTrafficKeepsItsPartAndItsMtu) {
+  CongestedNetwork congested(take_random_seed(), GetParam());
+  const double load = GetParam().heavy_load + GetParam().light_load;
+  const double native_goodput = load / (load + GetParam().native_load);
+
+  const double goodput = congested.measure_load(15s).goodput;
+  EXPECT_GT(goodput, 0.85 * native_goodput);
+  EXPECT_EQ(congested.network.reported_mtus.size(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Congestion, NativeFloodTest, testing::ValuesIn(kFloods),
+                         get_scenario_name);
+
+/// Drops `percent` of the datagrams from `sender_stage` to `receiver_stage`.
+void add_random_loss(PathNetwork& network, std::size_t sender_stage, std::size_t receiver_stage,
+                     unsigned percent) {
+  network.faults.emplace_back([=, &network](Transmission& sent) {
+    if (sent.sender.stage == sender_stage && sent.receiver.stage == receiver_stage &&
+        network.scheduler.draw_boolean(percent))
+      sent.delays.clear();
+  });
+}
+
+TEST(CongestionTest, RandomLossOnTheOnlyPathStartsNoLimit) {
+  PathNetwork network(take_random_seed(), kSingleRouters);
+  network.scheduler.run_for(4s);
+  add_random_loss(network, 2, 3, 10);
+  network.send_traffic(8s, 500us);
+
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+  EXPECT_EQ(network.reported_mtus.size(), 0);
+}
+
+TEST(CongestionTest, LossyPathThatNarrowsReportsOnlyItsTrueMtu) {
+  PathNetwork network(take_random_seed(), kSingleRouters);
+  network.scheduler.run_for(4s);
+  add_random_loss(network, 2, 3, 2);
+  network.send_traffic(3s, 1ms);
+  network.faults.emplace_back([](Transmission& sent) {
+    if (sent.receiver.stage == 3 && sent.datagram.bytes.size() > 1372) sent.delays.clear();
+  });
+  network.send_traffic(15s, 1ms);
+
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+  ASSERT_FALSE(network.reported_mtus.empty());
+  EXPECT_EQ(std::ranges::count(network.reported_mtus, 1400 - 76), network.reported_mtus.size());
+}
+
+class ReverseLossTest : public testing::TestWithParam<unsigned> {};
+
+TEST_P(ReverseLossTest, DelaysNoForwardPacket) {
+  PathNetwork network(take_random_seed(), kSingleRouters);
+  network.is_one_way = true;
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 500us);
+  const Duration start_time = network.scheduler.get_time();
+  add_random_loss(network, 3, 2, GetParam());
+  network.send_traffic(10s, 500us);
+
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+  EXPECT_LT(network.get_max_delay(start_time) / 1ms, 110);
+}
+
+INSTANTIATE_TEST_SUITE_P(Congestion, ReverseLossTest, testing::Values(50, 80));
+
+class DeadMemberTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(DeadMemberTest, GetsFewRelaysUntilOneBorderReachesIt) {
+  const std::uint64_t random_seed = take_random_seed();
+  PathNetwork network(random_seed,
+                      {.router_counts = {1, 1, 1, 1, GetParam(), 1}, .max_worker_count = 2});
+  network.is_one_way = true;
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 1ms);
+  std::optional<std::size_t> connected_index;
+  std::size_t relay_count = 0;
+  network.faults.emplace_back([&](Transmission& sent) {
+    if (sent.receiver.stage == 5 && sent.sender.index != connected_index) sent.delays.clear();
+    if (sent.sender.stage != sent.receiver.stage) return;
+    visit_stamped_packets(ByteView(sent.datagram.bytes).subspan(kTagHeaderSize),
+                          [&](Stamp, ByteView) { ++relay_count; });
+  });
+  network.send_traffic(200ms, 100us);
+  relay_count = 0;
+  network.send_traffic(1s, 100us);
+  // Relays would otherwise add at least the 10,000 packets of that second.
+  EXPECT_LT(relay_count, 1000);
+
+  connected_index = random_seed % GetParam();
+  network.send_traffic(1s, 1ms);
+  const std::size_t lost_count = network.count_lost_packets();
+  network.send_traffic(1s, 1ms);
+  EXPECT_EQ(network.count_lost_packets(), lost_count) << network.describe_drops();
+}
+
+INSTANTIATE_TEST_SUITE_P(Congestion, DeadMemberTest, testing::Values(2, 3, 4));
+
+}  // namespace
+}  // namespace zanmere::simulation
