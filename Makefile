@@ -75,12 +75,14 @@ test-installation: package
 	tests/installation/run.sh build/installation first_member build/zanmere_*.deb
 	tests/installation/run.sh build/installation operation build/zanmere_*.deb
 
-# Release 0.1.0, which is built from the repository's history.
-PREVIOUS_RELEASE := f7c78c7
-test-upgrade: package
+# Release 0.2.0, which is built from the repository's history.
+PREVIOUS_RELEASE := 68a0863
+test-upgrade: package setup-test
 	@scripts/install-packages.sh scripts/packages-installation.txt
 	git archive --prefix=previous-release/ $(PREVIOUS_RELEASE) | tar -x -C build
 	$(MAKE) -C build/previous-release package
+	ZANMERE_PREVIOUS_BINARY=build/previous-release/build/bin/zanmere \
+		$(PYTEST) -rP tests/upgrade/test_rolling_upgrade.py
 	tests/installation/run.sh build/installation upgrade build/previous-release/build/zanmere_*.deb \
 		build/previous-release/docs build/zanmere_*.deb
 

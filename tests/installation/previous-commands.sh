@@ -1,4 +1,4 @@
-# The administration and diagnosis commands of release 0.1.0's manual. upgrade.py sources this file
+# The administration and diagnosis commands of the previous release. upgrade.py sources this file
 # with ROUND=1 before the upgrade, and with ROUND=2 after it. Each round leaves its records behind.
 set -x
 mkdir "/root/round$ROUND"

@@ -1,5 +1,5 @@
 """A federation is installed and filled by the previous release's package and manual. It is then
-upgraded by the changelog's steps.
+upgraded by the steps of docs/upgrade.md.
 """
 
 import json
@@ -8,10 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from installation.machine import (GATEWAY_UNIT, assert_gateway_forwards,
-                                  assert_nothing_spoofed_passes, convert_member_to_gateway,
-                                  create_gateway_links, follow_enrolment_guide, read_property,
-                                  run_shell, wait_for_status)
+from installation.machine import (assert_gateway_forwards, assert_nothing_spoofed_passes,
+                                  convert_member_to_gateway, create_gateway_links,
+                                  follow_enrolment_guide, read_property, run_shell, wait_for_status)
 from support.release_data import LISTING_COMMANDS, assert_preserved
 from support.waiting import wait_until
 
@@ -29,11 +28,6 @@ KERNEL_CONFIGURATION_FILE = Path("/root/kernel-configuration")
 def previous():
     """What the previous release printed, by topic."""
     return {}
-
-
-def run_step(command):
-    assert f"`{command}`" in Path("CHANGELOG.md").read_text(), "the changelog lacks the command"
-    run_shell(command)
 
 
 def run_previous_commands(round_number):
@@ -81,7 +75,7 @@ def wait_until_ready():
 
 
 def test_previous_release_is_installed_and_filled(previous):
-    assert run_shell("zanmere --version") == "zanmere 0.1.0"
+    assert run_shell("zanmere --version") == "zanmere 0.2.0"
     follow_enrolment_guide(PREVIOUS_MANUAL_DIRECTORY)
     # The guide has replaced this replica, so it cannot start with the current descriptor.
     run_shell("systemctl disable --now zanmere-replica@gamma-replica")
@@ -97,25 +91,20 @@ def test_previous_release_is_installed_and_filled(previous):
                     listings=wait_until(read_stable_listings, "every change has taken effect"))
 
 
-def test_changelog_steps_pass_nothing_spoofed():
+def test_rolling_restarts_pass_nothing_spoofed():
     for alliance in ALLIANCES:
         run_shell(f"{alliance} registry backup /root/{alliance}.backup")
-    run_shell("north alliance export /root/north.toml; cp /root/north.toml /etc/zanmere")
     process_ids = [read_property(unit, "MainPID") for unit in UNITS]
 
     with assert_nothing_spoofed_passes():
         run_shell("apt-get install -qq ./build/zanmere_*.deb")
         assert [read_property(unit, "MainPID") for unit in UNITS] == process_ids
-        run_step("systemctl restart 'zanmere-replica@*'")
-        with open(f"/etc/systemd/system/{GATEWAY_UNIT}.service.d/gateway.conf", "a") as file:
-            file.write("[Unit]\nWants=zanmere-gateway.service\n")
-        run_step("systemctl daemon-reload")
-        run_step("systemctl restart 'zanmere-router@*'")
-        run_step("nft delete table inet zanmere")
-        wait_until_ready()
-        run_step("zanmere-gateway --status")
+        for unit in UNITS:
+            run_shell(f"systemctl restart {unit}")
+            wait_for_status(unit)
+        run_shell("zanmere-gateway --status")
 
-    assert run_shell("zanmere --version") != "zanmere 0.1.0"
+    assert run_shell("zanmere --version") != "zanmere 0.2.0"
     assert_gateway_forwards()
 
 
@@ -128,14 +117,10 @@ def test_nothing_stored_is_lost(previous):
         assert read_property(f"zanmere-router@{name}", "StatusText") != "ready"
 
 
-def test_steps_after_the_window_succeed():
-    run_shell("""
-        cd /root
-        zanmere identity create recovery
-        zanmere identity export recovery recovery recovery.toml
-        north registry recovery-key recovery.toml
-        federation registry recovery-key recovery.toml
-        north prefix import as64501 round1/roas.csv""")
+def test_alliances_activate_the_new_version():
+    for alliance in reversed(ALLIANCES):
+        run_shell(f"{alliance} alliance activate")
+        assert json.loads(run_shell(f"{alliance} registry status --json"))["active_version"] == 3
 
 
 def test_previous_commands_options_and_metrics_remain(previous):

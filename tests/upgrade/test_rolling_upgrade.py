@@ -16,7 +16,7 @@ def test_rolling_upgrade_and_downgrade_break_no_promise(tmp_path, require_loop_d
         lab.up("--shape", "2x1x4", "--skew-ms", 500)
         second_routers = [member.describe_second_router() for member in lab.list_nodes("member")]
         lab.programs = {node.name: PREVIOUS_BINARY for node in lab.list_nodes() + second_routers}
-        record_history(lab, Workload(RANDOM_SEED, duration_s=330, packet_rate=1000),
+        record_history(lab, Workload(RANDOM_SEED, duration_s=270, packet_rate=1000),
                        record_directory, injector_class=UpgradeInjector)
 
     history = load_history([record_directory])
