@@ -231,7 +231,7 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
     // The router has been added again, and its messages in between were ignored.
     if (client.is_revocation_sent) return false;
     const ProtocolVersion version = context_.ledger.state.active_version;
-    if (client.watch.supported_version.value_or(version) < version) {
+    if (client.watch.release && client.watch.release->supported_version < version) {
       context_.send_message(connection, VersionRefusal{.active_version = version});
       return false;
     }

@@ -13,8 +13,7 @@ void WatchService::handle_message(const PublicKey& client_key, WatchSession& ses
   if (const auto* watch = std::get_if<Watch>(&message)) {
     if (watch->alliance != context_.ledger.state.id)
       throw InputError("the client watches another alliance");
-    context_.versions.releases[client_key] = watch->release;
-    session.supported_version = watch->release.supported_version;
+    session.release = watch->release;
     session.feed.record_position(watch->version, watch->digest);
     // A router that has the state from another server is sent no update that it would acknowledge.
     record_acknowledgement(client_key, session, {watch->version});
@@ -24,6 +23,8 @@ void WatchService::handle_message(const PublicKey& client_key, WatchSession& ses
   } else if (const auto* report = std::get_if<WitnessReport>(&message)) {
     witnesses_.handle_report(client_key, session.witness, *report, now);
   } else if (const auto* request = std::get_if<LeaseRequest>(&message)) {
+    // Each renewal records the release, because a stopped process's messages can arrive last.
+    if (session.release) context_.versions.releases[client_key] = *session.release;
     context_.request_times[client_key] = now;
     session.lease = {request->nonce};
     session.has_leader = request->has_leader;

@@ -17,7 +17,7 @@ struct WatchSession {
   };
 
   /// Absent until the client has sent `Watch`.
-  std::optional<ProtocolVersion> supported_version;
+  std::optional<Release> release;
   StateFeed feed;
   std::optional<PendingLease> lease;
   std::optional<Revision> sent_confirmation;

@@ -5,6 +5,7 @@
 // An invented next release. It is the production code with these additions:
 //
 // - Each control message has a further field, and the node also sends a new type of message.
+// - Each data datagram has a new optional record.
 // - Once its version is active, reports to the parent have a further signed field.
 // - Once its version is active, each log entry is of a new type.
 // - Once its version is active, a new rule skips one identifier in each revision.

@@ -62,6 +62,26 @@ std::optional<PortOutput> RouterHost::forge_datagram(ByteView packet) {
                     .destination = peer.link.endpoint};
 }
 
+void RouterHost::insert_optional_record(PortOutput& datagram) const {
+  constexpr std::array<std::uint8_t, 5> kRecord{0x02, 0, 2, 0xff, 0xff};
+  const WallTime now = read_clock().wall;
+  for (const Peer& peer : snapshot_.table->get_peers()) {
+    if (peer.link.endpoint != datagram.destination) continue;
+    KeyCache keys;
+    const MacKey* mac_key = keys.find_sending_key(peer.link, now);
+    const auto replace_tag = [&](Bytes bytes) {
+      const MacJob job = make_mac_job(*mac_key, bytes, &bytes[offsetof(TagHeader, tag)]);
+      compute_tags({&job, 1});
+      return bytes;
+    };
+    // A sibling border has one endpoint, but a link on each side.
+    if (mac_key == nullptr || replace_tag(datagram.bytes) != datagram.bytes) continue;
+    scheduler.count_event("datagrams with a new record");
+    datagram.bytes.insert(datagram.bytes.begin() + kTagHeaderSize, kRecord.begin(), kRecord.end());
+    datagram.bytes = replace_tag(datagram.bytes);
+  }
+}
+
 RouterDescriptor RouterHost::get_descriptor() const {
   const Endpoint endpoint = get_address().endpoint;
   return {name, key.public_key, table_inputs_.exchange_keys.back().public_key, endpoint,

@@ -41,6 +41,8 @@ class RouterHost final : public Host, private Enforcer {
   [[nodiscard]] std::uint64_t count_rejected_datagrams() const;
   /// Tags `packet` for a random peer with a valid key, whatever its addresses are.
   std::optional<PortOutput> forge_datagram(ByteView packet);
+  /// Puts a record of the next release in front of the packets of this router's `datagram`.
+  void insert_optional_record(PortOutput& datagram) const;
 
   [[nodiscard]] RouterDescriptor get_descriptor() const;
   /// The upper side is the first.

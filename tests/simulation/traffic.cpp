@@ -117,6 +117,7 @@ std::vector<const RouterHost*> Traffic::follow_datagram(const RouterHost& sender
   while (datagram && datagram->exit != Exit::kUpstream) {
     if (datagram->exit == Exit::kInside) return path;
     require_that(path.size() < kMaxHopCount, "a packet from {} is in a loop", sender.name);
+    if (path.back()->has_next_release) path.back()->insert_optional_record(*datagram);
     RouterHost& router = federation_.get_router(datagram->destination);
     path.push_back(&router);
     auto next_datagram = forward_packet(router, Origin::kOutside, datagram->bytes);

@@ -79,6 +79,12 @@ TEST_F(UpgradeTest, UnknownMessagesCloseNoConnection) {
   check_registry_leases(federation_);
 }
 
+TEST_F(UpgradeTest, PacketsBehindAnUnknownRecordAreDelivered) {
+  start_hosts({&router_});
+  Traffic(federation_).check_connectivity();
+  EXPECT_GT(event_counts_["datagrams with a new record"], 0);
+}
+
 TEST_F(UpgradeTest, PresentParentVerifiesReportsWithANewField) {
   start_hosts({region_.parent->replicas.begin(), region_.parent->replicas.end()});
   ASSERT_EQ(activate_version(region_).status, ChangeStatus::kComplete);
