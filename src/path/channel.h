@@ -18,17 +18,27 @@ class AcknowledgementTimer {
     if (++datagram_count_ >= kMaxUnacknowledgedCount) min_interval = {};
     deadline_ = std::min(deadline_, last_acknowledgement_time_ + min_interval);
   }
+  /// A probe or a poll is acknowledged at once.
+  void record_probe() noexcept {
+    ++probe_count_;
+    record_datagram(Duration());
+  }
   /// Makes an acknowledgement due even if no datagram needs one.
   void request_announcement() noexcept { deadline_ = last_acknowledgement_time_; }
   void record_acknowledgement(BootTime now) noexcept {
     ++acknowledgement_count_;
-    datagram_count_ = 0;
+    datagram_count_ = probe_count_ = 0;
     deadline_ = BootTime::max();
     last_acknowledgement_time_ = now;
   }
 
   [[nodiscard]] BootTime get_deadline() const noexcept { return deadline_; }
   [[nodiscard]] bool has_new_datagrams() const noexcept { return datagram_count_ > 0; }
+  /// Returns how many times to send the next acknowledgement. Each probe of a round gets its own,
+  /// because the loss of a single one would make the sender conclude that all paths have failed.
+  [[nodiscard]] unsigned get_copy_count() const noexcept {
+    return std::clamp(probe_count_, 1U, kMaxPathCount);
+  }
   /// Wraps around. Successive acknowledgements use it to rotate their paths and sibling reports.
   [[nodiscard]] unsigned get_acknowledgement_count() const noexcept {
     return acknowledgement_count_;
@@ -38,6 +48,7 @@ class AcknowledgementTimer {
   std::uint32_t acknowledgement_count_ = 0;
   /// The received datagrams that no acknowledgement has covered yet.
   std::uint32_t datagram_count_ = 0;
+  unsigned probe_count_ = 0;
   BootTime deadline_ = BootTime::max();
   BootTime last_acknowledgement_time_;
 };

@@ -35,7 +35,8 @@ void DatagramEncoder::add_poll(const BatchContext& context, Channel& channel, un
 }
 
 void DatagramEncoder::add_acknowledgement(const BatchContext& context, Channel& channel,
-                                          IncomingStream& stream, AcknowledgementHeader header) {
+                                          IncomingStream& stream, AcknowledgementHeader header,
+                                          unsigned path_rotation) {
   header.is_ready =
       context.is_ready ? 1 + counters_.utilization.get_percentage(context.now.boot) : 0;
   header.worker_count = config_.worker_count;
@@ -43,8 +44,7 @@ void DatagramEncoder::add_acknowledgement(const BatchContext& context, Channel& 
                                                   INT16_MIN, INT16_MAX);
   // A router without data for the peer does not learn which paths fail. The step of 5 mixes the
   // preferred paths with the spare ones.
-  const std::uint8_t path_index = channel.outgoing.select_path(
-      5 * channel.acknowledgement_timer.get_acknowledgement_count(), kMaxPathCount);
+  const std::uint8_t path_index = channel.outgoing.select_path(5 * path_rotation, kMaxPathCount);
   add_datagram(channel, DatagramType::kAcknowledgement, path_index,
                stream.measure_acknowledgement());
   acknowledgements_.append_item({&stream, header});

@@ -44,7 +44,7 @@ class DatagramEncoder {
   /// `channel` must record no datagram before `send_batch`. `header` needs only its
   /// `retention_time`, `sibling_report` and `is_congested`.
   void add_acknowledgement(const BatchContext& context, Channel& channel, IncomingStream& stream,
-                           AcknowledgementHeader header);
+                           AcknowledgementHeader header, unsigned path_rotation);
 
   void send_batch(const BatchContext& context);
 

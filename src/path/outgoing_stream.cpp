@@ -33,8 +33,11 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
       progress.oldest_send_time = timeout_send_time_;
     timeout_position_.reset();
   }
-  release_acknowledged_packets(
-      now - std::min(header.retention_time, kMaxRetentionTimeUnits) * kRetentionTimeUnit, pool);
+  // An acknowledgement that was overtaken states a `retention_time` that may have risen since.
+  if (progress.is_current) {
+    release_acknowledged_packets(
+        now - std::min(header.retention_time, kMaxRetentionTimeUnits) * kRetentionTimeUnit, pool);
+  }
 
   for (StreamPosition position = std::max(lowest, datagrams_.get_begin_position());
        position <= highest; ++position) {

@@ -125,17 +125,23 @@ void PathMonitor::send_acknowledgements(const BatchContext& context, Channel& ch
   AcknowledgementTimer& timer = channel.acknowledgement_timer;
   // Without new datagrams, an acknowledgement only announces the readiness.
   const bool is_announcement = !timer.has_new_datagrams();
+  const bool is_congested = congestion_detector_.is_congested(now);
+  const unsigned copy_count = is_congested ? 1 : timer.get_copy_count();
   timer.record_acknowledgement(now);
   if (!sender.get_peer().link.sending_seed_index) return;
 
   const AcknowledgementHeader header{
       .retention_time = retention_times_.get_time(sender, now),
       .sibling_report = make_sibling_report(sender, timer.get_acknowledgement_count(), now),
-      .is_congested = context.table.is_border() && congestion_detector_.is_congested(now)};
+      .is_congested = context.table.is_border() && is_congested};
   for (IncomingStream& stream : channel.incoming.get_streams()) {
     const bool is_due = is_announcement ? stream.get_arrival_time() != BootTime::min()
                                         : stream.get_unacknowledged_count() > 0;
-    if (is_due) encoder_.add_acknowledgement(context, channel, stream, header);
+    const unsigned stream_copy_count =
+        std::clamp(stream.get_unacknowledged_count(), 1U, copy_count);
+    for (unsigned index = 0; is_due && index < stream_copy_count; ++index)
+      encoder_.add_acknowledgement(context, channel, stream, header,
+                                   timer.get_acknowledgement_count() + index);
   }
   // A member's router that receives traffic may have to pass a packet to its siblings at any time,
   // so it keeps their health and their timeouts current.
@@ -176,6 +182,7 @@ void PathMonitor::expire_datagram(Channel& channel, BootTime now) {
       stream.get_failed_paths() != previous_failed_paths) {
     route.request_check();
   }
+  if (is_border_ && is_unexpected) retention_times_.cover_loss(neighbor, stream.is_down(), now);
   if (!stream.is_down()) return;
 
   if (!neighbor.get_failure_time()) prober_.advance_poll_time(now);

@@ -20,7 +20,8 @@ class PathMonitor {
 
   /// Must follow `NeighborTable::update_table`.
   void update_table(const ForwardingTable& table) noexcept {
-    has_member_siblings_ = !table.is_border() && !neighbors_.get_siblings().empty();
+    is_border_ = table.is_border();
+    has_member_siblings_ = !is_border_ && !neighbors_.get_siblings().empty();
   }
 
   /// Follows each accepted datagram that needs an acknowledgement.
@@ -28,7 +29,11 @@ class PathMonitor {
     const Duration interval =
         has_member_siblings_ ? kShortAcknowledgementDelay : kMaxAcknowledgementDelay;
     channel.neighbor.record_reception(now);
-    channel.acknowledgement_timer.record_datagram(header.carries_packets() ? interval : Duration());
+    if (header.carries_packets()) [[likely]] {
+      channel.acknowledgement_timer.record_datagram(interval);
+    } else {
+      channel.acknowledgement_timer.record_probe();
+    }
     neighbors_.activate_channel(channel, channel.acknowledgement_timer.get_deadline());
   }
   /// Makes the next poll tell this router's readiness to every peer that has sent to it.
@@ -65,6 +70,7 @@ class PathMonitor {
   CongestionDetector& congestion_detector_;
   ForwardingCounters& counters_;
   RetentionTimes retention_times_;
+  bool is_border_ = false;
   /// This router is one of several routers of a member.
   bool has_member_siblings_ = false;
   /// No datagram expires before this time.

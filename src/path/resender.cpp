@@ -1,5 +1,7 @@
 #include "path/resender.h"
 
+#include "path/duplicate_filter.h"
+
 namespace zanmere {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr unsigned kMaxPromptResendCount = 2;
 constexpr Duration kResendBackoff = 200ms;
 /// Only a pause of this process makes a retained packet this old.
 constexpr Duration kMaxResendAge = kTimestampTolerance + 500ms;
+/// The last router still accepts a packet that is resent at this age.
+constexpr Duration kMaxStampAge = DuplicateFilter::kMaxAge - 400ms;
 /// Most acknowledged packets have arrived, so their copies must not overload the other borders.
 /// They leave at up to `kRewindSpeed` times their original rate, and this far apart.
 constexpr Duration kMinRewindInterval = 8us;
@@ -20,7 +24,7 @@ constexpr int kRewindSpeed = 4;
 
 bool is_recent(Stamp stamp, WallTime now) {
   const TimeSlot slot = stamp.get_slot(compute_time_slot(now));
-  return slot > compute_time_slot(now - kMaxResendAge) &&
+  return slot > compute_time_slot(now - kMaxStampAge) &&
          slot <= compute_time_slot(now + kTimestampTolerance);
 }
 
@@ -95,6 +99,9 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
   if (!lost.was_acknowledged && !try_charge_resend(context, lost.time, charged_router, packet)) {
     if (!route->is_sibling())
       return dispatcher_.drop_packet(context, DropReason::kUnacknowledged, packet);
+    // The sibling has acknowledged this packet before, and still answers, so it has the packet.
+    if (stamp.get_resend_count() == kRewoundResendCount && !receiver->get_failure_time())
+      return counters_.duplicate_count.add(1);
     // The packet is for the own member. The highest relay count makes this router deliver it.
     stamp.set_relay_count(Stamp::kMaxRelayCount);
     return dispatcher_.get_skipped_packets().push_back({packet, receiver});

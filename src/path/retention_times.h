@@ -26,11 +26,18 @@ class RetentionTimes {
     }
   }
 
-  /// Raises the times until a packet that goes to `next_hop` now has timed out. A member's router
-  /// otherwise states 0, because its failure would duplicate the packets that it has delivered.
+  /// Raises the times for two timeouts of `next_hop`, which covers a packet and its first resend. A
+  /// member's router otherwise states 0, because its failure would duplicate the retained packets.
   void cover_packet(const Neighbor& next_hop, BootTime now) noexcept {
-    raised_time_ = std::max(get_raised_time(now), compute_time(next_hop));
-    raise_end_time_ = now + raised_time_ * kRetentionTimeUnit;
+    raise_time(2 * compute_time(next_hop), now);
+  }
+  /// Follows a border's unexpected loss. Heavy loss on a working channel may come from its own
+  /// link. Confirming that takes several timeouts, and its senders must then still be able to
+  /// rewind.
+  void cover_loss(const Neighbor& next_hop, bool is_down, BootTime now) noexcept {
+    if (is_down) return cover_packet(next_hop, now);
+    if (next_hop.quality.get_loss_ratio(now) > kHeavyLossRatio)
+      raise_time(kMaxRetentionTimeUnits, now);
   }
 
   /// Returns the time for the packets from `sender`, in `kRetentionTimeUnit`.
@@ -42,12 +49,17 @@ class RetentionTimes {
   /// Two routers that are this near may share a host or a site, and fail together. The previous hop
   /// then retains the packets for both.
   static constexpr Duration kSameSiteMinRtt = std::chrono::milliseconds(8);
+  static constexpr float kHeavyLossRatio = 0.05;
 
   [[nodiscard]] static std::uint8_t compute_time(const Neighbor& next_hop) noexcept {
     return std::min<std::int64_t>(next_hop.get_failure_timeout() / kRetentionTimeUnit + 1,
                                   kMaxRetentionTimeUnits);
   }
 
+  void raise_time(int time, BootTime now) noexcept {
+    raised_time_ = std::clamp<int>(time, get_raised_time(now), kMaxRetentionTimeUnits);
+    raise_end_time_ = std::max(raise_end_time_, now + time * kRetentionTimeUnit);
+  }
   [[nodiscard]] std::uint8_t get_raised_time(BootTime now) const noexcept {
     return now < raise_end_time_ ? raised_time_ : 0;
   }

@@ -32,7 +32,7 @@ std::span<Byte> visit_stamped_packets(std::span<Byte> payload, const Visitor& vi
 
 constexpr Duration kRetentionTimeUnit = std::chrono::milliseconds(4);
 /// Keeps one slow peer from making all senders retain and resend a second of traffic.
-constexpr std::uint8_t kMaxRetentionTimeUnits = 80;
+constexpr std::uint8_t kMaxRetentionTimeUnits = 120;
 
 /// What the sender of an acknowledgement tells its receiver about one of the receiver's siblings.
 struct SiblingReport {

@@ -184,8 +184,19 @@ TEST_P(MemberRouterTest, RoutersThatAreCutOffFromEachOtherLoseNothing) {
   EXPECT_GT(network_.copy_count, 0);
 }
 
+TEST_P(MemberRouterTest, ShutdownDuplicatesNothing) {
+  router_.snapshot.is_shutting_down = true;
+  network_.send_traffic(500ms, kInterval);
+  PathNetwork::kill_router(router_);
+  network_.send_traffic(1s, kInterval);
+}
+
 TEST_P(MemberRouterTest, RandomLossOnAllLinksDuplicatesNothing) {
-  drop_datagrams(network_, [&](const Transmission&) { return scheduler_.draw_boolean(3); });
+  // Without jitter, a round of probes arrives in one batch.
+  network_.get_delay = [](const PathRouter&, const PathRouter&) { return GetParam() * 50us; };
+  drop_datagrams(network_, [&](const Transmission& sent) {
+    return scheduler_.draw_boolean(sent.sender.stage == kLastStage ? 10 : 3);
+  });
   network_.send_traffic(3s, 2ms);
 }
 
@@ -202,6 +213,47 @@ TEST_P(MemberRouterTest, LostAcknowledgementsAloneDuplicateNothing) {
 
 INSTANTIATE_TEST_SUITE_P(MemberRouters, MemberRouterTest, testing::Values(2, 20, 80, 200),
                          testing::PrintToStringParamName());
+
+class DoubleFaultTest : public testing::TestWithParam<std::tuple<Fault, int>> {};
+
+TEST_P(DoubleFaultTest, RouterFailureAroundABorderFaultLosesNothing) {
+  const auto& [fault, round_trip_ms] = GetParam();
+  const std::uint64_t random_seed =
+      1000 * take_random_seed() + round_trip_ms + std::strlen(fault.name);
+  MemberNetwork network(random_seed, round_trip_ms * 1ms);
+  Scheduler& scheduler = network.scheduler;
+  PathRouter& border = network.get_router(3 + scheduler.draw_number(2), scheduler.draw_number(3));
+  // A router learns only from its own data which of its source ports are blocked.
+  network.is_one_way = std::string_view(fault.name) != "MostSourcePortsBlocked";
+  scheduler.call_after(scheduler.draw_duration({}, 800ms), [&] {
+    if (scheduler.draw_boolean(30)) {
+      const Duration duration = scheduler.draw_duration(100ms, 2s);
+      network.router.paused_until = scheduler.get_time() + duration;
+      return network.allow_copies(duration);
+    }
+    network.kill_member_router(network.router);
+    network.router.has_lost_power = scheduler.draw_boolean(50);
+  });
+  network.send_traffic(400ms, kInterval);
+  fault.start(network, border);
+  network.send_traffic(1500ms, kInterval);
+  scheduler.run_for(5s);
+
+  const auto is_lost = [](const auto& packet) {
+    return packet.flow_index % 2 == 0 && !packet.delay;
+  };
+  EXPECT_EQ(std::ranges::count_if(network.packets, is_lost), 0)
+      << "seed=" << random_seed << ' ' << border.stage << '.' << border.index
+      << network.describe_drops();
+}
+
+INSTANTIATE_TEST_SUITE_P(MemberRouters, DoubleFaultTest,
+                         testing::Combine(testing::ValuesIn(list_border_faults()),
+                                          testing::Values(2, 200)),
+                         [](const auto& entry) {
+                           return std::get<0>(entry.param).name +
+                                  std::to_string(std::get<1>(entry.param));
+                         });
 
 TEST(MemberRoutersTest, StallsOfOneRouterKeepThePacketOrder) {
   PathNetwork network(take_random_seed(),

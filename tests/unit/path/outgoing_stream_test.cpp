@@ -7,7 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Sends and acknowledges one datagram per millisecond for 2 s. Returns how many are still kept.
+/// Sends and acknowledges one datagram per millisecond for 2 s. Returns how many are still kept
+/// after a stale acknowledgement, whose `retention_time` of 0 must have no effect.
 std::size_t count_kept_datagrams(std::uint8_t retention_time) {
   BlockPool pool(1 << 24);
   OutgoingStream stream(0, MtuSearch(Family::kIpv4, 1500));
@@ -21,6 +22,7 @@ std::size_t count_kept_datagrams(std::uint8_t retention_time) {
         .block_count = 1, .highest_sequence = position, .retention_time = retention_time};
     EXPECT_TRUE(stream.apply_acknowledgement({header, blocks}, now, pool));
   }
+  EXPECT_TRUE(stream.apply_acknowledgement({{.block_count = 1}, blocks}, BootTime(2s), pool));
   std::size_t count = 0;
   stream.take_acknowledged_packets(BootTime::max(), [&](const PooledBytes&, BootTime) { ++count; });
   return count;
@@ -32,7 +34,7 @@ TEST(OutgoingStreamTest, KeepsAcknowledgedPacketsForThePeersRetentionTime) {
 }
 
 TEST(OutgoingStreamTest, LimitsTheRetentionTimeThatAPeerCanRequest) {
-  EXPECT_EQ(count_kept_datagrams(UINT8_MAX), 320);
+  EXPECT_EQ(count_kept_datagrams(UINT8_MAX), 480);
 }
 
 }  // namespace
