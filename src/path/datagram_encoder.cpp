@@ -103,8 +103,11 @@ void DatagramEncoder::write_payload(const BatchContext& context, std::size_t ind
                          fragment.get_size(), output + sizeof fragment);
   } else if (plan.type == DatagramType::kAcknowledgement && datagram.max_size > kTagHeaderSize) {
     const auto& [stream, header] = acknowledgements_.front();
+    // A repeated acknowledgement can have fewer blocks than were planned, and is then padded.
+    const std::size_t size = stream->measure_acknowledgement();
     stream->write_acknowledgement(header, context.now.boot, output);
-    return acknowledgements_.pop_front();
+    output += size;
+    acknowledgements_.pop_front();
   }
   std::fill(output, datagram.data + datagram.size, std::uint8_t{0});
 }

@@ -37,6 +37,7 @@ TEST_P(FaultTest, LosesAndDuplicatesNothing) {
 
   EXPECT_EQ(network.count_lost_packets(), 0)
       << border.stage << '.' << border.index << network.describe_drops();
+  EXPECT_EQ(network.describe_drops().find("malformed"), std::string::npos);
   const Duration usual_delay = round_trip / 2 + 2ms;
   EXPECT_LE((network.get_max_delay(start_time) - usual_delay) / 1ms,
             fault.is_process_fault ? 2 * round_trip_ms + 100 : fault.max_delay_ms);
