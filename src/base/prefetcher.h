@@ -7,27 +7,38 @@
 
 namespace zanmere {
 
-/// It holds its own address, because each prefetch of an unmapped one walks the page table.
-inline constexpr const void* kPrefetchListEnd = &kPrefetchListEnd;
+/// The lines of a 1,500-byte buffer. The processor's own prefetcher loads the rest of a longer one.
+constexpr std::size_t kMaxPrefetchLineCount = 24;
+
+/// The entries after the end of a list. A prefetch of an unmapped address would walk the page
+/// table.
+inline constexpr auto kPrefetchListEnd = [] {
+  std::array<const void*, kMaxPrefetchLineCount> lines{};
+  lines.fill("");
+  return lines;
+}();
 
 /// A position in a `PrefetchList`. A loop works on a local copy, which stays in registers.
 class PrefetchCursor {
  public:
   /// Starts to load the next cache line of the list, if there is one.
   void prefetch_line() noexcept {
-    __builtin_prefetch(*next_, /*rw=*/0, /*locality=*/3);
-    next_ += next_ < end_;
+    prefetch_line_unchecked();
+    check_end();
   }
+  /// Like `prefetch_line`, but `check_end` must follow after at most `kMaxPrefetchLineCount` calls.
+  void prefetch_line_unchecked() noexcept { __builtin_prefetch(*next_++); }
+  void check_end() noexcept { next_ = std::min(next_, end_); }
   void prefetch_remaining_lines() noexcept {
-    while (next_ < end_) prefetch_line();
+    while (next_ < end_) prefetch_line_unchecked();
   }
 
  private:
   template <std::size_t>
   friend class PrefetchList;
 
-  const void* const* next_ = &kPrefetchListEnd;
-  const void* const* end_ = &kPrefetchListEnd;
+  const void* const* next_ = kPrefetchListEnd.data();
+  const void* const* end_ = kPrefetchListEnd.data();
 };
 
 /// The cache lines of up to `kCapacity` buffers that a later stage will read.
@@ -37,13 +48,14 @@ class PrefetchCursor {
 template <std::size_t kCapacity>
 class PrefetchList {
  public:
-  /// Replaces the list by the lines of `get_bytes(item)` for each of `items`.
+  /// Replaces the list by the lines of `get_bytes(item)` for each of `items`. It omits the
+  /// first line of each, which the port has read already.
   template <typename Items, typename Function>
   [[nodiscard]] PrefetchCursor assign_buffers(const Items& items,
                                               const Function& get_bytes) noexcept {
     const void** end = lines_.data();
     for (const auto& item : items) end = append_lines(get_bytes(item), end);
-    *end = kPrefetchListEnd;
+    std::ranges::copy(kPrefetchListEnd, end);
     PrefetchCursor cursor;
     cursor.next_ = lines_.data();
     cursor.end_ = end;
@@ -51,22 +63,20 @@ class PrefetchList {
   }
 
  private:
-  /// The processor's own prefetcher loads the rest of a longer buffer.
-  static constexpr std::size_t kMaxLineCount = 24;
-
   /// Writes the maximum number of lines, because a branch on the size would be mispredicted.
   static const void** append_lines(ByteView bytes, const void** output) noexcept {
     using LinePair [[gnu::vector_size(2 * sizeof(std::uintptr_t))]] = std::uintptr_t;
     const auto begin = reinterpret_cast<std::uintptr_t>(bytes.data());
     LinePair lines{begin + kCacheLineSize, begin + 2 * kCacheLineSize};
 #pragma GCC unroll 12
-    for (std::size_t index = 0; index < kMaxLineCount; index += 2, lines += 2 * kCacheLineSize)
+    for (std::size_t index = 0; index < kMaxPrefetchLineCount;
+         index += 2, lines += 2 * kCacheLineSize)
       std::memcpy(output + index, &lines, sizeof lines);
     const std::size_t line_count = (begin % kCacheLineSize + bytes.size() - 1) / kCacheLineSize;
-    return output + std::min(line_count, kMaxLineCount);
+    return output + std::min(line_count, kMaxPrefetchLineCount);
   }
 
-  std::array<const void*, kCapacity * kMaxLineCount + 1> lines_;
+  std::array<const void*, (kCapacity + 1) * kMaxPrefetchLineCount> lines_;
 };
 
 }  // namespace zanmere

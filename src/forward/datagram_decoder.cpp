@@ -14,37 +14,39 @@ FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
                                                      std::span<const Frame> frames,
                                                      PacketGroup& packets) {
   if (batch.origin != Origin::kOutside) {
-    return context.run_stage(frames.size(), [&](std::size_t index) {
-      accept_bare_frame(context, batch, frames[index], packets);
-    });
+    return context.run_stage(
+        frames, [&](const Frame& frame) { accept_bare_frame(context, batch, frame, packets); });
   }
-  streams_.update_version(context.table, context.now.wall);
+  streams_.prepare_records(context.table, context.now.wall);
   const std::size_t count = check_headers(context, batch, frames, packets);
   context.prefetch_cursor = compute_tags({jobs_.data(), count}, context.prefetch_cursor);
-  accept_datagrams(context, {claims_.data(), count}, packets);
+  accept_datagrams(context, batch, {claims_.data(), count}, packets);
 }
 
 [[gnu::flatten, gnu::noinline]] std::size_t DatagramDecoder::check_headers(
     const BatchContext& context, const FrameBatch& batch, std::span<const Frame> frames,
     PacketGroup& packets) {
-  std::size_t count = 0;
-  context.run_stage(frames.size(), [&](std::size_t index) {
-    const Frame& frame = frames[index];
+  Claim* claim = claims_.data();
+  MacJob* job = jobs_.data();
+  context.run_stage(frames, [&](const Frame& frame) {
     const ByteView bytes = frame.get_bytes();
-    if (!is_tagged_datagram(bytes)) return accept_bare_frame(context, batch, frame, packets);
+    if (!is_tagged_datagram(bytes)) [[unlikely]]
+      return accept_bare_frame(context, batch, frame, packets);
     const TagHeader& header = load_tag_header(bytes);
-    Claim& claim = claims_[count];
     const StreamRecord* record = streams_.find_record(header);
-    if (record != nullptr && !context.header_checker.check_time(header)) [[likely]] {
-      claim.record = *record;
-    } else if (!find_sender(context, bytes, claim.record)) {
-      return;
+    if (record != nullptr && context.header_checker.accepts_timestamp(header.get_timestamp()))
+        [[likely]] {
+      record->stream->prefetch_state(header.sequence);
+    } else {
+      StreamRecord& new_record = new_records_[claim - claims_.data()];
+      if (!find_sender(context, bytes, new_record)) return;
+      record = &new_record;
     }
-    claim.frame = &frame;
-    claim.frame_index = get_buffer_index(batch, frame);
-    jobs_[count++] = make_mac_job(*claim.record.key, bytes, claim.expected_tag.data());
+    *job++ = make_mac_job(*record->key, bytes, claim->expected_tag.data());
+    claim->record = record;
+    claim++->frame = &frame;
   });
-  return count;
+  return claim - claims_.data();
 }
 
 [[gnu::noinline]] bool DatagramDecoder::find_sender(const BatchContext& context, ByteView datagram,
@@ -88,37 +90,63 @@ void DatagramDecoder::accept_bare_frame(const BatchContext& context, const Frame
 }
 
 [[gnu::flatten, gnu::noinline]] void DatagramDecoder::accept_datagrams(const BatchContext& context,
+                                                                       const FrameBatch& batch,
                                                                        std::span<Claim> claims,
                                                                        PacketGroup& packets) {
-  context.run_stage(claims.size(), [&](std::size_t index) {
-    Claim& claim = claims[index];
+  for (const Claim& claim : claims) {
     const ByteView bytes = claim.frame->get_bytes();
-    const std::size_t previous_count = packets.get_count();
-    const std::optional<DropReason> reason =
-        are_tags_equal(claim.expected_tag.data(), load_tag_header(bytes).tag.data())
-            ? accept_datagram(context, claim, packets)
-            : DropReason::kTagMismatch;
-    if (!reason) [[likely]]
-      return;
-    packets.remove_packets_from(previous_count);
-    counters_.record_drop(*reason, /*is_from_inside=*/false, context.now, bytes);
-  });
+    const FrameIndex frame_index = get_buffer_index(batch, *claim.frame);
+    if (!are_tags_equal(claim.expected_tag.data(), load_tag_header(bytes).tag.data()))
+        [[unlikely]] {
+      counters_.record_drop(DropReason::kTagMismatch, /*is_from_inside=*/false, context.now, bytes);
+    } else if (!try_accept_single_packet(context.now.boot, claim, frame_index, packets))
+        [[unlikely]] {
+      accept_datagram(context, claim, frame_index, packets);
+    }
+  }
 }
 
-std::optional<DropReason> DatagramDecoder::accept_datagram(const BatchContext& context,
-                                                           Claim& claim, PacketGroup& packets) {
+bool DatagramDecoder::try_accept_single_packet(BootTime now, const Claim& claim,
+                                               FrameIndex frame_index, PacketGroup& packets) {
+  const Frame frame = *claim.frame;
+  const StreamRecord& record = *claim.record;
+  const TagHeader& header = load_tag_header(frame.get_bytes());
+  if (header.type != DatagramType::kData || frame.size <= kTagHeaderSize + kStampSize ||
+      has_ecn_signal(frame.traffic_class) || record.stream == nullptr)
+    return false;
+  const Stamp stamp{boost::endian::load_big_u64(frame.data + kTagHeaderSize)};
+  const ByteView packet = frame.get_bytes().subspan(kTagHeaderSize + kStampSize);
+  if (!stamp.has_flag(Stamp::kMarker) || measure_packet(packet) != packet.size()) return false;
+  IncomingStream& stream = *record.stream;
+  if (!stream.matches_header(header) || !stream.accept_datagram(header, now)) return false;
+  paths_.schedule_acknowledgement(*record.channel, stream, header, now);
+  packets.add_packet(packet, {stamp, record.sender, frame_index, record.sender_owner});
+  return true;
+}
+
+[[gnu::flatten, gnu::noinline]] void DatagramDecoder::accept_datagram(const BatchContext& context,
+                                                                      const Claim& claim,
+                                                                      FrameIndex frame_index,
+                                                                      PacketGroup& packets) {
   const Frame& frame = *claim.frame;
   const TagHeader& header = load_tag_header(frame.get_bytes());
-  if (header.type == DatagramType::kFragment) [[unlikely]]
-    return accept_fragment(context, claim, packets);
   const std::uint32_t payload_size =
       header.type == DatagramType::kProbe ? 0 : frame.size - kTagHeaderSize;
-  return accept_payload(context, claim, header,
-                        {frame.data + kTagHeaderSize, payload_size, frame.traffic_class}, packets);
+  const std::size_t previous_count = packets.get_count();
+  StreamRecord record = *claim.record;
+  const std::optional<DropReason> reason =
+      header.type == DatagramType::kFragment
+          ? accept_fragment(context, claim, packets)
+          : accept_payload(context, record, header,
+                           {frame.data + kTagHeaderSize, payload_size, frame.traffic_class},
+                           frame_index, packets);
+  if (!reason) return;
+  packets.remove_packets_from(previous_count);
+  counters_.record_drop(*reason, /*is_from_inside=*/false, context.now, frame.get_bytes());
 }
 
 [[gnu::noinline]] std::optional<DropReason> DatagramDecoder::accept_fragment(
-    const BatchContext& context, Claim& claim, PacketGroup& packets) {
+    const BatchContext& context, const Claim& claim, PacketGroup& packets) {
   const auto whole =
       reassembler_.add_fragment(claim.frame->get_bytes(), claim.frame->traffic_class);
   if (!whole) return DropReason::kMalformed;
@@ -129,17 +157,16 @@ std::optional<DropReason> DatagramDecoder::accept_datagram(const BatchContext& c
   std::ranges::copy(whole->bytes, copy.begin());
   TagHeader header = load_tag_header(claim.frame->get_bytes());
   header.sequence = whole->sequence;
-  claim.frame_index = kNoFrame;
+  StreamRecord record = *claim.record;
   return accept_payload(
-      context, claim, header,
-      {copy.data(), static_cast<std::uint32_t>(copy.size()), whole->traffic_class}, packets);
+      context, record, header,
+      {copy.data(), static_cast<std::uint32_t>(copy.size()), whole->traffic_class}, kNoFrame,
+      packets);
 }
 
-std::optional<DropReason> DatagramDecoder::accept_payload(const BatchContext& context, Claim& claim,
-                                                          const TagHeader& header,
-                                                          const Frame& payload,
-                                                          PacketGroup& packets) {
-  StreamRecord& record = claim.record;
+std::optional<DropReason> DatagramDecoder::accept_payload(
+    const BatchContext& context, StreamRecord& record, const TagHeader& header,
+    const Frame& payload, FrameIndex frame_index, PacketGroup& packets) {
   const std::size_t first_index = packets.get_count();
   ByteView acknowledgement;
   const bool is_well_formed =
@@ -159,11 +186,11 @@ std::optional<DropReason> DatagramDecoder::accept_payload(const BatchContext& co
   if (!record.stream->accept_datagram(header, context.now.boot, is_poll)) [[unlikely]]
     return DropReason::kReplay;
   if (header.type != DatagramType::kAcknowledgement || is_poll)
-    paths_.schedule_acknowledgement(*record.channel, header, context.now.boot);
+    paths_.schedule_acknowledgement(*record.channel, *record.stream, header, context.now.boot);
 
   // The headers of the last packet overwrite the others. At a border, those are copied before that.
   if (packet_count == 1 || (packet_count > 1 && context.table.is_border())) [[likely]]
-    packets.details.back().frame_index = claim.frame_index;
+    packets.details[packets.get_count() - 1].frame_index = frame_index;
   if (has_ecn_signal(payload.traffic_class)) [[unlikely]]
     propagate_congestion(context, payload.traffic_class, first_index, packets);
   if (!acknowledgement.empty()) [[unlikely]]

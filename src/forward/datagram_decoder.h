@@ -29,11 +29,9 @@ class DatagramDecoder {
  private:
   /// A datagram whose header is valid.
   struct Claim {
-    StreamRecord record;
+    const StreamRecord* record;
     const Frame* frame;
     MacTag expected_tag;
-    /// As in `PacketGroup::Details`.
-    FrameIndex frame_index;
   };
 
   /// Fills `claims_` and `jobs_`, and returns their length. Bare frames go straight to `packets`.
@@ -45,17 +43,21 @@ class DatagramDecoder {
   void accept_bare_frame(const BatchContext& context, const FrameBatch& batch, const Frame& frame,
                          PacketGroup& packets);
 
-  void accept_datagrams(const BatchContext& context, std::span<Claim> claims, PacketGroup& packets);
-  /// Requires a verified tag. Returns why the datagram is dropped, in which case the caller removes
-  /// the packets that have been added.
-  [[nodiscard]] std::optional<DropReason> accept_datagram(const BatchContext& context, Claim& claim,
-                                                          PacketGroup& packets);
-  [[nodiscard]] std::optional<DropReason> accept_fragment(const BatchContext& context, Claim& claim,
-                                                          PacketGroup& packets);
-  [[nodiscard]] std::optional<DropReason> accept_payload(const BatchContext& context, Claim& claim,
-                                                         const TagHeader& header,
-                                                         const Frame& payload,
-                                                         PacketGroup& packets);
+  void accept_datagrams(const BatchContext& context, const FrameBatch& batch,
+                        std::span<Claim> claims, PacketGroup& packets);
+  /// Accepts a verified datagram that is new in a known stream, and is one packet without a
+  /// congestion mark. For any other, it returns false and changes nothing that matters.
+  [[nodiscard]] bool try_accept_single_packet(BootTime now, const Claim& claim,
+                                              FrameIndex frame_index, PacketGroup& packets);
+  /// Accepts or drops any verified datagram.
+  void accept_datagram(const BatchContext& context, const Claim& claim, FrameIndex frame_index,
+                       PacketGroup& packets);
+  // These two return why the datagram is dropped. The caller then removes the added packets.
+  [[nodiscard]] std::optional<DropReason> accept_fragment(const BatchContext& context,
+                                                          const Claim& claim, PacketGroup& packets);
+  [[nodiscard]] std::optional<DropReason> accept_payload(
+      const BatchContext& context, StreamRecord& record, const TagHeader& header,
+      const Frame& payload, FrameIndex frame_index, PacketGroup& packets);
   /// Sets the channel and the stream of `record`.
   [[nodiscard]] std::optional<DropReason> open_stream(const BatchContext& context,
                                                       const TagHeader& header,
@@ -70,6 +72,8 @@ class DatagramDecoder {
   StreamIndex streams_;
   Reassembler reassembler_;
   std::array<Claim, kFrameGroupSize> claims_;
+  /// By claim index, for the headers that `streams_` lacks.
+  std::array<StreamRecord, kFrameGroupSize> new_records_;
   std::array<MacJob, kFrameGroupSize> jobs_;
 };
 

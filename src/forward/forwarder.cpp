@@ -7,6 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kBusyTimerInterval = 1ms;
 constexpr Duration kCleanupInterval = 1s;
 constexpr Duration kReadinessCheckInterval = 10ms;
 
@@ -41,11 +42,12 @@ void Forwarder::forward_batch(const ForwardingSnapshot& snapshot, Instant now,
   }
   send_batch(context);
   context.prefetch_cursor.prefetch_remaining_lines();
-  if (now.boot >= paths_.get_deadline()) run_timers(context);
+  has_backlog_ = !batch.next_frames.empty();
+  if (now.boot >= get_timer_deadline()) run_timers(context);
 }
 
 BootTime Forwarder::poll(const ForwardingSnapshot& snapshot, Instant now) {
-  if (now.boot >= paths_.get_deadline() || snapshot.serial_number != snapshot_serial_number_) {
+  if (now.boot >= get_timer_deadline() || snapshot.serial_number != snapshot_serial_number_) {
     run_timers(start_batch(snapshot, now));
   }
   return paths_.get_deadline();
@@ -95,15 +97,13 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
                                                               Origin origin) {
   const std::size_t count = packets_.get_count();
   if (labels_.size() < count) labels_.resize(count);
-  context.table.get_addresses().find_labels(packets_.bytes, labels_);
-  context.run_stage(count, [&](std::size_t index) { classify_packet(context, origin, index); });
-  context.run_stage(packets_to_dispatch_.size(), [&](std::size_t position) {
-    const auto [index, next_owner] = packets_to_dispatch_[position];
-    dispatch_packet(context, index, next_owner);
-  });
-  context.run_stage(packets_to_deliver_.size(), [&](std::size_t position) {
-    deliver_tagged_packet(context, packets_to_deliver_[position]);
-  });
+  context.table.get_addresses().find_labels(packets_.bytes.get_items(), labels_);
+  std::size_t index = 0;
+  context.run_stage(packets_.bytes.get_items(),
+                    [&](ByteView /*bytes*/) { classify_packet(context, origin, index++); });
+  dispatch_packets(context);
+  for (const std::uint32_t packet_index : packets_to_deliver_.get_items())
+    deliver_tagged_packet(context, packet_index);
   prefetches_payloads_ = 8 * (packets_to_dispatch_.size() + packets_to_deliver_.size()) >= count;
   packets_.remove_packets_from(0);
   packets_to_dispatch_.clear();
@@ -127,12 +127,12 @@ void Forwarder::classify_packet(const BatchContext& context, Origin origin, std:
     return;
   }
   if (verdict.action == Action::kTag) {
-    packets_to_dispatch_.emplace_back(index, verdict.next_owner);
+    add_departure(context, index, verdict.next_owner);
   } else if (verdict.action == Action::kDeliver && details.is_tagged()) {
-    packets_to_deliver_.emplace_back(index);
+    packets_to_deliver_.append_item() = index;
   } else {
     const Exit exit = verdict.action == Action::kDeliver ? Exit::kInside : Exit::kUpstream;
-    bare_packets_[static_cast<std::size_t>(exit)].emplace_back() = {
+    bare_packets_[static_cast<std::size_t>(exit)].append_item() = {
         bytes.data(), static_cast<std::uint32_t>(bytes.size()), details.frame_index};
   }
 }
@@ -159,17 +159,29 @@ void Forwarder::classify_packet(const BatchContext& context, Origin origin, std:
   return true;
 }
 
-void Forwarder::dispatch_packet(const BatchContext& context, std::size_t index,
-                                OwnerIndex next_owner) {
+void Forwarder::add_departure(const BatchContext& context, std::size_t index,
+                              OwnerIndex next_owner) {
   const ByteView bytes = packets_.bytes[index];
   const PacketGroup::Details& details = packets_.details[index];
   const std::uint32_t flow_hash = hash_flow(bytes);
   Stamp stamp = details.is_tagged() ? reset_hop_counts(details) : make_stamp(context, flow_hash);
   // This router may have sent an earlier copy elsewhere.
   if (stamp.has_flag(Stamp::kResent)) stamp.bits |= Stamp::kDiverted;
-  paths_.dispatch_packet(context, paths_.get_route(next_owner),
-                         {bytes, stamp, flow_hash, details.frame_index},
-                         /*may_detour=*/!details.is_from_sibling());
+  Departure& departure = packets_to_dispatch_.append_item();
+  departure.packet = {bytes, stamp, flow_hash, details.frame_index};
+  departure.route = &paths_.get_route(next_owner);
+  departure.is_from_sibling = details.is_from_sibling();
+}
+
+[[gnu::flatten, gnu::noinline]] void Forwarder::dispatch_packets(const BatchContext& context) {
+  // The selection is a chain of dependent loads. In a loop of its own, many chains overlap.
+  for (auto& [packet, route, channel, is_from_sibling] : packets_to_dispatch_.get_items())
+    channel = PathManager::select_channel(*route, packet.flow_hash, packet.stamp.get_lane(),
+                                          context.now.boot);
+  for (const auto& [packet, route, channel, is_from_sibling] : packets_to_dispatch_.get_items()) {
+    if (channel == nullptr || !paths_.send_packet(context, *route, *channel, packet)) [[unlikely]]
+      paths_.dispatch_packet(context, *route, packet, /*may_detour=*/!is_from_sibling);
+  }
 }
 
 void Forwarder::deliver_tagged_packet(const BatchContext& context, std::size_t index) {
@@ -207,9 +219,9 @@ void Forwarder::send_batch(const BatchContext& context) {
   paths_.take_skipped_packets(context,
                               [&](const StampedPacket& packet) { deliver_packet(packet); });
   for (const Exit exit : {Exit::kInside, Exit::kUpstream}) {
-    std::vector<BarePacket>& packets = bare_packets_[static_cast<std::size_t>(exit)];
+    BatchArray<BarePacket>& packets = bare_packets_[static_cast<std::size_t>(exit)];
     if (packets.empty()) continue;
-    const std::size_t sent_count = port_.send_packets(exit, packets);
+    const std::size_t sent_count = port_.send_packets(exit, packets.get_items());
     counters_.forwarded_count.add(sent_count);
     counters_.count_drops(DropReason::kSendFailed, packets.size() - sent_count);
     packets.clear();
@@ -217,7 +229,14 @@ void Forwarder::send_batch(const BatchContext& context) {
   paths_.send_batch(context);
 }
 
+// A run of the timers visits every active channel, and each acknowledgement makes one due.
+BootTime Forwarder::get_timer_deadline() const noexcept {
+  const BootTime deadline = paths_.get_deadline();
+  return has_backlog_ ? std::max(deadline, last_timer_time_ + kBusyTimerInterval) : deadline;
+}
+
 void Forwarder::run_timers(const BatchContext& context) {
+  last_timer_time_ = context.now.boot;
   if (context.now.boot >= next_cleanup_time_) {
     next_cleanup_time_ = context.now.boot + kCleanupInterval;
     paths_.release_idle_resources(context);

@@ -43,27 +43,38 @@ class Forwarder {
   [[nodiscard]] BootTime poll(const ForwardingSnapshot& snapshot, Instant now);
 
  private:
+  /// A packet that needs a tag.
+  struct Departure {
+    StampedPacket packet;
+    Route* route = nullptr;
+    /// Null unless the packet is an ordinary first transmission.
+    Channel* channel = nullptr;
+    bool is_from_sibling = false;
+  };
+
   [[nodiscard]] BatchContext start_batch(const ForwardingSnapshot& snapshot, Instant now);
   /// Returns `now` without any step of the wall clock that has led away from the reference.
   [[nodiscard]] Instant filter_clock_steps(const Authorization& authorization,
                                            Instant now) noexcept;
   void start_prefetch(const BatchContext& context, std::span<const Frame> frames);
   void route_packets(const BatchContext& context, Origin origin);
+  void dispatch_packets(const BatchContext& context);
 
   // The stages. Each takes an index in `packets_`.
   void classify_packet(const BatchContext& context, Origin origin, std::size_t index);
   /// Handles a verdict that drops, records or modifies the packet. Returns whether it goes on.
   bool apply_exceptional_verdict(const BatchContext& context, Origin origin, std::size_t index,
                                  Verdict verdict);
-  void dispatch_packet(const BatchContext& context, std::size_t index, OwnerIndex next_owner);
+  void add_departure(const BatchContext& context, std::size_t index, OwnerIndex next_owner);
   void deliver_tagged_packet(const BatchContext& context, std::size_t index);
 
   [[nodiscard]] Stamp make_stamp(const BatchContext& context, std::uint32_t flow_hash) noexcept;
   void deliver_packet(const StampedPacket& packet) {
-    bare_packets_[static_cast<std::size_t>(Exit::kInside)].emplace_back() = packet.remove_stamp();
+    bare_packets_[static_cast<std::size_t>(Exit::kInside)].append_item() = packet.remove_stamp();
   }
   void route_mtu_reports(const BatchContext& context);
   void send_batch(const BatchContext& context);
+  [[nodiscard]] BootTime get_timer_deadline() const noexcept;
   void run_timers(const BatchContext& context);
 
   ForwarderConfig config_;
@@ -75,18 +86,21 @@ class Forwarder {
 
   PacketGroup packets_;
   std::vector<PacketLabels> labels_;
-  /// The indexes of the packets for the stages after `classify_packet`.
-  std::vector<std::pair<std::uint32_t, OwnerIndex>> packets_to_dispatch_;
-  std::vector<std::uint32_t> packets_to_deliver_;
+  /// The input of the stages after `classify_packet`. The second has indexes in `packets_`.
+  BatchArray<Departure> packets_to_dispatch_;
+  BatchArray<std::uint32_t> packets_to_deliver_;
   PrefetchList<kFrameGroupSize> prefetch_list_;
   /// Enough of the last group needed a MAC to make a prefetch of whole frames worthwhile.
   bool prefetches_payloads_ = true;
   /// By `Exit`.
-  std::array<std::vector<BarePacket>, 2> bare_packets_;
+  std::array<BatchArray<BarePacket>, 2> bare_packets_;
 
   std::optional<Duration> wall_offset_;
   bool is_ready_ = false;
   std::uint64_t snapshot_serial_number_ = 0;
+  /// More frames were waiting after the latest batch.
+  bool has_backlog_ = false;
+  BootTime last_timer_time_;
   BootTime next_readiness_check_time_;
   /// The worker is not woken for this.
   BootTime next_cleanup_time_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/batch_array.h"
 #include "path/neighbor.h"
 
 namespace zanmere {
@@ -23,17 +24,17 @@ struct PacketGroup {
 
   [[nodiscard]] std::size_t get_count() const noexcept { return bytes.size(); }
   void add_packet(ByteView packet, const Details& packet_details) {
-    bytes.emplace_back() = packet;
-    details.emplace_back() = packet_details;
+    bytes.append_item() = packet;
+    details.append_item() = packet_details;
   }
   void remove_packets_from(std::size_t index) {
-    bytes.resize(index);
-    details.resize(index);
+    bytes.truncate(index);
+    details.truncate(index);
   }
 
   /// They refer to mutable memory that is valid until the end of the batch.
-  std::vector<ByteView> bytes;
-  std::vector<Details> details;
+  BatchArray<ByteView> bytes;
+  BatchArray<Details> details;
 };
 
 }  // namespace zanmere

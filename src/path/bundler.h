@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/batch_array.h"
 #include "net/port.h"
 #include "net/traffic_class.h"
 #include "path/block_pool.h"
@@ -80,8 +81,8 @@ class Bundler {
              datagrams_[index].traffic_class == traffic_class;
     };
     const std::uint32_t packet_index = packets_.size();
-    packets_.emplace_back() = {packet.bytes.data(), packet.stamp,
-                               static_cast<std::uint32_t>(packet.bytes.size())};
+    packets_.append_item() = {packet.bytes.data(), packet.stamp,
+                              static_cast<std::uint32_t>(packet.bytes.size())};
 
     const bool fills_gap = can_append(path.gap_index_) && (path.later_flows_ & flow_bit) == 0;
     std::size_t index = fills_gap ? path.gap_index_ : path.newest_index_;
@@ -115,7 +116,7 @@ class Bundler {
       path.newest_index_ = path.gap_index_ = BundlePath::kNoDatagram;
     }
     std::uint8_t* record = const_cast<std::uint8_t*>(packet.bytes.data()) - kStampSize;
-    OutgoingDatagram& datagram = datagrams_.emplace_back();
+    OutgoingDatagram& datagram = datagrams_.append_item();
     datagram.destination = path.destination;
     // Only the port knows whether the frame has that much headroom, so this is not pointer
     // arithmetic.
@@ -139,7 +140,9 @@ class Bundler {
     append_datagram(path, size, size, traffic_class);
   }
 
-  [[nodiscard]] std::span<OutgoingDatagram> get_datagrams() noexcept { return datagrams_; }
+  [[nodiscard]] std::span<OutgoingDatagram> get_datagrams() noexcept {
+    return datagrams_.get_items();
+  }
 
   /// Writes the packets of a datagram that a port has allocated, and returns the written bytes.
   ByteView write_packets(std::size_t index) const noexcept {
@@ -193,12 +196,12 @@ class Bundler {
 
   std::size_t append_datagram(const BundlePath& path, std::uint16_t size, std::uint16_t max_size,
                               std::uint8_t traffic_class) {
-    datagrams_.emplace_back() = {.destination = path.destination,
-                                 .size = size,
-                                 .max_size = max_size,
-                                 .path_index = path.path_index_,
-                                 .source_port_index = path.source_port_index,
-                                 .traffic_class = traffic_class};
+    datagrams_.append_item() = {.destination = path.destination,
+                                .size = size,
+                                .max_size = max_size,
+                                .path_index = path.path_index_,
+                                .source_port_index = path.source_port_index,
+                                .traffic_class = traffic_class};
     if (packet_lists_.size() < datagrams_.size()) packet_lists_.resize(2 * datagrams_.size());
     return datagrams_.size() - 1;
   }
@@ -208,10 +211,10 @@ class Bundler {
   bool is_enabled_;
   std::uint16_t path_count_ = 0;
   std::uint64_t batch_number_ = 1;
-  std::vector<OutgoingDatagram> datagrams_;
+  BatchArray<OutgoingDatagram> datagrams_;
   /// By datagram index.
   std::vector<PacketList> packet_lists_;
-  std::vector<Packet> packets_;
+  BatchArray<Packet> packets_;
 };
 
 }  // namespace zanmere

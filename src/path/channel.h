@@ -4,6 +4,7 @@
 #include "path/incoming_streams.h"
 #include "path/outgoing_stream.h"
 #include "path/path_quality.h"
+#include "path/resend_budget.h"
 
 namespace zanmere {
 
@@ -53,6 +54,16 @@ class AcknowledgementTimer {
   BootTime last_acknowledgement_time_;
 };
 
+/// What `DatagramEncoder` needs for each datagram of a channel. It repeats what the encoder would
+/// otherwise gather from several cache lines of the neighbor.
+struct HeaderTemplate {
+  /// The other fields are stale unless this is the encoder's current version.
+  std::uint64_t version = 0;
+  const MacKey* key = nullptr;
+  ResendBudget* budget = nullptr;
+  TagHeader header;
+};
+
 /// The exchange between this worker and one worker of a peer, in both directions.
 class Channel {
  public:
@@ -71,6 +82,7 @@ class Channel {
   Neighbor& neighbor;
   const std::uint8_t peer_worker_index;
   AcknowledgementTimer acknowledgement_timer;
+  alignas(kCacheLineSize) HeaderTemplate header_template;
   OutgoingStream outgoing;
   IncomingStreams incoming;
   std::array<BundlePath, kMaxPathCount> paths;

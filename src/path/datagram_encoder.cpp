@@ -64,34 +64,41 @@ DatagramEncoder::Plan& DatagramEncoder::add_datagram(Channel& channel, DatagramT
   return add_plan(channel, type, path_index);
 }
 
-[[gnu::flatten]] void DatagramEncoder::send_batch(const BatchContext& context) {
+[[gnu::flatten, gnu::noinline]] void DatagramEncoder::send_batch(const BatchContext& context) {
   if (plans_.empty()) return;
   const std::span datagrams = bundler_.get_datagrams();
+  const std::pair key_version(context.table.get_serial_number(), compute_epoch(context.now.wall));
+  if (key_version != key_version_) invalidate_header_templates();
+  key_version_ = key_version;
   port_.allocate_datagrams(datagrams);
   for (std::size_t first_index = 0; first_index < datagrams.size(); first_index += kGroupSize) {
-    const std::size_t count = std::min(kGroupSize, datagrams.size() - first_index);
-    context.run_stage(count,
-                      [&](std::size_t index) { write_payload(context, first_index + index); });
-    std::size_t job_count = 0;
-    context.run_stage(count, [&](std::size_t index) {
-      write_header(context, first_index + index, jobs_[job_count]);
+    const std::span plans = plans_.get_items().subspan(
+        first_index, std::min(kGroupSize, datagrams.size() - first_index));
+    for (std::size_t index = 0; index < plans.size(); ++index) {
+      const bool is_in_place =
+          datagrams[first_index + index].data + kTagHeaderSize == plans[index].stamped_packet;
+      if (!is_in_place) write_payload(context, first_index + index);
+    }
+    const OutgoingDatagram* datagram = &datagrams[first_index];
+    MacJob* job = jobs_.data();
+    context.run_stage(plans, [&](const Plan& plan) {
+      write_header(context, plan, *datagram++, *job);
       // The keys outlast the lease, so only a probe or an acknowledgement can go without a tag.
-      if (jobs_[job_count].key != nullptr) [[likely]]
-        ++job_count;
+      if (job->key != nullptr) [[likely]]
+        ++job;
     });
-    context.prefetch_cursor = compute_tags({jobs_.data(), job_count}, context.prefetch_cursor);
+    context.prefetch_cursor = compute_tags({jobs_.data(), job}, context.prefetch_cursor);
   }
   port_.send_datagrams(datagrams);
   bundler_.clear();
   plans_.clear();
 }
 
-void DatagramEncoder::write_payload(const BatchContext& context, std::size_t index) {
+[[gnu::noinline]] void DatagramEncoder::write_payload(const BatchContext& context,
+                                                      std::size_t index) {
   const OutgoingDatagram& datagram = bundler_.get_datagrams()[index];
   const Plan& plan = plans_[index];
   std::uint8_t* output = datagram.data + kTagHeaderSize;
-  // The port has kept the packet in its frame.
-  if (output == plan.stamped_packet) return;
   if (plan.type == DatagramType::kData && plan.stamped_packet == nullptr) {
     output += bundler_.write_packets(index).size();
   } else if (plan.type == DatagramType::kData) {
@@ -112,32 +119,46 @@ void DatagramEncoder::write_payload(const BatchContext& context, std::size_t ind
   std::fill(output, datagram.data + datagram.size, std::uint8_t{0});
 }
 
-void DatagramEncoder::write_header(const BatchContext& context, std::size_t index, MacJob& job) {
-  const OutgoingDatagram& datagram = bundler_.get_datagrams()[index];
-  const Plan& plan = plans_[index];
+void DatagramEncoder::write_header(const BatchContext& context, const Plan& plan,
+                                   const OutgoingDatagram& datagram, MacJob& job) {
   Channel& channel = *plan.channel;
-  Neighbor& neighbor = channel.neighbor;
+  HeaderTemplate& source = channel.header_template;
   StreamPosition position = channel.outgoing.get_next_position();
-  std::uint64_t stream_number = channel.outgoing.get_stream_number();
   if (plan.type == DatagramType::kAcknowledgement) [[unlikely]] {
-    position = neighbor.take_acknowledgement_position();
-    stream_number = neighbor.get_acknowledgement_stream_number();
+    position = channel.neighbor.take_acknowledgement_position();
+    fill_header_template(context, channel, channel.neighbor.get_acknowledgement_stream_number(),
+                         position);
+    source.version = 0;
     job.copy = nullptr;
   } else {
+    if (source.version != template_version_ || static_cast<std::uint32_t>(position) == 0)
+        [[unlikely]]
+      fill_header_template(context, channel, channel.outgoing.get_stream_number(), position);
     job.copy = record_datagram(context.now.boot, plan, datagram);
   }
-  const auto& [key, common_header] = neighbor.keys.get_sending_state(
-      neighbor.get_peer().link, context.table.get_serial_number(), context.now.wall);
-  job.key = key;
+  const DatagramType type = plan.type;
+  const WallTime now = context.now.wall;
+  job.key = source.key;
   job.message = {datagram.data, datagram.size};
-  TagHeader& header = *new (datagram.data) TagHeader(common_header);
+  TagHeader& header = *new (datagram.data) TagHeader(source.header);
   job.tag = header.tag.data();
-  header.type = plan.type;
-  header.queue_index = channel.peer_worker_index;
-  header.timestamp_ns = context.now.wall.time_since_epoch().count();
+  header.type = type;
+  header.timestamp_ns = now.time_since_epoch().count();
+  header.sequence = position;
+}
+
+[[gnu::noinline]] void DatagramEncoder::fill_header_template(const BatchContext& context,
+                                                             Channel& channel,
+                                                             std::uint64_t stream_number,
+                                                             StreamPosition position) const {
+  Neighbor& neighbor = channel.neighbor;
+  const Link& link = neighbor.get_peer().link;
+  TagHeader header = make_tag_header(link, {}, channel.peer_worker_index, {});
   header.stream_id = make_stream_id(config_.worker_index, neighbor.get_worker_count(),
                                     stream_number + (position >> 32));
-  header.sequence = position;
+  channel.header_template = {template_version_,
+                             neighbor.keys.find_sending_key(link, context.now.wall),
+                             &neighbor.get_route().budget, header};
 }
 
 std::uint8_t* DatagramEncoder::record_datagram(BootTime now, const Plan& plan,
@@ -167,7 +188,7 @@ std::uint8_t* DatagramEncoder::record_datagram(BootTime now, const Plan& plan,
     record.is_acknowledged = true;
     record.size = 0;
   }
-  channel.neighbor.get_route().budget.add_unacknowledged_packets(record.packet_count);
+  channel.header_template.budget->add_unacknowledged_packets(record.packet_count);
   channel.neighbor.limiter.record_transmissions(record.packet_count);
   return copy;
 }

@@ -47,6 +47,8 @@ class DatagramEncoder {
                            AcknowledgementHeader header, unsigned path_rotation);
 
   void send_batch(const BatchContext& context);
+  /// Must follow each change of a neighbor's worker count.
+  void invalidate_header_templates() noexcept { ++template_version_; }
 
  private:
   /// The datagrams that pass through each stage together. They fit the level 1 cache.
@@ -64,21 +66,21 @@ class DatagramEncoder {
   };
 
   Plan& add_plan(Channel& channel, DatagramType type, unsigned path_index) {
-    Plan& plan = plans_.emplace_back();
-    plan.channel = &channel;
-    plan.type = type;
-    plan.path_index = path_index;
-    return plan;
+    return plans_.append_item() = {.channel = &channel,
+                                   .type = type,
+                                   .path_index = static_cast<std::uint8_t>(path_index)};
   }
   Plan& add_datagram(Channel& channel, DatagramType type, unsigned path_index,
                      std::size_t payload_size, std::uint8_t traffic_class = 0);
   void add_fragments(const BatchContext& context, Channel& channel, unsigned path_index,
                      const StampedPacket& packet);
 
-  // The stages. Each takes the index of a datagram.
   void write_payload(const BatchContext& context, std::size_t index);
   /// Writes all of the header but the tag, records the datagram, and fills its `job`.
-  void write_header(const BatchContext& context, std::size_t index, MacJob& job);
+  void write_header(const BatchContext& context, const Plan& plan, const OutgoingDatagram& datagram,
+                    MacJob& job);
+  void fill_header_template(const BatchContext& context, Channel& channel,
+                            std::uint64_t stream_number, StreamPosition position) const;
   /// Adds the datagram to its stream, and returns the value for `MacJob::copy`.
   std::uint8_t* record_datagram(BootTime now, const Plan& plan, const OutgoingDatagram& datagram);
 
@@ -87,8 +89,11 @@ class DatagramEncoder {
   PacketPort& port_;
   ForwardingCounters& counters_;
   Bundler bundler_;
+  /// The table's serial number and the epoch of the latest batch.
+  std::pair<std::uint64_t, Epoch> key_version_;
+  std::uint64_t template_version_ = 1;
   /// By the bundler's datagram index.
-  std::vector<Plan> plans_;
+  BatchArray<Plan> plans_;
   /// The contents of the acknowledgements that are not written yet, in the order of their plans.
   GrowingRing<std::pair<IncomingStream*, AcknowledgementHeader>> acknowledgements_;
   std::array<MacJob, kGroupSize> jobs_;

@@ -49,13 +49,13 @@ struct BatchContext {
   /// The cache lines of the next group of frames that are not prefetched yet.
   mutable PrefetchCursor prefetch_cursor;
 
-  /// Runs one stage of the pipeline: it calls `process(index)` for each index below `count`, and
-  /// prefetches one cache line each time.
-  template <typename Function>
-  void run_stage(std::size_t count, const Function& process) const {
-    for (std::size_t index = 0; index < count; ++index) {
+  /// Runs one stage of the pipeline: it calls `process(item)` for each of `items`, and prefetches
+  /// one cache line each time.
+  template <typename Item, typename Function>
+  void run_stage(std::span<Item> items, const Function& process) const {
+    for (Item& item : items) {
       prefetch_cursor.prefetch_line();
-      process(index);
+      process(item);
     }
   }
 };

@@ -16,6 +16,11 @@ class alignas(kCacheLineSize) IncomingStream {
     lowest_sequences_.fill(UINT32_MAX);
   }
 
+  /// Starts to load what `accept_datagram` needs for `sequence`.
+  [[gnu::always_inline]] void prefetch_state(std::uint32_t sequence) const noexcept {
+    __builtin_prefetch(&id_);
+    __builtin_prefetch(window_.locate_block(sequence));
+  }
   /// Returns whether `accept_datagram` can tell if the datagram is new.
   [[nodiscard]] bool matches_header(const TagHeader& header) const noexcept {
     return header.stream_id == id_ && header.get_timestamp() > evicted_timestamp_;

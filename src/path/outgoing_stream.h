@@ -38,6 +38,8 @@ struct SentDatagram {
   /// Its loss is a result of the MTU search, and no sign of a failure.
   bool is_size_probe : 1 = false;
   bool is_acknowledged : 1 = false;
+  /// Lets a new record be written without a read of its uncached memory.
+  std::uint8_t unused_bits : 6 = 0;
 };
 
 /// The datagrams from one worker to one worker of a peer that await an acknowledgement, and what

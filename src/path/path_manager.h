@@ -45,12 +45,21 @@ class PathManager {
   [[nodiscard]] Channel& get_channel(Neighbor& neighbor, std::size_t worker_index) {
     return neighbors_.get_channel(neighbor, worker_index);
   }
-  void schedule_acknowledgement(Channel& channel, const TagHeader& header, BootTime now) {
+  /// Follows each datagram of `stream` that needs an acknowledgement. Most change no deadline, and
+  /// so touch neither the channel nor its neighbor.
+  void schedule_acknowledgement(Channel& channel, const IncomingStream& stream,
+                                const TagHeader& header, BootTime now) {
+    const std::uint32_t count = stream.get_unacknowledged_count();
+    if (count != 1 && count < kMaxUnacknowledgedCount && header.carries_packets()) [[likely]]
+      return;
+    if (count >= kMaxUnacknowledgedCount) channel.acknowledgement_timer.request_announcement();
     monitor_.schedule_acknowledgement(channel, header, now);
   }
   void handle_acknowledgement(const BatchContext& context, Neighbor& sender, WallTime timestamp,
                               const StreamAcknowledgement& acknowledgement) {
+    const std::uint8_t worker_count = sender.get_worker_count();
     monitor_.handle_acknowledgement(context, sender, timestamp, acknowledgement);
+    if (sender.get_worker_count() != worker_count) encoder_.invalidate_header_templates();
   }
   /// Returns memory that is valid until `send_batch`, or an empty span.
   [[nodiscard]] std::span<std::uint8_t> allocate_temporary(std::size_t size) {
@@ -62,8 +71,29 @@ class PathManager {
   [[nodiscard]] Route& get_route(OwnerIndex owner) const noexcept {
     return neighbors_.get_route(owner);
   }
-  void dispatch_packet(const BatchContext& context, Route& route, const StampedPacket& packet,
-                       bool may_detour = false) {
+  /// Returns the channel for an ordinary first transmission, which then goes to `send_packet`.
+  /// Returns null if the packet needs `dispatch_packet`.
+  [[nodiscard]] static Channel* select_channel(const Route& route, std::uint32_t flow_hash,
+                                               std::uint8_t lane, BootTime now) noexcept {
+    if (!route.can_bypass_dispatcher(now)) [[unlikely]]
+      return nullptr;
+    return route.select_router(flow_hash).find_usable_channel(lane);
+  }
+  /// Returns false if the packet needs `dispatch_packet` after all, because of its size.
+  [[nodiscard]] bool send_packet(const BatchContext& context, Route& route, Channel& channel,
+                                 const StampedPacket& packet) {
+    if (kTagHeaderSize + kStampSize + packet.bytes.size() >
+        channel.outgoing.get_mtu_search().get_limit()) [[unlikely]]
+      return false;
+    route.budget.record_first_transmission();
+    encoder_.add_packet(
+        context, channel,
+        channel.outgoing.select_path(packet.flow_hash >> 8, channel.neighbor.get_path_count()),
+        packet);
+    return true;
+  }
+  [[gnu::noinline]] void dispatch_packet(const BatchContext& context, Route& route,
+                                         const StampedPacket& packet, bool may_detour = false) {
     dispatcher_.dispatch_packet(context, route, packet, may_detour);
   }
   bool accept_returned_packet(const BatchContext& context, const Neighbor& sender,

@@ -44,19 +44,18 @@ class HeaderChecker {
     DropReason drop_reason{};
   };
 
-  /// Checks the lease and the timestamp.
-  [[nodiscard]] std::optional<DropReason> check_time(const TagHeader& header) const noexcept {
-    const WallTime timestamp = header.get_timestamp();
-    if (tag_drop_reason_ && header.carries_packets()) return *tag_drop_reason_;
-    if (timestamp < now_ - kTimestampTolerance) return DropReason::kExpiredTimestamp;
-    if (timestamp > now_ + kTimestampTolerance) return DropReason::kFutureTimestamp;
-    if (timestamp <= restart_timestamp_ && header.carries_packets())
-      return DropReason::kBeforeRestart;
-    return std::nullopt;
+  /// Returns whether the lease and `timestamp` pass `check_header`, whatever the datagram's type.
+  [[nodiscard]] bool accepts_timestamp(WallTime timestamp) const noexcept {
+    return timestamp >= min_timestamp_ && timestamp <= now_ + kTimestampTolerance;
   }
-  /// Calls `check_time`, and returns the peer whose key must verify the tag.
+  /// Checks the lease and the timestamp, and returns the peer whose key must verify the tag.
   [[nodiscard]] ClaimedSender check_header(const TagHeader& header) const noexcept {
-    if (const std::optional<DropReason> reason = check_time(header)) return {nullptr, *reason};
+    const WallTime timestamp = header.get_timestamp();
+    if (tag_drop_reason_ && header.carries_packets()) return {nullptr, *tag_drop_reason_};
+    if (timestamp < now_ - kTimestampTolerance) return {nullptr, DropReason::kExpiredTimestamp};
+    if (timestamp > now_ + kTimestampTolerance) return {nullptr, DropReason::kFutureTimestamp};
+    if (timestamp <= restart_timestamp_ && header.carries_packets())
+      return {nullptr, DropReason::kBeforeRestart};
     const Side side = header.is_for_edge != 0 ? Side::kLower : Side::kUpper;
     return {table_.find_peer(side, RouterId{header.sender_id.value()}), DropReason::kUnknownPeer};
   }
@@ -74,6 +73,9 @@ class HeaderChecker {
   std::optional<DropReason> tag_drop_reason_;
   /// The newest timestamp that the previous process could have accepted.
   WallTime restart_timestamp_;
+  WallTime min_timestamp_ = tag_drop_reason_ ? WallTime::max()
+                                             : std::max<WallTime>(now_ - kTimestampTolerance,
+                                                                  restart_timestamp_ + Duration(1));
 };
 
 }  // namespace zanmere

@@ -50,26 +50,8 @@ class KeyCache {
     return nullptr;
   }
 
-  /// What all datagrams to the peer have in common during one epoch.
-  struct SendingState {
-    const MacKey* key = nullptr;
-    TagHeader header;
-  };
-
-  // The next two methods read `link` only if it, or the epoch, differs from the previous call.
-  // `link_version` must be positive, and change whenever `link` does.
-
-  /// Requires that `link` has a sending seed.
-  [[nodiscard]] const SendingState& get_sending_state(const Link& link, std::uint64_t link_version,
-                                                      WallTime now) {
-    if (const Lookup lookup{link_version, compute_epoch(now)}; lookup != sending_lookup_)
-        [[unlikely]] {
-      sending_lookup_ = lookup;
-      sending_state_ = {find_sending_key(link, now), make_tag_header(link, {}, 0, now)};
-    }
-    return sending_state_;
-  }
-
+  /// Reads `link` only if it, or the epoch, differs from the previous call. `link_version` must be
+  /// positive, and change whenever `link` does.
   [[nodiscard]] const MacKey* find_receiving_key(const Link& link, std::uint64_t link_version,
                                                  const TagHeader& header) {
     const Lookup lookup{link_version, compute_epoch(header.get_timestamp()), header.seed_selectors};
@@ -109,8 +91,6 @@ class KeyCache {
 
   Lookup receiving_lookup_;
   const MacKey* receiving_key_ = nullptr;
-  Lookup sending_lookup_;
-  SendingState sending_state_;
   /// The sending key, and then the receiving keys of an even and an odd epoch for each seed.
   std::vector<MacKey> keys_;
 };

@@ -140,6 +140,7 @@ struct Line {
 /// last.
 constexpr std::size_t kSegmentSize = MacKey::kPowerCount * kBlockSize - kCacheLineSize;
 static_assert(MacJob::kCopyOffset == 2 * kBlockSize);
+static_assert(kSegmentSize / kCacheLineSize < kMaxPrefetchLineCount);
 
 /// Returns GHASH of `first_block`, the zero-padded payload of `segment`, and `last_block`. Those
 /// two blocks take the lanes of the ignored ones. With `kHasCopy`, it writes `segment` to `copy`.
@@ -149,7 +150,7 @@ __m128i hash_segment(const MacKey& key, __m128i first_block, ByteView segment, _
   using Blocks = Line<Simd>;
   ProductSum<Simd> sum;
   const auto add_line = [&](const Blocks& blocks, const Blocks& powers) {
-    cursor.prefetch_line();
+    cursor.prefetch_line_unchecked();
     Blocks::visit_vectors([&](auto index, auto /*offset*/) {
       sum.add_product(reverse_bytes<Simd>(blocks.vectors[index]), powers.vectors[index]);
     });
@@ -175,6 +176,7 @@ __m128i hash_segment(const MacKey& key, __m128i first_block, ByteView segment, _
     add_line(copy_line(Blocks(segment, last_offset), last_offset), Blocks(powers + last_offset));
   for (std::size_t offset = kCacheLineSize; offset < last_offset; offset += kCacheLineSize)
     add_line(copy_line(Blocks(&segment[offset]), offset), Blocks(powers + offset));
+  cursor.check_end();
   return reverse_bytes<Simd128>(Simd::sum_lanes(sum.reduce_sum()));
 }
 

@@ -26,6 +26,10 @@ class ReplayWindow {
     return is_new;
   }
 
+  /// Returns the memory that `accept_sequence` will change.
+  [[nodiscard]] const void* locate_block(std::uint32_t sequence) const noexcept {
+    return &blocks_[sequence / kBlockBitCount % kBlockCount];
+  }
   [[nodiscard]] std::uint32_t get_highest_sequence() const noexcept { return highest_sequence_; }
   /// Returns the accepted sequence numbers of the block that is `age` blocks before that of the
   /// highest one, as bits from the least significant upwards. Requires `age < kBlockCount`.

@@ -36,13 +36,9 @@ TEST(KeyCacheTest, ReceivingKeyFollowsEpochSeedAndLink) {
 TEST(KeyCacheTest, SendingKeyFollowsEpochAndLink) {
   KeyCache cache;
   const WallTime next_epoch_start(kRotationPeriod);
-  EXPECT_EQ(get_first_value(cache.get_sending_state(make_numbered_link(10), 1, {}).key), 10);
-  EXPECT_EQ(
-      get_first_value(cache.get_sending_state(make_numbered_link(10), 1, next_epoch_start).key),
-      11);
-  EXPECT_EQ(
-      get_first_value(cache.get_sending_state(make_numbered_link(50), 2, next_epoch_start).key),
-      51);
+  EXPECT_EQ(get_first_value(cache.find_sending_key(make_numbered_link(10), {})), 10);
+  EXPECT_EQ(get_first_value(cache.find_sending_key(make_numbered_link(10), next_epoch_start)), 11);
+  EXPECT_EQ(get_first_value(cache.find_sending_key(make_numbered_link(50), next_epoch_start)), 51);
 }
 
 }  // namespace
