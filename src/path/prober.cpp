@@ -75,7 +75,8 @@ void Prober::probe_siblings(const BatchContext& context, const Route& route, boo
     const Duration detour_interval =
         sibling->quality.is_min_rtt_known() ? kUnusedProbeInterval : kRouteCheckInterval;
     if ((has_new_failure && idle_time >= kMaxAcknowledgementDelay) ||
-        (idle_time >= detour_interval && find_reported_min_rtt(route, *sibling, now))) {
+        (idle_time >= detour_interval &&
+         (sibling->is_unprobed() || find_reported_min_rtt(route, *sibling, now)))) {
       probe_neighbor(context, *sibling);
     }
   }

@@ -99,8 +99,10 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
   if (!lost.was_acknowledged && !try_charge_resend(context, lost.time, charged_router, packet)) {
     if (!route->is_sibling())
       return dispatcher_.drop_packet(context, DropReason::kUnacknowledged, packet);
-    // The sibling has acknowledged this packet before, and still answers, so it has the packet.
-    if (stamp.get_resend_count() == kRewoundResendCount && !receiver->get_failure_time())
+    // The sibling has acknowledged this packet before, so it has the packet unless it has just
+    // failed.
+    if (stamp.get_resend_count() == kRewoundResendCount &&
+        (!receiver->get_failure_time() || !is_recent(stamp, context.now.wall)))
       return counters_.duplicate_count.add(1);
     // The packet is for the own member. The highest relay count makes this router deliver it.
     stamp.set_relay_count(Stamp::kMaxRelayCount);

@@ -8,14 +8,14 @@ namespace zanmere {
 ///
 /// A router acknowledges a packet once it has sent it on. If that transmission is lost, and the
 /// router fails before it resends the packet, only the previous hop can recover it. The previous
-/// hop therefore retains acknowledged packets for as long as this router's resend timeout.
+/// hop therefore retains acknowledged packets until this router's first resend would have arrived.
 class RetentionTimes {
  public:
   /// Makes a border's times cover the packets that it sends to `next_hop`. Packets never return to
   /// the group of peers that they came from, so no time depends on itself.
   void cover_next_hop(const Neighbor& next_hop) noexcept {
     if (!next_hop.quality.get_round_trip()) return;
-    std::uint8_t time = compute_time(next_hop);
+    std::uint8_t time = compute_time(next_hop, /*transit_time=*/next_hop.quality.get_min_rtt() / 2);
     if (next_hop.quality.get_min_rtt() < kSameSiteMinRtt && !next_hop.get_peer().is_sibling() &&
         !next_hop.get_failure_time()) {
       time = std::clamp(next_hop.get_retention_time(), time, kMaxRetentionTimeUnits);
@@ -51,9 +51,11 @@ class RetentionTimes {
   static constexpr Duration kSameSiteMinRtt = std::chrono::milliseconds(8);
   static constexpr float kHeavyLossRatio = 0.05;
 
-  [[nodiscard]] static std::uint8_t compute_time(const Neighbor& next_hop) noexcept {
-    return std::min<std::int64_t>(next_hop.get_failure_timeout() / kRetentionTimeUnit + 1,
-                                  kMaxRetentionTimeUnits);
+  [[nodiscard]] static std::uint8_t compute_time(const Neighbor& next_hop,
+                                                 Duration transit_time = {}) noexcept {
+    return std::min<std::int64_t>(
+        next_hop.get_failure_timeout() / kRetentionTimeUnit + 1 + transit_time / kRetentionTimeUnit,
+        kMaxRetentionTimeUnits);
   }
 
   void raise_time(int time, BootTime now) noexcept {
