@@ -162,6 +162,7 @@ int main(int argc, char** argv) {
   app.add_option("--rate", options.rate_pps, "Packets per second");
   app.add_option("--duration", duration_s, "Seconds");
   app.add_option("--from", selection.sources, "Members or alliances that send");
+  app.add_option("--to", selection.destinations, "Members or alliances that receive");
   CLI11_PARSE(app, argc, argv);
   options.generator.thread_count = 1 + options.rate_pps / kRatePerThreadPps;
   options.duration = std::chrono::seconds(duration_s);
