@@ -19,7 +19,11 @@ FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
   }
   streams_.prepare_records(context.table, context.now.wall);
   const std::size_t count = check_headers(context, batch, frames, packets);
-  context.prefetch_cursor = compute_tags({jobs_.data(), count}, context.prefetch_cursor);
+  // A border has a second MAC in which to prefetch. Doing so here too would crowd all accesses to
+  // memory into the first part of the pipeline.
+  PrefetchCursor empty_cursor;
+  PrefetchCursor& cursor = context.table.is_border() ? empty_cursor : context.prefetch_cursor;
+  cursor = compute_tags({jobs_.data(), count}, cursor);
   accept_datagrams(context, batch, {claims_.data(), count}, packets);
 }
 
@@ -93,7 +97,7 @@ void DatagramDecoder::accept_bare_frame(const BatchContext& context, const Frame
                                                                        const FrameBatch& batch,
                                                                        std::span<Claim> claims,
                                                                        PacketGroup& packets) {
-  for (const Claim& claim : claims) {
+  context.run_stage(claims, [&](const Claim& claim) {
     const ByteView bytes = claim.frame->get_bytes();
     const FrameIndex frame_index = get_buffer_index(batch, *claim.frame);
     if (!are_tags_equal(claim.expected_tag.data(), load_tag_header(bytes).tag.data()))
@@ -103,7 +107,7 @@ void DatagramDecoder::accept_bare_frame(const BatchContext& context, const Frame
         [[unlikely]] {
       accept_datagram(context, claim, frame_index, packets);
     }
-  }
+  });
 }
 
 bool DatagramDecoder::try_accept_single_packet(BootTime now, const Claim& claim,

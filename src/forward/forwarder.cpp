@@ -19,6 +19,13 @@ Stamp reset_hop_counts(const PacketGroup::Details& details) {
   return stamp;
 }
 
+/// Starts to load the two cache lines before `packet`, which will take its new headers.
+[[gnu::always_inline]] inline void prefetch_headroom(ByteView packet) {
+  const auto address = reinterpret_cast<std::uintptr_t>(packet.data());
+  __builtin_prefetch(reinterpret_cast<const void*>(address - kCacheLineSize), /*rw=*/1);
+  __builtin_prefetch(reinterpret_cast<const void*>(address - 2 * kCacheLineSize), /*rw=*/1);
+}
+
 }  // namespace
 
 Forwarder::Forwarder(const ForwarderConfig& config, const RandomValues& random_values,
@@ -163,6 +170,7 @@ void Forwarder::add_departure(const BatchContext& context, std::size_t index,
                               OwnerIndex next_owner) {
   const ByteView bytes = packets_.bytes[index];
   const PacketGroup::Details& details = packets_.details[index];
+  if (!details.is_tagged() && details.frame_index != kNoFrame) prefetch_headroom(bytes);
   const std::uint32_t flow_hash = hash_flow(bytes);
   Stamp stamp = details.is_tagged() ? reset_hop_counts(details) : make_stamp(context, flow_hash);
   // This router may have sent an earlier copy elsewhere.
@@ -178,10 +186,11 @@ void Forwarder::add_departure(const BatchContext& context, std::size_t index,
   for (auto& [packet, route, channel, is_from_sibling] : packets_to_dispatch_.get_items())
     channel = PathManager::select_channel(*route, packet.flow_hash, packet.stamp.get_lane(),
                                           context.now.boot);
-  for (const auto& [packet, route, channel, is_from_sibling] : packets_to_dispatch_.get_items()) {
+  context.run_stage(packets_to_dispatch_.get_items(), [&](const Departure& departure) {
+    const auto& [packet, route, channel, is_from_sibling] = departure;
     if (channel == nullptr || !paths_.send_packet(context, *route, *channel, packet)) [[unlikely]]
       paths_.dispatch_packet(context, *route, packet, /*may_detour=*/!is_from_sibling);
-  }
+  });
 }
 
 void Forwarder::deliver_tagged_packet(const BatchContext& context, std::size_t index) {

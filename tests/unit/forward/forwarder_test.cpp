@@ -105,6 +105,36 @@ TEST_F(TaggedDatagramTest, DropsEveryFlippedBitAndTruncation) {
   EXPECT_EQ(bob.forward_datagrams(kOutside, {datagram}).size(), 1);
 }
 
+TEST_F(TaggedDatagramTest, SkipsOptionalRecordsAndAcknowledgesNothingThatItCannotParse) {
+  const auto send_behind_record = [&](Bytes payload) {
+    const Bytes datagram = send_packet();
+    payload.insert(payload.end(), datagram.begin() + kTagHeaderSize, datagram.end());
+    alice.now = bob.now = {bob.now.boot + 50ms, bob.now.wall + 50ms};
+    std::ignore = bob.forwarder.poll(bob.snapshot, bob.now);
+    std::ignore = bob.port.take_outputs();
+    bob.control_outputs.clear();
+    const std::string outcome = bob.get_outcome(
+        kOutside, sealer.seal_payload(DatagramType::kData, 0, alice.now.wall, payload));
+    const bool is_acknowledged =
+        std::ranges::any_of(bob.control_outputs, [](const PortOutput& output) {
+          return load_tag_header(output.bytes).type == DatagramType::kAcknowledgement;
+        });
+    return outcome + (is_acknowledged ? " acknowledged" : "");
+  };
+  EXPECT_EQ(send_behind_record({0x3f, 0, 2, 0xff, 0xff}), "deliver acknowledged");
+  EXPECT_EQ(send_behind_record({0x40, 0, 2, 0xff, 0xff}), "malformed");
+  EXPECT_EQ(send_behind_record({0x02, 1, 0}), "malformed");
+}
+
+TEST_F(TaggedDatagramTest, RejectsReplaysOfMoreStreamsThanTheIndexHadSpaceFor) {
+  std::vector<Bytes> datagrams(30);
+  for (Bytes& datagram : datagrams)
+    datagram = alice.make_sealer(kBob).seal_packet(0, alice.now.wall, packet);
+  EXPECT_EQ(bob.forward_datagrams(kOutside, datagrams).size(), datagrams.size());
+  for (int round = 0; round < 4; ++round)
+    EXPECT_TRUE(bob.forward_datagrams(kOutside, datagrams).empty());
+}
+
 TEST_F(TaggedDatagramTest, VerifiesEachDatagramOfGroup) {
   Bytes forged = send_packet();
   forged.back() ^= 1;
