@@ -106,20 +106,22 @@ TEST_F(TaggedDatagramTest, DropsEveryFlippedBitAndTruncation) {
 }
 
 TEST_F(TaggedDatagramTest, SkipsOptionalRecordsAndAcknowledgesNothingThatItCannotParse) {
+  const auto take_acknowledgement_count = [&] {
+    alice.now = bob.now = {bob.now.boot + 50ms, bob.now.wall + 50ms};
+    bob.forward_datagrams(kOutside, {});
+    return std::ranges::count_if(
+        std::exchange(bob.control_outputs, {}), [](const PortOutput& output) {
+          return load_tag_header(output.bytes).type == DatagramType::kAcknowledgement &&
+                 output.bytes.size() > kTagHeaderSize;
+        });
+  };
   const auto send_behind_record = [&](Bytes payload) {
     const Bytes datagram = send_packet();
     payload.insert(payload.end(), datagram.begin() + kTagHeaderSize, datagram.end());
-    alice.now = bob.now = {bob.now.boot + 50ms, bob.now.wall + 50ms};
-    std::ignore = bob.forwarder.poll(bob.snapshot, bob.now);
-    std::ignore = bob.port.take_outputs();
-    bob.control_outputs.clear();
+    take_acknowledgement_count();
     const std::string outcome = bob.get_outcome(
         kOutside, sealer.seal_payload(DatagramType::kData, 0, alice.now.wall, payload));
-    const bool is_acknowledged =
-        std::ranges::any_of(bob.control_outputs, [](const PortOutput& output) {
-          return load_tag_header(output.bytes).type == DatagramType::kAcknowledgement;
-        });
-    return outcome + (is_acknowledged ? " acknowledged" : "");
+    return outcome + (take_acknowledgement_count() > 0 ? " acknowledged" : "");
   };
   EXPECT_EQ(send_behind_record({0x3f, 0, 2, 0xff, 0xff}), "deliver acknowledged");
   EXPECT_EQ(send_behind_record({0x40, 0, 2, 0xff, 0xff}), "malformed");
