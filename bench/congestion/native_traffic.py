@@ -8,7 +8,8 @@ from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
 
 from bench.congestion.testbed import (LINK_BYTE_RATE, MAX_FRAME_SIZE, RESENT_PACKETS, create_links,
-                                      get_port, print_result, run_command, sum_metrics)
+                                      disable_offload, fetch_borders, get_port, print_result,
+                                      run_command, sum_metrics)
 from scripts.lab_client import Lab, Node
 
 SO_SNDBUFFORCE = 32
@@ -51,6 +52,8 @@ def send_flood(load: float, duration_s: int) -> None:
 def start_lab(lab: Lab, options: Namespace) -> tuple[Node, str]:
     """Limits the link to a border. Returns the sending member, and its client command."""
     lab.run("up", "--shape", "1x2x1", "--borders", 1, "--tun")
+    # The queue would otherwise drop whole segmented messages, which a real link never sees.
+    disable_offload(lab, fetch_borders(lab, "/t0/r0"))
     nodes = lab.fetch_nodes()
     sender, receiver = nodes["t0-r0-m0"], nodes["t0-r1-m0"]
     create_links([[get_port(nodes["t0-r1-border0"]), FLOOD_PORT, COMPARISON_PORT]],

@@ -7,8 +7,8 @@ import time
 from argparse import Namespace
 from typing import Any
 
-from bench.congestion.testbed import (RESENT_PACKETS, create_links, fetch_borders, get_port,
-                                      print_result, sum_metrics)
+from bench.congestion.testbed import (RESENT_PACKETS, create_links, disable_offload, fetch_borders,
+                                      get_port, print_result, sum_metrics)
 from scripts.lab_client import Lab, Node
 
 HEAVY_LOAD = "--from", "t0-r0-m0", "--to", "t0-r1-m0"
@@ -70,11 +70,7 @@ def measure_overload(lab: Lab, options: Namespace, sizes: str) -> None:
 
 def measure_overloaded_border(lab: Lab, options: Namespace) -> None:
     # Without offload, a border's capacity is far below that of the other routers.
-    for border in start_lab(lab, options):
-        path = lab.directory / "nodes" / border["name"] / "config.toml"
-        path.write_text(path.read_text().replace("use_offload = true", "use_offload = false"))
-    lab.run("down")
-    lab.run("up")
+    disable_offload(lab, start_lab(lab, options))
     measure_overload(lab, options, "imix")
 
 

@@ -28,6 +28,15 @@ def fetch_borders(lab: Lab, alliance: str) -> list[Node]:
             if node["kind"] == "border" and node["alliance"] == alliance]
 
 
+def disable_offload(lab: Lab, routers: Iterable[Node]) -> None:
+    """Restarts the lab."""
+    for router in routers:
+        path = lab.directory / "nodes" / router["name"] / "config.toml"
+        path.write_text(path.read_text().replace("use_offload = true", "use_offload = false"))
+    lab.run("down")
+    lab.run("up")
+
+
 def create_links(port_groups: Iterable[Iterable[int]], queue_ms: int,
                  counts_frames: bool = False) -> None:
     """The packets to each group of ports share `LINK_BYTE_RATE` and one tail-drop queue.
