@@ -157,6 +157,41 @@ TEST_P(ReverseLossTest, DelaysNoForwardPacket) {
 
 INSTANTIATE_TEST_SUITE_P(Congestion, ReverseLossTest, testing::Values(50, 80));
 
+/// Keeps each router off the CPU for random times of up to 300 ms.
+void send_traffic_on_starved_host(PathNetwork& network, Duration duration) {
+  Scheduler& scheduler = network.scheduler;
+  for (auto count = duration / 2ms; count > 0; --count) {
+    for (PathRouter& router : network.routers) {
+      if (scheduler.get_time() > router.paused_until + 2ms)
+        router.paused_until = scheduler.get_time() + scheduler.draw_duration(0ms, 300ms);
+    }
+    network.send_traffic(2ms, 1ms);
+  }
+}
+
+TEST(CongestionTest, SlowPeersAreNotTakenForDeadOnes) {
+  PathNetwork network(take_random_seed(), {.max_clock_error = 0ms});
+  network.scheduler.run_for(4s);
+  send_traffic_on_starved_host(network, 3s);
+  const std::uint64_t initial_count = network.sum_counters(&ForwardingCounters::resent_count);
+  send_traffic_on_starved_host(network, 5s);
+
+  EXPECT_LT(network.sum_counters(&ForwardingCounters::resent_count) - initial_count, 50);
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+}
+
+TEST(CongestionTest, BorderThatHangsEverySixSecondsStillFailsOverQuickly) {
+  PathNetwork network(take_random_seed(), {});
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 2ms);
+  const Duration start_time = network.scheduler.get_time();
+  for (int count = 0; count < 4; ++count) {
+    network.get_router(2, 0).paused_until = network.scheduler.get_time() + 1s;
+    network.send_traffic(6s, 2ms);
+  }
+  EXPECT_LT(network.get_max_delay(start_time) / 1ms, 100);
+}
+
 class DeadMemberTest : public testing::TestWithParam<std::size_t> {};
 
 TEST_P(DeadMemberTest, GetsFewRelaysUntilOneBorderReachesIt) {
