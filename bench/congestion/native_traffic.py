@@ -17,7 +17,7 @@ FLOOD_PORT = 5301
 COMPARISON_PORT = 5302
 NATIVE_CLIENT = f"iperf3 --client 127.0.0.1 --port {COMPARISON_PORT}"
 # These UDP payloads fill a frame.
-NATIVE_PAYLOAD_SIZE = 1472
+NATIVE_PAYLOAD_SIZE = MAX_FRAME_SIZE - 42
 TAGGED_PAYLOAD_SIZE = NATIVE_PAYLOAD_SIZE - 76
 # The rates of the measured traffic and of the flood, relative to the link's.
 FLOOD_LOADS = (0.3, 1.1), (0.5, 2), (1, 0.7), (1, 0.4)
@@ -65,10 +65,8 @@ def start_lab(lab: Lab, options: Namespace) -> tuple[Node, str]:
                     f"iperf3 --client {receiver['host_addresses'][0]}")
 
 
-def count_mtu_reports(member: Node) -> int:
-    lines = run_command(f"ip netns exec {member['namespace']} cat /proc/net/snmp").splitlines()
-    names, values = (line.split() for line in lines if line.startswith("Icmp:"))
-    return int(values[names.index("InDestUnreachs")])
+def count_lowered_mtus(member: Node) -> int:
+    return run_command(f"ip -netns {member['namespace']} route show cache").count(" mtu ")
 
 
 def measure_native_flood(lab: Lab, options: Namespace) -> None:
@@ -88,7 +86,7 @@ def measure_native_flood(lab: Lab, options: Namespace) -> None:
         native = measure_delivered_ratio(NATIVE_CLIENT, NATIVE_PAYLOAD_SIZE)
         print_result(load=load, flood_load=flood_load, tagged_percent=100 * tagged,
                      native_percent=100 * native, ratio=tagged / native,
-                     mtu_report_count=count_mtu_reports(sender))
+                     lowered_mtu_count=count_lowered_mtus(sender))
 
 
 def measure_tcp_share(lab: Lab, options: Namespace) -> None:

@@ -10,7 +10,8 @@ from pathlib import Path
 from scripts.lab_client import Lab, Node
 
 LINK_BYTE_RATE = 12_500_000
-MAX_FRAME_SIZE = 1514
+# That of the largest packet of a TUN device, when it is tagged.
+MAX_FRAME_SIZE = 1494
 RESENT_PACKETS = "zanmere_resent_packets_total"
 
 
