@@ -166,8 +166,8 @@ void Dispatcher::handle_missing_path(const BatchContext& context, const Neighbor
                                      StampedPacket packet) {
   const std::optional<BootTime> failure_time = router.get_failure_time();
   if (!failure_time || context.now.boot > *failure_time + kMaxSpeculationTime ||
-      router.get_worker_count() == 0 || router.get_route().is_sibling() ||
-      packet.stamp.get_resend_count() > 0) {
+      router.get_worker_count() == 0 || router.are_both_starved() ||
+      router.get_route().is_sibling() || packet.stamp.get_resend_count() > 0) {
     return hold_packet(context, router.get_route(), packet);
   }
   router.get_route().budget.grant_resend();

@@ -55,7 +55,9 @@ void Neighbor::record_acknowledgement_delay(BootTime send_time, BootTime now) no
   silence_timeout_.record_acknowledgement(send_time, quality.get_min_rtt(), now);
   // A change reorders packets once, so the threshold has a hysteresis.
   const Duration threshold = quality.get_timeout() + (is_starved_ ? Duration() : kStarvationMargin);
-  is_starved_ = silence_timeout_.get_duration() > threshold &&
+  const bool is_peer_late = silence_timeout_.get_duration() > threshold;
+  are_both_starved_ = quality.is_own_worker_starved() && is_peer_late;
+  is_starved_ = (quality.is_own_worker_starved() || is_peer_late) &&
                 quality.get_loss_ratio(now) < kMaxStarvedLossRatio;
 }
 

@@ -84,6 +84,9 @@ class Neighbor {
     return acknowledgement_position_++;
   }
 
+  /// Returns whether the peer and this worker were both often late at the last acknowledgement. A
+  /// timeout is then probably false, and precautionary copies would sustain the lack of CPU time.
+  [[nodiscard]] bool are_both_starved() const noexcept { return are_both_starved_; }
   /// Returns after how long a silence of the peer counts as a failure.
   [[nodiscard]] Duration get_failure_timeout() const noexcept;
 
@@ -106,8 +109,9 @@ class Neighbor {
   std::uint8_t worker_count_ = 0;
   std::uint8_t path_count_ = kMaxPathCount;
   bool is_ready_ = false;
-  /// The peer is often late, although its paths lose nothing.
+  /// The peer or this worker is often late, although the paths lose nothing.
   bool is_starved_ = false;
+  bool are_both_starved_ = false;
   std::uint8_t retention_time_ = 0;
   /// By the index of the peer's worker.
   boost::container::small_vector<std::unique_ptr<Channel>, 8> channels_;

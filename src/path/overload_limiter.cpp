@@ -78,9 +78,12 @@ void OverloadLimiter::refill_tokens(BootTime now) noexcept {
     token_count_ = std::min(token_count_, burst_count);
   } else {
     // Until the limit starts, the queue must only stay so short that no datagram expires in it.
-    const bool is_full =
-        interval_start_time_ >= congestion_start_time_ + kSmoothingTime &&
-        has_queue(smoothed_rates_.delivered + smoothed_rates_.lost, kTimestampTolerance / 2);
+    // Stalls lengthen a queue only briefly, so it counts only while acknowledgements are regular.
+    const bool is_regular =
+        interval_start_time_ >= std::max(congestion_start_time_, stall_time_) + kSmoothingTime &&
+        now < interval_start_time_ + 2 * kInterval;
+    const bool is_full = is_regular && has_queue(smoothed_rates_.delivered + smoothed_rates_.lost,
+                                                 kTimestampTolerance / 2);
     token_count_ = is_full ? 0 : HUGE_VAL;
   }
   refill_time_ = now;
@@ -100,6 +103,7 @@ bool OverloadLimiter::record_deliveries(std::uint32_t packet_count, const PathQu
   const std::optional<Duration> round_trip = quality.get_round_trip();
   if (elapsed < kInterval + (has_limit ? 2 * min_rtt_ : 0s) || !round_trip) return false;
   interval_start_time_ = now;
+  if (quality.is_own_worker_starved() || elapsed > 2 * kInterval) stall_time_ = now;
   min_rtt_ = std::min(quality.get_min_rtt(), min_rtt_ + (has_limit ? 0s : kMaxMinRttIncrease));
   if (!is_active(now)) {
     if (*round_trip > quality.get_min_rtt() + kMaxQueueDelay) activate(now);
@@ -172,7 +176,9 @@ void OverloadLimiter::adjust_limit(const Counts& rates, Duration queue_delay,
     limit_ += limit_increase_;
   }
 
-  if ((has_yielded && is_congested && !has_dropped_) ||
+  // A deep queue hides for a while that a heavier sender has already ended the overload.
+  const bool is_relieved = smoothed_rates_.delivered > 3 * limit_;
+  if (is_relieved || (has_yielded && is_congested && !has_dropped_) ||
       now > congestion_start_time_ + kMaxCongestionTime)
     enter_phase(Phase::kMeasuring, now);
 }

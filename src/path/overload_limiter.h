@@ -74,6 +74,8 @@ class OverloadLimiter {
   /// Unlike that of `PathQuality`, it excludes a queue that has lasted for seconds.
   Duration min_rtt_ = kTimestampTolerance;
   BootTime interval_start_time_;
+  /// When either end last lacked CPU time.
+  BootTime stall_time_;
   /// Every interval of the current phase since this time has been congested.
   BootTime congestion_start_time_;
 };

@@ -5,9 +5,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A worker that runs this late was stalled, perhaps with its whole host. It first waits as long
-/// again for acknowledgements.
-constexpr Duration kStallDuration = 25ms;
 /// Shorter than the time from the last datagram of a failed peer to the first timeout.
 constexpr Duration kRecentReceptionTime = 60ms;
 
@@ -69,6 +66,7 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
   counters_.forwarded_count.add(progress.packet_count - rewound_count);
   route.budget.remove_unacknowledged_packets(progress.packet_count);
   neighbor.quality.record_deliveries(progress.datagram_count, now.boot);
+  neighbor.quality.set_own_worker_starved(stalls_.is_starved(now.boot));
   // A long queue or a limit hides the loss that would have moved flows to the other routers.
   if (neighbor.limiter.record_deliveries(progress.packet_count, neighbor.quality, now.boot) &&
       neighbor.quality.clear_weight(now.boot)) {
@@ -110,6 +108,7 @@ void PathMonitor::recompute_retention_times() noexcept {
 
 void PathMonitor::poll_channels(const BatchContext& context) {
   const BootTime now = context.now.boot;
+  stalls_.record_expiry(next_poll_time_, now);
   neighbors_.poll_active_channels([&](Channel& channel) {
     if (now >= channel.acknowledgement_timer.get_deadline())
       send_acknowledgements(context, channel);
@@ -117,6 +116,7 @@ void PathMonitor::poll_channels(const BatchContext& context) {
     return std::min({expiry_time, prober_.probe_channel(context, channel),
                      channel.acknowledgement_timer.get_deadline()});
   });
+  next_poll_time_ = std::max(neighbors_.get_deadline(), now);
 }
 
 void PathMonitor::send_acknowledgements(const BatchContext& context, Channel& channel) {
@@ -154,12 +154,15 @@ void PathMonitor::send_acknowledgements(const BatchContext& context, Channel& ch
 BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
   while (const std::optional<BootTime> send_time = channel.outgoing.get_oldest_send_time()) {
     const Neighbor& peer = channel.neighbor;
-    const BootTime deadline =
-        *send_time +
-        (channel.outgoing.is_silent() ? peer.get_failure_timeout() : peer.quality.get_timeout());
-    if (now > deadline + kStallDuration && deadline > grace_end_time_)
-      grace_end_time_ = now + kStallDuration;
-    if (now < std::max(deadline, grace_end_time_)) return std::max(deadline, grace_end_time_);
+    const bool is_silent = channel.outgoing.is_silent();
+    const Duration timeout =
+        is_silent ? std::max(peer.get_failure_timeout(), stalls_.get_min_failure_timeout(now))
+                  : peer.quality.get_timeout();
+    const BootTime deadline = std::clamp(stalls_.get_grace_end_time(), *send_time + timeout,
+                                         BootTime(*send_time + kTimestampTolerance));
+    if (now < deadline) return deadline;
+    // A late acknowledgement ends a silence, and so moves the deadline back without any stall.
+    if (is_silent && stalls_.record_expiry(deadline, now)) continue;
     expire_datagram(channel, now);
   }
   return BootTime::max();
@@ -192,6 +195,7 @@ void PathMonitor::expire_datagram(Channel& channel, BootTime now) {
   counters_.failover_count.add(was_usable && route.get_routers().size() > 1);
   route.record_failure(neighbor, now);
   if (route.is_waiting()) neighbors_.add_waiting_route(route, now);
+  if (neighbor.are_both_starved()) return;
   // Silence on a congested own link is no sign of a failure, and more copies would prolong it.
   if (!congestion_detector_.is_congested(now)) neighbors_.rewind_neighbor(neighbor, now);
 }

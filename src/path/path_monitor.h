@@ -73,8 +73,9 @@ class PathMonitor {
   bool is_border_ = false;
   /// This router is one of several routers of a member.
   bool has_member_siblings_ = false;
-  /// No datagram expires before this time.
-  BootTime grace_end_time_;
+  StallDetector stalls_;
+  /// The earliest deadline that `poll_channels` has left.
+  BootTime next_poll_time_ = BootTime::max();
   /// Rewound packets have counted as forwarded already, so this many acknowledged packets do not.
   std::uint64_t rewound_packet_count_ = 0;
 };

@@ -84,6 +84,7 @@ bool PathQuality::is_min_rtt_known() const noexcept {
 }
 
 bool PathQuality::is_farther_than(Duration other_min_rtt, bool was_farther) const noexcept {
+  if (is_own_worker_starved_) return false;
   const bool is_precise =
       was_farther || previous_sample_count_ + window_sample_count_ >= kPreciseSampleCount;
   const Duration jitter_margin =

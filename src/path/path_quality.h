@@ -27,6 +27,9 @@ class PathQuality {
   void record_deliveries(std::uint32_t datagram_count, BootTime now) noexcept;
   /// A loss that a known failure explains does not reduce the weight.
   void record_loss(bool is_unexpected, BootTime now) noexcept;
+  /// While the own worker lacks CPU time, round trips measure the scheduler and not the distance.
+  void set_own_worker_starved(bool is_starved) noexcept { is_own_worker_starved_ = is_starved; }
+  [[nodiscard]] bool is_own_worker_starved() const noexcept { return is_own_worker_starved_; }
   /// Sets the weight to 0, as after heavy loss. Returns whether that changes it.
   bool clear_weight(BootTime now) noexcept;
   /// `mean_load` is that of the participant's ready routers.
@@ -70,6 +73,7 @@ class PathQuality {
   BootTime decay_time_;
   unsigned reduced_weight_ = kFullWeight;
   BootTime reduction_time_;
+  bool is_own_worker_starved_ = false;
   LoadShedder shedder_;
 };
 

@@ -21,6 +21,11 @@ constexpr Duration kIgnoredSilence = kMaxAcknowledgementDelay;
 constexpr Duration kLongestSilenceHalfLife = 600ms;
 constexpr Duration kRepeatedSilenceHalfLife = 4s;
 
+constexpr Duration kMinStallDuration = 25ms;
+constexpr int kGraceFactor = 4;
+constexpr Duration kMaxGraceDuration = 500ms;
+constexpr Duration kStarvationWindow = 2s;
+
 }  // namespace
 
 Duration compute_resend_timeout(std::optional<Duration> round_trip) noexcept {
@@ -49,6 +54,23 @@ void SilenceTimeout::record_acknowledgement(BootTime send_time, Duration min_rtt
   duration_ = std::min<Duration>(
       usual_delay + std::chrono::duration_cast<Duration>(kSilenceFactor * repeated_silence_),
       kTimestampTolerance);
+}
+
+bool StallDetector::record_expiry(BootTime deadline, BootTime now) noexcept {
+  const Duration lateness = now - std::max(deadline, stall_end_times_.front());
+  if (lateness <= kMinStallDuration) return false;
+  grace_end_time_ =
+      std::max(grace_end_time_, now + std::min(kGraceFactor * lateness, kMaxGraceDuration));
+  stall_end_times_ = {now, stall_end_times_[0], stall_end_times_[1]};
+  return true;
+}
+
+bool StallDetector::is_starved(BootTime now) const noexcept {
+  return now < stall_end_times_.back() + kStarvationWindow;
+}
+
+Duration StallDetector::get_min_failure_timeout(BootTime now) const noexcept {
+  return is_starved(now) ? Duration(kTimestampTolerance) / 2 : Duration();
 }
 
 }  // namespace zanmere

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/time.h"
@@ -37,6 +38,26 @@ class SilenceTimeout {
   Seconds repeated_silence_{};
   BootTime longest_silence_end_time_;
   BootTime decay_time_;
+};
+
+/// Recognizes that the own worker runs late. Its whole host may have been stalled or may lack CPU
+/// time, and acknowledgements are then late too, before any `SilenceTimeout` has learned that.
+class StallDetector {
+ public:
+  /// Follows the expiry of a timer that was set for `deadline`. Returns whether it was late.
+  bool record_expiry(BootTime deadline, BootTime now) noexcept;
+
+  /// Returns the time until which datagrams should not time out.
+  [[nodiscard]] BootTime get_grace_end_time() const noexcept { return grace_end_time_; }
+  /// Returns whether the worker has just stalled several times.
+  [[nodiscard]] bool is_starved(BootTime now) const noexcept;
+  /// Returns a lower bound on the silence that counts as a failure. It is 0 unless `is_starved`.
+  [[nodiscard]] Duration get_min_failure_timeout(BootTime now) const noexcept;
+
+ private:
+  BootTime grace_end_time_;
+  /// When the latest stalls ended, the newest first.
+  std::array<BootTime, 3> stall_end_times_{};
 };
 
 }  // namespace zanmere
