@@ -186,6 +186,8 @@ TEST_F(TaggedDatagramTest, RejectsEvictedStreamAfterClockStepsBack) {
   ASSERT_EQ(bob.get_outcome(kOutside, captured), "deliver");
   sealer = alice.make_sealer(kBob);
   alice.now = bob.now = make_instant(7s);
+  // The window of the new stream must not contain the captured sequence number by chance.
+  std::ignore = send_packet();
   ASSERT_EQ(bob.get_outcome(kOutside, send_packet()), "deliver");
   bob.now = make_instant(7s, -1s);
   bob.snapshot.authorization.reference_wall_offset = bob.now.get_wall_offset();
