@@ -2,7 +2,8 @@
 PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 LIBRAFT := build/libraries/usr/include/raft.h
-PROMTOOL := build/tools/usr/bin/promtool
+# Installing these packages would start their daemons, so the tests use them unpacked.
+UNPACKED_TOOLS := bird2 frr prometheus
 
 # Process-level tests mostly wait, so even a small machine runs several at once.
 TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) '*' 3 / 4 + 2)
@@ -34,9 +35,9 @@ setup:
 
 setup-test:
 	@scripts/install-packages.sh scripts/packages-test.txt scripts/packages-deb.txt
-# Installing the package that has promtool would also start a Prometheus server.
-	@test -f $(PROMTOOL) || (mkdir -p build/tools && cd build/tools && apt-get download -qq prometheus \
-		&& dpkg -x prometheus_*.deb .)
+	@mkdir -p build/tools && cd build/tools && for name in $(UNPACKED_TOOLS); do \
+		test -d usr/share/doc/$$name || (apt-get download -qq $$name && dpkg -x $${name}_*.deb .) || exit; \
+	done
 
 demo: build
 	@$(PYTHON) -u -m scripts.demo

@@ -60,6 +60,18 @@ looked for the result:
 
 `test_spoofed_packets_arrive_without_both_filters` is the control for the tests of each filter.
 
+## The host's own IPsec policies
+
+The kernel applies only the best matching policy, so our allowing policy at priority 7301 overrode strongSwan's. In addition,
+`disable_policy` skips every policy, and a packet that arrived with a tag never met one. The allowing policies now have the
+last priority. The router's output needs another way past the default block, and a selector cannot match the input link.
+
+| Way | Weakness |
+|---|---|
+| Always a mark from nftables | `flush ruleset` would stop traffic on every host, and the mark breaks rules that match a whole `fwmark`. |
+| A mark from tc | It needs `act_skbedit` or `CAP_BPF`. |
+| The nftables mark only while the host has policies (chosen) | The first policy applies only once the watcher has seen it. |
+
 ## Local delivery
 
 Local delivery precedes every routing rule. Moving the `local` rule would change the default priorities of

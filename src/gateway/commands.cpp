@@ -139,6 +139,7 @@ bool print_status() {
   fmt::print("inside links: {}\nupstream links: {}\nstatus: {}\n",
              fmt::join(settings.inside_links, ", "), fmt::join(settings.upstream_links, ", "),
              fault.empty() ? "in force" : fault);
+  if (settings.routing_state == RoutingState::kWithdrawn) fmt::print("routing: withdrawn\n");
   return fault.empty();
 }
 

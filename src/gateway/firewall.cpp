@@ -10,6 +10,7 @@
 #include "gateway/constants.h"
 #include "gateway/sysctls.h"
 #include "net/ip_packet.h"
+#include "net/packet_fields.h"
 #include "tag/header.h"
 #include "tag/stamp.h"
 
@@ -65,6 +66,7 @@ table {ip} zanmere {{
 
   chain input {{
     type filter hook input priority 200
+    iifname {withdrawn_links} jump drop_routing_sessions
     iif {{ "lo", {inside_device}, {upstream_device} }} goto from_inside
     iifname {inside_links} goto from_inside
     {ip} daddr {validated} jump to_router_sockets
@@ -74,6 +76,14 @@ table {ip} zanmere {{
     {ip} daddr {link_scope} accept
     fib daddr . iif type {{ local, broadcast }} accept
     counter drop
+  }}
+  # The host's own BFD detects the loss, and its routing daemon then notifies the neighbours.
+  chain drop_routing_sessions {{
+    tcp sport {bgp_port} drop
+    tcp dport {bgp_port} drop
+    udp dport {{ {routing_ports} }} drop
+    # EIGRP and OSPF. Without VRRP input, the host would make itself the master.
+    meta l4proto {{ 88, 89 }} drop
   }}
   chain from_inside {{
     {ip} daddr {guarded} goto admit
@@ -220,6 +230,9 @@ std::string format_firewall_table(Family family, const Settings& settings, const
   }
   constexpr std::uint32_t kMinMtu = 576;
   const std::uint32_t inner_mtu = std::max(min_mtu, kMinMtu + kMaxTagOverhead) - kMaxTagOverhead;
+  std::set<std::string> withdrawn_links;
+  if (settings.routing_state == RoutingState::kWithdrawn)
+    withdrawn_links = list_transit_links(settings);
   return fmt::format(
       fmt::runtime(kTableFormat), "ip"_a = syntax.name, "address_type"_a = syntax.address_type,
       "link_scope"_a = syntax.link_scope, "unused_address"_a = syntax.unused_address,
@@ -240,6 +253,8 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "mark_for_answers"_a =
           format_mark_statement(addresses.answer_sources.contains(family), kRedirectMark),
       "mark_for_policies"_a = format_mark_statement(marks_router_output, kAdmitMark),
+      "withdrawn_links"_a = format_set(withdrawn_links), "bgp_port"_a = kBgpPort,
+      "routing_ports"_a = fmt::format("{}", fmt::join(kRoutingUdpPorts, ", ")),
       "segment_size"_a = inner_mtu - syntax.tcp_header_size);
 }
 

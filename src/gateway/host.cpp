@@ -8,6 +8,7 @@
 #include "gateway/guard.h"
 #include "gateway/routing.h"
 #include "gateway/sysctls.h"
+#include "gateway/withdrawal.h"
 #include "platform/clock.h"
 
 namespace zanmere::gateway {
@@ -70,7 +71,9 @@ HostStatus Host::apply_settings(Changes& changes) {
 
   const HostAddresses addresses = classify_addresses(route_socket_, links, settings);
   copy_answer_sources(route_socket_, links, addresses, changes);
-  HostStatus status{find_link_fault(settings, links), addresses.non_upstream};
+  HostStatus status{
+      find_link_fault(settings, links), addresses.non_upstream,
+      settings.routing_state == RoutingState::kRestoring && settings.bgp_connection_count > 0};
   std::string tables;
   for (const Family family : list_kernel_families()) {
     const auto fault = configure_routing(route_socket_, family, settings, links, changes);
@@ -101,6 +104,7 @@ void Host::undo_settings() {
   remove_policies(xfrm_socket_);
   firewall_.delete_tables();
   for (const Family family : list_kernel_families()) remove_routing(route_socket_, family);
+  remove_route_copies(route_socket_);
   std::this_thread::sleep_for(kFlushDuration);
   delete_devices(route_socket_);
   restore_sysctls(original_sysctls);

@@ -75,6 +75,13 @@ Links list_links(NetlinkSocket& socket) {
   return links;
 }
 
+std::set<std::string> list_transit_links(const Settings& settings) {
+  std::set<std::string> links{kInsideDevice, kUpstreamDevice};
+  links.insert(settings.inside_links.begin(), settings.inside_links.end());
+  links.insert(settings.upstream_links.begin(), settings.upstream_links.end());
+  return links;
+}
+
 HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
                                  const Settings& settings) {
   std::map<int, std::vector<Address>> addresses_by_index;

@@ -35,6 +35,9 @@ using Links = std::map<std::string, Link>;
 
 [[nodiscard]] Links list_links(NetlinkSocket& socket);
 
+/// Returns the names of the inside links, the upstream links and the two devices.
+[[nodiscard]] std::set<std::string> list_transit_links(const Settings& settings);
+
 /// The host's global addresses, by how their packets are treated.
 struct HostAddresses {
   /// Those on no upstream link, about which the router is asked.

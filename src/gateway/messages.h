@@ -32,11 +32,17 @@ struct RouterReport {
   std::set<Address> unprotected_addresses;
   /// The sources whose packets from an interior link enter the inside device.
   std::vector<Prefix> interior_prefixes;
+  /// Whether another router can take over the member's traffic if this one stops.
+  bool has_siblings = false;
+  /// The hosts that the router must still reach while it is withdrawn from routing.
+  std::set<Address> replica_addresses;
+  std::set<Address> peer_addresses;
 
   bool operator==(const RouterReport&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RouterReport, user_id, udp_endpoints, unprotected_addresses,
-                                   interior_prefixes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RouterReport, user_id, udp_endpoints,
+                                                unprotected_addresses, interior_prefixes,
+                                                has_siblings, replica_addresses, peer_addresses)
 
 constexpr const char* kNoWatcherFault =
     "the watcher of the gateway does not answer; run zanmere-gateway again";
@@ -46,7 +52,9 @@ struct HostStatus {
   std::string fault;
   /// The host's addresses, except those of its upstream links.
   std::set<Address> addresses;
+  /// Whether the host still waits for the BGP sessions that a withdrawal has ended.
+  bool is_awaiting_sessions = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostStatus, fault, addresses)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostStatus, fault, addresses, is_awaiting_sessions)
 
 }  // namespace zanmere::gateway

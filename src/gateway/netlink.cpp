@@ -44,10 +44,14 @@ NetlinkMessage::NetlinkMessage(const nlmsghdr& received) : buffer_(received.nlms
   std::memcpy(buffer_.data(), &received, buffer_.size());
 }
 
-void NetlinkMessage::add_string(std::uint16_t type, const std::string& value) {
-  if (!mnl_attr_put_strz_check(get(), buffer_.size(), type, value.c_str())) {
-    throw std::system_error(EMSGSIZE, std::generic_category(), value);
+void NetlinkMessage::add_payload(std::uint16_t type, std::string_view payload) {
+  if (!mnl_attr_put_check(get(), buffer_.size(), type, payload.size(), payload.data())) {
+    throw std::system_error(EMSGSIZE, std::generic_category(), "cannot add a netlink attribute");
   }
+}
+
+void NetlinkMessage::add_string(std::uint16_t type, const std::string& value) {
+  add_payload(type, {value.c_str(), value.size() + 1});
 }
 
 void NetlinkMessage::add_address(std::uint16_t type, const Address& address) {
@@ -71,7 +75,8 @@ NetlinkSocket::NetlinkSocket(int protocol, std::initializer_list<int> groups)
 }
 
 std::vector<NetlinkMessage> NetlinkSocket::send_request(NetlinkMessage request, std::uint16_t flags,
-                                                        const std::string& context) {
+                                                        const std::string& context,
+                                                        std::size_t max_reply_count) {
   request.get()->nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK | flags;
   if (flags == NLM_F_DUMP) request.get()->nlmsg_flags &= ~NLM_F_ACK;
   check_system_call(mnl_socket_sendto(socket_.get(), request.get(), request.get()->nlmsg_len),
@@ -79,7 +84,7 @@ std::vector<NetlinkMessage> NetlinkSocket::send_request(NetlinkMessage request, 
   // `mnl_cb_run` would leave the rest of an interrupted dump in the socket.
   std::vector<NetlinkMessage> replies;
   bool is_interrupted = false;
-  for (std::vector<char> buffer(kMaxReplySize);;) {
+  for (std::vector<char> buffer(kMaxReplySize); replies.size() < max_reply_count;) {
     int size = check_system_call(mnl_socket_recvfrom(socket_.get(), buffer.data(), buffer.size()),
                                  context.c_str());
     for (auto* reply = reinterpret_cast<nlmsghdr*>(buffer.data()); mnl_nlmsg_ok(reply, size);
@@ -89,13 +94,14 @@ std::vector<NetlinkMessage> NetlinkSocket::send_request(NetlinkMessage request, 
         replies.emplace_back(*reply);
         continue;
       }
-      if (is_interrupted) return send_request(std::move(request), flags, context);
+      if (is_interrupted) return send_request(std::move(request), flags, context, max_reply_count);
       const int error = -*static_cast<const int*>(mnl_nlmsg_get_payload(reply));
       // A routing table that has never had a route does not exist.
       if (error == 0 || (error == ENOENT && flags == NLM_F_DUMP)) return replies;
       throw std::system_error(error, std::generic_category(), context);
     }
   }
+  return replies;
 }
 
 void NetlinkSocket::delete_entry(NetlinkMessage entry, std::uint16_t type,

@@ -32,13 +32,12 @@ class NetlinkAttributes {
     payload.copy(reinterpret_cast<char*>(&value), sizeof value);
     return value;
   }
+  [[nodiscard]] std::string_view get_payload(int type) const;
   [[nodiscard]] std::string get_string(int type) const;
   [[nodiscard]] Address get_address(int type, Family family) const;
   [[nodiscard]] NetlinkAttributes get_nested(int type) const;
 
  private:
-  [[nodiscard]] std::string_view get_payload(int type) const;
-
   std::map<int, std::string_view> attributes_;
 };
 
@@ -61,6 +60,7 @@ class NetlinkMessage {
   void add_value(std::uint16_t type, const Value& value) {
     mnl_attr_put(get(), type, sizeof value, &value);
   }
+  void add_payload(std::uint16_t type, std::string_view payload);
   void add_string(std::uint16_t type, const std::string& value);
   void add_address(std::uint16_t type, const Address& address);
 
@@ -86,9 +86,11 @@ class NetlinkSocket {
   /// The socket receives the notifications of the multicast `groups`.
   explicit NetlinkSocket(int protocol, std::initializer_list<int> groups = {});
 
-  /// Returns the replies to `request`. `flags` are `NLM_F_DUMP` or those of a change.
+  /// Returns the replies to `request`. `flags` are `NLM_F_DUMP` or those of a change. A dump ends
+  /// early once it has `max_reply_count` replies, and the socket is unusable afterwards.
   std::vector<NetlinkMessage> send_request(NetlinkMessage request, std::uint16_t flags,
-                                           const std::string& context);
+                                           const std::string& context,
+                                           std::size_t max_reply_count = SIZE_MAX);
   /// Deletes the object that a dump has returned as `entry`, with a request of `type`.
   void delete_entry(NetlinkMessage entry, std::uint16_t type, const std::string& context);
 

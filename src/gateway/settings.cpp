@@ -7,8 +7,9 @@
 
 namespace zanmere::gateway {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, inside_links, upstream_links, interior_links, user_id,
-                                   router, original_sysctls)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, inside_links, upstream_links,
+                                                interior_links, user_id, router, original_sysctls,
+                                                routing_state, bgp_connection_count)
 
 constexpr const char* kSettingsFile = "settings.json";
 

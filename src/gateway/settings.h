@@ -13,6 +13,9 @@ namespace zanmere::gateway {
 /// Paths below /proc/sys/net with their values.
 using SysctlValues = std::map<std::string, int>;
 
+/// See `Withdrawal`. In `kRestoring` the sessions may start again, and the copied routes remain.
+enum class RoutingState : std::uint8_t { kAnnounced, kWithdrawn, kRestoring };
+
 /// Everything from which the kernel's configuration is derived, and what undoing it restores.
 struct Settings {
   std::set<std::string> inside_links;
@@ -24,6 +27,9 @@ struct Settings {
   /// The last report, which stays in force while no router runs.
   RouterReport router;
   SysctlValues original_sysctls;
+  RoutingState routing_state = RoutingState::kAnnounced;
+  /// How many the host had before its last withdrawal.
+  std::size_t bgp_connection_count = 0;
 
   bool operator==(const Settings&) const = default;
 };

@@ -58,10 +58,14 @@ StatusClient::StatusClient()
     : socket_path_(get_socket_path()), socket_(open_socket(make_autobind_address())) {}
 
 bool StatusClient::send_request(const std::optional<RouterReport>& report) {
+  return send_message(report ? nlohmann::json(*report) : nlohmann::json());
+}
+
+bool StatusClient::send_message(const nlohmann::json& message) {
   // Connecting each time finds a restarted watcher, and admits replies from no other socket.
   UnixAddress address(socket_path_);
   if (connect(socket_.get(), address.get(), address.size) < 0) return false;
-  const std::string request = (report ? nlohmann::json(*report) : nlohmann::json()).dump();
+  const std::string request = message.dump();
   return send(socket_.get(), request.data(), request.size(), 0) >= 0 || errno == EAGAIN;
 }
 
@@ -83,14 +87,19 @@ void StatusServer::set_user(std::uint32_t user_id) {
   check_system_call(chown(socket_path_.c_str(), user_id, -1), socket_path_.c_str());
 }
 
-std::optional<RouterReport> StatusServer::answer_requests(const HostStatus& status) {
-  std::optional<RouterReport> report;
+StatusServer::Input StatusServer::answer_requests(const HostStatus& status) {
+  Input input;
   for (int count = 0; count < kMaxRequestCount; ++count) {
     UnixAddress sender;
     const std::optional<std::string> request = receive_datagram(socket_.get(), sender);
     if (!request) break;
     try {
-      if (const auto json = nlohmann::json::parse(*request); !json.is_null()) report = json;
+      const auto json = nlohmann::json::parse(*request);
+      if (json.is_boolean()) {
+        input.is_withdrawn = json.get<bool>();
+        continue;
+      }
+      if (!json.is_null()) input.report = json;
     } catch (const std::exception& error) {
       log_warning(std::string("ignored a malformed request: ") + error.what());
       continue;
@@ -98,7 +107,7 @@ std::optional<RouterReport> StatusServer::answer_requests(const HostStatus& stat
     const std::string reply = nlohmann::json(status).dump();
     sendto(socket_.get(), reply.data(), reply.size(), 0, sender.get(), sender.size);
   }
-  return report;
+  return input;
 }
 
 }  // namespace zanmere::gateway

@@ -74,7 +74,7 @@ class SysctlEditor {
   void configure_policy_exemptions(bool are_devices_exempt) {
     for (const int version : {4, 6}) {
       set_value(make_name(version, "all", "disable_policy"), 0);
-      for (const std::string& link : list_transit_links()) {
+      for (const std::string& link : list_transit_links(settings_)) {
         set_value(make_name(version, link, "disable_policy"),
                   are_devices_exempt && (link == kInsideDevice || link == kUpstreamDevice));
       }
@@ -103,19 +103,12 @@ class SysctlEditor {
       }
       set_value(name, 1);
     }
-    for (const std::string& link : list_transit_links()) {
+    for (const std::string& link : list_transit_links(settings_)) {
       set_value(make_name(4, link, "forwarding"), 1);
     }
   }
 
  private:
-  [[nodiscard]] std::set<std::string> list_transit_links() const {
-    std::set<std::string> links{kInsideDevice, kUpstreamDevice};
-    links.insert(settings_.inside_links.begin(), settings_.inside_links.end());
-    links.insert(settings_.upstream_links.begin(), settings_.upstream_links.end());
-    return links;
-  }
-
   [[nodiscard]] std::optional<int> find_original_value(const std::string& name) const {
     if (!settings_.original_sysctls.contains(name)) return std::nullopt;
     return settings_.original_sysctls.at(name);

@@ -17,6 +17,7 @@
 
 #include "gateway/host.h"
 #include "gateway/status_socket.h"
+#include "gateway/withdrawal.h"
 #include "platform/clock.h"
 #include "platform/log.h"
 
@@ -43,7 +44,10 @@ std::optional<FileDescriptor> acquire_watcher_lock() {
 
 class Watcher {
  public:
-  explicit Watcher(SettingsStore& store) : store_(store), host_(store) {}
+  explicit Watcher(SettingsStore& store) : store_(store), host_(store) {
+    if (store.load_settings().routing_state != RoutingState::kWithdrawn)
+      heartbeat_deadline_ = read_clocks().boot + kHeartbeatTimeout;
+  }
 
   /// Repairs the configuration. Returns false if the set-up has been undone.
   bool check_host() {
@@ -53,11 +57,7 @@ class Watcher {
     Changes changes;
     try {
       host_.block_forwarding(changes);
-      Settings settings = store_.load_settings();
-      if (report_ && std::exchange(settings.router, *report_) != *report_) {
-        store_.save_settings(settings);
-      }
-      server_.set_user(settings.user_id);
+      update_settings(changes);
       status_ = host_.apply_settings(changes);
     } catch (const std::exception& error) {
       status_.fault = error.what();
@@ -74,20 +74,53 @@ class Watcher {
     std::vector<pollfd> descriptors{{server_.get_descriptor(), POLLIN}};
     for (const auto& socket : event_sockets_)
       descriptors.push_back({socket.get_descriptor(), POLLIN});
-    const BootTime deadline = read_clocks().boot + kCheckInterval;
+    const BootTime check_time = read_clocks().boot + kCheckInterval;
     while (true) {
+      const BootTime deadline =
+          std::min(check_time, heartbeat_deadline_.value_or(check_time) + 1ms);
       const auto timeout_ms = std::max((deadline - read_clocks().boot) / 1ms, 0L);
       const int ready_count = poll(descriptors.data(), descriptors.size(), timeout_ms);
-      const std::optional<RouterReport> report = server_.answer_requests(status_);
-      if (report && std::exchange(report_, report) != report) return;
+      if (receive_messages()) return;
       const bool has_only_requests = ready_count == 1 && descriptors[0].revents != 0;
       if (!has_only_requests || timeout_ms == 0) return;
     }
   }
 
  private:
+  /// Returns whether the router's report or its need for a withdrawal has changed.
+  bool receive_messages() {
+    const BootTime now = read_clocks().boot;
+    const auto [report, is_withdrawn] = server_.answer_requests(status_);
+    const bool had_deadline = heartbeat_deadline_.has_value();
+    if (is_withdrawn == false) heartbeat_deadline_ = now + kHeartbeatTimeout;
+    if (is_withdrawn == true || heartbeat_deadline_ <= now) heartbeat_deadline_.reset();
+    const bool has_new_report = report && report != report_;
+    if (has_new_report) report_ = report;
+    return has_new_report || heartbeat_deadline_.has_value() != had_deadline;
+  }
+
+  void update_settings(Changes& changes) {
+    const Settings previous = store_.load_settings();
+    server_.set_user(previous.user_id);
+    Settings settings = previous;
+    settings.router = report_.value_or(previous.router);
+    // After a boot, the host attracts no traffic until its router has started.
+    const bool may_have_siblings =
+        settings.router.has_siblings || settings.router.udp_endpoints.empty();
+    withdrawal_.update_state(
+        settings, !heartbeat_deadline_ && may_have_siblings && !settings.inside_links.empty(),
+        read_clocks().boot);
+    if (settings != previous) store_.save_settings(settings);
+    if (settings.routing_state == RoutingState::kWithdrawn &&
+        previous.routing_state != RoutingState::kWithdrawn)
+      changes.insert("the withdrawal from routing");
+  }
+
   SettingsStore& store_;
   Host host_;
+  Withdrawal withdrawal_;
+  /// Absent while the router is silent or asks for a withdrawal.
+  std::optional<BootTime> heartbeat_deadline_;
   StatusServer server_;
   std::array<NetlinkSocket, 3> event_sockets_{
       NetlinkSocket(NETLINK_ROUTE, {RTNLGRP_LINK, RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV6_IFADDR,

@@ -13,9 +13,6 @@ namespace {
 
 /// EIGRP, OSPF and VRRP.
 constexpr std::array<std::uint8_t, 3> kRoutingProtocols{88, 89, 112};
-/// RIP, RIPng, and BFD for one hop, echoes, several hops and aggregated links (RFC 5881, RFC 5883,
-/// RFC 7130).
-constexpr std::array<std::uint16_t, 6> kRoutingUdpPorts{520, 521, 3784, kBfdEchoPort, 4784, 6784};
 
 bool has_source_route_option(ByteView options) {
   while (!options.empty() && options[0] != IPOPT_EOL) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/bytes.h"
 #include "net/address.h"
 
@@ -7,6 +9,9 @@ namespace zanmere {
 
 constexpr std::uint16_t kBgpPort = 179;
 constexpr std::uint16_t kBfdEchoPort = 3785;
+/// RIP, RIPng, and BFD for one hop, echoes, several hops and aggregated links (RFC 5881, RFC 5883,
+/// RFC 7130).
+constexpr std::array<std::uint16_t, 6> kRoutingUdpPorts{520, 521, 3784, kBfdEchoPort, 4784, 6784};
 
 /// The headers of an IP packet, for decisions that few packets need.
 struct PacketFields {

@@ -126,6 +126,8 @@ class PortGroup {
   [[nodiscard]] virtual PortStatistics read_statistics() const = 0;
   /// For the control thread: returns why the ports cannot carry traffic, or an empty string.
   [[nodiscard]] virtual std::string get_fault() const { return {}; }
+  /// Thread-safe. While it is set, no routing protocol bypasses the forwarder.
+  virtual void set_withdrawn(bool /*is_withdrawn*/) {}
 };
 
 }  // namespace zanmere

@@ -156,6 +156,13 @@ void Prober::poll_peers(const BatchContext& context) {
     if (now >= neighbor->get_last_probe_time() + interval) probe_neighbor(context, *neighbor);
   }
   if (config_.worker_index != 0) return;
+  if (!context.table.is_border()) {
+    // A member router may withdraw from routing only while it knows that a sibling is ready.
+    for (Neighbor* sibling : neighbors_.get_siblings()) {
+      next_poll_time_ = std::min(next_poll_time_, now + kUnusedProbeInterval);
+      if (sibling->get_last_probe_time() != now) probe_neighbor(context, *sibling);
+    }
+  }
   for (PollGroup& group : poll_groups_) poll_group(context, group);
 }
 

@@ -98,9 +98,10 @@ class DataPlane::Implementation {
   Implementation(const DataPlaneConfig& config, const PortFactory& open_ports)
       : inputs_{.signing_key = config.signing_key, .is_border = !config.member},
         ports_(open_ports(config)),
-        snapshots_(config.worker_count,
+        snapshots_(config.worker_count + 1,
                    {.table = std::make_shared<ForwardingTable>(inputs_, nullptr),
-                    .process_start_time = read_clocks().boot}),
+                    .process_start_time = read_clocks().boot,
+                    .is_withdrawn = &is_withdrawn_}),
         counters_(config.worker_count) {
     for (std::size_t index = 0; index < config.worker_count; ++index) {
       workers_.emplace_back(
@@ -165,6 +166,7 @@ class DataPlane::Implementation {
     const ForwardingSnapshot& snapshot = snapshots_.get_snapshot();
     const PortStatistics port_statistics = ports_->read_statistics();
     DataPlaneStatus status{.unready_reason = get_unready_reason(),
+                           .is_withdrawn = is_withdrawn_,
                            .socket_drop_count = port_statistics.overflow_count};
     for (const auto& [reason, count] :
          {std::pair(DropReason::kQueueTimeout, port_statistics.timeout_count),
@@ -191,6 +193,24 @@ class DataPlane::Implementation {
     return status;
   }
 
+  [[nodiscard]] BootTime probe_workers(BootTime now) {
+    BootTime progress_time = now;
+    for (Worker& worker : workers_) {
+      progress_time = std::min(progress_time, worker.get_batch_start_time());
+      worker.start_probe(now);
+    }
+    return progress_time;
+  }
+
+  void update_withdrawal(const std::function<bool(const ForwardingSnapshot&)>& decide) {
+    snapshots_.read_snapshot(workers_.size(), [&](const ForwardingSnapshot& snapshot) {
+      is_withdrawn_ = decide(snapshot);
+    });
+    ports_->set_withdrawn(is_withdrawn_);
+  }
+
+  [[nodiscard]] bool is_withdrawn() const { return is_withdrawn_; }
+
   [[nodiscard]] const PortGroup& get_ports() const { return *ports_; }
 
   [[nodiscard]] std::span<const ForwardingCounters> get_counters() const { return counters_; }
@@ -200,6 +220,8 @@ class DataPlane::Implementation {
  private:
   TableInputs inputs_;
   std::unique_ptr<PortGroup> ports_;
+  std::atomic<bool> is_withdrawn_ = false;
+  /// Its last reader is the `RoutingMonitor`.
   SnapshotCell snapshots_;
   /// By worker index.
   std::vector<ForwardingCounters> counters_;
@@ -246,6 +268,14 @@ void DataPlane::poll_links() {
   const std::string fault = implementation_->get_ports().get_fault();
   set_host_fault(fault, fault.empty());
 }
+
+BootTime DataPlane::probe_workers(BootTime now) { return implementation_->probe_workers(now); }
+
+void DataPlane::update_withdrawal(const std::function<bool(const ForwardingSnapshot&)>& decide) {
+  implementation_->update_withdrawal(decide);
+}
+
+bool DataPlane::is_withdrawn() const { return implementation_->is_withdrawn(); }
 
 void DataPlane::start_shutdown() { implementation_->start_shutdown(); }
 

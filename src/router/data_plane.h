@@ -30,6 +30,7 @@ struct PeerStatus {
 struct DataPlaneStatus {
   /// Why the router is not ready; empty if it is.
   std::string unready_reason;
+  bool is_withdrawn = false;
   std::uint64_t forwarded_count = 0;
   /// By metric label, with an entry for every reason.
   std::map<std::string, std::uint64_t> drop_counts;
@@ -47,7 +48,7 @@ struct DataPlaneStatus {
 };
 
 /// The ports and workers of one router. The methods are for
-/// the control thread only.
+/// the control thread only, unless they say otherwise.
 class DataPlane {
  public:
   /// Opens the ports and starts the threads, or throws `std::system_error`.
@@ -80,6 +81,13 @@ class DataPlane {
   [[nodiscard]] std::span<const ForwardingCounters> get_counters() const;
   /// The result is valid until the next call of a method that is not `const`.
   [[nodiscard]] const ForwardingSnapshot& get_snapshot() const;
+
+  /// For the `RoutingMonitor`'s thread. Returns since when the slowest worker has made no progress.
+  [[nodiscard]] BootTime probe_workers(BootTime now);
+  /// For that thread too. No routing session crosses the router while `decide` has returned true.
+  void update_withdrawal(const std::function<bool(const ForwardingSnapshot&)>& decide);
+  /// Thread-safe.
+  [[nodiscard]] bool is_withdrawn() const;
 
  private:
   class Implementation;

@@ -11,12 +11,12 @@ constexpr std::chrono::milliseconds kRequestInterval{100};
 /// Counting requests instead of time keeps a pause of the router from looking like the watcher's.
 constexpr int kMaxUnansweredCount = 15;
 
+}  // namespace
+
 bool uses_gateway_devices(const DataPlaneConfig& config) {
   return config.member && config.member->deliver == BareTarget(TunDevice{gateway::kInsideDevice}) &&
          config.member->upstream == BareTarget(TunDevice{gateway::kUpstreamDevice});
 }
-
-}  // namespace
 
 class HostMonitor::Implementation {
  public:
@@ -25,11 +25,14 @@ class HostMonitor::Implementation {
     poll_watcher();
   }
 
+  [[nodiscard]] bool is_awaiting_sessions() const { return is_awaiting_sessions_; }
+
  private:
   void poll_watcher() {
     if (std::optional<gateway::HostStatus> status = client_.receive_status()) {
       report_ = make_report(status->addresses);
       fault_ = std::move(status->fault);
+      is_awaiting_sessions_ = status->is_awaiting_sessions;
       unanswered_count_ = 0;
     }
     if (!client_.send_request(report_) || ++unanswered_count_ > kMaxUnansweredCount) {
@@ -49,6 +52,14 @@ class HostMonitor::Implementation {
         report.unprotected_addresses.insert(address);
       }
     }
+    for (const Peer& peer : data_plane_.get_snapshot().table->get_peers()) {
+      report.has_siblings |= peer.is_sibling();
+      report.peer_addresses.insert(peer.link.endpoint.address);
+    }
+    for (const auto& [side, state] : table.get_states()) {
+      for (const ServerAddress& replica : state->state.replicas)
+        report.replica_addresses.insert(replica.endpoint.address);
+    }
     return report;
   }
 
@@ -60,6 +71,7 @@ class HostMonitor::Implementation {
   std::optional<gateway::RouterReport> report_;
   std::string fault_ = "waiting for the watcher of the gateway";
   std::int64_t unanswered_count_ = 0;
+  bool is_awaiting_sessions_ = false;
 };
 
 HostMonitor::HostMonitor(EventLoop& loop, const DataPlaneConfig& config, DataPlane& data_plane) {
@@ -69,5 +81,9 @@ HostMonitor::HostMonitor(EventLoop& loop, const DataPlaneConfig& config, DataPla
 }
 
 HostMonitor::~HostMonitor() = default;
+
+bool HostMonitor::is_awaiting_sessions() const {
+  return implementation_ && implementation_->is_awaiting_sessions();
+}
 
 }  // namespace zanmere

@@ -7,6 +7,8 @@
 
 namespace zanmere {
 
+[[nodiscard]] bool uses_gateway_devices(const DataPlaneConfig& config);
+
 /// Keeps a router that uses the devices of `zanmere-gateway` unready unless the host's watcher has
 /// just confirmed the kernel's configuration, and tells the watcher which packets must bypass the
 /// router. It does nothing for any other router.
@@ -15,6 +17,9 @@ class HostMonitor {
   /// `loop` and `data_plane` must outlive the monitor.
   HostMonitor(EventLoop& loop, const DataPlaneConfig& config, DataPlane& data_plane);
   ~HostMonitor();
+
+  /// Returns whether the host still waits for the BGP sessions that a withdrawal has ended.
+  [[nodiscard]] bool is_awaiting_sessions() const;
 
  private:
   class Implementation;

@@ -11,6 +11,7 @@
 #include "router/host_monitor.h"
 #include "router/router_config.h"
 #include "router/router_status.h"
+#include "router/routing_monitor.h"
 #include "router/state_installer.h"
 #include "service/service.h"
 
@@ -84,7 +85,8 @@ class RouterService final : public Service {
         installer_(config_.node, context.identity, data_plane_),
         agent_(context.identity.signing_key,
                installer_.load_stored_states(read_agent_configs(config_)), context.transport,
-               installer_, generate_random<std::uint64_t>()) {
+               installer_, generate_random<std::uint64_t>()),
+        routing_monitor_(config_.data_plane, data_plane_) {
     if (config_.border) context.transport.listen(config_.border->control);
     agent_.set_passes_until_enrolled(config_.options.rules.pass_until_enrolled);
     start_diagnosis_server(context.loop);
@@ -100,11 +102,16 @@ class RouterService final : public Service {
     data_plane_.advance_keys();
     for (const AllianceAgentStatus& alliance : agent_.get_status()) {
       report_lease(lease_logs_[alliance.side], alliance, read_clocks().boot);
+      routing_monitor_.set_revoked(alliance.is_removed);
     }
   }
 
   [[nodiscard]] std::string get_unready_reason() const override {
-    return data_plane_.get_unready_reason();
+    std::string reason = data_plane_.get_unready_reason();
+    // Peers may use the router meanwhile, but a rolling restart must not proceed to its sibling.
+    if (reason.empty() && host_monitor_.is_awaiting_sessions())
+      return "waiting for the host's BGP sessions";
+    return reason;
   }
 
   void collect_metrics(Metrics& metrics) const override {
@@ -129,7 +136,7 @@ class RouterService final : public Service {
 
   bool poll_shutdown() override {
     if (!std::exchange(is_shutting_down_, true)) data_plane_.start_shutdown();
-    return data_plane_.is_shutdown_complete();
+    return data_plane_.is_shutdown_complete() && routing_monitor_.may_exit();
   }
 
  private:
@@ -177,6 +184,8 @@ class RouterService final : public Service {
   std::vector<TunStatistics> device_statistics_;
   StateInstaller installer_;
   RouterAgent agent_;
+  /// Follows `agent_`, so that its first decision knows the siblings in the stored state.
+  RoutingMonitor routing_monitor_;
   std::optional<HttpServer> diagnosis_server_;
   TransitionLog diagnosis_log_;
   std::map<Side, TransitionLog> lease_logs_;

@@ -153,6 +153,8 @@ void add_router_metrics(Metrics& metrics, const RouterStatus& status) {
                        {{"stage", std::string(to_string(*stage))}});
   }
   add_worker_metrics(metrics, status.data_plane.busy_times);
+  metrics.add_sample("zanmere_routing_withdrawn", "Whether the router has withdrawn from routing.",
+                     status.data_plane.is_withdrawn);
   add_peer_metrics(metrics, status.data_plane.peers);
   for (const AllianceAgentStatus& alliance : status.alliances) {
     add_agent_metrics(metrics, alliance, status.time);

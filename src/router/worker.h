@@ -34,6 +34,11 @@ class Worker {
   void wake() const { port_->wake(); }
   /// Returns when the worker started its current batch, or `BootTime::max()`.
   [[nodiscard]] BootTime get_batch_start_time() const noexcept { return batch_start_time_; }
+  /// Makes an idle worker count as busy from `now` until it has passed over its queues again.
+  void start_probe(BootTime now) {
+    BootTime idle = BootTime::max();
+    if (batch_start_time_.compare_exchange_strong(idle, now)) wake();
+  }
 
  private:
   void run_loop(const std::stop_token& stop_token, BatchHandler& handler);

@@ -31,6 +31,7 @@ enum class DropReason : std::uint8_t {
   kQueueTimeout,      ///< The packet waited in the router for more than the tolerance.
   kUnsupportedFrame,  ///< The rules cannot inspect the protocol of the Ethernet frame.
   kSendFailed,        ///< The kernel or the device refused the datagram.
+  kWithdrawn,         ///< The packet belongs to a routing session, and the router has withdrawn.
 };
 
 /// By reason. Alert rules match these labels, so renaming one is a breaking change.
@@ -39,7 +40,7 @@ constexpr auto kDropLabels = std::to_array<std::string_view>(
      "expired_timestamp", "future_timestamp", "before_restart", "unknown_peer",     "unknown_seed",
      "tag_mismatch",      "stream_limit",     "replay",         "source_not_owned", "no_route",
      "congestion",        "peer_unreachable", "unacknowledged", "overload",         "queue_timeout",
-     "unsupported_frame", "send_failed"});
-static_assert(kDropLabels.size() == static_cast<std::size_t>(DropReason::kSendFailed) + 1);
+     "unsupported_frame", "send_failed",      "withdrawn"});
+static_assert(kDropLabels.size() == static_cast<std::size_t>(DropReason::kWithdrawn) + 1);
 
 }  // namespace zanmere

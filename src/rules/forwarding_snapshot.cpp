@@ -40,12 +40,17 @@ std::string_view ForwardingSnapshot::get_unready_reason(Instant now) const {
   if (tag_drop_reason) return "the clock disagrees with the replicas and witnesses";
   if (!table->get_unready_reason().empty()) return table->get_unready_reason();
   if (now.boot <= process_start_time + kStartDelay) return "started too recently";
-  if (is_shutting_down) return "draining";
+  if (is_shutting_down) return "shutting down";
   if (!table->is_border()) return has_reachable_peer(*table, Side::kUpper) ? "" : "no peer answers";
   if (authorization.is_renewal_overdue(now)) return "the lease renewal is overdue";
   if (!has_reachable_peer(*table, Side::kLower)) return "no peer on the lower side answers";
   if (!has_reachable_peer(*table, Side::kUpper)) return "no peer on the upper side answers";
   return {};
+}
+
+bool ForwardingSnapshot::can_forward(Instant now) const {
+  return can_deliver && !find_tag_drop_reason(authorization, now) &&
+         table->get_unready_reason().empty() && has_reachable_peer(*table, Side::kUpper);
 }
 
 HeaderChecker::HeaderChecker(const ForwardingSnapshot& snapshot, Instant now,

@@ -20,15 +20,21 @@ struct ForwardingSnapshot {
   std::string host_fault;
   /// False if that fault is known to lose the packets that the router delivers.
   bool can_deliver = true;
+  /// Whether the router has withdrawn from routing. It may be null. It is no part of the snapshot,
+  /// because it must change even while a hung worker blocks the control thread.
+  const std::atomic<bool>* is_withdrawn = nullptr;
   /// Changes with each snapshot.
   std::uint64_t serial_number = 0;
 
   /// The result is valid as long as `table`.
   [[nodiscard]] Rules make_rules(Instant now) const noexcept {
-    return {table->get_addresses(), authorization, now};
+    return {table->get_addresses(), authorization, now, is_withdrawn != nullptr && *is_withdrawn};
   }
   /// Returns why peers should not send through this router, or an empty string.
   [[nodiscard]] std::string_view get_unready_reason(Instant now) const;
+  /// Returns whether a member router can carry the packets that its neighbours route to it. Unlike
+  /// readiness, this holds while it starts and stops.
+  [[nodiscard]] bool can_forward(Instant now) const;
 };
 
 /// The checks of a tagged datagram that precede its tag, for one snapshot at one instant.

@@ -31,6 +31,7 @@ void ForwardingTable::add_alliance(Side side, const TableInputs& inputs,
     unready_reason_ = "not registered";
     return;
   }
+  is_drained_ |= own->router->is_drained;
   if (!own->router->is_settled()) unready_reason_ = "peers may not have its key yet";
   if (find_by(inputs.exchange_keys, &ExchangeKey::public_key,
               own->router->get_sending_seed().exchange_key) == nullptr) {

@@ -69,6 +69,7 @@ class ForwardingTable {
   [[nodiscard]] bool has_states() const noexcept { return addresses_.has_states(); }
   /// Returns why the router cannot use its seeds with every peer yet, or an empty string.
   [[nodiscard]] std::string_view get_unready_reason() const noexcept { return unready_reason_; }
+  [[nodiscard]] bool is_drained() const noexcept { return is_drained_; }
   [[nodiscard]] const AddressTable& get_addresses() const noexcept { return addresses_; }
   [[nodiscard]] const StatesBySide& get_states() const noexcept { return addresses_.get_states(); }
   [[nodiscard]] const std::vector<Peer>& get_peers() const noexcept { return peers_; }
@@ -91,6 +92,7 @@ class ForwardingTable {
   /// Its states keep the targets of `Peer::location` alive.
   AddressTable addresses_;
   std::string_view unready_reason_;
+  bool is_drained_ = false;
   std::uint64_t serial_number_;
   std::vector<Peer> peers_;
   boost::unordered_flat_map<std::uint64_t, std::uint32_t> peer_indexes_;

@@ -28,10 +28,11 @@ class NodeTrafficFilter {
   /// lease.
   [[nodiscard]] bool matches_packet(const PacketFields& fields, Direction direction,
                                     bool are_addresses_native, WallTime now) const noexcept;
+  /// Returns whether the packet belongs to a session between two of the `routing_peers`.
+  [[nodiscard]] bool is_routing_session(const PacketFields& fields) const noexcept;
 
  private:
   void add_state(const AllianceState& state, const Participant* own, const RangeSet& customers);
-  [[nodiscard]] bool is_routing_session(const PacketFields& fields) const noexcept;
   [[nodiscard]] bool is_between_routing_peers(const PacketFields& fields) const noexcept;
 
   // The lists are sorted.

@@ -46,13 +46,15 @@ std::optional<DropReason> find_tag_drop_reason(const Authorization& authorizatio
   return std::nullopt;
 }
 
-Rules::Rules(const AddressTable& table, const Authorization& authorization, Instant now) noexcept
+Rules::Rules(const AddressTable& table, const Authorization& authorization, Instant now,
+             bool is_withdrawn) noexcept
     : table_(table),
       now_(authorization.correct_clock(now).wall),
       tag_drop_reason_(find_tag_drop_reason(authorization, now)),
       has_states_(table.has_states()),
       may_deliver_bare_(authorization.has_lease(now) || authorization.is_removed ||
-                        table.get_options().deliver_bare_without_lease) {
+                        table.get_options().deliver_bare_without_lease),
+      is_withdrawn_(is_withdrawn) {
   if (table.is_border()) return;
   const Protection own = table.get_own_protection();
   const bool is_enrolling = table.get_options().pass_until_enrolled && own != kEnforced;
@@ -63,6 +65,8 @@ Rules::Rules(const AddressTable& table, const Authorization& authorization, Inst
 Verdict Rules::classify_inside_packet(ByteView packet, PacketLabels labels) const noexcept {
   const AddressClass& source = resolve_source(packet, labels);
   const AddressClass& destination = table_.get_class(labels.destination);
+  if (is_withdrawn_ && is_neighbor_session(packet, source)) [[unlikely]]
+    return DropReason::kWithdrawn;
   if (passes_natively_) return Action::kUpstream;
   // From `upstream`, the host would route a packet to an own address back to the inside.
   if (source.is_node && !destination.is_own_destination &&
@@ -114,8 +118,10 @@ Verdict Rules::classify_interior_packet(ByteView packet, PacketLabels labels) co
 }
 
 Verdict Rules::classify_bare_packet(ByteView packet, PacketLabels labels) const noexcept {
-  if (passes_natively_) return Action::kDeliver;
   const AddressClass& destination = table_.get_class(labels.destination);
+  if (is_withdrawn_ && is_neighbor_session(packet, destination)) [[unlikely]]
+    return DropReason::kWithdrawn;
+  if (passes_natively_) return Action::kDeliver;
   if (destination.is_node && is_node_traffic(packet, labels, Direction::kInbound)) [[unlikely]]
     return Action::kDeliver;
   const AddressClass& source = resolve_source(packet, labels);
@@ -292,6 +298,13 @@ Side Rules::infer_arrival_side(const AddressClass& source, const AddressClass& d
     if (embedded.protection > strictest->protection) strictest = &embedded;
   }
   return *strictest;
+}
+
+bool Rules::is_neighbor_session(ByteView packet, const AddressClass& inner) const noexcept {
+  if (!inner.is_node && !inner.is_on_link) return false;
+  const PacketFields fields = parse_packet_fields(packet);
+  return inner.is_on_link ? is_routing_protocol(fields)
+                          : table_.get_node_filter().is_routing_session(fields);
 }
 
 bool Rules::is_node_traffic(ByteView packet, PacketLabels labels,

@@ -32,8 +32,10 @@ struct alignas(8) Verdict {
 /// `packet` that `measure_packet` has accepted, and its `labels` from the same table.
 class Rules {
  public:
-  /// `table` must outlive the rules.
-  Rules(const AddressTable& table, const Authorization& authorization, Instant now) noexcept;
+  /// `table` must outlive the rules. With `is_withdrawn`, they drop the routing sessions of the
+  /// router's neighbours.
+  Rules(const AddressTable& table, const Authorization& authorization, Instant now,
+        bool is_withdrawn = false) noexcept;
 
   [[nodiscard]] Verdict classify_inside_packet(ByteView packet, PacketLabels labels) const noexcept;
   [[nodiscard]] Verdict classify_bare_packet(ByteView packet, PacketLabels labels) const noexcept;
@@ -92,6 +94,8 @@ class Rules {
                                        Verdict verdict) const noexcept;
   [[nodiscard]] const AddressClass& resolve_embedded_source(
       ByteView packet, const AddressClass& source) const noexcept;
+  /// `inner` is the class of the packet's address on the inside of the router.
+  [[nodiscard]] bool is_neighbor_session(ByteView packet, const AddressClass& inner) const noexcept;
   [[nodiscard]] bool is_node_traffic(ByteView packet, PacketLabels labels,
                                      Direction direction) const noexcept;
 
@@ -100,6 +104,7 @@ class Rules {
   std::optional<DropReason> tag_drop_reason_;
   bool has_states_;
   bool may_deliver_bare_;
+  bool is_withdrawn_;
   bool passes_natively_ = false;
   /// No own address is enforced yet, so the traffic of addresses that nobody has listed passes.
   bool is_on_trial_ = false;

@@ -6,6 +6,7 @@ import itertools
 import os
 
 from support.hosts import Host, create_host
+from support.waiting import wait_until
 
 VERSIONS = (4, 6)
 BACKUP_ROUTE_METRIC = 2000
@@ -32,6 +33,10 @@ class Interface:
     def add_default_routes(self, *attributes):
         for prefix in parse_networks("0.0.0.0/0", "::/0"):
             self.add_route(prefix, *attributes)
+
+    def wait_for_link_local_address(self):
+        wait_until(lambda: "fe80::" in self.host.run("ip", "address", "show", self.name),
+                   f"{self} has a link-local address")
 
     def set_mtu(self, mtu):
         """Sets the MTU of both ends."""

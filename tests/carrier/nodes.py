@@ -78,6 +78,9 @@ class NodeProcess(Node):
         self.config_path.write_text(format_toml(self.settings))
         self.host.run(BINARY, "config", "reload", self.config_path, self._process.pid)
 
+    def get_pid(self):
+        return self._process.pid
+
     def send_signal(self, signal_number):
         self._process.send_signal(signal_number)
 

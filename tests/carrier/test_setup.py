@@ -35,11 +35,6 @@ class RouterAdvertiser(BackgroundTask):
                 sender.sendto(message, ("ff02::1", 0))
 
 
-def wait_for_link_local_address(interface):
-    wait_until(lambda: interface.host.run("ip", "-6", "address", "show", interface.name,
-                                          "scope", "link"), f"{interface} has a link-local address")
-
-
 def test_gateway_works_with_ipv6_disabled(testbed):
     pair = testbed.prepare_pair()
     pair.beta.gateway.host.run("sysctl", "net.ipv6.conf.all.disable_ipv6=1")
@@ -53,7 +48,7 @@ def test_default_route_from_router_advertisements_stays(testbed):
     pair = testbed.prepare_pair()
     gateway = pair.beta.gateway
     gateway.host.run("ip", "-6", "route", "delete", "default")
-    wait_for_link_local_address(gateway.uplink.peer)
+    gateway.uplink.peer.wait_for_link_local_address()
 
     with RouterAdvertiser(gateway.uplink.peer):
         wait_until(lambda: gateway.host.run("ip", "-6", "route", "show", "default", "proto", "ra"),
@@ -83,8 +78,8 @@ def test_undo_restores_the_host(testbed, forwarding):
     gateway = testbed.add_site("alpha", testbed.west).gateway
     gateway.host.run("sysctl", f"net.ipv4.ip_forward={forwarding}",
                      f"net.ipv6.conf.all.forwarding={forwarding}")
-    wait_for_link_local_address(gateway.uplink)
-    wait_for_link_local_address(gateway.downlink)
+    gateway.uplink.wait_for_link_local_address()
+    gateway.downlink.wait_for_link_local_address()
 
     def read_state():
         return {line for command in STATE_COMMANDS

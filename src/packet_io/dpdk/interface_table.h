@@ -85,6 +85,10 @@ class InterfaceTable {
   /// Returns the first interface with a host device, or null.
   [[nodiscard]] const Interface* find_host_interface() const noexcept;
 
+  /// These two methods are thread-safe. See `PortGroup::set_withdrawn`.
+  void set_withdrawn(bool is_withdrawn) noexcept { is_withdrawn_ = is_withdrawn; }
+  [[nodiscard]] bool is_withdrawn() const noexcept { return is_withdrawn_; }
+
  private:
   struct Route {
     Address first_address;
@@ -116,6 +120,7 @@ class InterfaceTable {
   std::vector<std::unique_ptr<Interface>> interfaces_;
   /// Longest first.
   std::vector<Route> routes_;
+  std::atomic<bool> is_withdrawn_ = false;
 };
 
 }  // namespace zanmere

@@ -67,6 +67,8 @@ class DpdkPortGroup final : public PortGroup {
                            " has been reset or created again");
   }
 
+  void set_withdrawn(bool is_withdrawn) override { table_.set_withdrawn(is_withdrawn); }
+
  private:
   InterfaceTable table_;
   LinkMonitor monitor_;

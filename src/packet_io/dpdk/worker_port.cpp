@@ -164,7 +164,10 @@ void DpdkWorkerPort::handle_control_frame(const Interface& interface, rte_mbuf* 
     const bool is_own = std::ranges::any_of(interface.aggregate, [&](const Interface* member) {
       return member->device.is_destination_of(frame);
     });
-    if (interface.opposite != nullptr && !is_own) send_copy(interface.opposite->device, frame);
+    const bool is_blocked = parsed.kind == FrameKind::kLinkScope && table_.is_withdrawn() &&
+                            is_routing_frame(frame, parsed);
+    if (interface.opposite != nullptr && !is_own && !is_blocked)
+      send_copy(interface.opposite->device, frame);
   }
   rte_pktmbuf_free(buffer);
 }

@@ -20,9 +20,10 @@ constexpr std::array kLinkMulticastPrefixes{Prefix{{Family::kIpv4, INADDR_UNSPEC
 /// Replaces the length of an IEEE 802.2 frame above 1,500 bytes, such as a padded IS-IS hello.
 constexpr std::uint16_t kJumboLlcType = 0x8870;
 
+constexpr std::string_view kIsIsHeader = "\xfe\xfe\x03\x83";
 /// The starts of the IEEE 802.2 payloads that pass. Others can carry IP.
 constexpr std::array kLlcHeaders{
-    "\xfe\xfe\x03\x83"sv,                  // IS-IS
+    kIsIsHeader,
     "\x42\x42\x03"sv,                      // Spanning tree
     "\xaa\xaa\x03\x00\x00\x0c\x01\x0b"sv,  // Per-VLAN spanning tree
     "\xaa\xaa\x03\x00\x00\x0c\x01\x04"sv,  // PAgP
@@ -54,6 +55,14 @@ FrameKind FrameParser::classify_host_packet(ByteView packet) const noexcept {
   const Address destination = parse_packet_fields(packet).destination.address;
   const bool is_local = destination == outside_.address || is_on_link(destination, link_prefixes_);
   return is_local ? FrameKind::kHost : FrameKind::kPacket;
+}
+
+bool is_routing_frame(ByteView frame, const ParsedFrame& parsed) noexcept {
+  const ByteView payload = frame.subspan(parsed.offset, parsed.size);
+  const std::uint16_t ether_type = boost::endian::load_big_u16(&frame[parsed.offset - 2]);
+  if (ether_type == ETH_P_IP || ether_type == ETH_P_IPV6)
+    return is_routing_protocol(parse_packet_fields(payload));
+  return as_text(payload).starts_with(kIsIsHeader);
 }
 
 FrameKind FrameParser::classify_link_protocol(std::uint16_t ether_type, ByteView payload) noexcept {

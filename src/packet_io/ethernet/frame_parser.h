@@ -124,6 +124,10 @@ class FrameParser {
   std::vector<Prefix> link_prefixes_;
 };
 
+/// Returns whether a frame of `FrameKind::kLinkScope` belongs to IS-IS or to an IP routing
+/// protocol.
+[[nodiscard]] bool is_routing_frame(ByteView frame, const ParsedFrame& parsed) noexcept;
+
 /// Returns whether `address` is link-local or in one of `link_prefixes`.
 [[nodiscard]] bool is_on_link(const Address& address,
                               std::span<const Prefix> link_prefixes) noexcept;

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "base/time.h"
+#include "gateway/links.h"
+
+namespace zanmere::gateway {
+
+/// Takes a host with a routing daemon out of routing, and back. While `Settings::routing_state` is
+/// `kWithdrawn`, the firewall drops the daemon's input, so its sessions end. The daemon then
+/// deletes its routes. Copies of them carry the last packets and the router's lease requests.
+class Withdrawal {
+ public:
+  /// Updates the routing state in `settings`, which the caller must save and apply. It ignores
+  /// `is_requested` while the host lacks a route to the registry, which only a session can supply.
+  void update_state(Settings& settings, bool is_requested, BootTime now);
+
+ private:
+  NetlinkSocket socket_{NETLINK_ROUTE};
+  /// The end of `RoutingState::kRestoring`.
+  std::optional<BootTime> restoration_deadline_;
+};
+
+/// Deletes the routes that a withdrawal has copied.
+void remove_route_copies(NetlinkSocket& socket);
+
+}  // namespace zanmere::gateway

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "router/data_plane.h"
+
+namespace zanmere {
+
+/// Applies the `WithdrawalPolicy` to a member router on a TUN gateway or on DPDK links, and does
+/// nothing for any other router. It has a thread of its own, because the control thread can be busy
+/// with a large state, or wait for a hung worker. The methods are thread-safe.
+class RoutingMonitor {
+ public:
+  /// `data_plane` must outlive the monitor.
+  RoutingMonitor(const DataPlaneConfig& config, DataPlane& data_plane);
+
+  void set_revoked(bool is_revoked) { is_revoked_ = is_revoked; }
+  /// Returns `WithdrawalPolicy::may_exit`.
+  [[nodiscard]] bool may_exit() const { return may_exit_; }
+
+ private:
+  std::atomic<bool> is_revoked_ = false;
+  std::atomic<bool> may_exit_ = true;
+  std::jthread thread_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,114 @@
+"""A router that cannot forward withdraws from BGP while its sibling can carry the traffic."""
+
+import signal
+import time
+
+import pytest
+
+from carrier.back_ends import DpdkGateway
+from carrier.gateways import TunGateway
+from carrier.routed_site import RoutedSite
+from carrier.routing_daemons import Bird
+
+MAX_OUTAGE_S = 1
+# Each has a gateway class, and its routing daemon or None for sessions through a TUN gateway.
+LAYOUTS = {"tun-bird": (TunGateway, Bird),
+           "tun-transit": (TunGateway, None),
+           "dpdk-bird": (DpdkGateway, Bird)}
+
+
+def use_layouts(*names):
+    return pytest.mark.parametrize("gateway_class, daemon_class",
+                                   [pytest.param(*LAYOUTS[name], id=name) for name in names])
+
+
+@pytest.fixture
+def member(testbed, tmp_path, daemon_class):
+    member = RoutedSite(testbed, tmp_path)
+    if daemon_class:
+        member.start_gateway_sessions(daemon_class)
+    else:
+        member.start_transit_sessions()
+    member.enrol()
+    return member
+
+
+def check_outage(traffic):
+    """Asserts that the lost packets were sent within `MAX_OUTAGE_S`, and prints that duration.
+
+    A packet that a hung router has delayed for longer counts as lost.
+    """
+    report = traffic.report
+    report.assert_no_violation()
+    (log,) = report.logs
+    gaps = [loss for loss in report.losses if loss.count_packets(traffic.start_time)]
+    gaps += [delivery for deliveries in report.deliveries.values() for delivery in deliveries
+             if delivery.start_time > log.get_send_time(delivery.start_sequence) + MAX_OUTAGE_S]
+    send_times = [log.get_send_time(sequence) for gap in gaps
+                  for sequence in (gap.start_sequence, gap.end_sequence - 1)]
+    outage_s = max(send_times, default=0) - min(send_times, default=0)
+    print(f"{outage_s=:.2f}")
+    assert outage_s < MAX_OUTAGE_S, gaps
+
+
+@use_layouts(*LAYOUTS)
+def test_traffic_leaves_a_killed_router_and_returns(member):
+    router = member.primary.router
+
+    with member.create_traffic() as traffic:
+        router.kill()
+        member.wait_for_routing(gateway_count=1)
+        router.start()
+        router.wait_until_ready()
+        member.wait_for_routing()
+
+    check_outage(traffic)
+
+
+@use_layouts("tun-bird", "dpdk-bird")
+def test_traffic_leaves_a_hung_router_and_returns(member):
+    router = member.primary.router
+
+    with member.create_traffic() as traffic:
+        router.send_signal(signal.SIGSTOP)
+        time.sleep(4 * MAX_OUTAGE_S)
+        router.send_signal(signal.SIGCONT)
+        member.wait_for_routing()
+
+    check_outage(traffic)
+
+
+@use_layouts("tun-bird", "tun-transit", "dpdk-bird")
+def test_router_without_a_lease_withdraws_and_still_gets_the_next(member):
+    with member.create_traffic() as traffic:
+        with member.end_leases(member.primary):
+            time.sleep(4 * MAX_OUTAGE_S)
+        member.primary.router.wait_until_ready()
+        member.wait_for_routing()
+
+    check_outage(traffic)
+
+
+@use_layouts("tun-bird", "dpdk-bird")
+def test_routers_keep_their_sessions_while_none_has_a_lease(member):
+    with member.end_leases(member.primary, member.backup):
+        time.sleep(MAX_OUTAGE_S)
+        member.wait_for_routing()
+
+    member.site.wait_until_ready()
+
+
+@use_layouts(*LAYOUTS)
+def test_drain_and_rolling_restart_lose_nothing(member):
+    with member.create_traffic() as traffic:
+        for command, gateway_count in ("drain", 1), ("resume", 2):
+            member.alliance.administer("router", command, member.primary.router.name)
+            member.wait_for_routing(gateway_count)
+        member.site.wait_until_ready()
+        for gateway in member.backup, member.primary:
+            gateway.router.kill(signal.SIGTERM)
+            gateway.router.start()
+            gateway.router.wait_until_ready()
+        member.wait_for_routing()
+
+    traffic.assert_delivered()
