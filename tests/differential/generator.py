@@ -134,14 +134,22 @@ class InputGenerator:
         if self._draw_boolean(fault_ratio / 2):
             resent_copy = bytes([records[0][0] | protocol.RESENT >> 56]) + records[0][1:]
             records.insert(self._random.randint(0, len(records)), resent_copy)
-        if self._draw_boolean(0.05):
-            # The router has no such stream, and so ignores this acknowledgement.
-            records.append(payloads.build_acknowledgement(header, [header.sequence]))
-        if self._draw_boolean(0.1):
-            records.append(bytes(self._random.randint(1, 70)))
+        while self._draw_boolean(0.1):
+            records.insert(self._random.randint(0, len(records)),
+                           self._draw_other_record(header, fault_ratio))
         if self._draw_boolean(fault_ratio / 4):
-            records = [records[0][:self._random.randrange(1, len(records[0]))]]
+            records[-1] = records[-1][:self._random.randrange(1, len(records[-1]))]
+        elif self._draw_boolean(0.1):
+            records.append(bytes(self._random.randint(1, 70)))
         return records
+
+    def _draw_other_record(self, header, fault_ratio):
+        if self._draw_boolean(0.5):
+            # The router has no such stream, and so ignores this acknowledgement.
+            return payloads.build_acknowledgement(header, [header.sequence])
+        record_types = [0x40, 0x7f] if self._draw_boolean(fault_ratio) else [0x02, 0x3f]
+        body = self._random.randbytes(self._random.choice([0, 1, 30, 300]))
+        return struct.pack("!BH", self._random.choice(record_types), len(body)) + body
 
     def _corrupt_header(self, header):
         """The datagram gets a correct tag for the result."""

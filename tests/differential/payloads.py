@@ -8,6 +8,7 @@ from support.packets import IP_HEADER_SIZES, compute_checksum
 
 ACKNOWLEDGEMENT = struct.Struct("!BBBBIQQ10x")
 ACKNOWLEDGEMENT_RECORD_TYPE = 1
+OPTIONAL_RECORD_TYPES = range(0x02, 0x40)
 FRAGMENT_HEADER = struct.Struct("!HBB")
 MAX_WORKER_COUNT = 64
 # The time slot, the lane and the counter of a stamp.
@@ -64,6 +65,8 @@ def parse_data(payload):
         elif (payload[0] == ACKNOWLEDGEMENT_RECORD_TYPE and len(payload) >= ACKNOWLEDGEMENT.size
               and 1 <= payload[2] <= MAX_WORKER_COUNT):
             size = ACKNOWLEDGEMENT.size + 8 * payload[3]
+        elif payload[0] in OPTIONAL_RECORD_TYPES:
+            size = 3 + int.from_bytes(payload[1:3], "big")
         else:
             return None
         if size > len(payload):
