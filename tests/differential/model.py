@@ -96,7 +96,8 @@ class RouterModel:
 
     def _process_datagram(self, item, now_ns):
         if reason := self._check_header(item.data, now_ns):
-            return reason
+            is_probe = item.data[0] == protocol.TEST
+            return None if is_probe and reason not in ("malformed", "tag_mismatch") else reason
         header = protocol.parse_header(item.data)
         peer = self._peers[header.is_for_edge, header.sender]
         sequence, payload = header.sequence, item.data[protocol.PAYLOAD]

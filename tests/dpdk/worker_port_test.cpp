@@ -51,6 +51,10 @@ std::uint16_t receive_burst(void* queue, rte_mbuf** buffers, std::uint16_t max_c
   return count;
 }
 
+int get_receive_status(void* /*queue*/, std::uint16_t offset) {
+  return card.input.size() > offset ? RTE_ETH_RX_DESC_DONE : RTE_ETH_RX_DESC_AVAIL;
+}
+
 std::uint16_t transmit_burst(void* /*queue*/, rte_mbuf** buffers, std::uint16_t max_count) {
   const std::span taken(buffers, std::min<std::size_t>(max_count, card.free_descriptor_count));
   for (const rte_mbuf* buffer : taken) {
@@ -71,12 +75,13 @@ class WorkerPortTest : public testing::Test {
  protected:
   static void SetUpTestSuite() {
     const DpdkConfig config{.links = {{.outside = {{"net_null0", MacAddress(), {PeerRoute()}}}}},
-                            .descriptor_count = 64,
+                            .descriptor_count = 4096,
                             .backlog_size = kBacklogSize,
                             .use_huge_pages = false};
     group = open_dpdk_ports(config, kOutside, kWorkerCount);
     card.pool = rte_mempool_lookup("zanmere0");
     rte_eth_fp_ops[0].rx_pkt_burst = receive_burst;
+    rte_eth_fp_ops[0].rx_descriptor_status = get_receive_status;
     rte_eth_fp_ops[0].tx_pkt_burst = transmit_burst;
     for (std::size_t index = 0; index < kWorkerCount; ++index) {
       ports[index] = &group->bind_worker(index);
@@ -170,11 +175,20 @@ TEST_F(WorkerPortTest, OutputWaitsFor25Milliseconds) {
 
 TEST_F(WorkerPortTest, InputWithinTheLimitOfTheBacklogArrivesInOrder) {
   add_input({.type = DatagramType::kAcknowledgement});
-  for (const std::uint32_t sequence : list_sequences(1, 8000)) {
+  for (const std::uint32_t sequence : list_sequences(1, 6000)) {
     add_input({.type = DatagramType::kData, .sequence = sequence});
   }
 
-  EXPECT_EQ(run_worker(0), list_sequences(0, 8000));
+  EXPECT_EQ(run_worker(0), list_sequences(0, 6000));
+}
+
+TEST_F(WorkerPortTest, InputStaysInAQueueThatIsAtMostHalfFull) {
+  for (int index = 0; index < 2048; ++index) add_input({.type = DatagramType::kData});
+
+  std::ignore = ports[0]->receive_batch();
+
+  EXPECT_EQ(card.input.size(), 2048 - 4 * kBatchSize);
+  run_worker(0);
 }
 
 TEST_F(WorkerPortTest, OverloadDiscardsDataButNoAcknowledgement) {
@@ -196,7 +210,7 @@ TEST_F(WorkerPortTest, OverloadDiscardsDataButNoAcknowledgement) {
 
 TEST_F(WorkerPortTest, DatagramsWaitForAStalledWorker) {
   std::array<Sequences, 2> expected;
-  for (const std::uint32_t sequence : list_sequences(0, 7000)) {
+  for (const std::uint32_t sequence : list_sequences(0, 6000)) {
     const bool is_for_other = sequence % 10 != 9;
     add_input({.type = DatagramType::kData,
                .queue_index = static_cast<std::uint8_t>(kWorkerCount + is_for_other),

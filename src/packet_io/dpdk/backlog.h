@@ -42,9 +42,16 @@ class Backlog {
     return {&buffers_[offset], std::min({max_count, get_size(), capacity_ - offset})};
   }
 
-  void push_buffer(rte_mbuf* buffer) noexcept { push_buffers({&buffer, 1}); }
+  void push_buffer(rte_mbuf* buffer) noexcept {
+    buffers_[end_++ & (capacity_ - 1)] = buffer;
+    ++budget_.used_count;
+  }
   void push_buffers(std::span<rte_mbuf* const> buffers) noexcept {
-    for (rte_mbuf* buffer : buffers) buffers_[end_++ & (capacity_ - 1)] = buffer;
+    const std::size_t offset = end_ & (capacity_ - 1);
+    const std::size_t first_count = std::min(buffers.size(), capacity_ - offset);
+    std::ranges::copy(buffers.first(first_count), &buffers_[offset]);
+    std::ranges::copy(buffers.subspan(first_count), buffers_.get());
+    end_ += buffers.size();
     budget_.used_count += buffers.size();
   }
 
@@ -99,19 +106,23 @@ class InputBacklog : public Backlog {
 
   /// Calls `visit(buffer)` for each frame of the next batch, and removes them.
   template <typename Function>
-  void consume_batch(const Function& visit) noexcept {
-    const std::span batch = get_front(kBatchSize);
-    for (std::size_t index = prefetched_count_; index < batch.size(); ++index) {
-      rte_prefetch0(get_frame(*batch[index]).data());
+  [[gnu::always_inline]] void consume_batch(const Function& visit) noexcept {
+    const std::span buffers = get_front(kLookaheadCount);
+    const std::size_t count = std::min(buffers.size(), kBatchSize);
+    for (std::size_t index = prefetched_count_; index < count; ++index) {
+      rte_prefetch0(get_frame(*buffers[index]).data());
     }
-    pop_buffers(batch.size());
-    const std::size_t size = get_size();
-    for (std::size_t index = 0; index < batch.size(); ++index) {
-      if (kBatchSize + index < size) rte_mbuf_prefetch_part1((*this)[kBatchSize + index]);
-      if (index < size) rte_prefetch0(get_frame(*(*this)[index]).data());
-      visit(batch[index]);
+    pop_buffers(count);
+    prefetched_count_ = std::min(buffers.size() - count, kBatchSize);
+    for (std::size_t index = 0; index < count; ++index) {
+      if (index + 2 * kBatchSize < buffers.size()) {
+        rte_mbuf_prefetch_part1(buffers[index + 2 * kBatchSize]);
+      }
+      if (index + kBatchSize < buffers.size()) {
+        rte_prefetch0(get_frame(*buffers[index + kBatchSize]).data());
+      }
+      visit(buffers[index]);
     }
-    prefetched_count_ = std::min(batch.size(), size);
   }
 
  private:

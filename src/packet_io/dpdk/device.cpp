@@ -42,6 +42,7 @@ Device::Device(const DeviceConfig& config, const BufferPool& pool)
     check_call(rte_dev_probe(config.specification.c_str()) < 0 ? -ENODEV : 0, "create");
   }
   check_call(rte_eth_dev_get_port_by_name(name_.c_str(), &port_id_), "find");
+  extend_memif_driver(config.specification, port_id_);
   configure_queues(config, pool);
   rte_ether_addr address{};
   check_call(rte_eth_macaddr_get(port_id_, &address), "read the MAC address of");
@@ -90,13 +91,15 @@ void Device::configure_queues(const DeviceConfig& config, const BufferPool& pool
     settings.rx_adv_conf.rss_conf.rss_hf = hash_fields;
   }
   check_call(rte_eth_dev_configure(port_id_, queue_count_, queue_count_, &settings), "configure");
-  std::uint16_t receive_count = config.descriptor_count;
+  receive_descriptor_count_ = config.descriptor_count;
   std::uint16_t transmit_count = config.descriptor_count;
-  check_call(rte_eth_dev_adjust_nb_rx_tx_desc(port_id_, &receive_count, &transmit_count), "query");
+  check_call(
+      rte_eth_dev_adjust_nb_rx_tx_desc(port_id_, &receive_descriptor_count_, &transmit_count),
+      "query");
   const int numa_node = rte_eth_dev_socket_id(port_id_);
   for (std::uint16_t index = 0; index < queue_count_; ++index) {
-    check_call(rte_eth_rx_queue_setup(port_id_, index, receive_count, numa_node, nullptr,
-                                      pool.get_handle()),
+    check_call(rte_eth_rx_queue_setup(port_id_, index, receive_descriptor_count_, numa_node,
+                                      nullptr, pool.get_handle()),
                "set up a receive queue of");
     check_call(rte_eth_tx_queue_setup(port_id_, index, transmit_count, numa_node, nullptr),
                "set up a transmit queue of");
@@ -129,6 +132,12 @@ std::span<rte_mbuf*> Device::receive_frames(std::size_t queue_index,
     total_count += count;
   } while (count >= kDriverBurstSize && buffers.size() - total_count >= kDriverBurstSize);
   return buffers.first(total_count);
+}
+
+bool Device::is_half_full(std::size_t queue_index) const noexcept {
+  return queue_index < queue_count_ && is_started_.load(std::memory_order_acquire) &&
+         rte_eth_rx_descriptor_status(port_id_, queue_index, receive_descriptor_count_ / 2) !=
+             RTE_ETH_RX_DESC_AVAIL;
 }
 
 std::size_t Device::offer_frames(std::size_t queue_index, std::span<rte_mbuf*> buffers) noexcept {

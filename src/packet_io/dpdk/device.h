@@ -53,8 +53,9 @@ class Device {
   /// Returns the filled part of `buffers`. The caller needs device access (grace_period.h).
   [[nodiscard]] std::span<rte_mbuf*> receive_frames(std::size_t queue_index,
                                                     std::span<rte_mbuf*> buffers) noexcept;
-  /// Takes as many of the first `buffers` as fit the queue, and returns their number. Requires
-  /// `queue_index < get_queue_count()`.
+  /// Returns whether a receive queue is more than half full, or its driver cannot tell.
+  [[nodiscard]] bool is_half_full(std::size_t queue_index) const noexcept;
+  /// Takes as many of the first `buffers` as fit the queue, and returns their number.
   std::size_t offer_frames(std::size_t queue_index, std::span<rte_mbuf*> buffers) noexcept;
   /// Takes all of `buffers`, frees those that the device refuses, and returns the number of the
   /// others. Any thread may call it with `kNoQueue`.
@@ -83,6 +84,7 @@ class Device {
   bool is_card_;
   std::uint16_t port_id_ = 0;
   std::uint16_t queue_count_ = 0;
+  std::uint16_t receive_descriptor_count_ = 0;
   MacAddress mac_address_{};
   bool is_checksum_offloaded_ = false;
   /// DPDK allows no burst on a device that is stopped.

@@ -32,6 +32,10 @@ bool is_memif_client(const std::string& device) {
   return device.starts_with("net_memif") && find_argument(device, "role") != "server";
 }
 
+bool is_copying_memif(const std::string& device) {
+  return device.starts_with("net_memif") && find_argument(device, "zero-copy") != "yes";
+}
+
 void remove_stale_socket(const std::string& device) {
   std::string path;
   if (find_argument(device, "role") == "server") path = find_argument(device, "socket");

@@ -5,7 +5,8 @@
 namespace zanmere {
 namespace {
 
-/// The device's queue stays empty up to 8 times the worker's capacity.
+constexpr std::size_t kRequestSize = 2 * kBatchSize;
+/// The device's queue does not overflow up to 8 times the worker's capacity.
 constexpr std::size_t kMaxFrameCountPerCall = 8 * kBatchSize;
 /// A flood of forged acknowledgements can take no more than this part of a batch.
 constexpr std::size_t kUrgentTokenCountPerCall = kBatchSize / 8;
@@ -17,16 +18,27 @@ constexpr std::size_t kPrefetchDistance = 32;
 std::size_t ReceiveQueue::receive_frames() noexcept {
   urgent_token_count_ =
       std::min(urgent_token_count_ + kUrgentTokenCountPerCall, kMaxUrgentTokenCount);
-  const std::size_t free_count = get_limit() - std::min(get_limit(), get_size());
+  Device& device = interface_.device;
+  std::array<rte_mbuf*, kMaxFrameCountPerCall> storage;
+  if (get_size() < kLookaheadCount) {
+    const std::span buffers = device.receive_frames(queue_index_, {storage.data(), kRequestSize});
+    push_buffers(buffers);
+    is_overloaded_ &= buffers.size() == kRequestSize;
+    if (buffers.size() < kRequestSize) return 0;
+  }
+  if (!device.is_half_full(queue_index_)) return 0;
+  // The other half of the limit remains for output.
+  is_overloaded_ |= get_size() >= get_limit() / 2;
   // Discarding a frame costs a third as much as forwarding it, so the device drops the excess if
   // that cannot include an acknowledgement.
-  if (!has_acknowledgements_ && free_count == 0) return 0;
-  std::array<rte_mbuf*, kMaxFrameCountPerCall> storage;
-  const std::span buffers = interface_.device.receive_frames(queue_index_, storage);
-  const std::size_t kept_count =
-      std::min(buffers.size(), has_acknowledgements_ ? free_count : SIZE_MAX);
-  push_buffers(buffers.first(kept_count));
-  return kept_count == buffers.size() ? 0 : discard_excess(buffers.subspan(kept_count));
+  if (is_overloaded_ && !has_acknowledgements_) return 0;
+  const std::span buffers = device.receive_frames(queue_index_, storage);
+  if (!is_overloaded_) {
+    push_buffers(buffers);
+    return 0;
+  }
+  is_overloaded_ = buffers.size() == storage.size();
+  return discard_excess(buffers);
 }
 
 std::size_t ReceiveQueue::discard_excess(std::span<rte_mbuf*> buffers) noexcept {

@@ -7,6 +7,9 @@ namespace zanmere {
 
 /// One worker's receive queue of an interface, extended by a backlog.
 ///
+/// The mbuf of a frame in a long backlog is loaded from memory twice, which costs a fifth of the
+/// worker's capacity. Frames therefore stay in the device's queue until that is half full.
+///
 /// An overloaded device would drop acknowledgements like any other frame, and the resulting resends
 /// would multiply the overload. So once the backlog is full, the worker discards the excess itself,
 /// except for acknowledgements and link protocols.
@@ -28,6 +31,8 @@ class ReceiveQueue : public InputBacklog {
 
   const Interface& interface_;
   std::size_t queue_index_;
+  /// Set from when the backlog is full until the device's queue is empty. The backlog stays short.
+  bool is_overloaded_ = false;
   bool has_acknowledgements_ = false;
   /// A token bucket: the number of urgent frames that a full backlog still takes.
   std::size_t urgent_token_count_ = 0;

@@ -12,11 +12,25 @@ constexpr std::uint32_t kMaxQueueTimeMs = 25;
 
 static_assert(PacketPort::kMaxDatagramCount + kBatchSize <= Backlog::kMaxExcessCount);
 
+/// Returns the interface that takes all datagrams, or null if the routes must be searched.
+const Interface* find_default_interface(const InterfaceTable& table) {
+  const PeerRoute default_route{{{table.get_outside().address.family}}};
+  const Interface* result = nullptr;
+  for (const auto& interface : table.get_interfaces()) {
+    const std::vector<PeerRoute>& routes = interface->config.routes;
+    if (routes.empty()) continue;
+    if (result != nullptr || std::ranges::count(routes, default_route) == 0) return nullptr;
+    result = interface.get();
+  }
+  return result;
+}
+
 }  // namespace
 
 Transmitter::Transmitter(const InterfaceTable& table, std::size_t worker_index,
                          BacklogBudget& budget, std::atomic<std::uint64_t>& overflow_count)
     : table_(table),
+      default_interface_(find_default_interface(table)),
       worker_index_(worker_index),
       overflow_count_(overflow_count),
       outer_header_(table.get_outside().address) {
@@ -25,11 +39,11 @@ Transmitter::Transmitter(const InterfaceTable& table, std::size_t worker_index,
   }
 }
 
-inline void Transmitter::queue_frame(Queue& queue, rte_mbuf* buffer) const noexcept {
+inline rte_mbuf* Transmitter::mark_buffer(rte_mbuf* buffer) const noexcept {
   // The driver reads the second line when it frees the buffer.
   rte_mbuf_prefetch_part2(buffer);
   buffer->hash.usr = now_ms_;
-  queue.backlog.push_buffer(buffer);
+  return buffer;
 }
 
 inline rte_mbuf* Transmitter::take_buffer(BatchBuffers batch, FrameIndex frame_index,
@@ -56,32 +70,52 @@ void Transmitter::allocate_datagrams(std::span<OutgoingDatagram> datagrams,
 }
 
 void Transmitter::send_datagrams(std::span<const OutgoingDatagram> datagrams) noexcept {
-  const std::uint16_t ether_type = get_ether_type(outer_header_.get_family());
-  for (Queue& queue : queues_) queue.header = queue.interface.get_header();
+  if (default_interface_ != nullptr && default_interface_->is_usable()) {
+    queue_datagrams(*default_interface_, datagrams, datagram_buffers_.data());
+  } else {
+    for (std::size_t index = 0; index < datagrams.size(); ++index) {
+      const OutgoingDatagram& datagram = datagrams[index];
+      if (const auto* interface =
+              table_.find_route(*datagram.destination, datagram.source_port_index)) {
+        queue_datagrams(*interface, {&datagram, 1}, &datagram_buffers_[index]);
+      } else {
+        rte_pktmbuf_free(datagram_buffers_[index]);
+      }
+    }
+  }
+  flush_queues(kBatchSize);
+}
+
+void Transmitter::queue_datagrams(const Interface& interface,
+                                  std::span<const OutgoingDatagram> datagrams,
+                                  rte_mbuf** buffers) noexcept {
+  // The loop uses copies, because the compiler would load each member again after each store.
+  const EthernetHeader ethernet_header = interface.get_header();
+  const Family family = outer_header_.get_family();
+  const std::size_t max_size = interface.link.mtu - outer_header_.get_size();
+  const bool is_checksum_offloaded = interface.device.is_udp_checksum_offloaded();
+  std::size_t count = 0;
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
     const OutgoingDatagram& datagram = datagrams[index];
-    rte_mbuf* buffer = datagram_buffers_[index];
-    const Interface* interface =
-        table_.find_route(*datagram.destination, datagram.source_port_index);
-    if (buffer == nullptr || interface == nullptr ||
-        outer_header_.get_size() + datagram.size > interface->link.mtu) [[unlikely]] {
-      rte_pktmbuf_free(buffer);
+    rte_mbuf* buffer = buffers[index];
+    if (buffer == nullptr || datagram.size > max_size ||
+        datagram.destination->address.family != family) [[unlikely]] {
+      free_buffers({&buffers[index], 1});
       continue;
     }
-    const bool is_checksum_offloaded = interface->device.is_udp_checksum_offloaded();
+    const std::uint8_t* end = datagram.data + datagram.size;
     std::uint8_t* packet = outer_header_.prepend_to(datagram, is_checksum_offloaded);
-    Queue& queue = queues_[interface->index];
-    std::uint8_t* frame = queue.header.prepend_to(packet, ether_type);
-    set_frame(*buffer, {frame, datagram.data + datagram.size});
+    const std::uint8_t* frame = ethernet_header.prepend_to(packet, get_ether_type(family));
+    set_frame(*buffer, {frame, end});
     buffer->ol_flags = 0;
-    if (is_checksum_offloaded) {
+    if (is_checksum_offloaded) [[unlikely]] {
       buffer->ol_flags = RTE_MBUF_F_TX_IPV6 | RTE_MBUF_F_TX_UDP_CKSUM;
       buffer->l2_len = packet - frame;
       buffer->l3_len = kIpv6HeaderSize;
     }
-    queue_frame(queue, buffer);
+    buffers[count++] = mark_buffer(buffer);
   }
-  flush_queues(kBatchSize);
+  queues_[interface.index].backlog.push_buffers({buffers, count});
 }
 
 std::size_t Transmitter::send_packets(Exit exit, std::span<const BarePacket> packets,
@@ -102,7 +136,7 @@ std::size_t Transmitter::send_packets(Exit exit, std::span<const BarePacket> pac
       sent_count += handle_oversized_packet(queue, {packet.data, packet.size});
     }
     if (buffer == nullptr) continue;
-    queue_frame(queue, buffer);
+    queue.backlog.push_buffer(mark_buffer(buffer));
     ++sent_count;
     if (sent_count % kBurstSize == 0) flush_queues(kBatchSize);
   }
@@ -139,7 +173,7 @@ inline rte_mbuf* Transmitter::make_frame(const EthernetHeader& header, const Bar
     const std::span fragment = get_frame(*buffer).last(size);
     fragmenter.write_fragment(fragment);
     header.prepend_to(fragment.data(), ETH_P_IP);
-    queue_frame(queue, buffer);
+    queue.backlog.push_buffer(mark_buffer(buffer));
     flush_queues(kBatchSize);
   }
   return true;

@@ -47,8 +47,6 @@ class Transmitter {
     const Interface& interface;
     /// `hash.usr` of each buffer is the value of `now_ms_` at which it was added.
     Backlog backlog;
-    /// A copy of `interface.get_header()`.
-    EthernetHeader header;
   };
 
   /// Returns the buffer of `frame_index` if it holds `bytes` and `header_size` bytes before them.
@@ -57,12 +55,17 @@ class Transmitter {
   /// Returns `packet` in a frame with `header`, or null if no buffer is free.
   [[nodiscard]] rte_mbuf* make_frame(const EthernetHeader& header, const BarePacket& packet,
                                      BatchBuffers batch) const noexcept;
-  void queue_frame(Queue& queue, rte_mbuf* buffer) const noexcept;
+  /// Writes the headers of `datagrams`, which lie in `buffers`, and adds them to a backlog.
+  void queue_datagrams(const Interface& interface, std::span<const OutgoingDatagram> datagrams,
+                       rte_mbuf** buffers) noexcept;
+  /// Prepares `buffer` for a backlog, and returns it.
+  rte_mbuf* mark_buffer(rte_mbuf* buffer) const noexcept;
   /// Queues the fragments of `packet`, or reports the MTU. Returns whether the packet is sent.
   bool handle_oversized_packet(Queue& queue, ByteView packet) noexcept;
   void add_mtu_report(ByteView packet, std::size_t mtu) noexcept;
 
   const InterfaceTable& table_;
+  const Interface* default_interface_;
   std::size_t worker_index_;
   std::atomic<std::uint64_t>& overflow_count_;
   OuterHeaderWriter outer_header_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "packet_io/dpdk/grace_period.h"
+#include "packet_io/dpdk/memif.h"
 
 namespace zanmere {
 namespace {
@@ -31,6 +32,8 @@ DpdkWorkerPort::DpdkWorkerPort(const InterfaceTable& table, LinkMonitor& monitor
       handoff_(handoff_rings, worker_index, budget_, overflow_count_) {
   for (const auto& interface : table.get_interfaces()) {
     receive_queues_.emplace_back(*interface, worker_index, budget_);
+    has_copying_link_ |=
+        !interface->config.routes.empty() && is_copying_memif(interface->config.device);
   }
 }
 
@@ -50,7 +53,7 @@ FrameBatch DpdkWorkerPort::receive_batch() {
   return {.origin = batch.origin,
           .frames = {batch.frames.data(), batch.count},
           .next_frames = {batches_[1]->frames.data(), batches_[1]->count},
-          .has_own_buffers = true};
+          .has_own_buffers = !has_copying_link_};
 }
 
 void DpdkWorkerPort::wait(BootTime now, BootTime deadline) {
@@ -114,7 +117,7 @@ void DpdkWorkerPort::receive_mtu_reports() noexcept {
   commit_batch(packets, Origin::kInside, nullptr);
 }
 
-void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept {
+[[gnu::flatten]] void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept {
   ReceiveQueue& queue = receive_queues_[interface.index];
   const std::size_t discarded_count = queue.receive_frames();
   if (discarded_count != 0) overflow_count_ += discarded_count;
@@ -122,7 +125,19 @@ void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept
   has_worked_ = true;
   Batch& datagrams = *batches_[ready_count_];
   Batch& packets = *batches_[ready_count_ + 1];
+  const auto add_datagram = [&](rte_mbuf* buffer, std::span<std::uint8_t> payload,
+                                std::uint8_t traffic_class) {
+    if (is_acknowledgement(payload)) [[unlikely]]
+      queue.record_acknowledgement();
+    if (worker_count_ > 1 && handoff_.hand_over(buffer, payload, traffic_class)) return;
+    datagrams.add_frame(buffer, payload, traffic_class);
+  };
+  const OuterHeaderMatcher matcher(table_.get_outside());
   queue.consume_batch([&](rte_mbuf* buffer) {
+    if (const std::span frame = get_frame(*buffer); matcher.matches_frame(frame)) [[likely]] {
+      return add_datagram(buffer, frame.subspan(OuterHeaderMatcher::kPayloadOffset),
+                          frame[OuterHeaderMatcher::kTrafficClassOffset]);
+    }
     // Some drivers chain the segments of a jumbo frame. Only one above the MTU cannot be joined.
     const bool is_contiguous = rte_pktmbuf_linearize(buffer) == 0;
     const std::span bytes = get_frame(*buffer);
@@ -137,9 +152,7 @@ void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept
     } else if (parsed.kind != FrameKind::kDatagram) [[unlikely]] {
       handle_control_frame(interface, buffer, parsed);
     } else {
-      if (is_acknowledgement(payload)) queue.record_acknowledgement();
-      if (worker_count_ > 1 && handoff_.hand_over(buffer, payload, parsed.traffic_class)) return;
-      datagrams.add_frame(buffer, payload, parsed.traffic_class);
+      add_datagram(buffer, payload, parsed.traffic_class);
     }
   });
   commit_batch(datagrams, Origin::kOutside, nullptr);

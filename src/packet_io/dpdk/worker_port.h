@@ -55,8 +55,9 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
 
     void add_frame(rte_mbuf* buffer, std::span<std::uint8_t> bytes,
                    std::uint8_t traffic_class) noexcept {
-      frames[count] = {bytes.data(), static_cast<std::uint32_t>(bytes.size()), traffic_class};
-      buffers[count++] = buffer;
+      const std::size_t index = count++;
+      buffers[index] = buffer;
+      frames[index] = {bytes.data(), static_cast<std::uint32_t>(bytes.size()), traffic_class};
     }
   };
 
@@ -98,6 +99,8 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   std::size_t pass_batch_count_ = 0;
   /// Those of the first batch, while the worker has it.
   BatchBuffers current_buffers_;
+  /// A memif that copies takes as long for a frame as the worker does, so bundles pay there.
+  bool has_copying_link_ = false;
   bool has_worked_ = false;
   BootTime idle_start_time_;
 };

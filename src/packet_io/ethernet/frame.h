@@ -54,8 +54,8 @@ struct EthernetHeader {
   /// Writes the header so that it ends at `payload`, and returns its start.
   std::uint8_t* prepend_to(std::uint8_t* payload, std::uint16_t ether_type) const noexcept {
     std::uint8_t* frame = payload - get_size();
-    std::memcpy(frame, destination.data(), ETH_ALEN);
-    std::memcpy(frame + ETH_ALEN, source.data(), ETH_ALEN);
+    static_assert(offsetof(EthernetHeader, source) == ETH_ALEN);
+    std::memcpy(frame, this, 2 * ETH_ALEN);
     if (vlan != 0) {
       boost::endian::store_big_u32(frame + 2 * ETH_ALEN, std::uint32_t{ETH_P_8021Q} << 16 | vlan);
     }

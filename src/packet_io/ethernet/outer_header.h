@@ -6,6 +6,7 @@
 #include "net/checksum.h"
 #include "net/ip_packet.h"
 #include "net/port.h"
+#include "packet_io/ethernet/frame.h"
 
 namespace zanmere {
 
@@ -28,19 +29,20 @@ class OuterHeaderWriter {
   /// `is_checksum_offloaded` leaves the checksum 0, for the driver and the device to compute.
   std::uint8_t* prepend_to(const OutgoingDatagram& datagram,
                            bool is_checksum_offloaded) const noexcept {
-    std::uint8_t* header = datagram.data - get_size();
-    const std::uint64_t source_port = kFirstOuterSourcePort + datagram.source_port_index;
-    const std::uint64_t udp_size = kUdpHeaderSize + datagram.size;
+    // Each store below could change `datagram` for all that the compiler knows.
+    const OutgoingDatagram copy = datagram;
+    const std::uint64_t source_port = kFirstOuterSourcePort + copy.source_port_index;
+    const std::uint64_t udp_size = kUdpHeaderSize + copy.size;
+    std::uint8_t* udp = copy.data - kUdpHeaderSize;
     boost::endian::store_big_u64(
-        datagram.data - kUdpHeaderSize,
-        source_port << 48 | std::uint64_t{datagram.destination->port} << 32 | udp_size << 16);
-    if (source_.family == Family::kIpv4) {
-      write_ipv4_header(header, datagram);
-    } else {
-      write_ipv6_header(header, datagram);
-      if (!is_checksum_offloaded) write_ipv6_udp_checksum(header, udp_size);
+        udp, source_port << 48 | std::uint64_t{copy.destination->port} << 32 | udp_size << 16);
+    if (source_.family == Family::kIpv4) [[likely]] {
+      write_ipv4_header(udp - kIpv4HeaderSize, copy);
+      return udp - kIpv4HeaderSize;
     }
-    return header;
+    write_ipv6_header(udp - kIpv6HeaderSize, datagram);
+    if (!is_checksum_offloaded) write_ipv6_udp_checksum(udp - kIpv6HeaderSize, udp_size);
+    return udp - kIpv6HeaderSize;
   }
 
  private:
@@ -48,21 +50,21 @@ class OuterHeaderWriter {
 
   void write_ipv4_header(std::uint8_t* header, const OutgoingDatagram& datagram) const noexcept {
     // The identification of a packet with Don't Fragment has no meaning (RFC 6864).
-    constexpr std::uint32_t kDontFragment = 0x4000;
-    const std::uint32_t total_size = get_size() + datagram.size;
-    std::array<std::uint32_t, 5> words{
-        0x45U << 24 | datagram.traffic_class << 16 | total_size, kDontFragment,
-        kHopLimit << 24 | IPPROTO_UDP << 16, static_cast<std::uint32_t>(source_.value),
-        static_cast<std::uint32_t>(datagram.destination->address.value)};
-    words[2] |=
-        0xffff - fold_sum(std::uint64_t{words[0]} + words[1] + words[2] + words[3] + words[4]);
-#pragma GCC unroll 5
-    for (std::size_t index = 0; index < words.size(); ++index) {
-      boost::endian::store_big_u32(header + 4 * index, words[index]);
-    }
+    constexpr std::uint64_t kDontFragment = 0x4000;
+    constexpr std::uint64_t kThirdWord = kHopLimit << 24 | IPPROTO_UDP << 16;
+    const std::uint64_t first_word = (0x45U << 24) + (datagram.traffic_class << 16) +
+                                     kIpv4HeaderSize + kUdpHeaderSize + datagram.size;
+    const auto source = static_cast<std::uint32_t>(source_.value);
+    const auto destination = static_cast<std::uint32_t>(datagram.destination->address.value);
+    const std::uint64_t checksum =
+        0xffff - fold_sum(first_word + kDontFragment + kThirdWord + source + destination);
+    boost::endian::store_big_u64(header, first_word << 32 | kDontFragment);
+    boost::endian::store_big_u64(header + 8, (kThirdWord | checksum) << 32 | source);
+    boost::endian::store_big_u32(header + 16, destination);
   }
 
-  void write_ipv6_header(std::uint8_t* header, const OutgoingDatagram& datagram) const noexcept {
+  [[gnu::noinline]] void write_ipv6_header(std::uint8_t* header,
+                                           const OutgoingDatagram& datagram) const noexcept {
     using boost::endian::store_big_u32, boost::endian::store_big_u64;
     constexpr std::uint32_t kMaxFlowLabel = 0xf'ffff;
     const Uint128 destination = datagram.destination->address.value;
@@ -88,6 +90,36 @@ class OuterHeaderWriter {
   }
 
   Address source_;
+};
+
+/// Recognizes the most common frame with a few comparisons: a UDP datagram for an IPv4 endpoint,
+/// without a VLAN tag, IP options or padding. `FrameParser` gives the same result for it.
+class OuterHeaderMatcher {
+ public:
+  static constexpr std::size_t kPayloadOffset = ETH_HLEN + kIpv4HeaderSize + kUdpHeaderSize;
+  static constexpr std::size_t kTrafficClassOffset = ETH_HLEN + 1;
+
+  /// No frame matches an IPv6 endpoint.
+  explicit OuterHeaderMatcher(const Endpoint& endpoint) noexcept
+      : destination_(endpoint.address.family == Family::kIpv4
+                         ? static_cast<std::uint64_t>(endpoint.address.value) << 32 | endpoint.port
+                         : UINT64_MAX) {}
+
+  [[nodiscard]] bool matches_frame(ByteView frame) const noexcept {
+    using boost::endian::load_big_u16, boost::endian::load_big_u32, boost::endian::load_big_u64;
+    if (frame.size() < kPayloadOffset) return false;
+    const ByteView packet = frame.subspan(ETH_HLEN);
+    // The first three comparisons cover the destination address and port, the EtherType and the
+    // first byte, and the fragment fields and the protocol.
+    return (load_big_u64(&packet[16]) & 0xffff'ffff'0000'ffff) == destination_ &&
+           load_big_u32(packet.data() - 2) >> 8 == (ETH_P_IP << 8 | 0x45) &&
+           (load_big_u32(&packet[6]) & 0x3fff'00ff) == IPPROTO_UDP &&
+           load_big_u16(&packet[2]) == packet.size() &&
+           load_big_u16(&packet[kIpv4HeaderSize + 4]) == packet.size() - kIpv4HeaderSize;
+  }
+
+ private:
+  std::uint64_t destination_;
 };
 
 }  // namespace zanmere
