@@ -41,6 +41,11 @@ Delivering them as they are breaks P1. Dropping them breaks path MTU discovery, 
 helps TCP only. With its source replaced by the dummy address, an error has no member's address, and an
 attacker gains nothing over sending it from a non-member's. The cost is the hop's address in traceroute.
 
+At first this applied only to errors about native packets. But the edge router behind a DPDK router reports a
+narrow LAN from its link address, about a tagged packet. If that address is another member's, the error cannot
+have a tag, and TCP between two members stalled. The condition protected nothing, since a non-member's error may
+quote any packet, so it is gone.
+
 ## A provider's interior link
 
 We first required the provider to route its own packets to the customer through its gateway. That
@@ -60,6 +65,34 @@ The exception therefore excludes sources that are behind the provider's gateway.
 Protecting the NAT64, 6to4 and Teredo prefixes outright would drop non-members' traffic. Copying every
 IPv4 range into them would multiply the table, and cannot express Teredo, whose address comes last. These
 prefixes therefore have a flag, and only their packets take a second lookup.
+
+The local NAT64 prefix has four layouts. We first chose one by its trailing zeros. Translators ignore those bits,
+so `64:ff9b:1:a00:0:900:0:1` passed as 0.0.0.1 and was translated to 10.0.0.9. Now every layout counts. Taking the
+first enforced one is not enough: a member could put its own address in one layout and a victim's in another.
+Dropping the whole prefix would have been simpler, but breaks a member's own translator. The price of the chosen
+rule is that a translator with a /48, /56 or /64 can hit a member's address by accident.
+
+## What each exception can carry
+
+We had judged each exception by its destination address. A segment routing header then took a spoofed packet from
+an edge router's `fe80::` address to an inside host. So we asked of every exception where its packet can go next.
+
+| Exception | Finding | Change |
+|---|---|---|
+| Link-local and link multicast on DPDK | Any source passed. Reproduced. | The source must be on the link, and there must be no source route. |
+| An enforced source to a destination that is not enforced | A routing header led from a customer's address to an enforced one, on TUN too. Reproduced. | Such a packet is dropped. |
+| Nodes, routing sessions and member customers | IPv6 extension headers never matched, but IPv4 source routes did. | They no longer match. |
+| The host device | Any packet for its MAC address reached the kernel, which forwarded it over the management link. Reproduced. | Only `outside` and the link's addresses reach it. |
+| ICMP errors | The source is replaced, so no member's address travels on. | None |
+| Frames other than IP | None of the listed protocols can hold a packet. SNAP can, so Cisco's protocols are listed one by one. | None |
+
+Looking up the addresses in a source route would drop less, but compressed segment lists cannot be read without
+the network's configuration. Networks filter source routes at their boundary anyway.
+
+Two weaknesses remain. An inside host can send natively with the address of any known node, to non-members and to
+other nodes. Requiring the gateway's member to own that address would deadlock a new prefix that holds a replica,
+because the prefix is enforced before its delegation arrives. And a provider trusts that a customer with another
+member's address has a router of its own.
 
 ## Tests
 
