@@ -35,5 +35,6 @@ must first miss the heartbeat.
 
 - The first test of a hang passed on 0.2.0, because the resumed router delivered its backlog. Late packets now count as lost.
 - The FRR drain test failed in 3 of 14 runs, and we suspected the withdrawal. The other gateway's IPv6 route had been missing
-  from the start: BIRD rejected an IPv4-mapped next hop from FRR. Waiting for the links' link-local addresses was not
-  enough, because bgpd connected before it had learnt them. The testbed now delays its first sessions.
+  from the start: BIRD rejected an IPv4-mapped next hop from FRR. We blamed FRR's start, but delaying its sessions made it worse: 12 of
+  20 set-ups failed, and 0 of 14 without a gateway. FRR clears a session's next hop when any link reports the removal of that
+  address, which points to the copy on `zm-inside`. With an explicit next hop, 0 of 14 failed. The example sets one.

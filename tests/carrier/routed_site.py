@@ -41,7 +41,7 @@ class RoutedSite:
                 config = config[:config.index("Routes of last resort")] + "\n"
             for prefix in [*self.site.prefixes, *DEFAULT_PREFIXES.values()]:
                 gateway.host.run("ip", "route", "delete", prefix)
-            # On a link without that address, FRR sends an IPv6 next hop that BIRD rejects.
+            # FRR reads these addresses when a session starts.
             for interface in gateway.uplink, gateway.downlink:
                 interface.wait_for_link_local_address()
             self._start_daemon(daemon_class, gateway.host, config)

@@ -3,9 +3,8 @@
 import contextlib
 import re
 import subprocess
-import time
 
-from carrier.network import VERSIONS, add_filter, remove_filters
+from carrier.network import VERSIONS
 from support.program import REPOSITORY_ROOT
 from support.waiting import wait_until
 
@@ -13,7 +12,6 @@ TOOLS_DIRECTORY = REPOSITORY_ROOT / "build/tools/usr"
 EXAMPLES_DIRECTORY = REPOSITORY_ROOT / "packaging/examples"
 # BFD would otherwise time out while other tests use all cores.
 HIGH_PRIORITY = ["nice", "-n", "-15"]
-FRR_START_DURATION_S = 2
 MEMBER_AS, UPSTREAM_AS = 64500, 64496
 DEFAULT_PREFIXES = {4: "0.0.0.0/0", 6: "::/0"}
 
@@ -60,8 +58,6 @@ class Frr(RoutingDaemon):
         # FRR needs the groups and directories of its package. `ip netns exec` keeps mounts private.
         (self._directory / "group").write_text("root:x:0:\nfrrvty:x:0:root\n")
         script = 'mount --bind group /etc/group; mount --bind . /var/tmp; exec env "$@"'
-        # A session that starts before bgpd has the links' addresses gets an invalid IPv6 next hop.
-        add_filter(self._host, "input", "meta l4proto tcp drop")
         for name, *options in ["zebra"], ["staticd"], ["bfdd", "--bfdctl=bfdd.ctl"], ["bgpd"]:
             self._start_process(
                 "sh", "-ec", script, "sh", f"LD_LIBRARY_PATH={library_directory}",
@@ -69,8 +65,6 @@ class Frr(RoutingDaemon):
                 f"--config_file={self._config_path}", f"--pid_file={name}.pid",
                 "--socket=/var/tmp/zebra.api", "--vty_socket=.", "--vty_port=0", *options)
             wait_until((self._directory / f"{name}.vty").exists, f"{name} has started")
-        time.sleep(FRR_START_DURATION_S)
-        remove_filters(self._host)
 
 
 def adapt_example(name, site, gateway):
@@ -79,6 +73,7 @@ def adapt_example(name, site, gateway):
         "192.0.2.1": gateway.uplink.peer.addresses[4],
         "2001:db8:0:1::1": gateway.uplink.peer.addresses[6],
         "198.51.100.1": gateway.downlink.addresses[4],
+        "2001:db8:100::1": gateway.downlink.addresses[6],
         "198.51.100.2": gateway.downlink.peer.addresses[4],
         "2001:db8:100::2": gateway.downlink.peer.addresses[6],
         "198.51.100.0/24": site.prefixes[0], "2001:db8:100::/48": site.prefixes[1],

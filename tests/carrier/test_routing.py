@@ -8,13 +8,13 @@ import pytest
 from carrier.back_ends import DpdkGateway
 from carrier.gateways import TunGateway
 from carrier.routed_site import RoutedSite
-from carrier.routing_daemons import Bird
+from carrier.routing_daemons import Bird, Frr
 
 MAX_OUTAGE_S = 1
 # Each has a gateway class, and its routing daemon or None for sessions through a TUN gateway.
-LAYOUTS = {"tun-bird": (TunGateway, Bird),
+LAYOUTS = {"tun-bird": (TunGateway, Bird), "tun-frr": (TunGateway, Frr),
            "tun-transit": (TunGateway, None),
-           "dpdk-bird": (DpdkGateway, Bird)}
+           "dpdk-bird": (DpdkGateway, Bird), "dpdk-frr": (DpdkGateway, Frr)}
 
 
 def use_layouts(*names):
