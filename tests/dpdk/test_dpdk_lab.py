@@ -114,7 +114,8 @@ def test_routers_outlive_clients_that_disconnect_under_load(lab):
 
 @pytest.mark.parametrize("driver, rate", [
     ("vhost-user", 20_000), ("memif", 20_000),
-    pytest.param("vhost-user", 2_000_000, marks=pytest.mark.long)])
+    pytest.param("vhost-user", 2_000_000, marks=pytest.mark.long),
+    pytest.param("memif", 3_000_000, marks=pytest.mark.long)])
 def test_killed_and_hung_borders_lose_no_packet(lab, driver, rate):
     lab.run("create", "--shape", "1x2x1", "--borders", 2, "--dpdk")
     if driver == "vhost-user":
@@ -153,8 +154,9 @@ def test_overloaded_border_loses_no_acknowledgements():
 
 
 @pytest.mark.long
-def test_six_routers_carry_2_mpps_during_a_seed_change_and_then_idle(lab):
-    rate, duration_s = 2_000_000, 2 * PERIOD_S + 2
+@pytest.mark.parametrize("rate", [2_000_000, 3_000_000])
+def test_six_routers_carry_a_high_rate_during_a_seed_change_and_then_idle(lab, rate):
+    duration_s = 2 * PERIOD_S + 2
     lab.up("--shape", "2x1x1", "--borders", 1, "--dpdk")
 
     with send_load(lab, rate, duration_s, "--from", "/t0") as result:

@@ -42,7 +42,6 @@ Device::Device(const DeviceConfig& config, const BufferPool& pool)
     check_call(rte_dev_probe(config.specification.c_str()) < 0 ? -ENODEV : 0, "create");
   }
   check_call(rte_eth_dev_get_port_by_name(name_.c_str(), &port_id_), "find");
-  extend_memif_driver(config.specification, port_id_);
   configure_queues(config, pool);
   rte_ether_addr address{};
   check_call(rte_eth_macaddr_get(port_id_, &address), "read the MAC address of");
@@ -134,10 +133,11 @@ std::span<rte_mbuf*> Device::receive_frames(std::size_t queue_index,
   return buffers.first(total_count);
 }
 
-bool Device::is_half_full(std::size_t queue_index) const noexcept {
-  return queue_index < queue_count_ && is_started_.load(std::memory_order_acquire) &&
-         rte_eth_rx_descriptor_status(port_id_, queue_index, receive_descriptor_count_ / 2) !=
-             RTE_ETH_RX_DESC_AVAIL;
+std::optional<bool> Device::is_half_full(std::size_t queue_index) const noexcept {
+  if (queue_index >= queue_count_ || !is_started_.load(std::memory_order_acquire)) return false;
+  const int status =
+      rte_eth_rx_descriptor_status(port_id_, queue_index, receive_descriptor_count_ / 2);
+  return status < 0 ? std::nullopt : std::optional(status != RTE_ETH_RX_DESC_AVAIL);
 }
 
 std::size_t Device::offer_frames(std::size_t queue_index, std::span<rte_mbuf*> buffers) noexcept {

@@ -4,6 +4,7 @@
 #include <rte_ethdev.h>
 
 #include <atomic>
+#include <optional>
 
 #include "base/time.h"
 #include "packet_io/dpdk/buffers.h"
@@ -53,8 +54,8 @@ class Device {
   /// Returns the filled part of `buffers`. The caller needs device access (grace_period.h).
   [[nodiscard]] std::span<rte_mbuf*> receive_frames(std::size_t queue_index,
                                                     std::span<rte_mbuf*> buffers) noexcept;
-  /// Returns whether a receive queue is more than half full, or its driver cannot tell.
-  [[nodiscard]] bool is_half_full(std::size_t queue_index) const noexcept;
+  /// Returns whether a receive queue is more than half full, or nothing if its driver cannot tell.
+  [[nodiscard]] std::optional<bool> is_half_full(std::size_t queue_index) const noexcept;
   /// Takes as many of the first `buffers` as fit the queue, and returns their number.
   std::size_t offer_frames(std::size_t queue_index, std::span<rte_mbuf*> buffers) noexcept;
   /// Takes all of `buffers`, frees those that the device refuses, and returns the number of the

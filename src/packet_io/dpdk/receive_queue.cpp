@@ -23,10 +23,15 @@ std::size_t ReceiveQueue::receive_frames() noexcept {
   if (get_size() < kLookaheadCount) {
     const std::span buffers = device.receive_frames(queue_index_, {storage.data(), kRequestSize});
     push_buffers(buffers);
-    is_overloaded_ &= buffers.size() == kRequestSize;
+    if (get_size() == 0) {
+      is_overloaded_ = false;
+      busy_frame_count_ = 0;
+    }
     if (buffers.size() < kRequestSize) return 0;
+    busy_frame_count_ += kRequestSize;
   }
-  if (!device.is_half_full(queue_index_)) return 0;
+  // Most virtual devices cannot tell, so a long time without a pause stands for a filling queue.
+  if (!device.is_half_full(queue_index_).value_or(busy_frame_count_ >= get_limit())) return 0;
   // The other half of the limit remains for output.
   is_overloaded_ |= get_size() >= get_limit() / 2;
   // Discarding a frame costs a third as much as forwarding it, so the device drops the excess if
@@ -37,7 +42,6 @@ std::size_t ReceiveQueue::receive_frames() noexcept {
     push_buffers(buffers);
     return 0;
   }
-  is_overloaded_ = buffers.size() == storage.size();
   return discard_excess(buffers);
 }
 

@@ -31,8 +31,10 @@ class ReceiveQueue : public InputBacklog {
 
   const Interface& interface_;
   std::size_t queue_index_;
-  /// Set from when the backlog is full until the device's queue is empty. The backlog stays short.
+  /// Set from when the backlog is full until the worker is idle. The backlog stays short.
   bool is_overloaded_ = false;
+  /// The frames of the requests that the device has filled since the worker was last idle.
+  std::size_t busy_frame_count_ = 0;
   bool has_acknowledgements_ = false;
   /// A token bucket: the number of urgent frames that a full backlog still takes.
   std::size_t urgent_token_count_ = 0;
