@@ -83,7 +83,7 @@ test-upgrade: package setup-test
 	git archive --prefix=previous-release/ $(PREVIOUS_RELEASE) | tar -x -C build
 	$(MAKE) -C build/previous-release package
 	ZANMERE_PREVIOUS_BINARY=build/previous-release/build/bin/zanmere \
-		$(PYTEST) -rP tests/upgrade/test_rolling_upgrade.py
+		$(PYTEST) -rP tests/upgrade/test_mixed_routers.py tests/upgrade/test_rolling_upgrade.py
 	tests/installation/run.sh build/installation upgrade build/previous-release/build/zanmere_*.deb \
 		build/previous-release/docs build/zanmere_*.deb
 

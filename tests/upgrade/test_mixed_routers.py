@@ -1,0 +1,25 @@
+"""Routers of this build and of ZANMERE_PREVIOUS_BINARY alternate along one path."""
+
+import json
+
+import pytest
+
+from upgrade.rolling_upgrade import PREVIOUS_BINARY, MixedLab
+
+
+@pytest.mark.long
+@pytest.mark.skipif(not PREVIOUS_BINARY.is_file(), reason="ZANMERE_PREVIOUS_BINARY is not set")
+@pytest.mark.parametrize("options", [[], ["--dpdk"]], ids=["sockets", "dpdk"])
+def test_each_role_exchanges_traffic_with_the_previous_release(tmp_path, options):
+    with MixedLab(tmp_path / "lab") as lab:
+        lab.up("--shape", "2x1x1", "--borders", 1, "--workers", 2, *options)
+        upgraded_names = ["t0-r0-m0", "t0-border0", "t1-r0-border0"]
+        lab.kill(*upgraded_names)
+        lab.start(*upgraded_names)
+        lab.wait_until_ready()
+
+        report = json.loads(lab.run("load", "--rate", 20_000, "--duration", 11, "--flood", 1000,
+                                    "--sizes", "uniform", "--json").stdout)
+
+    assert report["sent_count"] == report["received_count"] > 0
+    assert report["spoofed_count"] == 0
