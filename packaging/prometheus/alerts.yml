@@ -51,6 +51,22 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The kernel drops packets before the router reads them. Raise worker_count.
+      # Only borders have a lower side. The limit is 80% of the workers that remain without the
+      # largest ready border.
+      - record: alliance_border:worker_utilization:rate5m
+        expr: >-
+          rate(zanmere_worker_busy_seconds_total[5m])
+          * on (instance) group_left (alliance) (zanmere_lease_remaining_seconds{side="lower"} > bool 0)
+          and on (instance) zanmere_ready == 1
+      - alert: ZanmereAllianceCannotLoseBorder
+        expr: >-
+          sum by (alliance) (alliance_border:worker_utilization:rate5m)
+          > 0.8 * (count by (alliance) (alliance_border:worker_utilization:rate5m)
+          - max by (alliance) (count by (alliance, instance) (alliance_border:worker_utilization:rate5m)))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The other borders could not carry the traffic of the largest. Add borders or workers.
       - alert: ZanmereDropRateHigh
         expr: rate(zanmere_dropped_packets_total[2m]) > 10000
         for: 3m

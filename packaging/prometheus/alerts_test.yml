@@ -142,3 +142,25 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="ZanmereMemberNotEnforced",instance="faulty"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'zanmere_ready{instance="faulty0"}', values: '1x30'}
+      - {series: 'zanmere_lease_remaining_seconds{instance="faulty0",alliance="faulty",side="lower"}', values: '14x30'}
+      - {series: 'zanmere_worker_busy_seconds_total{instance="faulty0",worker="0"}', values: '0+21x30'}
+      - {series: 'zanmere_worker_busy_seconds_total{instance="faulty0",worker="1"}', values: '0+21x30'}
+      - {series: 'zanmere_ready{instance="faulty1"}', values: '1x30'}
+      - {series: 'zanmere_lease_remaining_seconds{instance="faulty1",alliance="faulty",side="lower"}', values: '14x30'}
+      - {series: 'zanmere_worker_busy_seconds_total{instance="faulty1",worker="0"}', values: '0+21x30'}
+      - {series: 'zanmere_ready{instance="healthy0"}', values: '1x30'}
+      - {series: 'zanmere_lease_remaining_seconds{instance="healthy0",alliance="healthy",side="lower"}', values: '14x30'}
+      - {series: 'zanmere_worker_busy_seconds_total{instance="healthy0",worker="0"}', values: '0+21x30'}
+      - {series: 'zanmere_worker_busy_seconds_total{instance="healthy0",worker="1"}', values: '0+21x30'}
+      - {series: 'zanmere_ready{instance="healthy1"}', values: '1x30'}
+      - {series: 'zanmere_lease_remaining_seconds{instance="healthy1",alliance="healthy",side="lower"}', values: '14x30'}
+      - {series: 'zanmere_worker_busy_seconds_total{instance="healthy1",worker="0"}', values: '0+21x30'}
+      - {series: 'zanmere_worker_busy_seconds_total{instance="healthy1",worker="1"}', values: '0+21x30'}
+    promql_expr_test:
+      - expr: count by (alertname, alliance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="ZanmereAllianceCannotLoseBorder",alliance="faulty"}', value: 1}

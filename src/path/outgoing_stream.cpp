@@ -50,6 +50,7 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
     if (!progress.oldest_send_time) progress.oldest_send_time = datagram.send_time;
     ++progress.datagram_count;
     progress.packet_count += datagram.packet_count;
+    progress.byte_count += datagram.get_packets().size;
     if (datagram.is_size_probe) [[unlikely]]
       record_size_probe(position, now);
     if (header.retention_time == 0 || datagram.packet_count == 0) {

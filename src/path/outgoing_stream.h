@@ -67,6 +67,8 @@ class OutgoingStream {
     std::optional<BootTime> oldest_send_time;
     std::uint32_t datagram_count = 0;
     std::uint32_t packet_count = 0;
+    /// The size of the packets with their stamps. It omits those that were not retained.
+    std::uint64_t byte_count = 0;
   };
 
   /// Releases the acknowledged datagrams to `pool`. Returns nothing if `acknowledgement` is about

@@ -61,6 +61,9 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
                                  const OutgoingStream::Progress& progress) {
   const Instant now = context.now;
   Route& route = neighbor.get_route();
+  PeerState& state = *neighbor.get_peer().state;
+  state.sent_packet_count.fetch_add(progress.packet_count, std::memory_order_relaxed);
+  state.sent_byte_count.fetch_add(progress.byte_count, std::memory_order_relaxed);
   const auto rewound_count = std::min<std::uint64_t>(rewound_packet_count_, progress.packet_count);
   rewound_packet_count_ -= rewound_count;
   counters_.forwarded_count.add(progress.packet_count - rewound_count);

@@ -28,6 +28,8 @@ PeerStatus describe_peer(const Peer& peer) {
     status.clock_offset = peer.state->clock_offset;
     status.round_trip = peer.state->round_trip;
   }
+  status.sent_packet_count = peer.state->sent_packet_count;
+  status.sent_byte_count = peer.state->sent_byte_count;
   return status;
 }
 

@@ -25,6 +25,8 @@ struct PeerStatus {
   std::optional<bool> is_live;
   std::optional<Duration> clock_offset;
   std::optional<Duration> round_trip;
+  std::uint64_t sent_packet_count = 0;
+  std::uint64_t sent_byte_count = 0;
 };
 
 struct DataPlaneStatus {

@@ -132,6 +132,8 @@ Json describe_peer(const PeerStatus& peer) {
           {"side", get_side_name(peer.side)},
           {"endpoint", to_string(peer.endpoint)},
           {"live", peer.is_live ? Json(*peer.is_live) : Json()},
+          {"sent_packet_count", peer.sent_packet_count},
+          {"sent_byte_count", peer.sent_byte_count},
           {"round_trip_seconds", peer.round_trip ? Json(count_seconds(*peer.round_trip)) : Json()},
           {"clock_offset_seconds",
            peer.clock_offset ? Json(count_seconds(*peer.clock_offset)) : Json()}};

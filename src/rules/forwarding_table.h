@@ -19,6 +19,9 @@ struct PeerState {
   /// The peer's wall clock minus this router's, less the one-way delay.
   std::atomic<Duration> clock_offset;
   std::atomic<Duration> round_trip;
+  /// What the peer has acknowledged. The bytes include each packet's stamp.
+  std::atomic<std::uint64_t> sent_packet_count;
+  std::atomic<std::uint64_t> sent_byte_count;
 };
 
 /// The peers of each side are one group, and the siblings are the third.
