@@ -60,7 +60,12 @@ bool SiblingRing::try_delegate_packet(const BatchContext& context, StampedPacket
   if (relay_count >= std::min<std::size_t>(siblings.size(), Stamp::kMaxRelayCount)) return false;
   packet.stamp.set_relay_count(relay_count + 1);
   packet.stamp.bits = (packet.stamp.bits | Stamp::kResent) & ~Stamp::kDiverted;
-  return try_pass_packet(context, siblings, packet);
+  if (try_pass_packet(context, siblings, packet)) return true;
+  // Delivery by this router would lose the packet, so it waits for a sibling that may only stall.
+  const auto sibling = std::ranges::find_if(siblings, &Neighbor::is_ready);
+  if (sibling == siblings.end()) return false;
+  dispatcher_.dispatch_packet(context, (*sibling)->get_route(), packet);
+  return true;
 }
 
 void SiblingRing::count_discarded_packet(const BatchContext& context, const StampedPacket& packet,

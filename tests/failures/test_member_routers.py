@@ -74,12 +74,11 @@ def test_failed_borders_and_lossy_links_lose_nothing_after_a_router_failure(requ
     traffic.report.assert_delivered()
 
 
-def test_rolling_restart_loses_nothing(lab, routers):
+def test_rolling_restart_loses_and_duplicates_nothing(lab, routers):
     with create_traffic(lab) as traffic:
         for router in routers[1], *routers:
-            with traffic.allow_copies():
-                lab.kill(router, signal_number=signal.SIGTERM)
-                lab.start(router)
-                lab.wait_until_ready(router)
+            lab.kill(router, signal_number=signal.SIGTERM)
+            lab.start(router)
+            lab.wait_until_ready(router)
 
     traffic.report.assert_delivered()
