@@ -50,6 +50,8 @@ through all routers of the member.
 
 ## When one router of a member is down
 
+This section describes 0.2.0. [member-routers.md](member-routers.md) explains why its fences were removed.
+
 At first, nothing that was lost before the last hop was recovered while one of the member's routers was down. With 1%
 loss on one border's link, that cost 145 packets in 35 s of planned maintenance. Three remedies were considered:
 
