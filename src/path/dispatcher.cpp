@@ -63,6 +63,14 @@ bool Dispatcher::admit_packet(const BatchContext& context, Neighbor& router,
                                   is_resend, now)) {
     return true;
   }
+  // Until a limit starts, the flows of one slow router can still move to the others.
+  const auto has_capacity = [&](const Neighbor* other) {
+    return other->get_health() == Health::kReady && !other->limiter.is_active(now);
+  };
+  if (!router.limiter.is_limiting() &&
+      std::ranges::any_of(router.get_route().get_routers(), has_capacity)) {
+    return true;
+  }
   drop_packet(context, DropReason::kOverload, packet);
   return false;
 }

@@ -32,6 +32,7 @@ constexpr Duration kBurstTime = 10ms;
 constexpr double kMaxOriginCostRate = 16e9;
 constexpr Duration kHalvingTime = 200ms;
 constexpr Duration kLastingOverloadTime = 1500ms;
+constexpr double kMaxOverloadFactor = 32;
 
 /// The part of the unlimited rate that the limit preserves until the congestion has ended.
 constexpr double kReducedRatio = 0.875;
@@ -146,6 +147,9 @@ void OverloadLimiter::measure_overload(const Counts& rates, double origin_cost_r
                               to_seconds(elapsed) / to_seconds(now - congestion_start_time_));
   const double halving_count = std::log2(kMaxOriginCostRate / (1 + origin_cost_rate));
   if (!is_lossy || now < congestion_start_time_ + halving_count * kHalvingTime) return;
+  // A peer that answers probes but takes hardly any packet has failed, and its rate says nothing.
+  if (kMaxOverloadFactor * unlimited_rate_ <= smoothed_rates_.offered)
+    return enter_phase(Phase::kMeasuring, now);
   enter_phase(Phase::kReducing, now);
   limit_ = kReducedRatio * unlimited_rate_;
   limit_increase_ = 0;
@@ -171,8 +175,9 @@ void OverloadLimiter::adjust_limit(const Counts& rates, Duration queue_delay,
       limit_ *= is_congested ? kCongestionDecreaseFactor : kQueueDecreaseFactor;
     limit_increase_ = 0;
   } else if (has_dropped_) {
-    limit_increase_ =
-        std::max(kIncreaseFactor * limit_increase_, kMinIncreaseRatio * unlimited_rate_);
+    // However low the limit is, it reaches the offered rate within seconds.
+    const double base_rate = std::max(unlimited_rate_, rates.offered / kMaxOverloadFactor);
+    limit_increase_ = std::max(kIncreaseFactor * limit_increase_, kMinIncreaseRatio * base_rate);
     limit_ += limit_increase_;
   }
 

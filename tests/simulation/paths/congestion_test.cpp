@@ -125,6 +125,26 @@ TEST(CongestionTest, RandomLossOnTheOnlyPathStartsNoLimit) {
   EXPECT_EQ(network.reported_mtus.size(), 0);
 }
 
+TEST(CongestionTest, PeerThatAnswersOnlyProbesIsNotLimitedAfterItsRepair) {
+  PathNetwork network(take_random_seed(), kSingleRouters);
+  network.is_one_way = true;
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 500us);
+  network.faults.emplace_back([](Transmission& sent) {
+    if (sent.receiver.stage == 5 && sent.datagram.has_packets()) sent.delays.clear();
+  });
+  network.send_traffic(12s, 500us);
+  network.faults.clear();
+  network.send_traffic(1s, 500us);
+  const std::size_t first_number = network.packets.size();
+  network.send_traffic(2s, 500us);
+  network.scheduler.run_for(2s);
+
+  const auto is_lost = [](const auto& packet) { return !packet.delay; };
+  EXPECT_EQ(std::ranges::count_if(std::span(network.packets).subspan(first_number), is_lost), 0)
+      << network.describe_drops();
+}
+
 TEST(CongestionTest, LossyPathThatNarrowsReportsOnlyItsTrueMtu) {
   PathNetwork network(take_random_seed(), kSingleRouters);
   network.scheduler.run_for(4s);
