@@ -130,5 +130,7 @@ def test_tshark_decodes_the_datagrams_of_running_routers(require_namespaces, lab
                                           "zanmere.acknowledgement.workers")
         datagrams = capture_fields(protocol.DATA, "frame.protocols")
 
-    assert acknowledgements == [["1", "1"]] * 10
+    # A ready router sends 1 plus its utilization in percent.
+    assert all(1 <= int(ready) <= 101 for ready, _ in acknowledgements)
+    assert [worker_count for _, worker_count in acknowledgements] == ["1"] * 10
     assert datagrams and all(":zanmere:ip" in protocols for protocols, in datagrams)
