@@ -147,3 +147,12 @@ def test_host_device_receives_from_a_separate_link(testbed):
     pair.enrol()
 
     check_tcp(pair.beta.gateway.router.host, pair.non_member, [4])
+
+
+def test_link_with_a_large_mtu_can_have_a_host_device(testbed):
+    pair = testbed.prepare_pair()
+    pair.beta.gateway.link["mtu"] = 1600
+
+    pair.enrol()
+
+    check_tcp(pair.beta.gateway.router.host, pair.non_member)

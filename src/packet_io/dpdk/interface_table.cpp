@@ -25,9 +25,9 @@ std::vector<DeviceConfig> list_devices(const DpdkConfig& config, Family family,
     if (link.outside) devices.emplace_back(device).specification = link.outside->device;
     if (link.inside) devices.emplace_back(device).specification = link.inside->device;
     if (!link.host_device.empty()) {
-      devices.push_back({.specification = link.host_device,
-                         .descriptor_count = kHostDescriptorCount,
-                         .mtu = link.mtu});
+      // The host device keeps the default MTU, because the driver of TAP devices refuses more.
+      devices.push_back(
+          {.specification = link.host_device, .descriptor_count = kHostDescriptorCount});
     }
   }
   return devices;
