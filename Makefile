@@ -13,7 +13,7 @@ PYTEST := $(PYTHON) -m pytest
 
 .PHONY: build build-sanitized build-tsan setup setup-test demo package lint test test-unit
 .PHONY: test-simulation test-release test-asan test-tsan test-long fuzz bench
-.PHONY: bench-scale bench-registry bench-tun test-installation test-upgrade clean
+.PHONY: bench-scale bench-registry bench-tun test-installation test-dpdk-cards test-upgrade clean
 .NOTPARALLEL:
 
 build: setup
@@ -75,6 +75,10 @@ test-installation: package
 	@scripts/install-packages.sh scripts/packages-installation.txt
 	tests/installation/run.sh build/installation first_member build/zanmere_*.deb
 	tests/installation/run.sh build/installation operation build/zanmere_*.deb
+
+test-dpdk-cards: package
+	@scripts/install-packages.sh scripts/packages-installation.txt
+	tests/installation/run.sh build/installation dpdk build/zanmere_*.deb build/zanmere*.deb
 
 # Release 0.2.0, which is built from the repository's history.
 PREVIOUS_RELEASE := 68a0863

@@ -146,9 +146,13 @@ class CarrierTestbed(contextlib.ExitStack):
     def configure_border(self, border, uplink):
         """A subclass may give `border` another packet back end."""
 
+    def get_node_class(self, name):
+        """A subclass may run the node `name` in another way."""
+        return NodeProcess
+
     def _get_endpoint(self, host, port):
         return format_endpoint(host.addresses[self.outer_version], port)
 
     def _create_node(self, name, host, role, port):
-        return self.enter_context(
-            NodeProcess(self._directory / name, host, role, port + METRICS_PORT_OFFSET))
+        return self.enter_context(self.get_node_class(name)(
+            self._directory / name, host, role, port + METRICS_PORT_OFFSET))
