@@ -110,14 +110,6 @@ bool OverloadLimiter::record_deliveries(std::uint32_t packet_count, const PathQu
     if (*round_trip > quality.get_min_rtt() + kMaxQueueDelay) activate(now);
     return false;
   }
-  // A peer that acknowledges only probes has failed, for example because it has no lease. That says
-  // nothing about its capacity, so the measurement starts again.
-  if (counts_.delivered == 0) {
-    enter_phase(Phase::kMeasuring, now);
-    counts_ = smoothed_rates_ = {};
-    has_dropped_ = false;
-    return false;
-  }
 
   Counts rates;
   const double weight = smoothed_rates_.offered == 0 ? 1 : 1.0 / kSmoothedIntervalCount;
