@@ -70,3 +70,7 @@ of a worker's time. Six routers in series, on a shared machine with 32 virtual C
 
 So the port asks for bundles where a link copies. Prefetching the shared buffers before the driver's copy gave one border
 1.04 (0.98 to 1.20). It needed the private structures, and was removed with them.
+
+That does not reach the target. On 32 idle virtual CPUs (Zen 4), six routers lost 18% of 2 Mpps in 22 s with a seed change,
+and `memif-load` could offer only 2.2 Mpps. On the same machine, four workers of a border forwarded 5.68 Mpps when the card
+selected the worker, and 4.32 with the handoff.
