@@ -67,6 +67,23 @@ the separate MACs, the general rules, the chain from route to neighbor to channe
 acknowledgement reads and copies. The next step would be one flat next-hop record that also holds the outer header. That
 needs a port interface in which the pipeline writes the outer header itself.
 
+## Result
+
+The targets of 3 Mpps and of twice the saturation of 0.2.0 are missed. The table has the saturation relative to 0.2.0 in
+alternating runs of `bench/compare_builds.py`. `wire` had four rounds on each of three machines, and `imix` nine on one.
+
+| Workload | Ingress | Border | Egress |
+|---|---|---|---|
+| `wire` | 1.06, 1.07, 1.10 | 1.11, 0.86, 1.28 | 1.00, 1.12, 1.04 |
+| `imix` | 1.08 | 1.11 | 0.92 |
+| `imix` of 0.1.0 | 1.35 | 1.36 | 1.17 |
+
+On a quiet machine with 32 CPUs, the `wire` border reached 1.50 in three runs (2.47 against 1.65 Mpps). The baseline commit
+has no DPDK back end, and was not run again.
+
+A border's last profile, before the port's final changes: both MACs 17%, the port's receive loop and parser 9%, its
+transmitter 4%, the five other stages 4 to 5% each, lookups 5%, acknowledgements 3%. The driver took 23% in a like run.
+
 ## Decisions
 
 **Two passes for the two MACs.** One pass gained 1.05 in the prototype. It must look up and route a datagram before its tag
