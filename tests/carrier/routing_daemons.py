@@ -58,7 +58,8 @@ class Frr(RoutingDaemon):
         # FRR needs the groups and directories of its package. `ip netns exec` keeps mounts private.
         (self._directory / "group").write_text("root:x:0:\nfrrvty:x:0:root\n")
         script = 'mount --bind group /etc/group; mount --bind . /var/tmp; exec env "$@"'
-        for name, *options in ["zebra"], ["staticd"], ["bfdd", "--bfdctl=bfdd.ctl"], ["bgpd"]:
+        for name, *options in (["zebra", "--v6-rr-semantics"], ["staticd"],
+                               ["bfdd", "--bfdctl=bfdd.ctl"], ["bgpd"]):
             self._start_process(
                 "sh", "-ec", script, "sh", f"LD_LIBRARY_PATH={library_directory}",
                 TOOLS_DIRECTORY / "lib/frr" / name, "--user=root", "--group=root", "--log=stdout",
