@@ -9,6 +9,7 @@ from carrier.back_ends import DpdkGateway
 from carrier.gateways import TunGateway
 from carrier.routed_site import RoutedSite
 from carrier.routing_daemons import Bird, Frr
+from support.report import Report
 
 MAX_OUTAGE_S = 1
 # Each has a gateway class, and its routing daemon or None for sessions through a TUN gateway.
@@ -33,12 +34,29 @@ def member(testbed, tmp_path, daemon_class):
     return member
 
 
-def check_outage(traffic):
+class RouterFaultReport(Report):
+    """Excuses one second copy of a packet to the member within 2 s of its router's fault.
+
+    The failed router may have delivered the packet without acknowledging it. A host behind both
+    routers cannot tell which of them has delivered a copy.
+    """
+
+    def __init__(self, report, receiver, fault_time):
+        self._receiver, self._fault_time = receiver, fault_time
+        super().__init__(report.logs, report.deliveries)
+
+    def _check_copy(self, flow, delivery, other, *further_copies):
+        delay_s = max(delivery.start_time, other.start_time) - self._fault_time
+        if further_copies or flow.receiver != self._receiver or not 0 <= delay_s <= 2:
+            super()._check_copy(flow, delivery, other, *further_copies)
+
+
+def check_outage(traffic, report=None):
     """Asserts that the lost packets were sent within `MAX_OUTAGE_S`, and prints that duration.
 
     A packet that a hung router has delayed for longer counts as lost.
     """
-    report = traffic.report
+    report = report or traffic.report
     report.assert_no_violation()
     (log,) = report.logs
     gaps = [loss for loss in report.losses if loss.count_packets(traffic.start_time)]
@@ -56,13 +74,14 @@ def test_traffic_leaves_a_killed_router_and_returns(member):
     router = member.primary.router
 
     with member.create_traffic() as traffic:
+        kill_time = time.time()
         router.kill()
         member.wait_for_routing(gateway_count=1)
         router.start()
         router.wait_until_ready()
         member.wait_for_routing()
 
-    check_outage(traffic)
+    check_outage(traffic, RouterFaultReport(traffic.report, member.site.host.name, kill_time))
 
 
 @use_layouts("tun-bird", "dpdk-bird")
