@@ -81,7 +81,7 @@ def test_traffic_leaves_a_killed_router_and_returns(member):
         router.wait_until_ready()
         member.wait_for_routing()
 
-    check_outage(traffic, RouterFaultReport(traffic.report, member.site.host.name, kill_time))
+    check_outage(traffic, RouterFaultReport(traffic.report, member.site.host.namespace, kill_time))
 
 
 @use_layouts("tun-bird", "dpdk-bird")
