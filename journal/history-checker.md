@@ -233,7 +233,8 @@ traffic generators, and the scheduler's autogroups gave them all one share of th
 
 ## The 30-minute runs of `2bc4af3`
 
-`docs/promises.md` has the figures. Each run was made once. The machine with 30,000 packets/s per member was nearly
+Three sites lost 1,194 of 78 million packets, and one machine 1,463 of 77 million. At 30,000 packets/s per member, one
+machine lost 150,652 of 233 million. Each run was made once. The machine with 30,000 packets/s per member was nearly
 out of CPU time after three minutes, so a run at 10,000 started beside it before any result was known.
 
 - **Duplicates in a transfer, not fixed.** The old owner delivered four packets, and the prefix moved at most 0.1 s
@@ -244,6 +245,31 @@ out of CPU time after three minutes, so a run at 10,000 started beside it before
 - **Loss under the narrow-path fault, not confirmed.** The heavy run lost 147,640 packets in six such faults, also
   on flows that cross no border. No drop counter of a router accounts for them. Without segmentation offload the Python
   recorders need one system call per packet. The checker should record its own sockets' drops.
+
+## The 30-minute runs of `6b81523`
+
+`docs/promises.md` has the figures. Each run was made once. Neither includes `a174c1f` or `cbfd115`.
+
+- **One machine** had no violation.
+- **Three sites broke P2 in 143 of 1,742 windows, not fixed.** The failover check had 12 violations, and the others none.
+  - 15,548 packets were lost in 13 s, around the end of a 35 s round. One router of a member could not send, the link of
+    the other dropped an eighth of the port pairs, and a border of each region had failed.
+  - 873 packets were lost in 30 s, at a steady rate. The same link dropped port pairs, and a border of its region could not receive.
+  - A top-level border counted about 17,000 `overload` drops in the timeline, which lists most samples twice. The cause was not established.
+
+Five-minute runs of `8a6fa59` came first. Three sites lost nothing, and one machine lost 72,352 packets. A member's only router
+had no lease for 22 s, so it acknowledged probes and refused data. Its borders set their overload limit to almost 0, and
+dropped its traffic for 78 s after the repair. The 30-minute run had the same defect and seed, but did not show it.
+
+`cbfd115` addresses that. In the path simulation, 9 of 16 variants of a 20 s loss of the lease lost packets after the repair.
+On `7fcfde4`, 12 lose none. The other four stop with "a node polls in a busy loop", which also occurred before the
+change. They send 2,000 packets/s in one direction. That is not explained, and the variants are not among the tests.
+
+A review of the checks for second copies found three gaps:
+
+- A router is identified by its UDP source port, which can change at a restart. A copy by the same router of two can thus be excused.
+- Half of the `AttackTest` cases allow copies in every round, also without a fault at the member.
+- With three routers, the path simulation also excuses a copy between the two that have not failed.
 
 ## What went wrong
 
