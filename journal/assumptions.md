@@ -80,3 +80,28 @@ restarting the timer.
 One of 3,100 schedules of a root without children failed the simulation's check of ownership. The old owner of a
 transfer is removed one revision after the move, while a router is two revisions behind. That router lets the
 removed member send, which P4 allows for 20 s. The check now allows exactly that case.
+
+## Third reading: libraft
+
+`RaftEngine` and its callers were read again, against every file of libraft's tag v0.22.1 that `raft_step` reaches
+with a fixed configuration: elections, replication, progress, the trail, timeouts and the handlers of each message.
+The reading found no fault, so it changed no code.
+
+| The engine assumes | libraft |
+|---|---|
+| A snapshot needs no disk, because a persisted event follows at once | `snapshot.installing` is set only between those two steps. It would otherwise drop entries and refuse votes. |
+| The log in memory equals the trail | `RAFT_SNAPSHOT` with no trailing entry removes exactly the compacted prefix. `TrailRestore` removes every entry, as `install_snapshot` does. |
+| A request never starts before the leader's snapshot | `replicationProgress` sends a snapshot, or a heartbeat at the snapshot's position, when it lacks the previous term. |
+| A snapshot event has a new index | `TrailSnapshot` asserts that. `is_compaction_due` needs an applied entry, and the newest snapshot is restored before it is asked. |
+| A follower's commit index never falls | It becomes the lower of the leader's and the request's last index, even if that is less. The engine bounds the leader's index first. |
+| A full disk is no concern of libraft | `capacity_threshold` is 0 without a `raft_io`, so `RAFT_SUBMIT` cannot fail with `RAFT_NOSPACE`. |
+| The fields that the engine writes have no dependent state | `commit_index`, `election_timer_start`, `in_pre_vote` and an empty replica's `configuration` are each read directly. The build links the version that it compiles against. |
+| A reply in a newer term deposes a leader | It does, before the reply's indexes are read. A follower or candidate ignores it. |
+
+Two behaviours were not known before, and neither needs a remedy.
+
+- A follower that raises its term for a vote keeps `current_leader`. Until the winner's first request, or for one
+  election timeout, the replica names the previous leader in its status and redirects. Clients ask every replica, and
+  a lease needs a read that a leader has completed, so nothing relies on that name.
+- A new leader counts every entry above `match_index`, which is 0, as in flight. With an index above 1,024, its first
+  request therefore has no entries, and its barrier commits one round trip later.
