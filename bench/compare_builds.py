@@ -50,10 +50,10 @@ def main() -> None:
 
     rates_pps: dict[str, list[float]] = {program: [] for program in arguments.programs}
     for _ in range(arguments.rounds):
-        seed_option = f"--seed={random.getrandbits(32)}"
+        random_seed_option = f"--seed={random.getrandbits(32)}"
         for program in random.sample(arguments.programs, len(arguments.programs)):
             estimate_pps = statistics.median(rates_pps[program] or [arguments.estimate])
-            command = [program, "trial", seed_option, *trial_options]
+            command = [program, "trial", random_seed_option, *trial_options]
             rates_pps[program].append(measure_saturation(command, estimate_pps))
     for program, rates in rates_pps.items():
         ratios = [rate / base for rate, base in zip(rates, rates_pps[arguments.programs[0]])]

@@ -32,7 +32,7 @@ def pytest_runtest_setup(item):
 def pytest_runtest_makereport(item, call):
     """Reports packet loss as inconclusive if the machine's own clock stepped during the test.
 
-    That happens when a virtual machine is suspended, and obliges every router to drop. A test
+    That happens when a virtual machine is suspended, and makes every router drop packets. A test
     marked `long` measures a promise, so it fails even then.
     """
     report = (yield).get_result()

@@ -26,7 +26,7 @@ std::vector<int> assign_cpus(std::span<const int> cpus, std::size_t device_cpu_c
   if (cpus.size() > 1) cpus = cpus.first(cpus.size() - device_cpus.size());
 
   std::size_t used_count = 0;
-  const auto place_threads = [&](std::size_t cpu_count, std::size_t max_per_device_cpu) {
+  const auto assign_threads = [&](std::size_t cpu_count, std::size_t max_per_device_cpu) {
     ThreadPlacement placement{std::clamp<std::size_t>(
         cpu_count, 1, (is_wire ? 3 : 1) * max_per_device_cpu * device_cpus.size())};
     while (placement.cpus.size() < placement.thread_count) {
@@ -36,9 +36,9 @@ std::vector<int> assign_cpus(std::span<const int> cpus, std::size_t device_cpu_c
   };
   // Over loopback the sender pays for most of the kernel's work, so the generator gets the most.
   const bool has_flood = options.flood_pps > 0;
-  options.sink = place_threads(cpus.size() / (is_wire && !has_flood ? 2 : 3), 3);
-  if (has_flood) options.flood = place_threads(cpus.size() / 3, 1);
-  options.generator = place_threads(cpus.size() - std::min(used_count, cpus.size()), 4);
+  options.sink = assign_threads(cpus.size() / (is_wire && !has_flood ? 2 : 3), 3);
+  if (has_flood) options.flood = assign_threads(cpus.size() / 3, 1);
+  options.generator = assign_threads(cpus.size() - std::min(used_count, cpus.size()), 4);
   return {device_cpus.begin(), device_cpus.end()};
 }
 

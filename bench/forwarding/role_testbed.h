@@ -9,7 +9,7 @@
 
 namespace zanmere {
 
-/// How the device is attached to virtual network cards through DPDK.
+/// How the device is connected to virtual network cards through DPDK.
 struct WireParameters {
   unsigned ring_size_exponent = 14;
   /// The card reads and writes the device's own buffers, as a real one does.

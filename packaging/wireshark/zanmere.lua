@@ -8,7 +8,7 @@ local FRAGMENT_HEADER_SIZE = 4
 local IPV4_HEADER_SIZE = 20
 local IPV6_HEADER_SIZE = 40
 local VERSION = 2
-local DATA, ACKNOWLEDGEMENT, TEST, FRAGMENT = 0, 1, 2, 3
+local DATA, ACKNOWLEDGEMENT, PROBE, FRAGMENT = 0, 1, 2, 3
 local PADDING_RECORD, ACKNOWLEDGEMENT_RECORD, FIRST_STAMP_RECORD = 0, 1, 0x80
 local NANOSECONDS_PER_SECOND = 1000000000
 
@@ -16,7 +16,7 @@ local protocol = Proto("zanmere", "Zanmere tag protocol")
 local fields = {
   version = ProtoField.uint8("zanmere.version", "Version", base.DEC, nil, 0xF0),
   type = ProtoField.uint8("zanmere.type", "Type", base.DEC,
-                          {[0] = "data", "acknowledgement", "test", "fragment"}, 0x0F),
+                          {[0] = "data", "acknowledgement", "probe", "fragment"}, 0x0F),
   queue = ProtoField.uint8("zanmere.queue", "Queue"),
   sender_seed = ProtoField.uint8("zanmere.sender_seed", "Sender seed", base.DEC, nil, 0xF0),
   receiver_seed = ProtoField.uint8("zanmere.receiver_seed", "Receiver seed", base.DEC, nil, 0x0F),
@@ -43,7 +43,8 @@ local fields = {
   acknowledged_stream = ProtoField.uint64("zanmere.acknowledgement.stream", "Stream", base.HEX),
   echo = ProtoField.uint64("zanmere.acknowledgement.echo_ns", "Echo (ns)"),
   clock_step = ProtoField.int16("zanmere.acknowledgement.clock_step_ms", "Clock step (ms)"),
-  flight_time = ProtoField.uint8("zanmere.acknowledgement.flight_time", "Flight time (4 ms)"),
+  retention_time = ProtoField.uint8("zanmere.acknowledgement.retention_time",
+                                    "Retention time (4 ms)"),
   sibling = ProtoField.uint32("zanmere.acknowledgement.sibling", "Sibling", base.HEX),
   sibling_report = ProtoField.uint16("zanmere.acknowledgement.sibling_report", "Sibling report"),
   congested = ProtoField.uint8("zanmere.acknowledgement.congested", "Congested"),
@@ -81,7 +82,7 @@ local function add_acknowledgement(parent, range)
   tree:add(fields.acknowledged_stream, range(8, 8))
   tree:add(fields.echo, range(16, 8))
   tree:add(fields.clock_step, range(24, 2))
-  tree:add(fields.flight_time, range(26, 1))
+  tree:add(fields.retention_time, range(26, 1))
   tree:add(fields.sibling, range(27, 4))
   tree:add(fields.sibling_report, range(31, 2))
   tree:add(fields.congested, range(33, 1))
@@ -135,7 +136,7 @@ local function is_plausible(datagram_type, buffer)
   local first_byte = size > 0 and buffer(HEADER_SIZE, 1):uint() or PADDING_RECORD
   return datagram_type == DATA and first_byte >= FIRST_STAMP_RECORD
     or datagram_type == ACKNOWLEDGEMENT and first_byte == ACKNOWLEDGEMENT_RECORD
-    or datagram_type == TEST and first_byte == PADDING_RECORD
+    or datagram_type == PROBE and first_byte == PADDING_RECORD
     or datagram_type == FRAGMENT and size > FRAGMENT_HEADER_SIZE
 end
 

@@ -51,7 +51,7 @@ enum class AddressAction : std::uint8_t {
   kStopTagging,     ///< To make the addresses announced, from any stage.
   kRelax,           ///< To put the addresses on trial, from any stage.
   kEnforce,         ///< To enforce the addresses, from any stage.
-  kEndShares,       ///< To withdraw all rights to send, because the owner is gone.
+  kEndShares,       ///< To withdraw all rights to send, because the owner is removed.
   kAcceptTransfer,  ///< To move prefixes whose transfer is prepared.
   kSuspendTrial,    ///< Since version 3: to make those addresses announced that are on trial.
 };

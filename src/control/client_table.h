@@ -15,7 +15,7 @@ class ClientTable {
   struct Client : Session {
     PublicKey key{};
     BootTime last_activity_time;
-    /// See `Standby`. The transport closes such a connection when its peer is gone.
+    /// See `Standby`. The transport closes such a connection when its peer is unreachable.
     bool is_on_standby = false;
   };
 

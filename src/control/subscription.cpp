@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 /// A leader that takes longer may have been replaced, and a slower reply is no use as a clock.
 constexpr Duration kSlowReplyTime = 1s;
 /// A client that waits for a reply repeats its `Watch` at this interval, so that the transport
-/// tests the path and the server does not close the connection as idle.
+/// probes the path and the server does not close the connection as idle.
 constexpr Duration kKeepAliveInterval = 6s;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 1s;
@@ -141,7 +141,7 @@ void Subscription::handle_lease_reply(Server& server, Session& session, const Le
   if (!session.request || session.request->nonce != reply.nonce)
     throw InputError("a lease reply has an unknown nonce");
   const BootTime request_time = session.request->time;
-  const bool is_void = session.request->predates_revocation;
+  const bool predates_revocation = session.request->predates_revocation;
   session.request.reset();
   server.retry_delay = {};
   const Duration round_trip_time = now - request_time;
@@ -151,7 +151,7 @@ void Subscription::handle_lease_reply(Server& server, Session& session, const Le
     session.next_request_time = now;
   }
   const auto version = reply.version || server.is_witness ? reply.version : reply.applied_version;
-  if (version && !is_void)
+  if (version && !predates_revocation)
     session.pending_evidence = {*version, request_time, reply.version.has_value()};
   session.is_verified_replica = version && !server.is_witness;
   const bool was_leader = std::exchange(session.is_leader, reply.version && !server.is_witness);
@@ -269,7 +269,7 @@ BootTime Subscription::poll_standby(Server& server, bool is_monitored, BootTime 
   // The renewals cause enough polls, so most steps here need no deadline.
   if (!open_session(server, now)) return is_monitored ? server.retry_time : BootTime::max();
   Session& session = *server.session;
-  // The server's last word is soon too old for a clock.
+  // Without lease replies, `clock_offset` would become stale.
   session.clock_offset.reset();
   session.is_verified_replica = false;
   // A replica answers nothing after `Standby`.

@@ -19,7 +19,7 @@ struct SubscriptionMode {
   bool needs_every_server = false;
   /// Stays connected to the witness servers too.
   bool uses_witnesses = false;
-  /// Tests those connections regularly, because other routers reach this one through them.
+  /// Probes those connections regularly, because other routers reach this one through them.
   bool is_witness = false;
   Duration renewal_interval = kLeaseRenewalInterval;
   /// The `Instant::get_wall_offset` of a router, whose lease requests carry its time.

@@ -19,7 +19,7 @@ static_assert(kDropLabels.size() <= kKeyFlag);
 
 /// A group is listed if its count is certain to within one part in this many.
 constexpr std::uint64_t kErrorRatio = 20;
-/// A group that has stayed in a sketch for this many packets is not there by chance.
+/// A group that has stayed in a sketch for this many packets is no sampling noise.
 constexpr std::uint64_t kSignificantCount = 32;
 
 /// By `DropGrouping`, for IPv4 and IPv6.

@@ -14,7 +14,7 @@ namespace zanmere {
 namespace {
 
 constexpr unsigned kPortCount = 65'536;
-/// Leaves room in a node's name for its kind and index.
+/// Leaves space in a node's name for its kind and index.
 constexpr std::size_t kMaxNameStemLength = 48;
 
 /// Returns a name such as "t0-r1-border2", with the lowest index that `used_names` lacks.

@@ -48,9 +48,9 @@ std::vector<ParticipantId> list_suspected_members(const Ledger& ledger,
   for (const Witness& witness : witnesses) {
     if (witness.kind != WitnessKind::kMember || !witness.participant) continue;
     const Participant* member = ledger.state.find_participant(*witness.participant);
-    const bool has_conflict_of_interest =
+    const bool has_unsettled_withdrawal =
         member == nullptr || member->withdrawal_revision > ledger.settled_revision;
-    if (has_conflict_of_interest && !witness.is_switched_off)
+    if (has_unsettled_withdrawal && !witness.is_switched_off)
       members.push_back(*witness.participant);
   }
   return members;

@@ -21,8 +21,8 @@ void record_witnesses(Ledger& ledger, AllianceState& next);
 [[nodiscard]] std::vector<ParticipantId> list_suspected_members(const Ledger& ledger,
                                                                 std::span<const Witness> witnesses);
 
-/// Returns the first `find_quorum_value` that is possible if any one suspected member lies, which
-/// gives its witnesses `first_value`.
+/// Returns the first `find_quorum_value` that is possible if any one suspected member is faulty,
+/// which gives its witnesses `first_value`.
 template <typename Value, typename Compare = std::less<>>
 [[nodiscard]] std::optional<Value> find_first_possible_quorum_value(
     const Ledger& ledger, std::span<const Witness> witnesses, const auto& get_value,

@@ -7,7 +7,7 @@
 
 namespace zanmere {
 
-/// What a replica has last heard from the nodes of its alliance and its children, by signing key.
+/// The last versions that the nodes of the alliance and its children have reported, by signing key.
 /// It is not replicated.
 struct NodeVersions {
   std::map<PublicKey, Release> releases;

@@ -6,7 +6,7 @@
 #include "ledger/audit_log.h"
 #include "platform/files.h"
 
-// The offline steps that bring an alliance into being, for operators and the lab alike.
+// The offline steps that create an alliance. The commands and the lab both use them.
 
 namespace zanmere {
 

@@ -51,7 +51,7 @@ bool ReplicaMesh::handle_accept(ConnectionId connection, const PublicKey& key) {
   close_connection(peer.incoming);
   peer.incoming = connection;
   peer.incarnation = 0;
-  // The peer may have restarted: connect to it, or test the old connection, at once.
+  // The peer may have restarted: connect to it, or probe the old connection, at once.
   peer.next_hello_time = BootTime::min();
   context_.transport.admit(connection, {.max_connection_count = 1});
   return true;

@@ -21,7 +21,7 @@ struct PeerStatus {
   std::string name;
   std::string participant;
   Endpoint endpoint;
-  /// Absent until the peer has been sent traffic or a test.
+  /// Absent until the peer has been sent traffic or a probe.
   std::optional<bool> is_live;
   std::optional<Duration> clock_offset;
   std::optional<Duration> round_trip;

@@ -68,17 +68,17 @@ def test_numerous_silent_connections_are_bounded_and_expire(lab, servers):
     endpoints = [server.find_control_endpoint() for server in servers]
     endpoints += [lab.list_nodes("member")[0].metrics, servers[0].metrics]
 
-    # Two waves outlast a lease.
+    # Two batches outlast a lease.
     for _ in range(2):
         with contextlib.ExitStack() as stack:
-            waves = []
+            batches = []
             for endpoint in endpoints:
-                waves.append([stack.enter_context(socket.create_connection(endpoint))
-                              for _ in range(MAX_UNADMITTED_COUNT + 100)])
-                wait_until(lambda: count_open(waves[-1]) <= MAX_UNADMITTED_COUNT,
+                batches.append([stack.enter_context(socket.create_connection(endpoint))
+                                for _ in range(MAX_UNADMITTED_COUNT + 100)])
+                wait_until(lambda: count_open(batches[-1]) <= MAX_UNADMITTED_COUNT,
                            f"{endpoint} closes the excess", ADMISSION_TIMEOUT_S / 2)
             lab.administer(REGION, "seed", "rotate", "--all")
-            wait_until(lambda: not any(map(count_open, waves)), "silent connections expire",
+            wait_until(lambda: not any(map(count_open, batches)), "silent connections expire",
                        2 * ADMISSION_TIMEOUT_S, interval_s=0.5)
 
 

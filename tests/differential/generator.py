@@ -154,7 +154,7 @@ class InputGenerator:
     def _corrupt_header(self, header):
         """The datagram gets a correct tag for the result."""
         return header._replace(**self._random.choice([
-            {"version_and_type": self._random.choice([protocol.TEST, 0x24, 0x2f, 0x10, 0x30])},
+            {"version_and_type": self._random.choice([protocol.PROBE, 0x24, 0x2f, 0x10, 0x30])},
             {"stream": header.stream | 32 << 48},
             {"timestamp_ns": header.timestamp_ns + self._random.choice([-3, -11, 600]) * SECOND_NS},
             {"sender": self._random.choice([0, 2**32 - 1, self._peers[0].header.sender])},

@@ -96,7 +96,7 @@ class RouterModel:
 
     def _process_datagram(self, item, now_ns):
         if reason := self._check_header(item.data, now_ns):
-            is_probe = item.data[0] == protocol.TEST
+            is_probe = item.data[0] == protocol.PROBE
             return None if is_probe and reason not in ("malformed", "tag_mismatch") else reason
         header = protocol.parse_header(item.data)
         peer = self._peers[header.is_for_edge, header.sender]
@@ -105,7 +105,7 @@ class RouterModel:
             sequence, payload = self._reassembler.add_fragment(header, payload)
             if payload is None:
                 return None
-        packets = [] if header.version_and_type == protocol.TEST else payloads.parse_data(payload)
+        packets = [] if header.version_and_type == protocol.PROBE else payloads.parse_data(payload)
         if packets is None:
             return "malformed"
         sequences = self._sequences[peer.name, header.stream, header.queue % self._worker_count]

@@ -44,7 +44,7 @@ class ReceivingPeer:
         self._sequences[header.stream].add(sequence)
         if header.version_and_type != protocol.ACKNOWLEDGEMENT or not payload:
             self._pending_headers[header.stream] = header
-        if header.version_and_type in (protocol.ACKNOWLEDGEMENT, protocol.TEST):
+        if header.version_and_type in (protocol.ACKNOWLEDGEMENT, protocol.PROBE):
             return []
         packets = payloads.parse_data(payload)
         assert packets, f"payload={payload.hex()} has no packets or is malformed"

@@ -9,7 +9,7 @@ import time
 import pytest
 
 from differential import payloads
-from differential.attachments import DpdkAttachment, SocketAttachment
+from differential.drivers import DpdkDriver, SocketDriver
 from differential.generator import InputGenerator
 from differential.model import INSIDE, OUTSIDE, Input, Output, RouterModel
 from differential.peers import ReceivingPeer
@@ -28,9 +28,9 @@ RANDOM_SEED = os.environ.get("ZANMERE_RANDOM_SEED", "0")
 class Comparison:
     """One run of the router's process, beside one instance of the model."""
 
-    def __init__(self, router, attachment, peers, model):
+    def __init__(self, router, driver, peers, model):
         self._router = router
-        self._attachment = attachment
+        self._driver = driver
         self._peers = {peer.name: peer for peer in peers}
         self._model = model
         self._outputs = []
@@ -42,7 +42,7 @@ class Comparison:
         """Acts as the peers until `predicate` is true or the default timeout has expired."""
         deadline = time.monotonic() + DEFAULT_TIMEOUT_S
         while True:
-            for target, data, traffic_class in self._attachment.receive_outputs(timeout_s=0.005):
+            for target, data, traffic_class in self._driver.receive_outputs(timeout_s=0.005):
                 if target in self._peers:
                     for stamp, packet in self._peers[target].receive_datagram(data, traffic_class):
                         self._record_tagged_packet(target, stamp, packet)
@@ -50,7 +50,7 @@ class Comparison:
                     self._outputs.append(Output(target, data))
             for peer in self._peers.values():
                 for datagram in peer.build_acknowledgements():
-                    self._attachment.send_input(Input(OUTSIDE, datagram))
+                    self._driver.send_input(Input(OUTSIDE, datagram))
             if predicate() or time.monotonic() > deadline:
                 return
 
@@ -63,7 +63,7 @@ class Comparison:
         os.kill(self._router.pid, signal.SIGSTOP)
         try:
             for item in burst:
-                self._attachment.send_input(item)
+                self._driver.send_input(item)
         finally:
             os.kill(self._router.pid, signal.SIGCONT)
         self.serve_until(lambda: (
@@ -129,9 +129,9 @@ def group_by_flow(outputs):
 
 
 @pytest.mark.asan
-@pytest.mark.parametrize("attachment_type", [SocketAttachment, DpdkAttachment])
+@pytest.mark.parametrize("driver_type", [SocketDriver, DpdkDriver])
 @pytest.mark.parametrize("name", ["t0-r0-m0", "t0-r0-border0"])
-def test_router_agrees_with_the_model(require_namespaces, lab, monkeypatch, name, attachment_type):
+def test_router_agrees_with_the_model(require_namespaces, lab, monkeypatch, name, driver_type):
     lab.up("--shape", "2x1x2", "--borders", 1)
     router = lab.get_node(name)
     edge = lab.get_node("t0-border0" if router.kind == "border" else "t0-r0-border0")
@@ -144,7 +144,7 @@ def test_router_agrees_with_the_model(require_namespaces, lab, monkeypatch, name
     config_path = lab.get_config_path(router)
     lab.kill(router)
 
-    with attachment_type(lab, router, peer_nodes) as attachment:
+    with driver_type(lab, router, peer_nodes) as driver:
         for vector_bit_count, worker_count in VARIANTS:
             monkeypatch.setenv("ZANMERE_MAX_VECTOR_BITS", str(vector_bit_count))
             config_path.write_text(re.sub(r"worker_count = \d+", f"worker_count = {worker_count}",
@@ -155,7 +155,7 @@ def test_router_agrees_with_the_model(require_namespaces, lab, monkeypatch, name
             model = RouterModel(router, worker_count, peers, next_hops)
             generator = InputGenerator(router, worker_count, peers, next_hops,
                                        f"{RANDOM_SEED} {vector_bit_count} {worker_count}")
-            comparison = Comparison(lab.get_node(router), attachment, peers, model)
+            comparison = Comparison(lab.get_node(router), driver, peers, model)
             comparison.serve_until(router.is_ready)
             assert router.is_ready()
 

@@ -1,4 +1,4 @@
-"""The memory for packets whose destination has died."""
+"""The memory for packets whose destination has failed."""
 
 import re
 import time

@@ -49,22 +49,22 @@ def inject_replica_fault(lab, generator, backups):
     """Stops one to three replicas, usually the leader among them, and damages at most one disk."""
     replicas = lab.list_nodes("replica", REGION)
     replicas.sort(key=lambda replica: generator.random() - 0.5 * bool(replica.leader))
-    victims = replicas[:generator.choice([1, 1, 2, 3])]
+    targets = replicas[:generator.choice([1, 1, 2, 3])]
     fault = generator.choice(["pause", "kill", "wipe", "restore"])
     if fault == "pause":
-        lab.pause(*victims)
+        lab.pause(*targets)
         time.sleep(generator.uniform(0, 3))
-        lab.resume(*victims)
+        lab.resume(*targets)
         return
-    lab.kill(*victims)
+    lab.kill(*targets)
     time.sleep(generator.uniform(0, 1))
-    faulty = generator.choice(victims)
+    faulty = generator.choice(targets)
     backups[faulty] = [*backups.get(faulty, [])[-2:], back_up_disk(faulty)]
     if fault == "wipe":
         wipe_disk(faulty)
     elif fault == "restore":
         restore_disk(faulty, backups[faulty][0])
-    lab.start(*victims)
+    lab.start(*targets)
 
 
 def wait_for_change_and_read(history):
@@ -74,11 +74,11 @@ def wait_for_change_and_read(history):
 
 
 @pytest.mark.timeout(3600)
-@pytest.mark.parametrize("seed, cycle_count", [
+@pytest.mark.parametrize("random_seed, cycle_count", [
     pytest.param(0, 12, marks=pytest.mark.asan),
-    *(pytest.param(seed, 100, marks=pytest.mark.long) for seed in range(1, 11))])
-def test_fault_cycles_lose_no_saved_change(lab, seed, cycle_count):
-    generator = random.Random(seed)
+    *(pytest.param(value, 100, marks=pytest.mark.long) for value in range(1, 11))])
+def test_fault_cycles_lose_no_saved_change(lab, random_seed, cycle_count):
+    generator = random.Random(random_seed)
     backups = {}
     history = History()
 

@@ -13,28 +13,30 @@ std::vector<Bytes> make_corpus() {
   const Endpoint endpoint = parse_endpoint("192.0.2.1:4000");
   const NodeConfig node{"/identity", "/data", "/alliance.toml", endpoint};
   std::vector<Bytes> corpus;
-  const auto add_seed = [&](auto write_value, const auto& value) {
+  const auto add_corpus_file = [&](auto write_value, const auto& value) {
     const Path& path = write_input_file({});
     write_value(path, value, Durability::kBuffered);
     corpus.push_back(encode_texts({read_file(path)})[0]);
   };
-  add_seed(write_replica_config, ReplicaConfig{node, endpoint});
-  add_seed(write_router_config,
-           RouterConfig{node, BorderConfig{"/parent.toml", endpoint}, {.outside = endpoint}});
-  add_seed(write_router_config,
-           RouterConfig{.node = node,
-                        .data_plane = {.outside = endpoint,
-                                       .member = MemberEndpoints{Endpoint{endpoint.address, 1},
-                                                                 Endpoint{endpoint.address, 2},
-                                                                 Endpoint{endpoint.address, 3}}},
-                        .options = {.rules = {{parse_prefix("192.0.2.0/24")}}}});
+  add_corpus_file(write_replica_config, ReplicaConfig{node, endpoint});
+  add_corpus_file(
+      write_router_config,
+      RouterConfig{node, BorderConfig{"/parent.toml", endpoint}, {.outside = endpoint}});
+  add_corpus_file(
+      write_router_config,
+      RouterConfig{.node = node,
+                   .data_plane = {.outside = endpoint,
+                                  .member = MemberEndpoints{Endpoint{endpoint.address, 1},
+                                                            Endpoint{endpoint.address, 2},
+                                                            Endpoint{endpoint.address, 3}}},
+                   .options = {.rules = {{parse_prefix("192.0.2.0/24")}}}});
   ReplicaSet replicas;
   for (std::uint8_t number = 1; ServerAddress & replica : replicas)
     replica = {{number}, {endpoint.address, number++}};
-  add_seed(write_alliance_file, AllianceDescriptor{{1}, "alliance", {1, 1}, replicas});
-  add_seed(write_router_file, RouterDescriptor{"router", {1}, {2}, endpoint, endpoint});
-  add_seed(write_replica_file, replicas[0]);
-  add_seed(write_administrator_file, PublicKey{1});
+  add_corpus_file(write_alliance_file, AllianceDescriptor{{1}, "alliance", {1, 1}, replicas});
+  add_corpus_file(write_router_file, RouterDescriptor{"router", {1}, {2}, endpoint, endpoint});
+  add_corpus_file(write_replica_file, replicas[0]);
+  add_corpus_file(write_administrator_file, PublicKey{1});
   return corpus;
 }
 

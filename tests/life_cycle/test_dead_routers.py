@@ -1,4 +1,4 @@
-"""What becomes of a member's traffic when its only router has died."""
+"""What becomes of a member's traffic when its only router has failed."""
 
 import time
 

@@ -48,12 +48,12 @@ def test_metrics_are_valid_documented_and_cover_the_alert_rules(lab):
 def test_metrics_endpoint_offers_no_diagnosis_and_says_why_a_node_is_not_ready(lab):
     lab.up("--shape", "1x1x2")
     member = lab.list_nodes("member")[0]
-    survivor, *others = lab.list_nodes("replica", "/")
+    remaining, *others = lab.list_nodes("replica", "/")
     assert member.fetch_page("/v1/status")[0] == http.HTTPStatus.NOT_FOUND
 
     lab.kill(*others)
-    wait_until(lambda: not survivor.is_ready(), "the last replica is not ready")
+    wait_until(lambda: not remaining.is_ready(), "the last replica is not ready")
 
-    status, reason = survivor.fetch_page("/readyz")
+    status, reason = remaining.fetch_page("/readyz")
     assert status == http.HTTPStatus.SERVICE_UNAVAILABLE
     assert "leader" in reason

@@ -43,10 +43,11 @@ set(schedule_count 50)
 if(SANITIZE)
   set(schedule_count 1)
 endif()
-foreach(seed RANGE 0 750 50)
-  add_test(NAME simulation_${seed} COMMAND simulation --seed ${seed} --count ${schedule_count})
+foreach(random_seed RANGE 0 750 50)
+  add_test(NAME simulation_${random_seed}
+           COMMAND simulation --seed ${random_seed} --count ${schedule_count})
 endforeach()
-foreach(seed 0 50)
-  add_test(NAME upgrade_simulation_${seed}
-           COMMAND simulation --upgrade --seed ${seed} --count ${schedule_count})
+foreach(random_seed 0 50)
+  add_test(NAME upgrade_simulation_${random_seed}
+           COMMAND simulation --upgrade --seed ${random_seed} --count ${schedule_count})
 endforeach()

@@ -108,7 +108,7 @@ int main(int argument_count, char** arguments) {
   std::uint64_t failure_count = 0;
   for (std::uint64_t random_seed = first_random_seed;
        random_seed < first_random_seed + schedule_count; ++random_seed) {
-    // The seed is printed first, in case the schedule crashes.
+    // The random seed is printed first, in case the schedule crashes.
     fmt::print(stderr, "seed {}\n", random_seed);
     Scheduler scheduler(random_seed, is_tracing, event_counts);
     try {

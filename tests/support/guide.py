@@ -81,7 +81,7 @@ def is_enforced(shell):
 def assert_guide_works(shells, redefinitions="", manual_directory=MANUAL_DIRECTORY):
     """Runs the guide, with the commands `redefinitions` after its first block."""
     guide = read_guide("enrolment", manual_directory)
-    enrolment_blocks, expulsion_blocks = map(parse_blocks, guide.split("## Expel a member"))
+    enrolment_blocks, removal_blocks = map(parse_blocks, guide.split("## Expel a member"))
     enrolment_blocks.insert(1, (NUMBERS, redefinitions))
     with (bind_receiver(("127.0.0.1", DELIVER_PORT)) as alpha,
           bind_receiver(("127.0.0.4", DELIVER_PORT)) as hub):
@@ -89,8 +89,8 @@ def assert_guide_works(shells, redefinitions="", manual_directory=MANUAL_DIRECTO
         assert_senders(alpha, "beta", "gamma")
         assert_senders(hub, "beta", "gamma")
 
-        run_blocks(shells, expulsion_blocks)
-        wait_until(lambda: is_enforced(shells["alpha"]), "every router enforces the expulsion")
+        run_blocks(shells, removal_blocks)
+        wait_until(lambda: is_enforced(shells["alpha"]), "every router enforces the removal")
         run_blocks(shells, enrolment_blocks[-1:])
         assert_senders(alpha, "beta")
         assert_senders(hub, "beta")

@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-DATA, ACKNOWLEDGEMENT, TEST, FRAGMENT = range(0x20, 0x24)
+DATA, ACKNOWLEDGEMENT, PROBE, FRAGMENT = range(0x20, 0x24)
 STAMP_SIZE = 8
 RESENT, DIVERTED = 1 << 62, 1 << 61
 PERIOD_NS = 10_000_000_000

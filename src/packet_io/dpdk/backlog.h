@@ -66,7 +66,7 @@ class Backlog {
   /// Offers the frames in order to `accept(buffers)`, which returns how many it has taken, until it
   /// takes fewer than all. Then frees the oldest frames beyond the limit, and returns their number.
   template <typename Function>
-  std::size_t drain_buffers(const Function& accept) noexcept {
+  std::size_t flush_buffers(const Function& accept) noexcept {
     while (get_size() != 0) {
       const std::span buffers = get_front(SIZE_MAX);
       const std::size_t accepted_count = accept(buffers);
@@ -96,7 +96,7 @@ class Backlog {
 };
 
 /// A backlog of input. Its frames are in memory or in another core's cache, so it loads the mbufs
-/// two batches before their turn, and the first line of the frames one batch before.
+/// two batches before they are read, and the first line of the frames one batch before.
 class InputBacklog : public Backlog {
  public:
   /// The size at which no load stalls.

@@ -36,8 +36,8 @@ class Handoff {
   }
 
   /// If `datagram`, which lies in `buffer`, is for another worker, takes `buffer` and returns true.
-  [[nodiscard]] bool hand_over(rte_mbuf* buffer, ByteView datagram,
-                               std::uint8_t traffic_class) noexcept {
+  [[nodiscard]] bool hand_off_datagram(rte_mbuf* buffer, ByteView datagram,
+                                       std::uint8_t traffic_class) noexcept {
     if (!is_tagged_datagram(datagram)) return false;
     const std::size_t owner_index = select_worker(datagram, rings_.size());
     if (owner_index == worker_index_) return false;
@@ -52,7 +52,7 @@ class Handoff {
   void flush_outputs(std::size_t min_frame_count = 1) noexcept {
     for (Output& output : outputs_) {
       if (output.backlog.get_size() < min_frame_count) continue;
-      const std::size_t excess_count = output.backlog.drain_buffers(
+      const std::size_t excess_count = output.backlog.flush_buffers(
           [&](std::span<rte_mbuf*> buffers) { return output.ring.offer_buffers(buffers); });
       if (excess_count != 0) overflow_count_ += excess_count;
     }

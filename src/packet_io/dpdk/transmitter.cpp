@@ -192,7 +192,7 @@ void Transmitter::flush_queues(std::size_t min_frame_count) noexcept {
   for (Queue& queue : queues_) {
     Backlog& backlog = queue.backlog;
     if (backlog.get_size() < min_frame_count) continue;
-    const std::size_t excess_count = backlog.drain_buffers([&](std::span<rte_mbuf*> buffers) {
+    const std::size_t excess_count = backlog.flush_buffers([&](std::span<rte_mbuf*> buffers) {
       return queue.interface.device.offer_frames(worker_index_, buffers);
     });
     std::size_t expired_count = 0;

@@ -80,10 +80,10 @@ void DpdkWorkerPort::release_current_batch() noexcept {
 
 void DpdkWorkerPort::prepare_batches() noexcept {
   const std::span interfaces = table_.get_interfaces();
-  // Each source has two turns, because a single busy source must yield both batches.
-  const std::size_t turn_count = 2 * (interfaces.size() + 1);
-  for (std::size_t turn = 0; turn < turn_count && ready_count_ < 2; ++turn) {
-    if (turn == turn_count / 2 && budget_.used_count == 0) break;
+  // Each source is polled twice, because a single busy source must yield both batches.
+  const std::size_t poll_count = 2 * (interfaces.size() + 1);
+  for (std::size_t poll_index = 0; poll_index < poll_count && ready_count_ < 2; ++poll_index) {
+    if (poll_index == poll_count / 2 && budget_.used_count == 0) break;
     if (source_index_ < interfaces.size()) {
       receive_from_interface(*interfaces[source_index_++]);
     } else {
@@ -129,7 +129,7 @@ void DpdkWorkerPort::receive_mtu_reports() noexcept {
                                 std::uint8_t traffic_class) {
     if (is_acknowledgement(payload)) [[unlikely]]
       queue.record_acknowledgement();
-    if (worker_count_ > 1 && handoff_.hand_over(buffer, payload, traffic_class)) return;
+    if (worker_count_ > 1 && handoff_.hand_off_datagram(buffer, payload, traffic_class)) return;
     datagrams.add_frame(buffer, payload, traffic_class);
   };
   const OuterHeaderMatcher matcher(table_.get_outside());

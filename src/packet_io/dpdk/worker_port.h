@@ -61,7 +61,7 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
     }
   };
 
-  /// Polls the sources in turn until two batches are ready, or the sources yield too little.
+  /// Polls the sources round-robin until two batches are ready, or the sources yield too little.
   void prepare_batches() noexcept;
   /// Makes `batch` the last ready one, unless it is empty.
   void commit_batch(Batch& batch, Origin origin, const Interface* opposite) noexcept;
@@ -99,7 +99,7 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   std::size_t pass_batch_count_ = 0;
   /// Those of the first batch, while the worker has it.
   BatchBuffers current_buffers_;
-  /// A memif that copies takes as long for a frame as the worker does, so bundles pay there.
+  /// A memif that copies takes as long for a frame as the worker does, so bundles are faster there.
   bool has_copying_link_ = false;
   bool has_worked_ = false;
   BootTime idle_start_time_;

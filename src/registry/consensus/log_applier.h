@@ -17,7 +17,7 @@ class LogApplier {
 
   void request_snapshot() { is_snapshot_requested_ = true; }
   [[nodiscard]] bool is_compaction_due(bool is_follower_behind) const;
-  /// Returns the snapshot that the caller puts in the place of the applied entries.
+  /// Returns the snapshot with which the caller replaces the applied entries.
   [[nodiscard]] Bytes start_compaction();
 
   /// Returns the next message for a follower that needs a snapshot and has `record_count` archive

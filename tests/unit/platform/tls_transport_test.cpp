@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-const Bytes kGreeting{1, 2, 3};
+const Bytes kShortMessage{1, 2, 3};
 constexpr ConnectionId kFirstConnection{1};
 
 void leave_unadmitted(Transport&, ConnectionId) {}
@@ -27,7 +27,7 @@ Bytes make_message(std::size_t size) {
 TEST(TlsTransportTest, CarriesMessagesInOrderAndAuthenticatesTheClient) {
   ScriptedNode server({.handle_message = &Transport::send});
   ScriptedNode client;
-  std::vector<Bytes> messages(100, kGreeting);
+  std::vector<Bytes> messages(100, kShortMessage);
   for (const std::size_t size : {0, 1, 16'379, 16'380, 16'381, 12 << 20, 7}) {
     messages.push_back(make_message(size));
   }
@@ -42,12 +42,12 @@ TEST(TlsTransportTest, CarriesMessagesInOrderAndAuthenticatesTheClient) {
 
 TEST(TlsTransportTest, ExchangesNothingWithAServerThatHasAnotherKey) {
   ScriptedNode server({.handle_accept = [](Transport& transport, ConnectionId connection) {
-    transport.send(connection, kGreeting);
+    transport.send(connection, kShortMessage);
   }});
   ScriptedNode client;
 
   const auto connection =
-      client.connect({client.get_address().key, server.get_address().endpoint}, {kGreeting});
+      client.connect({client.get_address().key, server.get_address().endpoint}, {kShortMessage});
 
   ASSERT_TRUE(client.wait_for_close(connection));
   EXPECT_THAT(client.get_events().messages, IsEmpty());
@@ -73,7 +73,7 @@ TEST(TlsTransportTest, TimesOutIfTheServerNeverAnswersTheHandshake) {
 
 TEST(TlsTransportTest, CloseDeliversQueuedMessagesAndNoFurtherEvent) {
   ScriptedNode server({.handle_accept = [](Transport& transport, ConnectionId connection) {
-    transport.send(connection, kGreeting);
+    transport.send(connection, kShortMessage);
     transport.close(connection);
   }});
   ScriptedNode client;
@@ -81,7 +81,7 @@ TEST(TlsTransportTest, CloseDeliversQueuedMessagesAndNoFurtherEvent) {
   ASSERT_TRUE(client.wait_for_close(client.connect(server.get_address(), {make_message(8 << 20)})));
   ASSERT_TRUE(wait_until([&] { return server.get_statistics().refused_count == 1; }));
 
-  EXPECT_THAT(client.get_events().messages, ElementsAre(kGreeting));
+  EXPECT_THAT(client.get_events().messages, ElementsAre(kShortMessage));
   EXPECT_THAT(server.get_events().messages, IsEmpty());
   EXPECT_THAT(server.get_events().closed_connections, IsEmpty());
 }
@@ -90,10 +90,10 @@ TEST(TlsTransportTest, MalformedMessageFailsItsConnection) {
   ScriptedNode server({.handle_message = [](auto&&...) { throw InputError("malformed"); }});
   ScriptedNode client;
 
-  client.connect(server.get_address(), {kGreeting, kGreeting});
+  client.connect(server.get_address(), {kShortMessage, kShortMessage});
 
   ASSERT_TRUE(server.wait_for_close(kFirstConnection));
-  EXPECT_THAT(server.get_events().messages, ElementsAre(kGreeting));
+  EXPECT_THAT(server.get_events().messages, ElementsAre(kShortMessage));
 }
 
 TEST(TlsTransportTest, LimitsTheMessageSizeOfAnUnadmittedClient) {
@@ -128,7 +128,7 @@ TEST(TlsTransportTest, EndsUnadmittedConnectionsAfterTheTimeout) {
   EXPECT_TRUE(wait_until([&] { return silent_client.is_closed_by_peer(); }));
 }
 
-TEST(TlsTransportTest, RefusesAClientThatDoesNotSpeakTls) {
+TEST(TlsTransportTest, RefusesAClientThatDoesNotUseTls) {
   ScriptedNode server;
   const LoopbackSocket client;
 
@@ -143,14 +143,14 @@ TEST(TlsTransportTest, NumerousUnknownClientsEvictOnlyTheirOwnSource) {
   script.limits.max_unadmitted_count = 4;
   ScriptedNode server(script);
   ScriptedNode known_client;
-  known_client.connect(server.get_address(), {kGreeting});
+  known_client.connect(server.get_address(), {kShortMessage});
   ASSERT_TRUE(server.wait_for_messages(1));
   const LoopbackSocket slow_client("127.0.0.2");
   slow_client.connect_and_send(server.get_address().endpoint);
 
   const std::vector<LoopbackSocket> flood(20);
   for (const LoopbackSocket& client : flood) client.connect_and_send(server.get_address().endpoint);
-  known_client.connect(server.get_address(), {kGreeting});
+  known_client.connect(server.get_address(), {kShortMessage});
 
   ASSERT_TRUE(server.wait_for_messages(2));
   EXPECT_LE(server.get_statistics().unadmitted_count, 4);
@@ -174,7 +174,7 @@ TEST(TlsTransportTest, NumerousConnectionsOfOneKeyEvictOnlyItsOldest) {
 
   std::size_t message_count = 0;
   for (ScriptedNode* node : {&other_client, &client, &client, &client}) {
-    node->connect(server.get_address(), {kGreeting});
+    node->connect(server.get_address(), {kShortMessage});
     ASSERT_TRUE(server.wait_for_messages(++message_count));
   }
 

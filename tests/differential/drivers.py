@@ -1,6 +1,6 @@
 """Connects the test to all sides of one router of a lab, in place of its networks and peers.
 
-Each attachment has `send_input(item)`, and `receive_outputs(timeout_s)`, which yields the target,
+Each driver has `send_input(item)`, and `receive_outputs(timeout_s)`, which yields the target,
 the bytes and the outer traffic class of each datagram or bare packet that the router has sent.
 """
 
@@ -31,7 +31,7 @@ def receive_messages(sockets, timeout_s):
             yield ready, ready.recvmsg(MAX_DATAGRAM_SIZE, socket.CMSG_SPACE(1))
 
 
-class SocketAttachment(contextlib.ExitStack):
+class SocketDriver(contextlib.ExitStack):
     """Redirects the datagrams for the endpoints of `peers` to sockets of its own."""
 
     def __init__(self, lab, router, peers):
@@ -61,7 +61,7 @@ class SocketAttachment(contextlib.ExitStack):
             yield self._targets[receiver], data, controls[0][2][0] if controls else None
 
 
-class DpdkAttachment(contextlib.ExitStack):
+class DpdkDriver(contextlib.ExitStack):
     """Configures the router with DPDK ports on TAP devices, for its next start."""
 
     def __init__(self, lab, router, peers):
