@@ -12,6 +12,12 @@ readonly TEST_PACKAGES="--no-install-recommends $scenario_packages \
   curl iputils-ping nftables python3-cryptography python3-msgpack python3-pytest-timeout sudo"
 base=$1/base root=$1/$scenario disk=$1/$scenario.img
 
+mkdir -p "$1"
+# debootstrap deletes its own directory in the new system only when it has succeeded.
+if [ -d "$base/debootstrap" ]; then
+  echo "The base system $base is incomplete. Delete it, and run the test again." >&2
+  exit 1
+fi
 [ -d "$base" ] || debootstrap --variant=minbase --include=systemd-sysv,linux-image-amd64,udev,dbus \
   bookworm "$base" "${DEBIAN_MIRROR:-http://deb.debian.org/debian}"
 rm -rf "$root" "$disk"
