@@ -1,4 +1,4 @@
-"""The repair procedures of docs/administration.md."""
+"""The procedures of docs/repair.md."""
 
 import shutil
 
