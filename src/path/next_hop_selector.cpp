@@ -1,6 +1,7 @@
 #include "path/next_hop_selector.h"
 
 #include <algorithm>
+#include <array>
 #include <tuple>
 #include <utility>
 
@@ -8,6 +9,12 @@
 
 namespace zanmere {
 namespace {
+
+constexpr std::uint8_t kNoPrimary = UINT8_MAX;
+
+std::uint64_t hash_bucket(std::uint64_t key, std::size_t bucket) {
+  return mix_bits(mix_bits(key) + bucket * 0x9e37'79b9'7f4a'7c15);
+}
 
 void balance_load(std::span<const NextHopSelector::Candidate> candidates, BootTime now) {
   float load_sum = 0;
@@ -27,7 +34,8 @@ void balance_load(std::span<const NextHopSelector::Candidate> candidates, BootTi
 void NextHopSelector::update_candidates(std::span<const Candidate> candidates, BootTime now) {
   if (candidates.size() == 1) candidates = {};
   balance_load(candidates, now);
-  bool has_changed = ratings_.size() != candidates.size();
+  bool has_changed = !std::ranges::equal(ratings_, candidates, {}, &Rating::key, &Candidate::key);
+  if (has_changed) assign_primaries(candidates);
   ratings_.resize(candidates.size());
   for (std::size_t index = 0; index < candidates.size(); ++index) {
     const Candidate& candidate = candidates[index];
@@ -50,18 +58,44 @@ void NextHopSelector::update_candidates(std::span<const Candidate> candidates, B
     has_changed |= std::exchange(ratings_[index], rating) != rating;
   }
   if (!has_changed) return;
-  indexes_by_bucket_.resize(candidates.empty() ? 0 : kBucketCount);
+  indexes_by_bucket_.resize(primaries_by_bucket_.size());
   for (std::size_t bucket = 0; bucket < indexes_by_bucket_.size(); ++bucket) {
     indexes_by_bucket_[bucket] = find_best_router(bucket, SIZE_MAX);
   }
 }
 
+void NextHopSelector::assign_primaries(std::span<const Candidate> candidates) {
+  primaries_by_bucket_.resize(candidates.empty() ? 0 : kBucketCount, kNoPrimary);
+  if (candidates.empty()) return;
+  if (ratings_.empty()) multiplier_ = mix_bits(candidates.front().key) | 1;
+  const std::size_t quota = kBucketCount / candidates.size();
+  std::array<std::uint16_t, kNoPrimary> bucket_counts{};
+  for (std::uint8_t& primary : primaries_by_bucket_) {
+    if (primary == kNoPrimary) continue;
+    const std::size_t index =
+        std::ranges::find(candidates, ratings_[primary].key, &Candidate::key) - candidates.begin();
+    const bool is_kept = index < candidates.size() && bucket_counts[index] < quota;
+    primary = is_kept ? index : kNoPrimary;
+    if (is_kept) ++bucket_counts[index];
+  }
+  for (std::size_t bucket = 0; bucket < kBucketCount; ++bucket) {
+    if (primaries_by_bucket_[bucket] != kNoPrimary) continue;
+    std::tuple<bool, std::uint64_t, std::size_t> best{};
+    for (std::size_t index = 0; index < candidates.size(); ++index) {
+      best = std::max(
+          best, {bucket_counts[index] < quota, hash_bucket(candidates[index].key, bucket), index});
+    }
+    primaries_by_bucket_[bucket] = std::get<2>(best);
+    ++bucket_counts[std::get<2>(best)];
+  }
+}
+
 std::size_t NextHopSelector::find_best_router(std::size_t bucket,
                                               std::size_t avoided_index) const noexcept {
-  std::tuple<Health, int, int, std::uint64_t, std::size_t> best{};
+  std::tuple<Health, int, int, bool, std::uint64_t, std::size_t> best{};
   for (std::size_t index = 0; index < ratings_.size(); ++index) {
     const Rating& rating = ratings_[index];
-    const std::uint64_t hash = mix_bits(mix_bits(rating.key) + bucket * 0x9e37'79b9'7f4a'7c15);
+    const std::uint64_t hash = hash_bucket(rating.key, bucket);
     // Flows that no router accepts are spread over all but the lossier ones, whatever
     // their min_rtt. That happens under general overload, and if this router's own link is lossy.
     const bool is_shed = static_cast<std::uint16_t>(hash >> 16) < rating.shed_threshold;
@@ -70,9 +104,10 @@ std::size_t NextHopSelector::find_best_router(std::size_t bucket,
                                : 2 * !rating.is_lossier + !is_shed;
     const int resend_preference =
         avoided_index == SIZE_MAX ? 0 : 2 * !rating.is_lossier + (index != avoided_index);
-    best = std::max(best, {rating.health, resend_preference, preference, hash, index});
+    const bool is_primary = index == primaries_by_bucket_[bucket];
+    best = std::max(best, {rating.health, resend_preference, preference, is_primary, hash, index});
   }
-  return std::get<4>(best);
+  return std::get<5>(best);
 }
 
 }  // namespace zanmere

@@ -14,9 +14,12 @@ enum class Health : std::uint8_t {
   kReady,
 };
 
-/// Divides flows among the routers of one participant by rendezvous hashing, so a change moves only
-/// the flows that must move. It prefers the best health, then a router that has given up the flow
-/// neither for loss nor for load, and then the nearest ones.
+/// Divides flows among the routers of one participant, so that a change moves only the flows that
+/// must move (journal/border-selection.md). It prefers the best health, then a router that has
+/// given up the flow neither for loss nor for load, and then the nearest ones.
+///
+/// Each router is the primary of an equal number of hash buckets. A tie goes to the bucket's
+/// primary, and otherwise rendezvous hashing decides it.
 class NextHopSelector {
  public:
   struct Candidate {
@@ -26,7 +29,7 @@ class NextHopSelector {
     PathQuality* quality = nullptr;
   };
 
-  /// Also updates the candidates' shed flows. Requires at most 256 candidates. Allocates only if
+  /// Also updates the candidates' shed flows. Requires at most 255 candidates. Allocates only if
   /// their number grows.
   void update_candidates(std::span<const Candidate> candidates, BootTime now);
 
@@ -60,14 +63,21 @@ class NextHopSelector {
     bool operator==(const Rating&) const = default;
   };
 
-  [[nodiscard]] static std::size_t get_bucket(std::uint32_t flow_hash) noexcept {
-    return flow_hash * kBucketCount >> 32;
+  [[nodiscard]] std::size_t get_bucket(std::uint32_t flow_hash) const noexcept {
+    return std::uint32_t{flow_hash * multiplier_} * kBucketCount >> 32;
   }
+  /// Reassigns only the buckets of former routers, and those that exceed a router's quota. Requires
+  /// that `ratings_` still describes the previous candidates.
+  void assign_primaries(std::span<const Candidate> candidates);
   [[nodiscard]] std::size_t find_best_router(std::size_t bucket,
                                              std::size_t avoided_index) const noexcept;
 
-  /// Both are empty for a single candidate.
+  /// Odd, and differs between senders. The flows that one border gets would otherwise fill only a
+  /// few buckets of its own selector.
+  std::uint32_t multiplier_ = 1;
+  /// All are empty for a single candidate.
   std::vector<std::uint8_t> indexes_by_bucket_;
+  std::vector<std::uint8_t> primaries_by_bucket_;
   std::vector<Rating> ratings_;
 };
 
