@@ -9,16 +9,26 @@ namespace {
 constexpr std::int64_t kMaxOrderedPacketCount = 16'384;
 /// Covers the resend timeout of a round trip of 250 ms.
 constexpr Duration kMaxFailoverWaitTime = std::chrono::milliseconds(350);
+/// Routers whose first answers are this close together are about equally near.
+constexpr Duration kFirstAnswerWindow = std::chrono::milliseconds(4);
 
 }  // namespace
 
 bool Route::update_selection(const Neighbor* detour, BootTime now) {
   next_check_time_ = now + kRouteCheckInterval;
   detour_ = detour;
+  // The first router to answer would get all flows for a moment, and moving them would reorder
+  // them. A new route therefore selects its unprobed routers, which makes the packets wait.
+  if (!std::ranges::all_of(routers_, &Neighbor::is_unprobed))
+    start_deadline_ = std::min(start_deadline_, now + kFirstAnswerWindow);
+  const bool is_starting =
+      now < start_deadline_ && std::ranges::any_of(routers_, &Neighbor::is_unprobed);
+  if (is_starting) next_check_time_ = std::min(next_check_time_, start_deadline_);
   boost::container::small_vector<NextHopSelector::Candidate, kMaxRoutersPerParticipant> candidates;
   for (Neighbor* router : routers_) {
-    candidates.push_back(
-        {router->get_peer().rendezvous_key, router->get_health(), &router->quality});
+    const Health start_health = router->is_unprobed() ? Health::kReady : Health::kDown;
+    candidates.push_back({router->get_peer().rendezvous_key,
+                          is_starting ? start_health : router->get_health(), &router->quality});
   }
   selector_.update_candidates({candidates.data(), candidates.size()}, now);
   has_active_limiter_ = std::ranges::any_of(

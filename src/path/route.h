@@ -101,6 +101,8 @@ class Route {
   std::vector<Neighbor*> routers_;
   NextHopSelector selector_;
   BootTime next_probe_round_time_;
+  /// Until then, a new route waits for the first answers of its other routers.
+  BootTime start_deadline_ = BootTime::max();
   bool has_active_limiter_ = false;
   bool has_new_failure_ = false;
   bool is_sibling_ = false;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/paths/path_network.h"
+#include "simulation/paths/test_seed.h"
 
 namespace zanmere::simulation {
 namespace {
@@ -25,7 +26,8 @@ Duration get_site_delay(const PathRouter& sender, const PathRouter& receiver) {
 }
 
 TEST(SelectionTest, KeepsOrderAndResendsNothingWithoutFaults) {
-  PathNetwork network(0, {.router_counts = {1, 3, 3, 3, 3, 2}, .max_worker_count = 3});
+  PathNetwork network(take_random_seed(),
+                      {.router_counts = {1, 3, 3, 3, 3, 2}, .max_worker_count = 3});
   network.packet_sizes.push_back(1500);
   network.get_delay = [](const PathRouter& sender, const PathRouter& receiver) {
     return 10ms + 300us * (sender.index + receiver.index);
