@@ -7,10 +7,9 @@ passes one border. A pair of members needs about five cores with its load, and a
 import argparse
 import json
 import subprocess
-import urllib.request
 from dataclasses import dataclass
 
-from scripts.lab_client import PROGRAM, Lab, open_temporary_lab
+from scripts.lab_client import PROGRAM, Lab, fetch_metric, open_temporary_lab
 
 MAX_LOSS_RATIO = 1e-4
 # A generator that skips more of its packets has not offered the requested rate.
@@ -40,14 +39,8 @@ def start_lab(lab: Lab, pair_count: int, border_count: int) -> None:
 
 def fetch_border_counters(lab: Lab) -> list[tuple[int, float]]:
     """Returns each border's forwarded packets and busy seconds."""
-    counters = []
-    for node in lab.fetch_nodes().values():
-        if node["kind"] == "border":
-            with urllib.request.urlopen(f"http://{node['metrics']}/metrics.json") as response:
-                busy_s = sum(sample["value"] for sample in json.load(response)
-                             if sample["name"] == "zanmere_worker_busy_seconds_total")
-            counters.append((node["forwarded_count"], busy_s))
-    return counters
+    return [(node["forwarded_count"], fetch_metric(node, "zanmere_worker_busy_seconds_total"))
+            for node in lab.fetch_nodes().values() if node["kind"] == "border"]
 
 
 def run_trial(lab: Lab, pair_count: int, rate_mpps: float, duration_s: int) -> Trial:

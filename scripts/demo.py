@@ -14,7 +14,7 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import Any
 
-from scripts.lab_client import CommandError, Lab, Node, open_temporary_lab, wait_until
+from scripts.lab_client import CommandError, Lab, Node, fetch_metric, open_temporary_lab, wait_until
 
 LAB_OPTIONS = ("--shape", "3x2x3", "--skew-ms", "500")
 PERIOD_S = 10
@@ -42,6 +42,10 @@ def build_query(source: Node, destination: Node) -> bytes:
     udp = struct.pack("!HHH2x16s", 40_000, DNS_PORT, 24, os.urandom(16))
     return struct.pack("!BxH4xBB2x4s4s", 0x45, 20 + len(udp), 64, socket.IPPROTO_UDP,
                        *addresses) + udp
+
+
+def count_resent_packets(routers: list[Node]) -> int:
+    return sum(int(fetch_metric(router, "zanmere_resent_packets_total")) for router in routers)
 
 
 class Observer:
@@ -204,9 +208,14 @@ class Demonstration:
         print("\n5. A border router fails")
         border = max((node for node in self.lab.fetch_nodes().values() if node["kind"] == "border"),
                      key=lambda node: int(node["forwarded_count"]))
+        survivors = [node for node in self.nodes.values()
+                     if node["kind"] != "replica" and node["name"] != border["name"]]
+        earlier_count = count_resent_packets(survivors)
         os.kill(border["pid"], signal.SIGKILL)
         print("   killed {name}, which had forwarded {forwarded_count:,} packets".format(**border))
         time.sleep(1)
+        print(f"   the other routers resent {count_resent_packets(survivors) - earlier_count:,} "
+              "packets; step 6 checks that none is lost")
 
     def _check_traffic(self, report: dict[str, Any]) -> None:
         self._check(report["has_passed"] and report["received_count"] == report["sent_count"] > 0,

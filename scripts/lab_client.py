@@ -6,6 +6,7 @@ import os
 import subprocess
 import tempfile
 import time
+import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -78,6 +79,12 @@ def open_temporary_lab() -> Iterator[Lab]:
         finally:
             if (lab.directory / "manifest").exists():
                 lab.run("down")
+
+
+def fetch_metric(node: Node, name: str) -> float:
+    """Returns the sum of the node's samples of the metric `name`, over all labels."""
+    with urllib.request.urlopen(f"http://{node['metrics']}/metrics.json") as response:
+        return float(sum(item["value"] for item in json.load(response) if item["name"] == name))
 
 
 def wait_until(predicate: Callable[[], object], description: str, timeout_s: float = 60) -> float:
