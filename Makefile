@@ -80,14 +80,20 @@ test-dpdk-cards: package
 	@scripts/install-packages.sh scripts/packages-installation.txt
 	tests/installation/run.sh build/installation dpdk build/zanmere_*.deb build/zanmere*.deb
 
-# Release 0.2.0, which is built from the repository's history.
-PREVIOUS_RELEASE := 68a0863
+# The earlier release is built from the repository's history. 0.1.0 cannot run beside a later one.
+FROM ?= 0.2.0
+COMMIT_0.1.0 := f7c78c7
+COMMIT_0.2.0 := 68a0863
 test-upgrade: package setup-test
+	$(if $(COMMIT_$(FROM)),,$(error FROM=$(FROM) must be 0.1.0 or 0.2.0))
 	@scripts/install-packages.sh scripts/packages-installation.txt
-	git archive --prefix=previous-release/ $(PREVIOUS_RELEASE) | tar -x -C build
+	rm -rf build/previous-release
+	git archive --prefix=previous-release/ $(COMMIT_$(FROM)) | tar -x -C build
 	$(MAKE) -C build/previous-release package
+ifneq ($(FROM),0.1.0)
 	ZANMERE_PREVIOUS_BINARY=build/previous-release/build/bin/zanmere \
 		$(PYTEST) -rP tests/upgrade/test_mixed_routers.py tests/upgrade/test_rolling_upgrade.py
+endif
 	tests/installation/run.sh build/installation upgrade build/previous-release/build/zanmere_*.deb \
 		build/previous-release/docs build/zanmere_*.deb
 

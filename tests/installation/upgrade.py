@@ -1,5 +1,5 @@
-"""A federation is installed and filled by the previous release's package and manual. It is then
-upgraded by the steps of docs/upgrade.md.
+"""A federation is installed and filled by an earlier release's package and manual. It is then
+upgraded by the changelog's steps for that release.
 """
 
 import json
@@ -8,9 +8,10 @@ from pathlib import Path
 
 import pytest
 
-from installation.machine import (assert_gateway_forwards, assert_nothing_spoofed_passes,
-                                  convert_member_to_gateway, create_gateway_links,
-                                  follow_enrolment_guide, read_property, run_shell, wait_for_status)
+from installation.machine import (GATEWAY_UNIT, assert_gateway_forwards,
+                                  assert_nothing_spoofed_passes, convert_member_to_gateway,
+                                  create_gateway_links, follow_enrolment_guide, read_property,
+                                  run_shell, wait_for_status)
 from support.release_data import LISTING_COMMANDS, assert_preserved
 from support.waiting import wait_until
 
@@ -74,8 +75,41 @@ def wait_until_ready():
         wait_for_status(unit)
 
 
+def run_changelog_step(command):
+    assert f"`{command}`" in Path("CHANGELOG.md").read_text(), f"the changelog lacks {command=}"
+    run_shell(command)
+
+
+def install_package():
+    process_ids = [read_property(unit, "MainPID") for unit in UNITS]
+    run_shell("apt-get install -qq ./build/zanmere_*.deb")
+    assert [read_property(unit, "MainPID") for unit in UNITS] == process_ids
+
+
+def upgrade_in_maintenance_window():
+    run_shell("north alliance export /root/north.toml; cp /root/north.toml /etc/zanmere")
+    install_package()
+    run_changelog_step("systemctl restart 'zanmere-replica@*'")
+    with open(f"/etc/systemd/system/{GATEWAY_UNIT}.service.d/gateway.conf", "a") as file:
+        file.write("[Unit]\nWants=zanmere-gateway.service\n")
+    run_changelog_step("systemctl daemon-reload")
+    run_changelog_step("systemctl restart 'zanmere-router@*'")
+    run_changelog_step("nft delete table inet zanmere")
+    wait_until_ready()
+
+
+def upgrade_node_by_node():
+    install_package()
+    for unit in UNITS:
+        run_shell(f"systemctl restart {unit}")
+        wait_for_status(unit)
+
+
+UPGRADE_PROCEDURES = {"zanmere 0.1.0": upgrade_in_maintenance_window,
+                      "zanmere 0.2.0": upgrade_node_by_node}
+
+
 def test_previous_release_is_installed_and_filled(previous):
-    assert run_shell("zanmere --version") == "zanmere 0.2.0"
     follow_enrolment_guide(PREVIOUS_MANUAL_DIRECTORY)
     # The guide has replaced this replica, so it cannot start with the current descriptor.
     run_shell("systemctl disable --now zanmere-replica@gamma-replica")
@@ -87,24 +121,20 @@ def test_previous_release_is_installed_and_filled(previous):
     run_previous_commands(1)
     wait_until_ready()
 
-    previous.update(options=list_options(), metrics=list_metrics(),
+    previous.update(version=run_shell("zanmere --version"), options=list_options(),
+                    metrics=list_metrics(),
                     listings=wait_until(read_stable_listings, "every change has taken effect"))
 
 
-def test_rolling_restarts_pass_nothing_spoofed():
+def test_upgrade_passes_nothing_spoofed(previous):
     for alliance in ALLIANCES:
         run_shell(f"{alliance} registry backup /root/{alliance}.backup")
-    process_ids = [read_property(unit, "MainPID") for unit in UNITS]
 
     with assert_nothing_spoofed_passes():
-        run_shell("apt-get install -qq ./build/zanmere_*.deb")
-        assert [read_property(unit, "MainPID") for unit in UNITS] == process_ids
-        for unit in UNITS:
-            run_shell(f"systemctl restart {unit}")
-            wait_for_status(unit)
-        run_shell("zanmere-gateway --status")
+        UPGRADE_PROCEDURES[previous["version"]]()
+        run_changelog_step("zanmere-gateway --status")
 
-    assert run_shell("zanmere --version") != "zanmere 0.2.0"
+    assert run_shell("zanmere --version") not in UPGRADE_PROCEDURES
     assert_gateway_forwards()
 
 
@@ -115,6 +145,16 @@ def test_nothing_stored_is_lost(previous):
     assert "ignored the stored state" not in run_shell("journalctl --unit 'zanmere-*'")
     for name in "gamma-router", "gamma-border":
         assert read_property(f"zanmere-router@{name}", "StatusText") != "ready"
+
+
+def test_recovery_key_is_registered_and_import_is_repeated():
+    run_shell("""
+        cd /root
+        zanmere identity create recovery
+        zanmere identity export recovery recovery recovery.toml
+        north registry recovery-key recovery.toml
+        federation registry recovery-key recovery.toml
+        north prefix import as64501 round1/roas.csv""")
 
 
 def test_alliances_activate_the_new_version():
