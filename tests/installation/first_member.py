@@ -64,8 +64,8 @@ def test_router_passes_native_traffic_before_it_is_registered():
     create_links()
     run_shell("cp ~alpha/north.toml /root")
     run_step(2)
-    run_step(3)
 
+    assert "status: in force" in run_step(3)
     assert_non_member_is_reachable()
     wait_until(lambda: "not registered" in run_shell(f"zanmere router status {CONFIG}"),
                "the router reports that its key is not registered")
@@ -77,7 +77,7 @@ def test_trial_tags_traffic_and_counts_spoofed_packets():
     # This federation has two levels, so its root takes the part of `europe`.
     run_shell(f"cd /root; federation {commands['europe']}; north {commands['north']}")
 
-    assert "trial" in run_step(4)
+    assert "stage: trial" in run_step(4)
     assert_hub_is_reachable()
     assert is_spoofed_packet_delivered()
     wait_until(lambda: "10.4.0.0/24" in run_shell(f"zanmere router top {CONFIG}"),
@@ -88,6 +88,7 @@ def test_enforced_member_drops_spoofed_packets():
     run_step(5)
     run_shell("north prefix enforce as64500")
 
+    assert "stage: enforced" in run_shell(f"zanmere router status {CONFIG}")
     assert_hub_is_reachable()
     assert not is_spoofed_packet_delivered()
 
@@ -98,3 +99,14 @@ def test_member_stays_enforced_after_reboot():
     assert_hub_is_reachable()
     assert_non_member_is_reachable()
     assert not is_spoofed_packet_delivered()
+
+
+def test_member_leaves_and_its_host_keeps_forwarding_after_reboot():
+    section = read_section("installation", "Take a gateway out of service")
+    (undo_command,) = re.findall("(?m)^    (.*)", section)
+
+    run_shell(f"north member leave as64500\n{undo_command}\n"
+              "systemctl disable --now zanmere-router@member")
+
+    assert_non_member_is_reachable()
+    assert is_spoofed_packet_delivered()
