@@ -35,7 +35,7 @@ class MemberNetwork : public PathNetwork {
   /// Kills `failed_router`, which stays down for the rest of the test.
   void kill_member_router(PathRouter& failed_router) {
     kill_router(failed_router);
-    allow_copies(1h);
+    allow_copies(failed_router, 1h);
   }
 
   /// The router that fails first, and another one.
@@ -78,7 +78,7 @@ TEST_P(MemberRouterTest, PowerLossDuplicatesUnderOneRoundTrip) {
 TEST_P(MemberRouterTest, HangLosesNothing) {
   for (const Duration duration : {100ms, 500ms, 2000ms}) {
     router_.paused_until = scheduler_.get_time() + duration;
-    network_.allow_copies(duration);
+    network_.allow_copies(router_, duration);
     network_.send_traffic(duration + 500ms, kInterval);
   }
 }
@@ -93,7 +93,7 @@ TEST_P(MemberRouterTest, FailureWhilePassingPacketsToASiblingLosesNothing) {
     has_passed_packet |= is_passed;
     return is_passed;
   });
-  network_.allow_copies(1h);
+  network_.allow_copies(router_, 1h);
   for (int count = 0; count < 500 && !has_passed_packet; ++count)
     network_.send_traffic(2 * kInterval, kInterval);
   network_.send_traffic(40ms, kInterval);
@@ -114,7 +114,7 @@ TEST_P(MemberRouterTest, SiblingFailsJustAfterARecovery) {
 
 TEST_P(MemberRouterTest, RecoveredRouterStopsTheCopies) {
   PathNetwork::kill_router(router_);
-  network_.allow_copies(4s);
+  network_.allow_copies(router_, 4s);
   network_.send_traffic(1s, 20ms);
   network_.start_router(router_);
   network_.send_traffic(5s, 20ms);
@@ -148,7 +148,9 @@ TEST_P(MemberRouterTest, UnnoticedRestartLosesNothing) {
   network_.start_router(network_.routers.front());
   scheduler_.run_for(5s);
   network_.start_router(router_);
-  network_.allow_copies(3s);
+  network_.allow_copies(router_, 3s);
+  // A delegated packet and a diverted copy of it can end at two different siblings.
+  network_.allow_copies(network_.sibling, 3s);
   scheduler_.run_for(1550ms);
   network_.send_traffic(500ms, kInterval);
 }
@@ -158,7 +160,7 @@ TEST_P(MemberRouterTest, RouterThatCannotDeliverDelegatesEachPacketOnce) {
   const std::size_t first_index = network_.packets.size();
   router_.snapshot.host_fault = "the inside link is down";
   router_.snapshot.can_deliver = false;
-  network_.allow_copies(1h);
+  network_.allow_copies(router_, 1h);
   // The borders resend to a sibling the packets that the router also delegates to it.
   drop_datagrams(network_, [&](const Transmission& sent) {
     return &sent.sender == &router_ && sent.receiver.stage != kLastStage;
@@ -177,7 +179,7 @@ TEST_P(MemberRouterTest, RoutersThatAreCutOffFromEachOtherLoseNothing) {
     return sent.sender.stage == kLastStage &&
            (sent.receiver.stage == kLastStage || sent.sender.index == silent_index);
   });
-  network_.allow_copies(4s);
+  for (PathRouter& router : network_.routers) network_.allow_copies(router, 4s);
   network_.send_traffic(4s, 2ms);
   network_.faults.clear();
 
@@ -192,6 +194,11 @@ TEST_P(MemberRouterTest, ShutdownDuplicatesNothing) {
 }
 
 TEST_P(MemberRouterTest, RandomLossOnAllLinksDuplicatesNothing) {
+  drop_datagrams(network_, [&](const Transmission&) { return scheduler_.draw_boolean(3); });
+  network_.send_traffic(3s, 2ms);
+}
+
+TEST_P(MemberRouterTest, RandomLossOfProbeAcknowledgementsDuplicatesNothing) {
   // Without jitter, a round of probes arrives in one batch.
   network_.get_delay = [](const PathRouter&, const PathRouter&) { return GetParam() * 50us; };
   drop_datagrams(network_, [&](const Transmission& sent) {
@@ -229,7 +236,7 @@ TEST_P(DoubleFaultTest, RouterFailureAroundABorderFaultLosesNothing) {
     if (scheduler.draw_boolean(30)) {
       const Duration duration = scheduler.draw_duration(100ms, 2s);
       network.router.paused_until = scheduler.get_time() + duration;
-      return network.allow_copies(duration);
+      return network.allow_copies(network.router, duration);
     }
     network.kill_member_router(network.router);
     network.router.has_lost_power = scheduler.draw_boolean(50);

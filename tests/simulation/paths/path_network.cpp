@@ -238,8 +238,13 @@ void PathNetwork::check_delivery(const PathRouter& router, const Bytes& packet) 
   PacketRecord& record = packets.at(number);
   require_that((record.delivering_routers >> router.index & 1) == 0,
                "packet {} is delivered twice by one router", number);
-  require_that(!record.delay || record.send_time < copy_end_time_,
-               "packet {} is delivered by two routers without a fault of either", number);
+  for (std::size_t index = 0; record.delivering_routers >> index != 0; ++index) {
+    const Duration copy_end_time =
+        std::max(router.copy_end_time, get_router(router.stage, index).copy_end_time);
+    require_that((record.delivering_routers >> index & 1) == 0 || record.send_time < copy_end_time,
+                 "packet {} is delivered by the routers {} and {} without a fault of either",
+                 number, index, router.index);
+  }
   record.delivering_routers |= 1U << router.index;
   require_that(
       packet == make_numbered_packet(number) && get_end(router.stage) != record.flow_index % 2,

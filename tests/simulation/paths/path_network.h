@@ -48,6 +48,8 @@ struct PathRouter {
   Duration paused_until{};
   /// Datagrams that the router has sent no longer arrive, as if they had waited in its host.
   bool has_lost_power = false;
+  /// See `PathNetwork::allow_copies`.
+  Duration copy_end_time{};
   /// The time that a worker needs for each tagged packet.
   Duration processing_time{};
 };
@@ -87,10 +89,12 @@ class PathNetwork {
   /// Sends packets in both directions for `duration`, one per `interval`. Throws `Violation` as
   /// soon as one is delivered changed, at the wrong member, or twice without `allow_copies`.
   void send_traffic(Duration duration, Duration interval);
-  /// Declares that a router of the last member is down, hung, unready or cut off from a sibling for
-  /// `duration` from now. Each of its routers may then deliver a packet once, if that is sent
+  /// Declares that `router` of the last member is down, hung, unready or cut off from a sibling for
+  /// `duration` from now. It and one sibling may then both deliver a packet, if that is sent
   /// within 2 s of the fault's end. No router may ever deliver a packet twice.
-  void allow_copies(Duration duration) { copy_end_time_ = scheduler.get_time() + duration + 2s; }
+  void allow_copies(PathRouter& router, Duration duration) const {
+    router.copy_end_time = std::max(router.copy_end_time, scheduler.get_time() + duration + 2s);
+  }
   /// Sends one packet from `router` of the first member.
   void send_packet(PathRouter& router, std::uint16_t size);
   /// Waits until no packet can arrive any more, and returns how many have not.
@@ -134,7 +138,6 @@ class PathNetwork {
   [[nodiscard]] Bytes make_numbered_packet(std::uint32_t number) const;
 
   std::size_t max_worker_count_;
-  Duration copy_end_time_{};
   std::vector<std::uint32_t> highest_numbers_ = std::vector<std::uint32_t>(UINT16_MAX + 1);
 };
 

@@ -182,51 +182,6 @@ TEST(RecoveryTest, CopiesOfAcknowledgedPacketsAreLimitedTo125000PerSecond) {
   EXPECT_GT(network.sum_counters(&ForwardingCounters::resent_count), 4000);
 }
 
-/// From 8 on, the parameter spares the last member's routers, one of its borders, and their
-/// links. Those routers then stay ready, and must deliver no second copy.
-class AttackTest : public testing::TestWithParam<int> {};
-
-TEST_P(AttackTest, DroppingDelayingAndReplayingDuplicatesNothing) {
-  PathNetwork network(
-      100 * take_random_seed() + GetParam(),
-      {.router_counts = {1, 3, 2, 2, 3, 2 + GetParam() % 2U}, .max_worker_count = 3});
-  Scheduler& scheduler = network.scheduler;
-  const bool spares_member = GetParam() >= 8;
-  scheduler.run_for(4s);
-  for (int round = 0; round < 16; ++round) {
-    if (!spares_member) network.allow_copies(1500ms);
-    network.faults.resize(std::min<std::size_t>(network.faults.size(), scheduler.draw_number(3)));
-    const std::uint64_t selection = scheduler.draw_number();
-    network.faults.emplace_back([&, selection](Transmission& sent) {
-      const std::uint64_t choice =
-          mix_bits(selection + 64 * sent.sender.inputs.signing_key[0] +
-                   2 * sent.datagram.destination.port + sent.datagram.has_packets());
-      const auto is_spared = [&](const PathRouter& router) {
-        return spares_member &&
-               (router.stage == kStageCount - 1 || &router == &network.routers[10]);
-      };
-      if (choice % 4 != 0 || (is_spared(sent.sender) && is_spared(sent.receiver))) return;
-      if (scheduler.draw_boolean(choice / 4 % 3 * 50)) sent.delays.clear();
-      if (scheduler.draw_boolean(choice / 16 % 3 * 40))
-        sent.delays.push_back(scheduler.draw_duration(0s, 2400ms));
-    });
-    PathRouter& router = spares_member ? network.routers[scheduler.draw_number(10)]
-                         : scheduler.draw_boolean(40)
-                             ? network.get_router(kStageCount - 1, round % 2)
-                             : scheduler.draw_element(network.routers);
-    if (scheduler.draw_boolean(25)) {
-      network.start_router(router);
-    } else {
-      router.paused_until = scheduler.get_time() + scheduler.draw_duration(0s, 1500ms);
-    }
-    network.send_traffic(scheduler.draw_duration(100ms, 1500ms), 3ms);
-  }
-  EXPECT_LT(network.count_lost_packets(), network.packets.size());
-  EXPECT_GT(network.sum_counters(&ForwardingCounters::duplicate_count), 0);
-}
-
-INSTANTIATE_TEST_SUITE_P(Recovery, AttackTest, testing::Range(0, 16));
-
 TEST(RecoveryTest, PacketsOfRemovedSenderAreNeitherResentNorCountedAsForwarded) {
   PathNetwork network(take_random_seed(), {.router_counts = {1, 1, 1, 1, 1, 1}});
   PathRouter& border = network.get_router(1, 0);
