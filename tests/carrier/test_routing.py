@@ -9,6 +9,7 @@ from carrier.back_ends import DpdkGateway
 from carrier.gateways import TunGateway
 from carrier.routed_site import RoutedSite
 from carrier.routing_daemons import Bird, Frr
+from support.promises import COPY_WINDOW_S
 from support.report import Report
 
 MAX_OUTAGE_S = 1
@@ -35,19 +36,22 @@ def member(testbed, tmp_path, daemon_class):
 
 
 class RouterFaultReport(Report):
-    """Excuses one second copy of a packet to the member within 2 s of its router's fault.
+    """Excuses one second copy of a packet to the member within 2 s of its router's death.
 
-    The failed router may have delivered the packet without acknowledging it. A host behind both
-    routers cannot tell which of them has delivered a copy.
+    A host behind both routers cannot tell which of them has delivered a copy. The dead one can have
+    delivered only a packet that was sent before `exit_time`.
     """
 
-    def __init__(self, report, receiver, fault_time):
-        self._receiver, self._fault_time = receiver, fault_time
+    def __init__(self, report, receiver, kill_time, exit_time):
+        (log,) = report.logs
+        self._receiver, self._kill_time = receiver, kill_time
+        self._end_sequence = log.find_sequence(exit_time)
         super().__init__(report.logs, report.deliveries)
 
     def _check_copy(self, flow, delivery, other, *further_copies):
-        delay_s = max(delivery.start_time, other.start_time) - self._fault_time
-        if further_copies or flow.receiver != self._receiver or not 0 <= delay_s <= 2:
+        delay_s = max(delivery.start_time, other.start_time) - self._kill_time
+        if (further_copies or flow.receiver != self._receiver or not 0 <= delay_s <= COPY_WINDOW_S
+                or min(delivery.end_sequence, other.end_sequence) > self._end_sequence):
             super()._check_copy(flow, delivery, other, *further_copies)
 
 
@@ -76,12 +80,14 @@ def test_traffic_leaves_a_killed_router_and_returns(member):
     with member.create_traffic() as traffic:
         kill_time = time.time()
         router.kill()
+        exit_time = time.time()
         member.wait_for_routing(gateway_count=1)
         router.start()
         router.wait_until_ready()
         member.wait_for_routing()
 
-    check_outage(traffic, RouterFaultReport(traffic.report, member.site.host.namespace, kill_time))
+    check_outage(traffic, RouterFaultReport(traffic.report, member.site.host.namespace, kill_time,
+                                            exit_time))
 
 
 @use_layouts("tun-bird", "dpdk-bird")

@@ -26,8 +26,8 @@ def routers(lab):
 
 
 def create_traffic(lab):
-    sender, receiver, _ = lab.list_nodes("member")
-    return Traffic([receiver], create_flows([(sender, receiver)] * PAIR_REPEAT_COUNT), PACKET_RATE)
+    sender, *routers = lab.list_nodes("member")
+    return Traffic(routers, create_flows([(sender, routers[0])] * PAIR_REPEAT_COUNT), PACKET_RATE)
 
 
 def wait_until_forwarding(router):

@@ -98,13 +98,13 @@ def test_dropped_and_replayed_datagrams_duplicate_nothing_with_two_routers_per_m
     for path in map(lab.get_config_path, list_routers(lab)):
         path.write_text(path.read_text().replace("use_offload = true", "use_offload = false"))
     lab.up()
-    first, second = members = lab.list_nodes("member")
+    first, second = lab.list_nodes("member")
     member_routers = [first, lab.add_second_router(first), second, lab.add_second_router(second)]
     lab.wait_until_ready()
     routers = member_routers + lab.list_nodes("border")
     flows = create_flows(list(zip(member_routers, [second, second, first, first])) * 8)
 
-    with (Traffic(members, flows) as traffic, Replayer(routers),
+    with (Traffic(member_routers, flows) as traffic, Replayer(routers),
           drop_datagrams(f"{match_datagrams(routers, routers)} numgen random mod 100 < 3")):
         time.sleep(max(REPLAY_DELAYS_S) + FAULT_DURATION_S)
 

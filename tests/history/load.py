@@ -56,8 +56,8 @@ def create_mapped_source_flow(victim, receiver):
 
 
 def record_member_traffic(lab, record_directory, nodes, member, workload):
-    with record_part(record_directory) as history, Recorder([member]) as recorder:
-        own_routers = [node for node in nodes if node.member_name == member.name]
+    own_routers = [node for node in nodes if node.member_name == member.name]
+    with record_part(record_directory) as history, Recorder(own_routers) as recorder:
         others = [other for other in select_members(nodes) if other != member]
         distant = next(other for other in others if other.alliance != member.alliance)
         routes = [(border, distant) for border in select_nodes(nodes, "border", member.alliance)]

@@ -7,7 +7,7 @@ import uuid
 
 from history.events import History
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 SUFFIX = f".history{FORMAT_VERSION}"
 
 

@@ -72,25 +72,25 @@ def test_failover_check_allows_no_loss(node, kind, lost_second, is_valid):
     assert (list(traffic.check_failovers()) == []) == is_valid
 
 
-@pytest.mark.parametrize("kind, node, delivery_time, sources, is_valid", [
+@pytest.mark.parametrize("kind, node, delivery_time, routers, is_valid", [
     ("kill", SIBLING, 20, ["first", "second"], True),
     ("pause", SIBLING, 27, ["first", "second"], True),
     ("drop_incoming", SIBLING, 21, ["first", "second"], True),
     ("kill", SIBLING, 19.9, ["first", "second"], False),
     ("kill", SIBLING, 27.1, ["first", "second"], False),
     ("kill", SIBLING, 21, ["first", "first"], False),
-    ("kill", SIBLING, 21, ["first", "second", "restarted first"], False),
-    ("kill", RECEIVER, 21, ["first", "restarted first"], False),
+    ("kill", SIBLING, 21, ["first", "second", "first"], False),
+    ("kill", RECEIVER, 21, ["first", "first"], False),
     ("kill", SENDER, 21, ["first", "second"], False),
     ("kill", BORDER, 21, ["first", "second"], False),
     ("isolate", SIBLING, 21, ["first", "second"], False),
     ("block_registry", SIBLING, 21, ["first", "second"], False),
     ("lose_10_percent", SIBLING, 21, ["first", "second"], False)])
-def test_only_a_fault_of_a_sibling_excuses_a_copy(kind, node, delivery_time, sources, is_valid):
+def test_only_a_fault_of_a_sibling_excuses_a_copy(kind, node, delivery_time, routers, is_valid):
     log = SendLog([FLOW])
     log.record_round(delivery_time, 1)
-    deliveries = [Delivery("receiver", 0, 1, delivery_time, delivery_time, source)
-                  for source in sources]
+    deliveries = [Delivery("receiver", 0, 1, delivery_time, delivery_time, router)
+                  for router in routers]
 
     traffic = TrafficCheck(History(faults=[Fault(kind, [node], 20, 22, 25)], other_logs=[log],
                                    recordings=[{FLOW.template: deliveries}]))

@@ -12,7 +12,7 @@ from pathlib import Path
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from support.administration import create_identity
-from support.node import Node, format_endpoint, is_process_running
+from support.node import ENDPOINT_FIELDS, Node, format_endpoint, is_process_running
 from support.program import BINARY, SANITIZER_ENVIRONMENT, run_zanmere
 from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 
@@ -81,7 +81,7 @@ class Lab:
         """Registers and starts `member.describe_second_router()`, which may not be ready yet."""
         router = member.describe_second_router()
         config = self.get_config_path(member).read_text()
-        for key in "metrics", "outside", "inside":
+        for key in ENDPOINT_FIELDS:
             config = config.replace(*(format_endpoint(*getattr(node, key))
                                       for node in (member, router)))
         path = self.get_config_path(router)

@@ -57,9 +57,9 @@ class Node:
         return node
 
     def describe_second_router(self):
-        """Returns another router of this member, with the same `deliver` and `upstream`."""
+        """Returns another router of this member, with endpoints of its own."""
         endpoints = {key: (self.outside[0], getattr(self, key)[1] + SECOND_ROUTER_PORT_OFFSET)
-                     for key in ("metrics", "outside", "inside")}
+                     for key in ENDPOINT_FIELDS}
         return self.replace(name=f"{self}-second", **endpoints)
 
     def get_address(self, version=4):

@@ -49,8 +49,8 @@ class Delivery:
     end_sequence: int
     start_time: float
     end_time: float
-    # The UDP endpoint that they came from. A router uses one for all packets of a flow.
-    source: tuple | None = None
+    # The name of the router that delivered them, if the receiver can tell.
+    router: str | None = None
 
 
 class Loss(NamedTuple):
@@ -145,7 +145,7 @@ class Report:
             self.losses.append(Loss(flow, log, next_sequence, log.sequence_count))
 
     def _check_copy(self, flow, delivery, other, *further_copies):
-        if (further_copies or delivery.receiver != other.receiver or delivery.source == other.source
+        if (further_copies or delivery.receiver != other.receiver or delivery.router == other.router
                 or not self._may_duplicate(flow, max(delivery.end_time, other.end_time))):
             self.violations.append(f"duplicate of {flow}: {delivery} and {other}")
         else:

@@ -84,7 +84,8 @@ class Recorder(BackgroundTask):
     """Records what arrives at the `deliver` and `upstream` endpoints of members.
 
     `deliveries` maps each template to its `Delivery` list. The receiver of an `upstream` endpoint
-    is named "MEMBER.upstream".
+    is named "MEMBER.upstream". Each of a member's routers has its own endpoints, which identify it
+    across restarts, so `members` must list all of them.
     """
 
     def __init__(self, members=()):
@@ -94,15 +95,14 @@ class Recorder(BackgroundTask):
             self.add_member(member)
 
     def add_member(self, member):
-        endpoints = {member.name: member.deliver, f"{member}.upstream": member.upstream}
-        for name, endpoint in endpoints.items():
-            self.add_receiver(bind_receiver(endpoint), name)
+        for suffix, endpoint in ("", member.deliver), (".upstream", member.upstream):
+            self.add_receiver(bind_receiver(endpoint), member.member_name + suffix, member.name)
 
-    def add_receiver(self, receiver, name):
+    def add_receiver(self, receiver, name, router_name=None):
         """Takes ownership of the bound UDP socket `receiver`."""
         receiver.setblocking(False)
         receiver.setsockopt(socket.SOL_UDP, UDP_GRO, 1)
-        self._selector.register(receiver, selectors.EVENT_READ, name)
+        self._selector.register(receiver, selectors.EVENT_READ, (name, router_name))
 
     def has_delivered(self, flow, min_sequence=0):
         deliveries = reversed(self.deliveries.get(flow.template, []))
@@ -112,14 +112,14 @@ class Recorder(BackgroundTask):
         try:
             while not self._stop_event.is_set():
                 for key, _ in self._selector.select(timeout=0.05):
-                    self._receive_packets(key.fileobj, key.data)
+                    self._receive_packets(key.fileobj, *key.data)
         finally:
             for key in self._selector.get_map().values():
                 key.fileobj.close()
             self._selector.close()
 
-    def _receive_packets(self, receiver, name):
-        data, ancillary, _, source = receiver.recvmsg(MAX_DATAGRAM_SIZE, socket.CMSG_SPACE(4))
+    def _receive_packets(self, receiver, name, router_name):
+        data, ancillary, _, _ = receiver.recvmsg(MAX_DATAGRAM_SIZE, socket.CMSG_SPACE(4))
         now = time.time()
         size = int.from_bytes(ancillary[0][2], sys.byteorder) if ancillary else len(data)
         for offset in range(0, len(data), size):
@@ -127,10 +127,11 @@ class Recorder(BackgroundTask):
             deliveries = self.deliveries.setdefault(template, [])
             last = deliveries[-1] if deliveries else None
             if (last and last.end_sequence == sequence and last.receiver == name
-                    and last.source == source and now - last.start_time < MAX_DELIVERY_DURATION_S):
+                    and last.router == router_name
+                    and now - last.start_time < MAX_DELIVERY_DURATION_S):
                 last.end_sequence, last.end_time = sequence + 1, now
             else:
-                deliveries.append(Delivery(name, sequence, sequence + 1, now, now, source))
+                deliveries.append(Delivery(name, sequence, sequence + 1, now, now, router_name))
 
 
 class Traffic(contextlib.ExitStack):
