@@ -22,7 +22,6 @@ class UntaggedForwarder final : public BatchHandler {
                     const RangeTable& labels, PacketPort& port)
       : labels_(labels),
         port_(port),
-        is_in_place_(config.dpdk.has_value()),
         max_datagram_size_(config.path_mtu - kIpv4HeaderSize - kUdpHeaderSize),
         bundler_(0, config.use_offload),
         paths_(neighbors.size() * kMaxPathCount) {
@@ -44,7 +43,8 @@ class UntaggedForwarder final : public BatchHandler {
       const ByteView bytes = batch.frames[index].get_bytes();
       visit_packets(bytes, [&](ByteView packet) {
         packets_[pending_count_] = packet;
-        frame_indexes_[pending_count_++] = packet.size() == bytes.size() ? index : kNoFrame;
+        frame_indexes_[pending_count_++] =
+            batch.can_send_frames && packet.size() == bytes.size() ? index : kNoFrame;
         if (pending_count_ == kGroupSize) route_pending_packets();
       });
     }
@@ -81,7 +81,7 @@ class UntaggedForwarder final : public BatchHandler {
           neighbor_index * kMaxPathCount + (packet.flow_hash * path_count >> 32);
       if (path_count == 0) {
         bare_packets_.emplace_back() = packet.remove_stamp();
-      } else if (is_in_place_ && packet.frame_index != kNoFrame) {
+      } else if (packet.frame_index != kNoFrame) {
         OutgoingDatagram& datagram = datagrams_[datagram_count];
         datagram.destination = &next_hops_[path_index / kMaxPathCount].endpoint;
         datagram.data = const_cast<std::uint8_t*>(packet.bytes.data());
@@ -95,10 +95,7 @@ class UntaggedForwarder final : public BatchHandler {
         if (bundler_.is_full()) send_bundles();
       }
     }
-    if (datagram_count == 0) return;
-    // Every DPDK buffer has the headroom for outer headers, so the port moves no datagram.
-    port_.allocate_datagrams({datagrams_.data(), datagram_count});
-    port_.send_datagrams({datagrams_.data(), datagram_count});
+    if (datagram_count > 0) port_.send_frames({datagrams_.data(), datagram_count});
   }
 
   void send_bundles() {
@@ -116,7 +113,6 @@ class UntaggedForwarder final : public BatchHandler {
 
   const RangeTable& labels_;
   PacketPort& port_;
-  bool is_in_place_;
   std::uint16_t max_datagram_size_;
   Bundler bundler_;
   /// By neighbor index.

@@ -10,10 +10,13 @@ namespace zanmere {
 /// The lines of a 1,500-byte buffer. The processor's own prefetcher loads the rest of a longer one.
 constexpr std::size_t kMaxPrefetchLineCount = 24;
 
+/// How far a cursor may pass the end of its list.
+constexpr std::size_t kMaxUncheckedLineCount = 64;
+
 /// The entries after the end of a list. A prefetch of an unmapped address would walk the page
 /// table.
 inline constexpr auto kPrefetchListEnd = [] {
-  std::array<const void*, kMaxPrefetchLineCount> lines{};
+  std::array<const void*, kMaxUncheckedLineCount> lines{};
   lines.fill("");
   return lines;
 }();
@@ -21,16 +24,12 @@ inline constexpr auto kPrefetchListEnd = [] {
 /// A position in a `PrefetchList`. A loop works on a local copy, which stays in registers.
 class PrefetchCursor {
  public:
-  /// Starts to load the next cache line of the list, if there is one.
-  void prefetch_line() noexcept {
-    prefetch_line_unchecked();
-    check_end();
-  }
-  /// Like `prefetch_line`, but `check_end` must follow after at most `kMaxPrefetchLineCount` calls.
-  void prefetch_line_unchecked() noexcept { __builtin_prefetch(*next_++); }
+  /// Starts to load the next cache line of the list, if there is one. `check_end` must follow after
+  /// at most `kMaxUncheckedLineCount` calls.
+  void prefetch_line() noexcept { __builtin_prefetch(*next_++); }
   void check_end() noexcept { next_ = std::min(next_, end_); }
   void prefetch_remaining_lines() noexcept {
-    while (next_ < end_) prefetch_line_unchecked();
+    while (next_ < end_) prefetch_line();
   }
 
  private:
@@ -76,7 +75,7 @@ class PrefetchList {
     return output + std::min(line_count, kMaxPrefetchLineCount);
   }
 
-  std::array<const void*, (kCapacity + 1) * kMaxPrefetchLineCount> lines_;
+  std::array<const void*, kCapacity * kMaxPrefetchLineCount + kMaxUncheckedLineCount> lines_;
 };
 
 }  // namespace zanmere

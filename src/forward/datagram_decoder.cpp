@@ -24,7 +24,7 @@ FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
   PrefetchCursor empty_cursor;
   PrefetchCursor& cursor = context.table.is_border() ? empty_cursor : context.prefetch_cursor;
   cursor = compute_tags({jobs_.data(), count}, cursor);
-  accept_datagrams(context, batch, {claims_.data(), count}, packets);
+  accept_datagrams(context, {claims_.data(), count}, packets);
 }
 
 [[gnu::flatten, gnu::noinline]] std::size_t DatagramDecoder::check_headers(
@@ -48,7 +48,8 @@ FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
     }
     *job++ = make_mac_job(*record->key, bytes, claim->expected_tag.data());
     claim->record = record;
-    claim++->frame = &frame;
+    claim->frame = frame;
+    claim++->frame_index = get_buffer_index(batch, frame);
   });
   return claim - claims_.data();
 }
@@ -89,50 +90,51 @@ void DatagramDecoder::accept_bare_frame(const BatchContext& context, const Frame
   } else if (batch.origin == Origin::kOutside && !config_.accepts_bare_datagrams) {
     counters_.record_drop(DropReason::kMissingTag, /*is_from_inside=*/false, context.now, bytes);
   } else {
-    packets.add_packet(bytes, {.frame_index = get_buffer_index(batch, frame)});
+    packets.add_packet(
+        bytes, {.frame_index = get_buffer_index(batch, frame),
+                .sender_owner = batch.origin == Origin::kInside ? kOwnParticipant : kNoOwner});
   }
 }
 
 [[gnu::flatten, gnu::noinline]] void DatagramDecoder::accept_datagrams(const BatchContext& context,
-                                                                       const FrameBatch& batch,
                                                                        std::span<Claim> claims,
                                                                        PacketGroup& packets) {
   context.run_stage(claims, [&](const Claim& claim) {
-    const ByteView bytes = claim.frame->get_bytes();
-    const FrameIndex frame_index = get_buffer_index(batch, *claim.frame);
-    if (!are_tags_equal(claim.expected_tag.data(), load_tag_header(bytes).tag.data()))
-        [[unlikely]] {
-      counters_.record_drop(DropReason::kTagMismatch, /*is_from_inside=*/false, context.now, bytes);
-    } else if (!try_accept_single_packet(context.now.boot, claim, frame_index, packets))
-        [[unlikely]] {
-      accept_datagram(context, claim, frame_index, packets);
-    }
+    if (!try_accept_single_packet(context, claim, packets)) [[unlikely]]
+      accept_datagram(context, claim, packets);
   });
 }
 
-bool DatagramDecoder::try_accept_single_packet(BootTime now, const Claim& claim,
-                                               FrameIndex frame_index, PacketGroup& packets) {
-  const Frame frame = *claim.frame;
-  const StreamRecord& record = *claim.record;
-  const TagHeader& header = load_tag_header(frame.get_bytes());
-  if (header.type != DatagramType::kData || frame.size <= kTagHeaderSize + kStampSize ||
-      has_ecn_signal(frame.traffic_class) || record.stream == nullptr)
+bool DatagramDecoder::try_accept_single_packet(const BatchContext& context, const Claim& claim,
+                                               PacketGroup& packets) {
+  const ByteView bytes = claim.frame.get_bytes();
+  const TagHeader& header = load_tag_header(bytes);
+  if (!claim.has_valid_tag() || header.type != DatagramType::kData ||
+      bytes.size() < kTagHeaderSize + kStampSize + kIpv4HeaderSize ||
+      has_ecn_signal(claim.frame.traffic_class))
     return false;
-  const Stamp stamp{boost::endian::load_big_u64(frame.data + kTagHeaderSize)};
-  const ByteView packet = frame.get_bytes().subspan(kTagHeaderSize + kStampSize);
-  if (!stamp.has_flag(Stamp::kMarker) || measure_packet(packet) != packet.size()) return false;
-  IncomingStream& stream = *record.stream;
-  if (!stream.matches_header(header) || !stream.accept_datagram(header, now)) return false;
-  paths_.schedule_acknowledgement(*record.channel, stream, header, now);
-  packets.add_packet(packet, {stamp, record.sender, frame_index, record.sender_owner});
+  const Stamp stamp{boost::endian::load_big_u64(&bytes[kTagHeaderSize])};
+  const ByteView packet = bytes.subspan(kTagHeaderSize + kStampSize);
+  const StreamRecord& record = *claim.record;
+  IncomingStream* stream = record.stream;
+  if (!stamp.has_flag(Stamp::kMarker) || measure_packet(packet) != packet.size() ||
+      stream == nullptr || !stream->matches_header(header) ||
+      !stream->accept_datagram(header, context.now.boot))
+    return false;
+  if (stream->may_change_deadline()) [[unlikely]]
+    paths_.schedule_acknowledgement(*record.channel, *stream, header, context.now.boot);
+  packets.add_packet(packet, {stamp, record.sender, claim.frame_index, record.sender_owner});
   return true;
 }
 
 [[gnu::flatten, gnu::noinline]] void DatagramDecoder::accept_datagram(const BatchContext& context,
                                                                       const Claim& claim,
-                                                                      FrameIndex frame_index,
                                                                       PacketGroup& packets) {
-  const Frame& frame = *claim.frame;
+  const Frame& frame = claim.frame;
+  if (!claim.has_valid_tag()) {
+    return counters_.record_drop(DropReason::kTagMismatch, /*is_from_inside=*/false, context.now,
+                                 frame.get_bytes());
+  }
   const TagHeader& header = load_tag_header(frame.get_bytes());
   const std::uint32_t payload_size =
       header.type == DatagramType::kProbe ? 0 : frame.size - kTagHeaderSize;
@@ -143,7 +145,7 @@ bool DatagramDecoder::try_accept_single_packet(BootTime now, const Claim& claim,
           ? accept_fragment(context, claim, packets)
           : accept_payload(context, record, header,
                            {frame.data + kTagHeaderSize, payload_size, frame.traffic_class},
-                           frame_index, packets);
+                           claim.frame_index, packets);
   if (!reason) return;
   packets.remove_packets_from(previous_count);
   counters_.record_drop(*reason, /*is_from_inside=*/false, context.now, frame.get_bytes());
@@ -151,15 +153,14 @@ bool DatagramDecoder::try_accept_single_packet(BootTime now, const Claim& claim,
 
 [[gnu::noinline]] std::optional<DropReason> DatagramDecoder::accept_fragment(
     const BatchContext& context, const Claim& claim, PacketGroup& packets) {
-  const auto whole =
-      reassembler_.add_fragment(claim.frame->get_bytes(), claim.frame->traffic_class);
+  const auto whole = reassembler_.add_fragment(claim.frame.get_bytes(), claim.frame.traffic_class);
   if (!whole) return DropReason::kMalformed;
   if (whole->bytes.empty()) return std::nullopt;
   // Without memory the packet stays unacknowledged, so its sender resends it.
   const std::span copy = paths_.allocate_temporary(whole->bytes.size());
   if (copy.empty()) return std::nullopt;
   std::ranges::copy(whole->bytes, copy.begin());
-  TagHeader header = load_tag_header(claim.frame->get_bytes());
+  TagHeader header = load_tag_header(claim.frame.get_bytes());
   header.sequence = whole->sequence;
   StreamRecord record = *claim.record;
   return accept_payload(
@@ -189,12 +190,11 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
   const bool is_poll = header.type == DatagramType::kAcknowledgement && payload.size == 0;
   if (!record.stream->accept_datagram(header, context.now.boot, is_poll)) [[unlikely]]
     return DropReason::kReplay;
-  if (header.type != DatagramType::kAcknowledgement || is_poll)
+  if (header.carries_packets() ? record.stream->may_change_deadline()
+                               : header.type == DatagramType::kProbe || is_poll)
     paths_.schedule_acknowledgement(*record.channel, *record.stream, header, context.now.boot);
 
-  // The headers of the last packet overwrite the others. At a border, those are copied before that.
-  if (packet_count == 1 || (packet_count > 1 && context.table.is_border())) [[likely]]
-    packets.details[packets.get_count() - 1].frame_index = frame_index;
+  if (packet_count == 1) packets.details[first_index].frame_index = frame_index;
   if (has_ecn_signal(payload.traffic_class)) [[unlikely]]
     propagate_congestion(context, payload.traffic_class, first_index, packets);
   if (!acknowledgement.empty()) [[unlikely]]

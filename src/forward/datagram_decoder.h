@@ -29,8 +29,13 @@ class DatagramDecoder {
  private:
   /// A datagram whose header is valid.
   struct Claim {
+    [[nodiscard]] bool has_valid_tag() const noexcept {
+      return are_tags_equal(expected_tag.data(), load_tag_header(frame.get_bytes()).tag.data());
+    }
+
     const StreamRecord* record;
-    const Frame* frame;
+    Frame frame;
+    FrameIndex frame_index;
     MacTag expected_tag;
   };
 
@@ -43,15 +48,13 @@ class DatagramDecoder {
   void accept_bare_frame(const BatchContext& context, const FrameBatch& batch, const Frame& frame,
                          PacketGroup& packets);
 
-  void accept_datagrams(const BatchContext& context, const FrameBatch& batch,
-                        std::span<Claim> claims, PacketGroup& packets);
-  /// Accepts a verified datagram that is new in a known stream, and is one packet without a
+  void accept_datagrams(const BatchContext& context, std::span<Claim> claims, PacketGroup& packets);
+  /// Accepts a datagram that has a valid tag, is new in a known stream, and is one packet without a
   /// congestion mark. For any other, it returns false and changes nothing that matters.
-  [[nodiscard]] bool try_accept_single_packet(BootTime now, const Claim& claim,
-                                              FrameIndex frame_index, PacketGroup& packets);
-  /// Accepts or drops any verified datagram.
-  void accept_datagram(const BatchContext& context, const Claim& claim, FrameIndex frame_index,
-                       PacketGroup& packets);
+  [[nodiscard]] bool try_accept_single_packet(const BatchContext& context, const Claim& claim,
+                                              PacketGroup& packets);
+  /// Accepts or drops any datagram.
+  void accept_datagram(const BatchContext& context, const Claim& claim, PacketGroup& packets);
   // These two return why the datagram is dropped. The caller then removes the added packets.
   [[nodiscard]] std::optional<DropReason> accept_fragment(const BatchContext& context,
                                                           const Claim& claim, PacketGroup& packets);

@@ -11,12 +11,20 @@ constexpr Duration kBusyTimerInterval = 1ms;
 constexpr Duration kCleanupInterval = 1s;
 constexpr Duration kReadinessCheckInterval = 10ms;
 
-/// Returns the stamp of a received packet without the counts that applied to the previous hop.
-Stamp reset_hop_counts(const PacketGroup::Details& details) {
+/// Returns the stamp of a received packet without the counts that applied to the previous hop. If
+/// it `is_forwarded`, this router may have sent an earlier copy elsewhere.
+Stamp renew_stamp(const PacketGroup::Details& details, bool is_forwarded) {
   Stamp stamp = details.stamp;
+  if (!stamp.is_resent_or_relayed()) [[likely]]
+    return stamp;
   stamp.set_resend_count(0);
   if (!details.is_from_sibling()) stamp.set_relay_count(0);
+  if (is_forwarded && stamp.has_flag(Stamp::kResent)) stamp.bits |= Stamp::kDiverted;
   return stamp;
+}
+
+StampedPacket make_stamped_packet(ByteView bytes, Stamp stamp, FrameIndex frame_index = kNoFrame) {
+  return {bytes, stamp, hash_lane(bytes, stamp.get_lane()), frame_index};
 }
 
 /// Starts to load the two cache lines before `packet`, which will take its new headers.
@@ -39,7 +47,8 @@ Forwarder::Forwarder(const ForwarderConfig& config, const RandomValues& random_v
 
 void Forwarder::forward_batch(const ForwardingSnapshot& snapshot, Instant now,
                               const FrameBatch& batch) {
-  const BatchContext context = start_batch(snapshot, now);
+  BatchContext context = start_batch(snapshot, now);
+  context.can_send_frames = batch.can_send_frames;
   for (std::span rest = batch.frames; !rest.empty();) {
     const std::span group = rest.first(std::min(rest.size(), kFrameGroupSize));
     rest = rest.subspan(group.size());
@@ -70,6 +79,7 @@ BatchContext Forwarder::start_batch(const ForwardingSnapshot& snapshot, Instant 
     if (std::exchange(is_ready_, is_ready) != is_ready) paths_.announce_readiness(now.boot);
   }
   const Instant filtered_now = filter_clock_steps(snapshot.authorization, now);
+  paths_.update_epoch(filtered_now.wall);
   return {table,
           snapshot.make_rules(now),
           HeaderChecker(snapshot, now, filtered_now.wall),
@@ -105,48 +115,55 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
   const std::size_t count = packets_.get_count();
   if (labels_.size() < count) labels_.resize(count);
   context.table.get_addresses().find_labels(packets_.bytes.get_items(), labels_);
-  std::size_t index = 0;
-  context.run_stage(packets_.bytes.get_items(),
-                    [&](ByteView /*bytes*/) { classify_packet(context, origin, index++); });
+  const PacketGroup::Details* details = packets_.details.get_items().data();
+  const PacketLabels* labels = labels_.data();
+  context.run_stage(packets_.bytes.get_items(), [&](ByteView bytes) {
+    OwnerIndex receiver = context.rules.find_ordinary_receiver(details->sender_owner, *labels);
+    if (receiver == kNoOwner || details->is_from_sibling()) [[unlikely]]
+      receiver = classify_packet(context, origin, labels - labels_.data());
+    if (receiver < kNoOwner) {
+      add_departure(context, bytes, *details, receiver);
+    } else if (receiver == kOwnParticipant) {
+      packets_to_deliver_.append_item() = labels - labels_.data();
+    }
+    ++details;
+    ++labels;
+  });
   dispatch_packets(context);
-  for (const std::uint32_t packet_index : packets_to_deliver_.get_items())
-    deliver_tagged_packet(context, packet_index);
+  deliver_packets(context);
+  paths_.send_frames(context);
   prefetches_payloads_ = 8 * (packets_to_dispatch_.size() + packets_to_deliver_.size()) >= count;
   packets_.remove_packets_from(0);
   packets_to_dispatch_.clear();
   packets_to_deliver_.clear();
 }
 
-void Forwarder::classify_packet(const BatchContext& context, Origin origin, std::size_t index) {
+[[gnu::flatten, gnu::noinline]] OwnerIndex Forwarder::classify_packet(const BatchContext& context,
+                                                                      Origin origin,
+                                                                      std::size_t index) {
   const ByteView bytes = packets_.bytes[index];
   const PacketGroup::Details& details = packets_.details[index];
   const Rules& rules = context.rules;
-  Verdict verdict =
+  const Verdict verdict =
       details.is_tagged()
           ? rules.classify_tagged_packet(details.sender_owner, bytes, labels_[index], details.stamp)
       : origin == Origin::kInside   ? rules.classify_inside_packet(bytes, labels_[index])
       : origin == Origin::kInterior ? rules.classify_interior_packet(bytes, labels_[index])
                                     : rules.classify_bare_packet(bytes, labels_[index]);
-  if (bytes.size() > kMaxStampedPacketSize && verdict.action == Action::kTag) [[unlikely]]
-    verdict = DropReason::kMalformed;
   if ((verdict.action == Action::kDrop || verdict.would_drop || verdict.must_replace_source) &&
-      !apply_exceptional_verdict(context, origin, index, verdict)) [[unlikely]] {
-    return;
+      !apply_exceptional_verdict(context, origin, index, verdict)) {
+    return kNoOwner;
   }
-  if (verdict.action == Action::kTag) {
-    add_departure(context, index, verdict.next_owner);
-  } else if (verdict.action == Action::kDeliver && details.is_tagged()) {
-    packets_to_deliver_.append_item() = index;
-  } else {
-    const Exit exit = verdict.action == Action::kDeliver ? Exit::kInside : Exit::kUpstream;
-    bare_packets_[static_cast<std::size_t>(exit)].append_item() = {
-        bytes.data(), static_cast<std::uint32_t>(bytes.size()), details.frame_index};
-  }
+  if (verdict.action == Action::kTag) return verdict.next_owner;
+  if (verdict.action == Action::kDeliver && details.is_tagged()) return kOwnParticipant;
+  const Exit exit = verdict.action == Action::kDeliver ? Exit::kInside : Exit::kUpstream;
+  bare_packets_[static_cast<std::size_t>(exit)].append_item() = {
+      bytes.data(), static_cast<std::uint32_t>(bytes.size()), details.frame_index};
+  return kNoOwner;
 }
 
-[[gnu::noinline]] bool Forwarder::apply_exceptional_verdict(const BatchContext& context,
-                                                            Origin origin, std::size_t index,
-                                                            Verdict verdict) {
+bool Forwarder::apply_exceptional_verdict(const BatchContext& context, Origin origin,
+                                          std::size_t index, Verdict verdict) {
   const ByteView bytes = packets_.bytes[index];
   const PacketGroup::Details& details = packets_.details[index];
   const bool is_from_inside = origin == Origin::kInside;
@@ -154,7 +171,7 @@ void Forwarder::classify_packet(const BatchContext& context, Origin origin, std:
     const bool is_returned =
         details.stamp.has_flag(Stamp::kReturned) &&
         paths_.accept_returned_packet(context, *details.sender,
-                                      {bytes, details.stamp, hash_flow(bytes)});
+                                      make_stamped_packet(bytes, details.stamp));
     if (!is_returned)
       counters_.record_drop(verdict.drop_reason, is_from_inside, context.now, bytes);
     return false;
@@ -166,26 +183,27 @@ void Forwarder::classify_packet(const BatchContext& context, Origin origin, std:
   return true;
 }
 
-void Forwarder::add_departure(const BatchContext& context, std::size_t index,
-                              OwnerIndex next_owner) {
-  const ByteView bytes = packets_.bytes[index];
-  const PacketGroup::Details& details = packets_.details[index];
-  if (!details.is_tagged() && details.frame_index != kNoFrame) prefetch_headroom(bytes);
-  const std::uint32_t flow_hash = hash_flow(bytes);
-  Stamp stamp = details.is_tagged() ? reset_hop_counts(details) : make_stamp(context, flow_hash);
-  // This router may have sent an earlier copy elsewhere.
-  if (stamp.has_flag(Stamp::kResent)) stamp.bits |= Stamp::kDiverted;
+void Forwarder::add_departure(const BatchContext& context, ByteView bytes,
+                              const PacketGroup::Details& details, OwnerIndex next_owner) {
+  if (!details.is_tagged()) {
+    if (bytes.size() > kMaxStampedPacketSize) [[unlikely]]
+      return counters_.record_drop(DropReason::kMalformed, /*is_from_inside=*/true, context.now,
+                                   bytes);
+    if (details.frame_index != kNoFrame) prefetch_headroom(bytes);
+  }
+  const Stamp stamp = details.is_tagged() ? renew_stamp(details, /*is_forwarded=*/true)
+                                          : make_stamp(context, bytes);
   Departure& departure = packets_to_dispatch_.append_item();
-  departure.packet = {bytes, stamp, flow_hash, details.frame_index};
+  departure.packet = make_stamped_packet(bytes, stamp, details.frame_index);
   departure.route = &paths_.get_route(next_owner);
   departure.is_from_sibling = details.is_from_sibling();
 }
 
 [[gnu::flatten, gnu::noinline]] void Forwarder::dispatch_packets(const BatchContext& context) {
   // The selection is a chain of dependent loads. In a loop of its own, many chains overlap.
+  const BootTime now = context.now.boot;
   for (auto& [packet, route, channel, is_from_sibling] : packets_to_dispatch_.get_items())
-    channel = PathManager::select_channel(*route, packet.flow_hash, packet.stamp.get_lane(),
-                                          context.now.boot);
+    channel = PathManager::select_channel(*route, packet.flow_hash, packet.stamp.get_lane(), now);
   context.run_stage(packets_to_dispatch_.get_items(), [&](const Departure& departure) {
     const auto& [packet, route, channel, is_from_sibling] = departure;
     if (channel == nullptr || !paths_.send_packet(context, *route, *channel, packet)) [[unlikely]]
@@ -193,31 +211,33 @@ void Forwarder::add_departure(const BatchContext& context, std::size_t index,
   });
 }
 
-void Forwarder::deliver_tagged_packet(const BatchContext& context, std::size_t index) {
-  const PacketGroup::Details& details = packets_.details[index];
-  StampedPacket packet{packets_.bytes[index], reset_hop_counts(details), 0, details.frame_index};
-  // Only a packet that goes on to a sibling needs the hash, to select a path. Its lane suffices.
-  packet.flow_hash = packet.stamp.get_lane() * 0x0101'0101U;
-  if (paths_.accept_delivery(context, packet, details.is_from_sibling())) deliver_packet(packet);
+[[gnu::flatten, gnu::noinline]] void Forwarder::deliver_packets(const BatchContext& context) {
+  context.run_stage(packets_to_deliver_.get_items(), [&](std::uint32_t index) {
+    const PacketGroup::Details& details = packets_.details[index];
+    const StampedPacket packet = make_stamped_packet(
+        packets_.bytes[index], renew_stamp(details, /*is_forwarded=*/false), details.frame_index);
+    if (paths_.accept_delivery(context, packet, details.is_from_sibling())) deliver_packet(packet);
+  });
 }
 
-Stamp Forwarder::make_stamp(const BatchContext& context, std::uint32_t flow_hash) noexcept {
-  Stamp stamp = Stamp::make_stamp(compute_time_slot(context.now.wall), flow_hash, stamp_counter_++);
-  if (config_.reports_mtu) stamp.bits |= Stamp::kReportsMtu;
+Stamp Forwarder::make_stamp(const BatchContext& context, ByteView packet) noexcept {
+  Stamp stamp =
+      Stamp::make_stamp(compute_time_slot(context.now.wall), hash_flow(packet), stamp_counter_++);
+  stamp.bits |= config_.reports_mtu * Stamp::kReportsMtu;
   return stamp;
 }
 
 void Forwarder::route_mtu_reports(const BatchContext& context) {
   std::vector<ByteView>& messages = paths_.get_mtu_reports();
   for (const ByteView message : messages) {
-    StampedPacket packet{.bytes = message, .flow_hash = hash_flow(message)};
     const Verdict verdict = context.rules.classify_tagged_packet(
         kOwnParticipant, message, context.table.get_addresses().find_labels(message));
     if (!context.table.is_border()) {
-      deliver_packet(packet);
+      deliver_packet({message});
     } else if (verdict.action == Action::kTag) {
-      packet.stamp.bits = make_stamp(context, packet.flow_hash).bits & ~Stamp::kReportsMtu;
-      paths_.dispatch_packet(context, paths_.get_route(verdict.next_owner), packet);
+      const Stamp stamp{make_stamp(context, message).bits & ~Stamp::kReportsMtu};
+      paths_.dispatch_packet(context, paths_.get_route(verdict.next_owner),
+                             make_stamped_packet(message, stamp));
     }
   }
   messages.clear();

@@ -60,15 +60,18 @@ class Forwarder {
   void route_packets(const BatchContext& context, Origin origin);
   void dispatch_packets(const BatchContext& context);
 
-  // The stages. Each takes an index in `packets_`.
-  void classify_packet(const BatchContext& context, Origin origin, std::size_t index);
+  /// Applies the general rules to a packet of `packets_`. Returns `kOwnParticipant` if it is tagged
+  /// and must be delivered, the next participant if it needs a tag, and otherwise `kNoOwner`.
+  [[nodiscard]] OwnerIndex classify_packet(const BatchContext& context, Origin origin,
+                                           std::size_t index);
   /// Handles a verdict that drops, records or modifies the packet. Returns whether it goes on.
   bool apply_exceptional_verdict(const BatchContext& context, Origin origin, std::size_t index,
                                  Verdict verdict);
-  void add_departure(const BatchContext& context, std::size_t index, OwnerIndex next_owner);
-  void deliver_tagged_packet(const BatchContext& context, std::size_t index);
+  void add_departure(const BatchContext& context, ByteView bytes,
+                     const PacketGroup::Details& details, OwnerIndex next_owner);
+  void deliver_packets(const BatchContext& context);
 
-  [[nodiscard]] Stamp make_stamp(const BatchContext& context, std::uint32_t flow_hash) noexcept;
+  [[nodiscard]] Stamp make_stamp(const BatchContext& context, ByteView packet) noexcept;
   void deliver_packet(const StampedPacket& packet) {
     bare_packets_[static_cast<std::size_t>(Exit::kInside)].append_item() = packet.remove_stamp();
   }

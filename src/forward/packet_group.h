@@ -5,21 +5,21 @@
 
 namespace zanmere {
 
-/// The frames that pass through each stage together. They fit the level 1 cache.
-constexpr std::size_t kFrameGroupSize = 64;
-
 /// The packets of one group of frames.
 struct PacketGroup {
   struct Details {
-    /// These two are valid for a tagged packet only, like `sender_owner`.
+    /// These two are valid for a tagged packet only.
     Stamp stamp;
     const Neighbor* sender = nullptr;
     /// The frame whose buffer the packet may take.
     FrameIndex frame_index = kNoFrame;
+    /// `kOwnParticipant` for a sibling and for the inside, and `kNoOwner` for another bare packet.
     OwnerIndex sender_owner = kNoOwner;
 
     [[nodiscard]] bool is_tagged() const noexcept { return sender != nullptr; }
-    [[nodiscard]] bool is_from_sibling() const noexcept { return sender_owner == kOwnParticipant; }
+    [[nodiscard]] bool is_from_sibling() const noexcept {
+      return sender_owner == kOwnParticipant && is_tagged();
+    }
   };
 
   [[nodiscard]] std::size_t get_count() const noexcept { return bytes.size(); }

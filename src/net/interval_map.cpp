@@ -59,25 +59,30 @@ struct Avx2Comparer {
 };
 
 struct Avx512Comparer {
-  [[gnu::target("avx512f")]] static unsigned compare_keys(const void* keys, std::uint32_t value) {
-    return _mm512_cmpgt_epu32_mask(_mm512_set1_epi32(value), _mm512_load_si512(keys));
+  template <std::size_t Count>
+  [[gnu::target("avx512bw")]] static std::size_t count_smaller_keys(
+      const std::array<std::uint32_t, Count>& keys, std::uint32_t value) {
+    const __m512i values = _mm512_set1_epi32(value);
+    const auto* vectors = reinterpret_cast<const __m512i*>(&keys);
+    if constexpr (Count < 16)
+      return _mm_popcnt_u64(_mm512_mask_cmpgt_epu32_mask((1 << Count) - 1, values, vectors[0]));
+    return _mm_popcnt_u64(_mm512_kunpackw(_mm512_cmpgt_epu32_mask(values, vectors[0]),
+                                          _mm512_cmpgt_epu32_mask(values, vectors[1])));
   }
-  [[gnu::target("avx512f")]] static unsigned compare_keys(const void* keys, std::uint64_t value) {
-    return _mm512_cmpgt_epu64_mask(_mm512_set1_epi64(value), _mm512_load_si512(keys));
+  template <std::size_t Count>
+  [[gnu::target("avx512bw")]] static std::size_t count_smaller_keys(
+      const std::array<std::uint64_t, Count>& keys, std::uint64_t value) {
+    const __m512i values = _mm512_set1_epi64(value);
+    const auto* vectors = reinterpret_cast<const __m512i*>(&keys);
+    if constexpr (Count < 8)
+      return _mm_popcnt_u64(_mm512_mask_cmpgt_epu64_mask((1 << Count) - 1, values, vectors[0]));
+    return _mm_popcnt_u64(_mm512_kunpackb(_mm512_cmpgt_epu64_mask(values, vectors[0]),
+                                          _mm512_cmpgt_epu64_mask(values, vectors[1])));
   }
 
-  template <typename Value, std::size_t Count>
-  [[gnu::target("avx512f")]] static unsigned count_smaller_keys(
-      const std::array<Value, Count>& keys, Value value) {
-    std::uint64_t mask = 0;
-#pragma GCC unroll 2
-    for (std::size_t index = 0; index < Count; index += sizeof(__m512i) / sizeof(Value)) {
-      mask |= compare_keys(&keys[index], value) << index;
-    }
-    return std::popcount(mask % (1ULL << Count));
+  [[gnu::target("avx512bw"), gnu::flatten]] static void run_inlined(const auto& search) {
+    search();
   }
-
-  [[gnu::target("avx512f"), gnu::flatten]] static void run_inlined(const auto& search) { search(); }
 };
 #endif
 
@@ -86,7 +91,7 @@ struct Avx512Comparer {
 VectorExtension detect_vector_extension() {
 #ifdef __x86_64__
   const unsigned max_bit_count = read_vector_limit();
-  if (__builtin_cpu_supports("avx512f") && max_bit_count >= 512) return VectorExtension::kAvx512;
+  if (__builtin_cpu_supports("avx512bw") && max_bit_count >= 512) return VectorExtension::kAvx512;
   if (__builtin_cpu_supports("avx2") && max_bit_count >= 256) return VectorExtension::kAvx2;
 #endif
   return VectorExtension::kNone;
@@ -205,32 +210,34 @@ void IntervalMap<Value>::build_directory() {
   }
 }
 
-// Packet data evicts the tree from the caches. All values descend one level at a time, so that
-// their cache misses overlap.
+// Packet data evicts the pages from the caches. All values descend one level of them at a time, so
+// that their cache misses overlap.
 template <typename Value>
 template <typename Comparer>
 void IntervalMap<Value>::search_values(std::span<const Value> values,
                                        std::span<RangeLabel> labels) const noexcept {
-  std::array<std::uint32_t, kMaxGroupSize> ranks;
-  std::fill_n(ranks.begin(), values.size(), 0);
-  for (const std::vector<Node>& level : directory_) {
-    const Node* nodes = level.data();
+  std::array<const PageReference*, kMaxGroupSize> references;
+  const auto find_pages = [&](std::size_t level_count) {
+    const std::vector<Node>* levels = directory_.data();
     for (std::size_t index = 0; index < values.size(); ++index) {
-      std::uint32_t& rank = ranks[index];
-      rank = rank * kFanout + Comparer::count_smaller_keys(nodes[rank].keys, values[index]);
+      std::size_t rank = 0;
+      for (std::size_t level = 0; level < level_count; ++level)
+        rank =
+            rank * kFanout + Comparer::count_smaller_keys(levels[level][rank].keys, values[index]);
+      references[index] = &pages_[rank];
+    }
+  };
+  // The compiler unrolls the loop for the usual height.
+  directory_.size() == 2 ? find_pages(2) : find_pages(directory_.size());
+  if (pages_.size() > kMaxCachedPageCount) {
+    for (const PageReference* reference : std::span(references).first(values.size())) {
+      __builtin_prefetch(&reference->page->node.keys.front());
+      __builtin_prefetch(&reference->page->node.keys.back());
     }
   }
   std::array<const Leaf*, kMaxGroupSize> leaves;
-  const PageReference* pages = pages_.data();
-  if (pages_.size() > kMaxCachedPageCount) {
-    for (std::size_t index = 0; index < values.size(); ++index) {
-      const auto& keys = pages[ranks[index]].page->node.keys;
-      __builtin_prefetch(&keys.front());
-      __builtin_prefetch(&keys.back());
-    }
-  }
   for (std::size_t index = 0; index < values.size(); ++index) {
-    const PageReference& reference = pages[ranks[index]];
+    const PageReference& reference = *references[index];
     leaves[index] =
         reference.leaves + Comparer::count_smaller_keys(reference.page->node.keys, values[index]);
     __builtin_prefetch(leaves[index]);

@@ -2,6 +2,8 @@
 
 #include <netinet/in.h>
 
+#include <algorithm>
+#include <array>
 #include <bit>
 #include <boost/endian/conversion.hpp>
 
@@ -23,22 +25,30 @@ constexpr std::size_t kUdpHeaderSize = 8;
   return static_cast<std::uint64_t>(product ^ product >> 64);
 }
 
+/// Returns 1 for IPv6 and 0 for IPv4. Requires that `measure_packet` has accepted `packet`, like
+/// the hash functions.
+[[nodiscard]] inline std::size_t get_ipv6_bit(ByteView packet) noexcept {
+  return packet[0] >> 5 & 1;
+}
+
+/// By the first byte of a packet: the size of its header, or more than any packet's if the byte is
+/// invalid. IPv4 has a header length from 5 to 15 words there.
+inline constexpr auto kIpHeaderSizes = [] {
+  std::array<std::uint32_t, 256> sizes{};
+  sizes.fill(UINT32_MAX);
+  for (std::size_t word_count = 5; word_count < 16; ++word_count)
+    sizes[0x40 + word_count] = 4 * word_count;
+  std::fill_n(&sizes[0x60], 16, kIpv6HeaderSize);
+  return sizes;
+}();
+
 /// Returns the size of the IP packet at the start of `bytes`, or 0 if there is no complete one.
 [[nodiscard]] inline std::size_t measure_packet(ByteView bytes) noexcept {
   if (bytes.size() < kIpv4HeaderSize) return 0;
-  const std::size_t is_ipv6 = bytes[0] >> 4 == 6;
+  const std::size_t is_ipv6 = get_ipv6_bit(bytes);
   const std::size_t size =
       boost::endian::load_big_u16(&bytes[2 + 2 * is_ipv6]) + kIpv6HeaderSize * is_ipv6;
-  // The first byte of IPv4 has the version and a header length from 5 to 15 words.
-  const std::size_t is_ipv4 =
-      std::size_t{bytes[0] - 0x45U <= 10} & std::size_t{size >= (bytes[0] & 0x0fU) * 4};
-  return is_ipv4 + is_ipv6 != 0 && size <= bytes.size() ? size : 0;
-}
-
-/// Returns 1 for IPv6 and 0 for IPv4. Requires that `measure_packet` has accepted `packet`, like
-/// the next function.
-[[nodiscard]] inline std::size_t get_ipv6_bit(ByteView packet) noexcept {
-  return packet[0] >> 5 & 1;
+  return size >= kIpHeaderSizes[bytes[0]] && size <= bytes.size() ? size : 0;
 }
 
 /// Returns the hash of the packet's addresses and its TCP or UDP ports. The fragments of a packet
@@ -61,11 +71,22 @@ constexpr std::size_t kUdpHeaderSize = 8;
   // The fragment fields of IPv4 make this value differ from every protocol.
   const std::size_t protocol =
       select_value(packet[9] | (load_big_u16(&packet[6]) & kFragmentMask) << 8, packet[6]);
-  const std::size_t header_size = select_value((packet[0] & 0x0f) * 4, kIpv6HeaderSize);
+  const std::size_t header_size = kIpHeaderSizes[packet[0]];
   const std::size_t has_ports =
       ((protocol == IPPROTO_TCP) | (protocol == IPPROTO_UDP)) & (packet.size() >= header_size + 4);
   const std::uint32_t ports = load_little_u32(&packet[header_size & -has_ports]) & -has_ports;
   return mix_bits(mix_bits(addresses) + ports);
+}
+
+/// Returns the hash that selects the router and the path of a stamped packet. The `lane` stands for
+/// its ports, so a border need not parse them. The addresses add bits, because 256 lanes would
+/// divide unevenly.
+[[nodiscard]] inline std::uint32_t hash_lane(ByteView packet, std::uint8_t lane) noexcept {
+  using boost::endian::load_little_u64;
+  // Each word has both addresses of IPv4, or the middle of one address of IPv6.
+  const std::uint8_t* words = &packet[12];
+  return mix_bits(load_little_u64(words) * 0x9e37'79b9'7f4a'7c15 +
+                  load_little_u64(words + 16 * get_ipv6_bit(packet)) + lane);
 }
 
 }  // namespace zanmere

@@ -35,9 +35,10 @@ struct FrameBatch {
   /// The frames of the next batch, if the port has them already. They are not in the cache, so the
   /// worker should prefetch them while it computes.
   std::span<const Frame> next_frames;
-  /// If set, the port sends output that names a frame from that frame's buffer, and keeps the order
-  /// of all datagrams, so it ignores `OutgoingDatagram::path_index`.
+  /// If set, the port sends a bare packet that names a frame from that frame's buffer.
   bool has_own_buffers = false;
+  /// If set too, the port offers `send_frames`, and each frame has space for the new headers.
+  bool can_send_frames = false;
 };
 
 /// The index of a frame in the current batch. Output names a frame only if nothing else refers to
@@ -48,9 +49,9 @@ constexpr FrameIndex kNoFrame = UINT32_MAX;
 /// A UDP datagram for another router. It must be sent unfragmented, with Don't Fragment set.
 struct OutgoingDatagram {
   const Endpoint* destination = nullptr;
-  /// The UDP payload. With a `frame_index`, the initial value is the address at which the payload
-  /// would contain that frame's packet without a copy. The port keeps that value or replaces it.
+  /// The UDP payload.
   std::uint8_t* data = nullptr;
+  /// For `send_frames`: the frame whose buffer contains `data`. Otherwise the port may use it.
   FrameIndex frame_index = kNoFrame;
   std::uint16_t size = 0;
   /// The port may raise `size` up to this value, and the caller then pads the payload.
@@ -100,6 +101,9 @@ class PacketPort {
   /// Passes the datagrams to the kernel or device, at the latest in `wait`. The port reports no
   /// failure, because the sender recovers from it as from any other loss.
   virtual void send_datagrams(std::span<const OutgoingDatagram> datagrams) = 0;
+  /// Like `send_datagrams`, for datagrams that the caller has built around the packets of the
+  /// current batch. It keeps their order, and ignores the fields from `max_size` to `path_index`.
+  virtual void send_frames(std::span<const OutgoingDatagram> /*datagrams*/) {}
 
   /// Passes IP packets to the kernel or device, and returns how many it accepted. The packets of
   /// each flow stay in order.

@@ -106,33 +106,6 @@ class Bundler {
     return index;
   }
 
-  /// Adds a datagram around a packet that has a frame, and writes the stamp in front of the packet.
-  /// Returns false instead if the packet fits a bundle that `path` has already.
-  bool try_add_frame(BundlePath& path, const StampedPacket& packet) {
-    const std::uint16_t record_size = kStampSize + packet.bytes.size();
-    const bool is_path_open = path.batch_number_ == batch_number_;
-    if (is_path_open) [[unlikely]] {
-      if (get_free_size(path.newest_index_) >= record_size) return false;
-      path.newest_index_ = path.gap_index_ = BundlePath::kNoDatagram;
-    }
-    std::uint8_t* record = const_cast<std::uint8_t*>(packet.bytes.data()) - kStampSize;
-    OutgoingDatagram& datagram = datagrams_.append_item();
-    datagram.destination = path.destination;
-    // Only the port knows whether the frame has that much headroom, so this is not pointer
-    // arithmetic.
-    datagram.data =
-        reinterpret_cast<std::uint8_t*>(reinterpret_cast<std::uintptr_t>(record) - header_size_);
-    datagram.frame_index = packet.frame_index;
-    datagram.size = datagram.max_size = header_size_ + record_size;
-    datagram.packet_byte_count = packet.bytes.size();
-    datagram.packet_count = 1;
-    datagram.path_index = is_path_open ? path.path_index_ : path_count_++;
-    datagram.source_port_index = path.source_port_index;
-    datagram.traffic_class = get_traffic_class(packet.bytes);
-    boost::endian::store_big_u64(record, packet.stamp.bits);
-    return true;
-  }
-
   /// Adds a datagram whose payload the caller writes. No later packet of `path` overtakes it.
   void add_datagram(BundlePath& path, std::uint16_t size, std::uint8_t traffic_class) {
     open_path(path);
@@ -153,7 +126,7 @@ class Bundler {
       const Packet& packet = packets_[packet_index];
       if (stamp_size_ != 0) boost::endian::store_big_u64(output, packet.stamp.bits);
       output += stamp_size_;
-      if (output != packet.data) std::memcpy(output, packet.data, packet.size);
+      std::memcpy(output, packet.data, packet.size);
       output += packet.size;
       packet_index = packet.next_index;
     }

@@ -16,7 +16,7 @@ class AcknowledgementTimer {
   /// The next acknowledgement is due `min_interval` after the previous one. A sparse channel thus
   /// acknowledges at once, which saves a wake-up, and a busy one covers many datagrams at a time.
   void record_datagram(Duration min_interval) noexcept {
-    if (++datagram_count_ >= kMaxUnacknowledgedCount) min_interval = {};
+    has_new_datagrams_ = true;
     deadline_ = std::min(deadline_, last_acknowledgement_time_ + min_interval);
   }
   /// A probe or a poll is acknowledged at once.
@@ -28,13 +28,14 @@ class AcknowledgementTimer {
   void request_announcement() noexcept { deadline_ = last_acknowledgement_time_; }
   void record_acknowledgement(BootTime now) noexcept {
     ++acknowledgement_count_;
-    datagram_count_ = probe_count_ = 0;
+    has_new_datagrams_ = false;
+    probe_count_ = 0;
     deadline_ = BootTime::max();
     last_acknowledgement_time_ = now;
   }
 
   [[nodiscard]] BootTime get_deadline() const noexcept { return deadline_; }
-  [[nodiscard]] bool has_new_datagrams() const noexcept { return datagram_count_ > 0; }
+  [[nodiscard]] bool has_new_datagrams() const noexcept { return has_new_datagrams_; }
   /// Returns how many times to send the next acknowledgement. Each probe of a round gets its own,
   /// because the loss of a single one would make the sender conclude that all paths have failed.
   [[nodiscard]] unsigned get_copy_count() const noexcept {
@@ -47,29 +48,35 @@ class AcknowledgementTimer {
 
  private:
   std::uint32_t acknowledgement_count_ = 0;
-  /// The received datagrams that no acknowledgement has covered yet.
-  std::uint32_t datagram_count_ = 0;
+  bool has_new_datagrams_ = false;
   unsigned probe_count_ = 0;
   BootTime deadline_ = BootTime::max();
   BootTime last_acknowledgement_time_;
 };
 
 /// What `DatagramEncoder` needs for each datagram of a channel. It repeats what the encoder would
-/// otherwise gather from several cache lines of the neighbor.
+/// otherwise gather from several cache lines of the channel and its neighbor.
 struct HeaderTemplate {
-  /// The other fields are stale unless this is the encoder's current version.
-  std::uint64_t version = 0;
+  /// The fields after the next are stale unless this is the encoder's current version.
+  std::uint32_t version = 0;
+  /// The bundler has a datagram of the channel, which no later packet may overtake.
+  bool has_planned_datagram = false;
   const MacKey* key = nullptr;
   ResendBudget* budget = nullptr;
-  TagHeader header;
+  const Endpoint* destination = nullptr;
+  /// By path index.
+  std::array<std::uint8_t, kMaxPathCount> source_port_indexes{};
+  /// The bytes of the header before its timestamp.
+  std::array<std::uint8_t, offsetof(TagHeader, timestamp_ns)> header_start{};
+  boost::endian::big_uint64_t stream_id = 0;
 };
 
 /// The exchange between this worker and one worker of a peer, in both directions.
-class Channel {
+class alignas(2 * kCacheLineSize) Channel {
  public:
   Channel(Neighbor& owner, std::uint8_t worker_index, std::uint64_t stream_number,
           const MtuSearch& mtu_search)
-      : neighbor(owner), peer_worker_index(worker_index), outgoing(stream_number, mtu_search) {}
+      : neighbor(owner), outgoing(stream_number, mtu_search), peer_worker_index(worker_index) {}
 
   /// Returns the index of one of `candidates`, round-robin. Requires `candidates != 0`.
   [[nodiscard]] unsigned select_probe_path(PathMask candidates) noexcept {
@@ -79,11 +86,12 @@ class Channel {
     return probe_path_index_;
   }
 
+  /// An ordinary packet needs only the first two cache lines.
   Neighbor& neighbor;
+  HeaderTemplate header_template;
+  OutgoingStream outgoing;
   const std::uint8_t peer_worker_index;
   AcknowledgementTimer acknowledgement_timer;
-  alignas(kCacheLineSize) HeaderTemplate header_template;
-  OutgoingStream outgoing;
   IncomingStreams incoming;
   std::array<BundlePath, kMaxPathCount> paths;
 

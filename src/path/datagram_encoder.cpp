@@ -4,12 +4,12 @@ namespace zanmere {
 
 void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channel,
                                     unsigned path_index, const StampedPacket& packet) {
-  const PooledBytes whole = copy_stamped_packet(packet, neighbors_.get_retention_pool());
+  const PooledBytes whole = copy_stamped_packet(packet, retention_pool_);
   if (whole.data == nullptr) return counters_.count_drops(DropReason::kSendFailed, 1);
   counters_.fragmented_count.add(1);
-  MtuSearch& search = channel.outgoing.get_mtu_search();
-  search.request_search(context.now.boot);
-  const std::size_t max_size = search.get_limit() - kTagHeaderSize - sizeof(FragmentHeader);
+  activate_channel(channel, kTagHeaderSize + whole.size, context.now.boot);
+  const std::size_t max_size =
+      channel.outgoing.get_mtu_search().get_limit() - kTagHeaderSize - sizeof(FragmentHeader);
   FragmentHeader fragment{static_cast<std::uint16_t>(whole.size), 0,
                           static_cast<std::uint8_t>((whole.size + max_size - 1) / max_size)};
   for (; fragment.index < fragment.count; ++fragment.index) {
@@ -19,6 +19,7 @@ void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channe
     plan.stamped_packet = whole.data;
     plan.fragment = fragment;
   }
+  if (bundler_.is_full()) send_batch(context);
 }
 
 void DatagramEncoder::add_probe(const BatchContext& context, Channel& channel, unsigned path_index,
@@ -64,45 +65,38 @@ DatagramEncoder::Plan& DatagramEncoder::add_datagram(Channel& channel, DatagramT
   return add_plan(channel, type, path_index);
 }
 
+[[gnu::noinline]] void DatagramEncoder::send_frames(const BatchContext& context) {
+  if (frame_count_ == 0) return;
+  context.prefetch_cursor = compute_tags({jobs_.data(), frame_count_}, context.prefetch_cursor);
+  port_.send_frames({frames_.data(), std::exchange(frame_count_, 0)});
+}
+
 [[gnu::flatten, gnu::noinline]] void DatagramEncoder::send_batch(const BatchContext& context) {
+  send_frames(context);
   if (plans_.empty()) return;
   const std::span datagrams = bundler_.get_datagrams();
-  const std::pair key_version(context.table.get_serial_number(), compute_epoch(context.now.wall));
-  if (key_version != key_version_) invalidate_header_templates();
-  key_version_ = key_version;
   port_.allocate_datagrams(datagrams);
-  for (std::size_t first_index = 0; first_index < datagrams.size(); first_index += kGroupSize) {
-    const std::span plans = plans_.get_items().subspan(
-        first_index, std::min(kGroupSize, datagrams.size() - first_index));
-    for (std::size_t index = 0; index < plans.size(); ++index) {
-      const bool is_in_place =
-          datagrams[first_index + index].data + kTagHeaderSize == plans[index].stamped_packet;
-      if (!is_in_place) write_payload(context, first_index + index);
-    }
+  for (std::size_t first_index = 0; first_index < datagrams.size(); first_index += kPlanGroupSize) {
+    const std::size_t count = std::min(kPlanGroupSize, datagrams.size() - first_index);
+    for (std::size_t index = 0; index < count; ++index) write_payload(context, first_index + index);
     const OutgoingDatagram* datagram = &datagrams[first_index];
     MacJob* job = jobs_.data();
-    context.run_stage(plans, [&](const Plan& plan) {
-      write_header(context, plan, *datagram++, *job);
-      // The keys outlast the lease, so only a probe or an acknowledgement can go without a tag.
-      if (job->key != nullptr) [[likely]]
-        ++job;
+    context.run_stage(plans_.get_items().subspan(first_index, count), [&](const Plan& plan) {
+      finish_datagram(context, plan, *datagram++, *job++);
     });
-    context.prefetch_cursor = compute_tags({jobs_.data(), job}, context.prefetch_cursor);
+    context.prefetch_cursor = compute_tags({jobs_.data(), count}, context.prefetch_cursor);
   }
   port_.send_datagrams(datagrams);
   bundler_.clear();
   plans_.clear();
 }
 
-[[gnu::noinline]] void DatagramEncoder::write_payload(const BatchContext& context,
-                                                      std::size_t index) {
+void DatagramEncoder::write_payload(const BatchContext& context, std::size_t index) {
   const OutgoingDatagram& datagram = bundler_.get_datagrams()[index];
   const Plan& plan = plans_[index];
   std::uint8_t* output = datagram.data + kTagHeaderSize;
-  if (plan.type == DatagramType::kData && plan.stamped_packet == nullptr) {
+  if (plan.type == DatagramType::kData) {
     output += bundler_.write_packets(index).size();
-  } else if (plan.type == DatagramType::kData) {
-    output = std::copy_n(plan.stamped_packet, kStampSize + datagram.packet_byte_count, output);
   } else if (plan.type == DatagramType::kFragment) {
     const FragmentHeader& fragment = plan.fragment;
     std::memcpy(output, &fragment, sizeof fragment);
@@ -119,78 +113,74 @@ DatagramEncoder::Plan& DatagramEncoder::add_datagram(Channel& channel, DatagramT
   std::fill(output, datagram.data + datagram.size, std::uint8_t{0});
 }
 
-void DatagramEncoder::write_header(const BatchContext& context, const Plan& plan,
-                                   const OutgoingDatagram& datagram, MacJob& job) {
+void DatagramEncoder::finish_datagram(const BatchContext& context, const Plan& plan,
+                                      const OutgoingDatagram& datagram, MacJob& job) {
   Channel& channel = *plan.channel;
-  HeaderTemplate& source = channel.header_template;
-  StreamPosition position = channel.outgoing.get_next_position();
-  if (plan.type == DatagramType::kAcknowledgement) [[unlikely]] {
-    position = channel.neighbor.take_acknowledgement_position();
+  const std::span bytes(datagram.data, datagram.size);
+  const BootTime now = context.now.boot;
+  channel.header_template.has_planned_datagram = false;
+  job.copy = nullptr;
+  if (plan.type == DatagramType::kAcknowledgement) {
+    const StreamPosition position = channel.neighbor.take_acknowledgement_position();
+    HeaderTemplate source;
     fill_header_template(context, channel, channel.neighbor.get_acknowledgement_stream_number(),
-                         position);
-    source.version = 0;
-    job.copy = nullptr;
+                         position, source);
+    write_header(context, source, position, bytes, job);
   } else {
-    if (source.version != template_version_ || static_cast<std::uint32_t>(position) == 0)
-        [[unlikely]]
-      fill_header_template(context, channel, channel.outgoing.get_stream_number(), position);
-    job.copy = record_datagram(context.now.boot, plan, datagram);
+    write_header(context, get_header_template(context, channel),
+                 channel.outgoing.get_next_position(), bytes, job);
   }
-  const DatagramType type = plan.type;
-  const WallTime now = context.now.wall;
-  job.key = source.key;
-  job.message = {datagram.data, datagram.size};
-  TagHeader& header = *new (datagram.data) TagHeader(source.header);
-  job.tag = header.tag.data();
-  header.type = type;
-  header.timestamp_ns = now.time_since_epoch().count();
-  header.sequence = position;
-}
+  bytes[offsetof(TagHeader, type)] = static_cast<std::uint8_t>(plan.type);
 
-[[gnu::noinline]] void DatagramEncoder::fill_header_template(const BatchContext& context,
-                                                             Channel& channel,
-                                                             std::uint64_t stream_number,
-                                                             StreamPosition position) const {
-  Neighbor& neighbor = channel.neighbor;
-  const Link& link = neighbor.get_peer().link;
-  TagHeader header = make_tag_header(link, {}, channel.peer_worker_index, {});
-  header.stream_id = make_stream_id(config_.worker_index, neighbor.get_worker_count(),
-                                    stream_number + (position >> 32));
-  channel.header_template = {template_version_,
-                             neighbor.keys.find_sending_key(link, context.now.wall),
-                             &neighbor.get_route().budget, header};
-}
-
-std::uint8_t* DatagramEncoder::record_datagram(BootTime now, const Plan& plan,
-                                               const OutgoingDatagram& datagram) {
-  Channel& channel = *plan.channel;
-  MtuSearch& search = channel.outgoing.get_mtu_search();
-  search.record_datagram_size(datagram.size, now);
-  if (search.is_round_due() && !channel.outgoing.is_down()) [[unlikely]] {
-    neighbors_.activate_channel(channel, now);
-  } else if (!channel.outgoing.get_oldest_send_time()) [[unlikely]] {
-    neighbors_.activate_channel(channel, now + channel.neighbor.quality.get_timeout());
-  }
-  SentDatagram& record = channel.outgoing.add_datagram(now, datagram.size, plan.path_index);
-  std::uint8_t* copy = nullptr;
-  if (plan.type == DatagramType::kData) [[likely]] {
-    const std::uint32_t payload_size = datagram.size - kTagHeaderSize;
-    copy = neighbors_.get_retention_pool().allocate_bytes(MacJob::kCopyOffset + payload_size).data;
-    if (copy != nullptr) record.set_packets({copy + MacJob::kCopyOffset, payload_size});
-    record.packet_count = datagram.packet_count;
-  } else if (plan.type == DatagramType::kProbe) {
-    record.is_size_probe = plan.is_size_probe;
-  } else if (plan.fragment.index == 0) {
-    record.set_packets({const_cast<std::uint8_t*>(plan.stamped_packet), plan.fragment.total_size});
+  SentDatagram record{.send_time = now,
+                      .size = datagram.size,
+                      .path_index = plan.path_index,
+                      .is_size_probe = plan.is_size_probe};
+  if (plan.type == DatagramType::kData)
+    return record_packets(now, channel, plan.path_index, datagram.packet_count, job);
+  if (plan.type == DatagramType::kAcknowledgement) return;
+  if (plan.type == DatagramType::kFragment && plan.fragment.index == 0) {
+    record.packet_data = plan.stamped_packet;
+    record.packet_data_size = plan.fragment.total_size;
     record.packet_count = 1;
-  } else {
+  } else if (plan.type == DatagramType::kFragment) {
     // The receiver acknowledges only the first fragment.
     record.is_acknowledged = true;
     record.size = 0;
   }
-  channel.header_template.budget->add_unacknowledged_packets(record.packet_count);
-  channel.neighbor.limiter.record_transmissions(record.packet_count);
-  return copy;
+  record_datagram(channel, record);
+}
+
+[[gnu::noinline]] void DatagramEncoder::fill_header_template(const BatchContext& context,
+                                                             const Channel& channel,
+                                                             std::uint64_t stream_number,
+                                                             StreamPosition position,
+                                                             HeaderTemplate& output) const {
+  Neighbor& neighbor = channel.neighbor;
+  const Link& link = neighbor.get_peer().link;
+  const TagHeader header =
+      make_tag_header(link, DatagramType::kData, channel.peer_worker_index, {});
+  output.version = template_version_;
+  output.key = neighbor.keys.find_sending_key(link, context.now.wall);
+  // The keys outlast the lease, so only a probe or an acknowledgement can get an invalid tag.
+  static constexpr MacKey kMissingKey;
+  if (output.key == nullptr) output.key = &kMissingKey;
+  output.budget = &neighbor.get_route().budget;
+  output.destination = channel.paths[0].destination;
+  std::ranges::transform(channel.paths, output.source_port_indexes.begin(),
+                         &BundlePath::source_port_index);
+  std::memcpy(output.header_start.data(), &header, output.header_start.size());
+  output.stream_id = make_stream_id(config_.worker_index, neighbor.get_worker_count(),
+                                    stream_number + (position >> 32));
+}
+
+[[gnu::noinline]] void DatagramEncoder::activate_channel(Channel& channel, std::size_t size,
+                                                         BootTime now) {
+  MtuSearch& search = channel.outgoing.get_mtu_search();
+  if (search.is_large(size)) search.request_search(now);
+  const bool is_probe_due = search.is_round_due() && !channel.outgoing.is_down();
+  neighbors_.activate_channel(channel,
+                              is_probe_due ? now : now + channel.neighbor.quality.get_timeout());
 }
 
 }  // namespace zanmere

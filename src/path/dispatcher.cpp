@@ -16,7 +16,8 @@ constexpr RateLimit kMtuReportLimit{.burst_count = 100, .interval = 1ms};
 
 StampedPacket load_stamped_packet(const PooledBytes& bytes) {
   const ByteView packet = bytes.get_bytes().subspan(kStampSize);
-  return {packet, Stamp{boost::endian::load_big_u64(bytes.data)}, hash_flow(packet)};
+  const Stamp stamp{boost::endian::load_big_u64(bytes.data)};
+  return {packet, stamp, hash_lane(packet, stamp.get_lane())};
 }
 
 /// During a transfer, a border that retries a packet may send it towards the other owner. Taking

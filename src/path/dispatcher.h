@@ -94,7 +94,6 @@ class Dispatcher {
         channel->outgoing.get_mtu_search().get_upper_bound()) [[unlikely]] {
       report_mtu(context, *channel, packet);
     }
-    // The lowest byte of the hash is the lane.
     const unsigned path_index = channel->outgoing.select_path((packet.flow_hash >> 8) + path_offset,
                                                               router.get_path_count());
     encoder_.add_packet(context, *channel, path_index, packet);

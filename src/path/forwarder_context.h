@@ -7,6 +7,9 @@
 
 namespace zanmere {
 
+/// The frames that pass through each stage together. They fit the level 1 cache.
+constexpr std::size_t kFrameGroupSize = 64;
+
 /// How one worker divides its memory for recovery. A quarter is left for the queues and indexes
 /// that refer to the packets.
 struct RecoveryMemory {
@@ -46,6 +49,8 @@ struct BatchContext {
   bool is_ready;
   /// False if a fault of the host is known to lose the packets that this router delivers.
   bool can_deliver;
+  /// As in `FrameBatch`.
+  bool can_send_frames = false;
   /// The cache lines of the next group of frames that are not prefetched yet.
   mutable PrefetchCursor prefetch_cursor;
 
@@ -53,9 +58,16 @@ struct BatchContext {
   /// one cache line each time.
   template <typename Item, typename Function>
   void run_stage(std::span<Item> items, const Function& process) const {
-    for (Item& item : items) {
-      prefetch_cursor.prefetch_line();
-      process(item);
+    while (!items.empty()) {
+      const std::span chunk = items.first(std::min(items.size(), kMaxUncheckedLineCount));
+      items = items.subspan(chunk.size());
+      PrefetchCursor cursor = prefetch_cursor;
+      for (Item& item : chunk) {
+        cursor.prefetch_line();
+        process(item);
+      }
+      cursor.check_end();
+      prefetch_cursor = cursor;
     }
   }
 };

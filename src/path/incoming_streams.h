@@ -7,6 +7,10 @@
 
 namespace zanmere {
 
+/// A receiver also acknowledges after this many datagrams, so several acknowledgements fit a replay
+/// window.
+constexpr std::uint32_t kMaxUnacknowledgedCount = 1024;
+
 /// What a receiver has accepted of one stream.
 class alignas(kCacheLineSize) IncomingStream {
  public:
@@ -30,9 +34,10 @@ class alignas(kCacheLineSize) IncomingStream {
                                      bool is_poll = false) noexcept {
     const WallTime timestamp = header.get_timestamp();
     const std::uint32_t sequence = header.sequence;
-    newest_timestamp_ = std::max(newest_timestamp_, timestamp);
+    const bool needs_acknowledgement = header.type != DatagramType::kAcknowledgement || is_poll;
+    newest_timestamp_ns_ = std::max(newest_timestamp_ns_, timestamp.time_since_epoch().count());
     if (!window_.accept_sequence(sequence)) return false;
-    if (header.type == DatagramType::kAcknowledgement && !is_poll) return true;
+    if (!needs_acknowledgement) return true;
     latest_timestamp_ = timestamp;
     arrival_time_ = now;
     ++unacknowledged_count_;
@@ -40,7 +45,13 @@ class alignas(kCacheLineSize) IncomingStream {
     return true;
   }
 
-  [[nodiscard]] WallTime get_newest_timestamp() const noexcept { return newest_timestamp_; }
+  [[nodiscard]] WallTime get_newest_timestamp() const noexcept {
+    return WallTime(Duration(newest_timestamp_ns_));
+  }
+  /// Returns whether the latest datagram can have made an acknowledgement due earlier.
+  [[nodiscard]] bool may_change_deadline() const noexcept {
+    return unacknowledged_count_ == 1 || unacknowledged_count_ >= kMaxUnacknowledgedCount;
+  }
   [[nodiscard]] std::uint32_t get_unacknowledged_count() const noexcept {
     return unacknowledged_count_;
   }
@@ -60,7 +71,8 @@ class alignas(kCacheLineSize) IncomingStream {
   ReplayWindow window_;
   std::uint64_t id_;
   WallTime evicted_timestamp_;
-  WallTime newest_timestamp_;
+  /// GCC would compare two `WallTime` values with a branch, which is unpredictable.
+  std::int64_t newest_timestamp_ns_ = 0;
   WallTime latest_timestamp_;
   BootTime arrival_time_ = BootTime::min();
   std::uint32_t unacknowledged_count_ = 0;

@@ -39,12 +39,10 @@ class MtuSearch {
       raise_upper_bound();
     is_requested_ = true;
   }
-  /// Calls `request_search` for a large datagram. It tests `size` last, because the processor
-  /// cannot predict that branch.
-  void record_datagram_size(std::size_t size, BootTime now) noexcept {
-    if (is_requested_ && now < raise_time_) [[likely]]
-      return;
-    if (is_large(size)) request_search(now);
+  /// Returns whether a datagram of `size` needs `request_search`. It tests `size` last, because the
+  /// processor cannot predict that branch.
+  [[nodiscard]] bool needs_request(std::size_t size, BootTime now) const noexcept {
+    return !(is_requested_ && now < raise_time_) && is_large(size);
   }
   /// Doubts the confirmed size. The caller must report no result of an earlier probe.
   void restart_search(BootTime now) noexcept;
@@ -86,10 +84,12 @@ class MtuSearch {
   void finish_size(bool has_passed, BootTime now) noexcept;
   void raise_upper_bound() noexcept;
 
+  BootTime raise_time_ = BootTime::max();
   std::uint16_t min_size_;
   std::uint16_t base_size_;
   std::uint16_t max_size_;
   std::uint16_t limit_ = base_size_;
+  bool is_requested_ = false;
   /// The confirmed size from before `restart_search`, until a complete search replaces it.
   std::uint16_t doubted_size_ = 0;
   std::uint16_t verified_bound_ = max_size_;
@@ -98,7 +98,6 @@ class MtuSearch {
   std::uint16_t upper_bound_ = max_size_;
   /// The upper bound is probed first, because it nearly always passes.
   std::uint16_t probed_size_ = upper_bound_;
-  bool is_requested_ = false;
   /// The search has converged, and now probes the next larger size again.
   bool is_verifying_ = false;
   std::uint16_t attempt_count_ = 0;
@@ -112,7 +111,6 @@ class MtuSearch {
   PathMask unconfirmed_paths_ = 0;
   std::array<PathHistory, kMaxPathCount> paths_;
   BootTime random_loss_time_ = BootTime::min();
-  BootTime raise_time_ = BootTime::max();
 };
 
 }  // namespace zanmere

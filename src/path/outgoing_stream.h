@@ -22,10 +22,6 @@ using StreamPosition = std::uint64_t;
 struct SentDatagram {
   /// Returns the stamped packets. They are empty for a probe, and if there was no memory for them.
   [[nodiscard]] PooledBytes get_packets() const noexcept { return {packet_data, packet_data_size}; }
-  void set_packets(const PooledBytes& packets) noexcept {
-    packet_data = packets.data;
-    packet_data_size = packets.size;
-  }
 
   BootTime send_time;
   /// These two replace a `PooledBytes`, whose padding would make each record a third larger.
@@ -48,16 +44,14 @@ class OutgoingStream {
  public:
   /// `stream_number` must be random: a repeated nonce breaks the MAC.
   OutgoingStream(std::uint64_t stream_number, const MtuSearch& mtu_search)
-      : stream_number_(stream_number), mtu_search_(mtu_search) {}
+      : mtu_search_(mtu_search), stream_number_(stream_number) {}
 
   [[nodiscard]] std::uint64_t get_stream_number() const noexcept { return stream_number_; }
   [[nodiscard]] StreamPosition get_next_position() const noexcept {
     return datagrams_.get_end_position();
   }
-  /// Returns the record for the next position. The stream owns the packets that the caller sets.
-  SentDatagram& add_datagram(BootTime now, std::uint16_t size, std::uint8_t path_index) {
-    return datagrams_.append_item() = {.send_time = now, .size = size, .path_index = path_index};
-  }
+  /// Records the datagram at the next position. The stream owns its packets.
+  void add_datagram(const SentDatagram& datagram) { datagrams_.append_item() = datagram; }
 
   struct Progress {
     /// The acknowledgement covers a new datagram, sent since the stream last went down.
@@ -160,7 +154,6 @@ class OutgoingStream {
   void restart_mtu_search(BootTime now) noexcept;
   void remove_acknowledged_datagrams() noexcept;
 
-  std::uint64_t stream_number_;
   /// By position. The first is not acknowledged.
   GrowingRing<SentDatagram> datagrams_;
   bool is_down_ = false;
@@ -168,6 +161,7 @@ class OutgoingStream {
   /// The probes that were sent and lost since the stream last went down.
   std::uint32_t lost_probe_count_ = 0;
   MtuSearch mtu_search_;
+  std::uint64_t stream_number_;
   /// Acknowledged packets that may not have reached the router after the peer yet.
   GrowingRing<std::pair<PooledBytes, BootTime>> acknowledged_packets_;
   /// The position after the highest acknowledged one.

@@ -33,6 +33,12 @@ class PathManager {
     if (neighbors_.has_table(table)) return;
     neighbors_.update_table(table, now);
     monitor_.update_table(table);
+    encoder_.invalidate_header_templates();
+  }
+  /// Must precede each batch too.
+  void update_epoch(WallTime now) noexcept {
+    const Epoch epoch = compute_epoch(now);
+    if (std::exchange(epoch_, epoch) != epoch) encoder_.invalidate_header_templates();
   }
   /// Must follow each change of this router's readiness.
   void announce_readiness(BootTime now) { monitor_.announce_readiness(now); }
@@ -45,14 +51,12 @@ class PathManager {
   [[nodiscard]] Channel& get_channel(Neighbor& neighbor, std::size_t worker_index) {
     return neighbors_.get_channel(neighbor, worker_index);
   }
-  /// Follows each datagram of `stream` that needs an acknowledgement. Most change no deadline, and
-  /// so touch neither the channel nor its neighbor.
-  void schedule_acknowledgement(Channel& channel, const IncomingStream& stream,
-                                const TagHeader& header, BootTime now) {
-    const std::uint32_t count = stream.get_unacknowledged_count();
-    if (count != 1 && count < kMaxUnacknowledgedCount && header.carries_packets()) [[likely]]
-      return;
-    if (count >= kMaxUnacknowledgedCount) channel.acknowledgement_timer.request_announcement();
+  /// Follows each datagram of `stream` that needs an acknowledgement. One with packets may omit it
+  /// unless `stream.may_change_deadline()`, and so touches neither the channel nor its neighbor.
+  [[gnu::noinline]] void schedule_acknowledgement(Channel& channel, const IncomingStream& stream,
+                                                  const TagHeader& header, BootTime now) {
+    if (stream.get_unacknowledged_count() >= kMaxUnacknowledgedCount)
+      channel.acknowledgement_timer.request_announcement();
     monitor_.schedule_acknowledgement(channel, header, now);
   }
   void handle_acknowledgement(const BatchContext& context, Neighbor& sender, WallTime timestamp,
@@ -106,6 +110,9 @@ class PathManager {
     return ring_.accept_packet(context, packet, is_from_sibling);
   }
 
+  /// Must follow each group of frames.
+  void send_frames(const BatchContext& context) { encoder_.send_frames(context); }
+
   // Ending a batch, in this order.
 
   /// Returns the Packet Too Big messages of this batch. The caller routes and removes them.
@@ -142,6 +149,7 @@ class PathManager {
   Dispatcher dispatcher_;
   Resender resender_;
   SiblingRing ring_;
+  Epoch epoch_{};
   /// When the next lost or waiting packet is due.
   BootTime next_packet_time_ = BootTime::max();
 };

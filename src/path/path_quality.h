@@ -12,9 +12,6 @@ namespace zanmere {
 /// The acknowledgement delay of a member's router with siblings, whose failure duplicates the
 /// packets that it has delivered but not acknowledged.
 constexpr Duration kShortAcknowledgementDelay = std::chrono::milliseconds(2);
-/// A receiver also acknowledges after this many datagrams, so several acknowledgements fit a replay
-/// window.
-constexpr std::uint32_t kMaxUnacknowledgedCount = 1024;
 
 /// A weight is the number of eighths of its usual flows that a next hop gets.
 constexpr unsigned kFullWeight = 8;

@@ -61,7 +61,7 @@ void Resender::resend_packets(const BatchContext& context, const LostPackets& lo
     counters_.count_drops(DropReason::kUnacknowledged, lost.packet_count);
   Neighbor* receiver = lost.receiver ? neighbors_.find_neighbor(*lost.receiver) : nullptr;
   visit_stamped_packets(lost.packets.get_bytes(), [&](Stamp stamp, ByteView bytes) {
-    const StampedPacket packet{bytes, stamp, hash_flow(bytes)};
+    const StampedPacket packet{bytes, stamp, hash_lane(bytes, stamp.get_lane())};
     if (!try_postpone_packet(lost, packet, context.now.boot))
       resend_packet(context, lost, receiver, packet);
   });

@@ -38,6 +38,25 @@ const Participant* find_own_participant(const AllianceState& state, const Public
   return own ? own->participant : nullptr;
 }
 
+SoleUser find_sole_user(const AddressClass& addresses) {
+  if (addresses.protection != Protection::kEnforced || addresses.is_customer ||
+      addresses.is_interior || addresses.is_on_link || addresses.is_node || addresses.embeds_ipv4 ||
+      addresses.is_in_transfer) {
+    return {};
+  }
+  const AddressClass::Users own{addresses.is_own_destination ? kOwnParticipant : kNoOwner,
+                                addresses.is_own_source ? kOwnParticipant : kNoOwner};
+  SoleUser result;
+  for (const auto& [users, direction] :
+       {std::pair(own, -1), std::pair(addresses.get_users(Side::kLower), -1),
+        std::pair(addresses.get_users(Side::kUpper), 1)}) {
+    if (users.sender == kNoOwner && users.receiver == kNoOwner) continue;
+    if (users.sender != users.receiver || result.direction != 0) return {};
+    result = {users.sender, static_cast<std::int8_t>(direction)};
+  }
+  return result;
+}
+
 }  // namespace
 
 AddressTable::AddressTable(const PublicKey& signing_key, bool is_border, StatesBySide states,
@@ -63,6 +82,7 @@ AddressTable::AddressTable(const PublicKey& signing_key, bool is_border, StatesB
                            sets_);
   for (const auto& keys : memberships_.get_combinations()) add_class(keys, meanings);
   classes_[MembershipTable::kOverflowLabel].protection = Protection::kEnforced;
+  std::ranges::transform(classes_, std::back_inserter(sole_users_), find_sole_user);
 }
 
 AddressTable::SetMeanings AddressTable::collect_sets(const PublicKey& signing_key) {

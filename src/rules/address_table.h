@@ -71,6 +71,15 @@ struct AddressClass {
   }
 };
 
+/// The summary of an `AddressClass` that is enforced, has a single user, and has no other property.
+/// Nearly all traffic between members is between two such classes.
+struct alignas(4) SoleUser {
+  /// `kOwnParticipant` for the network of this member router.
+  OwnerIndex owner = kNoOwner;
+  /// 1 for the upper side, -1 for the lower side or that network, and 0 for any other class.
+  std::int8_t direction = 0;
+};
+
 using StatesBySide = std::map<Side, SignedStatePointer>;
 
 /// What a router knows about each address. Immutable, so lookups are thread-safe.
@@ -105,6 +114,9 @@ class AddressTable {
   [[nodiscard]] const AddressClass& get_class(RangeLabel label) const noexcept {
     return classes_[label];
   }
+  [[nodiscard]] SoleUser get_sole_user(RangeLabel label) const noexcept {
+    return sole_users_[label];
+  }
   [[nodiscard]] const AddressClass& find_class(const Address& address) const noexcept {
     return get_class(memberships_.get_labels().find_label(address));
   }
@@ -137,6 +149,7 @@ class AddressTable {
   MembershipTable memberships_;
   /// By label.
   std::vector<AddressClass> classes_;
+  std::vector<SoleUser> sole_users_;
   Protection own_protection_ = Protection::kNone;
 };
 

@@ -55,11 +55,14 @@ Rules::Rules(const AddressTable& table, const Authorization& authorization, Inst
       may_deliver_bare_(authorization.has_lease(now) || authorization.is_removed ||
                         table.get_options().deliver_bare_without_lease),
       is_withdrawn_(is_withdrawn) {
-  if (table.is_border()) return;
-  const Protection own = table.get_own_protection();
-  const bool is_enrolling = table.get_options().pass_until_enrolled && own != kEnforced;
-  passes_natively_ = authorization.has_left || (is_enrolling && (tag_drop_reason_ || !has_states_));
-  is_on_trial_ = is_enrolling || own == kAnnounced || own == kTrial;
+  if (!table.is_border()) {
+    const Protection own = table.get_own_protection();
+    const bool is_enrolling = table.get_options().pass_until_enrolled && own != kEnforced;
+    passes_natively_ =
+        authorization.has_left || (is_enrolling && (tag_drop_reason_ || !has_states_));
+    is_on_trial_ = is_enrolling || own == kAnnounced || own == kTrial;
+  }
+  if (!tag_drop_reason_ && !passes_natively_) ordinary_direction_sum_ = 0;
 }
 
 Verdict Rules::classify_inside_packet(ByteView packet, PacketLabels labels) const noexcept {

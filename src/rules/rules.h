@@ -1,5 +1,7 @@
 #pragma once
 
+#include <climits>
+
 #include "rules/address_table.h"
 #include "rules/drop_reason.h"
 
@@ -36,6 +38,20 @@ class Rules {
   /// router's neighbours.
   Rules(const AddressTable& table, const Authorization& authorization, Instant now,
         bool is_withdrawn = false) noexcept;
+
+  /// Returns the participant that gets a packet from `sender`, if each of its addresses has a
+  /// `SoleUser` and it crosses this router. Otherwise it returns `kNoOwner`, and the packet needs
+  /// one of the methods below, which agree with this one. `kOwnParticipant` stands for the inside
+  /// here.
+  [[nodiscard]] OwnerIndex find_ordinary_receiver(OwnerIndex sender,
+                                                  PacketLabels labels) const noexcept {
+    const SoleUser source = table_.get_sole_user(labels.source);
+    const SoleUser destination = table_.get_sole_user(labels.destination);
+    return source.owner == sender &&
+                   source.direction + destination.direction == ordinary_direction_sum_
+               ? destination.owner
+               : kNoOwner;
+  }
 
   [[nodiscard]] Verdict classify_inside_packet(ByteView packet, PacketLabels labels) const noexcept;
   [[nodiscard]] Verdict classify_bare_packet(ByteView packet, PacketLabels labels) const noexcept;
@@ -108,6 +124,8 @@ class Rules {
   bool passes_natively_ = false;
   /// No own address is enforced yet, so the traffic of addresses that nobody has listed passes.
   bool is_on_trial_ = false;
+  /// 0, or a value that no two directions add up to, if the router may not tag packets.
+  int ordinary_direction_sum_ = INT_MAX;
 };
 
 }  // namespace zanmere

@@ -140,7 +140,7 @@ struct Line {
 /// last.
 constexpr std::size_t kSegmentSize = MacKey::kPowerCount * kBlockSize - kCacheLineSize;
 static_assert(MacJob::kCopyOffset == 2 * kBlockSize);
-static_assert(kSegmentSize / kCacheLineSize < kMaxPrefetchLineCount);
+static_assert(kSegmentSize / kCacheLineSize < kMaxUncheckedLineCount);
 
 /// Returns GHASH of `first_block`, the zero-padded payload of `segment`, and `last_block`. Those
 /// two blocks take the lanes of the ignored ones. With `kHasCopy`, it writes `segment` to `copy`.
@@ -150,7 +150,7 @@ __m128i hash_segment(const MacKey& key, __m128i first_block, ByteView segment, _
   using Blocks = Line<Simd>;
   ProductSum<Simd> sum;
   const auto add_line = [&](const Blocks& blocks, const Blocks& powers) {
-    cursor.prefetch_line_unchecked();
+    cursor.prefetch_line();
     Blocks::visit_vectors([&](auto index, auto /*offset*/) {
       sum.add_product(reverse_bytes<Simd>(blocks.vectors[index]), powers.vectors[index]);
     });

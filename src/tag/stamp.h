@@ -67,6 +67,12 @@ struct Stamp {
     bits ^= (get_resend_count() ^ count) << kResendCountShift;
   }
 
+  /// Returns false for an ordinary first transmission, whose stamp no router changes.
+  [[nodiscard]] constexpr bool is_resent_or_relayed() const noexcept {
+    return has_flag(kResent | std::uint64_t{kMaxRelayCount} << kRelayCountShift |
+                    std::uint64_t{kResendCountMask} << kResendCountShift);
+  }
+
   std::uint64_t bits = 0;
 
  private:

@@ -105,7 +105,7 @@ class WorkerPortTest : public testing::Test {
     const OutgoingDatagram datagram{
         .destination = &kOutside, .data = &frame[kPayloadOffset], .size = sizeof header};
     std::memcpy(datagram.data, &header, sizeof header);
-    EthernetHeader().prepend_to(OuterHeaderWriter(kOutside.address).prepend_to(datagram, false),
+    EthernetHeader().prepend_to(OuterHeaderWriter(kOutside.address).prepend_ipv4_headers(datagram),
                                 ETH_P_IP);
   }
 

@@ -32,6 +32,17 @@ inline void set_frame(rte_mbuf& buffer, ByteView frame) noexcept {
   buffer.pkt_len = buffer.data_len = frame.size();
 }
 
+/// Moves the frame if its driver has left fewer than `size` bytes before it. Returns false if the
+/// buffer is too small for that.
+[[nodiscard]] inline bool reserve_headroom(rte_mbuf& buffer, std::size_t size) noexcept {
+  if (buffer.data_off >= size) [[likely]]
+    return true;
+  if (size + buffer.data_len > buffer.buf_len) return false;
+  std::memmove(&get_storage(buffer)[size], get_frame(buffer).data(), buffer.data_len);
+  buffer.data_off = size;
+  return true;
+}
+
 inline void free_buffers(std::span<rte_mbuf*> buffers) noexcept {
   if (!buffers.empty()) rte_pktmbuf_free_bulk(buffers.data(), buffers.size());
 }

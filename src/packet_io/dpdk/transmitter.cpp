@@ -12,6 +12,10 @@ constexpr std::uint32_t kMaxQueueTimeMs = 25;
 
 static_assert(PacketPort::kMaxDatagramCount + kBatchSize <= Backlog::kMaxExcessCount);
 
+[[gnu::cold, gnu::noinline]] void free_buffer(rte_mbuf* buffer) noexcept {
+  rte_pktmbuf_free(buffer);
+}
+
 /// Returns the interface that takes all datagrams, or null if the routes must be searched.
 const Interface* find_default_interface(const InterfaceTable& table) {
   const PeerRoute default_route{{{table.get_outside().address.family}}};
@@ -46,40 +50,28 @@ inline rte_mbuf* Transmitter::mark_buffer(rte_mbuf* buffer) const noexcept {
   return buffer;
 }
 
-inline rte_mbuf* Transmitter::take_buffer(BatchBuffers batch, FrameIndex frame_index,
-                                          ByteView bytes, std::size_t header_size) noexcept {
-  if (frame_index >= batch.buffers.size()) return nullptr;
-  const ByteView storage = get_storage(*batch.buffers[frame_index]);
-  const bool has_headroom = bytes.data() >= storage.data() + header_size &&
-                            bytes.data() + bytes.size() <= storage.data() + storage.size();
-  return has_headroom ? std::exchange(batch.buffers[frame_index], nullptr) : nullptr;
-}
-
-void Transmitter::allocate_datagrams(std::span<OutgoingDatagram> datagrams,
-                                     BatchBuffers batch) noexcept {
+void Transmitter::allocate_datagrams(std::span<OutgoingDatagram> datagrams) noexcept {
   const std::size_t header_size = ETH_HLEN + outer_header_.get_size();
-  for (std::size_t index = 0; index < datagrams.size(); ++index) {
+  for (FrameIndex index = 0; index < datagrams.size(); ++index) {
     OutgoingDatagram& datagram = datagrams[index];
-    rte_mbuf*& buffer = datagram_buffers_[index];
-    buffer = take_buffer(batch, datagram.frame_index, {datagram.data, datagram.size},
-                         header_size + kVlanTagSize);
-    if (buffer != nullptr) continue;
-    buffer = table_.get_pool().allocate_frame(header_size + datagram.size);
+    rte_mbuf* buffer = datagram_buffers_[index] =
+        table_.get_pool().allocate_frame(header_size + datagram.size);
     datagram.data = buffer == nullptr ? scratch_.data() : get_frame(*buffer).data() + header_size;
+    datagram.frame_index = index;
   }
 }
 
-void Transmitter::send_datagrams(std::span<const OutgoingDatagram> datagrams) noexcept {
+void Transmitter::send_frames(std::span<const OutgoingDatagram> datagrams,
+                              BatchBuffers batch) noexcept {
   if (default_interface_ != nullptr && default_interface_->is_usable()) {
-    queue_datagrams(*default_interface_, datagrams, datagram_buffers_.data());
+    queue_datagrams(*default_interface_, datagrams, batch.buffers.data());
   } else {
-    for (std::size_t index = 0; index < datagrams.size(); ++index) {
-      const OutgoingDatagram& datagram = datagrams[index];
+    for (const OutgoingDatagram& datagram : datagrams) {
       if (const auto* interface =
               table_.find_route(*datagram.destination, datagram.source_port_index)) {
-        queue_datagrams(*interface, {&datagram, 1}, &datagram_buffers_[index]);
+        queue_datagrams(*interface, {&datagram, 1}, batch.buffers.data());
       } else {
-        rte_pktmbuf_free(datagram_buffers_[index]);
+        rte_pktmbuf_free(std::exchange(batch.buffers[datagram.frame_index], nullptr));
       }
     }
   }
@@ -89,33 +81,45 @@ void Transmitter::send_datagrams(std::span<const OutgoingDatagram> datagrams) no
 void Transmitter::queue_datagrams(const Interface& interface,
                                   std::span<const OutgoingDatagram> datagrams,
                                   rte_mbuf** buffers) noexcept {
+  outer_header_.get_family() == Family::kIpv4
+      ? queue_datagrams<Family::kIpv4>(interface, datagrams, buffers)
+      : queue_datagrams<Family::kIpv6>(interface, datagrams, buffers);
+}
+
+template <Family kFamily>
+void Transmitter::queue_datagrams(const Interface& interface,
+                                  std::span<const OutgoingDatagram> datagrams,
+                                  rte_mbuf** buffers) noexcept {
   // The loop uses copies, because the compiler would load each member again after each store.
-  const EthernetHeader ethernet_header = interface.get_header();
-  const Family family = outer_header_.get_family();
-  const std::size_t max_size = interface.link.mtu - outer_header_.get_size();
-  const bool is_checksum_offloaded = interface.device.is_udp_checksum_offloaded();
-  std::size_t count = 0;
-  for (std::size_t index = 0; index < datagrams.size(); ++index) {
-    const OutgoingDatagram& datagram = datagrams[index];
-    rte_mbuf* buffer = buffers[index];
+  const OuterHeaderWriter writer = outer_header_;
+  const EthernetTemplate ethernet(interface.get_header(), get_ether_type(kFamily));
+  const std::size_t max_size = interface.link.mtu - writer.get_size();
+  const bool is_checksum_offloaded =
+      kFamily == Family::kIpv6 && interface.device.is_udp_checksum_offloaded();
+  std::array<rte_mbuf*, PacketPort::kMaxDatagramCount> output;
+  rte_mbuf** output_end = output.data();
+  for (const OutgoingDatagram& datagram : datagrams) {
+    rte_mbuf* buffer = std::exchange(buffers[datagram.frame_index], nullptr);
     if (buffer == nullptr || datagram.size > max_size ||
-        datagram.destination->address.family != family) [[unlikely]] {
-      free_buffers({&buffers[index], 1});
+        datagram.destination->address.family != kFamily) [[unlikely]] {
+      free_buffer(buffer);
       continue;
     }
     const std::uint8_t* end = datagram.data + datagram.size;
-    std::uint8_t* packet = outer_header_.prepend_to(datagram, is_checksum_offloaded);
-    const std::uint8_t* frame = ethernet_header.prepend_to(packet, get_ether_type(family));
+    std::uint8_t* packet = kFamily == Family::kIpv4
+                               ? writer.prepend_ipv4_headers(datagram)
+                               : writer.prepend_ipv6_headers(datagram, is_checksum_offloaded);
+    const std::uint8_t* frame = ethernet.prepend_to(packet);
     set_frame(*buffer, {frame, end});
     buffer->ol_flags = 0;
-    if (is_checksum_offloaded) [[unlikely]] {
+    if (is_checksum_offloaded) {
       buffer->ol_flags = RTE_MBUF_F_TX_IPV6 | RTE_MBUF_F_TX_UDP_CKSUM;
       buffer->l2_len = packet - frame;
       buffer->l3_len = kIpv6HeaderSize;
     }
-    buffers[count++] = mark_buffer(buffer);
+    *output_end++ = mark_buffer(buffer);
   }
-  queues_[interface.index].backlog.push_buffers({buffers, count});
+  queues_[interface.index].backlog.push_buffers({output.data(), output_end});
 }
 
 std::size_t Transmitter::send_packets(Exit exit, std::span<const BarePacket> packets,
@@ -147,8 +151,10 @@ std::size_t Transmitter::send_packets(Exit exit, std::span<const BarePacket> pac
 inline rte_mbuf* Transmitter::make_frame(const EthernetHeader& header, const BarePacket& packet,
                                          BatchBuffers batch) const noexcept {
   auto* data = const_cast<std::uint8_t*>(packet.data);
-  rte_mbuf* buffer = take_buffer(batch, packet.frame_index, {data, packet.size}, header.get_size());
-  if (buffer == nullptr) {
+  rte_mbuf* buffer = nullptr;
+  if (packet.frame_index != kNoFrame) {
+    buffer = std::exchange(batch.buffers[packet.frame_index], nullptr);
+  } else {
     buffer = table_.get_pool().allocate_frame(header.get_size() + packet.size);
     if (buffer == nullptr) return nullptr;
     data = get_frame(*buffer).data() + header.get_size();

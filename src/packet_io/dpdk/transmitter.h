@@ -15,7 +15,7 @@ struct BatchBuffers {
   const Interface* opposite = nullptr;
 };
 
-/// The output half of one worker's port. The first three methods are those of `PacketPort`.
+/// The output half of one worker's port. The first four methods are those of `PacketPort`.
 ///
 /// Output collects in a backlog for each interface. The driver therefore gets few, large bursts,
 /// and a queue that is full for a moment loses nothing.
@@ -26,8 +26,11 @@ class Transmitter {
   Transmitter(const InterfaceTable& table, std::size_t worker_index, BacklogBudget& budget,
               std::atomic<std::uint64_t>& overflow_count);
 
-  void allocate_datagrams(std::span<OutgoingDatagram> datagrams, BatchBuffers batch) noexcept;
-  void send_datagrams(std::span<const OutgoingDatagram> datagrams) noexcept;
+  void allocate_datagrams(std::span<OutgoingDatagram> datagrams) noexcept;
+  void send_datagrams(std::span<const OutgoingDatagram> datagrams) noexcept {
+    send_frames(datagrams, {datagram_buffers_});
+  }
+  void send_frames(std::span<const OutgoingDatagram> datagrams, BatchBuffers batch) noexcept;
   std::size_t send_packets(Exit exit, std::span<const BarePacket> packets,
                            BatchBuffers batch) noexcept;
 
@@ -49,13 +52,13 @@ class Transmitter {
     Backlog backlog;
   };
 
-  /// Returns the buffer of `frame_index` if it holds `bytes` and `header_size` bytes before them.
-  static rte_mbuf* take_buffer(BatchBuffers batch, FrameIndex frame_index, ByteView bytes,
-                               std::size_t header_size) noexcept;
   /// Returns `packet` in a frame with `header`, or null if no buffer is free.
   [[nodiscard]] rte_mbuf* make_frame(const EthernetHeader& header, const BarePacket& packet,
                                      BatchBuffers batch) const noexcept;
-  /// Writes the headers of `datagrams`, which lie in `buffers`, and adds them to a backlog.
+  /// Writes the headers of `datagrams`, and moves their `buffers` to a backlog.
+  template <Family kFamily>
+  void queue_datagrams(const Interface& interface, std::span<const OutgoingDatagram> datagrams,
+                       rte_mbuf** buffers) noexcept;
   void queue_datagrams(const Interface& interface, std::span<const OutgoingDatagram> datagrams,
                        rte_mbuf** buffers) noexcept;
   /// Prepares `buffer` for a backlog, and returns it.

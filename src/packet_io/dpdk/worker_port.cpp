@@ -29,10 +29,11 @@ DpdkWorkerPort::DpdkWorkerPort(const InterfaceTable& table, LinkMonitor& monitor
       worker_count_(handoff_rings.size()),
       budget_{.capacity = table.get_config().backlog_size},
       transmitter_(table, worker_index, budget_, overflow_count_),
-      handoff_(handoff_rings, worker_index, budget_, overflow_count_) {
+      handoff_(handoff_rings, worker_index, budget_, overflow_count_),
+      prefers_bundles_(table.get_config().use_sockets) {
   for (const auto& interface : table.get_interfaces()) {
     receive_queues_.emplace_back(*interface, worker_index, budget_);
-    has_copying_link_ |=
+    prefers_bundles_ |=
         !interface->config.routes.empty() && is_copying_memif(interface->config.device);
   }
 }
@@ -53,7 +54,8 @@ FrameBatch DpdkWorkerPort::receive_batch() {
   return {.origin = batch.origin,
           .frames = {batch.frames.data(), batch.count},
           .next_frames = {batches_[1]->frames.data(), batches_[1]->count},
-          .has_own_buffers = !has_copying_link_};
+          .has_own_buffers = true,
+          .can_send_frames = !prefers_bundles_};
 }
 
 void DpdkWorkerPort::wait(BootTime now, BootTime deadline) {
@@ -125,43 +127,53 @@ void DpdkWorkerPort::receive_mtu_reports() noexcept {
   has_worked_ = true;
   Batch& datagrams = *batches_[ready_count_];
   Batch& packets = *batches_[ready_count_ + 1];
-  const auto add_datagram = [&](rte_mbuf* buffer, std::span<std::uint8_t> payload,
-                                std::uint8_t traffic_class) {
-    if (is_acknowledgement(payload)) [[unlikely]]
-      queue.record_acknowledgement();
-    if (worker_count_ > 1 && handoff_.hand_off_datagram(buffer, payload, traffic_class)) return;
-    datagrams.add_frame(buffer, payload, traffic_class);
-  };
   const OuterHeaderMatcher matcher(table_.get_outside());
   queue.consume_batch([&](rte_mbuf* buffer) {
-    if (const std::span frame = get_frame(*buffer); matcher.matches_frame(frame)) [[likely]] {
-      return add_datagram(buffer, frame.subspan(OuterHeaderMatcher::kPayloadOffset),
-                          frame[OuterHeaderMatcher::kTrafficClassOffset]);
-    }
-    // Some drivers chain the segments of a jumbo frame. Only one above the MTU cannot be joined.
-    const bool is_contiguous = rte_pktmbuf_linearize(buffer) == 0;
-    const std::span bytes = get_frame(*buffer);
-    ParsedFrame parsed = is_contiguous ? interface.parser.parse_frame(bytes) : ParsedFrame{};
-    const std::span payload(bytes.data() + parsed.offset, parsed.size);
-    if (parsed.kind == FrameKind::kPacket && interface.host_device != nullptr &&
-        interface.host_device->is_destination_of(bytes)) {
-      parsed.kind = interface.parser.classify_host_packet(payload);
-    }
-    if (parsed.kind == FrameKind::kPacket) {
-      packets.add_frame(buffer, payload, 0);
-    } else if (parsed.kind != FrameKind::kDatagram) [[unlikely]] {
-      handle_control_frame(interface, buffer, parsed);
-    } else {
-      add_datagram(buffer, payload, parsed.traffic_class);
-    }
+    const std::span frame = get_frame(*buffer);
+    if (buffer->data_off < kMaxEncapsulationSize || !matcher.matches_frame(frame)) [[unlikely]]
+      return parse_frame(interface, buffer);
+    add_datagram(queue, datagrams, buffer, frame.subspan(OuterHeaderMatcher::kPayloadOffset),
+                 frame[OuterHeaderMatcher::kTrafficClassOffset]);
   });
   commit_batch(datagrams, Origin::kOutside, nullptr);
   commit_batch(packets, interface.get_origin(), interface.opposite);
   handoff_.flush_outputs(kBatchSize);
 }
 
-void DpdkWorkerPort::handle_control_frame(const Interface& interface, rte_mbuf* buffer,
-                                          ParsedFrame parsed) noexcept {
+[[gnu::flatten, gnu::noinline]] void DpdkWorkerPort::parse_frame(const Interface& interface,
+                                                                 rte_mbuf* buffer) noexcept {
+  // Some drivers chain the segments of a jumbo frame. Only one above the MTU cannot be joined.
+  const bool is_usable =
+      rte_pktmbuf_linearize(buffer) == 0 && reserve_headroom(*buffer, kMaxEncapsulationSize);
+  const std::span bytes = get_frame(*buffer);
+  ParsedFrame parsed = is_usable ? interface.parser.parse_frame(bytes) : ParsedFrame{};
+  const std::span payload(bytes.data() + parsed.offset, parsed.size);
+  if (parsed.kind == FrameKind::kPacket && interface.host_device != nullptr &&
+      interface.host_device->is_destination_of(bytes)) {
+    parsed.kind = interface.parser.classify_host_packet(payload);
+  }
+  if (parsed.kind == FrameKind::kPacket) [[likely]] {
+    batches_[ready_count_ + 1]->add_frame(buffer, payload, 0);
+  } else if (parsed.kind == FrameKind::kDatagram) {
+    add_datagram(receive_queues_[interface.index], *batches_[ready_count_], buffer, payload,
+                 parsed.traffic_class);
+  } else {
+    handle_control_frame(interface, buffer, parsed);
+  }
+}
+
+void DpdkWorkerPort::add_datagram(ReceiveQueue& queue, Batch& batch, rte_mbuf* buffer,
+                                  std::span<std::uint8_t> payload,
+                                  std::uint8_t traffic_class) noexcept {
+  if (is_acknowledgement(payload)) [[unlikely]]
+    queue.record_acknowledgement();
+  if (worker_count_ == 1 || !handoff_.hand_off_datagram(buffer, payload, traffic_class))
+    batch.add_frame(buffer, payload, traffic_class);
+}
+
+[[gnu::noinline]] void DpdkWorkerPort::handle_control_frame(const Interface& interface,
+                                                            rte_mbuf* buffer,
+                                                            ParsedFrame parsed) noexcept {
   const std::span frame = get_frame(*buffer);
   if (parsed.kind == FrameKind::kUnsupported) {
     ++unsupported_count_;

@@ -26,10 +26,13 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   void wake() override {}
 
   void allocate_datagrams(std::span<OutgoingDatagram> datagrams) override {
-    transmitter_.allocate_datagrams(datagrams, current_buffers_);
+    transmitter_.allocate_datagrams(datagrams);
   }
   void send_datagrams(std::span<const OutgoingDatagram> datagrams) override {
     transmitter_.send_datagrams(datagrams);
+  }
+  void send_frames(std::span<const OutgoingDatagram> datagrams) override {
+    transmitter_.send_frames(datagrams, current_buffers_);
   }
   std::size_t send_packets(Exit exit, std::span<const BarePacket> packets) override {
     return transmitter_.send_packets(exit, packets, current_buffers_);
@@ -63,6 +66,10 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
 
   /// Polls the sources round-robin until two batches are ready, or the sources yield too little.
   void prepare_batches() noexcept;
+  /// Handles a frame that `OuterHeaderMatcher` does not recognize.
+  void parse_frame(const Interface& interface, rte_mbuf* buffer) noexcept;
+  void add_datagram(ReceiveQueue& queue, Batch& batch, rte_mbuf* buffer,
+                    std::span<std::uint8_t> payload, std::uint8_t traffic_class) noexcept;
   /// Makes `batch` the last ready one, unless it is empty.
   void commit_batch(Batch& batch, Origin origin, const Interface* opposite) noexcept;
   void release_current_batch() noexcept;
@@ -99,8 +106,9 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   std::size_t pass_batch_count_ = 0;
   /// Those of the first batch, while the worker has it.
   BatchBuffers current_buffers_;
-  /// A memif that copies takes as long for a frame as the worker does, so bundles are faster there.
-  bool has_copying_link_ = false;
+  /// Bundles are faster on sockets, and on a memif that copies, which takes as long for a frame as the
+  /// worker does.
+  bool prefers_bundles_;
   bool has_worked_ = false;
   BootTime idle_start_time_;
 };

@@ -64,4 +64,24 @@ struct EthernetHeader {
   }
 };
 
+/// An `EthernetHeader` with its EtherType, which is faster to write repeatedly.
+class EthernetTemplate {
+ public:
+  EthernetTemplate(const EthernetHeader& header, std::uint16_t ether_type) noexcept
+      : size_(header.get_size()) {
+    header.prepend_to(std::to_address(bytes_.end()), ether_type);
+  }
+
+  /// Like `EthernetHeader::prepend_to`, but it overwrites as many bytes as a header with a VLAN
+  /// tag.
+  std::uint8_t* prepend_to(std::uint8_t* payload) const noexcept {
+    std::memcpy(payload - bytes_.size(), bytes_.data(), bytes_.size());
+    return payload - size_;
+  }
+
+ private:
+  std::array<std::uint8_t, ETH_HLEN + kVlanTagSize> bytes_{};
+  std::size_t size_;
+};
+
 }  // namespace zanmere

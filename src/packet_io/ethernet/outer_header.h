@@ -7,11 +7,17 @@
 #include "net/ip_packet.h"
 #include "net/port.h"
 #include "packet_io/ethernet/frame.h"
+#include "tag/header.h"
+#include "tag/stamp.h"
 
 namespace zanmere {
 
 /// The UDP source port of `source_port_index` 0, and the first dynamic port (RFC 6335).
 constexpr std::uint16_t kFirstOuterSourcePort = 49'152;
+
+/// The most bytes that a router writes in front of a packet to tag it in its frame.
+constexpr std::size_t kMaxEncapsulationSize =
+    ETH_HLEN + kVlanTagSize + kIpv6HeaderSize + kUdpHeaderSize + kTagHeaderSize + kStampSize;
 
 /// Writes the IP and UDP headers of tagged datagrams. Inline, because it runs once per datagram.
 class OuterHeaderWriter {
@@ -23,32 +29,11 @@ class OuterHeaderWriter {
     return (source_.family == Family::kIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize) + kUdpHeaderSize;
   }
 
-  /// Writes both headers so that they end at `datagram.data`, and returns their start.
+  /// Both methods write the IP and the UDP header so that they end at `datagram.data`, and return
+  /// their start. They require that the source has their family.
   ///
-  /// Over IPv4 the datagram has no UDP checksum, because the tag covers the same bytes. Over IPv6,
-  /// `is_checksum_offloaded` leaves the checksum 0, for the driver and the device to compute.
-  std::uint8_t* prepend_to(const OutgoingDatagram& datagram,
-                           bool is_checksum_offloaded) const noexcept {
-    // Each store below could change `datagram` for all that the compiler knows.
-    const OutgoingDatagram copy = datagram;
-    const std::uint64_t source_port = kFirstOuterSourcePort + copy.source_port_index;
-    const std::uint64_t udp_size = kUdpHeaderSize + copy.size;
-    std::uint8_t* udp = copy.data - kUdpHeaderSize;
-    boost::endian::store_big_u64(
-        udp, source_port << 48 | std::uint64_t{copy.destination->port} << 32 | udp_size << 16);
-    if (source_.family == Family::kIpv4) [[likely]] {
-      write_ipv4_header(udp - kIpv4HeaderSize, copy);
-      return udp - kIpv4HeaderSize;
-    }
-    write_ipv6_header(udp - kIpv6HeaderSize, datagram);
-    if (!is_checksum_offloaded) write_ipv6_udp_checksum(udp - kIpv6HeaderSize, udp_size);
-    return udp - kIpv6HeaderSize;
-  }
-
- private:
-  static constexpr std::uint32_t kHopLimit = 64;
-
-  void write_ipv4_header(std::uint8_t* header, const OutgoingDatagram& datagram) const noexcept {
+  /// Over IPv4 the datagram has no UDP checksum, because the tag covers the same bytes.
+  std::uint8_t* prepend_ipv4_headers(const OutgoingDatagram& datagram) const noexcept {
     // The identification of a packet with Don't Fragment has no meaning (RFC 6864).
     constexpr std::uint64_t kDontFragment = 0x4000;
     constexpr std::uint64_t kThirdWord = kHopLimit << 24 | IPPROTO_UDP << 16;
@@ -57,14 +42,36 @@ class OuterHeaderWriter {
     const auto source = static_cast<std::uint32_t>(source_.value);
     const auto destination = static_cast<std::uint32_t>(datagram.destination->address.value);
     const std::uint64_t checksum =
-        0xffff - fold_sum(first_word + kDontFragment + kThirdWord + source + destination);
+        0xffff - fold_sum(first_word + destination + (kDontFragment + kThirdWord + source));
+    std::uint8_t* header = prepend_udp_header(datagram) - kIpv4HeaderSize;
     boost::endian::store_big_u64(header, first_word << 32 | kDontFragment);
-    boost::endian::store_big_u64(header + 8, (kThirdWord | checksum) << 32 | source);
+    boost::endian::store_big_u32(header + 8, kThirdWord | checksum);
+    boost::endian::store_big_u32(header + 12, source);
     boost::endian::store_big_u32(header + 16, destination);
+    return header;
+  }
+  /// `is_checksum_offloaded` leaves the UDP checksum 0, for the driver and the device to compute.
+  std::uint8_t* prepend_ipv6_headers(const OutgoingDatagram& datagram,
+                                     bool is_checksum_offloaded) const noexcept {
+    std::uint8_t* header = prepend_udp_header(datagram) - kIpv6HeaderSize;
+    write_ipv6_header(header, datagram);
+    if (!is_checksum_offloaded) write_ipv6_udp_checksum(header, kUdpHeaderSize + datagram.size);
+    return header;
   }
 
-  [[gnu::noinline]] void write_ipv6_header(std::uint8_t* header,
-                                           const OutgoingDatagram& datagram) const noexcept {
+ private:
+  static constexpr std::uint32_t kHopLimit = 64;
+
+  static std::uint8_t* prepend_udp_header(const OutgoingDatagram& datagram) noexcept {
+    const std::uint64_t source_port = kFirstOuterSourcePort + datagram.source_port_index;
+    std::uint8_t* header = datagram.data - kUdpHeaderSize;
+    boost::endian::store_big_u64(header, source_port << 48 |
+                                             std::uint64_t{datagram.destination->port} << 32 |
+                                             (kUdpHeaderSize + datagram.size) << 16);
+    return header;
+  }
+
+  void write_ipv6_header(std::uint8_t* header, const OutgoingDatagram& datagram) const noexcept {
     using boost::endian::store_big_u32, boost::endian::store_big_u64;
     constexpr std::uint32_t kMaxFlowLabel = 0xf'ffff;
     const Uint128 destination = datagram.destination->address.value;

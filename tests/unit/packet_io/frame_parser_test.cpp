@@ -152,12 +152,13 @@ Bytes encapsulate_payload(Family family, const std::string& payload_text,
   const Endpoint destination = get_outside_endpoint(family);
   const OuterHeaderWriter writer(make_neighbor_configs(family)[1].own_address);
   Bytes packet = decode_hex(std::string(2 * writer.get_size(), 'f') + payload_text);
-  writer.prepend_to({.destination = &destination,
-                     .data = &packet[writer.get_size()],
-                     .size = static_cast<std::uint16_t>(payload_text.size() / 2),
-                     .source_port_index = source_port_index,
-                     .traffic_class = 0xb9},
-                    /*is_checksum_offloaded=*/false);
+  const OutgoingDatagram datagram{.destination = &destination,
+                                  .data = &packet[writer.get_size()],
+                                  .size = static_cast<std::uint16_t>(payload_text.size() / 2),
+                                  .source_port_index = source_port_index,
+                                  .traffic_class = 0xb9};
+  family == Family::kIpv4 ? writer.prepend_ipv4_headers(datagram)
+                          : writer.prepend_ipv6_headers(datagram, /*is_checksum_offloaded=*/false);
   return packet;
 }
 

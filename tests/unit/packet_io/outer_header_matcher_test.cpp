@@ -14,7 +14,7 @@ TEST(OuterHeaderMatcherTest, AgreesWithTheParserOnEveryValueOfEveryByte) {
   Bytes valid_frame(kOffset + 3);
   const OutgoingDatagram datagram{
       .destination = &outside, .data = &valid_frame[kOffset], .size = 3};
-  EthernetHeader().prepend_to(OuterHeaderWriter(outside.address).prepend_to(datagram, false),
+  EthernetHeader().prepend_to(OuterHeaderWriter(outside.address).prepend_ipv4_headers(datagram),
                               ETH_P_IP);
   ASSERT_TRUE(matcher.matches_frame(valid_frame));
   EXPECT_FALSE(matcher.matches_frame(ByteView(valid_frame).first(kOffset + 2)));
