@@ -56,16 +56,16 @@ Table tabulate_alliances(const Json& alliances) {
 
 Table tabulate_peers(const Json& peers) {
   Table table{{"PEER", "SIDE", "PARTICIPANT", "ENDPOINT", "LIVE", "CLOCK OFFSET", "SENT PACKETS",
-               "SENT BYTES"}};
+               "SENT BYTES", "RECEIVED PACKETS", "RECEIVED BYTES"}};
   for (const Json& peer : peers) {
-    const auto get_cell = [&](const char* key) { return format_cell(peer.at(key)); };
+    // A router of release 0.2.0 reports no counts.
+    const auto get_cell = [&](const char* key) { return format_cell(peer.value(key, Json())); };
     const Json& offset = peer.at("clock_offset_seconds");
     table.push_back({get_cell("name"), get_cell("side"), get_cell("participant"),
                      get_cell("endpoint"), get_cell("live"),
                      offset.is_null() ? "-" : fmt::format("{:+.3f} s", offset.get<double>()),
-                     // A router of release 0.2.0 reports no counts.
-                     format_cell(peer.value("sent_packet_count", Json())),
-                     format_cell(peer.value("sent_byte_count", Json()))});
+                     get_cell("sent_packet_count"), get_cell("sent_byte_count"),
+                     get_cell("received_packet_count"), get_cell("received_byte_count")});
   }
   return table;
 }

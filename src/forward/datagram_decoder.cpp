@@ -121,6 +121,7 @@ bool DatagramDecoder::try_accept_single_packet(const BatchContext& context, cons
       stream == nullptr || !stream->matches_header(header) ||
       !stream->accept_datagram(header, context.now.boot))
     return false;
+  stream->count_packets(1, kStampSize + packet.size());
   if (stream->may_change_deadline()) [[unlikely]]
     paths_.schedule_acknowledgement(*record.channel, *stream, header, context.now.boot);
   packets.add_packet(packet, {stamp, record.sender, claim.frame_index, record.sender_owner});
@@ -190,6 +191,8 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
   const bool is_poll = header.type == DatagramType::kAcknowledgement && payload.size == 0;
   if (!record.stream->accept_datagram(header, context.now.boot, is_poll)) [[unlikely]]
     return DropReason::kReplay;
+  if (packet_count > 0)
+    record.stream->count_packets(packet_count, payload.size - acknowledgement.size());
   if (header.carries_packets() ? record.stream->may_change_deadline()
                                : header.type == DatagramType::kProbe || is_poll)
     paths_.schedule_acknowledgement(*record.channel, *record.stream, header, context.now.boot);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <list>
+#include <utility>
 
 #include "tag/payload.h"
 
@@ -10,6 +11,12 @@ namespace zanmere {
 /// A receiver also acknowledges after this many datagrams, so several acknowledgements fit a replay
 /// window.
 constexpr std::uint32_t kMaxUnacknowledgedCount = 1024;
+
+struct TrafficCounts {
+  std::uint32_t packet_count = 0;
+  /// Includes each packet's stamp.
+  std::uint32_t byte_count = 0;
+};
 
 /// What a receiver has accepted of one stream.
 class alignas(kCacheLineSize) IncomingStream {
@@ -45,6 +52,13 @@ class alignas(kCacheLineSize) IncomingStream {
     return true;
   }
 
+  void count_packets(std::uint32_t packet_count, std::uint32_t byte_count) noexcept {
+    counts_.packet_count += packet_count;
+    counts_.byte_count += byte_count;
+  }
+  /// Returns what was counted since the previous call.
+  [[nodiscard]] TrafficCounts take_counts() noexcept { return std::exchange(counts_, {}); }
+
   [[nodiscard]] WallTime get_newest_timestamp() const noexcept {
     return WallTime(Duration(newest_timestamp_ns_));
   }
@@ -76,6 +90,7 @@ class alignas(kCacheLineSize) IncomingStream {
   WallTime latest_timestamp_;
   BootTime arrival_time_ = BootTime::min();
   std::uint32_t unacknowledged_count_ = 0;
+  TrafficCounts counts_;
   /// The lowest new sequence number of the next acknowledgement, and those of the previous ones.
   /// Each acknowledgement repeats them all, so a congested reverse path causes no resend.
   std::array<std::uint32_t, 16> lowest_sequences_;

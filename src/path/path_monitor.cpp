@@ -131,6 +131,12 @@ void PathMonitor::send_acknowledgements(const BatchContext& context, Channel& ch
   const bool is_congested = congestion_detector_.is_congested(now);
   const unsigned copy_count = is_congested ? 1 : timer.get_copy_count();
   timer.record_acknowledgement(now);
+  PeerState& state = *sender.get_peer().state;
+  for (IncomingStream& stream : channel.incoming.get_streams()) {
+    const auto [packet_count, byte_count] = stream.take_counts();
+    state.received_packet_count.fetch_add(packet_count, std::memory_order_relaxed);
+    state.received_byte_count.fetch_add(byte_count, std::memory_order_relaxed);
+  }
   if (!sender.get_peer().link.sending_seed_index) return;
 
   const AcknowledgementHeader header{

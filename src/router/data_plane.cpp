@@ -30,6 +30,8 @@ PeerStatus describe_peer(const Peer& peer) {
   }
   status.sent_packet_count = peer.state->sent_packet_count;
   status.sent_byte_count = peer.state->sent_byte_count;
+  status.received_packet_count = peer.state->received_packet_count;
+  status.received_byte_count = peer.state->received_byte_count;
   return status;
 }
 

@@ -27,6 +27,8 @@ struct PeerStatus {
   std::optional<Duration> round_trip;
   std::uint64_t sent_packet_count = 0;
   std::uint64_t sent_byte_count = 0;
+  std::uint64_t received_packet_count = 0;
+  std::uint64_t received_byte_count = 0;
 };
 
 struct DataPlaneStatus {

@@ -134,6 +134,8 @@ Json describe_peer(const PeerStatus& peer) {
           {"live", peer.is_live ? Json(*peer.is_live) : Json()},
           {"sent_packet_count", peer.sent_packet_count},
           {"sent_byte_count", peer.sent_byte_count},
+          {"received_packet_count", peer.received_packet_count},
+          {"received_byte_count", peer.received_byte_count},
           {"round_trip_seconds", peer.round_trip ? Json(count_seconds(*peer.round_trip)) : Json()},
           {"clock_offset_seconds",
            peer.clock_offset ? Json(count_seconds(*peer.clock_offset)) : Json()}};

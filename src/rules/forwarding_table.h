@@ -22,6 +22,9 @@ struct PeerState {
   /// What the peer has acknowledged. The bytes include each packet's stamp.
   std::atomic<std::uint64_t> sent_packet_count;
   std::atomic<std::uint64_t> sent_byte_count;
+  /// What this router has acknowledged to the peer.
+  std::atomic<std::uint64_t> received_packet_count;
+  std::atomic<std::uint64_t> received_byte_count;
 };
 
 /// The peers of each side are one group, and the siblings are the third.

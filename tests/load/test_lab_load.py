@@ -33,17 +33,19 @@ def test_border_reports_its_traffic_by_participant_and_its_busy_time(lab):
     lab.up("--shape", "2x1x2", "--borders", 1)
     report = json.loads(lab.run("load", *PATH_OPTIONS, "--sizes", "small").stdout)
     [border] = lab.list_nodes("border", "/t1/r0")
-    expected = {member["name"]: member["received_count"] for member in report["members"]
+    expected = {(member["name"], "sent"): member["received_count"] for member in report["members"]
                 if member["received_count"] > 0}
 
     def are_packets_counted():
         result = run_zanmere("router", "status", "--json", lab.get_config_path(border))
         peers = {peer["participant"]: peer for peer in json.loads(result.stdout)["peers"]}
         # Each packet has 64 bytes and a stamp of 8. A resent packet can count twice.
-        return all(count <= peers[name]["sent_packet_count"] == peers[name]["sent_byte_count"] / 72
-                   < 2 * count for name, count in expected.items())
+        return all(count <= peers[name][f"{direction}_packet_count"]
+                   == peers[name][f"{direction}_byte_count"] / 72 < 2 * count
+                   for (name, direction), count in expected.items())
 
     assert len(expected) == 2
+    expected["@edge", "received"] = report["received_count"]
     wait_until(are_packets_counted, "the border has counted the acknowledged packets")
     assert [sample["value"] > 0 for sample in json.loads(border.fetch_page("/metrics.json")[1])
             if sample["name"] == "zanmere_worker_busy_seconds_total"] == [True]
