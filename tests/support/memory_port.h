@@ -17,6 +17,8 @@ struct PortOutput {
   Endpoint destination;
   std::uint8_t source_port_index = 0;
   std::uint8_t traffic_class = 0;
+  /// The frame in which the datagram was built, if any.
+  FrameIndex frame_index = kNoFrame;
 
   [[nodiscard]] bool has_packets() const {
     return exit || load_tag_header(bytes).carries_packets();
@@ -38,6 +40,13 @@ class MemoryPort final : public PacketPort {
     }
   }
   void send_datagrams(std::span<const OutgoingDatagram> /*datagrams*/) override {}
+  void send_frames(std::span<const OutgoingDatagram> datagrams) override {
+    for (const OutgoingDatagram& datagram : datagrams) {
+      outputs_.push_back({std::nullopt, Bytes(datagram.data, datagram.data + datagram.size),
+                          *datagram.destination, datagram.source_port_index, datagram.traffic_class,
+                          datagram.frame_index});
+    }
+  }
 
   std::size_t send_packets(Exit exit, std::span<const BarePacket> packets) override {
     for (const BarePacket& packet : packets)

@@ -106,8 +106,8 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   std::size_t pass_batch_count_ = 0;
   /// Those of the first batch, while the worker has it.
   BatchBuffers current_buffers_;
-  /// Bundles are faster on sockets, and on a memif that copies, which takes as long for a frame as the
-  /// worker does.
+  /// Bundles are faster on sockets, and on a memif that copies, which takes as long for a frame as
+  /// the worker does.
   bool prefers_bundles_;
   bool has_worked_ = false;
   BootTime idle_start_time_;

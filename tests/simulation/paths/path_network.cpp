@@ -197,8 +197,12 @@ void PathNetwork::run_worker(PathRouter& router, std::size_t worker_index) {
       visit_stamped_packets(ByteView(input.bytes).subspan(kTagHeaderSize),
                             [&](Stamp, ByteView) { worker.busy_until += router.processing_time; });
     }
-    if (!frames.empty())
-      worker.forwarder->forward_batch(router.snapshot, now, {queue.front().origin, frames});
+    if (!frames.empty()) {
+      // Every second router replaces tags in place, as on DPDK. Bare packets have no headroom.
+      const bool is_in_place = router.index % 2 == 1 && queue.front().origin == Origin::kOutside;
+      worker.forwarder->forward_batch(router.snapshot, now,
+                                      {queue.front().origin, frames, {}, is_in_place, is_in_place});
+    }
     queue.erase(queue.begin(), queue.begin() + frames.size());
   }
   // The workers share their counters, so each reports the mean utilization of all.

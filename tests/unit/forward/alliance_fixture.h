@@ -38,8 +38,13 @@ struct TestRouter {
                                             std::uint8_t traffic_class = 0) {
     std::vector<Frame> frames;
     frames.reserve(datagrams.size());
-    for (Bytes& datagram : datagrams) frames.push_back(make_frame(datagram, traffic_class));
-    forwarder.forward_batch(snapshot, now, {origin, frames});
+    const std::uint32_t headroom = tags_in_place ? kTagHeaderSize + kStampSize : 0;
+    for (Bytes& datagram : datagrams) {
+      const std::uint32_t size = datagram.size();
+      datagram.insert(datagram.begin(), headroom, 0xff);
+      frames.push_back({datagram.data() + headroom, size, traffic_class});
+    }
+    forwarder.forward_batch(snapshot, now, {origin, frames, {}, tags_in_place, tags_in_place});
     std::vector<PortOutput> outputs;
     for (PortOutput& output : port.take_outputs()) {
       (output.has_packets() ? outputs : control_outputs).push_back(output);
@@ -97,6 +102,8 @@ struct TestRouter {
 
   ForwardingCounters counters;
   std::uint8_t number;
+  /// The port behaves like that of DPDK.
+  bool tags_in_place = false;
   TableInputs inputs;
   Instant now = make_instant(5s);
   ForwardingSnapshot snapshot{.authorization = {BootTime::max(), now.get_wall_offset()},

@@ -21,7 +21,8 @@ struct RulesFixture : testing::Test {
 
   std::string classify_inside(const Bytes& packet) {
     const Rules rules = make_rules();
-    return describe_verdict(rules.classify_inside_packet(packet, table->find_labels(packet)));
+    return check_verdict(rules, kOwnParticipant, packet,
+                         rules.classify_inside_packet(packet, table->find_labels(packet)));
   }
   std::string classify_bare(const Bytes& packet) {
     const Rules rules = make_rules();
@@ -34,8 +35,18 @@ struct RulesFixture : testing::Test {
     for (std::size_t index = 0; index < table->get_owners().size(); ++index) {
       if (table->get_owners()[index].participant->name == sender) owner = index;
     }
-    return describe_verdict(
-        rules.classify_tagged_packet(owner, packet, table->find_labels(packet)));
+    return check_verdict(rules, owner == kOwnParticipant ? kNoOwner : owner, packet,
+                         rules.classify_tagged_packet(owner, packet, table->find_labels(packet)));
+  }
+  /// Expects that the shortcut for ordinary packets declines or agrees, and describes `verdict`.
+  std::string check_verdict(const Rules& rules, OwnerIndex sender, const Bytes& packet,
+                            Verdict verdict) const {
+    const OwnerIndex receiver = rules.find_ordinary_receiver(sender, table->find_labels(packet));
+    if (receiver != kNoOwner) {
+      EXPECT_EQ(verdict, receiver == kOwnParticipant ? Verdict(Action::kDeliver)
+                                                     : Verdict(Action::kTag, receiver));
+    }
+    return describe_verdict(verdict);
   }
 
   Rules make_rules() {
