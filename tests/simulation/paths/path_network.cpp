@@ -9,7 +9,6 @@ constexpr std::size_t kLastStage = kStageCount - 1;
 constexpr std::size_t kMaxBatchSize = 32;
 constexpr std::size_t kNumberOffset = 32;
 constexpr std::array<std::string_view, 2> kPrefixes{"10.1.0.0/16", "10.2.0.0/16"};
-constexpr std::array<std::string_view, 2> kAddresses{"10.1.0.1", "10.2.0.1"};
 
 /// Returns 0 for the routers that represent the first member, and otherwise 1.
 std::size_t get_end(std::size_t stage) { return stage / (kStageCount / 2); }
@@ -19,13 +18,18 @@ std::size_t get_end(std::size_t stage) { return stage / (kStageCount / 2); }
 PathNetwork::PathNetwork(std::uint64_t random_seed, const PathTopology& topology)
     : scheduler(random_seed, false, event_counts), max_worker_count_(topology.max_worker_count) {
   for (std::size_t stage = 0; stage < kStageCount; ++stage) {
-    for (std::size_t index = 0; index < topology.router_counts[stage]; ++index) {
+    const bool is_border = stage % kLastStage != 0;
+    const std::size_t count = topology.router_counts[stage];
+    for (std::size_t index = 0; index < count + (is_border ? 0 : topology.other_member_count);
+         ++index) {
       PathRouter& router = routers.emplace_back();
       const std::uint8_t number = routers.size();
       router.stage = stage;
       router.index = index;
+      if (!is_border)
+        router.address = fmt::format("10.{}.{}.1", 1 + get_end(stage), index < count ? 0 : index);
       router.inputs = {.signing_key = {number},
-                       .is_border = stage % kLastStage != 0,
+                       .is_border = is_border,
                        .exchange_keys = {make_router_key(number)}};
       const Duration limit = topology.max_clock_error;
       router.clock_error = std::array{-limit, Duration(), limit}[scheduler.draw_number(3)];
@@ -47,21 +51,25 @@ void PathNetwork::build_states() {
       const std::size_t end = get_end(stage);
       const bool is_edge =
           get_end(first_stage) == get_end(first_stage + 1) && stage + end == first_stage + 1U;
-      Bytes numbers;
+      std::map<std::string, Bytes> numbers_by_address;
       for (PathRouter& router : routers) {
         if (router.stage != stage) continue;
-        numbers.push_back(router.inputs.signing_key[0]);
+        numbers_by_address[router.address].push_back(router.inputs.signing_key[0]);
         router_sides.emplace_back(&router, is_edge ? Side::kLower : Side::kUpper);
       }
       const RangeSet owned = make_ranges({kPrefixes[end]});
       if (is_edge) {
         state.participants.front() =
-            make_participant(Side::kUpper, ParticipantKind::kEdge, numbers);
+            make_participant(Side::kUpper, ParticipantKind::kEdge, numbers_by_address[""]);
         state.delegation = Delegation{.ranges = owned};
-      } else {
-        const auto kind =
-            stage % kLastStage == 0 ? ParticipantKind::kMember : ParticipantKind::kAlliance;
-        state.participants.push_back(make_participant(Side::kUpper, kind, numbers, owned));
+        continue;
+      }
+      for (const auto& [address, numbers] : numbers_by_address) {
+        state.participants.push_back(
+            address.empty()
+                ? make_participant(Side::kUpper, ParticipantKind::kAlliance, numbers, owned)
+                : make_participant(Side::kUpper, ParticipantKind::kMember, numbers,
+                                   make_ranges({address + "/32"})));
       }
     }
     const auto pointer = std::make_shared<SignedState>(SignedState{.state = state});
@@ -101,10 +109,9 @@ void PathNetwork::remove_first_member(PathRouter& router) {
 void PathNetwork::send_traffic(Duration duration, Duration interval) {
   for (auto count = duration / interval; count > 0; --count) {
     const std::uint32_t flow_index = draw_flow_index() & ~std::uint32_t{is_one_way};
-    packets.push_back({scheduler.get_time(), flow_index, scheduler.draw_element(packet_sizes)});
-    PathRouter& router = flow_index % 2 == 0 ? routers.front() : routers.back();
-    queue_input(router, flow_index / 2,
-                {Origin::kInside, make_numbered_packet(packets.size() - 1)});
+    const std::array ends{&routers.front(), &routers.back()};
+    send_packet(*ends[flow_index % 2], *ends[1 - flow_index % 2], flow_index,
+                scheduler.draw_element(packet_sizes));
     // Some packets arrive together, so that they can be bundled.
     if (count % 2 == 0 || interval > 10ms)
       scheduler.run_for(interval > 10ms ? interval : 2 * interval);
@@ -112,9 +119,13 @@ void PathNetwork::send_traffic(Duration duration, Duration interval) {
 }
 
 void PathNetwork::send_packet(PathRouter& router, std::uint16_t size) {
-  const std::uint32_t flow_index = scheduler.draw_number(kFlowCount) & ~1U;
-  packets.push_back({scheduler.get_time(), flow_index, size});
-  queue_input(router, flow_index / 2, {Origin::kInside, make_numbered_packet(packets.size() - 1)});
+  send_packet(router, routers.back(), scheduler.draw_number(kFlowCount) & ~1U, size);
+}
+
+void PathNetwork::send_packet(PathRouter& sender, const PathRouter& receiver,
+                              std::uint32_t flow_index, std::uint16_t size) {
+  packets.push_back({scheduler.get_time(), flow_index, size, &sender, &receiver});
+  queue_input(sender, flow_index / 2, {Origin::kInside, make_numbered_packet(packets.size() - 1)});
 }
 
 std::size_t PathNetwork::count_lost_packets() {
@@ -167,9 +178,12 @@ void PathNetwork::wake_worker(PathRouter& router, std::size_t worker_index, Dura
   time = std::max({time, scheduler.get_time(), router.paused_until, worker.busy_until});
   if (time >= worker.wake_time) return;
   worker.wake_time = time;
+  // A worker that drops all its input returns to the same deadline after each datagram.
+  if (!worker.event_times.insert(time).second) return;
   scheduler.call_after(time - scheduler.get_time(), [=, this, &router] {
-    if (worker_index >= router.workers.size() || router.workers[worker_index].wake_time != time)
-      return;
+    if (worker_index >= router.workers.size()) return;
+    router.workers[worker_index].event_times.erase(time);
+    if (router.workers[worker_index].wake_time != time) return;
     router.workers[worker_index].wake_time = Duration::max();
     if (time < router.paused_until) return wake_worker(router, worker_index, {});
     run_worker(router, worker_index);
@@ -250,9 +264,8 @@ void PathNetwork::check_delivery(const PathRouter& router, const Bytes& packet) 
                  number, index, router.index);
   }
   record.delivering_routers |= 1U << router.index;
-  require_that(
-      packet == make_numbered_packet(number) && get_end(router.stage) != record.flow_index % 2,
-      "packet {} is changed or misrouted", number);
+  require_that(packet == make_numbered_packet(number) && router.address == record.receiver->address,
+               "packet {} is changed or misrouted", number);
   copy_count += record.delay.has_value();
   if (record.delay) return;
   record.delay = scheduler.get_time() - record.send_time;
@@ -263,8 +276,8 @@ void PathNetwork::check_delivery(const PathRouter& router, const Bytes& packet) 
 
 Bytes PathNetwork::make_numbered_packet(std::uint32_t number) const {
   const PacketRecord& record = packets[number];
-  const std::size_t end = record.flow_index % 2;
-  Bytes packet = make_packet(kAddresses[end], kAddresses[1 - end], record.flow_index, record.size);
+  Bytes packet =
+      make_packet(record.sender->address, record.receiver->address, record.flow_index, record.size);
   packet[6] = 0x40;  // Don't Fragment
   boost::endian::store_big_u32(&packet[kNumberOffset], number);
   packet.back() = number;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "forward/forwarder.h"
 #include "simulation/scheduler.h"
@@ -17,6 +18,8 @@ struct PathTopology {
   /// Each process draws its worker count up to this value.
   std::size_t max_worker_count = 1;
   Duration max_clock_error = 400ms;
+  /// The first and the last stage each get this many further members, with one router each.
+  std::size_t other_member_count = 0;
 };
 
 /// A router process with the production packet path, fixed states and an unlimited lease.
@@ -33,6 +36,8 @@ struct PathRouter {
     /// Acknowledgements, and then all other input.
     std::array<std::deque<Input>, 2> queues;
     Duration wake_time = Duration::max();
+    /// The times of the worker's events in the scheduler. All but `wake_time` have no effect.
+    std::set<Duration> event_times;
     Duration busy_until{};
   };
 
@@ -40,6 +45,8 @@ struct PathRouter {
   std::size_t stage = 0;
   /// Within the stage.
   std::size_t index = 0;
+  /// That of the member's host. It is empty for a border.
+  std::string address;
   TableInputs inputs;
   ForwardingSnapshot snapshot;
   /// Empty while the process is dead.
@@ -70,6 +77,9 @@ class PathNetwork {
     Duration send_time;
     std::uint32_t flow_index = 0;
     std::uint16_t size = 0;
+    const PathRouter* sender = nullptr;
+    /// One of the destination's routers.
+    const PathRouter* receiver = nullptr;
     /// That of the first delivery.
     std::optional<Duration> delay;
     /// One bit for each `PathRouter::index` that has delivered the packet.
@@ -97,6 +107,9 @@ class PathNetwork {
   }
   /// Sends one packet from `router` of the first member.
   void send_packet(PathRouter& router, std::uint16_t size);
+  /// Sends one packet from `sender` to the member of `receiver`.
+  void send_packet(PathRouter& sender, const PathRouter& receiver, std::uint32_t flow_index,
+                   std::uint16_t size);
   /// Waits until no packet can arrive any more, and returns how many have not.
   [[nodiscard]] std::size_t count_lost_packets();
   [[nodiscard]] Duration get_max_delay(Duration first_send_time) const;
