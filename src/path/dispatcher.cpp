@@ -2,6 +2,7 @@
 
 #include "base/rate_limiter.h"
 #include "net/packet_too_big.h"
+#include "path/duplicate_filter.h"
 
 namespace zanmere {
 namespace {
@@ -12,6 +13,10 @@ constexpr Duration kReleaseInterval = 1ms;
 constexpr Duration kMaxSpeculationTime = 1s;
 /// Once half of the memory for waiting packets is in use, a route gets no more than this.
 constexpr std::size_t kGuaranteedWaitSize = std::size_t{4} << 20;
+/// The last router still accepts a packet that is resent at this age.
+constexpr Duration kMaxStampAge = DuplicateFilter::kMaxAge - 400ms;
+/// A returned packet comes back while the previous hop has no other router, and could then loop.
+constexpr RateLimit kRepeatedReturnLimit{.burst_count = 64, .interval = 4ms};
 constexpr RateLimit kMtuReportLimit{.burst_count = 100, .interval = 1ms};
 
 StampedPacket load_stamped_packet(const PooledBytes& bytes) {
@@ -38,6 +43,12 @@ OwnerIndex find_previous_owner(const BatchContext& context, Side next_side, Byte
 }
 
 }  // namespace
+
+bool is_recent(Stamp stamp, WallTime now) noexcept {
+  const TimeSlot slot = stamp.get_slot(compute_time_slot(now));
+  return slot > compute_time_slot(now - kMaxStampAge) &&
+         slot <= compute_time_slot(now + kTimestampTolerance);
+}
 
 void Dispatcher::dispatch_exceptional_packet(const BatchContext& context, Route& route,
                                              const StampedPacket& packet, bool may_detour) {
@@ -135,9 +146,12 @@ bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& r
 // relay.
 bool Dispatcher::try_return_packet(const BatchContext& context, Side next_side,
                                    StampedPacket packet) {
-  if (packet.stamp.has_flag(Stamp::kReturned) ||
-      !context.rules.may_return_packet(packet.bytes, packet.stamp))
+  if (!context.rules.may_return_packet(packet.bytes, packet.stamp)) return false;
+  if (packet.stamp.has_flag(Stamp::kReturned) &&
+      (!is_recent(packet.stamp, context.now.wall) ||
+       !kRepeatedReturnLimit.take_token(return_refill_time_, context.now.boot))) {
     return false;
+  }
   const OwnerIndex sender = find_previous_owner(context, next_side, packet.bytes);
   if (sender == kNoOwner) return false;
   Route& route = neighbors_.get_route(sender);
@@ -165,7 +179,12 @@ bool Dispatcher::accept_returned_packet(const BatchContext& context, const Neigh
   packet.stamp.set_resend_count(0);
   route.budget.record_first_transmission();
   prober_.check_route(context, route);
-  send_packet(context, route.select_other_router(packet.flow_hash, &sender), packet);
+  // `sender` has no path, so even a lossy router is better.
+  const Neighbor* router = &route.select_other_router(packet.flow_hash, &sender);
+  for (const Neighbor* other : route.get_routers()) {
+    if (router == &sender && other->get_health() != Health::kDown) router = other;
+  }
+  send_packet(context, *router, packet);
   return true;
 }
 

@@ -11,6 +11,9 @@ struct SkippedPacket {
   const Neighbor* sibling;
 };
 
+/// Returns whether the last router will still accept a packet with `stamp` that is sent `now`.
+[[nodiscard]] bool is_recent(Stamp stamp, WallTime now) noexcept;
+
 /// Gets each packet to a router of its next participant. It tries, in this order:
 ///
 /// 1. the router and the path that the packet's flow selects;
@@ -47,6 +50,10 @@ class Dispatcher {
     if (!try_send_packet(context, router, packet, path_offset)) [[unlikely]]
       handle_missing_path(context, router, packet);
   }
+
+  /// Tries the steps 2 and 3 for a packet whose next hop is `router`.
+  bool try_relay_packet(const BatchContext& context, const Neighbor& router, StampedPacket packet,
+                        unsigned path_offset);
 
   /// Returns false after dropping `packet` as excess traffic for an overloaded router.
   [[nodiscard]] bool admit_packet(const BatchContext& context, Neighbor& router,
@@ -104,8 +111,6 @@ class Dispatcher {
                                    const StampedPacket& packet, bool may_detour);
   bool try_detour_packet(const BatchContext& context, const Route& route,
                          const StampedPacket& packet);
-  bool try_relay_packet(const BatchContext& context, const Neighbor& router, StampedPacket packet,
-                        unsigned path_offset);
   bool try_return_packet(const BatchContext& context, Side next_side, StampedPacket packet);
   /// Sends `packet` to `router` although that is down, or else holds it.
   void handle_missing_path(const BatchContext& context, const Neighbor& router,
@@ -129,8 +134,9 @@ class Dispatcher {
   std::vector<std::pair<BlockPool*, PooledBytes>> temporaries_;
   std::vector<SkippedPacket> skipped_packets_;
   std::vector<ByteView> mtu_reports_;
-  /// When the token bucket of those messages is full again.
+  /// When the token buckets of those messages and of repeated returns are full again.
   BootTime report_refill_time_;
+  BootTime return_refill_time_;
 };
 
 }  // namespace zanmere

@@ -85,7 +85,7 @@ class Neighbor {
   }
 
   /// Returns whether the peer and this worker were both often late at the last acknowledgement. A
-  /// timeout is then probably false, and precautionary copies would sustain the lack of CPU time.
+  /// timeout is then probably false, and speculative resends would sustain the lack of CPU time.
   [[nodiscard]] bool are_both_starved() const noexcept { return are_both_starved_; }
   /// Returns after how long a silence of the peer counts as a failure.
   [[nodiscard]] Duration get_failure_timeout() const noexcept;

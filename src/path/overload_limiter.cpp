@@ -17,9 +17,9 @@ constexpr Duration kMaxMinRttIncrease = 1ms;
 /// The limit rises while the queue is shorter than this.
 constexpr Duration kTargetQueueDelay = 5ms;
 /// The window holds the packets of this time beyond the round trip. While it is full, only
-/// `kDrainRatio` of the limit applies, which is left for the light origins.
+/// `kFullWindowRatio` of the limit applies, which is left for the light origins.
 constexpr Duration kWindowDelay = 50ms;
-constexpr double kDrainRatio = 0.25;
+constexpr double kFullWindowRatio = 0.25;
 /// A longer queue or a higher loss means congestion.
 constexpr Duration kMaxQueueDelay = 2 * kWindowDelay;
 constexpr double kMaxLossRatio = 0.005;
@@ -73,7 +73,7 @@ bool OverloadLimiter::admit_packet(OriginKey origin, std::size_t size, bool is_r
 
 void OverloadLimiter::refill_tokens(BootTime now) noexcept {
   if (is_limiting()) {
-    const double rate = has_queue(limit_, kWindowDelay) ? kDrainRatio * limit_ : limit_;
+    const double rate = has_queue(limit_, kWindowDelay) ? kFullWindowRatio * limit_ : limit_;
     const double burst_count = 1 + limit_ * to_seconds(kBurstTime);
     token_count_ = std::max(token_count_, -burst_count) + rate * to_seconds(now - refill_time_);
     token_count_ = std::min(token_count_, burst_count);
@@ -131,10 +131,12 @@ bool OverloadLimiter::record_deliveries(std::uint32_t packet_count, const PathQu
 
 void OverloadLimiter::measure_overload(const Counts& rates, double origin_cost_rate,
                                        Duration elapsed, BootTime now) noexcept {
-  const bool is_lossy = rates.lost > kMaxLossRatio * rates.delivered || has_dropped_;
+  // While the budget covers the resends, the loss costs no packet, and a limit would.
+  const bool is_lossy = has_dropped_ || (rates.lost > kMaxLossRatio * rates.delivered &&
+                                         now < exhaustion_time_ + kLastingOverloadTime);
   const bool is_congested = is_lossy || has_queue(smoothed_rates_.delivered, kMaxQueueDelay);
   // Congestion is no overload while the resends or the queue keep up with the offered packets. A
-  // lasting overload ends only with its loss, because the limits of other senders can relieve it.
+  // lasting overload ends only with its loss, because the limits of other senders can reduce it.
   const bool has_deficit =
       smoothed_rates_.delivered < kCongestionDecreaseFactor * smoothed_rates_.offered;
   const bool has_lasting_loss = is_lossy && now > congestion_start_time_ + kLastingOverloadTime;
@@ -182,8 +184,8 @@ void OverloadLimiter::adjust_limit(const Counts& rates, Duration queue_delay,
   }
 
   // A deep queue hides for a while that a heavier sender has already ended the overload.
-  const bool is_relieved = smoothed_rates_.delivered > 3 * limit_;
-  if (is_relieved || (has_yielded && is_congested && !has_dropped_) ||
+  const bool has_spare_capacity = smoothed_rates_.delivered > 3 * limit_;
+  if (has_spare_capacity || (has_yielded && is_congested && !has_dropped_) ||
       now > congestion_start_time_ + kMaxCongestionTime)
     enter_phase(Phase::kMeasuring, now);
 }

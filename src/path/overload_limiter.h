@@ -16,8 +16,13 @@ class OverloadLimiter {
   [[nodiscard]] bool is_limiting() const noexcept { return phase_ != Phase::kMeasuring; }
   [[nodiscard]] bool is_heavy(OriginKey origin) const noexcept { return origins_.is_heavy(origin); }
 
-  /// Follows each sign of overload. A limit starts only if the overload lasts.
-  void activate(BootTime now);
+  /// Follows each resend that exceeds the budget. A limit starts only if that continues.
+  void record_budget_exhaustion(BootTime now) {
+    activate(now);
+    exhaustion_time_ = now;
+  }
+  /// Ends the limit, and discards the measurements.
+  void deactivate() noexcept { idle_time_ = {}; }
   /// Returns false if the packet must be dropped.
   [[nodiscard]] bool admit_packet(OriginKey origin, std::size_t size, bool is_resend, BootTime now);
 
@@ -47,6 +52,7 @@ class OverloadLimiter {
     double lost = 0;
   };
 
+  void activate(BootTime now);
   /// Returns whether the unacknowledged packets would take `delay` beyond `min_rtt_` at `rate`.
   [[nodiscard]] bool has_queue(double rate, Duration delay) const noexcept;
   void refill_tokens(BootTime now) noexcept;
@@ -74,6 +80,7 @@ class OverloadLimiter {
   /// Unlike that of `PathQuality`, it excludes a queue that has lasted for seconds.
   Duration min_rtt_ = kTimestampTolerance;
   BootTime interval_start_time_;
+  BootTime exhaustion_time_;
   /// When either end last lacked CPU time.
   BootTime stall_time_;
   /// Every interval of the current phase since this time has been congested.

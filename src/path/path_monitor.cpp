@@ -84,6 +84,11 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
   // A peer that has lost its lease, its clock or its link's capacity cannot resend any more.
   if (has_become_congested || (neighbor.is_ready() && header.is_ready == 0))
     neighbors_.rewind_neighbor(neighbor, now.boot);
+  // An unready peer may have refused every packet, which says nothing about its capacity.
+  if (!neighbor.is_ready() && header.is_ready != 0) {
+    route.budget.refill_reserve();
+    neighbor.limiter.deactivate();
+  }
   neighbor.record_acknowledgement(header, progress.is_current);
   if (!progress.is_current) return;
 

@@ -5,7 +5,7 @@
 
 namespace zanmere {
 
-/// Limits the resends to one participant to a sixth of the first transmissions, so that they
+/// Limits the resends to one participant to a quarter of the first transmissions, so that they
 /// cannot sustain an overload. Its reserve lets everything that is unacknowledged be resent once.
 class ResendBudget {
  public:
@@ -38,17 +38,18 @@ class ResendBudget {
     return true;
   }
 
+  void refill_reserve() noexcept { deficit_ = 0; }
   /// Lets the reserve follow falling traffic. Call it every few seconds.
   void decay_reserve() noexcept {
     peak_count_ -= (peak_count_ - unacknowledged_count_) / 2;
-    // Sparse traffic would otherwise take hours to earn its reserve again.
+    // Sparse traffic would otherwise take hours to refill the reserve.
     if (is_idle_) deficit_ /= 2;
     is_idle_ = true;
     granted_count_ = std::min(granted_count_, unacknowledged_count_);
   }
 
  private:
-  static constexpr std::int64_t kTransmissionsPerResend = 6;
+  static constexpr std::int64_t kTransmissionsPerResend = 4;
   static constexpr std::int64_t kMinReserve = 1024;
   static constexpr std::int64_t kMinPriorityReserve = 4 * kMinReserve;
 

@@ -1,7 +1,5 @@
 #include "path/resender.h"
 
-#include "path/duplicate_filter.h"
-
 namespace zanmere {
 namespace {
 
@@ -15,18 +13,10 @@ constexpr unsigned kMaxPromptResendCount = 2;
 constexpr Duration kResendBackoff = 200ms;
 /// Only a pause of this process makes a retained packet this old.
 constexpr Duration kMaxResendAge = kTimestampTolerance + 500ms;
-/// The last router still accepts a packet that is resent at this age.
-constexpr Duration kMaxStampAge = DuplicateFilter::kMaxAge - 400ms;
 /// Most acknowledged packets have arrived, so their copies must not overload the other borders.
 /// They leave at up to `kRewindSpeed` times their original rate, and this far apart.
 constexpr Duration kMinRewindInterval = 8us;
 constexpr int kRewindSpeed = 4;
-
-bool is_recent(Stamp stamp, WallTime now) {
-  const TimeSlot slot = stamp.get_slot(compute_time_slot(now));
-  return slot > compute_time_slot(now - kMaxStampAge) &&
-         slot <= compute_time_slot(now + kTimestampTolerance);
-}
 
 }  // namespace
 
@@ -93,10 +83,8 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
   Route* route = dispatcher_.reroute_packet(context, previous_route, lost.was_for_sibling, packet);
   if (route == nullptr) return;
 
-  Neighbor& charged_router =
-      receiver != nullptr ? *receiver : route->select_router(packet.flow_hash);
   // A rewind is paced instead of charged, so it displaces no packet that is known to be lost.
-  if (!lost.was_acknowledged && !try_charge_resend(context, lost.time, charged_router, packet)) {
+  if (!lost.was_acknowledged && !try_charge_resend(context, lost.time, *route, receiver, packet)) {
     if (!route->is_sibling())
       return dispatcher_.drop_packet(context, DropReason::kUnacknowledged, packet);
     // The sibling has acknowledged this packet before, so it has the packet unless it has just
@@ -114,11 +102,11 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
     stamp.set_relay_count(std::max(stamp.get_relay_count(), 1U) - 1);
     if (!lost.was_for_sibling) stamp.bits &= ~Stamp::kReturned;
   }
-  // A copy for another router of a member must pass all of them, so an equally healthy one keeps
-  // it.
+  // A copy for another router of a member must pass all of them, and another border may be the one
+  // that has returned the packet. An equally healthy router therefore keeps such a packet.
   Neighbor& other_router = route->select_other_router(packet.flow_hash, receiver);
-  const bool keeps_router = route->is_member() && previous_route == route &&
-                            !lost.was_acknowledged &&
+  const bool keeps_router = (route->is_member() || stamp.has_flag(Stamp::kReturned)) &&
+                            previous_route == route && !lost.was_acknowledged &&
                             receiver->get_health() >= other_router.get_health() &&
                             receiver->find_usable_channel(stamp.get_lane()) != nullptr;
   Neighbor& router = keeps_router ? *receiver : other_router;
@@ -129,11 +117,19 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
   // path, because the flow's next packets will follow it there.
   const bool follows_flow =
       &router != receiver && (stamp.get_resend_count() == 1 || lost.was_acknowledged);
-  dispatcher_.send_packet(context, router, packet, follows_flow ? 0 : stamp.get_resend_count());
+  const unsigned path_offset = follows_flow ? 0 : stamp.get_resend_count();
+  // An unready router may refuse all packets, and a sibling may reach one that is down from here.
+  const auto is_down = [](const Neighbor* other) { return other->get_health() == Health::kDown; };
+  if (router.get_health() == Health::kUnready && !route->is_sibling() &&
+      std::ranges::any_of(route->get_routers(), is_down) &&
+      dispatcher_.try_relay_packet(context, router, packet, path_offset)) {
+    return;
+  }
+  dispatcher_.send_packet(context, router, packet, path_offset);
 }
 
-bool Resender::try_charge_resend(const BatchContext& context, BootTime send_time, Neighbor& router,
-                                 StampedPacket& packet) const {
+bool Resender::try_charge_resend(const BatchContext& context, BootTime send_time, Route& route,
+                                 Neighbor* receiver, StampedPacket& packet) const {
   Stamp& stamp = packet.stamp;
   const unsigned count = stamp.get_resend_count();
   // Congestion of a border ends when its flows have moved, so further attempts can succeed. The
@@ -144,13 +140,15 @@ bool Resender::try_charge_resend(const BatchContext& context, BootTime send_time
       count < kMaxResendCount || (is_limited_by_age && is_recent(stamp, context.now.wall));
   if (!has_attempts || context.now.boot > send_time + kMaxResendAge) return false;
   if (count < kMaxResendCount) stamp.set_resend_count(count + 1);
+  // After a relay or a detour, the packets of other participants may have used the first budget.
+  Neighbor& router = receiver != nullptr ? *receiver : route.select_router(packet.flow_hash);
   ResendBudget& budget = router.get_route().budget;
-  if (budget.take_resend()) return true;
+  if (budget.take_resend() || route.budget.take_resend()) return true;
 
   // A member's router cannot compare its traffic with that of others, so it counts as light until
   // its own limit starts.
   OverloadLimiter& limiter = router.limiter;
-  limiter.activate(context.now.boot);
+  limiter.record_budget_exhaustion(context.now.boot);
   const bool is_heavy = context.table.is_border()
                             ? limiter.is_heavy(dispatcher_.find_origin(context, router, packet))
                             : limiter.is_limiting();

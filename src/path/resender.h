@@ -34,10 +34,10 @@ class Resender {
   /// `receiver` is the router that lost `packet`, or null.
   void resend_packet(const BatchContext& context, const LostPackets& lost, Neighbor* receiver,
                      StampedPacket packet);
-  /// Charges a resend to the route of `router` and to the stamp of `packet`. Returns false at a
+  /// Charges a resend along `route` to a budget and to the stamp of `packet`. Returns false at a
   /// limit.
-  bool try_charge_resend(const BatchContext& context, BootTime send_time, Neighbor& router,
-                         StampedPacket& packet) const;
+  bool try_charge_resend(const BatchContext& context, BootTime send_time, Route& route,
+                         Neighbor* receiver, StampedPacket& packet) const;
 
   NeighborTable& neighbors_;
   PathMonitor& monitor_;

@@ -49,7 +49,7 @@ class WaitQueue {
   [[nodiscard]] BootTime advance_release_time(BootTime now) noexcept {
     const Duration elapsed =
         std::min(now - std::exchange(last_release_time_, now), kMaxReleaseInterval);
-    // An overloaded worker would otherwise neglect its input for longer than its last batch.
+    // An overloaded worker would otherwise not read its input for longer than its last batch.
     const std::size_t max_count = kMinReleaseLimit + 2 * std::exchange(added_count_, 0);
     const auto step = std::chrono::duration_cast<Duration>(release_speed_ * elapsed);
     released_time_ = std::min(std::max(released_time_ + step, entries_.front().time),

@@ -24,7 +24,7 @@ struct Stamp {
   static constexpr std::uint64_t kDiverted = std::uint64_t{1} << 61;
   /// The packet comes from a real host, which can act on Packet Too Big.
   static constexpr std::uint64_t kReportsMtu = std::uint64_t{1} << 60;
-  /// A border has passed the packet back, for one of its siblings. That happens at most once.
+  /// A border has passed the packet back, for one of its siblings.
   static constexpr std::uint64_t kReturned = std::uint64_t{1} << 54;
 
   static constexpr unsigned kMaxRelayCount = 3;

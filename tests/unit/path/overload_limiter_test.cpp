@@ -19,7 +19,7 @@ TEST(OverloadLimiterTest, AdmitsEverythingOnceAPeerThatRefusedAllPacketsHasRecov
     drop_count += is_healthy && !is_admitted;
     limiter.record_transmissions(is_admitted);
     if (is_admitted && !is_healthy) {
-      limiter.activate(now);
+      limiter.record_budget_exhaustion(now);
       limiter.record_timeouts(1, true);
     }
     quality.record_round_trip(1ms, 0, now);
