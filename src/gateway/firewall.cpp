@@ -91,6 +91,8 @@ table {ip} zanmere {{
 
   chain output {{
     type route hook output priority filter + 10
+    # An error about a delivered packet goes to a member, so it needs a source that gets a tag.
+    meta mark & {redirect_mark} != 0 {icmp_errors} {ip} saddr != {guarded} {ip} saddr set {error_source}
     {ip} saddr {validated} oifname {upstream_links} {ip} daddr != {link_scope} goto redirect_output
   }}
   chain redirect_output {{
@@ -126,52 +128,42 @@ struct FamilySyntax {
   const char* name;
   const char* address_type;
   const char* link_scope;
+  const char* icmp_errors;
   /// Also the next hop that `dup` needs and a TUN device ignores.
   const char* unused_address;
   std::uint32_t tcp_header_size;
 };
 
 FamilySyntax get_syntax(Family family) {
-  if (family == Family::kIpv6) return {"ip6", "ipv6_addr", "{ fe80::/10, ff00::/8 }", "100::", 60};
-  return {"ip", "ipv4_addr", "{ 224.0.0.0/4, 255.255.255.255 }", "192.0.0.8", 40};
+  if (family == Family::kIpv6)
+    return {"ip6", "ipv6_addr", "{ fe80::/10, ff00::/8 }", "icmpv6 type 1-4", "100::", 60};
+  return {"ip", "ipv4_addr", "{ 224.0.0.0/4, 255.255.255.255 }", "icmp type { 3, 11, 12 }", "192.0.0.8", 40};
 }
 
-/// nftables has no empty literal set, so `placeholder`, which no packet matches, stands in for one.
-std::string format_elements(std::vector<std::string> elements, const std::string& placeholder) {
-  if (elements.empty()) elements.push_back(placeholder);
-  return fmt::format("{{ {} }}", fmt::join(elements, ", "));
+Family get_family(const Address& address) { return address.family; }
+Family get_family(const auto& prefix_or_endpoint) { return prefix_or_endpoint.address.family; }
+
+std::string format_element(const auto& address_or_prefix) { return to_string(address_or_prefix); }
+std::string format_element(const Endpoint& endpoint) {
+  return fmt::format("{} . {}", to_string(endpoint.address), endpoint.port);
 }
 
-std::string format_set(Family family, const std::vector<Prefix>& prefixes) {
-  std::vector<std::string> elements;
-  for (const Prefix& prefix : prefixes) {
-    if (prefix.address.family == family) elements.push_back(to_string(prefix));
+/// Returns the addresses, prefixes or endpoints of `family` among `elements`. nftables has no empty
+/// literal set, so an element that no packet matches stands in for one.
+template <typename Elements, typename Element = typename Elements::value_type>
+std::string format_set(Family family, const Elements& elements) {
+  std::vector<std::string> texts;
+  for (const Element& element : elements) {
+    if (get_family(element) == family) texts.push_back(format_element(element));
   }
-  return format_elements(elements, get_syntax(family).unused_address);
+  if (!texts.empty()) return fmt::format("{{ {} }}", fmt::join(texts, ", "));
+  const char* port = std::is_same_v<Element, Endpoint> ? " . 0" : "";
+  return fmt::format("{{ {}{} }}", get_syntax(family).unused_address, port);
 }
 
-std::string format_set(Family family, const std::set<Address>& addresses) {
-  std::vector<std::string> elements;
-  for (const Address& address : addresses) {
-    if (address.family == family) elements.push_back(to_string(address));
-  }
-  return format_elements(elements, get_syntax(family).unused_address);
-}
-
-std::string format_set(Family family, const std::set<Endpoint>& endpoints) {
-  std::vector<std::string> elements;
-  for (const auto& [address, port] : endpoints) {
-    if (address.family == family)
-      elements.push_back(fmt::format("{} . {}", to_string(address), port));
-  }
-  return format_elements(elements, fmt::format("{} . 0", get_syntax(family).unused_address));
-}
-
+/// No link has the name "/".
 std::string format_set(const std::set<std::string>& links) {
-  std::vector<std::string> elements;
-  elements.reserve(links.size());
-  for (const std::string& link : links) elements.push_back(fmt::format(R"("{}")", link));
-  return format_elements(elements, R"("/")");
+  return links.empty() ? R"({ "/" })" : fmt::format(R"({{ "{}" }})", fmt::join(links, R"(", ")"));
 }
 
 std::string format_mark_statement(bool is_needed, std::uint32_t mark) {
@@ -230,6 +222,8 @@ std::string format_firewall_table(Family family, const Settings& settings, const
   }
   constexpr std::uint32_t kMinMtu = 576;
   const std::uint32_t inner_mtu = std::max(min_mtu, kMinMtu + kMaxTagOverhead) - kMaxTagOverhead;
+  const auto error_source = std::ranges::find(addresses.guarded, family, &Address::family);
+  const bool has_error_source = error_source != addresses.guarded.end();
   std::set<std::string> withdrawn_links;
   if (settings.routing_state == RoutingState::kWithdrawn)
     withdrawn_links = list_transit_links(settings);
@@ -250,8 +244,9 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "router_user"_a = settings.router.user_id, "ephemeral_ports"_a = read_ephemeral_ports(),
       "admit_mark"_a = kAdmitMark, "redirect_mark"_a = kRedirectMark,
       "other_marks"_a = ~kRedirectMark,
-      "mark_for_answers"_a =
-          format_mark_statement(addresses.answer_sources.contains(family), kRedirectMark),
+      "icmp_errors"_a = syntax.icmp_errors,
+      "error_source"_a = has_error_source ? to_string(*error_source) : syntax.unused_address,
+      "mark_for_answers"_a = format_mark_statement(has_error_source, kRedirectMark),
       "mark_for_policies"_a = format_mark_statement(marks_router_output, kAdmitMark),
       "withdrawn_links"_a = format_set(withdrawn_links), "bgp_port"_a = kBgpPort,
       "routing_ports"_a = fmt::format("{}", fmt::join(kRoutingUdpPorts, ", ")),

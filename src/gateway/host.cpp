@@ -70,7 +70,6 @@ HostStatus Host::apply_settings(Changes& changes) {
   if (is_forwarding_enabled() && !is_forwarding_blocked(xfrm_socket_)) wait_for_router(links);
 
   const HostAddresses addresses = classify_addresses(route_socket_, links, settings);
-  copy_answer_sources(route_socket_, links, addresses, changes);
   HostStatus status{
       find_link_fault(settings, links), addresses.non_upstream,
       settings.routing_state == RoutingState::kRestoring && settings.bgp_connection_count > 0};

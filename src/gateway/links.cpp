@@ -105,7 +105,6 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
   HostAddresses result{.native = upstream};
   for (const auto& [name, link] : links) {
     for (const Address& address : addresses_by_index[link.index]) {
-      if (name == kInsideDevice) result.copies.insert(address);
       if (is_device_name(name) || upstream.contains(address)) continue;
       result.non_upstream.insert(address);
       if (settings.router.unprotected_addresses.contains(address)) {
@@ -113,32 +112,10 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
         continue;
       }
       result.validated.insert(address);
-      if (!link.is_loopback && !settings.inside_links.contains(name)) continue;
-      result.guarded.insert(address);
-      result.answer_sources.emplace(address.family, address);
+      if (link.is_loopback || settings.inside_links.contains(name)) result.guarded.insert(address);
     }
   }
   return result;
-}
-
-void copy_answer_sources(NetlinkSocket& socket, const Links& links, const HostAddresses& addresses,
-                         Changes& changes) {
-  const auto change_address = [&](std::uint16_t type, const Address& address) {
-    NetlinkMessage request(
-        type, ifaddrmsg{.ifa_family = to_socket_family(address.family),
-                        .ifa_prefixlen = static_cast<std::uint8_t>(get_bit_count(address.family)),
-                        .ifa_index = static_cast<std::uint32_t>(links.at(kInsideDevice).index)});
-    request.add_address(IFA_LOCAL, address);
-    request.add_value<std::uint32_t>(IFA_FLAGS, IFA_F_NODAD | IFA_F_NOPREFIXROUTE);
-    socket.send_request(request, 0,
-                        fmt::format("cannot change {} on {}", to_string(address), kInsideDevice));
-    changes.insert(fmt::format("addresses of {}", kInsideDevice));
-  };
-  std::set<Address> obsolete = addresses.copies;
-  for (const auto& [family, address] : addresses.answer_sources) {
-    if (obsolete.erase(address) == 0) change_address(RTM_NEWADDR, address);
-  }
-  for (const Address& address : obsolete) change_address(RTM_DELADDR, address);
 }
 
 void configure_devices(NetlinkSocket& socket, Links& links, std::uint32_t user_id,

@@ -48,19 +48,10 @@ struct HostAddresses {
   std::set<Address> validated;
   /// The validated addresses of inside and loopback links. An unlisted link cannot reach them.
   std::set<Address> guarded;
-  /// A guarded address from which the host answers packets that the router has delivered.
-  std::map<Family, Address> answer_sources;
-  /// What the inside device has now.
-  std::set<Address> copies;
 };
 
 [[nodiscard]] HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
                                                const Settings& settings);
-
-/// Gives the inside device exactly the answer sources. The kernel takes the source address of an
-/// ICMP error from there.
-void copy_answer_sources(NetlinkSocket& socket, const Links& links, const HostAddresses& addresses,
-                         Changes& changes);
 
 /// Makes both TUN devices exist for `user_id`, with `mtu`, and be up. Updates `links`.
 void configure_devices(NetlinkSocket& socket, Links& links, std::uint32_t user_id,

@@ -121,23 +121,10 @@ void set_table(NetlinkSocket& socket, Family family, std::uint32_t table,
   changes.insert(name);
 }
 
-/// An address of the inside device only serves as a source. Delivery through its local route would
-/// skip the XFRM policies.
-void delete_local_routes(NetlinkSocket& socket, Family family, std::uint32_t device_index) {
-  NetlinkMessage query(RTM_GETROUTE, rtmsg{.rtm_family = to_socket_family(family),
-                                           .rtm_table = RT_TABLE_LOCAL,
-                                           .rtm_type = RTN_LOCAL});
-  query.add_value(RTA_OIF, device_index);
-  for (const auto& entry : socket.send_request(query, NLM_F_DUMP, "cannot list the local routes")) {
-    socket.delete_entry(entry, RTM_DELROUTE, "cannot delete a local route");
-  }
-}
-
 }  // namespace
 
 std::string configure_routing(NetlinkSocket& socket, Family family, const Settings& settings,
                               const Links& links, Changes& changes) {
-  delete_local_routes(socket, family, links.at(kInsideDevice).index);
   set_table(socket, family, kInsideTable, links.at(kInsideDevice).index, changes);
   set_table(socket, family, kUpstreamTable, links.at(kUpstreamDevice).index, changes);
 

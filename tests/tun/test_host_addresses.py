@@ -38,6 +38,27 @@ def test_protected_address_of_the_host_behaves_like_a_subscribers(pair):
             check_tcp(host, partner)
 
 
+def test_devices_get_no_copy_of_an_address(testbed):
+    """FRR forgets a session's IPv6 next hop when any link reports a change of that address."""
+    gateway = testbed.add_site("alpha", testbed.west).gateway
+    gateway.set_up()
+
+    addresses = gateway.host.run("ip", "-brief", "address", "show", "type", "tun")
+
+    assert [line.split()[2:] for line in addresses.splitlines()] == [[], []]
+
+
+def test_error_about_a_tagged_packet_has_a_source_that_gets_a_tag(testbed):
+    pair = testbed.prepare_pair()
+    # The kernel prefers an address of `lo`, and one that shares a long prefix with the destination.
+    add_loopback_addresses(pair.beta.gateway, "203.0.113.1", "2001:db8::1")
+    gateway = pair.beta.gateway.get_inside_host()
+    pair.enrol()
+
+    for version, address in pair.beta.host.addresses.items():
+        assert pair.alpha.host.trace_route(address)[1:] == [gateway.addresses[version], address]
+
+
 def test_inbound_connections_take_no_entry_from_the_routers_own(pair):
     """The set has a size limit, and a connection that it lacks has to pass the router."""
     host = add_loopback_addresses(pair.beta.gateway, "10.2.255.1", "2001:db8:2:ff::1")

@@ -39,10 +39,6 @@ DAMAGE_COMMANDS = {
 @pytest.mark.parametrize("command", [REMOVE_NFTABLES, REMOVE_XFRM])
 def test_either_filter_alone_keeps_an_unrepaired_gateway_closed(pair, command):
     pair.beta.gateway.signal_watcher(signal.SIGKILL)
-    # The copy of the address on zm-inside, which is exempt from XFRM policies, is now older.
-    link = pair.beta.gateway.downlink
-    for action in "delete", "add":
-        link.host.run("ip", "address", action, f"{link.addresses[6]}/64", "dev", link.name)
 
     pair.beta.gateway.host.run("sh", "-ec", f"{REMOVE_RULES}; {command}")
 
