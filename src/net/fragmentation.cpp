@@ -14,6 +14,16 @@ using boost::endian::load_big_u16, boost::endian::store_big_u16;
 
 constexpr std::size_t kOffsetUnitSize = 8;
 
+/// Overwrites the options that only the first fragment may have. It stops at a malformed one.
+void erase_uncopied_options(std::span<std::uint8_t> options) {
+  while (options.size() >= 2 && options[0] != IPOPT_EOL) {
+    const std::size_t size = options[0] == IPOPT_NOP ? 1 : options[1];
+    if (size == 0 || size > options.size()) return;
+    if (IPOPT_COPIED(options[0]) == 0) std::ranges::fill(options.first(size), IPOPT_NOP);
+    options = options.subspan(size);
+  }
+}
+
 }  // namespace
 
 bool Fragmenter::may_fragment(ByteView packet) noexcept {
@@ -36,6 +46,7 @@ void Fragmenter::write_fragment(std::span<std::uint8_t> fragment) noexcept {
   const ByteView part = payload_.subspan(offset_, fragment.size() - header_.size());
   std::ranges::copy(header_, fragment.begin());
   std::ranges::copy(part, &fragment[header_.size()]);
+  if (offset_ != 0) erase_uncopied_options(fragment.first(header_.size()).subspan(sizeof(iphdr)));
   // The packet may be a fragment itself, with an offset and the flag More Fragments.
   const std::uint16_t field = load_big_u16(&header_[6]) + offset_ / kOffsetUnitSize;
   offset_ += part.size();

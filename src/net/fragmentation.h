@@ -4,7 +4,7 @@
 
 namespace zanmere {
 
-/// Splits an IPv4 packet into fragments (RFC 791). Each has the whole header with its options.
+/// Splits an IPv4 packet into fragments (RFC 791). All have headers of one size.
 class Fragmenter {
  public:
   /// Returns whether `packet`, which `measure_packet` has accepted, is one that a router may split.
