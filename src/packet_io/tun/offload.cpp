@@ -22,6 +22,8 @@ constexpr std::size_t kTcpSequenceOffset = offsetof(tcphdr, th_seq);
 constexpr std::size_t kTcpFlagsOffset = offsetof(tcphdr, th_flags);
 constexpr std::size_t kTcpHeaderSizeOffset = kTcpFlagsOffset - 1;
 constexpr std::size_t kTcpChecksumOffset = offsetof(tcphdr, th_sum);
+/// The kernel raises a lower segment size to this one, which would move the segments' boundaries.
+constexpr std::size_t kMinSegmentSize = 8;
 
 bool is_ipv4(const std::uint8_t* packet) { return *packet >> 4 == IPVERSION; }
 
@@ -97,6 +99,7 @@ std::optional<SegmentTemplate> make_template(ByteView packet) {
   const ByteView headers = find_headers(packet, tcp_offset);
   if (!is_tcp || headers.empty() || headers[tcp_offset + kTcpFlagsOffset] != TH_ACK)
     return std::nullopt;
+  if (packet.size() - headers.size() < kMinSegmentSize) return std::nullopt;
   const std::size_t address_sum = sum_words(headers.first(tcp_offset).subspan(source_offset));
   return SegmentTemplate{.headers = headers,
                          .tcp_offset = tcp_offset,

@@ -131,6 +131,8 @@ TEST_P(OffloadTest, CoalescingStopsAtEachLimit) {
       {{100, 0}, 1},
       {{100, 101}, 1},
       {{100, 99, 99}, 2},
+      {{7, 7}, 1},
+      {{8, 8}, 2},
       {std::vector<std::size_t>(70, 10), kMaxCoalescedPacketCount},
       {std::vector<std::size_t>(50, 1400), 46}};
   for (const auto& [payload_sizes, expected_count] : test_cases) {
