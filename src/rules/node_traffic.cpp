@@ -45,7 +45,8 @@ NodeTrafficFilter::NodeTrafficFilter(const AllianceState* state, const Participa
                                      const RuleOptions& options, const RangeSet& customers)
     : servers_(options.hosted_nodes),
       routers_(options.hosted_nodes),
-      routing_peers_(options.routing_peers) {
+      routing_peers_(options.routing_peers),
+      hosted_nodes_(options.hosted_nodes) {
   if (options.alliance && (state == nullptr || options.alliance->version > state->version)) {
     for (const ServerAddress& replica : options.alliance->replicas)
       servers_.push_back(replica.endpoint);
@@ -56,7 +57,7 @@ NodeTrafficFilter::NodeTrafficFilter(const AllianceState* state, const Participa
   const auto add_host = [&](const Address& address) {
     hosts.push_back(make_prefix(address, get_bit_count(address.family)));
   };
-  for (std::vector<Endpoint>* endpoints : {&servers_, &routers_}) {
+  for (std::vector<Endpoint>* endpoints : {&servers_, &routers_, &hosted_nodes_}) {
     std::ranges::sort(*endpoints);
     for (const Endpoint& endpoint : *endpoints) {
       node_addresses_.push_back(endpoint.address);
@@ -116,6 +117,11 @@ bool NodeTrafficFilter::matches_packet(const PacketFields& fields, Direction dir
   if (is_inbound && is_connection_request(fields)) return false;
   return inner.port >= kFirstNodePort ||
          (inner.port >= kFirstEphemeralPort && std::ranges::binary_search(servers_, outer));
+}
+
+bool NodeTrafficFilter::is_configured(const Address& address) const noexcept {
+  return contains_address(hosted_nodes_, address) ||
+         std::ranges::binary_search(routing_peers_, address);
 }
 
 bool NodeTrafficFilter::is_routing_session(const PacketFields& fields) const noexcept {

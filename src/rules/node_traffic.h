@@ -28,6 +28,8 @@ class NodeTrafficFilter {
   /// lease.
   [[nodiscard]] bool matches_packet(const PacketFields& fields, Direction direction,
                                     bool are_addresses_native, WallTime now) const noexcept;
+  /// Returns whether `hosted_nodes` or `routing_peers` names `address`.
+  [[nodiscard]] bool is_configured(const Address& address) const noexcept;
   /// Returns whether the packet belongs to a session between two of the `routing_peers`.
   [[nodiscard]] bool is_routing_session(const PacketFields& fields) const noexcept;
 
@@ -43,6 +45,7 @@ class NodeTrafficFilter {
   /// The addresses of all nodes, wherever they are.
   std::vector<Address> node_addresses_;
   std::vector<Address> routing_peers_;
+  std::vector<Endpoint> hosted_nodes_;
   RangeSet inner_addresses_;
 };
 

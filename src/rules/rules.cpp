@@ -314,8 +314,18 @@ bool Rules::is_node_traffic(ByteView packet, PacketLabels labels,
                             Direction direction) const noexcept {
   const Protection protection = std::min(resolve_source(packet, labels).protection,
                                          table_.get_class(labels.destination).protection);
-  return table_.get_node_filter().matches_packet(parse_packet_fields(packet), direction,
-                                                 protection < kTrial, now_) &&
+  const PacketFields fields = parse_packet_fields(packet);
+  const Address& address =
+      (direction == Direction::kInbound ? fields.destination : fields.source).address;
+  const AddressClass& inner = table_.find_class(address);
+  const NodeTrafficFilter& filter = table_.get_node_filter();
+  // A node with another network's enforced address is not behind this router, unless the
+  // configuration says so. Only a lease shows that the state is recent enough to tell.
+  const bool is_elsewhere = !tag_drop_reason_ && !is_on_trial_ && inner.protection == kEnforced &&
+                            !inner.is_own_source && !inner.is_own_destination &&
+                            !inner.is_customer && !inner.is_on_link &&
+                            !filter.is_configured(address);
+  return !is_elsewhere && filter.matches_packet(fields, direction, protection < kTrial, now_) &&
          !has_source_route(packet);
 }
 

@@ -111,6 +111,20 @@ TEST_F(NodeTrafficTest, OpensNoOtherHostOrService) {
   EXPECT_EQ(classify_inside(make_segment("10.1.2.9:7000", "10.1.1.1:64512")), "source_not_owned");
 }
 
+TEST_F(NodeTrafficTest, EnforcedAddressOfANodeInAnotherNetworkIsNoException) {
+  const Bytes outbound = make_segment("10.1.2.9:7000", "10.2.0.1:64512");
+  EXPECT_EQ(classify_inside(outbound), "source_not_owned");
+  EXPECT_EQ(classify_bare(make_segment("10.1.1.1:64512", "10.1.2.9:7000")), "missing_tag");
+
+  options.hosted_nodes = {parse_endpoint("10.1.2.9:7000")};
+  EXPECT_EQ(classify_inside(outbound), "upstream");
+
+  // An old state may not show that the address has moved here, and the next lease can depend on it.
+  options.hosted_nodes = {};
+  end_lease();
+  EXPECT_EQ(classify_inside(outbound), "upstream");
+}
+
 TEST_F(NodeTrafficTest, AdministratorsAndOtherTrafficOfANodesHostStayTagged) {
   EXPECT_EQ(classify_inside(make_segment("10.1.1.9:7000", "10.1.2.1:40000")), "tag bob");
   EXPECT_EQ(classify_inside(make_segment("10.1.1.9:40000", "10.1.2.9:443")), "tag bob");
