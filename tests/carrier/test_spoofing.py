@@ -7,7 +7,7 @@ import pytest
 
 from carrier.gateways import OUTSIDE_PORT
 from carrier.host_traffic import (UDP_PORT, HostTraffic, Route, check_flows, create_flow,
-                                  create_flows, create_forbidden_flows, open_sender)
+                                  create_flows, open_sender)
 from carrier.network import VERSIONS
 from support.packets import build_udp_packet
 
@@ -16,6 +16,9 @@ TEREDO_SERVER = 0xC0000201
 # Each maps an IPv4 address to an IPv6 address, both as integers.
 EMBEDDINGS = {
     "nat64": lambda address: 0x0064FF9B << 96 | address,
+    # The layout of a /48, with a suffix that a translator ignores.
+    "local-nat64": lambda address: (0x0064FF9B0001 << 80 | address >> 16 << 64
+                                    | address % 2**16 << 40 | 1),
     "6to4": lambda address: 0x2002 << 112 | address << 80 | 1,
     "teredo": lambda address: 0x20010000 << 96 | TEREDO_SERVER << 64 | address ^ 0xFFFFFFFF,
 }
@@ -38,14 +41,14 @@ def test_gateway_unwraps_no_bare_packet_from_its_outside_endpoint(testbed, outer
     traffic.assert_delivered()
 
 
-@pytest.mark.parametrize("embedding", EMBEDDINGS)
-def test_source_that_embeds_a_member_address_is_dropped(testbed, embedding):
+def test_source_that_embeds_a_member_address_is_dropped(testbed):
     def embed_address(host):
         ipv4_address = int(ipaddress.IPv4Address(host.addresses[4]))
-        return str(ipaddress.IPv6Address(EMBEDDINGS[embedding](ipv4_address)))
+        return [str(ipaddress.IPv6Address(embed(ipv4_address))) for embed in EMBEDDINGS.values()]
 
     pair = testbed.build_pair()
     hosts = pair.non_member, pair.beta.host
 
-    check_flows([create_flow(Route(*hosts, 6, embed_address(pair.non_member))),
-                 *create_forbidden_flows(*hosts, {6: embed_address(pair.alpha.host)})])
+    check_flows([create_flow(Route(*hosts, 6, source), is_genuine=owner is pair.non_member)
+                 for owner in (pair.non_member, pair.alpha.host)
+                 for source in embed_address(owner)])
