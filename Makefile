@@ -75,6 +75,7 @@ test-installation: package
 	@scripts/install-packages.sh scripts/packages-installation.txt
 	tests/installation/run.sh build/installation first_member build/zanmere_*.deb
 	tests/installation/run.sh build/installation operation build/zanmere_*.deb
+	tests/installation/run.sh build/installation ipsec build/zanmere_*.deb
 
 test-dpdk-cards: package
 	@scripts/install-packages.sh scripts/packages-installation.txt

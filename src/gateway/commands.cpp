@@ -22,7 +22,7 @@ std::uint32_t find_user_id(const std::string& user) {
 
 void check_link(const Links& links, const std::string& name) {
   if (!links.contains(name)) throw InputError("there is no link {}", quote_text(name));
-  if (name == "lo" || name == kInsideDevice || name == kUpstreamDevice) {
+  if (name == "lo" || is_device_name(name)) {
     throw InputError("{} cannot be an inside or upstream link", name);
   }
   if (links.at(name).has_master) {
@@ -61,14 +61,13 @@ void change_settings(const std::function<void(Settings&)>& edit) {
   Settings settings = previous;
   edit(settings);
   store.save_settings(settings);
-  Changes changes;
   try {
-    host.apply_settings(changes);
+    host.apply_settings();
   } catch (const std::exception&) {
     if (was_set_up) {
       previous.original_sysctls = store.load_settings().original_sysctls;
       store.save_settings(previous);
-      host.apply_settings(changes);
+      host.apply_settings();
     } else {
       host.undo_settings();
     }

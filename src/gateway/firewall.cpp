@@ -6,6 +6,8 @@
 #include <linux/netfilter/nfnetlink.h>
 #include <nftables/libnftables.h>
 
+#include <mutex>
+
 #include "alliance/node_ports.h"
 #include "gateway/constants.h"
 #include "gateway/sysctls.h"
@@ -29,6 +31,9 @@ table {ip} zanmere {{
   counter passed {{}}
   set control_connections {{
     type {address_type} . inet_service . inet_service; flags dynamic, timeout; timeout 5m
+  }}
+  set blocked_links {{
+    type ifname
   }}
   set native_tcp_peers {{
     type {address_type}; flags dynamic, timeout; timeout 2s; size 262144
@@ -67,6 +72,7 @@ table {ip} zanmere {{
   chain input {{
     type filter hook input priority 200
     iifname {withdrawn_links} jump drop_routing_sessions
+    iifname @blocked_links jump drop_routing_sessions
     iif {{ "lo", {inside_device}, {upstream_device} }} goto from_inside
     iifname {inside_links} goto from_inside
     {ip} daddr {validated} jump to_router_sockets
@@ -103,6 +109,8 @@ table {ip} zanmere {{
   # Repeats the default XFRM policy, so that either one can be lost.
   chain forward {{
     type filter hook forward priority mangle
+    # The router has validated only the outer header of a packet that the host has decrypted since.
+    iif {inside_device} meta ipsec exists counter drop
     tcp flags syn jump clamp_segment_size
     iif {inside_device} meta mark set meta mark & {other_marks} counter name entered accept
     iif {upstream_device} counter name entered accept
@@ -137,7 +145,8 @@ struct FamilySyntax {
 FamilySyntax get_syntax(Family family) {
   if (family == Family::kIpv6)
     return {"ip6", "ipv6_addr", "{ fe80::/10, ff00::/8 }", "icmpv6 type 1-4", "100::", 60};
-  return {"ip", "ipv4_addr", "{ 224.0.0.0/4, 255.255.255.255 }", "icmp type { 3, 11, 12 }", "192.0.0.8", 40};
+  return {"ip",        "ipv4_addr", "{ 224.0.0.0/4, 255.255.255.255 }", "icmp type { 3, 11, 12 }",
+          "192.0.0.8", 40};
 }
 
 Family get_family(const Address& address) { return address.family; }
@@ -178,6 +187,9 @@ struct CommandResult {
 
 /// Each call has a new context, because a context caches the kernel's tables and link names.
 CommandResult run_commands(const std::string& commands) {
+  // The contexts of libnftables share global variables.
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
   const std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> context(nft_ctx_new(NFT_CTX_DEFAULT),
                                                              nft_ctx_free);
   nft_ctx_output_set_flags(context.get(), NFT_CTX_OUTPUT_STATELESS | NFT_CTX_OUTPUT_TERSE);
@@ -189,13 +201,18 @@ CommandResult run_commands(const std::string& commands) {
   return {false, nft_ctx_get_output_buffer(context.get())};
 }
 
+/// Repeats `format` for each family, whose name is its first argument.
+std::string format_for_families(std::string_view format, std::string_view argument = {}) {
+  std::string text;
+  for (const Family family : list_kernel_families())
+    text += fmt::format(fmt::runtime(format), get_syntax(family).name, argument);
+  return text;
+}
+
 void replace_tables(const std::string& tables) {
-  std::string commands;
-  for (const Family family : list_kernel_families()) {
-    // Deleting an absent table would fail.
-    commands +=
-        fmt::format("add table {0} zanmere\ndelete table {0} zanmere\n", get_syntax(family).name);
-  }
+  // Deleting an absent table would fail.
+  const std::string commands =
+      format_for_families("add table {0} zanmere\ndelete table {0} zanmere\n");
   if (const auto [has_failed, text] = run_commands(commands + tables); has_failed) {
     throw std::runtime_error("cannot load the nftables tables: " + text.substr(0, text.find('\n')));
   }
@@ -243,8 +260,7 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "interior"_a = format_set(family, settings.router.interior_prefixes),
       "router_user"_a = settings.router.user_id, "ephemeral_ports"_a = read_ephemeral_ports(),
       "admit_mark"_a = kAdmitMark, "redirect_mark"_a = kRedirectMark,
-      "other_marks"_a = ~kRedirectMark,
-      "icmp_errors"_a = syntax.icmp_errors,
+      "other_marks"_a = ~kRedirectMark, "icmp_errors"_a = syntax.icmp_errors,
       "error_source"_a = has_error_source ? to_string(*error_source) : syntax.unused_address,
       "mark_for_answers"_a = format_mark_statement(has_error_source, kRedirectMark),
       "mark_for_policies"_a = format_mark_statement(marks_router_output, kAdmitMark),
@@ -253,9 +269,13 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "segment_size"_a = inner_mtu - syntax.tcp_header_size);
 }
 
-Firewall::Firewall() : socket_(NETLINK_NETFILTER) {}
+void block_routing_sessions(const std::set<std::string>& links) {
+  run_commands(format_for_families(
+      "flush set {0} zanmere blocked_links\nadd element {0} zanmere blocked_links {1}\n",
+      format_set(links)));
+}
 
-void Firewall::load_tables(const std::string& tables, Changes& changes) {
+void Firewall::load_tables(const std::string& tables) {
   const std::uint32_t generation = read_generation();
   if (tables == loaded_tables_ &&
       (generation == verified_generation_ || list_tables() == listing_)) {
@@ -263,7 +283,7 @@ void Firewall::load_tables(const std::string& tables, Changes& changes) {
     return;
   }
   replace_tables(tables);
-  changes.insert("nftables tables");
+  changes_.insert("the nftables tables");
   listing_ = list_tables();
   verified_generation_ = read_generation();
   // After another program's transaction the listing may already be that of damaged tables.
@@ -286,9 +306,8 @@ std::uint64_t Firewall::read_counter(const std::string& name) {
     request.add_string(NFTA_OBJ_TABLE, "zanmere");
     request.add_string(NFTA_OBJ_NAME, name);
     request.add_value(NFTA_OBJ_TYPE, htobe32(NFT_OBJECT_COUNTER));
-    const auto replies = socket_.send_request(request, 0, "cannot read an nftables counter");
-    const NetlinkAttributes counter =
-        replies.at(0).parse_payload<nfgenmsg>().second.get_nested(NFTA_OBJ_DATA);
+    const NetlinkMessage reply = socket_.read_entry(request, "an nftables counter");
+    const auto counter = reply.parse_payload<nfgenmsg>().second.get_nested(NFTA_OBJ_DATA);
     packet_count += be64toh(counter.get_value<std::uint64_t>(NFTA_COUNTER_PACKETS));
   }
   return packet_count;
@@ -300,10 +319,9 @@ void Firewall::delete_tables() {
 }
 
 std::uint32_t Firewall::read_generation() {
-  const auto replies =
-      socket_.send_request({NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETGEN, nfgenmsg{}}, 0,
-                           "cannot read the nftables generation");
-  return be32toh(replies.at(0).parse_payload<nfgenmsg>().second.get_value(NFTA_GEN_ID));
+  const NetlinkMessage reply = socket_.read_entry(
+      {NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETGEN, nfgenmsg{}}, "the nftables generation");
+  return be32toh(reply.parse_payload<nfgenmsg>().second.get_value(NFTA_GEN_ID));
 }
 
 }  // namespace zanmere::gateway

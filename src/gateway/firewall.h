@@ -10,14 +10,19 @@ namespace zanmere::gateway {
                                                 const Links& links, const HostAddresses& addresses,
                                                 bool marks_router_output);
 
+/// Blocks the host's routing sessions on exactly `links`, until the next call or until the tables
+/// are replaced. It makes no routing netlink request, so it does not wait for the kernel's RTNL
+/// lock. It does nothing if the tables are absent. Thread-safe.
+void block_routing_sessions(const std::set<std::string>& links);
+
 /// The kernel's nftables tables named "zanmere".
 class Firewall {
  public:
-  Firewall();
+  explicit Firewall(Changes& changes) : changes_(changes) {}
 
   /// Replaces them with `tables` in one transaction, unless this object has loaded the same text
   /// and nobody has changed them since. Throws `std::runtime_error`.
-  void load_tables(const std::string& tables, Changes& changes);
+  void load_tables(const std::string& tables);
   void delete_tables();
 
   /// Returns whether other programs' chains have dropped several forwarded packets, and passed
@@ -32,7 +37,8 @@ class Firewall {
   /// Returns a counter of the transactions of all programs.
   std::uint32_t read_generation();
 
-  NetlinkSocket socket_;
+  Changes& changes_;
+  NetlinkSocket socket_{NETLINK_NETFILTER};
   std::string loaded_tables_;
   /// How the kernel lists `loaded_tables_`, and the last generation in which it did so.
   std::string listing_;

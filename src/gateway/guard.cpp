@@ -12,6 +12,7 @@ namespace {
 /// policies have the highest, so that they override none of the host's.
 constexpr std::uint32_t kAllowPriority = UINT32_MAX;
 constexpr std::uint32_t kBlockPriority = 7301;
+constexpr const char* kSubject = "the XFRM policies";
 
 /// By default it lets packets be forwarded into a device or, if `device_index` is 0, with
 /// `kAdmitMark`. With `kBlockPriority`, it blocks input for `address` without that mark.
@@ -38,15 +39,14 @@ std::optional<Policy> parse_own_policy(const NetlinkMessage& entry) {
 }
 
 std::vector<NetlinkMessage> list_policies(NetlinkSocket& socket) {
-  return socket.send_request(NetlinkMessage(XFRM_MSG_GETPOLICY), NLM_F_DUMP,
-                             "cannot list the XFRM policies");
+  return socket.list_entries({XFRM_MSG_GETPOLICY, xfrm_userpolicy_id{}}, kSubject);
 }
 
 xfrm_userpolicy_default read_default_policy(NetlinkSocket& socket) {
-  const auto replies =
-      socket.send_request({XFRM_MSG_GETDEFAULT, xfrm_userpolicy_default{}}, 0,
-                          "cannot read the default XFRM policy, which needs Linux 6.1 or later");
-  return replies.at(0).parse_payload<xfrm_userpolicy_default>().first;
+  const NetlinkMessage reply =
+      socket.read_entry({XFRM_MSG_GETDEFAULT, xfrm_userpolicy_default{}},
+                        "the default XFRM policy, which needs Linux 6.1 or later");
+  return reply.parse_payload<xfrm_userpolicy_default>().first;
 }
 
 void add_policy(NetlinkSocket& socket, const Policy& policy) {
@@ -67,10 +67,10 @@ void add_policy(NetlinkSocket& socket, const Policy& policy) {
   }
   NetlinkMessage request(XFRM_MSG_UPDPOLICY, header);
   request.add_value(XFRMA_MARK, mark);
-  socket.send_request(request, 0, "cannot add an XFRM policy");
+  socket.apply_change(request, kSubject);
 }
 
-void set_policies(NetlinkSocket& socket, std::set<Policy> expected, Changes& changes) {
+void set_policies(NetlinkSocket& socket, std::set<Policy> expected) {
   for (const NetlinkMessage& entry : list_policies(socket)) {
     const std::optional<Policy> policy = parse_own_policy(entry);
     if (!policy || expected.erase(*policy) != 0) continue;
@@ -78,11 +78,9 @@ void set_policies(NetlinkSocket& socket, std::set<Policy> expected, Changes& cha
     NetlinkMessage request(XFRM_MSG_DELPOLICY,
                            xfrm_userpolicy_id{.index = header.index, .dir = header.dir});
     request.add_value(XFRMA_MARK, attributes.get_value<xfrm_mark>(XFRMA_MARK));
-    socket.send_request(request, 0, "cannot delete an XFRM policy");
-    changes.insert("XFRM policies");
+    socket.apply_change(request, kSubject);
   }
   for (const Policy& policy : expected) add_policy(socket, policy);
-  if (!expected.empty()) changes.insert("XFRM policies");
 }
 
 }  // namespace
@@ -101,16 +99,15 @@ bool has_host_policies(NetlinkSocket& socket) {
          std::ranges::any_of(list_policies(socket), is_host_policy);
 }
 
-void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked, Changes& changes) {
+void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked) {
   if (is_forwarding_blocked(socket) == is_blocked) return;
   const std::uint8_t action = is_blocked ? XFRM_USERPOLICY_BLOCK : XFRM_USERPOLICY_ACCEPT;
-  socket.send_request({XFRM_MSG_SETDEFAULT, xfrm_userpolicy_default{.fwd = action}}, 0,
-                      "cannot set the default XFRM policy");
-  changes.insert("default XFRM policy");
+  socket.apply_change({XFRM_MSG_SETDEFAULT, xfrm_userpolicy_default{.fwd = action}},
+                      "the default XFRM policy");
 }
 
 void configure_policies(NetlinkSocket& socket, const Links& links, const HostAddresses& addresses,
-                        bool marks_router_output, Changes& changes) {
+                        bool marks_router_output) {
   std::set<Policy> policies;
   for (const Address& address : addresses.guarded) policies.insert({address, 0, kBlockPriority});
   for (const Family family : list_kernel_families()) {
@@ -119,12 +116,9 @@ void configure_policies(NetlinkSocket& socket, const Links& links, const HostAdd
       policies.insert({Address{family}, links.at(device).index});
     }
   }
-  set_policies(socket, std::move(policies), changes);
+  set_policies(socket, std::move(policies));
 }
 
-void remove_policies(NetlinkSocket& socket) {
-  Changes changes;
-  set_policies(socket, {}, changes);
-}
+void remove_policies(NetlinkSocket& socket) { set_policies(socket, {}); }
 
 }  // namespace zanmere::gateway

@@ -10,7 +10,7 @@
 namespace zanmere::gateway {
 
 /// Sets the default policy, which applies to packets from every link without `disable_policy`.
-void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked, Changes& changes);
+void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked);
 [[nodiscard]] bool is_forwarding_blocked(NetlinkSocket& socket);
 
 /// Returns whether another program, such as an IPsec daemon, has a policy for received packets.
@@ -22,7 +22,7 @@ void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked, Changes& cha
 /// have `kAdmitMark`. With `marks_router_output`, that mark also lets a packet be forwarded.
 /// Requires both devices in `links`.
 void configure_policies(NetlinkSocket& socket, const Links& links, const HostAddresses& addresses,
-                        bool marks_router_output, Changes& changes);
+                        bool marks_router_output);
 void remove_policies(NetlinkSocket& socket);
 
 }  // namespace zanmere::gateway

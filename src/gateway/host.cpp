@@ -52,20 +52,19 @@ std::string find_link_fault(const Settings& settings, const Links& links) {
 
 }  // namespace
 
-Host::Host(SettingsStore& store)
-    : store_(store), route_socket_(NETLINK_ROUTE), xfrm_socket_(NETLINK_XFRM) {}
-
-HostStatus Host::apply_settings(Changes& changes) {
+HostStatus Host::apply_settings() {
   Settings settings = store_.load_settings();
   if (settings.inside_links.empty()) return {.fault = "zanmere-gateway has been given no links"};
 
   Links links = list_links(route_socket_);
-  configure_devices(route_socket_, links, settings.user_id, choose_device_mtu(settings, links),
-                    changes);
-  configure_sysctls(links, settings, store_, changes);
+  configure_devices(route_socket_, links, settings.user_id, choose_device_mtu(settings, links));
+  SysctlEditor sysctls(links, settings, store_, changes_);
+  sysctls.distribute_reverse_path_filter();
+  sysctls.keep_router_advertisements();
+  sysctls.configure_devices();
   // The exemption and the mark replace each other, and the new one must be in force first.
   const bool needs_mark = has_host_policies(xfrm_socket_);
-  if (!needs_mark) configure_policy_exemptions(links, true, settings, store_, changes);
+  if (!needs_mark) sysctls.configure_policy_exemptions(true);
   // A host that forwards natively keeps doing so until the rules lead into open queues.
   if (is_forwarding_enabled() && !is_forwarding_blocked(xfrm_socket_)) wait_for_router(links);
 
@@ -75,37 +74,35 @@ HostStatus Host::apply_settings(Changes& changes) {
       settings.routing_state == RoutingState::kRestoring && settings.bgp_connection_count > 0};
   std::string tables;
   for (const Family family : list_kernel_families()) {
-    const auto fault = configure_routing(route_socket_, family, settings, links, changes);
+    const auto fault = configure_routing(route_socket_, family, settings, links);
     if (!fault.empty()) status.fault = fault;
     tables += format_firewall_table(family, settings, links, addresses, needs_mark);
   }
   // The tables precede the policies, since they admit the genuine packets to a guarded address.
-  firewall_.load_tables(tables, changes);
-  configure_policies(xfrm_socket_, links, addresses, needs_mark, changes);
-  if (needs_mark) configure_policy_exemptions(links, false, settings, store_, changes);
-  block_forwarding(changes);
-  enable_forwarding(links, settings, store_, changes);
+  firewall_.load_tables(tables);
+  configure_policies(xfrm_socket_, links, addresses, needs_mark);
+  if (needs_mark) sysctls.configure_policy_exemptions(false);
+  block_forwarding();
+  sysctls.enable_forwarding();
   if (firewall_.is_traffic_blocked())
     status.fault = "the host's firewall drops every forwarded packet";
   return status;
 }
 
-void Host::block_forwarding(Changes& changes) {
-  set_forwarding_blocked(xfrm_socket_, true, changes);
-}
+void Host::block_forwarding() { set_forwarding_blocked(xfrm_socket_, true); }
 
 void Host::undo_settings() {
-  Changes changes;
   const SysctlValues original_sysctls = store_.load_settings().original_sysctls;
   restore_forwarding(original_sysctls);
   // If the host forwarded natively before, it does so again as soon as the rules are gone.
-  set_forwarding_blocked(xfrm_socket_, false, changes);
+  set_forwarding_blocked(xfrm_socket_, false);
   remove_policies(xfrm_socket_);
   firewall_.delete_tables();
   for (const Family family : list_kernel_families()) remove_routing(route_socket_, family);
   remove_route_copies(route_socket_);
   std::this_thread::sleep_for(kFlushDuration);
-  delete_devices(route_socket_);
+  Links links = list_links(route_socket_);
+  delete_devices(route_socket_, links, std::nullopt);
   restore_sysctls(original_sysctls);
   store_.remove_directory();
 }

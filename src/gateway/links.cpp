@@ -31,20 +31,20 @@ void create_device(const std::string& name, std::uint32_t user_id) {
   check_system_call(ioctl(queue.get(), TUNSETPERSIST, 1UL), context.c_str());
 }
 
-/// A TUN device has queues of its own, so a qdisc before them only costs time.
-void remove_qdisc(NetlinkSocket& socket, const Link& link) {
-  NetlinkMessage request(RTM_NEWQDISC, tcmsg{.tcm_ifindex = link.index, .tcm_parent = TC_H_ROOT});
-  request.add_string(TCA_KIND, "noqueue");
-  socket.send_request(request, NLM_F_CREATE | NLM_F_REPLACE, "cannot replace a qdisc");
-}
-
-void delete_link(NetlinkSocket& socket, const std::string& name, const Link& link) {
-  socket.send_request({RTM_DELLINK, ifinfomsg{.ifi_index = link.index}}, 0,
-                      "cannot delete " + name);
-}
-
-bool is_device_name(const std::string& name) {
-  return name == kInsideDevice || name == kUpstreamDevice;
+void configure_device(NetlinkSocket& socket, const std::string& name, std::uint32_t mtu) {
+  disable_link_local_address(name);
+  NetlinkMessage request(RTM_SETLINK, ifinfomsg{.ifi_flags = IFF_UP, .ifi_change = IFF_UP});
+  request.add_string(IFLA_IFNAME, name);
+  request.add_string(IFLA_IFALIAS, kDeviceAlias);
+  request.add_value(IFLA_MTU, mtu);
+  request.add_value(IFLA_TXQLEN, kQueueLength);
+  request.add_value<std::uint32_t>(IFLA_MASTER, 0);
+  socket.apply_change(request, "device " + name);
+  // A TUN device has queues of its own, so a qdisc before them only costs time.
+  NetlinkMessage qdisc(RTM_NEWQDISC, tcmsg{.tcm_ifindex = list_links(socket).at(name).index,
+                                           .tcm_parent = TC_H_ROOT});
+  qdisc.add_string(TCA_KIND, "noqueue");
+  socket.apply_change(qdisc, "the qdisc of " + name, NLM_F_CREATE | NLM_F_REPLACE);
 }
 
 }  // namespace
@@ -53,7 +53,7 @@ Links list_links(NetlinkSocket& socket) {
   NetlinkMessage request(RTM_GETLINK, ifinfomsg{});
   request.add_value<std::uint32_t>(IFLA_EXT_MASK, RTEXT_FILTER_SKIP_STATS);
   Links links;
-  for (const auto& entry : socket.send_request(request, NLM_F_DUMP, "cannot list the links")) {
+  for (const auto& entry : socket.list_entries(request, "the links")) {
     const auto [header, attributes] = entry.parse_payload<ifinfomsg>();
     const NetlinkAttributes type = attributes.get_nested(IFLA_LINKINFO);
     const std::string kind = type.get_string(IFLA_INFO_KIND);
@@ -85,8 +85,7 @@ std::set<std::string> list_transit_links(const Settings& settings) {
 HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
                                  const Settings& settings) {
   std::map<int, std::vector<Address>> addresses_by_index;
-  for (const auto& entry :
-       socket.send_request({RTM_GETADDR, ifaddrmsg{}}, NLM_F_DUMP, "cannot list the addresses")) {
+  for (const auto& entry : socket.list_entries({RTM_GETADDR, ifaddrmsg{}}, "the addresses")) {
     const auto [header, attributes] = entry.parse_payload<ifaddrmsg>();
     if (header.ifa_family != AF_INET && header.ifa_family != AF_INET6) continue;
     if (header.ifa_scope >= RT_SCOPE_LINK) continue;
@@ -119,14 +118,8 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
 }
 
 void configure_devices(NetlinkSocket& socket, Links& links, std::uint32_t user_id,
-                       std::uint32_t mtu, Changes& changes) {
-  std::erase_if(links, [&](const auto& entry) {
-    const auto& [name, link] = entry;
-    const bool is_obsolete = link.tun_owner && (is_device_name(name) ? link.tun_owner != user_id
-                                                                     : link.alias == kDeviceAlias);
-    if (is_obsolete) delete_link(socket, name, link);
-    return is_obsolete;
-  });
+                       std::uint32_t mtu) {
+  delete_devices(socket, links, user_id);
   for (const std::string name : {kInsideDevice, kUpstreamDevice}) {
     if (!links.contains(name)) {
       create_device(name, user_id);
@@ -136,26 +129,20 @@ void configure_devices(NetlinkSocket& socket, Links& links, std::uint32_t user_i
     } else if (link.is_up && link.mtu == mtu && link.alias == kDeviceAlias && !link.has_master) {
       continue;
     }
-    NetlinkMessage request(RTM_SETLINK, ifinfomsg{.ifi_flags = IFF_UP, .ifi_change = IFF_UP});
-    request.add_string(IFLA_IFNAME, name);
-    request.add_string(IFLA_IFALIAS, kDeviceAlias);
-    request.add_value(IFLA_MTU, mtu);
-    request.add_value(IFLA_TXQLEN, kQueueLength);
-    request.add_value<std::uint32_t>(IFLA_MASTER, 0);
-    disable_link_local_address(name);
-    socket.send_request(request, 0, "cannot configure " + name);
+    configure_device(socket, name, mtu);
     links = list_links(socket);
-    remove_qdisc(socket, links.at(name));
-    changes.insert("device " + name);
   }
 }
 
-void delete_devices(NetlinkSocket& socket) {
-  for (const auto& [name, link] : list_links(socket)) {
-    if (link.tun_owner && (is_device_name(name) || link.alias == kDeviceAlias)) {
-      delete_link(socket, name, link);
-    }
-  }
+void delete_devices(NetlinkSocket& socket, Links& links, std::optional<std::uint32_t> kept_owner) {
+  std::erase_if(links, [&](const auto& entry) {
+    const auto& [name, link] = entry;
+    const bool is_obsolete = link.tun_owner && (is_device_name(name) ? link.tun_owner != kept_owner
+                                                                     : link.alias == kDeviceAlias);
+    if (is_obsolete)
+      socket.apply_change({RTM_DELLINK, ifinfomsg{.ifi_index = link.index}}, "device " + name);
+    return is_obsolete;
+  });
 }
 
 }  // namespace zanmere::gateway

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <map>
 #include <optional>
-#include <set>
-#include <string>
 
 #include "gateway/netlink.h"
 #include "gateway/settings.h"
@@ -11,9 +8,6 @@
 // The host's links and addresses, and the two TUN devices among them.
 
 namespace zanmere::gateway {
-
-/// Names of the parts of the configuration that had to be changed.
-using Changes = std::set<std::string>;
 
 struct Link {
   int index = 0;
@@ -55,7 +49,8 @@ struct HostAddresses {
 
 /// Makes both TUN devices exist for `user_id`, with `mtu`, and be up. Updates `links`.
 void configure_devices(NetlinkSocket& socket, Links& links, std::uint32_t user_id,
-                       std::uint32_t mtu, Changes& changes);
-void delete_devices(NetlinkSocket& socket);
+                       std::uint32_t mtu);
+/// Deletes the devices, unless they have their names and `kept_owner`. Updates `links`.
+void delete_devices(NetlinkSocket& socket, Links& links, std::optional<std::uint32_t> kept_owner);
 
 }  // namespace zanmere::gateway

@@ -44,8 +44,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RouterReport, user_id, udp_endpo
                                                 unprotected_addresses, interior_prefixes,
                                                 has_siblings, replica_addresses, peer_addresses)
 
+/// What a router's heartbeat asks of its host. A silent router counts as failed.
+enum class RoutingRequest : std::uint8_t { kAnnounce, kWithdrawPlanned, kWithdrawFailed };
+
 constexpr const char* kNoWatcherFault =
-    "the watcher of the gateway does not answer; run zanmere-gateway again";
+    "the watcher of the gateway does not answer; run zanmere-gateway";
 
 struct HostStatus {
   /// Why the host cannot carry traffic; empty if it can.

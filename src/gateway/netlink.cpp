@@ -5,12 +5,6 @@
 #include "platform/file_descriptor.h"
 
 namespace zanmere::gateway {
-namespace {
-
-/// The kernel's limit on one part of a dump.
-constexpr std::size_t kMaxReplySize = 32'768;
-
-}  // namespace
 
 NetlinkAttributes::NetlinkAttributes(const void* payload, std::size_t size) {
   const auto add_attribute = [](const nlattr* attribute, void* self) {
@@ -40,14 +34,13 @@ NetlinkAttributes NetlinkAttributes::get_nested(int type) const {
   return {payload.data(), payload.size()};
 }
 
-NetlinkMessage::NetlinkMessage(const nlmsghdr& received) : buffer_(received.nlmsg_len) {
-  std::memcpy(buffer_.data(), &received, buffer_.size());
+NetlinkMessage::NetlinkMessage(const nlmsghdr* received) : buffer_(received->nlmsg_len) {
+  std::memcpy(buffer_.data(), received, buffer_.size());
 }
 
 void NetlinkMessage::add_payload(std::uint16_t type, std::string_view payload) {
-  if (!mnl_attr_put_check(get(), buffer_.size(), type, payload.size(), payload.data())) {
-    throw std::system_error(EMSGSIZE, std::generic_category(), "cannot add a netlink attribute");
-  }
+  buffer_.resize(buffer_.size() + MNL_ATTR_HDRLEN + MNL_ALIGN(payload.size()));
+  mnl_attr_put(get(), type, payload.size(), payload.data());
 }
 
 void NetlinkMessage::add_string(std::uint16_t type, const std::string& value) {
@@ -55,13 +48,13 @@ void NetlinkMessage::add_string(std::uint16_t type, const std::string& value) {
 }
 
 void NetlinkMessage::add_address(std::uint16_t type, const Address& address) {
-  std::array<std::uint8_t, sizeof(Uint128)> bytes{};
-  store_address(address, bytes.data());
-  mnl_attr_put(get(), type, get_bit_count(address.family) / 8, bytes.data());
+  std::string bytes(get_bit_count(address.family) / 8, '\0');
+  store_address(address, reinterpret_cast<std::uint8_t*>(bytes.data()));
+  add_payload(type, bytes);
 }
 
-NetlinkSocket::NetlinkSocket(int protocol, std::initializer_list<int> groups)
-    : socket_(mnl_socket_open2(protocol, SOCK_CLOEXEC), mnl_socket_close) {
+NetlinkSocket::NetlinkSocket(int protocol, Changes* changes, std::initializer_list<int> groups)
+    : socket_(mnl_socket_open2(protocol, SOCK_CLOEXEC), mnl_socket_close), changes_(changes) {
   const std::string context = "cannot open netlink protocol " + std::to_string(protocol);
   check_system_call(socket_ ? mnl_socket_bind(socket_.get(), 0, MNL_SOCKET_AUTOPID) : -1,
                     context.c_str());
@@ -77,8 +70,8 @@ NetlinkSocket::NetlinkSocket(int protocol, std::initializer_list<int> groups)
 std::vector<NetlinkMessage> NetlinkSocket::send_request(NetlinkMessage request, std::uint16_t flags,
                                                         const std::string& context,
                                                         std::size_t max_reply_count) {
-  request.get()->nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK | flags;
-  if (flags == NLM_F_DUMP) request.get()->nlmsg_flags &= ~NLM_F_ACK;
+  constexpr std::size_t kMaxReplySize = 32'768;  // The kernel's limit on one part of a dump.
+  request.get()->nlmsg_flags = NLM_F_REQUEST | flags;
   check_system_call(mnl_socket_sendto(socket_.get(), request.get(), request.get()->nlmsg_len),
                     context.c_str());
   // `mnl_cb_run` would leave the rest of an interrupted dump in the socket.
@@ -91,7 +84,7 @@ std::vector<NetlinkMessage> NetlinkSocket::send_request(NetlinkMessage request, 
          reply = mnl_nlmsg_next(reply, &size)) {
       is_interrupted |= (reply->nlmsg_flags & NLM_F_DUMP_INTR) != 0;
       if (reply->nlmsg_type >= NLMSG_MIN_TYPE) {
-        replies.emplace_back(*reply);
+        replies.emplace_back(reply);
         continue;
       }
       if (is_interrupted) return send_request(std::move(request), flags, context, max_reply_count);
@@ -104,10 +97,26 @@ std::vector<NetlinkMessage> NetlinkSocket::send_request(NetlinkMessage request, 
   return replies;
 }
 
+std::vector<NetlinkMessage> NetlinkSocket::list_entries(NetlinkMessage request,
+                                                        const std::string& subject,
+                                                        std::size_t max_count) {
+  return send_request(std::move(request), NLM_F_DUMP, "cannot list " + subject, max_count);
+}
+
+NetlinkMessage NetlinkSocket::read_entry(NetlinkMessage request, const std::string& subject) {
+  return send_request(std::move(request), NLM_F_ACK, "cannot read " + subject).at(0);
+}
+
+void NetlinkSocket::apply_change(NetlinkMessage request, const std::string& subject,
+                                 std::uint16_t flags) {
+  send_request(std::move(request), NLM_F_ACK | flags, "cannot change " + subject);
+  if (changes_ != nullptr) changes_->insert(subject);
+}
+
 void NetlinkSocket::delete_entry(NetlinkMessage entry, std::uint16_t type,
-                                 const std::string& context) {
+                                 const std::string& subject) {
   entry.get()->nlmsg_type = type;
-  send_request(std::move(entry), 0, context);
+  apply_change(std::move(entry), subject);
 }
 
 void NetlinkSocket::discard_notifications() const {

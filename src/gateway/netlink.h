@@ -2,10 +2,10 @@
 
 #include <libmnl/libmnl.h>
 
-#include <algorithm>
 #include <cstring>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,10 +17,12 @@ namespace zanmere::gateway {
   return family == Family::kIpv4 ? AF_INET : AF_INET6;
 }
 
+/// Names of the parts of the configuration that had to be changed.
+using Changes = std::set<std::string>;
+
 /// A view of the attributes of a message. An absent attribute reads as zero or empty.
 class NetlinkAttributes {
  public:
-  NetlinkAttributes() = default;
   NetlinkAttributes(const void* payload, std::size_t size);
 
   [[nodiscard]] bool contains(int type) const { return attributes_.contains(type); }
@@ -44,21 +46,19 @@ class NetlinkAttributes {
 /// A message that consists of a fixed header, such as `ifinfomsg`, and attributes.
 class NetlinkMessage {
  public:
-  explicit NetlinkMessage(std::uint16_t type) : buffer_(kMaxRequestSize) {
-    mnl_nlmsg_put_header(buffer_.data())->nlmsg_type = type;
-  }
   template <typename Header>
-  NetlinkMessage(std::uint16_t type, const Header& header) : NetlinkMessage(type) {
+  NetlinkMessage(std::uint16_t type, const Header& header)
+      : buffer_(MNL_NLMSG_HDRLEN + MNL_ALIGN(sizeof header)) {
+    mnl_nlmsg_put_header(buffer_.data())->nlmsg_type = type;
     std::memcpy(mnl_nlmsg_put_extra_header(get(), sizeof header), &header, sizeof header);
   }
-  /// Copies a received message, to which no attribute may be added.
-  explicit NetlinkMessage(const nlmsghdr& received);
+  explicit NetlinkMessage(const nlmsghdr* received);
 
   [[nodiscard]] nlmsghdr* get() { return reinterpret_cast<nlmsghdr*>(buffer_.data()); }
 
   template <typename Value>
   void add_value(std::uint16_t type, const Value& value) {
-    mnl_attr_put(get(), type, sizeof value, &value);
+    add_payload(type, {reinterpret_cast<const char*>(&value), sizeof value});
   }
   void add_payload(std::uint16_t type, std::string_view payload);
   void add_string(std::uint16_t type, const std::string& value);
@@ -69,36 +69,41 @@ class NetlinkMessage {
   [[nodiscard]] std::pair<Header, NetlinkAttributes> parse_payload() const {
     Header header{};
     const std::size_t offset = MNL_NLMSG_HDRLEN + MNL_ALIGN(sizeof header);
-    if (buffer_.size() < offset) return {};
+    if (buffer_.size() < offset) throw std::runtime_error("a netlink message is truncated");
     std::memcpy(&header, buffer_.data() + MNL_NLMSG_HDRLEN, sizeof header);
     return {header, {buffer_.data() + offset, buffer_.size() - offset}};
   }
 
  private:
-  static constexpr std::size_t kMaxRequestSize = 512;
-
   std::vector<char> buffer_;
 };
 
-/// The methods throw `std::system_error`, which starts with `context`, if the kernel refuses.
+/// The methods throw `std::system_error`, which names `subject`, if the kernel refuses.
 class NetlinkSocket {
  public:
-  /// The socket receives the notifications of the multicast `groups`.
-  explicit NetlinkSocket(int protocol, std::initializer_list<int> groups = {});
+  /// The socket adds the subject of each change to `changes`, unless that is null. It receives the
+  /// notifications of the multicast `groups`.
+  explicit NetlinkSocket(int protocol, Changes* changes = nullptr,
+                         std::initializer_list<int> groups = {});
 
-  /// Returns the replies to `request`. `flags` are `NLM_F_DUMP` or those of a change. A dump ends
-  /// early once it has `max_reply_count` replies, and the socket is unusable afterwards.
-  std::vector<NetlinkMessage> send_request(NetlinkMessage request, std::uint16_t flags,
-                                           const std::string& context,
-                                           std::size_t max_reply_count = SIZE_MAX);
-  /// Deletes the object that a dump has returned as `entry`, with a request of `type`.
-  void delete_entry(NetlinkMessage entry, std::uint16_t type, const std::string& context);
+  /// Ends early once it has `max_count` entries, and the socket is unusable afterwards.
+  std::vector<NetlinkMessage> list_entries(NetlinkMessage request, const std::string& subject,
+                                           std::size_t max_count = SIZE_MAX);
+  NetlinkMessage read_entry(NetlinkMessage request, const std::string& subject);
+  void apply_change(NetlinkMessage request, const std::string& subject, std::uint16_t flags = 0);
+  /// Deletes the object that `list_entries` has returned as `entry`, with a request of `type`.
+  void delete_entry(NetlinkMessage entry, std::uint16_t type, const std::string& subject);
 
   [[nodiscard]] int get_descriptor() const { return mnl_socket_get_fd(socket_.get()); }
   void discard_notifications() const;
 
  private:
+  std::vector<NetlinkMessage> send_request(NetlinkMessage request, std::uint16_t flags,
+                                           const std::string& context,
+                                           std::size_t max_reply_count = SIZE_MAX);
+
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
+  Changes* changes_;
 };
 
 }  // namespace zanmere::gateway

@@ -13,6 +13,7 @@ constexpr std::uint32_t kDefaultRulePriority = 7301;
 constexpr std::uint32_t kMainRulePriority = 32766;
 /// systemd-networkd deletes the rules and routes of every other protocol when it starts.
 constexpr std::uint8_t kProtocol = RTPROT_KERNEL;
+constexpr const char* kRulesSubject = "the routing rules";
 
 struct Rule {
   std::uint32_t priority = 0;
@@ -48,8 +49,8 @@ Rule parse_rule(const NetlinkMessage& entry) {
 
 /// Returns the rules in the order in which the kernel tries them.
 std::vector<NetlinkMessage> list_rules(NetlinkSocket& socket, Family family) {
-  return socket.send_request({RTM_GETRULE, fib_rule_hdr{.family = to_socket_family(family)}},
-                             NLM_F_DUMP, "cannot list the routing rules");
+  return socket.list_entries({RTM_GETRULE, fib_rule_hdr{.family = to_socket_family(family)}},
+                             kRulesSubject);
 }
 
 void add_rule(NetlinkSocket& socket, Family family, const Rule& rule) {
@@ -62,7 +63,7 @@ void add_rule(NetlinkSocket& socket, Family family, const Rule& rule) {
   request.add_value(FRA_FWMASK, rule.mark_mask);
   if (!rule.input_link.empty()) request.add_string(FRA_IIFNAME, rule.input_link);
   if (!rule.output_link.empty()) request.add_string(FRA_OIFNAME, rule.output_link);
-  socket.send_request(request, NLM_F_CREATE, "cannot add a routing rule");
+  socket.apply_change(request, kRulesSubject, NLM_F_CREATE);
 }
 
 /// Returns a priority after local delivery and, if possible, before the host's other tables. Those
@@ -80,27 +81,24 @@ std::uint32_t choose_priority(const std::vector<NetlinkMessage>& entries) {
 
 /// Adds before it deletes, so that moving the rules loses no packet.
 void set_rules(NetlinkSocket& socket, Family family, const std::vector<NetlinkMessage>& entries,
-               std::set<Rule> expected, Changes& changes) {
+               std::set<Rule> expected) {
   std::vector<NetlinkMessage> obsolete_entries;
   for (const NetlinkMessage& entry : entries) {
     const Rule rule = parse_rule(entry);
     if (rule.is_own() && expected.erase(rule) == 0) obsolete_entries.push_back(entry);
   }
   for (const Rule& rule : expected) add_rule(socket, family, rule);
-  for (const NetlinkMessage& entry : obsolete_entries) {
-    socket.delete_entry(entry, RTM_DELRULE, "cannot delete a routing rule");
-  }
-  if (!expected.empty() || !obsolete_entries.empty()) changes.insert("routing rules");
+  for (const auto& entry : obsolete_entries) socket.delete_entry(entry, RTM_DELRULE, kRulesSubject);
 }
 
 /// Leaves only a default route through the device with `device_index`, or nothing if that is 0.
 void set_table(NetlinkSocket& socket, Family family, std::uint32_t table,
-               std::uint32_t device_index, Changes& changes) {
+               std::uint32_t device_index) {
   const std::string name = fmt::format("routing table {}", table);
   NetlinkMessage query(RTM_GETROUTE, rtmsg{.rtm_family = to_socket_family(family)});
   query.add_value(RTA_TABLE, table);
   bool is_complete = device_index == 0;
-  for (const auto& entry : socket.send_request(query, NLM_F_DUMP, "cannot list " + name)) {
+  for (const auto& entry : socket.list_entries(query, name)) {
     const auto [header, attributes] = entry.parse_payload<rtmsg>();
     if (!is_complete && header.rtm_dst_len == 0 && header.rtm_src_len == 0 &&
         header.rtm_type == RTN_UNICAST && header.rtm_protocol == kProtocol &&
@@ -108,8 +106,7 @@ void set_table(NetlinkSocket& socket, Family family, std::uint32_t table,
       is_complete = true;
       continue;
     }
-    socket.delete_entry(entry, RTM_DELROUTE, "cannot delete a route of " + name);
-    changes.insert(name);
+    socket.delete_entry(entry, RTM_DELROUTE, name);
   }
   if (is_complete) return;
   NetlinkMessage request(RTM_NEWROUTE, rtmsg{.rtm_family = to_socket_family(family),
@@ -117,16 +114,15 @@ void set_table(NetlinkSocket& socket, Family family, std::uint32_t table,
                                              .rtm_type = RTN_UNICAST});
   request.add_value(RTA_TABLE, table);
   request.add_value(RTA_OIF, device_index);
-  socket.send_request(request, NLM_F_CREATE | NLM_F_REPLACE, "cannot add the route of " + name);
-  changes.insert(name);
+  socket.apply_change(request, name, NLM_F_CREATE | NLM_F_REPLACE);
 }
 
 }  // namespace
 
 std::string configure_routing(NetlinkSocket& socket, Family family, const Settings& settings,
-                              const Links& links, Changes& changes) {
-  set_table(socket, family, kInsideTable, links.at(kInsideDevice).index, changes);
-  set_table(socket, family, kUpstreamTable, links.at(kUpstreamDevice).index, changes);
+                              const Links& links) {
+  set_table(socket, family, kInsideTable, links.at(kInsideDevice).index);
+  set_table(socket, family, kUpstreamTable, links.at(kUpstreamDevice).index);
 
   const std::vector<NetlinkMessage> entries = list_rules(socket, family);
   const std::uint32_t priority = choose_priority(entries);
@@ -161,15 +157,14 @@ std::string configure_routing(NetlinkSocket& socket, Family family, const Settin
   // `ip rule flush` also deletes the kernel's own rules, without which the host routes nothing.
   if (!has_local_rule) rules.insert(Rule{0, RT_TABLE_LOCAL});
   if (!has_forwarding_rule) rules.insert(Rule{kMainRulePriority, RT_TABLE_MAIN});
-  set_rules(socket, family, entries, std::move(rules), changes);
+  set_rules(socket, family, entries, std::move(rules));
   return fault;
 }
 
 void remove_routing(NetlinkSocket& socket, Family family) {
-  Changes changes;
-  set_rules(socket, family, list_rules(socket, family), {}, changes);
+  set_rules(socket, family, list_rules(socket, family), {});
   for (const std::uint32_t table : {kInsideTable, kUpstreamTable}) {
-    set_table(socket, family, table, /*device_index=*/0, changes);
+    set_table(socket, family, table, /*device_index=*/0);
   }
 }
 

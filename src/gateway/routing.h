@@ -9,8 +9,7 @@ namespace zanmere::gateway {
 /// Makes the two tables of `family`, and the rules that select them, exactly what `settings` need.
 /// Requires both devices in `links`. Returns a fault that it cannot repair, or an empty string.
 [[nodiscard]] std::string configure_routing(NetlinkSocket& socket, Family family,
-                                            const Settings& settings, const Links& links,
-                                            Changes& changes);
+                                            const Settings& settings, const Links& links);
 
 void remove_routing(NetlinkSocket& socket, Family family);
 

@@ -23,10 +23,10 @@ Path get_runtime_directory() {
   return Path("/run/zanmere-gateway") / std::to_string(cookie);
 }
 
-SettingsStore::SettingsStore() : directory_(get_runtime_directory()) {
-  create_directories(directory_);
-  const Path path = directory_ / "settings.lock";
-  lock_file_ = FileDescriptor(check_system_call(
+FileDescriptor open_lock_file(const char* name) {
+  create_directories(get_runtime_directory());
+  const Path path = get_runtime_directory() / name;
+  return FileDescriptor(check_system_call(
       open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR), path.c_str()));
 }
 

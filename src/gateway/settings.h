@@ -1,8 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
-#include <string>
 
 #include "gateway/messages.h"
 #include "platform/file_descriptor.h"
@@ -38,13 +36,13 @@ struct Settings {
 /// kernel's configuration, it lasts until the next boot.
 [[nodiscard]] Path get_runtime_directory();
 
+/// Opens a file in the runtime directory, for `flock`. Creates both if they are absent.
+[[nodiscard]] FileDescriptor open_lock_file(const char* name);
+
 /// The settings in the runtime directory. A process holds the lock from loading them until it has
 /// finished changing the kernel.
 class SettingsStore {
  public:
-  /// Creates the directory if it is absent.
-  SettingsStore();
-
   void lock();
   void unlock();
 
@@ -57,8 +55,8 @@ class SettingsStore {
   [[nodiscard]] bool is_removed() const;
 
  private:
-  Path directory_;
-  FileDescriptor lock_file_;
+  Path directory_ = get_runtime_directory();
+  FileDescriptor lock_file_ = open_lock_file("settings.lock");
 };
 
 }  // namespace zanmere::gateway

@@ -7,8 +7,8 @@
 #include "platform/file_descriptor.h"
 
 // The Unix datagram socket in the runtime directory on which the watcher answers. A request is a
-// `RouterReport` or null, and its reply is a `HostStatus`. A heartbeat is a Boolean, and has no
-// reply. No method blocks.
+// `RouterReport` or null, and its reply is a `HostStatus`. A heartbeat is a `RoutingRequest`, and
+// has no reply. No method blocks.
 
 namespace zanmere::gateway {
 
@@ -16,45 +16,40 @@ constexpr std::chrono::milliseconds kHeartbeatInterval{50};
 /// A router or worker that is silent for this long counts as hung.
 constexpr std::chrono::milliseconds kHeartbeatTimeout{300};
 
+[[nodiscard]] std::string get_status_socket_path();
+
+/// Exchanges JSON messages. An address is a path, or an abstract name that starts with a zero byte.
+class StatusSocket {
+ public:
+  struct Datagram {
+    std::string text;
+    std::string sender;
+  };
+
+  /// Binds the socket to `path`, or to an unused abstract name.
+  explicit StatusSocket(const std::string& path = {});
+
+  [[nodiscard]] int get_descriptor() const noexcept { return socket_.get(); }
+
+  /// Returns false if nobody listens at `address`, or if it does not accept this process's user.
+  bool send_message(const nlohmann::json& message, const std::string& address);
+  [[nodiscard]] std::optional<Datagram> receive_datagram();
+
+ private:
+  FileDescriptor socket_;
+};
+
 class StatusClient {
  public:
-  StatusClient();
-
   /// Returns false if no watcher runs, or if it does not accept this process's user.
   bool send_request(const std::optional<RouterReport>& report);
-  /// Tells the watcher that the router runs, and whether the host must withdraw from routing.
-  void send_heartbeat(bool is_withdrawn) { send_message(is_withdrawn); }
+  void send_heartbeat(RoutingRequest request) { socket_.send_message(request, watcher_path_); }
   /// Returns the newest reply that has arrived since the last call.
   [[nodiscard]] std::optional<HostStatus> receive_status();
 
  private:
-  bool send_message(const nlohmann::json& message);
-
-  std::string socket_path_;
-  FileDescriptor socket_;
-};
-
-class StatusServer {
- public:
-  /// The newest message of each kind.
-  struct Input {
-    std::optional<RouterReport> report;
-    std::optional<bool> is_withdrawn;
-  };
-
-  /// Replaces the socket of an earlier watcher.
-  StatusServer();
-
-  [[nodiscard]] int get_descriptor() const noexcept { return socket_.get(); }
-
-  /// Lets `user_id` send requests, besides root.
-  void set_user(std::uint32_t user_id);
-  /// Answers the waiting requests.
-  Input answer_requests(const HostStatus& status);
-
- private:
-  std::string socket_path_;
-  FileDescriptor socket_;
+  std::string watcher_path_ = get_status_socket_path();
+  StatusSocket socket_;
 };
 
 }  // namespace zanmere::gateway

@@ -35,106 +35,6 @@ void write_sysctl(const std::string& name, int value) {
   }
 }
 
-class SysctlEditor {
- public:
-  SysctlEditor(const Links& links, Settings& settings, SettingsStore& store, Changes& changes)
-      : settings_(settings), store_(store), changes_(changes) {
-    for (const auto& [name, link] : links) {
-      if (name != kInsideDevice && name != kUpstreamDevice) host_links_.push_back(name);
-    }
-  }
-
-  /// The kernel filters by the higher of a link's value and that of "all". The devices need 0,
-  /// since the host's own packets pass them, so the value of "all" moves to the other links.
-  void distribute_reverse_path_filter() {
-    const std::string common_name = make_name(4, "all", "rp_filter");
-    const int common_value = read_sysctl(common_name).value_or(0);
-    if (common_value == 0) return;
-    for (const std::string& link : host_links_) {
-      const std::string name = make_name(4, link, "rp_filter");
-      if (read_sysctl(name) < common_value) set_value(name, common_value);
-    }
-    set_value(common_name, 0);
-  }
-
-  /// With forwarding on, a link accepts router advertisements, and keeps the routes from them, only
-  /// if accept_ra is 2. A host that was already forwarding ignored them, and still does.
-  void keep_router_advertisements() {
-    if (find_original_value(kIpv6Forwarding) != 0 && read_sysctl(kIpv6Forwarding) != 0) return;
-    for (const std::string& link : host_links_) {
-      const std::string name = make_name(6, link, "accept_ra");
-      if (settings_.inside_links.contains(link)) {
-        if (find_original_value(name) && read_sysctl(name) == 2) set_value(name, 1);
-      } else if (link != "default" && read_sysctl(name) == 1) {
-        set_value(name, 2);
-      }
-    }
-  }
-
-  void configure_policy_exemptions(bool are_devices_exempt) {
-    for (const int version : {4, 6}) {
-      set_value(make_name(version, "all", "disable_policy"), 0);
-      for (const std::string& link : list_transit_links(settings_)) {
-        set_value(make_name(version, link, "disable_policy"),
-                  are_devices_exempt && (link == kInsideDevice || link == kUpstreamDevice));
-      }
-    }
-  }
-
-  void configure_devices() {
-    for (const char* device : {kInsideDevice, kUpstreamDevice}) {
-      set_value(make_name(4, device, "rp_filter"), 0);
-      set_value(make_name(4, device, "accept_local"), 1);
-      set_value(make_name(6, device, "disable_ipv6"), 0);
-    }
-    // The host's answers to a packet, such as Time Exceeded, inherit its `kRedirectMark`.
-    set_value("ipv4/fwmark_reflect", 1);
-    set_value("ipv6/fwmark_reflect", 1);
-  }
-
-  void enable_forwarding() {
-    for (const auto& [version, name] : {std::pair(4, kIpv4Forwarding), {6, kIpv6Forwarding}}) {
-      if (read_sysctl(name) != 0) continue;
-      // The kernel overwrites these whenever the global value changes.
-      if (version == 4) save_original_value(make_name(4, "all", "accept_redirects"));
-      for (const std::string& link : host_links_) {
-        const std::string link_name = make_name(version, link, "forwarding");
-        if (read_sysctl(link_name) == 1) save_original_value(link_name);
-      }
-      set_value(name, 1);
-    }
-    for (const std::string& link : list_transit_links(settings_)) {
-      set_value(make_name(4, link, "forwarding"), 1);
-    }
-  }
-
- private:
-  [[nodiscard]] std::optional<int> find_original_value(const std::string& name) const {
-    if (!settings_.original_sysctls.contains(name)) return std::nullopt;
-    return settings_.original_sysctls.at(name);
-  }
-
-  void save_original_value(const std::string& name) {
-    const std::optional<int> value = read_sysctl(name);
-    if (value && settings_.original_sysctls.emplace(name, *value).second) {
-      store_.save_settings(settings_);
-    }
-  }
-
-  void set_value(const std::string& name, int value) {
-    if (read_sysctl(name).value_or(value) == value) return;
-    save_original_value(name);
-    write_sysctl(name, value);
-    changes_.insert("sysctl net/" + name);
-  }
-
-  Settings& settings_;
-  SettingsStore& store_;
-  Changes& changes_;
-  /// All links but the devices. "default" stands for those that appear later.
-  std::vector<std::string> host_links_{"default"};
-};
-
 }  // namespace
 
 std::vector<Family> list_kernel_families() {
@@ -153,22 +53,88 @@ void disable_link_local_address(const std::string& device) {
   write_sysctl(make_name(6, device, "addr_gen_mode"), IN6_ADDR_GEN_MODE_NONE);
 }
 
-void configure_sysctls(const Links& links, Settings& settings, SettingsStore& store,
-                       Changes& changes) {
-  SysctlEditor editor(links, settings, store, changes);
-  editor.distribute_reverse_path_filter();
-  editor.keep_router_advertisements();
-  editor.configure_devices();
+SysctlEditor::SysctlEditor(const Links& links, Settings& settings, SettingsStore& store,
+                           Changes& changes)
+    : settings_(settings), store_(store), changes_(changes) {
+  for (const auto& [name, link] : links) {
+    if (!is_device_name(name)) host_links_.push_back(name);
+  }
 }
 
-void configure_policy_exemptions(const Links& links, bool are_devices_exempt, Settings& settings,
-                                 SettingsStore& store, Changes& changes) {
-  SysctlEditor(links, settings, store, changes).configure_policy_exemptions(are_devices_exempt);
+void SysctlEditor::distribute_reverse_path_filter() {
+  const std::string common_name = make_name(4, "all", "rp_filter");
+  const int common_value = read_sysctl(common_name).value_or(0);
+  if (common_value == 0) return;
+  for (const std::string& link : host_links_) {
+    const std::string name = make_name(4, link, "rp_filter");
+    if (read_sysctl(name) < common_value) set_value(name, common_value);
+  }
+  set_value(common_name, 0);
 }
 
-void enable_forwarding(const Links& links, Settings& settings, SettingsStore& store,
-                       Changes& changes) {
-  SysctlEditor(links, settings, store, changes).enable_forwarding();
+void SysctlEditor::keep_router_advertisements() {
+  const SysctlValues& originals = settings_.original_sysctls;
+  const bool was_off = originals.contains(kIpv6Forwarding) && originals.at(kIpv6Forwarding) == 0;
+  if (!was_off && read_sysctl(kIpv6Forwarding) != 0) return;
+  for (const std::string& link : host_links_) {
+    const std::string name = make_name(6, link, "accept_ra");
+    if (settings_.inside_links.contains(link)) {
+      if (originals.contains(name) && read_sysctl(name) == 2) set_value(name, 1);
+    } else if (link != "default" && read_sysctl(name) == 1) {
+      set_value(name, 2);
+    }
+  }
+}
+
+void SysctlEditor::configure_policy_exemptions(bool are_devices_exempt) {
+  for (const int version : {4, 6}) {
+    set_value(make_name(version, "all", "disable_policy"), 0);
+    for (const std::string& link : list_transit_links(settings_)) {
+      set_value(make_name(version, link, "disable_policy"),
+                are_devices_exempt && is_device_name(link));
+    }
+  }
+}
+
+void SysctlEditor::configure_devices() {
+  for (const char* device : {kInsideDevice, kUpstreamDevice}) {
+    set_value(make_name(4, device, "rp_filter"), 0);
+    set_value(make_name(4, device, "accept_local"), 1);
+    set_value(make_name(6, device, "disable_ipv6"), 0);
+  }
+  // The host's answers to a packet, such as Time Exceeded, inherit its `kRedirectMark`.
+  set_value("ipv4/fwmark_reflect", 1);
+  set_value("ipv6/fwmark_reflect", 1);
+}
+
+void SysctlEditor::enable_forwarding() {
+  for (const auto& [version, name] : {std::pair(4, kIpv4Forwarding), {6, kIpv6Forwarding}}) {
+    if (read_sysctl(name) != 0) continue;
+    // The kernel overwrites these whenever the global value changes.
+    if (version == 4) save_original_value(make_name(4, "all", "accept_redirects"));
+    for (const std::string& link : host_links_) {
+      const std::string link_name = make_name(version, link, "forwarding");
+      if (read_sysctl(link_name) == 1) save_original_value(link_name);
+    }
+    set_value(name, 1);
+  }
+  for (const std::string& link : list_transit_links(settings_)) {
+    set_value(make_name(4, link, "forwarding"), 1);
+  }
+}
+
+void SysctlEditor::save_original_value(const std::string& name) {
+  const std::optional<int> value = read_sysctl(name);
+  if (value && settings_.original_sysctls.emplace(name, *value).second) {
+    store_.save_settings(settings_);
+  }
+}
+
+void SysctlEditor::set_value(const std::string& name, int value) {
+  if (read_sysctl(name).value_or(value) == value) return;
+  save_original_value(name);
+  write_sysctl(name, value);
+  changes_.insert("sysctl net/" + name);
 }
 
 bool is_forwarding_enabled() {

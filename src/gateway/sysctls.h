@@ -13,18 +13,38 @@ namespace zanmere::gateway {
 /// Keeps the kernel from sending router solicitations into `device` when it comes up.
 void disable_link_local_address(const std::string& device);
 
-/// Sets the sysctls of a gateway, except those of the next two functions. Before it first changes
-/// one, it adds the old value to `settings` and saves them in `store`.
-void configure_sysctls(const Links& links, Settings& settings, SettingsStore& store,
-                       Changes& changes);
-/// Sets `disable_policy`, which no listed link may have.
-void configure_policy_exemptions(const Links& links, bool are_devices_exempt, Settings& settings,
-                                 SettingsStore& store, Changes& changes);
-void enable_forwarding(const Links& links, Settings& settings, SettingsStore& store,
-                       Changes& changes);
+/// Sets the sysctls of a gateway. Before it first changes one, it adds the old value to `settings`
+/// and saves them in `store`.
+class SysctlEditor {
+ public:
+  SysctlEditor(const Links& links, Settings& settings, SettingsStore& store, Changes& changes);
+
+  /// The kernel filters by the higher of a link's value and that of "all". The devices need 0,
+  /// since the host's own packets pass them, so the value of "all" moves to the other links.
+  void distribute_reverse_path_filter();
+  /// With forwarding on, a link accepts router advertisements, and keeps the routes from them, only
+  /// if accept_ra is 2. A host that was already forwarding ignored them, and still does.
+  void keep_router_advertisements();
+  void configure_devices();
+  /// Sets `disable_policy`, which no listed link may have.
+  void configure_policy_exemptions(bool are_devices_exempt);
+  void enable_forwarding();
+
+ private:
+  void save_original_value(const std::string& name);
+  void set_value(const std::string& name, int value);
+
+  Settings& settings_;
+  SettingsStore& store_;
+  Changes& changes_;
+  /// All links but the devices. "default" stands for those that appear later.
+  std::vector<std::string> host_links_{"default"};
+};
+
 [[nodiscard]] bool is_forwarding_enabled();
 
-/// Must precede `restore_sysctls`, since the kernel overwrites other values with these.
+/// Restores the global forwarding switches. It must precede `restore_sysctls`, since the kernel
+/// overwrites other values with these.
 void restore_forwarding(const SysctlValues& original_values);
 void restore_sysctls(const SysctlValues& original_values);
 

@@ -14,8 +14,24 @@ class Withdrawal {
   /// `is_requested` while the host lacks a route to the registry, which only a session can supply.
   void update_state(Settings& settings, bool is_requested, BootTime now);
 
+  /// Returns whether the sessions may end before the next `update_state` that requests it.
+  [[nodiscard]] bool is_prepared() const { return snapshot_.has_value(); }
+
  private:
+  /// What a withdrawal needs to know of the time before the sessions ended.
+  struct Snapshot {
+    /// The routes to the replicas, and the default routes.
+    std::vector<NetlinkMessage> routes;
+    std::size_t bgp_connection_count = 0;
+    BootTime time;
+  };
+
+  /// Returns nothing unless the host has routes to a majority of the replicas.
+  std::optional<Snapshot> take_snapshot(const Settings& settings, BootTime now);
+
   NetlinkSocket socket_{NETLINK_ROUTE};
+  /// Present while a withdrawal could start.
+  std::optional<Snapshot> snapshot_;
   /// The end of `RoutingState::kRestoring`.
   std::optional<BootTime> restoration_deadline_;
 };

@@ -99,14 +99,16 @@ class SnapshotForwarder final : public BatchHandler {
 
 class DataPlane::Implementation {
  public:
-  Implementation(const DataPlaneConfig& config, const PortFactory& open_ports)
+  Implementation(const DataPlaneConfig& config, const PortFactory& open_ports, bool is_withdrawn)
       : inputs_{.signing_key = config.signing_key, .is_border = !config.member},
         ports_(open_ports(config)),
+        is_withdrawn_(is_withdrawn),
         snapshots_(config.worker_count + 1,
                    {.table = std::make_shared<ForwardingTable>(inputs_, nullptr),
                     .process_start_time = read_clocks().boot,
                     .is_withdrawn = &is_withdrawn_}),
         counters_(config.worker_count) {
+    ports_->set_withdrawn(is_withdrawn);
     for (std::size_t index = 0; index < config.worker_count; ++index) {
       workers_.emplace_back(
           *ports_, index,
@@ -224,7 +226,7 @@ class DataPlane::Implementation {
  private:
   TableInputs inputs_;
   std::unique_ptr<PortGroup> ports_;
-  std::atomic<bool> is_withdrawn_ = false;
+  std::atomic<bool> is_withdrawn_;
   /// Its last reader is the `RoutingMonitor`.
   SnapshotCell snapshots_;
   /// By worker index.
@@ -234,8 +236,8 @@ class DataPlane::Implementation {
 };
 
 DataPlane::DataPlane(const DataPlaneConfig& config, const DataPlaneOptions& options,
-                     const PortFactory& open_ports)
-    : implementation_(std::make_unique<Implementation>(config, open_ports)) {
+                     const PortFactory& open_ports, bool is_withdrawn)
+    : implementation_(std::make_unique<Implementation>(config, open_ports, is_withdrawn)) {
   set_options(options);
 }
 

@@ -55,9 +55,10 @@ struct DataPlaneStatus {
 /// the control thread only, unless they say otherwise.
 class DataPlane {
  public:
-  /// Opens the ports and starts the threads, or throws `std::system_error`.
+  /// Opens the ports and starts the threads, or throws `std::system_error`. `is_withdrawn` applies
+  /// until the first `update_withdrawal`.
   DataPlane(const DataPlaneConfig& config, const DataPlaneOptions& options,
-            const PortFactory& open_ports = open_kernel_ports);
+            const PortFactory& open_ports = open_kernel_ports, bool is_withdrawn = false);
   ~DataPlane();
 
   /// Returns once no worker uses an older state. Own seeds without a key in `keys` are unusable.

@@ -79,7 +79,7 @@ class RouterService final : public Service {
         signing_key_(context.identity.signing_key.public_key),
         alliance_(read_alliance_file(config_.node.alliance_file)),
         data_plane_(add_signing_key(config_.data_plane, signing_key_),
-                    add_alliance(config_.options), open_ports),
+                    add_alliance(config_.options), open_ports, can_withdraw(config_.data_plane)),
         host_monitor_(context.loop, config_.data_plane, data_plane_),
         device_statistics_(open_device_statistics(config_.data_plane)),
         installer_(config_.node, context.identity, data_plane_),

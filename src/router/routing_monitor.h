@@ -7,9 +7,14 @@
 
 namespace zanmere {
 
-/// Applies the `WithdrawalPolicy` to a member router on a TUN gateway or on DPDK links, and does
-/// nothing for any other router. It has a thread of its own, because the control thread can be busy
-/// with a large state, or wait for a hung worker. The methods are thread-safe.
+/// Returns whether `config` is that of a member router on a TUN gateway or on DPDK links. Such a
+/// router must start withdrawn. Sessions could otherwise come up, and attract traffic, before it
+/// has a lease.
+[[nodiscard]] bool can_withdraw(const DataPlaneConfig& config);
+
+/// Applies the `WithdrawalPolicy` to a router if `can_withdraw` is true for it. It has a thread of
+/// its own, because the control thread can be busy with a large state, or wait for a hung worker.
+/// The methods are thread-safe.
 class RoutingMonitor {
  public:
   /// `data_plane` must outlive the monitor.

@@ -27,10 +27,10 @@ bool WithdrawalPolicy::update_state(const ForwardingSnapshot& snapshot, Faults f
       });
   if (!has_ready_sibling) unready_sibling_time_ = now.boot;
 
-  const bool has_failed = faults.has_hung_worker || is_replaced || !snapshot.can_forward(now);
+  has_failed_ = faults.has_hung_worker || is_replaced || !snapshot.can_forward(now);
   const bool is_planned = (snapshot.is_shutting_down || snapshot.table->is_drained()) &&
                           now.boot >= unready_sibling_time_ + kSessionStartTime;
-  const bool is_withdrawn = has_ready_sibling && (has_failed || is_planned);
+  const bool is_withdrawn = has_ready_sibling && (has_failed_ || is_planned);
   withdrawal_time_ =
       is_withdrawn ? std::optional(withdrawal_time_.value_or(now.boot)) : std::nullopt;
 

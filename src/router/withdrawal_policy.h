@@ -19,6 +19,8 @@ class WithdrawalPolicy {
   /// Returns whether the router is withdrawn from `now` on.
   bool update_state(const ForwardingSnapshot& snapshot, Faults faults, Instant now);
 
+  /// Returns whether the last update found a fault, and not only a drain or a shutdown.
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
   /// Returns whether a router that is shutting down has nothing to gain by forwarding any longer.
   [[nodiscard]] bool may_exit(BootTime now) const { return now >= exit_time_; }
 
@@ -29,6 +31,7 @@ class WithdrawalPolicy {
   std::optional<BootTime> withdrawal_time_;
   std::optional<BootTime> shutdown_time_;
   BootTime exit_time_;
+  bool has_failed_ = false;
 };
 
 }  // namespace zanmere

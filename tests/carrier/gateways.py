@@ -60,9 +60,16 @@ class TunGateway(Gateway):
     def run_setup_command(self, *arguments):
         return self.host.run(SETUP_COMMAND, *arguments)
 
-    def signal_watcher(self, signal_number):
-        """Signals the process that the set-up command has left in this host's namespace."""
+    def find_watchers(self):
+        """Returns the ID of each process that the set-up command has left in this namespace."""
+        pids = []
         for pid in run_tool("ip", "netns", "pids", self.host.namespace).split():
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                 if b"\0--watch" in Path("/proc", pid, "cmdline").read_bytes():
-                    os.kill(int(pid), signal_number)
+                    pids.append(int(pid))
+        return pids
+
+    def signal_watcher(self, signal_number):
+        for pid in self.find_watchers():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)

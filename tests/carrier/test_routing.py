@@ -1,5 +1,6 @@
 """A router that cannot forward withdraws from BGP while its sibling can carry the traffic."""
 
+import os
 import signal
 import time
 
@@ -36,20 +37,20 @@ def member(testbed, tmp_path, daemon_class):
 
 
 class RouterFaultReport(Report):
-    """Excuses one second copy of a packet to the member within 2 s of its router's death.
+    """Excuses one second copy of a packet to the member within 2 s of its router's death or hang.
 
-    A host behind both routers cannot tell which of them has delivered a copy. The dead one can have
-    delivered only a packet that was sent before `exit_time`.
+    A host behind both routers cannot tell which of them has delivered a copy. The failed one can
+    have delivered only a packet that was sent before `stop_time`, when it had stopped running.
     """
 
-    def __init__(self, report, receiver, kill_time, exit_time):
+    def __init__(self, report, receiver, fault_time, stop_time):
         (log,) = report.logs
-        self._receiver, self._kill_time = receiver, kill_time
-        self._end_sequence = log.find_sequence(exit_time)
+        self._receiver, self._fault_time = receiver, fault_time
+        self._end_sequence = log.find_sequence(stop_time)
         super().__init__(report.logs, report.deliveries)
 
     def _check_copy(self, flow, delivery, other, *further_copies):
-        delay_s = max(delivery.start_time, other.start_time) - self._kill_time
+        delay_s = max(delivery.start_time, other.start_time) - self._fault_time
         if (further_copies or flow.receiver != self._receiver or not 0 <= delay_s <= COPY_WINDOW_S
                 or min(delivery.end_sequence, other.end_sequence) > self._end_sequence):
             super()._check_copy(flow, delivery, other, *further_copies)
@@ -78,16 +79,16 @@ def test_traffic_leaves_a_killed_router_and_returns(member):
     router = member.primary.router
 
     with member.create_traffic() as traffic:
-        kill_time = time.time()
+        fault_time = time.time()
         router.kill()
-        exit_time = time.time()
+        stop_time = time.time()
         member.wait_for_routing(gateway_count=1)
         router.start()
         router.wait_until_ready()
         member.wait_for_routing()
 
-    check_outage(traffic, RouterFaultReport(traffic.report, member.site.host.namespace, kill_time,
-                                            exit_time))
+    check_outage(traffic, RouterFaultReport(traffic.report, member.site.host.namespace, fault_time,
+                                            stop_time))
 
 
 @use_layouts("tun-bird", "dpdk-bird")
@@ -95,12 +96,16 @@ def test_traffic_leaves_a_hung_router_and_returns(member):
     router = member.primary.router
 
     with member.create_traffic() as traffic:
+        fault_time = time.time()
         router.send_signal(signal.SIGSTOP)
+        os.waitpid(router.get_pid(), os.WUNTRACED)
+        stop_time = time.time()
         time.sleep(4 * MAX_OUTAGE_S)
         router.send_signal(signal.SIGCONT)
         member.wait_for_routing()
 
-    check_outage(traffic)
+    check_outage(traffic, RouterFaultReport(traffic.report, member.site.host.namespace, fault_time,
+                                            stop_time))
 
 
 @use_layouts("tun-bird", "tun-transit", "dpdk-bird")

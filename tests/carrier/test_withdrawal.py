@@ -14,7 +14,7 @@ from carrier.frames import add_ether_type, check_frames
 from carrier.network import add_filter, parse_networks, remove_filters
 from carrier.routed_site import RoutedSite
 from carrier.routing_daemons import Bird
-from carrier.test_routing import check_outage
+from carrier.test_routing import RouterFaultReport, check_outage
 from support.packets import build_ip_packet, build_udp_packet
 from support.waiting import wait_until
 
@@ -32,11 +32,15 @@ def member(testbed, tmp_path):
     return member
 
 
+def find_worker(router):
+    """Returns the ID of a worker thread, or None."""
+    paths = Path(f"/proc/{router.get_pid()}/task").glob("*/comm")
+    return next((int(path.parent.name) for path in paths if path.read_text() == "worker\n"), None)
+
+
 @contextlib.contextmanager
-def stop_worker(router):
-    """Stops one worker thread of `router`, and lets its other threads run."""
-    thread_id = next(int(path.parent.name) for path in Path(f"/proc/{router.get_pid()}/task")
-                     .glob("*/comm") if path.read_text() == "worker\n")
+def stop_thread(thread_id):
+    """Stops one thread, and lets the other threads of its process run."""
     ptrace = ctypes.CDLL(None).ptrace
     for request in PTRACE_SEIZE, PTRACE_INTERRUPT:
         assert ptrace(request, thread_id, None, None) == 0
@@ -48,11 +52,15 @@ def stop_worker(router):
 
 
 def test_traffic_leaves_a_router_with_a_hung_worker(member):
-    with member.create_traffic() as traffic, stop_worker(member.primary.router):
-        member.wait_for_routing(gateway_count=1)
-        time.sleep(2)
+    with member.create_traffic() as traffic:
+        fault_time = time.time()
+        with stop_thread(find_worker(member.primary.router)):
+            stop_time = time.time()
+            member.wait_for_routing(gateway_count=1)
+            time.sleep(2)
 
-    check_outage(traffic)
+    check_outage(traffic, RouterFaultReport(traffic.report, member.site.host.namespace, fault_time,
+                                            stop_time))
 
 
 def test_traffic_leaves_a_revoked_router(member):
@@ -62,6 +70,22 @@ def test_traffic_leaves_a_revoked_router(member):
         member.wait_for_routing(gateway_count=1)
 
     check_outage(traffic)
+
+
+def test_sessions_end_while_the_check_of_the_host_hangs(member):
+    """A check hangs like this while another program holds the kernel's RTNL lock."""
+    gateway = member.primary
+    # The watcher's snapshot of the routes is up to 1 s old.
+    time.sleep(1.5)
+
+    with stop_thread(*gateway.find_watchers()):
+        gateway.router.kill()
+        member.wait_for_routing(gateway_count=1)
+        wait_until(lambda: not gateway.host.run("ip", "route", "show", "default"),
+                   "the daemon has deleted its routes")
+
+    wait_until(lambda: str(COPY_METRIC) in gateway.host.run("ip", "route", "show", "default"),
+               "the watcher has copied the default route")
 
 
 def test_gateway_without_a_route_to_its_registry_lets_its_sessions_start(member):
@@ -108,24 +132,36 @@ def test_gateway_without_a_sibling_keeps_its_sessions(testbed):
 
 @pytest.mark.asan
 @pytest.mark.parametrize("gateway_class", [DpdkGateway])
-def test_drained_dpdk_router_blocks_only_the_routing_protocols_of_its_link(testbed):
+def test_drained_or_starting_dpdk_router_blocks_only_routing_protocols(testbed):
     site = testbed.add_site("alpha", testbed.west, testbed.west)
     alliance = testbed.create_alliance("federation", testbed.west)
     alliance.enrol(site)
     router, uplink = site.gateway.router, site.gateway.uplink
     is_is, lacp = (bytes.fromhex(text).ljust(56, b"\0") for text in (IS_IS_HEADER, LACP_HEADER))
 
-    for command in "drain", "resume":
-        alliance.administer("router", command, router.name)
-        sample = f"\nzanmere_routing_withdrawn {int(command == 'drain')}"
-        wait_until(lambda: sample in router.fetch_page("/metrics")[1], f"{command} is in force")
+    def check_blocked_frames(is_withdrawn):
         for entry in uplink, uplink.peer:
             routing_frames = [is_is, *map(add_ether_type, [
                 build_udp_packet("fe80::1", "fe80::2", destination_port=BFD_PORT),
                 build_ip_packet(entry.addresses[4], "224.0.0.5", OSPF_PROTOCOL, bytes(24)),
                 build_udp_packet(entry.addresses[6], entry.peer.addresses[6],
                                  destination_port=BFD_PORT)])]
-            if command == "drain":
+            if is_withdrawn:
                 check_frames(entry, [lacp], dropped=routing_frames)
             else:
                 check_frames(entry, routing_frames)
+
+    for command in "drain", "resume":
+        alliance.administer("router", command, router.name)
+        sample = f"\nzanmere_routing_withdrawn {int(command == 'drain')}"
+        wait_until(lambda: sample in router.fetch_page("/metrics")[1], f"{command} is in force")
+        check_blocked_frames(command == "drain")
+
+    # A starting router passes frames before it has read its state, for which it waits on a pipe.
+    router.kill()
+    state_path = router.data_directory / "upper.state"
+    state_path.unlink()
+    os.mkfifo(state_path)
+    router.start()
+    wait_until(lambda: find_worker(router), "the worker runs")
+    check_blocked_frames(is_withdrawn=True)

@@ -1,0 +1,78 @@
+#include "gateway/status_server.h"
+
+#include <poll.h>
+
+#include "gateway/firewall.h"
+#include "platform/clock.h"
+#include "platform/log.h"
+
+namespace zanmere::gateway {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStatusLifetime = 10s;
+/// The resolution of `kHeartbeatTimeout`.
+constexpr int kPollTimeoutMs = 20;
+/// Bounds the time for which messages can delay a check.
+constexpr int kMaxMessageCount = 32;
+
+StatusServer::StatusServer(RoutingRequest request)
+    : router_{request},
+      heartbeat_deadline_(read_clocks().boot + kHeartbeatTimeout),
+      thread_([this](const std::stop_token& stop_token) { serve_requests(stop_token); }) {}
+
+StatusServer::RouterState StatusServer::take_router_state() {
+  notifier_.reset();
+  const std::lock_guard lock(mutex_);
+  return router_;
+}
+
+void StatusServer::publish_status(const HostStatus& status,
+                                  const std::set<std::string>& blockable_links) {
+  const std::lock_guard lock(mutex_);
+  status_ = status;
+  status_deadline_ = read_clocks().boot + kStatusLifetime;
+  blockable_links_ = blockable_links;
+}
+
+void StatusServer::serve_requests(const std::stop_token& stop_token) {
+  std::set<std::string> blocked_links;
+  for (pollfd input{socket_.get_descriptor(), POLLIN}; !stop_token.stop_requested();) {
+    poll(&input, 1, kPollTimeoutMs);
+    // If this thread is delayed, a heartbeat that has arrived meanwhile must still count.
+    const BootTime now = read_clocks().boot;
+    std::unique_lock lock(mutex_);
+    const RouterState previous = router_;
+    for (int count = 0; count < kMaxMessageCount; ++count) {
+      const auto datagram = socket_.receive_datagram();
+      if (!datagram) break;
+      handle_message(*datagram);
+    }
+    if (now >= heartbeat_deadline_) router_.request = RoutingRequest::kWithdrawFailed;
+    const bool has_changed = router_ != previous;
+    std::set<std::string> links;
+    if (router_.request == RoutingRequest::kWithdrawFailed) links = blockable_links_;
+    lock.unlock();
+
+    if (links != blocked_links) block_routing_sessions(links);
+    blocked_links = links;
+    if (has_changed) notifier_.notify();
+  }
+}
+
+void StatusServer::handle_message(const StatusSocket::Datagram& datagram) {
+  try {
+    const auto message = nlohmann::json::parse(datagram.text);
+    if (message.is_number()) {
+      router_.request = message;
+      heartbeat_deadline_ = read_clocks().boot + kHeartbeatTimeout;
+      return;
+    }
+    if (!message.is_null()) router_.report = message;
+    if (read_clocks().boot < status_deadline_) socket_.send_message(status_, datagram.sender);
+  } catch (const std::exception& error) {
+    log_warning(std::string("ignored a malformed request: ") + error.what());
+  }
+}
+
+}  // namespace zanmere::gateway
