@@ -1,4 +1,4 @@
-"""Samples the routers' drop and failover counters, which explain a loss but decide no verdict."""
+"""Samples the routers' drop and recovery counters, which explain a loss but decide no verdict."""
 
 import contextlib
 import http.client
@@ -9,7 +9,8 @@ from history.record_files import record_part
 from support.traffic import BackgroundTask
 
 SAMPLE_INTERVAL_S = 1
-COUNTER_PREFIXES = ("zanmere_dropped_", "zanmere_socket_dropped_", "zanmere_failovers_")
+COUNTER_PREFIXES = ("zanmere_dropped_", "zanmere_socket_dropped_", "zanmere_failovers_",
+                    "zanmere_resent_", "zanmere_held_")
 
 
 class CounterSampler(BackgroundTask):

@@ -4,12 +4,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from history.events import (COMPLETE, REFUSED, UNKNOWN, Change, Fault, History, LifeCycle,
-                            Membership, Read)
+from history.events import (COMPLETE, REFUSED, UNKNOWN, Change, CounterSample, Fault, History,
+                            LifeCycle, Membership, Read)
 from history.life_cycle_check import check_life_cycle
 from history.memberships import compute_removal_time
 from history.record_files import load_history, record_part
 from history.registry_check import check_registry
+from history.timeline import describe_losses
 from history.traffic_check import TrafficCheck, check_windows
 from support.flows import Flow
 from support.report import Delivery, Report, SendLog
@@ -182,6 +183,18 @@ def test_life_cycle_check_judges_a_step(receivers, delivered_seconds, is_valid):
                       DURATION_S)
 
     assert (list(check_life_cycle(cycle, traffic)) == []) == is_valid
+
+
+def test_timeline_lists_each_counter_once_for_a_period_with_loss():
+    log = SendLog([FLOW])
+    for second in 10, 11, 30:
+        log.record_round(second, 1)
+    samples = [CounterSample("border", time, {"dropped": 1}) for time in (5, 11.5, 12.5)]
+
+    assert list(describe_losses(History(member_logs=[log], counter_samples=samples))) == [
+        "start_time=10.00 end_time=11.00 lost_count=2", "  flow lost_count=2",
+        "  border dropped +2",
+        "start_time=30.00 end_time=30.00 lost_count=1", "  flow lost_count=1"]
 
 
 def test_an_exception_is_recorded_with_the_events_before_it(tmp_path):

@@ -55,7 +55,7 @@ class TrafficCheck:
 
     def check_failovers(self):
         """No packet is lost while a router that has a sibling, or its link, fails or returns."""
-        lost_counts = Counter(int(time) for flow in self._list_member_flows()
+        lost_counts = Counter(int(time) for flow in self.list_member_flows()
                               for time in self.list_loss_times(flow))
         for fault in self._history.faults:
             if fault.nodes[0].kind == "border" or fault.nodes[0].has_sibling:
@@ -123,7 +123,7 @@ class TrafficCheck:
             yield from (time for time in times
                         if time < end_time - MAX_DELAY_S and int(time) not in outage_seconds)
 
-    def _list_member_flows(self):
+    def list_member_flows(self):
         return [flow for log in self._history.member_logs for flow in log.list_genuine_flows()]
 
     def list_delays(self):
@@ -138,7 +138,7 @@ class TrafficCheck:
     def count_reordered(self):
         """Counts permanent members' packets that arrived after a later one of their flow."""
         count = 0
-        for flow in self._list_member_flows():
+        for flow in self.list_member_flows():
             next_sequence = 0
             for delivery in self.report.deliveries.get(flow.template, []):
                 if delivery.start_sequence < next_sequence:
