@@ -14,6 +14,13 @@ namespace zanmere {
 
 constexpr std::size_t kCacheLineSize = 64;
 
+/// Starts to load the cache line at `offset` bytes from `object`, which need not exist.
+[[gnu::always_inline]] inline void prefetch_for_writing(const void* object,
+                                                        std::ptrdiff_t offset) noexcept {
+  __builtin_prefetch(
+      reinterpret_cast<const void*>(reinterpret_cast<std::intptr_t>(object) + offset), /*rw=*/1);
+}
+
 /// Starts to load each cache line of `bytes`, for writing if `kIsWrite` is set.
 template <bool kIsWrite = false>
 void prefetch_bytes(ByteView bytes) noexcept {

@@ -27,13 +27,6 @@ StampedPacket make_stamped_packet(ByteView bytes, Stamp stamp, FrameIndex frame_
   return {bytes, stamp, hash_lane(bytes, stamp.get_lane()), frame_index};
 }
 
-/// Starts to load the two cache lines before `packet`, which will take its new headers.
-[[gnu::always_inline]] inline void prefetch_headroom(ByteView packet) {
-  const auto address = reinterpret_cast<std::uintptr_t>(packet.data());
-  __builtin_prefetch(reinterpret_cast<const void*>(address - kCacheLineSize), /*rw=*/1);
-  __builtin_prefetch(reinterpret_cast<const void*>(address - 2 * kCacheLineSize), /*rw=*/1);
-}
-
 }  // namespace
 
 Forwarder::Forwarder(const ForwarderConfig& config, const RandomValues& random_values,
@@ -189,7 +182,11 @@ void Forwarder::add_departure(const BatchContext& context, ByteView bytes,
     if (bytes.size() > kMaxStampedPacketSize) [[unlikely]]
       return counters_.record_drop(DropReason::kMalformed, /*is_from_inside=*/true, context.now,
                                    bytes);
-    if (details.frame_index != kNoFrame) prefetch_headroom(bytes);
+    if (details.frame_index != kNoFrame) {
+      // These two lines will take the new headers.
+      prefetch_for_writing(bytes.data(), -kCacheLineSize);
+      prefetch_for_writing(bytes.data(), -2 * kCacheLineSize);
+    }
   }
   const Stamp stamp = details.is_tagged() ? renew_stamp(details, /*is_forwarded=*/true)
                                           : make_stamp(context, bytes);
@@ -214,8 +211,10 @@ void Forwarder::add_departure(const BatchContext& context, ByteView bytes,
 [[gnu::flatten, gnu::noinline]] void Forwarder::deliver_packets(const BatchContext& context) {
   context.run_stage(packets_to_deliver_.get_items(), [&](std::uint32_t index) {
     const PacketGroup::Details& details = packets_.details[index];
-    const StampedPacket packet = make_stamped_packet(
-        packets_.bytes[index], renew_stamp(details, /*is_forwarded=*/false), details.frame_index);
+    const Stamp stamp = renew_stamp(details, /*is_forwarded=*/false);
+    // Only a packet that goes on to a sibling needs the hash, to select a path. Its lane suffices.
+    const StampedPacket packet{packets_.bytes[index], stamp, stamp.get_lane() * 0x0101'0101U,
+                               details.frame_index};
     if (paths_.accept_delivery(context, packet, details.is_from_sibling())) deliver_packet(packet);
   });
 }

@@ -2,28 +2,11 @@
 
 #include <algorithm>
 
-#include "net/ip_packet.h"
-
 namespace zanmere {
 
-StampStatus DuplicateFilter::record_packet(Stamp stamp, ByteView packet, WallTime now) {
-  while (entry_count_ >= max_entry_count_) [[unlikely]] expire_slots(oldest_slot_ + 1);
-  const TimeSlot number = stamp.get_slot(compute_time_slot(now));
-  if (number > compute_time_slot(now + kTimestampTolerance)) return StampStatus::kFuture;
-  if (number < compute_time_slot(now - kMaxAge) || number <= newest_expired_slot_) {
-    return StampStatus::kExpired;
-  }
-  const std::unique_ptr<Slot>& slot = slots_[number % kSlotCount];
-  if (!slot || slot->number != number) [[unlikely]]
-    open_slot(number, now);
-
-  const std::uint64_t entry = make_entry(stamp, packet);
-  if (!stamp.has_flag(Stamp::kResent) && slot->index.empty()) [[likely]] {
-    slot->entries.push_back(entry);
-  } else {
-    index_slot(*slot);
-    if (!slot->index.insert(entry).second) return StampStatus::kDuplicate;
-  }
+StampStatus DuplicateFilter::add_indexed_entry(Slot& slot, std::uint64_t entry) {
+  index_slot(slot);
+  if (!slot.index.insert(entry).second) return StampStatus::kDuplicate;
   ++entry_count_;
   return StampStatus::kNew;
 }
@@ -62,16 +45,6 @@ std::size_t DuplicateFilter::get_memory_size() const noexcept {
     for (const auto& slot : *slots) capacity += slot ? slot->get_capacity() : 0;
   }
   return capacity * sizeof(std::uint64_t);
-}
-
-// The entries of one source address differ whenever their stamps do.
-std::uint64_t DuplicateFilter::make_entry(Stamp stamp, ByteView packet) const noexcept {
-  using boost::endian::load_little_u32, boost::endian::load_little_u64;
-  const std::uint64_t source =
-      packet[0] >> 4 == 4
-          ? load_little_u32(&packet[12])
-          : mix_bits(load_little_u64(&packet[8]) ^ secret_) + load_little_u64(&packet[16]);
-  return mix_bits(source ^ secret_) + stamp.get_identity();
 }
 
 void DuplicateFilter::open_slot(TimeSlot number, WallTime now) {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/bytes.h"
+#include "net/ip_packet.h"
 #include "tag/constants.h"
 #include "tag/stamp.h"
 
@@ -26,7 +26,24 @@ class DuplicateFilter {
 
   /// Returns `kNew` at most once for each stamp and source address, if all copies of `packet` but
   /// one have the flag `Stamp::kResent`.
-  [[nodiscard]] StampStatus record_packet(Stamp stamp, ByteView packet, WallTime now);
+  [[nodiscard]] StampStatus record_packet(Stamp stamp, ByteView packet, WallTime now) {
+    while (entry_count_ >= max_entry_count_) [[unlikely]] expire_slots(oldest_slot_ + 1);
+    const TimeSlot number = stamp.get_slot(compute_time_slot(now));
+    if (number > compute_time_slot(now + kTimestampTolerance)) [[unlikely]]
+      return StampStatus::kFuture;
+    if (number < compute_time_slot(now - kMaxAge) || number <= newest_expired_slot_) [[unlikely]]
+      return StampStatus::kExpired;
+    const std::unique_ptr<Slot>& slot = slots_[number % kSlotCount];
+    if (!slot || slot->number != number) [[unlikely]]
+      open_slot(number, now);
+
+    const std::uint64_t entry = make_entry(stamp, packet);
+    if (stamp.has_flag(Stamp::kResent) || !slot->index.empty()) [[unlikely]]
+      return add_indexed_entry(*slot, entry);
+    slot->entries.push_back(entry);
+    ++entry_count_;
+    return StampStatus::kNew;
+  }
   /// Notes that the packet for which `record_packet` has just returned `kNew` went to a sibling,
   /// and was not delivered.
   void mark_passed_packet(Stamp stamp, ByteView packet, WallTime now);
@@ -52,7 +69,17 @@ class DuplicateFilter {
     boost::unordered_flat_set<std::uint64_t> index;
   };
 
-  [[nodiscard]] std::uint64_t make_entry(Stamp stamp, ByteView packet) const noexcept;
+  /// The entries of one source address differ whenever their stamps do.
+  [[nodiscard]] std::uint64_t make_entry(Stamp stamp, ByteView packet) const noexcept {
+    using boost::endian::load_little_u64;
+    // Masks select the halves of the source address, because the family is unpredictable.
+    const std::uint64_t ipv6_mask = -get_ipv6_bit(packet);
+    const std::uint64_t high = load_little_u64(&packet[8]) & ipv6_mask;
+    const std::uint64_t low =
+        load_little_u64(&packet[12 + (4 & ipv6_mask)]) & (ipv6_mask | UINT32_MAX);
+    return mix_bits((mix_bits(high ^ secret_) + low) ^ secret_) + stamp.get_identity();
+  }
+  [[nodiscard]] StampStatus add_indexed_entry(Slot& slot, std::uint64_t entry);
   /// Moves the entries of `slot` to its index.
   void index_slot(Slot& slot);
   void open_slot(TimeSlot number, WallTime now);

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <memory>
 
+#include "base/cache.h"
+
 namespace zanmere {
 
 /// A queue that, unlike `std::deque`, allocates only when it reaches a new length. The position of
@@ -31,9 +33,10 @@ class GrowingRing {
   Item& append_item() {
     if (size() == capacity_) [[unlikely]]
       fit_capacity();
+    Item& item = get_item(end_++);
     // A long ring does not stay in the caches.
-    __builtin_prefetch(&get_item(end_ + kMinCapacity), /*rw=*/1);
-    return get_item(end_++);
+    prefetch_for_writing(&item, 2 * kCacheLineSize);
+    return item;
   }
   void pop_front() noexcept { ++begin_; }
 

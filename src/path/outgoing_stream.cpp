@@ -40,29 +40,42 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
   }
 
   for (StreamPosition position = std::max(lowest, datagrams_.get_begin_position());
-       position <= highest; ++position) {
-    SentDatagram& datagram = datagrams_.get_item(position);
-    if (datagram.is_acknowledged || !acknowledgement.contains(position)) continue;
-    datagram.is_acknowledged = true;
-    failed_paths_ &= ~(1U << datagram.path_index);
-    if (position >= search_position_)
-      mtu_search_.record_delivery(datagram.path_index, datagram.size);
-    if (!progress.oldest_send_time) progress.oldest_send_time = datagram.send_time;
-    ++progress.datagram_count;
-    progress.packet_count += datagram.packet_count;
-    progress.byte_count += datagram.get_packets().size;
-    if (datagram.is_size_probe) [[unlikely]]
-      record_size_probe(position, now);
-    if (header.retention_time == 0 || datagram.packet_count == 0) {
-      pool.release_bytes(datagram.get_packets());
-    } else {
-      auto& [packets, time] = acknowledged_packets_.append_item();
-      packets = datagram.get_packets();
-      time = now;
-    }
+       position <= highest; position += kBitCount - position % kBitCount) {
+    const std::uint64_t bits = acknowledgement.get_block(position) >> position % kBitCount;
+    const std::uint64_t mask =
+        UINT64_MAX >> (kBitCount - 1 - std::min(highest - position, kBitCount - 1));
+    acknowledge_datagrams(position, bits & mask, header.retention_time != 0, now, pool, progress);
   }
   remove_acknowledged_datagrams();
   return progress;
+}
+
+void OutgoingStream::acknowledge_datagrams(StreamPosition first_position, std::uint64_t bits,
+                                           bool keeps_packets, BootTime now, BlockPool& pool,
+                                           Progress& progress) {
+  for (; bits != 0; bits &= bits - 1) {
+    const StreamPosition position = first_position + std::countr_zero(bits);
+    const SentDatagram datagram = datagrams_.get_item(position);
+    if (datagram.is_acknowledged) continue;
+    datagrams_.get_item(position).is_acknowledged = true;
+    if (progress.datagram_count++ == 0 && !progress.oldest_send_time) [[unlikely]]
+      progress.oldest_send_time = datagram.send_time;
+    progress.packet_count += datagram.packet_count;
+    progress.byte_count += datagram.packet_data_size;
+    if (failed_paths_ != 0) [[unlikely]]
+      failed_paths_ &= ~(1U << datagram.path_index);
+    if (position >= search_position_) [[likely]]
+      mtu_search_.record_delivery(datagram.path_index, datagram.size);
+    if (datagram.is_size_probe) [[unlikely]]
+      record_size_probe(position, now);
+    if (keeps_packets && datagram.packet_count > 0) {
+      auto& [packets, time] = acknowledged_packets_.append_item();
+      packets = datagram.get_packets();
+      time = now;
+    } else {
+      pool.release_bytes(datagram.get_packets());
+    }
+  }
 }
 
 OutgoingStream::Loss OutgoingStream::expire_datagram(BootTime now) {

@@ -145,6 +145,9 @@ class OutgoingStream {
   }
 
  private:
+  /// Each bit of `bits` stands for one datagram from `first_position` on.
+  void acknowledge_datagrams(StreamPosition first_position, std::uint64_t bits, bool keeps_packets,
+                             BootTime now, BlockPool& pool, Progress& progress);
   /// Updates the state of the paths, and returns `Loss::is_unexpected`. `lost` is the first of
   /// `datagrams_`.
   bool analyze_loss(const SentDatagram& lost, BootTime now);

@@ -9,13 +9,11 @@ namespace zanmere {
 /// cannot sustain an overload. Its reserve lets everything that is unacknowledged be resent once.
 class ResendBudget {
  public:
-  void record_first_transmission() noexcept { deficit_ -= deficit_ > 0; }
+  void record_first_transmission() noexcept { --deficit_; }
 
-  void add_unacknowledged_packets(std::int64_t count) noexcept {
-    unacknowledged_count_ += count;
-    peak_count_ = std::max(peak_count_, unacknowledged_count_);
-  }
+  void add_unacknowledged_packets(std::int64_t count) noexcept { unacknowledged_count_ += count; }
   void remove_unacknowledged_packets(std::int64_t count) noexcept {
+    apply_bounds();
     unacknowledged_count_ -= count;
   }
   [[nodiscard]] std::int64_t get_unacknowledged_count() const noexcept {
@@ -27,6 +25,7 @@ class ResendBudget {
   /// `has_priority` grants a larger reserve, which lasts until an overload is limited at its
   /// source.
   [[nodiscard]] bool take_resend(bool has_priority = false) noexcept {
+    apply_bounds();
     is_idle_ = false;
     if (granted_count_ > 0) {
       --granted_count_;
@@ -41,6 +40,7 @@ class ResendBudget {
   void refill_reserve() noexcept { deficit_ = 0; }
   /// Lets the reserve follow falling traffic. Call it every few seconds.
   void decay_reserve() noexcept {
+    apply_bounds();
     peak_count_ -= (peak_count_ - unacknowledged_count_) / 2;
     // Sparse traffic would otherwise take hours to refill the reserve.
     if (is_idle_) deficit_ /= 2;
@@ -52,6 +52,12 @@ class ResendBudget {
   static constexpr std::int64_t kTransmissionsPerResend = 4;
   static constexpr std::int64_t kMinReserve = 1024;
   static constexpr std::int64_t kMinPriorityReserve = 4 * kMinReserve;
+
+  /// The two methods that run for each packet leave this to the others.
+  void apply_bounds() noexcept {
+    deficit_ = std::max<std::int64_t>(deficit_, 0);
+    peak_count_ = std::max(peak_count_, unacknowledged_count_);
+  }
 
   /// The first transmissions after which the reserve is full again.
   std::int64_t deficit_ = 0;

@@ -78,15 +78,17 @@ struct StreamAcknowledgement {
   AcknowledgementHeader header;
   ByteView blocks;
 
-  /// Returns whether the bitmap reaches back to `sequence`, and has it. Requires that `sequence` is
-  /// at most the highest one.
-  [[nodiscard]] bool contains(std::uint32_t sequence) const noexcept {
+  /// Returns the block of the bitmap with `sequence`, or 0 if the bitmap does not reach back to it.
+  /// Requires that `sequence` is at most the highest one, like `contains`.
+  [[nodiscard]] std::uint64_t get_block(std::uint32_t sequence) const noexcept {
     constexpr std::uint32_t kBitCount = ReplayWindow::kBlockBitCount;
     const std::size_t age = header.highest_sequence / kBitCount - sequence / kBitCount;
-    return age < header.block_count &&
-           (boost::endian::load_big_u64(&blocks[age * sizeof(std::uint64_t)]) >>
-                sequence % kBitCount &
-            1) != 0;
+    return age < header.block_count
+               ? boost::endian::load_big_u64(&blocks[age * sizeof(std::uint64_t)])
+               : 0;
+  }
+  [[nodiscard]] bool contains(std::uint32_t sequence) const noexcept {
+    return (get_block(sequence) >> sequence % ReplayWindow::kBlockBitCount & 1) != 0;
   }
 };
 

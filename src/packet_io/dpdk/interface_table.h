@@ -29,6 +29,9 @@ struct Interface {
   [[nodiscard]] bool is_usable() const noexcept {
     return next_hop.load(std::memory_order_relaxed).is_usable;
   }
+  [[nodiscard]] bool is_for_host(ByteView frame) const noexcept {
+    return host_device != nullptr && host_device->is_destination_of(frame);
+  }
   /// Returns the origin of the bare packets that arrive here.
   [[nodiscard]] Origin get_origin() const noexcept {
     if (side == Exit::kInside) return Origin::kInside;

@@ -45,7 +45,7 @@ std::size_t ReceiveQueue::receive_frames() noexcept {
   return discard_excess(buffers);
 }
 
-std::size_t ReceiveQueue::discard_excess(std::span<rte_mbuf*> buffers) noexcept {
+[[gnu::flatten]] std::size_t ReceiveQueue::discard_excess(std::span<rte_mbuf*> buffers) noexcept {
   std::size_t discarded_count = 0;
   for (std::size_t index = 0; index < buffers.size() + kPrefetchDistance; ++index) {
     if (index < buffers.size()) {
@@ -67,6 +67,9 @@ std::size_t ReceiveQueue::discard_excess(std::span<rte_mbuf*> buffers) noexcept 
 
 bool ReceiveQueue::is_urgent(const rte_mbuf& buffer) const noexcept {
   const ByteView frame = get_frame(buffer);
+  if (matcher_.matches_frame(frame))
+    return is_acknowledgement(frame.subspan(OuterHeaderMatcher::kPayloadOffset));
+  if (interface_.parser.measure_unicast_packet(frame) != 0) return false;
   const ParsedFrame parsed = interface_.parser.parse_frame(frame);
   if (parsed.kind == FrameKind::kNeighbor || parsed.kind == FrameKind::kLinkScope) return true;
   return parsed.kind == FrameKind::kDatagram &&

@@ -2,6 +2,7 @@
 
 #include "packet_io/dpdk/backlog.h"
 #include "packet_io/dpdk/interface_table.h"
+#include "packet_io/ethernet/outer_header.h"
 
 namespace zanmere {
 
@@ -15,8 +16,9 @@ namespace zanmere {
 /// except for acknowledgements and link protocols.
 class ReceiveQueue : public InputBacklog {
  public:
-  ReceiveQueue(const Interface& interface, std::size_t queue_index, BacklogBudget& budget)
-      : InputBacklog(budget), interface_(interface), queue_index_(queue_index) {}
+  ReceiveQueue(const Interface& interface, const Endpoint& outside, std::size_t queue_index,
+               BacklogBudget& budget)
+      : InputBacklog(budget), interface_(interface), matcher_(outside), queue_index_(queue_index) {}
 
   /// Moves frames from the device to the backlog, and returns how many others it has discarded.
   /// The caller consumes one batch after each call.
@@ -30,6 +32,7 @@ class ReceiveQueue : public InputBacklog {
   [[nodiscard]] bool is_urgent(const rte_mbuf& buffer) const noexcept;
 
   const Interface& interface_;
+  OuterHeaderMatcher matcher_;
   std::size_t queue_index_;
   /// Set from when the backlog is full until the worker is idle. The backlog stays short.
   bool is_overloaded_ = false;

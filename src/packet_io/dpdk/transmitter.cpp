@@ -92,7 +92,7 @@ void Transmitter::queue_datagrams(const Interface& interface,
                                   rte_mbuf** buffers) noexcept {
   // The loop uses copies, because the compiler would load each member again after each store.
   const OuterHeaderWriter writer = outer_header_;
-  const EthernetTemplate ethernet(interface.get_header(), get_ether_type(kFamily));
+  const EthernetHeader ethernet = interface.get_header();
   const std::size_t max_size = interface.link.mtu - writer.get_size();
   const bool is_checksum_offloaded =
       kFamily == Family::kIpv6 && interface.device.is_udp_checksum_offloaded();
@@ -109,7 +109,7 @@ void Transmitter::queue_datagrams(const Interface& interface,
     std::uint8_t* packet = kFamily == Family::kIpv4
                                ? writer.prepend_ipv4_headers(datagram)
                                : writer.prepend_ipv6_headers(datagram, is_checksum_offloaded);
-    const std::uint8_t* frame = ethernet.prepend_to(packet);
+    const std::uint8_t* frame = ethernet.prepend_to(packet, get_ether_type(kFamily));
     set_frame(*buffer, {frame, end});
     buffer->ol_flags = 0;
     if (is_checksum_offloaded) {
@@ -122,21 +122,24 @@ void Transmitter::queue_datagrams(const Interface& interface,
   queues_[interface.index].backlog.push_buffers({output.data(), output_end});
 }
 
-std::size_t Transmitter::send_packets(Exit exit, std::span<const BarePacket> packets,
-                                      BatchBuffers batch) noexcept {
+[[gnu::flatten]] std::size_t Transmitter::send_packets(Exit exit,
+                                                       std::span<const BarePacket> packets,
+                                                       BatchBuffers batch) noexcept {
   const bool is_transit = batch.opposite != nullptr && batch.opposite->side == exit;
   const Interface* interface = is_transit ? batch.opposite : table_.find_exit(exit);
   if (interface == nullptr) return 0;
   const EthernetHeader header = interface->get_header();
   Queue& queue = queues_[interface->index];
+  const bool is_usable = interface->is_usable();
+  const std::size_t mtu = is_usable ? interface->link.mtu : 0;
   std::size_t sent_count = 0;
-  for (const BarePacket& packet : packets) {
+  for (const BarePacket packet : packets) {
     rte_mbuf* buffer = nullptr;
     if (is_transit && packet.frame_index != kNoFrame) {
       buffer = std::exchange(batch.buffers[packet.frame_index], nullptr);
-    } else if (interface->is_usable() && packet.size <= interface->link.mtu) {
+    } else if (packet.size <= mtu) {
       buffer = make_frame(header, packet, batch);
-    } else if (interface->is_usable()) {
+    } else if (is_usable) {
       sent_count += handle_oversized_packet(queue, {packet.data, packet.size});
     }
     if (buffer == nullptr) continue;
@@ -166,7 +169,8 @@ inline rte_mbuf* Transmitter::make_frame(const EthernetHeader& header, const Bar
   return buffer;
 }
 
-[[gnu::cold]] bool Transmitter::handle_oversized_packet(Queue& queue, ByteView packet) noexcept {
+[[gnu::cold, gnu::noinline]] bool Transmitter::handle_oversized_packet(Queue& queue,
+                                                                       ByteView packet) noexcept {
   if (!Fragmenter::may_fragment(packet)) {
     if (queue.interface.side == Exit::kInside) add_mtu_report(packet, queue.interface.link.mtu);
     return false;
@@ -194,7 +198,7 @@ void Transmitter::add_mtu_report(ByteView packet, std::size_t mtu) noexcept {
   mtu_reports_.push_back(buffer);
 }
 
-void Transmitter::flush_queues(std::size_t min_frame_count) noexcept {
+[[gnu::noinline]] void Transmitter::flush_queues(std::size_t min_frame_count) noexcept {
   for (Queue& queue : queues_) {
     Backlog& backlog = queue.backlog;
     if (backlog.get_size() < min_frame_count) continue;

@@ -32,7 +32,7 @@ DpdkWorkerPort::DpdkWorkerPort(const InterfaceTable& table, LinkMonitor& monitor
       handoff_(handoff_rings, worker_index, budget_, overflow_count_),
       prefers_bundles_(table.get_config().use_sockets) {
   for (const auto& interface : table.get_interfaces()) {
-    receive_queues_.emplace_back(*interface, worker_index, budget_);
+    receive_queues_.emplace_back(*interface, table.get_outside(), worker_index, budget_);
     prefers_bundles_ |=
         !interface->config.routes.empty() && is_copying_memif(interface->config.device);
   }
@@ -130,10 +130,16 @@ void DpdkWorkerPort::receive_mtu_reports() noexcept {
   const OuterHeaderMatcher matcher(table_.get_outside());
   queue.consume_batch([&](rte_mbuf* buffer) {
     const std::span frame = get_frame(*buffer);
-    if (buffer->data_off < kMaxEncapsulationSize || !matcher.matches_frame(frame)) [[unlikely]]
+    const bool has_headroom = buffer->data_off >= kMaxEncapsulationSize;
+    if (has_headroom && matcher.matches_frame(frame)) [[likely]] {
+      return add_datagram(queue, datagrams, buffer,
+                          frame.subspan(OuterHeaderMatcher::kPayloadOffset),
+                          frame[OuterHeaderMatcher::kTrafficClassOffset]);
+    }
+    const std::size_t size = interface.parser.measure_unicast_packet(frame);
+    if (!has_headroom || size == 0 || interface.is_for_host(frame))
       return parse_frame(interface, buffer);
-    add_datagram(queue, datagrams, buffer, frame.subspan(OuterHeaderMatcher::kPayloadOffset),
-                 frame[OuterHeaderMatcher::kTrafficClassOffset]);
+    packets.add_frame(buffer, frame.subspan(ETH_HLEN, size), 0);
   });
   commit_batch(datagrams, Origin::kOutside, nullptr);
   commit_batch(packets, interface.get_origin(), interface.opposite);
@@ -148,10 +154,8 @@ void DpdkWorkerPort::receive_mtu_reports() noexcept {
   const std::span bytes = get_frame(*buffer);
   ParsedFrame parsed = is_usable ? interface.parser.parse_frame(bytes) : ParsedFrame{};
   const std::span payload(bytes.data() + parsed.offset, parsed.size);
-  if (parsed.kind == FrameKind::kPacket && interface.host_device != nullptr &&
-      interface.host_device->is_destination_of(bytes)) {
+  if (parsed.kind == FrameKind::kPacket && interface.is_for_host(bytes))
     parsed.kind = interface.parser.classify_host_packet(payload);
-  }
   if (parsed.kind == FrameKind::kPacket) [[likely]] {
     batches_[ready_count_ + 1]->add_frame(buffer, payload, 0);
   } else if (parsed.kind == FrameKind::kDatagram) {

@@ -66,7 +66,7 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
 
   /// Polls the sources round-robin until two batches are ready, or the sources yield too little.
   void prepare_batches() noexcept;
-  /// Handles a frame that `OuterHeaderMatcher` does not recognize.
+  /// Handles a frame that the two shortcuts for common frames do not recognize.
   void parse_frame(const Interface& interface, rte_mbuf* buffer) noexcept;
   void add_datagram(ReceiveQueue& queue, Batch& batch, rte_mbuf* buffer,
                     std::span<std::uint8_t> payload, std::uint8_t traffic_class) noexcept;

@@ -6,8 +6,7 @@
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 
-#include "base/bytes.h"
-#include "net/address.h"
+#include "net/ip_packet.h"
 
 namespace zanmere {
 
@@ -37,7 +36,7 @@ constexpr std::size_t kMaxEthernetHeaderSize = ETH_HLEN + kMaxVlanTagCount * kVl
 }
 
 [[nodiscard]] inline std::uint16_t get_ether_type(ByteView packet) noexcept {
-  return packet[0] >> 4 == 4 ? ETH_P_IP : ETH_P_IPV6;
+  return ETH_P_IP + (ETH_P_IPV6 - ETH_P_IP) * get_ipv6_bit(packet);
 }
 
 /// The header of a frame that the router originates.
@@ -53,35 +52,16 @@ struct EthernetHeader {
 
   /// Writes the header so that it ends at `payload`, and returns its start.
   std::uint8_t* prepend_to(std::uint8_t* payload, std::uint16_t ether_type) const noexcept {
-    std::uint8_t* frame = payload - get_size();
-    static_assert(offsetof(EthernetHeader, source) == ETH_ALEN);
-    std::memcpy(frame, this, 2 * ETH_ALEN);
-    if (vlan != 0) {
+    boost::endian::store_big_u16(payload - sizeof ether_type, ether_type);
+    std::uint8_t* frame = payload - ETH_HLEN;
+    if (vlan != 0) [[unlikely]] {
+      frame -= kVlanTagSize;
       boost::endian::store_big_u32(frame + 2 * ETH_ALEN, std::uint32_t{ETH_P_8021Q} << 16 | vlan);
     }
-    boost::endian::store_big_u16(payload - sizeof ether_type, ether_type);
+    static_assert(offsetof(EthernetHeader, source) == ETH_ALEN);
+    std::memcpy(frame, this, 2 * ETH_ALEN);
     return frame;
   }
-};
-
-/// An `EthernetHeader` with its EtherType, which is faster to write repeatedly.
-class EthernetTemplate {
- public:
-  EthernetTemplate(const EthernetHeader& header, std::uint16_t ether_type) noexcept
-      : size_(header.get_size()) {
-    header.prepend_to(std::to_address(bytes_.end()), ether_type);
-  }
-
-  /// Like `EthernetHeader::prepend_to`, but it overwrites as many bytes as a header with a VLAN
-  /// tag.
-  std::uint8_t* prepend_to(std::uint8_t* payload) const noexcept {
-    std::memcpy(payload - bytes_.size(), bytes_.data(), bytes_.size());
-    return payload - size_;
-  }
-
- private:
-  std::array<std::uint8_t, ETH_HLEN + kVlanTagSize> bytes_{};
-  std::size_t size_;
 };
 
 }  // namespace zanmere

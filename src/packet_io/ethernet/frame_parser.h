@@ -35,7 +35,25 @@ class FrameParser {
   FrameParser(const Endpoint& outside, std::vector<Prefix> link_prefixes)
       : outside_(outside), link_prefixes_(std::move(link_prefixes)) {}
 
-  /// Inline with its common cases, because it runs once per frame.
+  /// Recognizes the most common bare packets without a branch on the family, and returns their
+  /// size. `parse_frame` gives `kPacket` for them. For any other frame, it returns 0.
+  [[nodiscard]] std::size_t measure_unicast_packet(ByteView frame) const noexcept {
+    using boost::endian::load_big_u16, boost::endian::load_big_u32;
+    const ByteView packet = frame.subspan(std::min<std::size_t>(frame.size(), ETH_HLEN));
+    const std::size_t size = measure_packet(packet);
+    if (size == 0) return 0;
+    const std::size_t is_ipv6 = get_ipv6_bit(packet);
+    // In both families, each multicast or link-local destination starts with 169, or 224 and more.
+    const std::uint8_t first_byte = packet[16 + 8 * is_ipv6];
+    return load_big_u16(&frame[ETH_HLEN - 2]) == get_ether_type(packet) && first_byte < 224 &&
+                   first_byte != 169 && packet[6] != IPPROTO_ICMPV6 &&
+                   load_big_u32(&packet[16 + 20 * is_ipv6]) !=
+                       static_cast<std::uint32_t>(outside_.address.value)
+               ? size
+               : 0;
+  }
+
+  /// Inline with its common cases, because it runs for each frame on a VLAN.
   [[nodiscard]] ParsedFrame parse_frame(ByteView frame) const noexcept {
     for (std::uint16_t offset = ETH_HLEN; offset <= std::min(frame.size(), kMaxEthernetHeaderSize);
          offset += kVlanTagSize) {
