@@ -20,23 +20,25 @@ class BatchArray {
   [[nodiscard]] Item& operator[](std::size_t index) noexcept { return storage_[index]; }
   [[nodiscard]] const Item& operator[](std::size_t index) const noexcept { return storage_[index]; }
 
-  /// Returns the new item, whose value the caller must replace.
+  /// Both return the new item, whose value the caller must replace. The second must follow
+  /// `reserve_items`. It calls nothing, so the caller's values can stay in registers.
   [[nodiscard]] Item& append_item() {
     if (end_ == std::to_address(storage_.end())) [[unlikely]]
-      grow_storage();
-    return *end_++;
+      reserve_items(1);
+    return append_reserved_item();
+  }
+  [[nodiscard]] Item& append_reserved_item() noexcept { return *end_++; }
+  /// Makes space for `count` more items.
+  [[gnu::noinline]] void reserve_items(std::size_t count) {
+    const std::size_t previous_count = size();
+    if (previous_count + count > storage_.size()) storage_.resize(2 * previous_count + count);
+    truncate(previous_count);
   }
   /// Keeps the first `count` items.
   void truncate(std::size_t count) noexcept { end_ = storage_.data() + count; }
   void clear() noexcept { truncate(0); }
 
  private:
-  [[gnu::noinline]] void grow_storage() {
-    const std::size_t count = size();
-    storage_.resize(2 * count + 4);
-    truncate(count);
-  }
-
   std::vector<Item> storage_;
   Item* end_ = nullptr;
 };

@@ -13,6 +13,7 @@ FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
                                                      const FrameBatch& batch,
                                                      std::span<const Frame> frames,
                                                      PacketGroup& packets) {
+  packets.reserve_packets(frames.size());
   if (batch.origin != Origin::kOutside) {
     return context.run_stage(
         frames, [&](const Frame& frame) { accept_bare_frame(context, batch, frame, packets); });
@@ -48,7 +49,7 @@ FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
     }
     *job++ = make_mac_job(*record->key, bytes, claim->expected_tag.data());
     claim->record = record;
-    claim->frame = frame;
+    std::memcpy(&claim->frame, &frame, sizeof frame);
     claim++->frame_index = get_buffer_index(batch, frame);
   });
   return claim - claims_.data();
@@ -84,7 +85,7 @@ FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
 void DatagramDecoder::accept_bare_frame(const BatchContext& context, const FrameBatch& batch,
                                         const Frame& frame, PacketGroup& packets) {
   const ByteView bytes = frame.get_bytes();
-  if (bytes.empty() || measure_packet(bytes) != bytes.size()) [[unlikely]] {
+  if (!is_whole_packet(bytes)) [[unlikely]] {
     counters_.record_drop(DropReason::kMalformed, batch.origin == Origin::kInside, context.now,
                           bytes);
   } else if (batch.origin == Origin::kOutside && !config_.accepts_bare_datagrams) {
@@ -109,22 +110,23 @@ bool DatagramDecoder::try_accept_single_packet(const BatchContext& context, cons
                                                PacketGroup& packets) {
   const ByteView bytes = claim.frame.get_bytes();
   const TagHeader& header = load_tag_header(bytes);
+  const StreamRecord& record = *claim.record;
   if (!claim.has_valid_tag() || header.type != DatagramType::kData ||
       bytes.size() < kTagHeaderSize + kStampSize + kIpv4HeaderSize ||
-      has_ecn_signal(claim.frame.traffic_class))
+      has_ecn_signal(claim.frame.traffic_class) || record.stream == nullptr) [[unlikely]]
     return false;
-  const Stamp stamp{boost::endian::load_big_u64(&bytes[kTagHeaderSize])};
   const ByteView packet = bytes.subspan(kTagHeaderSize + kStampSize);
-  const StreamRecord& record = *claim.record;
-  IncomingStream* stream = record.stream;
-  if (!stamp.has_flag(Stamp::kMarker) || measure_packet(packet) != packet.size() ||
-      stream == nullptr || !stream->matches_header(header) ||
-      !stream->accept_datagram(header, context.now.boot))
+  const Stamp stamp{boost::endian::load_big_u64(&bytes[kTagHeaderSize])};
+  if (!stamp.has_flag(Stamp::kMarker) || !is_whole_packet(packet)) [[unlikely]]
     return false;
-  stream->count_packets(1, kStampSize + packet.size());
-  if (stream->may_change_deadline()) [[unlikely]]
-    paths_.schedule_acknowledgement(*record.channel, *stream, header, context.now.boot);
+  // Adding the packet first frees the registers that hold it.
+  IncomingStream& stream = *record.stream;
   packets.add_packet(packet, {stamp, record.sender, claim.frame_index, record.sender_owner});
+  if (!stream.try_accept_next_datagram(header, context.now.boot)) [[unlikely]] {
+    packets.remove_packets_from(packets.get_count() - 1);
+    return false;
+  }
+  stream.count_packets(1, bytes.size() - kTagHeaderSize);
   return true;
 }
 
@@ -174,6 +176,8 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
     const BatchContext& context, StreamRecord& record, const TagHeader& header,
     const Frame& payload, FrameIndex frame_index, PacketGroup& packets) {
   const std::size_t first_index = packets.get_count();
+  // The group's later frames must still find space for one packet each.
+  packets.reserve_packets(payload.size / (kStampSize + kIpv4HeaderSize) + kFrameGroupSize);
   ByteView acknowledgement;
   const bool is_well_formed =
       parse_payload(payload.get_bytes(), acknowledgement, [&](Stamp stamp, ByteView packet) {
@@ -193,8 +197,7 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
     return DropReason::kReplay;
   if (packet_count > 0)
     record.stream->count_packets(packet_count, payload.size - acknowledgement.size());
-  if (header.carries_packets() ? record.stream->may_change_deadline()
-                               : header.type == DatagramType::kProbe || is_poll)
+  if (header.type != DatagramType::kAcknowledgement || is_poll)
     paths_.schedule_acknowledgement(*record.channel, *record.stream, header, context.now.boot);
 
   if (packet_count == 1) packets.details[first_index].frame_index = frame_index;

@@ -49,10 +49,10 @@ class DatagramDecoder {
                          PacketGroup& packets);
 
   void accept_datagrams(const BatchContext& context, std::span<Claim> claims, PacketGroup& packets);
-  /// Accepts a datagram that has a valid tag, is new in a known stream, and is one packet without a
-  /// congestion mark. For any other, it returns false and changes nothing that matters.
-  [[nodiscard]] bool try_accept_single_packet(const BatchContext& context, const Claim& claim,
-                                              PacketGroup& packets);
+  /// Accepts a datagram that has a valid tag, continues a busy stream, and is one packet without a
+  /// congestion mark. For any other, it returns false and changes nothing.
+  [[nodiscard]] static bool try_accept_single_packet(const BatchContext& context,
+                                                     const Claim& claim, PacketGroup& packets);
   /// Accepts or drops any datagram.
   void accept_datagram(const BatchContext& context, const Claim& claim, PacketGroup& packets);
   // These two return why the datagram is dropped. The caller then removes the added packets.

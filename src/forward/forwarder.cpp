@@ -108,6 +108,8 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
   const std::size_t count = packets_.get_count();
   if (labels_.size() < count) labels_.resize(count);
   context.table.get_addresses().find_labels(packets_.bytes.get_items(), labels_);
+  packets_to_dispatch_.reserve_items(count);
+  packets_to_deliver_.reserve_items(count);
   const PacketGroup::Details* details = packets_.details.get_items().data();
   const PacketLabels* labels = labels_.data();
   context.run_stage(packets_.bytes.get_items(), [&](ByteView bytes) {
@@ -117,7 +119,7 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
     if (receiver < kNoOwner) {
       add_departure(context, bytes, *details, receiver);
     } else if (receiver == kOwnParticipant) {
-      packets_to_deliver_.append_item() = labels - labels_.data();
+      packets_to_deliver_.append_reserved_item() = labels - labels_.data();
     }
     ++details;
     ++labels;
@@ -190,7 +192,7 @@ void Forwarder::add_departure(const BatchContext& context, ByteView bytes,
   }
   const Stamp stamp = details.is_tagged() ? renew_stamp(details, /*is_forwarded=*/true)
                                           : make_stamp(context, bytes);
-  Departure& departure = packets_to_dispatch_.append_item();
+  Departure& departure = packets_to_dispatch_.append_reserved_item();
   departure.packet = make_stamped_packet(bytes, stamp, details.frame_index);
   departure.route = &paths_.get_route(next_owner);
   departure.is_from_sibling = details.is_from_sibling();

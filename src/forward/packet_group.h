@@ -23,9 +23,14 @@ struct PacketGroup {
   };
 
   [[nodiscard]] std::size_t get_count() const noexcept { return bytes.size(); }
-  void add_packet(ByteView packet, const Details& packet_details) {
-    bytes.append_item() = packet;
-    details.append_item() = packet_details;
+  void reserve_packets(std::size_t count) {
+    bytes.reserve_items(count);
+    details.reserve_items(count);
+  }
+  /// Requires reserved space.
+  void add_packet(ByteView packet, const Details& packet_details) noexcept {
+    bytes.append_reserved_item() = packet;
+    details.append_reserved_item() = packet_details;
   }
   void remove_packets_from(std::size_t index) {
     bytes.truncate(index);

@@ -42,13 +42,23 @@ inline constexpr auto kIpHeaderSizes = [] {
   return sizes;
 }();
 
+/// Returns the size that the header states. Requires `bytes.size() >= kIpv4HeaderSize`.
+[[nodiscard]] inline std::size_t load_packet_size(ByteView bytes) noexcept {
+  const std::size_t is_ipv6 = get_ipv6_bit(bytes);
+  return boost::endian::load_big_u16(&bytes[2 + 2 * is_ipv6]) + kIpv6HeaderSize * is_ipv6;
+}
+
 /// Returns the size of the IP packet at the start of `bytes`, or 0 if there is no complete one.
 [[nodiscard]] inline std::size_t measure_packet(ByteView bytes) noexcept {
   if (bytes.size() < kIpv4HeaderSize) return 0;
-  const std::size_t is_ipv6 = get_ipv6_bit(bytes);
-  const std::size_t size =
-      boost::endian::load_big_u16(&bytes[2 + 2 * is_ipv6]) + kIpv6HeaderSize * is_ipv6;
+  const std::size_t size = load_packet_size(bytes);
   return size >= kIpHeaderSizes[bytes[0]] && size <= bytes.size() ? size : 0;
+}
+
+/// Returns whether `bytes` is exactly one IP packet.
+[[nodiscard]] inline bool is_whole_packet(ByteView bytes) noexcept {
+  return !bytes.empty() && bytes.size() >= kIpHeaderSizes[bytes[0]] &&
+         load_packet_size(bytes) == bytes.size();
 }
 
 /// Returns the hash of the packet's addresses and its TCP or UDP ports. The fragments of a packet

@@ -32,13 +32,20 @@ class BlockPool {
   /// Returns no allocation if the pool is exhausted. Requires `0 < size <= kBlockSize`. The result
   /// shares no cache line with another.
   [[nodiscard]] PooledBytes allocate_bytes(std::uint32_t size) noexcept {
-    if (size > free_size_ && !open_block()) [[unlikely]]
-      return {};
-    const std::size_t padded_size = size + -size % kCacheLineSize;
+    return reserve_bytes(size) ? PooledBytes{allocate_reserved_bytes(size), size} : PooledBytes{};
+  }
+  /// These are the two halves of `allocate_bytes`.
+  [[nodiscard]] bool reserve_bytes(std::uint32_t size) noexcept {
+    return has_reserved_bytes(size) || open_block();
+  }
+  [[nodiscard]] std::uint8_t* allocate_reserved_bytes(std::size_t size) noexcept {
     std::uint8_t* data = block_end_ - free_size_;
-    free_size_ -= padded_size;
+    free_size_ = (free_size_ - size) & -kCacheLineSize;
     ++allocation_counts_[current_index_];
-    return {data, size};
+    return data;
+  }
+  [[nodiscard]] bool has_reserved_bytes(std::size_t size) const noexcept {
+    return size <= free_size_;
   }
 
   /// `bytes` may be any part of an allocation, and releases all of it.

@@ -9,6 +9,7 @@
 #include "net/port.h"
 #include "net/traffic_class.h"
 #include "path/block_pool.h"
+#include "tag/header.h"
 #include "tag/stamp.h"
 
 namespace zanmere {
@@ -20,6 +21,10 @@ struct StampedPacket {
   std::uint32_t flow_hash = 0;
   FrameIndex frame_index = kNoFrame;
 
+  /// Returns the size of a datagram with only this packet.
+  [[nodiscard]] std::size_t measure_datagram() const noexcept {
+    return kTagHeaderSize + kStampSize + bytes.size();
+  }
   [[nodiscard]] BarePacket remove_stamp() const noexcept {
     return {bytes.data(), static_cast<std::uint32_t>(bytes.size()), frame_index};
   }

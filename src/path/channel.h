@@ -57,18 +57,27 @@ class AcknowledgementTimer {
 /// What `DatagramEncoder` needs for each datagram of a channel. It repeats what the encoder would
 /// otherwise gather from several cache lines of the channel and its neighbor.
 struct HeaderTemplate {
-  /// The fields after the next are stale unless this is the encoder's current version.
+  /// The other fields are stale unless this is the encoder's current version.
   std::uint32_t version = 0;
-  /// The bundler has a datagram of the channel, which no later packet may overtake.
-  bool has_planned_datagram = false;
   const MacKey* key = nullptr;
   ResendBudget* budget = nullptr;
-  const Endpoint* destination = nullptr;
-  /// By path index.
-  std::array<std::uint8_t, kMaxPathCount> source_port_indexes{};
   /// The bytes of the header before its timestamp.
   std::array<std::uint8_t, offsetof(TagHeader, timestamp_ns)> header_start{};
   boost::endian::big_uint64_t stream_id = 0;
+};
+
+/// Lets `DatagramEncoder` tag packets in their frames without a check of the channel's state. Each
+/// poll of the channel revokes it, because the poll may change that state.
+struct FrameQuota {
+  /// How many more datagrams it covers, and their largest size.
+  std::uint32_t datagram_count = 0;
+  std::uint16_t max_size = 0;
+  /// The bundler has a datagram of the channel, which no frame may overtake.
+  bool is_blocked = false;
+  const Endpoint* destination = nullptr;
+  /// Both are by the bits of the flow hash that select a path.
+  std::array<std::uint8_t, kMaxPathCount> path_indexes{};
+  std::array<std::uint8_t, kMaxPathCount> source_port_indexes{};
 };
 
 /// The exchange between this worker and one worker of a peer, in both directions.
@@ -78,6 +87,10 @@ class alignas(2 * kCacheLineSize) Channel {
           const MtuSearch& mtu_search)
       : neighbor(owner), outgoing(stream_number, mtu_search), peer_worker_index(worker_index) {}
 
+  /// Returns whether `packet` fits one datagram.
+  [[nodiscard]] bool can_carry_packet(const StampedPacket& packet) noexcept {
+    return packet.measure_datagram() <= outgoing.get_mtu_search().get_limit();
+  }
   /// Returns the index of one of `candidates`, round-robin. Requires `candidates != 0`.
   [[nodiscard]] unsigned select_probe_path(PathMask candidates) noexcept {
     do {
@@ -89,6 +102,7 @@ class alignas(2 * kCacheLineSize) Channel {
   /// An ordinary packet needs only the first two cache lines.
   Neighbor& neighbor;
   HeaderTemplate header_template;
+  FrameQuota frame_quota;
   OutgoingStream outgoing;
   const std::uint8_t peer_worker_index;
   AcknowledgementTimer acknowledgement_timer;

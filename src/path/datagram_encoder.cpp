@@ -7,7 +7,7 @@ void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channe
   const PooledBytes whole = copy_stamped_packet(packet, retention_pool_);
   if (whole.data == nullptr) return counters_.count_drops(DropReason::kSendFailed, 1);
   counters_.fragmented_count.add(1);
-  activate_channel(channel, kTagHeaderSize + whole.size, context.now.boot);
+  prepare_channel(context, channel, packet.measure_datagram());
   const std::size_t max_size =
       channel.outgoing.get_mtu_search().get_limit() - kTagHeaderSize - sizeof(FragmentHeader);
   FragmentHeader fragment{static_cast<std::uint16_t>(whole.size), 0,
@@ -65,10 +65,30 @@ DatagramEncoder::Plan& DatagramEncoder::add_datagram(Channel& channel, DatagramT
   return add_plan(channel, type, path_index);
 }
 
+[[gnu::noinline]] bool DatagramEncoder::try_grant_quota(const BatchContext& context,
+                                                        Channel& channel,
+                                                        const StampedPacket& packet) {
+  FrameQuota& quota = channel.frame_quota;
+  const std::size_t size = packet.measure_datagram();
+  if (quota.is_blocked || !channel.can_carry_packet(packet) || !retention_pool_.reserve_bytes(size))
+    return false;
+  quota.datagram_count = prepare_channel(context, channel, size);
+  quota.max_size = channel.outgoing.get_mtu_search().get_requested_limit(context.now.boot);
+  quota.destination = channel.paths[0].destination;
+  for (unsigned slot = 0; slot < kMaxPathCount; ++slot) {
+    const unsigned index = channel.outgoing.select_path(slot, channel.neighbor.get_path_count());
+    quota.path_indexes[slot] = index;
+    quota.source_port_indexes[slot] = channel.paths[index].source_port_index;
+  }
+  return true;
+}
+
 [[gnu::noinline]] void DatagramEncoder::send_frames(const BatchContext& context) {
-  if (frame_count_ == 0) return;
-  context.prefetch_cursor = compute_tags({jobs_.data(), frame_count_}, context.prefetch_cursor);
-  port_.send_frames({frames_.data(), std::exchange(frame_count_, 0)});
+  if (frames_end_ == frames_.data()) return;
+  context.prefetch_cursor = compute_tags({jobs_.data(), frame_jobs_end_}, context.prefetch_cursor);
+  port_.send_frames({frames_.data(), frames_end_});
+  frames_end_ = frames_.data();
+  frame_jobs_end_ = jobs_.data();
 }
 
 [[gnu::flatten, gnu::noinline]] void DatagramEncoder::send_batch(const BatchContext& context) {
@@ -117,38 +137,33 @@ void DatagramEncoder::finish_datagram(const BatchContext& context, const Plan& p
                                       const OutgoingDatagram& datagram, MacJob& job) {
   Channel& channel = *plan.channel;
   const std::span bytes(datagram.data, datagram.size);
-  const BootTime now = context.now.boot;
-  channel.header_template.has_planned_datagram = false;
+  channel.frame_quota.is_blocked = false;
   job.copy = nullptr;
   if (plan.type == DatagramType::kAcknowledgement) {
     const StreamPosition position = channel.neighbor.take_acknowledgement_position();
     HeaderTemplate source;
     fill_header_template(context, channel, channel.neighbor.get_acknowledgement_stream_number(),
                          position, source);
-    write_header(context, source, position, bytes, job);
-  } else {
-    write_header(context, get_header_template(context, channel),
-                 channel.outgoing.get_next_position(), bytes, job);
+    return write_header(context, source, plan.type, position, bytes, job);
   }
-  bytes[offsetof(TagHeader, type)] = static_cast<std::uint8_t>(plan.type);
-
-  SentDatagram record{.send_time = now,
-                      .size = datagram.size,
-                      .path_index = plan.path_index,
-                      .is_size_probe = plan.is_size_probe};
-  if (plan.type == DatagramType::kData)
-    return record_packets(now, channel, plan.path_index, datagram.packet_count, job);
-  if (plan.type == DatagramType::kAcknowledgement) return;
-  if (plan.type == DatagramType::kFragment && plan.fragment.index == 0) {
+  prepare_channel(context, channel, datagram.size);
+  write_header(context, channel.header_template, plan.type, channel.outgoing.get_next_position(),
+               bytes, job);
+  const bool is_first_fragment = plan.type == DatagramType::kFragment && plan.fragment.index == 0;
+  SentDatagram& record = record_datagram(context.now.boot, channel, datagram.size, plan.path_index,
+                                         is_first_fragment ? 1 : datagram.packet_count);
+  if (plan.type == DatagramType::kData) {
+    if (retention_pool_.reserve_bytes(datagram.size)) retain_payload(datagram.size, job, record);
+  } else if (plan.type == DatagramType::kProbe) {
+    record.is_size_probe = plan.is_size_probe;
+  } else if (is_first_fragment) {
     record.packet_data = plan.stamped_packet;
     record.packet_data_size = plan.fragment.total_size;
-    record.packet_count = 1;
-  } else if (plan.type == DatagramType::kFragment) {
+  } else {
     // The receiver acknowledges only the first fragment.
     record.is_acknowledged = true;
     record.size = 0;
   }
-  record_datagram(channel, record);
 }
 
 [[gnu::noinline]] void DatagramEncoder::fill_header_template(const BatchContext& context,
@@ -166,21 +181,29 @@ void DatagramEncoder::finish_datagram(const BatchContext& context, const Plan& p
   static constexpr MacKey kMissingKey;
   if (output.key == nullptr) output.key = &kMissingKey;
   output.budget = &neighbor.get_route().budget;
-  output.destination = channel.paths[0].destination;
-  std::ranges::transform(channel.paths, output.source_port_indexes.begin(),
-                         &BundlePath::source_port_index);
   std::memcpy(output.header_start.data(), &header, output.header_start.size());
   output.stream_id = make_stream_id(config_.worker_index, neighbor.get_worker_count(),
                                     stream_number + (position >> 32));
 }
 
-[[gnu::noinline]] void DatagramEncoder::activate_channel(Channel& channel, std::size_t size,
-                                                         BootTime now) {
-  MtuSearch& search = channel.outgoing.get_mtu_search();
-  if (search.is_large(size)) search.request_search(now);
-  const bool is_probe_due = search.is_round_due() && !channel.outgoing.is_down();
-  neighbors_.activate_channel(channel,
-                              is_probe_due ? now : now + channel.neighbor.quality.get_timeout());
+std::uint32_t DatagramEncoder::prepare_channel(const BatchContext& context, Channel& channel,
+                                               std::size_t size) {
+  OutgoingStream& stream = channel.outgoing;
+  const StreamPosition position = stream.get_next_position();
+  if (channel.header_template.version != template_version_ ||
+      static_cast<std::uint32_t>(position) == 0) [[unlikely]]
+    fill_header_template(context, channel, stream.get_stream_number(), position,
+                         channel.header_template);
+  const BootTime now = context.now.boot;
+  MtuSearch& search = stream.get_mtu_search();
+  if (size > search.get_requested_limit(now)) [[unlikely]]
+    search.request_search(now);
+  if (search.is_round_due() && !stream.is_down()) [[unlikely]] {
+    neighbors_.activate_channel(channel, now);
+  } else if (!stream.get_oldest_send_time()) {
+    neighbors_.activate_channel(channel, now + channel.neighbor.quality.get_timeout());
+  }
+  return stream.reserve_datagrams();
 }
 
 }  // namespace zanmere

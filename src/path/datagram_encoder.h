@@ -17,21 +17,32 @@ class DatagramEncoder {
         port_(port),
         counters_(counters),
         bundler_(kTagHeaderSize, config.use_bundles) {}
+  DatagramEncoder(const DatagramEncoder&) = delete;
 
   /// Splits a packet that exceeds the channel's MTU. Its bytes must stay valid until `send_batch`.
-  /// A packet with a `frame_index` may stay in its frame, and the bytes before it are overwritten.
   void add_packet(const BatchContext& context, Channel& channel, unsigned path_index,
                   const StampedPacket& packet) {
-    const std::uint16_t max_size = channel.outgoing.get_mtu_search().get_limit();
-    if (kTagHeaderSize + kStampSize + packet.bytes.size() > max_size) [[unlikely]]
+    if (!channel.can_carry_packet(packet)) [[unlikely]]
       return add_fragments(context, channel, path_index, packet);
-    if (context.can_send_frames && packet.frame_index != kNoFrame &&
-        !channel.header_template.has_planned_datagram)
-      return add_frame(context, channel, path_index, packet);
+    const std::uint16_t max_size = channel.outgoing.get_mtu_search().get_limit();
     if (bundler_.add_packet(channel.paths[path_index], max_size, packet) != plans_.size()) return;
     add_plan(channel, DatagramType::kData, path_index);
     if (bundler_.is_full()) [[unlikely]]
       send_batch(context);
+  }
+  /// Turns the frame of `packet` into a datagram on its flow's path. That overwrites the bytes
+  /// before the packet. Returns false if the packet needs `add_packet` instead.
+  [[nodiscard]] bool try_add_frame(const BatchContext& context, Channel& channel,
+                                   const StampedPacket& packet) {
+    if (!context.can_send_frames || packet.frame_index == kNoFrame) return false;
+    const FrameQuota& quota = channel.frame_quota;
+    const std::size_t size = packet.measure_datagram();
+    if ((quota.datagram_count == 0 || size > quota.max_size ||
+         !retention_pool_.has_reserved_bytes(size)) &&
+        !try_grant_quota(context, channel, packet)) [[unlikely]]
+      return false;
+    add_frame(context, channel, packet);
+    return true;
   }
 
   /// Adds an empty probe or, with a `size`, one of the MTU search.
@@ -48,7 +59,10 @@ class DatagramEncoder {
   void send_frames(const BatchContext& context);
   void send_batch(const BatchContext& context);
   /// Must follow each change of the table, the epoch, or a neighbor's worker count.
-  void invalidate_header_templates() noexcept { ++template_version_; }
+  void invalidate_header_templates() noexcept {
+    ++template_version_;
+    neighbors_.revoke_frame_quotas();
+  }
 
  private:
   /// The bundles that pass through each stage together. They and their packets fit the level 1
@@ -67,7 +81,8 @@ class DatagramEncoder {
   };
 
   Plan& add_plan(Channel& channel, DatagramType type, unsigned path_index) {
-    channel.header_template.has_planned_datagram = true;
+    channel.frame_quota.datagram_count = 0;
+    channel.frame_quota.is_blocked = true;
     return plans_.append_item() = {.channel = &channel,
                                    .type = type,
                                    .path_index = static_cast<std::uint8_t>(path_index)};
@@ -77,24 +92,30 @@ class DatagramEncoder {
   void add_fragments(const BatchContext& context, Channel& channel, unsigned path_index,
                      const StampedPacket& packet);
 
-  /// Turns the frame of `packet` into a datagram, which then lacks only its tag.
-  void add_frame(const BatchContext& context, Channel& channel, unsigned path_index,
-                 const StampedPacket& packet) {
-    MacJob& job = jobs_[frame_count_];
-    OutgoingDatagram& datagram = frames_[frame_count_++];
+  bool try_grant_quota(const BatchContext& context, Channel& channel, const StampedPacket& packet);
+  /// Uses the quota and the reserved memory. It calls nothing, so its values stay in registers.
+  void add_frame(const BatchContext& context, Channel& channel,
+                 const StampedPacket& packet) noexcept {
+    const std::size_t size = packet.measure_datagram();
     const std::span bytes(
-        const_cast<std::uint8_t*>(packet.bytes.data()) - kStampSize - kTagHeaderSize,
-        kTagHeaderSize + kStampSize + packet.bytes.size());
-    const HeaderTemplate& source = get_header_template(context, channel);
-    datagram.destination = source.destination;
+        const_cast<std::uint8_t*>(packet.bytes.data()) - kStampSize - kTagHeaderSize, size);
+    const std::size_t path_slot = (packet.flow_hash >> 8) % kMaxPathCount;
+    FrameQuota& quota = channel.frame_quota;
+    --quota.datagram_count;
+    OutgoingDatagram& datagram = *frames_end_++;
+    datagram.destination = quota.destination;
     datagram.data = bytes.data();
     datagram.frame_index = packet.frame_index;
-    datagram.size = bytes.size();
-    datagram.source_port_index = source.source_port_indexes[path_index];
+    datagram.size = size;
+    datagram.source_port_index = quota.source_port_indexes[path_slot];
     datagram.traffic_class = get_traffic_class(packet.bytes);
     boost::endian::store_big_u64(&bytes[kTagHeaderSize], packet.stamp.bits);
-    write_header(context, source, channel.outgoing.get_next_position(), bytes, job);
-    record_packets(context.now.boot, channel, path_index, 1, job);
+    MacJob& job = *frame_jobs_end_++;
+    write_header(context, channel.header_template, DatagramType::kData,
+                 channel.outgoing.get_next_position(), bytes, job);
+    retain_payload(
+        size, job,
+        record_datagram(context.now.boot, channel, size, quota.path_indexes[path_slot], 1));
   }
 
   void write_payload(const BatchContext& context, std::size_t index);
@@ -102,57 +123,44 @@ class DatagramEncoder {
   void finish_datagram(const BatchContext& context, const Plan& plan,
                        const OutgoingDatagram& datagram, MacJob& job);
 
-  /// Returns the template for the next datagram of the channel's stream.
-  [[nodiscard]] const HeaderTemplate& get_header_template(const BatchContext& context,
-                                                          Channel& channel) const {
-    const StreamPosition position = channel.outgoing.get_next_position();
-    if (channel.header_template.version != template_version_ ||
-        static_cast<std::uint32_t>(position) == 0) [[unlikely]]
-      fill_header_template(context, channel, channel.outgoing.get_stream_number(), position,
-                           channel.header_template);
-    return channel.header_template;
-  }
+  /// Makes the template current, and starts the timeout and the MTU search, for a datagram of
+  /// `size`. Returns for how many datagrams that suffices.
+  std::uint32_t prepare_channel(const BatchContext& context, Channel& channel, std::size_t size);
   void fill_header_template(const BatchContext& context, const Channel& channel,
                             std::uint64_t stream_number, StreamPosition position,
                             HeaderTemplate& output) const;
-  /// Writes a header of type `kData` without a tag, and sets all of `job` but its copy.
+  /// Writes a header without a tag, and sets all of `job` but its copy.
   static void write_header(const BatchContext& context, const HeaderTemplate& source,
-                           StreamPosition position, std::span<std::uint8_t> datagram, MacJob& job) {
+                           DatagramType type, StreamPosition position,
+                           std::span<std::uint8_t> datagram, MacJob& job) {
     auto& header = *reinterpret_cast<TagHeader*>(datagram.data());
     job.key = source.key;
     job.message = datagram;
     job.tag = header.tag.data();
     std::memcpy(datagram.data(), source.header_start.data(), source.header_start.size());
+    header.type = type;
     header.timestamp_ns = context.now.wall.time_since_epoch().count();
     header.stream_id = source.stream_id;
     header.sequence = position;
   }
 
-  /// Adds the data datagram of `job` to its stream, and makes `job` retain the packets.
-  void record_packets(BootTime now, Channel& channel, std::uint8_t path_index,
-                      std::uint16_t packet_count, MacJob& job) {
-    const std::uint16_t size = job.message.size();
-    const std::uint16_t payload_size = size - kTagHeaderSize;
-    std::uint8_t* copy = job.copy =
-        retention_pool_.allocate_bytes(MacJob::kCopyOffset + payload_size).data;
-    record_datagram(channel, {.send_time = now,
-                              .packet_data = copy != nullptr ? copy + MacJob::kCopyOffset : nullptr,
-                              .packet_data_size = copy != nullptr ? payload_size : std::uint16_t{0},
-                              .size = size,
-                              .packet_count = packet_count,
-                              .path_index = path_index});
+  /// Makes `job` copy the payload of its datagram for `record`. Requires `size` reserved bytes.
+  void retain_payload(std::size_t size, MacJob& job, SentDatagram& record) noexcept {
+    std::uint8_t* copy =
+        retention_pool_.allocate_reserved_bytes(size - kTagHeaderSize + MacJob::kCopyOffset);
+    job.copy = copy;
+    record.packet_data = copy + MacJob::kCopyOffset;
+    record.packet_data_size = size - kTagHeaderSize;
   }
-  void record_datagram(Channel& channel, const SentDatagram& datagram) {
-    OutgoingStream& stream = channel.outgoing;
-    if (!stream.get_oldest_send_time() ||
-        stream.get_mtu_search().needs_request(datagram.size, datagram.send_time)) [[unlikely]]
-      activate_channel(channel, datagram.size, datagram.send_time);
-    stream.add_datagram(datagram);
-    channel.header_template.budget->add_unacknowledged_packets(datagram.packet_count);
-    channel.neighbor.limiter.record_transmissions(datagram.packet_count);
+  static SentDatagram& record_datagram(BootTime now, Channel& channel, std::uint16_t size,
+                                       std::uint8_t path_index,
+                                       std::uint16_t packet_count) noexcept {
+    channel.header_template.budget->add_unacknowledged_packets(packet_count);
+    channel.neighbor.limiter.record_transmissions(packet_count);
+    SentDatagram& record = channel.outgoing.add_datagram(now, size, path_index);
+    record.packet_count = packet_count;
+    return record;
   }
-  /// Starts the timeout of a datagram of `size`, and the MTU search if it needs one.
-  void activate_channel(Channel& channel, std::size_t size, BootTime now);
 
   const ForwarderConfig& config_;
   NeighborTable& neighbors_;
@@ -165,10 +173,11 @@ class DatagramEncoder {
   BatchArray<Plan> plans_;
   /// The contents of the acknowledgements that are not written yet, in the order of their plans.
   GrowingRing<std::pair<IncomingStream*, AcknowledgementHeader>> acknowledgements_;
-  /// The datagrams in their own frames. They use `jobs_` until they are sent.
-  std::size_t frame_count_ = 0;
-  std::array<OutgoingDatagram, kFrameGroupSize> frames_;
   std::array<MacJob, kFrameGroupSize> jobs_;
+  /// The datagrams in their own frames. They use `jobs_` until they are sent.
+  std::array<OutgoingDatagram, kFrameGroupSize> frames_;
+  OutgoingDatagram* frames_end_ = frames_.data();
+  MacJob* frame_jobs_end_ = jobs_.data();
 };
 
 }  // namespace zanmere

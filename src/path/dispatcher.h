@@ -97,8 +97,8 @@ class Dispatcher {
     Channel* channel = router.find_usable_channel(packet.stamp.get_lane());
     if (channel == nullptr) [[unlikely]]
       return try_relay_packet(context, router, packet, path_offset);
-    if (kTagHeaderSize + kStampSize + packet.bytes.size() >
-        channel->outgoing.get_mtu_search().get_upper_bound()) [[unlikely]] {
+    if (packet.measure_datagram() > channel->outgoing.get_mtu_search().get_upper_bound())
+        [[unlikely]] {
       report_mtu(context, *channel, packet);
     }
     const unsigned path_index = channel->outgoing.select_path((packet.flow_hash >> 8) + path_offset,

@@ -29,16 +29,26 @@ class GrowingRing {
   [[nodiscard]] Item& back() const noexcept { return get_item(end_ - 1); }
 
   void append_item(const Item& item) { append_item() = item; }
-  /// Returns the new item, whose value the caller must replace.
+  /// Both return the new item, whose value the caller must replace. The second must follow
+  /// `reserve_items`.
   Item& append_item() {
-    if (size() == capacity_) [[unlikely]]
-      fit_capacity();
+    reserve_items();
+    return append_reserved_item();
+  }
+  Item& append_reserved_item() noexcept {
     Item& item = get_item(end_++);
     // A long ring does not stay in the caches.
     prefetch_for_writing(&item, 2 * kCacheLineSize);
     return item;
   }
+  /// Returns how many more items fit, which is at least 1.
+  std::size_t reserve_items() {
+    if (size() == capacity_) [[unlikely]]
+      fit_capacity();
+    return capacity_ - size();
+  }
   void pop_front() noexcept { ++begin_; }
+  void pop_until(std::uint64_t position) noexcept { begin_ = position; }
 
   void shrink_if_sparse() {
     if (capacity_ > std::max(16 * size(), kMaxIdleCapacity)) fit_capacity();

@@ -39,16 +39,23 @@ class alignas(kCacheLineSize) IncomingStream {
   /// Returns false if the datagram may have been accepted before.
   [[nodiscard]] bool accept_datagram(const TagHeader& header, BootTime now,
                                      bool is_poll = false) noexcept {
+    record_timestamp(header.get_timestamp());
+    if (!window_.accept_sequence(header.sequence)) return false;
+    if (header.type != DatagramType::kAcknowledgement || is_poll)
+      record_arrival(header.get_timestamp(), header.sequence, now);
+    return true;
+  }
+  /// Like `matches_header` and `accept_datagram`, for a datagram with packets. It also returns
+  /// false if the datagram could make an acknowledgement due earlier, or start a block of the
+  /// window.
+  [[nodiscard]] bool try_accept_next_datagram(const TagHeader& header, BootTime now) noexcept {
     const WallTime timestamp = header.get_timestamp();
     const std::uint32_t sequence = header.sequence;
-    const bool needs_acknowledgement = header.type != DatagramType::kAcknowledgement || is_poll;
-    newest_timestamp_ns_ = std::max(newest_timestamp_ns_, timestamp.time_since_epoch().count());
-    if (!window_.accept_sequence(sequence)) return false;
-    if (!needs_acknowledgement) return true;
-    latest_timestamp_ = timestamp;
-    arrival_time_ = now;
-    ++unacknowledged_count_;
-    lowest_sequences_[0] = std::min(lowest_sequences_[0], sequence);
+    if (unacknowledged_count_ == 0 || unacknowledged_count_ >= kMaxUnacknowledgedCount - 1 ||
+        !matches_header(header) || !window_.accept_nearby_sequence(sequence)) [[unlikely]]
+      return false;
+    record_timestamp(timestamp);
+    record_arrival(timestamp, sequence, now);
     return true;
   }
 
@@ -61,10 +68,6 @@ class alignas(kCacheLineSize) IncomingStream {
 
   [[nodiscard]] WallTime get_newest_timestamp() const noexcept {
     return WallTime(Duration(newest_timestamp_ns_));
-  }
-  /// Returns whether the latest datagram can have made an acknowledgement due earlier.
-  [[nodiscard]] bool may_change_deadline() const noexcept {
-    return unacknowledged_count_ == 1 || unacknowledged_count_ >= kMaxUnacknowledgedCount;
   }
   [[nodiscard]] std::uint32_t get_unacknowledged_count() const noexcept {
     return unacknowledged_count_;
@@ -79,6 +82,15 @@ class alignas(kCacheLineSize) IncomingStream {
                              std::uint8_t* output) noexcept;
 
  private:
+  void record_timestamp(WallTime timestamp) noexcept {
+    newest_timestamp_ns_ = std::max(newest_timestamp_ns_, timestamp.time_since_epoch().count());
+  }
+  void record_arrival(WallTime timestamp, std::uint32_t sequence, BootTime now) noexcept {
+    latest_timestamp_ = timestamp;
+    arrival_time_ = now;
+    ++unacknowledged_count_;
+    lowest_sequences_[0] = std::min(lowest_sequences_[0], sequence);
+  }
   [[nodiscard]] std::uint8_t count_blocks() const noexcept;
 
   /// Its last field shares a cache line with the following ones.

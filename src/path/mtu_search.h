@@ -39,10 +39,9 @@ class MtuSearch {
       raise_upper_bound();
     is_requested_ = true;
   }
-  /// Returns whether a datagram of `size` needs `request_search`. It tests `size` last, because the
-  /// processor cannot predict that branch.
-  [[nodiscard]] bool needs_request(std::size_t size, BootTime now) const noexcept {
-    return !(is_requested_ && now < raise_time_) && is_large(size);
+  /// Returns the largest size of data that needs no `request_search`.
+  [[nodiscard]] std::uint16_t get_requested_limit(BootTime now) const noexcept {
+    return is_requested_ && now < raise_time_ ? limit_ : min_size_;
   }
   /// Doubts the confirmed size. The caller must report no result of an earlier probe.
   void restart_search(BootTime now) noexcept;
@@ -58,6 +57,12 @@ class MtuSearch {
   /// Returns the probes to send. Requires `is_round_due()` and that `usable_paths` is not empty.
   [[nodiscard]] Round start_round(PathMask usable_paths) noexcept;
   void record_result(unsigned path_index, bool is_acknowledged, BootTime now) noexcept;
+  /// Returns whether `record_delivery` would have no effect.
+  [[nodiscard]] bool is_settled() const noexcept {
+    return confirmed_size_ == upper_bound_ &&
+           std::ranges::all_of(paths_,
+                               [](const PathHistory& path) { return path.loss_count == 0; });
+  }
   /// Both are for the datagrams that were sent since `restart_search`.
   void record_delivery(unsigned path_index, std::uint16_t size) noexcept {
     PathHistory& path = paths_[path_index];

@@ -33,7 +33,7 @@ class Neighbor {
   /// Returns null unless the channel that carries `lane` may be sent packets.
   [[nodiscard]] Channel* find_usable_channel(std::uint8_t lane) const noexcept {
     if (worker_count_ == 0) return nullptr;
-    Channel* channel = channels_[worker_count_ == 1 ? 0 : lane % worker_count_].get();
+    Channel* channel = channels_.data()[worker_count_ == 1 ? 0 : lane % worker_count_].get();
     return channel->outgoing.is_down() ? nullptr : channel;
   }
   /// Returns the channel to each of the peer's current workers.

@@ -147,6 +147,7 @@ void NeighborTable::set_worker_count(Neighbor& neighbor, std::uint8_t worker_cou
 }
 
 void NeighborTable::add_waiting_route(Route& route, BootTime now) {
+  route.bypass_end_time_ = {};
   if (std::ranges::find(waiting_routes_, &route) == waiting_routes_.end())
     waiting_routes_.push_back(&route);
   deadline_ = std::min(deadline_, now);
@@ -160,7 +161,7 @@ OutgoingStream::Loss NeighborTable::expire_datagram(Channel& channel, BootTime n
   channel.neighbor.limiter.record_timeouts(datagram.packet_count, loss.is_reported);
   if (datagram.packet_count > 0) {
     lost_packets_.push_back({datagram.get_packets(), &retention_pool_, datagram.packet_count,
-                             datagram.send_time, channel.neighbor.get_key(), route.is_sibling()});
+                             datagram.time, channel.neighbor.get_key(), route.is_sibling()});
   }
   return loss;
 }

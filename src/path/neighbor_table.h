@@ -80,6 +80,7 @@ class NeighborTable {
   void poll_active_channels(const Function& poll) {
     deadline_ = BootTime::max();
     for (std::size_t index = 0; index < active_channels_.size();) {
+      active_channels_[index]->frame_quota.datagram_count = 0;
       const BootTime deadline = poll(*active_channels_[index]);
       deadline_ = std::min(deadline_, deadline);
       if (deadline != BootTime::max()) {
@@ -92,6 +93,11 @@ class NeighborTable {
     }
   }
 
+  /// Only an active channel has a quota.
+  void revoke_frame_quotas() noexcept {
+    for (Channel* channel : active_channels_) channel->frame_quota.datagram_count = 0;
+  }
+
   /// Must be called when `route.is_waiting()` becomes true.
   void add_waiting_route(Route& route, BootTime now);
   /// Calls `poll(route)` for each waiting route, and returns the earliest of the deadlines that it
@@ -102,6 +108,7 @@ class NeighborTable {
     for (std::size_t index = 0; index < waiting_routes_.size();) {
       deadline = std::min(deadline, poll(*waiting_routes_[index++]));
     }
+    for (Route* route : waiting_routes_) route->update_bypass();
     std::erase_if(waiting_routes_, [](const Route* route) { return !route->is_waiting(); });
     return deadline;
   }

@@ -39,60 +39,62 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
         now - std::min(header.retention_time, kMaxRetentionTimeUnits) * kRetentionTimeUnit, pool);
   }
 
-  for (StreamPosition position = std::max(lowest, datagrams_.get_begin_position());
-       position <= highest; position += kBitCount - position % kBitCount) {
-    const std::uint64_t bits = acknowledgement.get_block(position) >> position % kBitCount;
-    const std::uint64_t mask =
-        UINT64_MAX >> (kBitCount - 1 - std::min(highest - position, kBitCount - 1));
-    acknowledge_datagrams(position, bits & mask, header.retention_time != 0, now, pool, progress);
-  }
-  remove_acknowledged_datagrams();
+  acknowledge_datagrams(acknowledgement, std::max(lowest, oldest_position_), highest + 1, now, pool,
+                        progress);
+  skip_acknowledged_datagrams();
   return progress;
 }
 
-void OutgoingStream::acknowledge_datagrams(StreamPosition first_position, std::uint64_t bits,
-                                           bool keeps_packets, BootTime now, BlockPool& pool,
-                                           Progress& progress) {
-  for (; bits != 0; bits &= bits - 1) {
-    const StreamPosition position = first_position + std::countr_zero(bits);
-    const SentDatagram datagram = datagrams_.get_item(position);
-    if (datagram.is_acknowledged) continue;
-    datagrams_.get_item(position).is_acknowledged = true;
-    if (progress.datagram_count++ == 0 && !progress.oldest_send_time) [[unlikely]]
-      progress.oldest_send_time = datagram.send_time;
-    progress.packet_count += datagram.packet_count;
-    progress.byte_count += datagram.packet_data_size;
-    if (failed_paths_ != 0) [[unlikely]]
-      failed_paths_ &= ~(1U << datagram.path_index);
-    if (position >= search_position_) [[likely]]
-      mtu_search_.record_delivery(datagram.path_index, datagram.size);
-    if (datagram.is_size_probe) [[unlikely]]
-      record_size_probe(position, now);
-    if (keeps_packets && datagram.packet_count > 0) {
-      auto& [packets, time] = acknowledged_packets_.append_item();
-      packets = datagram.get_packets();
-      time = now;
-    } else {
-      pool.release_bytes(datagram.get_packets());
+void OutgoingStream::acknowledge_datagrams(const StreamAcknowledgement& acknowledgement,
+                                           StreamPosition position, StreamPosition end,
+                                           BootTime now, BlockPool& pool, Progress& progress) {
+  constexpr StreamPosition kBitCount = ReplayWindow::kBlockBitCount;
+  const bool keeps_packets = acknowledgement.header.retention_time != 0;
+  const bool are_paths_settled = failed_paths_ == 0 && mtu_search_.is_settled();
+  for (; position < end; position += kBitCount - position % kBitCount) {
+    std::uint64_t bits = acknowledgement.get_block(position) >> position % kBitCount;
+    if (end - position < kBitCount) bits &= (std::uint64_t{1} << (end - position)) - 1;
+    for (; bits != 0; bits &= bits - 1) {
+      const StreamPosition current = position + std::countr_zero(bits);
+      SentDatagram& datagram = datagrams_.get_item(current);
+      if (datagram.is_acknowledged) continue;
+      if (!progress.oldest_send_time) [[unlikely]]
+        progress.oldest_send_time = datagram.time;
+      datagram.time = now;
+      datagram.is_acknowledged = true;
+      ++progress.datagram_count;
+      progress.packet_count += datagram.packet_count;
+      progress.byte_count += datagram.packet_data_size;
+      if (!are_paths_settled || datagram.is_size_probe) [[unlikely]]
+        record_delivery(current, now);
+      if (!keeps_packets) pool.release_bytes({std::exchange(datagram.packet_data, nullptr)});
     }
   }
+  if (keeps_packets && progress.packet_count > 0) newest_retention_start_ = now;
+}
+
+void OutgoingStream::record_delivery(StreamPosition position, BootTime now) noexcept {
+  const SentDatagram& datagram = datagrams_.get_item(position);
+  failed_paths_ &= ~(1U << datagram.path_index);
+  if (position >= search_position_) mtu_search_.record_delivery(datagram.path_index, datagram.size);
+  if (datagram.is_size_probe) record_size_probe(position, now);
 }
 
 OutgoingStream::Loss OutgoingStream::expire_datagram(BootTime now) {
-  Loss loss{datagrams_.front()};
-  loss.is_reported = !is_silent() && datagrams_.get_begin_position() >= reported_start_;
+  Loss loss{datagrams_.get_item(oldest_position_)};
+  loss.is_reported = !is_silent() && oldest_position_ >= reported_start_;
   if (loss.datagram.is_size_probe) {
-    record_size_probe(datagrams_.get_begin_position(), now);
+    record_size_probe(oldest_position_, now);
   } else {
     loss.is_unexpected = analyze_loss(loss.datagram, now);
   }
-  datagrams_.pop_front();
-  remove_acknowledged_datagrams();
+  ++oldest_position_;
+  skip_acknowledged_datagrams();
   return loss;
 }
 
 bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
-  const StreamPosition position = datagrams_.get_begin_position();
+  const StreamPosition position = oldest_position_;
   if (position < state_position_) return false;
   if (is_down_) {
     lost_probe_count_ += lost.packet_count == 0;
@@ -103,7 +105,7 @@ bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
     is_down_ = true;
     lost_probe_count_ = 0;
     timeout_position_ = position;
-    timeout_send_time_ = lost.send_time;
+    timeout_send_time_ = lost.time;
     state_position_ = get_next_position();
     // Only the paths that answer a probe are used afterwards.
     failed_paths_ = kAllPaths;
@@ -124,7 +126,7 @@ bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
 
 std::size_t OutgoingStream::find_carried_size(const SentDatagram& lost) const noexcept {
   std::size_t size = 0;
-  for (StreamPosition position = datagrams_.get_begin_position() + 1;
+  for (StreamPosition position = oldest_position_ + 1;
        position < acknowledged_end_ && size < lost.size; ++position) {
     const SentDatagram& later = datagrams_.get_item(position);
     if (later.is_acknowledged && later.path_index == lost.path_index) {
@@ -145,8 +147,11 @@ void OutgoingStream::restart_mtu_search(BootTime now) noexcept {
   search_position_ = get_next_position();
 }
 
-void OutgoingStream::remove_acknowledged_datagrams() noexcept {
-  while (!datagrams_.empty() && datagrams_.front().is_acknowledged) datagrams_.pop_front();
+void OutgoingStream::skip_acknowledged_datagrams() noexcept {
+  StreamPosition position = oldest_position_;
+  while (position < get_next_position() && datagrams_.get_item(position).is_acknowledged)
+    ++position;
+  oldest_position_ = position;
 }
 
 }  // namespace zanmere

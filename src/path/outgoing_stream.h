@@ -23,7 +23,8 @@ struct SentDatagram {
   /// Returns the stamped packets. They are empty for a probe, and if there was no memory for them.
   [[nodiscard]] PooledBytes get_packets() const noexcept { return {packet_data, packet_data_size}; }
 
-  BootTime send_time;
+  /// When it was sent or, once it is acknowledged, when that happened.
+  BootTime time;
   /// These two replace a `PooledBytes`, whose padding would make each record a third larger.
   std::uint8_t* packet_data = nullptr;
   std::uint16_t packet_data_size = 0;
@@ -50,8 +51,17 @@ class OutgoingStream {
   [[nodiscard]] StreamPosition get_next_position() const noexcept {
     return datagrams_.get_end_position();
   }
-  /// Records the datagram at the next position. The stream owns its packets.
-  void add_datagram(const SentDatagram& datagram) { datagrams_.append_item() = datagram; }
+  /// Returns how many datagrams may be added before the next call, which is at least 1. They all
+  /// have the same stream identifier.
+  std::uint32_t reserve_datagrams() {
+    const std::uint32_t sequence = get_next_position();
+    return std::min<std::uint64_t>(datagrams_.reserve_items() - 1, UINT32_MAX - sequence) + 1;
+  }
+  /// Returns the record for the next position. The stream owns the packets that the caller sets.
+  SentDatagram& add_datagram(BootTime now, std::uint16_t size, std::uint8_t path_index) noexcept {
+    return datagrams_.append_reserved_item() = {
+               .time = now, .size = size, .path_index = path_index};
+  }
 
   struct Progress {
     /// The acknowledgement covers a new datagram, sent since the stream last went down.
@@ -72,18 +82,18 @@ class OutgoingStream {
 
   /// Returns when the oldest unacknowledged datagram was sent.
   [[nodiscard]] std::optional<BootTime> get_oldest_send_time() const noexcept {
-    return datagrams_.empty() ? std::nullopt : std::optional(datagrams_.front().send_time);
+    if (!has_unacknowledged_datagram()) return std::nullopt;
+    return datagrams_.get_item(oldest_position_).time;
   }
 
   /// Returns when the newest of the packets that are kept for `retention_time` was acknowledged.
   [[nodiscard]] std::optional<BootTime> get_newest_retention_start() const noexcept {
-    if (acknowledged_packets_.empty()) return std::nullopt;
-    return acknowledged_packets_.back().second;
+    return newest_retention_start_;
   }
 
   /// Returns whether nothing that followed the oldest unacknowledged datagram is acknowledged.
   [[nodiscard]] bool is_silent() const noexcept {
-    return !datagrams_.empty() && datagrams_.get_begin_position() >= acknowledged_end_;
+    return has_unacknowledged_datagram() && oldest_position_ >= acknowledged_end_;
   }
 
   struct Loss {
@@ -102,10 +112,17 @@ class OutgoingStream {
   /// kept, up to those of `end_time`. It passes their ownership.
   template <typename Function>
   void take_acknowledged_packets(BootTime end_time, const Function& take) {
-    for (; !acknowledged_packets_.empty() && acknowledged_packets_.front().second <= end_time;
-         acknowledged_packets_.pop_front()) {
-      take(acknowledged_packets_.front().first, acknowledged_packets_.front().second);
+    const StreamPosition end = std::max(acknowledged_end_, oldest_position_);
+    StreamPosition position = datagrams_.get_begin_position();
+    for (; position < end; ++position) {
+      SentDatagram& datagram = datagrams_.get_item(position);
+      if (!datagram.is_acknowledged || datagram.packet_data == nullptr) continue;
+      if (datagram.time > end_time) break;
+      take(datagram.get_packets(), datagram.time);
+      datagram.packet_data = nullptr;
     }
+    datagrams_.pop_until(std::min(position, oldest_position_));
+    if (position == end) newest_retention_start_.reset();
   }
   void release_acknowledged_packets(BootTime end_time, BlockPool& pool) {
     take_acknowledged_packets(end_time, [&](const PooledBytes& packets, BootTime /*time*/) {
@@ -139,25 +156,28 @@ class OutgoingStream {
   }
 
   [[nodiscard]] MtuSearch& get_mtu_search() noexcept { return mtu_search_; }
-  void shrink_if_sparse() {
-    datagrams_.shrink_if_sparse();
-    acknowledged_packets_.shrink_if_sparse();
-  }
+  void shrink_if_sparse() { datagrams_.shrink_if_sparse(); }
 
  private:
-  /// Each bit of `bits` stands for one datagram from `first_position` on.
-  void acknowledge_datagrams(StreamPosition first_position, std::uint64_t bits, bool keeps_packets,
-                             BootTime now, BlockPool& pool, Progress& progress);
-  /// Updates the state of the paths, and returns `Loss::is_unexpected`. `lost` is the first of
-  /// `datagrams_`.
+  [[nodiscard]] bool has_unacknowledged_datagram() const noexcept {
+    return oldest_position_ < get_next_position();
+  }
+  /// Applies the bitmap from `position` to `end`.
+  void acknowledge_datagrams(const StreamAcknowledgement& acknowledgement, StreamPosition position,
+                             StreamPosition end, BootTime now, BlockPool& pool, Progress& progress);
+  /// Applies the delivery of a datagram to the state of the paths.
+  void record_delivery(StreamPosition position, BootTime now) noexcept;
+  /// Updates the state of the paths, and returns `Loss::is_unexpected`. `lost` is the oldest
+  /// unacknowledged datagram.
   bool analyze_loss(const SentDatagram& lost, BootTime now);
   /// Returns the largest size, up to that of `lost`, that its path has carried since.
   [[nodiscard]] std::size_t find_carried_size(const SentDatagram& lost) const noexcept;
   void record_size_probe(StreamPosition position, BootTime now) noexcept;
   void restart_mtu_search(BootTime now) noexcept;
-  void remove_acknowledged_datagrams() noexcept;
+  void skip_acknowledged_datagrams() noexcept;
 
-  /// By position. The first is not acknowledged.
+  /// By position. It starts with acknowledged packets that may not have reached the router after
+  /// the peer yet.
   GrowingRing<SentDatagram> datagrams_;
   bool is_down_ = false;
   PathMask failed_paths_ = 0;
@@ -165,8 +185,9 @@ class OutgoingStream {
   std::uint32_t lost_probe_count_ = 0;
   MtuSearch mtu_search_;
   std::uint64_t stream_number_;
-  /// Acknowledged packets that may not have reached the router after the peer yet.
-  GrowingRing<std::pair<PooledBytes, BootTime>> acknowledged_packets_;
+  /// That of the oldest datagram that is neither acknowledged nor lost, or the next position.
+  StreamPosition oldest_position_ = 0;
+  std::optional<BootTime> newest_retention_start_;
   /// The position after the highest acknowledged one.
   StreamPosition acknowledged_end_ = 0;
   /// The bitmaps of the received acknowledgements cover all positions from here to there.

@@ -51,10 +51,10 @@ class PathManager {
   [[nodiscard]] Channel& get_channel(Neighbor& neighbor, std::size_t worker_index) {
     return neighbors_.get_channel(neighbor, worker_index);
   }
-  /// Follows each datagram of `stream` that needs an acknowledgement. One with packets may omit it
-  /// unless `stream.may_change_deadline()`, and so touches neither the channel nor its neighbor.
-  [[gnu::noinline]] void schedule_acknowledgement(Channel& channel, const IncomingStream& stream,
-                                                  const TagHeader& header, BootTime now) {
+  /// Follows each datagram of `stream` that needs an acknowledgement. It may be omitted
+  /// after `IncomingStream::try_accept_next_datagram`.
+  void schedule_acknowledgement(Channel& channel, const IncomingStream& stream,
+                                const TagHeader& header, BootTime now) {
     if (stream.get_unacknowledged_count() >= kMaxUnacknowledgedCount)
       channel.acknowledgement_timer.request_announcement();
     monitor_.schedule_acknowledgement(channel, header, now);
@@ -86,14 +86,15 @@ class PathManager {
   /// Returns false if the packet needs `dispatch_packet` after all, because of its size.
   [[nodiscard]] bool send_packet(const BatchContext& context, Route& route, Channel& channel,
                                  const StampedPacket& packet) {
-    if (kTagHeaderSize + kStampSize + packet.bytes.size() >
-        channel.outgoing.get_mtu_search().get_limit()) [[unlikely]]
-      return false;
+    if (!encoder_.try_add_frame(context, channel, packet)) {
+      if (!channel.can_carry_packet(packet)) [[unlikely]]
+        return false;
+      encoder_.add_packet(
+          context, channel,
+          channel.outgoing.select_path(packet.flow_hash >> 8, channel.neighbor.get_path_count()),
+          packet);
+    }
     route.budget.record_first_transmission();
-    encoder_.add_packet(
-        context, channel,
-        channel.outgoing.select_path(packet.flow_hash >> 8, channel.neighbor.get_path_count()),
-        packet);
     return true;
   }
   [[gnu::noinline]] void dispatch_packet(const BatchContext& context, Route& route,

@@ -33,6 +33,7 @@ bool Route::update_selection(const Neighbor* detour, BootTime now) {
   selector_.update_candidates({candidates.data(), candidates.size()}, now);
   has_active_limiter_ = std::ranges::any_of(
       routers_, [&](const Neighbor* router) { return router->limiter.is_active(now); });
+  update_bypass();
   return std::exchange(has_new_failure_, false);
 }
 

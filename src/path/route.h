@@ -38,10 +38,10 @@ class Route {
   [[nodiscard]] BootTime get_next_check_time() const noexcept { return next_check_time_; }
   /// Returns whether a first transmission needs no more than `select_router` and a usable channel.
   [[nodiscard]] bool can_bypass_dispatcher(BootTime now) const noexcept {
-    return now < next_check_time_ && !is_waiting() && detour_ == nullptr && !has_active_limiter_;
+    return now < bypass_end_time_;
   }
   /// Must follow each change of a router's health, weight, worker count or usable paths.
-  void request_check() noexcept { next_check_time_ = {}; }
+  void request_check() noexcept { next_check_time_ = bypass_end_time_ = {}; }
   /// Divides the flows among the routers as they are now. Returns whether one has gone down since
   /// the previous call.
   bool update_selection(const Neighbor* detour, BootTime now);
@@ -76,8 +76,9 @@ class Route {
 
   /// The packets that have no working path.
   WaitQueue wait_queue{/*release_speed=*/4};
-  ResendBudget budget;
   RelayLimiter relay_limiter;
+  /// An ordinary packet needs only this and the next three fields.
+  alignas(kCacheLineSize) ResendBudget budget;
 
  private:
   friend class NeighborTable;
@@ -95,11 +96,18 @@ class Route {
     return std::ranges::find(routers_, router) - routers_.begin();
   }
 
+  /// Must follow each change of one of its inputs.
+  void update_bypass() noexcept {
+    const bool needs_dispatcher = is_waiting() || detour_ != nullptr || has_active_limiter_;
+    bypass_end_time_ = needs_dispatcher ? BootTime() : next_check_time_;
+  }
+
+  BootTime bypass_end_time_;
+  std::vector<Neighbor*> routers_;
+  NextHopSelector selector_;
   BootTime next_check_time_;
   const Neighbor* detour_ = nullptr;
   std::unique_ptr<Failover> failover_;
-  std::vector<Neighbor*> routers_;
-  NextHopSelector selector_;
   BootTime next_probe_round_time_;
   /// Until then, a new route waits for the first answers of its other routers.
   BootTime start_deadline_ = BootTime::max();

@@ -15,15 +15,12 @@ class ReplayWindow {
   static constexpr std::uint32_t kBlockCount = kSize / kBlockBitCount + 1;
 
   [[nodiscard]] bool accept_sequence(std::uint32_t sequence) noexcept {
-    const std::uint32_t block = sequence / kBlockBitCount;
-    if (block != highest_sequence_ / kBlockBitCount && !open_block(block)) [[unlikely]]
-      return false;
-    highest_sequence_ = std::max(highest_sequence_, sequence);
-    std::uint64_t& bits = blocks_[block % kBlockCount];
-    const std::uint64_t bit = std::uint64_t{1} << sequence % kBlockBitCount;
-    const bool is_new = (bits & bit) == 0;
-    bits |= bit;
-    return is_new;
+    return (is_in_highest_block(sequence) || open_block(sequence / kBlockBitCount)) &&
+           try_set_bit(sequence);
+  }
+  /// Like `accept_sequence`, but also returns false if the window might have to advance.
+  [[nodiscard]] bool accept_nearby_sequence(std::uint32_t sequence) noexcept {
+    return is_in_highest_block(sequence) && try_set_bit(sequence);
   }
 
   /// Returns the memory that `accept_sequence` will change.
@@ -38,6 +35,16 @@ class ReplayWindow {
   }
 
  private:
+  [[nodiscard]] bool is_in_highest_block(std::uint32_t sequence) const noexcept {
+    return (sequence ^ highest_sequence_) < kBlockBitCount;
+  }
+  [[nodiscard]] bool try_set_bit(std::uint32_t sequence) noexcept {
+    std::uint64_t& bits = blocks_[sequence / kBlockBitCount % kBlockCount];
+    if ((bits >> sequence % kBlockBitCount & 1) != 0) return false;
+    bits |= std::uint64_t{1} << sequence % kBlockBitCount;
+    highest_sequence_ = std::max(highest_sequence_, sequence);
+    return true;
+  }
   /// Advances the window to `block` if that is newer. Returns false if the window has passed it.
   bool open_block(std::uint32_t block) noexcept;
 

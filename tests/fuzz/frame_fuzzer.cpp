@@ -49,8 +49,9 @@ void run_input(ByteView input) {
     const FrameParser parser = make_frame_parser(family);
     const ParsedFrame parsed = parser.parse_frame(input);
     const std::uint32_t unicast_size = parser.measure_unicast_packet(input);
-    check_invariant(unicast_size == 0 || parsed == ParsedFrame{FrameKind::kPacket, 0, ETH_HLEN, unicast_size},
-                    "the shortcut for unicast packets agrees with the parser");
+    check_invariant(
+        unicast_size == 0 || parsed == ParsedFrame{FrameKind::kPacket, 0, ETH_HLEN, unicast_size},
+        "the shortcut for unicast packets agrees with the parser");
     check_invariant(parsed.offset + parsed.size <= input.size(), "the result lies in the frame");
     const ByteView contents = input.subspan(parsed.offset, parsed.size);
     if (parsed.kind == FrameKind::kPacket) {

@@ -36,14 +36,17 @@ TEST(OuterHeaderMatcherTest, AgreesWithTheParserOnEveryValueOfEveryByte) {
 TEST(UnicastPacketTest, AgreesWithTheParserOnEveryValueOfEveryTwoBytes) {
   for (const char* destination : {"192.0.2.2", "2001:db8::2"}) {
     const FrameParser parser = make_frame_parser(parse_address(destination).family);
-    const Bytes valid_frame = make_frame(encode_packet(destination, IPPROTO_UDP, "c000 1ce8 0009 0000 87"));
+    const Bytes valid_frame =
+        make_frame(encode_packet(destination, IPPROTO_UDP, "c000 1ce8 0009 0000 87"));
     ASSERT_EQ(parser.measure_unicast_packet(valid_frame), valid_frame.size() - ETH_HLEN);
     for (std::size_t offset = 0; offset + 1 < valid_frame.size(); ++offset) {
       Bytes frame = valid_frame;
       for (unsigned value = 0; value <= UINT16_MAX; ++value) {
         boost::endian::store_big_u16(&frame[offset], value);
         const std::uint32_t size = parser.measure_unicast_packet(frame);
-        if (size == 0 || parser.parse_frame(frame) == ParsedFrame{FrameKind::kPacket, 0, ETH_HLEN, size}) continue;
+        if (size == 0 ||
+            parser.parse_frame(frame) == ParsedFrame{FrameKind::kPacket, 0, ETH_HLEN, size})
+          continue;
         FAIL() << "destination=" << destination << " offset=" << offset << " value=" << value;
       }
     }

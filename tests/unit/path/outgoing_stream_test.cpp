@@ -15,11 +15,10 @@ std::size_t count_kept_datagrams(std::uint8_t retention_time) {
   const Bytes blocks(8, 0xff);
   for (BootTime now; now < BootTime(2s); now += 1ms) {
     const std::uint32_t position = stream.get_next_position();
-    stream.add_datagram({.send_time = now,
-                         .packet_data = pool.allocate_bytes(64).data,
-                         .packet_data_size = 64,
-                         .size = 104,
-                         .packet_count = 1});
+    stream.reserve_datagrams();
+    SentDatagram& datagram = stream.add_datagram(now, 104, 0);
+    datagram.packet_data = pool.allocate_bytes(64).data;
+    datagram.packet_count = 1;
     const AcknowledgementHeader header{
         .block_count = 1, .highest_sequence = position, .retention_time = retention_time};
     EXPECT_TRUE(stream.apply_acknowledgement({header, blocks}, now, pool));
