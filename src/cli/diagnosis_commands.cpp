@@ -90,6 +90,8 @@ void print_status(const DiagnosisOptions& options) {
   if (options.use_json) return print_json(status);
   fmt::print("{}{}\n", status.at("ready") ? "ready" : "not ready: ",
              format_cell(status.at("unready_reason")));
+  if (status.value("passes_natively", false))
+    fmt::print("not a member: all traffic passes untagged and unchecked\n");
   if (const Json& stage = status.at("stage"); !stage.is_null())
     fmt::print("stage: {}\n", format_cell(stage));
   for (const Table& table : {tabulate_alliances(status.at("alliances")), tabulate_counters(status),

@@ -11,7 +11,6 @@
 #include "lab/activation.h"
 #include "lab/attachment.h"
 #include "lab/creation.h"
-#include "lab/directory_lock.h"
 #include "lab/join.h"
 #include "lab/life_cycle.h"
 #include "lab/placement.h"
@@ -24,7 +23,6 @@
 namespace zanmere {
 namespace {
 
-constexpr std::string_view kProgram = "/proc/self/exe";
 constexpr double kStartTimeoutSeconds = 180;
 
 /// Each command uses some of the fields.
@@ -140,7 +138,7 @@ void run_up_command(const LabArguments& arguments) {
     was_down = std::ranges::none_of(lab.list_local_nodes(), [&](const LabNode& node) {
       return find_process(lab, node).has_value();
     });
-    start_nodes(lab, lab.list_local_nodes(), kProgram);
+    start_nodes(lab, lab.list_local_nodes());
   }
   const std::vector<LabNode> nodes = lab.list_local_nodes();
   wait_until_ready(lab, nodes, arguments.get_timeout(), report_progress);
@@ -175,7 +173,7 @@ void define_status(CLI::App& group) {
 void run_start_command(const LabArguments& arguments) {
   Lab lab = locate_lab(arguments.directory);
   const FileDescriptor lock = lock_lab(lab);
-  restart_node(lab, lab.get_local_node(arguments.name), kProgram);
+  restart_node(lab, lab.get_local_node(arguments.name));
 }
 
 void define_start(CLI::App& group) {
@@ -191,7 +189,7 @@ void run_join_command(const LabArguments& arguments) {
                             .name = arguments.name,
                             .prefixes = {prefixes.begin(), prefixes.end()}};
   fmt::print("Added {}\n",
-             describe_member(join_member(arguments.directory, member, arguments.is_trial, kProgram,
+             describe_member(join_member(arguments.directory, member, arguments.is_trial,
                                          arguments.get_timeout())));
 }
 
@@ -240,7 +238,7 @@ void define_prefix_step(CLI::App& group, const std::string& name, const std::str
 void run_attach_command(const LabArguments& arguments) {
   const std::string alliance = parse_alliance_path(arguments.alliance);
   if (arguments.members_file) {
-    create_alliance(arguments.directory, alliance, *arguments.members_file, kProgram,
+    create_alliance(arguments.directory, alliance, *arguments.members_file,
                     arguments.get_timeout());
   }
   attach_alliance(arguments.directory, alliance, arguments.get_timeout());

@@ -3,7 +3,6 @@
 #include "base/error.h"
 #include "base/search.h"
 #include "lab/delegation.h"
-#include "lab/directory_lock.h"
 #include "lab/placement.h"
 #include "lab/processes.h"
 #include "lab/provisioning.h"
@@ -46,7 +45,7 @@ Topology read_subtree(const Path& members_file, const std::string& alliance) {
 }  // namespace
 
 void create_alliance(const Path& directory, const std::string& alliance, const Path& members_file,
-                     const Path& program, Duration timeout) {
+                     Duration timeout) {
   Lab lab = read_lab(directory);
   const Topology topology = read_subtree(members_file, alliance);
   // Refuses conflicting prefixes before anything is written.
@@ -83,7 +82,7 @@ void create_alliance(const Path& directory, const std::string& alliance, const P
   remove_all(staging.directory);
   sync_file_system(lab.directory);
   write_manifest(lab);
-  start_nodes(lab, nodes, program);
+  start_nodes(lab, nodes);
 }
 
 void attach_alliance(const Path& directory, const std::string& alliance, Duration timeout) {

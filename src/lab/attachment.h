@@ -10,9 +10,9 @@
 namespace zanmere {
 
 /// Adds `alliance` to a running lab, with the members and any lower alliances of `members_file`,
-/// and runs its nodes with `program`. It has no parent until `attach_alliance`.
+/// and runs its nodes. It has no parent until `attach_alliance`.
 void create_alliance(const Path& directory, const std::string& alliance, const Path& members_file,
-                     const Path& program, Duration timeout);
+                     Duration timeout);
 
 /// Adds a running `alliance`, new or removed, to its parent, delegates its participants' prefixes
 /// to it and waits until it enforces the federation's protected set.

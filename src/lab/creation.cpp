@@ -2,7 +2,6 @@
 
 #include "alliance/codec.h"
 #include "config/identity.h"
-#include "lab/directory_lock.h"
 #include "lab/provisioning.h"
 #include "lab/resources.h"
 

@@ -3,7 +3,6 @@
 #include "base/error.h"
 #include "base/search.h"
 #include "lab/delegation.h"
-#include "lab/directory_lock.h"
 #include "lab/placement.h"
 #include "lab/processes.h"
 #include "lab/provisioning.h"
@@ -44,14 +43,14 @@ class Join {
     staging_lock_ = lock_directory(staging_.directory, LockWait::kRefuse);
   }
 
-  LabNode run(const Path& program) {
-    if (!adopt_trial()) save_member(program);
+  LabNode run() {
+    if (!adopt_trial()) save_member();
     await_stage();
     return node_;
   }
 
  private:
-  void save_member(const Path& program) {
+  void save_member() {
     const bool is_retry = adopt_reservation();
     bool may_be_saved = is_retry;
     try {
@@ -68,7 +67,7 @@ class Join {
       if (!may_be_saved) cancel_reservation();
       throw;
     }
-    install_node(program);
+    install_node();
   }
 
   /// Returns whether an earlier attempt has saved this join on trial, and started the router.
@@ -198,14 +197,14 @@ class Join {
     if (!is_retry || !is_saved()) throw;
   }
 
-  void install_node(const Path& program) {
+  void install_node() {
     const FileDescriptor lock = lock_lab(lab_);
     stop_nodes(lab_, {&node_, 1});  // The router of a removed member with the same name.
     install_nodes(staging_, lab_, {&node_, 1});
     erase_node(lab_.manifest.nodes);
     lab_.manifest.nodes.push_back(node_);
     release_reservation();
-    restart_node(lab_, node_, program);
+    restart_node(lab_, node_);
   }
 
   void cancel_reservation() {
@@ -235,9 +234,9 @@ class Join {
 }  // namespace
 
 LabNode join_member(const Path& directory, const MemberRecord& member, bool is_trial,
-                    const Path& program, Duration timeout) {
+                    Duration timeout) {
   validate_name(member.name);
-  return Join(directory, member, is_trial, timeout).run(program);
+  return Join(directory, member, is_trial, timeout).run();
 }
 
 }  // namespace zanmere

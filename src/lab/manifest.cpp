@@ -93,6 +93,12 @@ Lab read_lab(const Path& directory) {
   return lab;
 }
 
+FileDescriptor lock_lab(Lab& lab) {
+  FileDescriptor lock = lock_directory(lab.directory);
+  lab = read_lab(lab.directory);
+  return lock;
+}
+
 void write_manifest(const Lab& lab) {
   write_file(lab.get_manifest_file(), as_text(encode_value(kManifestFormat, lab.manifest)));
 }

@@ -107,6 +107,10 @@ struct Lab {
 /// The same with the current manifest. It needs no lock, because manifests are replaced atomically.
 [[nodiscard]] Lab read_lab(const Path& directory);
 
+/// Takes the lock under which commands change the manifest or start and stop processes, and
+/// refreshes `lab.manifest`.
+[[nodiscard]] FileDescriptor lock_lab(Lab& lab);
+
 void write_manifest(const Lab& lab);
 
 }  // namespace zanmere

@@ -79,10 +79,9 @@ void execute_node(std::span<const FileDescriptor> files, const char* const* argu
 
 /// Forks, because `posix_spawn` could not take the node's lock. A child that fails writes its
 /// `errno` to `error_writer`.
-void fork_node(const Lab& lab, const LabNode& node, const Path& program,
-               const FileDescriptor& error_writer) {
+void fork_node(const Lab& lab, const LabNode& node, const FileDescriptor& error_writer) {
   if (has_namespace(lab, node)) create_namespace(lab, node);
-  const Path program_file = canonical(program);
+  const Path program_file = canonical(Path("/proc/self/exe"));
   const Path config_file = lab.get_config_file(node);
   const std::array<const char*, 5> arguments{program_file.c_str(),
                                              node.kind == NodeKind::kReplica ? "replica" : "router",
@@ -101,17 +100,17 @@ void fork_node(const Lab& lab, const LabNode& node, const Path& program,
 
 /// Returns once every process holds its node's lock. It waits once for all children, because on a
 /// busy machine each wait lasts until the scheduler has run the child.
-void spawn_nodes(const Lab& lab, std::span<const LabNode> nodes, const Path& program) {
+void spawn_nodes(const Lab& lab, std::span<const LabNode> nodes) {
   // `fork` copies the page tables, also those of the memory that creating the ledgers has freed.
   malloc_trim(0);
   std::array<int, 2> error_pipe{};
   check_system_call(pipe2(error_pipe.data(), O_CLOEXEC), "pipe2");
   const FileDescriptor error_reader(error_pipe[0]);
   for (const FileDescriptor error_writer(error_pipe[1]); const LabNode& node : nodes) {
-    fork_node(lab, node, program, error_writer);
+    fork_node(lab, node, error_writer);
   }
   if (int error = 0; read(error_reader.get(), &error, sizeof error) > 0) {
-    throw std::system_error(error, std::generic_category(), "cannot run " + program.string());
+    throw std::system_error(error, std::generic_category(), "cannot start a node");
   }
 }
 
@@ -127,21 +126,21 @@ std::optional<pid_t> find_process(const Lab& lab, const LabNode& node) {
   return lock.l_type == F_UNLCK ? std::nullopt : std::optional(lock.l_pid);
 }
 
-void start_nodes(const Lab& lab, std::span<const LabNode> nodes, const Path& program) {
+void start_nodes(const Lab& lab, std::span<const LabNode> nodes) {
   std::vector<LabNode> dead_nodes;
   std::ranges::copy_if(nodes, std::back_inserter(dead_nodes),
                        [&](const LabNode& node) { return !find_process(lab, node); });
   check_resources(lab, dead_nodes);
   std::ranges::stable_sort(dead_nodes, {}, &LabNode::kind);
-  spawn_nodes(lab, dead_nodes, program);
+  spawn_nodes(lab, dead_nodes);
 }
 
-void restart_node(const Lab& lab, const LabNode& node, const Path& program) {
+void restart_node(const Lab& lab, const LabNode& node) {
   const std::optional<FileDescriptor> process = open_process(lab, node);
   if (process && !wait_for_exit(*process, read_clocks().boot + kRestartTimeout)) {
     throw InputError("node {} is already running", node.name);
   }
-  spawn_nodes(lab, {&node, 1}, program);
+  spawn_nodes(lab, {&node, 1});
 }
 
 void stop_nodes(const Lab& lab, std::span<const LabNode> nodes) {

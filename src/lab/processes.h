@@ -16,12 +16,12 @@ namespace zanmere {
 /// Returns the process that runs `node`, which may be paused.
 [[nodiscard]] std::optional<pid_t> find_process(const Lab& lab, const LabNode& node);
 
-/// Runs `program`, the path of `zanmere`, for each of `nodes` that has no process, and does not
+/// Runs this program for each of `nodes` that has no process, and does not
 /// wait for readiness. A process gets its own session and none of the caller's descriptors.
-void start_nodes(const Lab& lab, std::span<const LabNode> nodes, const Path& program);
+void start_nodes(const Lab& lab, std::span<const LabNode> nodes);
 
 /// Starts one node. Throws `InputError` if it has a process that is not about to exit.
-void restart_node(const Lab& lab, const LabNode& node, const Path& program);
+void restart_node(const Lab& lab, const LabNode& node);
 
 /// Terminates the processes of `nodes`, paused ones too, and returns once all have exited.
 void stop_nodes(const Lab& lab, std::span<const LabNode> nodes);

@@ -1,13 +1,9 @@
 #include "router/data_plane.h"
 
-#include <deque>
-
 #include "forward/forwarder.h"
 #include "platform/clock.h"
 #include "platform/memory_limit.h"
 #include "platform/random.h"
-#include "router/snapshot_cell.h"
-#include "router/worker.h"
 
 namespace zanmere {
 namespace {
@@ -18,22 +14,6 @@ using namespace std::chrono_literals;
 constexpr Duration kShutdownDuration = 500ms;
 /// A worker that needs longer for one batch is hung. Its peers recover from a shorter stall.
 constexpr Duration kWorkerTimeout = 1s;
-
-PeerStatus describe_peer(const Peer& peer) {
-  const Reachability reachability = peer.state->reachability;
-  PeerStatus status{peer.side, peer.location.router->descriptor.name,
-                    peer.location.participant->name, peer.link.endpoint};
-  if (reachability != Reachability::kUnknown) status.is_live = reachability == Reachability::kReady;
-  if (reachability >= Reachability::kUnready) {
-    status.clock_offset = peer.state->clock_offset;
-    status.round_trip = peer.state->round_trip;
-  }
-  status.sent_packet_count = peer.state->sent_packet_count;
-  status.sent_byte_count = peer.state->sent_byte_count;
-  status.received_packet_count = peer.state->received_packet_count;
-  status.received_byte_count = peer.state->received_byte_count;
-  return status;
-}
 
 RecoveryMemory plan_worker_memory(const DataPlaneConfig& config) {
   /// A worker retains 1 s of 3 million packets per second of usual sizes in its part of this.
@@ -97,206 +77,139 @@ class SnapshotForwarder final : public BatchHandler {
 
 }  // namespace
 
-class DataPlane::Implementation {
- public:
-  Implementation(const DataPlaneConfig& config, const PortFactory& open_ports, bool is_withdrawn)
-      : inputs_{.signing_key = config.signing_key, .is_border = !config.member},
-        ports_(open_ports(config)),
-        is_withdrawn_(is_withdrawn),
-        snapshots_(config.worker_count + 1,
-                   {.table = std::make_shared<ForwardingTable>(inputs_, nullptr),
-                    .process_start_time = read_clocks().boot,
-                    .is_withdrawn = &is_withdrawn_}),
-        counters_(config.worker_count) {
-    ports_->set_withdrawn(is_withdrawn);
-    for (std::size_t index = 0; index < config.worker_count; ++index) {
-      workers_.emplace_back(
-          *ports_, index,
-          [this, forwarder_config = make_forwarder_config(config, index)](PacketPort& port) {
-            return std::make_unique<SnapshotForwarder>(forwarder_config, snapshots_, port,
-                                                       counters_[forwarder_config.worker_index]);
-          });
-    }
-  }
+std::uint64_t DataPlaneStatus::sum_counter(Counter ForwardingCounters::*counter) const {
+  std::uint64_t sum = 0;
+  for (const ForwardingCounters& worker : counters) sum += (worker.*counter).get_value();
+  return sum;
+}
 
-  /// Also replaces the table if `has_new_inputs` is set or its keys are due.
-  void update_snapshot(const std::function<void(ForwardingSnapshot&)>& edit,
-                       bool has_new_inputs = false) {
-    const Instant now = read_clocks();
-    ForwardingSnapshot snapshot = get_snapshot();
-    const bool was_ready = snapshot.get_unready_reason(now).empty();
-    edit(snapshot);
-    const Epoch first_epoch = compute_first_epoch(snapshot.authorization.correct_clock(now).wall);
-    if (std::exchange(inputs_.first_epoch, first_epoch) != first_epoch || has_new_inputs) {
-      snapshot.table = std::make_shared<ForwardingTable>(inputs_, snapshot.table.get());
-    }
-    ++snapshot.serial_number;
-    snapshots_.publish_snapshot(snapshot);
-    // Peers must be notified of this at once. Any other change can wait for the workers' next
-    // batch.
-    if (snapshot.get_unready_reason(now).empty() == was_ready) return;
-    for (const Worker& worker : workers_) worker.wake();
-  }
-
-  void update_table(const std::function<void(TableInputs&)>& edit) {
-    edit(inputs_);
-    update_snapshot([](ForwardingSnapshot& /*snapshot*/) {}, /*has_new_inputs=*/true);
-  }
-
-  void advance_keys() {
-    const Instant now = get_snapshot().authorization.correct_clock(read_clocks());
-    if (compute_first_epoch(now.wall) != inputs_.first_epoch)
-      update_table([](TableInputs& /*inputs*/) {});
-  }
-
-  void start_shutdown() {
-    update_snapshot([](ForwardingSnapshot& snapshot) { snapshot.is_shutting_down = true; });
-    shutdown_deadline_ = read_clocks().boot + kShutdownDuration;
-  }
-
-  [[nodiscard]] bool is_shutdown_complete() const {
-    return read_clocks().boot >= shutdown_deadline_;
-  }
-
-  [[nodiscard]] std::string get_unready_reason() const {
-    const Instant now = read_clocks();
-    for (const Worker& worker : workers_) {
-      if (worker.get_batch_start_time() < now.boot - kWorkerTimeout) return "a worker is hung";
-    }
-    // Such a router does its job, although peers must send it nothing.
-    if (get_snapshot().make_rules(now).passes_natively()) return get_snapshot().host_fault;
-    return std::string(get_snapshot().get_unready_reason(now));
-  }
-
-  [[nodiscard]] DataPlaneStatus get_status() const {
-    const ForwardingSnapshot& snapshot = snapshots_.get_snapshot();
-    const PortStatistics port_statistics = ports_->read_statistics();
-    DataPlaneStatus status{.unready_reason = get_unready_reason(),
-                           .is_withdrawn = is_withdrawn_,
-                           .socket_drop_count = port_statistics.overflow_count};
-    for (const auto& [reason, count] :
-         {std::pair(DropReason::kQueueTimeout, port_statistics.timeout_count),
-          std::pair(DropReason::kUnsupportedFrame, port_statistics.unsupported_count)}) {
-      status.drop_counts[std::string(kDropLabels[static_cast<std::size_t>(reason)])] = count;
-    }
-    for (const ForwardingCounters& counters : counters_) {
-      status.forwarded_count += counters.forwarded_count.get_value();
-      status.failover_count += counters.failover_count.get_value();
-      status.resent_count += counters.resent_count.get_value();
-      status.duplicate_count += counters.duplicate_count.get_value();
-      status.fragmented_count += counters.fragmented_count.get_value();
-      status.recovery_memory_size += counters.recovery_memory_size;
-      status.held_count += counters.held_count.get_value();
-      status.busy_times.push_back(counters.utilization.get_busy_time());
-      for (std::size_t index = 0; index < kDropLabels.size(); ++index) {
-        status.drop_counts[std::string(kDropLabels[index])] +=
-            counters.drop_counts[index].get_value();
-      }
-    }
-    for (const Peer& peer : snapshot.table->get_peers()) {
-      status.peers.push_back(describe_peer(peer));
-    }
-    return status;
-  }
-
-  [[nodiscard]] BootTime probe_workers(BootTime now) {
-    BootTime progress_time = now;
-    for (Worker& worker : workers_) {
-      progress_time = std::min(progress_time, worker.get_batch_start_time());
-      worker.start_probe(now);
-    }
-    return progress_time;
-  }
-
-  void update_withdrawal(const std::function<bool(const ForwardingSnapshot&)>& decide) {
-    snapshots_.read_snapshot(workers_.size(), [&](const ForwardingSnapshot& snapshot) {
-      is_withdrawn_ = decide(snapshot);
-    });
-    ports_->set_withdrawn(is_withdrawn_);
-  }
-
-  [[nodiscard]] bool is_withdrawn() const { return is_withdrawn_; }
-
-  [[nodiscard]] const PortGroup& get_ports() const { return *ports_; }
-
-  [[nodiscard]] std::span<const ForwardingCounters> get_counters() const { return counters_; }
-
-  [[nodiscard]] const ForwardingSnapshot& get_snapshot() const { return snapshots_.get_snapshot(); }
-
- private:
-  TableInputs inputs_;
-  std::unique_ptr<PortGroup> ports_;
-  std::atomic<bool> is_withdrawn_;
-  /// Its last reader is the `RoutingMonitor`.
-  SnapshotCell snapshots_;
-  /// By worker index.
-  std::vector<ForwardingCounters> counters_;
-  BootTime shutdown_deadline_ = BootTime::max();
-  std::deque<Worker> workers_;
-};
-
-DataPlane::DataPlane(const DataPlaneConfig& config, const DataPlaneOptions& options,
+DataPlane::DataPlane(const DataPlaneConfig& config, const RuleOptions& options,
                      const PortFactory& open_ports, bool is_withdrawn)
-    : implementation_(std::make_unique<Implementation>(config, open_ports, is_withdrawn)) {
+    : inputs_{.signing_key = config.signing_key, .is_border = !config.member},
+      ports_(open_ports(config)),
+      is_withdrawn_(is_withdrawn),
+      snapshots_(config.worker_count + 1,
+                 {.table = std::make_shared<ForwardingTable>(inputs_, nullptr),
+                  .process_start_time = read_clocks().boot,
+                  .is_withdrawn = &is_withdrawn_}),
+      counters_(config.worker_count) {
+  ports_->set_withdrawn(is_withdrawn);
+  for (std::size_t index = 0; index < config.worker_count; ++index) {
+    workers_.emplace_back(
+        *ports_, index,
+        [this, forwarder_config = make_forwarder_config(config, index)](PacketPort& port) {
+          return std::make_unique<SnapshotForwarder>(forwarder_config, snapshots_, port,
+                                                     counters_[forwarder_config.worker_index]);
+        });
+  }
   set_options(options);
 }
 
-DataPlane::~DataPlane() = default;
+void DataPlane::publish_snapshot(ForwardingSnapshot snapshot, bool has_new_inputs) {
+  const Instant now = read_clocks();
+  const bool was_ready = get_snapshot().get_unready_reason(now).empty();
+  const Epoch first_epoch = compute_first_epoch(snapshot.authorization.correct_clock(now).wall);
+  if (std::exchange(inputs_.first_epoch, first_epoch) != first_epoch || has_new_inputs) {
+    snapshot.table = std::make_shared<ForwardingTable>(inputs_, snapshot.table.get());
+  }
+  ++snapshot.serial_number;
+  snapshots_.publish_snapshot(snapshot);
+  // Peers must be notified of this at once. Any other change can wait for the workers' next batch.
+  if (snapshot.get_unready_reason(now).empty() == was_ready) return;
+  for (const Worker& worker : workers_) worker.wake();
+}
 
 void DataPlane::install_state(Side side, const SignedStatePointer& state,
                               const std::vector<ExchangeKey>& keys) {
-  implementation_->update_table([&](TableInputs& inputs) {
-    inputs.states[side] = state;
-    inputs.exchange_keys = keys;
-  });
+  inputs_.states[side] = state;
+  inputs_.exchange_keys = keys;
+  publish_snapshot(get_snapshot(), /*has_new_inputs=*/true);
 }
 
 void DataPlane::set_authorization(const Authorization& authorization) {
-  implementation_->update_snapshot(
-      [&](ForwardingSnapshot& snapshot) { snapshot.authorization = authorization; });
+  ForwardingSnapshot snapshot = get_snapshot();
+  snapshot.authorization = authorization;
+  publish_snapshot(std::move(snapshot));
 }
 
-void DataPlane::advance_keys() { implementation_->advance_keys(); }
+void DataPlane::advance_keys() {
+  const Instant now = get_snapshot().authorization.correct_clock(read_clocks());
+  if (compute_first_epoch(now.wall) != inputs_.first_epoch) publish_snapshot(get_snapshot());
+}
 
-void DataPlane::set_options(const DataPlaneOptions& options) {
-  implementation_->update_table([&](TableInputs& inputs) { inputs.rule_options = options.rules; });
+void DataPlane::set_options(const RuleOptions& options) {
+  inputs_.rule_options = options;
+  publish_snapshot(get_snapshot(), /*has_new_inputs=*/true);
 }
 
 void DataPlane::set_host_fault(std::string reason, bool can_deliver) {
-  if (reason == implementation_->get_snapshot().host_fault) return;
-  implementation_->update_snapshot([&](ForwardingSnapshot& snapshot) {
-    snapshot.host_fault = std::move(reason);
-    snapshot.can_deliver = can_deliver;
-  });
+  if (reason == get_snapshot().host_fault) return;
+  ForwardingSnapshot snapshot = get_snapshot();
+  snapshot.host_fault = std::move(reason);
+  snapshot.can_deliver = can_deliver;
+  publish_snapshot(std::move(snapshot));
 }
 
 void DataPlane::poll_links() {
-  const std::string fault = implementation_->get_ports().get_fault();
+  const std::string fault = ports_->get_fault();
   set_host_fault(fault, fault.empty());
 }
 
-BootTime DataPlane::probe_workers(BootTime now) { return implementation_->probe_workers(now); }
+void DataPlane::start_shutdown() {
+  ForwardingSnapshot snapshot = get_snapshot();
+  snapshot.is_shutting_down = true;
+  publish_snapshot(std::move(snapshot));
+  shutdown_deadline_ = read_clocks().boot + kShutdownDuration;
+}
+
+bool DataPlane::is_shutdown_complete() const { return read_clocks().boot >= shutdown_deadline_; }
+
+std::string DataPlane::get_unready_reason() const {
+  const Instant now = read_clocks();
+  for (const Worker& worker : workers_) {
+    if (worker.get_batch_start_time() < now.boot - kWorkerTimeout) return "a worker is hung";
+  }
+  // Such a router does its job, although peers must send it nothing.
+  if (get_snapshot().make_rules(now).passes_natively()) return get_snapshot().host_fault;
+  return std::string(get_snapshot().get_unready_reason(now));
+}
+
+DataPlaneStatus DataPlane::get_status() const {
+  const PortStatistics port_statistics = ports_->read_statistics();
+  DataPlaneStatus status{
+      .unready_reason = get_unready_reason(),
+      .is_withdrawn = is_withdrawn_,
+      .passes_natively = get_snapshot().make_rules(read_clocks()).passes_natively(),
+      .socket_drop_count = port_statistics.overflow_count,
+      .counters = counters_,
+      .peers = get_snapshot().table->get_peers()};
+  for (const auto& [reason, count] :
+       {std::pair(DropReason::kQueueTimeout, port_statistics.timeout_count),
+        std::pair(DropReason::kUnsupportedFrame, port_statistics.unsupported_count)}) {
+    status.drop_counts[std::string(kDropLabels[static_cast<std::size_t>(reason)])] = count;
+  }
+  for (const ForwardingCounters& counters : counters_) {
+    for (std::size_t index = 0; index < kDropLabels.size(); ++index)
+      status.drop_counts[std::string(kDropLabels[index])] +=
+          counters.drop_counts[index].get_value();
+  }
+  return status;
+}
+
+BootTime DataPlane::probe_workers(BootTime now) {
+  BootTime progress_time = now;
+  for (Worker& worker : workers_) {
+    progress_time = std::min(progress_time, worker.get_batch_start_time());
+    worker.start_probe(now);
+  }
+  return progress_time;
+}
 
 void DataPlane::update_withdrawal(const std::function<bool(const ForwardingSnapshot&)>& decide) {
-  implementation_->update_withdrawal(decide);
-}
-
-bool DataPlane::is_withdrawn() const { return implementation_->is_withdrawn(); }
-
-void DataPlane::start_shutdown() { implementation_->start_shutdown(); }
-
-bool DataPlane::is_shutdown_complete() const { return implementation_->is_shutdown_complete(); }
-
-std::string DataPlane::get_unready_reason() const { return implementation_->get_unready_reason(); }
-
-DataPlaneStatus DataPlane::get_status() const { return implementation_->get_status(); }
-
-std::span<const ForwardingCounters> DataPlane::get_counters() const {
-  return implementation_->get_counters();
-}
-
-const ForwardingSnapshot& DataPlane::get_snapshot() const {
-  return implementation_->get_snapshot();
+  snapshots_.read_snapshot(workers_.size(), [&](const ForwardingSnapshot& snapshot) {
+    is_withdrawn_ = decide(snapshot);
+  });
+  ports_->set_withdrawn(is_withdrawn_);
 }
 
 }  // namespace zanmere

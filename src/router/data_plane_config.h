@@ -38,9 +38,4 @@ using PortFactory = std::function<std::unique_ptr<PortGroup>(const DataPlaneConf
       {config.outside, config.member, config.worker_count, config.use_offload});
 }
 
-/// Settings that a reload can change.
-struct DataPlaneOptions {
-  RuleOptions rules;
-};
-
 }  // namespace zanmere

@@ -80,13 +80,13 @@ HttpResponse answer_diagnosis_request(std::string_view target, const RouterStatu
     return {HttpStatus::kOk, format_status_json(status), "application/json"};
   }
   if (target == kDropsTarget) {
-    return {HttpStatus::kOk, format_capture(data_plane.get_counters()), "application/x-pcapng"};
+    return {HttpStatus::kOk, format_capture(status.data_plane.counters), "application/x-pcapng"};
   }
   if (target.starts_with(kTopTarget)) {
     const auto row_limit = parse_decimal<std::size_t>(target.substr(target.rfind('/') + 1));
     if (!row_limit) throw InputError("target {} does not end with a row limit", quote_text(target));
-    std::string document = format_top_json(data_plane.get_counters(), *row_limit);
-    if (target.starts_with(kTopResetTarget)) reset_drop_summaries(data_plane.get_counters());
+    std::string document = format_top_json(status.data_plane.counters, *row_limit);
+    if (target.starts_with(kTopResetTarget)) reset_drop_summaries(status.data_plane.counters);
     return {HttpStatus::kOk, std::move(document), "application/json"};
   }
   if (target.starts_with(kExplainTarget)) {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <memory>
-
+#include "gateway/status_socket.h"
 #include "platform/event_loop.h"
 #include "router/data_plane.h"
 
@@ -11,19 +10,28 @@ namespace zanmere {
 
 /// Keeps a router that uses the devices of `zanmere-gateway` unready unless the host's watcher has
 /// just confirmed the kernel's configuration, and tells the watcher which packets must bypass the
-/// router. It does nothing for any other router.
+/// router.
 class HostMonitor {
  public:
   /// `loop` and `data_plane` must outlive the monitor.
-  HostMonitor(EventLoop& loop, const DataPlaneConfig& config, DataPlane& data_plane);
-  ~HostMonitor();
+  HostMonitor(EventLoop& loop, const Endpoint& outside, DataPlane& data_plane);
 
   /// Returns whether the host still waits for the BGP sessions that a withdrawal has ended.
-  [[nodiscard]] bool is_awaiting_sessions() const;
+  [[nodiscard]] bool is_awaiting_sessions() const { return is_awaiting_sessions_; }
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  void poll_watcher();
+  [[nodiscard]] gateway::RouterReport make_report(const std::set<Address>& addresses) const;
+
+  EventLoop& loop_;
+  Endpoint outside_;
+  DataPlane& data_plane_;
+  gateway::StatusClient client_;
+  /// Absent until the watcher has listed the addresses, so that a restart keeps the last report.
+  std::optional<gateway::RouterReport> report_;
+  std::string fault_ = "waiting for the watcher of the gateway";
+  std::int64_t unanswered_count_ = 0;
+  bool is_awaiting_sessions_ = false;
 };
 
 }  // namespace zanmere

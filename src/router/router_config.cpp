@@ -112,17 +112,17 @@ void read_member_table(const TomlReader& table, RouterConfig& config) {
   config.data_plane.member =
       config.data_plane.uses_sockets() ? read_member_endpoints(table) : MemberEndpoints();
   reject_loops(table, *config.data_plane.member, config.data_plane.outside);
-  config.options.rules = read_rule_options(table);
+  config.options = read_rule_options(table);
   if (config.data_plane.dpdk)
-    config.options.rules.link_addresses = collect_link_addresses(*config.data_plane.dpdk);
+    config.options.link_addresses = collect_link_addresses(*config.data_plane.dpdk);
 }
 
 void write_member_table(TomlWriter& writer, const MemberEndpoints& endpoints,
-                        const DataPlaneOptions& options) {
+                        const RuleOptions& options) {
   writer.start_table("member");
   if (endpoints.inside) writer.add_string("inside", to_string(*endpoints.inside));
   if (endpoints != MemberEndpoints()) write_targets(writer, endpoints);
-  write_rule_options(writer, options.rules);
+  write_rule_options(writer, options);
 }
 
 BorderConfig read_border_table(const TomlReader& table) {

@@ -26,7 +26,8 @@ struct RouterConfig {
   std::optional<BorderConfig> border;
   /// `signing_key` is not in the file: the process takes it from the identity directory.
   DataPlaneConfig data_plane;
-  DataPlaneOptions options;
+  /// A reload can change these.
+  RuleOptions options;
 };
 
 /// Throws `InputError` with file, line and cause. Opens none of the files that it refers to.

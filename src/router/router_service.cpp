@@ -7,7 +7,6 @@
 #include "platform/http_server.h"
 #include "platform/random.h"
 #include "router/diagnosis.h"
-#include "router/drop_report.h"
 #include "router/host_monitor.h"
 #include "router/router_config.h"
 #include "router/router_status.h"
@@ -80,7 +79,10 @@ class RouterService final : public Service {
         alliance_(read_alliance_file(config_.node.alliance_file)),
         data_plane_(add_signing_key(config_.data_plane, signing_key_),
                     add_alliance(config_.options), open_ports, can_withdraw(config_.data_plane)),
-        host_monitor_(context.loop, config_.data_plane, data_plane_),
+        host_monitor_(uses_gateway_devices(config_.data_plane)
+                          ? std::make_unique<HostMonitor>(context.loop, config_.data_plane.outside,
+                                                          data_plane_)
+                          : nullptr),
         device_statistics_(open_device_statistics(config_.data_plane)),
         installer_(config_.node, context.identity, data_plane_),
         agent_(context.identity.signing_key,
@@ -88,7 +90,7 @@ class RouterService final : public Service {
                installer_, generate_random<std::uint64_t>()),
         routing_monitor_(config_.data_plane, data_plane_) {
     if (config_.border) context.transport.listen(config_.border->control);
-    agent_.set_passes_until_enrolled(config_.options.rules.pass_until_enrolled);
+    agent_.set_passes_until_enrolled(config_.options.pass_until_enrolled);
     start_diagnosis_server(context.loop);
     if (!config_.data_plane.uses_sockets()) poll_links(context.loop);
     log_info(fmt::format("{} router started on {}", config_.border ? "border" : "member",
@@ -109,7 +111,7 @@ class RouterService final : public Service {
   [[nodiscard]] std::string get_unready_reason() const override {
     std::string reason = data_plane_.get_unready_reason();
     // Peers may use the router meanwhile, but a rolling restart must not proceed to its sibling.
-    if (reason.empty() && host_monitor_.is_awaiting_sessions())
+    if (reason.empty() && host_monitor_ && host_monitor_->is_awaiting_sessions())
       return "waiting for the host's BGP sessions";
     return reason;
   }
@@ -130,7 +132,7 @@ class RouterService final : public Service {
           config_file_.string());
     }
     data_plane_.set_options(add_alliance(config.options));
-    agent_.set_passes_until_enrolled(config.options.rules.pass_until_enrolled);
+    agent_.set_passes_until_enrolled(config.options.pass_until_enrolled);
     set_clock_offset(clock_offset);
   }
 
@@ -140,8 +142,8 @@ class RouterService final : public Service {
   }
 
  private:
-  [[nodiscard]] DataPlaneOptions add_alliance(DataPlaneOptions options) const {
-    options.rules.alliance = alliance_;
+  [[nodiscard]] RuleOptions add_alliance(RuleOptions options) const {
+    options.alliance = alliance_;
     return options;
   }
 
@@ -150,7 +152,6 @@ class RouterService final : public Service {
                         agent_.get_status(), installer_.has_cache_write_failed()};
     for (const TunStatistics& device : device_statistics_)
       status.device_drop_count += device.read_drop_count();
-    status.would_drop_counts = sum_would_drop_counts(data_plane_.get_counters());
     return status;
   }
 
@@ -180,7 +181,7 @@ class RouterService final : public Service {
   PublicKey signing_key_;
   AllianceDescriptor alliance_;
   DataPlane data_plane_;
-  HostMonitor host_monitor_;
+  std::unique_ptr<HostMonitor> host_monitor_;
   std::vector<TunStatistics> device_statistics_;
   StateInstaller installer_;
   RouterAgent agent_;

@@ -5,6 +5,7 @@
 
 #include "alliance/stage_lookup.h"
 #include "base/search.h"
+#include "router/drop_report.h"
 #include "service/node_metrics.h"
 #include "service/service.h"
 
@@ -12,6 +13,25 @@ namespace zanmere {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+struct CounterMetric {
+  Counter ForwardingCounters::*counter;
+  std::string_view name;
+  std::string_view help;
+};
+
+constexpr CounterMetric kCounterMetrics[] = {
+    {&ForwardingCounters::forwarded_count, kForwardedMetric, "Packets forwarded or delivered."},
+    {&ForwardingCounters::failover_count, "zanmere_failovers_total",
+     "Times that flows were moved away from a peer."},
+    {&ForwardingCounters::held_count, "zanmere_held_packets_total",
+     "Packets that waited for a next hop to answer."},
+    {&ForwardingCounters::resent_count, "zanmere_resent_packets_total",
+     "Copies of packets sent after a timeout."},
+    {&ForwardingCounters::duplicate_count, "zanmere_duplicate_packets_total",
+     "Copies of delivered packets that were discarded."},
+    {&ForwardingCounters::fragmented_count, "zanmere_fragmented_packets_total",
+     "Packets that were split to fit the path MTU."}};
 
 double count_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -38,42 +58,42 @@ std::optional<Stage> find_member_stage(const RouterStatus& status) {
 }
 
 void add_packet_metrics(Metrics& metrics, const DataPlaneStatus& status) {
-  metrics.add_sample(kForwardedMetric, "Packets forwarded or delivered.", status.forwarded_count);
+  for (const auto& [counter, name, help] : kCounterMetrics)
+    metrics.add_sample(name, help, status.sum_counter(counter));
   for (const auto& [reason, count] : status.drop_counts) {
     metrics.add_sample(kDroppedMetric, "Packets dropped, by reason.", count, {{"reason", reason}});
+  }
+  for (const auto& [reason, count] : sum_would_drop_counts(status.counters)) {
+    metrics.add_sample(kWouldDropMetric, "Packets that passed only on trial, by reason.", count,
+                       {{"reason", reason}});
   }
   metrics.add_sample("zanmere_socket_dropped_datagrams_total",
                      "Datagrams that the kernel dropped from full receive queues.",
                      status.socket_drop_count);
-  metrics.add_sample("zanmere_failovers_total", "Times that flows were moved away from a peer.",
-                     status.failover_count);
-  metrics.add_sample("zanmere_held_packets_total", "Packets that waited for a next hop to answer.",
-                     status.held_count);
-  metrics.add_sample("zanmere_resent_packets_total", "Copies of packets sent after a timeout.",
-                     status.resent_count);
-  metrics.add_sample("zanmere_duplicate_packets_total",
-                     "Copies of delivered packets that were discarded.", status.duplicate_count);
-  metrics.add_sample("zanmere_fragmented_packets_total",
-                     "Packets that were split to fit the path MTU.", status.fragmented_count);
+}
+
+void add_worker_metrics(Metrics& metrics, std::span<const ForwardingCounters> workers) {
+  std::size_t memory_size = 0;
+  for (std::size_t index = 0; index < workers.size(); ++index) {
+    metrics.add_sample("zanmere_worker_busy_seconds_total", "Time that a worker spent on packets.",
+                       count_seconds(workers[index].utilization.get_busy_time()),
+                       {{"worker", std::to_string(index)}});
+    memory_size += workers[index].recovery_memory_size;
+  }
   metrics.add_sample(
       "zanmere_recovery_memory_bytes",
       "Memory for retained and waiting packets, and for the stamps of delivered ones.",
-      status.recovery_memory_size);
+      memory_size);
 }
 
-void add_worker_metrics(Metrics& metrics, const std::vector<Duration>& busy_times) {
-  for (std::size_t index = 0; index < busy_times.size(); ++index) {
-    metrics.add_sample("zanmere_worker_busy_seconds_total", "Time that a worker spent on packets.",
-                       count_seconds(busy_times[index]), {{"worker", std::to_string(index)}});
-  }
-}
-
-void add_peer_metrics(Metrics& metrics, const std::vector<PeerStatus>& peers) {
+void add_peer_metrics(Metrics& metrics, std::span<const Peer> peers) {
   std::size_t down_count = 0;
   Duration max_offset{};
-  for (const PeerStatus& peer : peers) {
-    if (!peer.is_live.value_or(true)) ++down_count;
-    if (peer.clock_offset) max_offset = std::max(max_offset, std::chrono::abs(*peer.clock_offset));
+  for (const Peer& peer : peers) {
+    const Reachability reachability = peer.state->reachability;
+    down_count += reachability != Reachability::kUnknown && reachability != Reachability::kReady;
+    if (reachability >= Reachability::kUnready)
+      max_offset = std::max(max_offset, std::chrono::abs(peer.state->clock_offset.load()));
   }
   metrics.add_sample(kPeerMetric, "Peers with tag state machines.", peers.size());
   metrics.add_sample("zanmere_peers_down", "Peers that do not answer or are not ready.",
@@ -126,19 +146,25 @@ Json describe_alliance(const AllianceAgentStatus& alliance, const RouterStatus& 
           {"last_error", alliance.last_error}};
 }
 
-Json describe_peer(const PeerStatus& peer) {
-  return {{"name", peer.name},
-          {"participant", peer.participant},
-          {"side", get_side_name(peer.side)},
-          {"endpoint", to_string(peer.endpoint)},
-          {"live", peer.is_live ? Json(*peer.is_live) : Json()},
-          {"sent_packet_count", peer.sent_packet_count},
-          {"sent_byte_count", peer.sent_byte_count},
-          {"received_packet_count", peer.received_packet_count},
-          {"received_byte_count", peer.received_byte_count},
-          {"round_trip_seconds", peer.round_trip ? Json(count_seconds(*peer.round_trip)) : Json()},
-          {"clock_offset_seconds",
-           peer.clock_offset ? Json(count_seconds(*peer.clock_offset)) : Json()}};
+Json describe_peer(const Peer& peer) {
+  const PeerState& state = *peer.state;
+  const Reachability reachability = state.reachability;
+  const auto describe_time = [&](Duration time) {
+    return reachability >= Reachability::kUnready ? Json(count_seconds(time)) : Json();
+  };
+  return {
+      {"name", peer.location.router->descriptor.name},
+      {"participant", peer.location.participant->name},
+      {"side", get_side_name(peer.side)},
+      {"endpoint", to_string(peer.link.endpoint)},
+      {"live", reachability != Reachability::kUnknown ? Json(reachability == Reachability::kReady)
+                                                      : Json()},
+      {"sent_packet_count", state.sent_packet_count.load()},
+      {"sent_byte_count", state.sent_byte_count.load()},
+      {"received_packet_count", state.received_packet_count.load()},
+      {"received_byte_count", state.received_byte_count.load()},
+      {"round_trip_seconds", describe_time(state.round_trip)},
+      {"clock_offset_seconds", describe_time(state.clock_offset)}};
 }
 
 }  // namespace
@@ -148,15 +174,11 @@ void add_router_metrics(Metrics& metrics, const RouterStatus& status) {
   metrics.add_sample("zanmere_device_dropped_packets_total",
                      "Packets that the kernel dropped from the queues of TUN devices.",
                      status.device_drop_count);
-  for (const auto& [reason, count] : status.would_drop_counts) {
-    metrics.add_sample(kWouldDropMetric, "Packets that passed only on trial, by reason.", count,
-                       {{"reason", reason}});
-  }
   if (const auto stage = find_member_stage(status)) {
     metrics.add_sample(kStageMetric, "The lowest stage of the member's addresses.", 1,
                        {{"stage", std::string(to_string(*stage))}});
   }
-  add_worker_metrics(metrics, status.data_plane.busy_times);
+  add_worker_metrics(metrics, status.data_plane.counters);
   metrics.add_sample("zanmere_routing_withdrawn", "Whether the router has withdrawn from routing.",
                      status.data_plane.is_withdrawn);
   add_peer_metrics(metrics, status.data_plane.peers);
@@ -174,9 +196,10 @@ std::string format_status_json(const RouterStatus& status) {
   Json document{{"ready", data_plane.unready_reason.empty()},
                 {"unready_reason", data_plane.unready_reason},
                 {"stage", stage ? Json(to_string(*stage)) : Json()},
-                {"forwarded_count", data_plane.forwarded_count},
+                {"passes_natively", data_plane.passes_natively},
+                {"forwarded_count", data_plane.sum_counter(&ForwardingCounters::forwarded_count)},
                 {"drop_counts", data_plane.drop_counts},
-                {"would_drop_counts", status.would_drop_counts},
+                {"would_drop_counts", sum_would_drop_counts(data_plane.counters)},
                 {"socket_drop_count", data_plane.socket_drop_count},
                 {"device_drop_count", status.device_drop_count},
                 {"alliances", Json::array()},
@@ -184,7 +207,7 @@ std::string format_status_json(const RouterStatus& status) {
   for (const AllianceAgentStatus& alliance : status.alliances) {
     document["alliances"].push_back(describe_alliance(alliance, status));
   }
-  for (const PeerStatus& peer : data_plane.peers) document["peers"].push_back(describe_peer(peer));
+  for (const Peer& peer : data_plane.peers) document["peers"].push_back(describe_peer(peer));
   // An error can quote a peer's text, which need not be UTF-8.
   return document.dump(/*indent=*/-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
 }

@@ -28,8 +28,6 @@ struct RouterStatus {
   bool has_cache_write_failed = false;
   /// The sum over the router's TUN devices.
   std::uint64_t device_drop_count = 0;
-  /// By metric label: packets that passed only because an address is on trial.
-  std::map<std::string, std::uint64_t> would_drop_counts;
 };
 
 /// Anyone who reaches /metrics can read these, so they name no peer, participant or prefix.

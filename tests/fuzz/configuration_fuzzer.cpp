@@ -29,7 +29,7 @@ std::vector<Bytes> make_corpus() {
                                   .member = MemberEndpoints{Endpoint{endpoint.address, 1},
                                                             Endpoint{endpoint.address, 2},
                                                             Endpoint{endpoint.address, 3}}},
-                   .options = {.rules = {{parse_prefix("192.0.2.0/24")}}}});
+                   .options = {{parse_prefix("192.0.2.0/24")}}});
   ReplicaSet replicas;
   for (std::uint8_t number = 1; ServerAddress & replica : replicas)
     replica = {{number}, {endpoint.address, number++}};

@@ -24,7 +24,7 @@ class ConfigTest : public testing::Test {
 
 TEST_F(ConfigTest, MemberSurvivesWriting) {
   router.data_plane.member = MemberEndpoints{make_endpoint(3), make_endpoint(4), make_endpoint(5)};
-  router.options.rules = {
+  router.options = {
       .customer_prefixes = {parse_prefix("2001:db8::/32"), parse_prefix("198.51.100.0/24")},
       .interior_prefixes = {parse_prefix("10.0.0.0/8")},
       .deliver_bare_without_lease = true,
@@ -37,7 +37,7 @@ TEST_F(ConfigTest, MemberSurvivesWriting) {
 
   EXPECT_EQ(loaded.node, node);
   EXPECT_EQ(loaded.data_plane, router.data_plane);
-  EXPECT_EQ(loaded.options.rules, router.options.rules);
+  EXPECT_EQ(loaded.options, router.options);
 }
 
 TEST_F(ConfigTest, DevicesSurviveWriting) {
