@@ -48,6 +48,31 @@ the same as after a reboot.
 A lab of 0.1.0 was also upgraded once in a worse condition. Two of its registries had been recovered, a witness was
 switched off, and a removal, a seed change and a new block were incomplete. All three completed afterwards.
 
+## The upgrade from 0.1.0 to 0.3.0
+
+`make test-upgrade` had moved on to 0.2.0, so nothing ran the steps for a federation that skips that release. The scenario
+now selects its steps by the installed version, and `FROM=0.1.0` runs the maintenance window and then the activation.
+
+| Defect | Found by | Fix |
+|---|---|---|
+| Every QEMU test failed in a clean checkout, because debootstrap needs its target's parent directory | Running the target itself | `run.sh` creates the directory. |
+| The steps from 0.1.0 omitted the preparations for BFD and IPsec that 0.3.0 needs | Reading them | The changelog has a section for this upgrade. |
+| A removed alliance was attached again after its parent had activated version 3. It kept its old protected set, and passed spoofed packets with addresses that joined later. Every command exited 0. | Upgrading a lab of 0.1.0 that had a removed alliance, and running that release's lab commands on it | The parent waits for a child that has had a delegation, and an attachment completes only while grants can apply. |
+
+The 228 JSON fields that 0.1.0 printed for twelve commands all remain.
+
+## Following the first member's guide
+
+The guide was followed on four network namespaces: a gateway, a subscriber, a non-member and a federation of three levels.
+Each command worked. The test under systemd had not shown these gaps, because it asks only what the guide told it to:
+
+| Surprise | Change |
+|---|---|
+| After enforcement, a prefix that the network had not registered lost all of its traffic, even with non-members. | The guide warns of it, and shows how the trial reveals such a prefix. |
+| The last step of leaving, `zanmere-gateway --undo`, turned forwarding off and cut the network off. The carrier testbed's hosts had forwarded before, and the guide's had not. | The manual has a procedure to take a gateway out of service, and the test runs it. |
+| A ping of 1,500 bytes to a member got Packet Too Big, and a ping from the gateway itself was not tagged. | The guide says both. |
+| The package compressed most pages of the manual, so their links were dead. | It compresses only the changelog. |
+
 ## Users' files
 
 About 200 variants of the members file, both RPKI formats, a configuration, a descriptor and a hosts file
@@ -55,3 +80,6 @@ About 200 variants of the members file, both RPKI formats, a configuration, a de
 operator's mistakes found three silent ones: a wildcard address in a public file, `upstream` equal to
 `inside`, and an `outside` that differs from the registered endpoint. The first two are now refused. The
 third can be intended behind NAT, so `router status` shows the registered endpoint.
+
+For 0.3.0, 266 variants also covered plain prefix lists, bgpq4's output and hosts files with borders. None crashed or was
+misread. Each refusal named the file and the cause.
