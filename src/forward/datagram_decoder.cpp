@@ -20,8 +20,8 @@ FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
   }
   streams_.prepare_records(context.table, context.now.wall);
   const std::size_t count = check_headers(context, batch, frames, packets);
-  // A border has a second MAC in which to prefetch. Doing so here too would crowd all accesses to
-  // memory into the first part of the pipeline.
+  // A border has a second MAC in which to prefetch. Doing so here too would concentrate all
+  // accesses to memory in the first part of the pipeline.
   PrefetchCursor empty_cursor;
   PrefetchCursor& cursor = context.table.is_border() ? empty_cursor : context.prefetch_cursor;
   cursor = compute_tags({jobs_.data(), count}, cursor);

@@ -23,8 +23,10 @@ Stamp renew_stamp(const PacketGroup::Details& details, bool is_forwarded) {
   return stamp;
 }
 
-StampedPacket make_stamped_packet(ByteView bytes, Stamp stamp, FrameIndex frame_index = kNoFrame) {
-  return {bytes, stamp, hash_lane(bytes, stamp.get_lane()), frame_index};
+StampedPacket make_stamped_packet(ByteView bytes, Stamp stamp,
+                                  const PacketGroup::Details& details = {}) {
+  return {bytes, stamp, hash_lane(bytes, stamp.get_lane()), details.frame_index,
+          details.sender_owner};
 }
 
 }  // namespace
@@ -193,20 +195,19 @@ void Forwarder::add_departure(const BatchContext& context, ByteView bytes,
   const Stamp stamp = details.is_tagged() ? renew_stamp(details, /*is_forwarded=*/true)
                                           : make_stamp(context, bytes);
   Departure& departure = packets_to_dispatch_.append_reserved_item();
-  departure.packet = make_stamped_packet(bytes, stamp, details.frame_index);
+  departure.packet = make_stamped_packet(bytes, stamp, details);
   departure.route = &paths_.get_route(next_owner);
-  departure.is_from_sibling = details.is_from_sibling();
 }
 
 [[gnu::flatten, gnu::noinline]] void Forwarder::dispatch_packets(const BatchContext& context) {
   // The selection is a chain of dependent loads. In a loop of its own, many chains overlap.
   const BootTime now = context.now.boot;
-  for (auto& [packet, route, channel, is_from_sibling] : packets_to_dispatch_.get_items())
+  for (auto& [packet, route, channel] : packets_to_dispatch_.get_items())
     channel = PathManager::select_channel(*route, packet.flow_hash, packet.stamp.get_lane(), now);
   context.run_stage(packets_to_dispatch_.get_items(), [&](const Departure& departure) {
-    const auto& [packet, route, channel, is_from_sibling] = departure;
+    const auto& [packet, route, channel] = departure;
     if (channel == nullptr || !paths_.send_packet(context, *route, *channel, packet)) [[unlikely]]
-      paths_.dispatch_packet(context, *route, packet, /*may_detour=*/!is_from_sibling);
+      paths_.dispatch_packet(context, *route, packet);
   });
 }
 

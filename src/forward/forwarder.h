@@ -49,7 +49,6 @@ class Forwarder {
     Route* route = nullptr;
     /// Null unless the packet is an ordinary first transmission.
     Channel* channel = nullptr;
-    bool is_from_sibling = false;
   };
 
   [[nodiscard]] BatchContext start_batch(const ForwardingSnapshot& snapshot, Instant now);
@@ -93,7 +92,8 @@ class Forwarder {
   BatchArray<Departure> packets_to_dispatch_;
   BatchArray<std::uint32_t> packets_to_deliver_;
   PrefetchList<kFrameGroupSize> prefetch_list_;
-  /// Enough of the last group needed a MAC to make a prefetch of whole frames worthwhile.
+  /// So much of the last group needed a MAC that a prefetch of whole frames is cheaper than the
+  /// misses.
   bool prefetches_payloads_ = true;
   /// By `Exit`.
   std::array<BatchArray<BarePacket>, 2> bare_packets_;

@@ -43,8 +43,8 @@ struct FrameBatch {
 
 /// The index of a frame in the current batch. Output names a frame only if nothing else refers to
 /// its bytes, so the port may send that frame's own buffer.
-using FrameIndex = std::uint32_t;
-constexpr FrameIndex kNoFrame = UINT32_MAX;
+using FrameIndex = std::uint16_t;
+constexpr FrameIndex kNoFrame = UINT16_MAX;
 
 /// A UDP datagram for another router. It must be sent unfragmented, with Don't Fragment set.
 struct OutgoingDatagram {

@@ -9,6 +9,7 @@
 #include "net/port.h"
 #include "net/traffic_class.h"
 #include "path/block_pool.h"
+#include "rules/address_table.h"
 #include "tag/header.h"
 #include "tag/stamp.h"
 
@@ -20,6 +21,9 @@ struct StampedPacket {
   Stamp stamp;
   std::uint32_t flow_hash = 0;
   FrameIndex frame_index = kNoFrame;
+  /// The participant from which it has just arrived. It is `kOwnParticipant` for a sibling and for
+  /// the inside, and `kNoOwner` for a packet that was retained.
+  OwnerIndex sender = kNoOwner;
 
   /// Returns the size of a datagram with only this packet.
   [[nodiscard]] std::size_t measure_datagram() const noexcept {

@@ -51,10 +51,10 @@ bool is_recent(Stamp stamp, WallTime now) noexcept {
 }
 
 void Dispatcher::dispatch_exceptional_packet(const BatchContext& context, Route& route,
-                                             const StampedPacket& packet, bool may_detour) {
+                                             const StampedPacket& packet) {
   if (!route.has_routers()) return drop_packet(context, DropReason::kNoRoute, packet);
   prober_.check_route(context, route);
-  if (may_detour && try_detour_packet(context, route, packet)) return;
+  if (packet.sender < kNoOwner && try_detour_packet(context, route, packet)) return;
   Neighbor& router = route.select_router(packet.flow_hash);
   if (!admit_packet(context, router, packet, /*is_resend=*/false)) return;
   route.budget.record_first_transmission();
@@ -92,7 +92,10 @@ bool Dispatcher::admit_packet(const BatchContext& context, Neighbor& router,
 OriginKey Dispatcher::find_origin(const BatchContext& context, const Neighbor& router,
                                   const StampedPacket& packet) const {
   if (!context.table.is_border()) return 0;
-  const OwnerIndex sender = find_previous_owner(context, router.get_peer().side, packet.bytes);
+  // A second lookup for each packet would lower the capacity just when it is short.
+  const OwnerIndex sender =
+      packet.sender < kNoOwner ? packet.sender
+                               : find_previous_owner(context, router.get_peer().side, packet.bytes);
   const bool is_from_member = sender != kNoOwner && neighbors_.get_route(sender).is_member();
   return OriginKey{sender} << 16 | (is_from_member ? 0 : packet.stamp.get_origin());
 }

@@ -35,10 +35,9 @@ class Dispatcher {
 
   /// Makes this router's first transmission of `packet`. A packet from a sibling takes no detour,
   /// so that it cannot loop.
-  void dispatch_packet(const BatchContext& context, Route& route, const StampedPacket& packet,
-                       bool may_detour = false) {
+  void dispatch_packet(const BatchContext& context, Route& route, const StampedPacket& packet) {
     if (!route.can_bypass_dispatcher(context.now.boot)) [[unlikely]]
-      return dispatch_exceptional_packet(context, route, packet, may_detour);
+      return dispatch_exceptional_packet(context, route, packet);
     route.budget.record_first_transmission();
     send_packet(context, route.select_router(packet.flow_hash), packet);
   }
@@ -108,7 +107,7 @@ class Dispatcher {
   }
 
   void dispatch_exceptional_packet(const BatchContext& context, Route& route,
-                                   const StampedPacket& packet, bool may_detour);
+                                   const StampedPacket& packet);
   bool try_detour_packet(const BatchContext& context, const Route& route,
                          const StampedPacket& packet);
   bool try_return_packet(const BatchContext& context, Side next_side, StampedPacket packet);

@@ -98,8 +98,8 @@ class PathManager {
     return true;
   }
   [[gnu::noinline]] void dispatch_packet(const BatchContext& context, Route& route,
-                                         const StampedPacket& packet, bool may_detour = false) {
-    dispatcher_.dispatch_packet(context, route, packet, may_detour);
+                                         const StampedPacket& packet) {
+    dispatcher_.dispatch_packet(context, route, packet);
   }
   bool accept_returned_packet(const BatchContext& context, const Neighbor& sender,
                               const StampedPacket& packet) {
