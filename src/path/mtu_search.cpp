@@ -9,7 +9,7 @@ constexpr std::size_t kMinIpv4Mtu = 576;
 /// Data uses this size until the search has a result. It is the minimum of IPv6.
 constexpr std::size_t kBaseMtu = 1280;
 /// A size fails after `kMinAttemptCount` lost probes, plus `kAttemptsPerRandomLoss` times the
-/// random loss count. Data stops using a doubted size after half of the latter.
+/// random loss count. Data stops using an unconfirmed size after half of the latter.
 constexpr unsigned kMinAttemptCount = 3;
 constexpr unsigned kAttemptsPerRandomLoss = 6;
 /// A few probes underestimate the random loss, so a lossy path verifies its result with this many.
@@ -33,7 +33,7 @@ MtuSearch::MtuSearch(Family family, std::size_t path_mtu) noexcept
 void MtuSearch::restart_search(BootTime now) noexcept {
   // A search in progress continues with its next size.
   if (confirmed_size_ == upper_bound_) probed_size_ = upper_bound_;
-  doubted_size_ = std::max(doubted_size_, confirmed_size_);
+  unconfirmed_size_ = std::max(unconfirmed_size_, confirmed_size_);
   confirmed_size_ = min_size_ - 1;
   paths_ = {};
   attempt_count_ = 0;
@@ -44,8 +44,12 @@ void MtuSearch::restart_search(BootTime now) noexcept {
 
 bool MtuSearch::record_loss(unsigned path_index, std::uint16_t size, std::size_t later_size,
                             BootTime now) noexcept {
-  if (later_size >= size) random_loss_time_ = now;
-  if (later_size >= size || !is_large(size) || size > confirmed_size_) return false;
+  if (later_size >= size) {
+    // A full queue can refuse every probe. Splitting the data would then lose nearly all of it.
+    record_random_loss(later_size >= probed_size_ ? attempt_count_ : 0, now);
+    return false;
+  }
+  if (!is_large(size) || size > confirmed_size_) return false;
   PathHistory& path = paths_[path_index];
   path.lost_size = std::max(path.lost_size, size);
   ++path.loss_count;
@@ -64,11 +68,7 @@ MtuSearch::Round MtuSearch::start_round(PathMask usable_paths) noexcept {
 void MtuSearch::record_result(unsigned path_index, bool is_acknowledged, BootTime now) noexcept {
   pending_paths_ &= ~(1U << path_index);
   if (is_acknowledged) unconfirmed_paths_ &= ~(1U << path_index);
-  if (is_acknowledged && attempt_count_ > 1) {
-    random_loss_count_ =
-        std::clamp<std::uint16_t>(attempt_count_ - 1, random_loss_count_, kMaxRandomLossCount);
-    random_loss_time_ = now;
-  }
+  if (is_acknowledged && attempt_count_ > 1) record_random_loss(attempt_count_ - 1, now);
   if (pending_paths_ != 0) return;
   const bool is_strict = is_verifying_ && now <= random_loss_time_ + kRaiseInterval;
   const unsigned max_attempt_count = (is_strict ? kMinStrictAttemptCount : kMinAttemptCount) +
@@ -82,10 +82,16 @@ void MtuSearch::record_result(unsigned path_index, bool is_acknowledged, BootTim
   limit_ = compute_limit();
 }
 
+void MtuSearch::record_random_loss(std::uint16_t probe_count, BootTime now) noexcept {
+  random_loss_count_ =
+      std::clamp(std::max(probe_count, random_loss_count_), std::uint16_t{1}, kMaxRandomLossCount);
+  random_loss_time_ = now;
+}
+
 std::uint16_t MtuSearch::compute_limit() const noexcept {
   if (attempt_count_ < kAttemptsPerRandomLoss / 2 * random_loss_count_ &&
-      doubted_size_ > base_size_ && doubted_size_ <= upper_bound_)
-    return doubted_size_;
+      unconfirmed_size_ > base_size_ && unconfirmed_size_ <= upper_bound_)
+    return unconfirmed_size_;
   std::uint16_t carried_size = upper_bound_;
   for (unsigned index = 0; index < kMaxPathCount; ++index) {
     if ((usable_paths_ >> index & 1) != 0)
@@ -120,7 +126,7 @@ void MtuSearch::finish_size(bool has_passed, BootTime now) noexcept {
     is_verifying_ = true;
     probed_size_ = ++upper_bound_;
   } else {
-    doubted_size_ = 0;
+    unconfirmed_size_ = 0;
     min_failure_attempt_count_ = UINT16_MAX;
   }
 }

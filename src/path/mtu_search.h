@@ -30,6 +30,8 @@ class MtuSearch {
   /// Returns a size above which datagrams are known to be lost. Hosts keep a reported MTU for
   /// minutes, so only the verified result of a complete search lowers it.
   [[nodiscard]] std::uint16_t get_upper_bound() const noexcept { return verified_bound_; }
+  /// Returns the size that every path carries.
+  [[nodiscard]] std::uint16_t get_min_size() const noexcept { return min_size_; }
   /// Returns whether some paths may be too narrow for `size`.
   [[nodiscard]] bool is_large(std::size_t size) const noexcept { return size > min_size_; }
 
@@ -43,7 +45,7 @@ class MtuSearch {
   [[nodiscard]] std::uint16_t get_requested_limit(BootTime now) const noexcept {
     return is_requested_ && now < raise_time_ ? limit_ : min_size_;
   }
-  /// Doubts the confirmed size. The caller must report no result of an earlier probe.
+  /// Marks the size as unconfirmed. The caller must report no result of an earlier probe.
   void restart_search(BootTime now) noexcept;
 
   struct Round {
@@ -86,6 +88,8 @@ class MtuSearch {
 
   /// Returns the size for data that follows from the results so far.
   [[nodiscard]] std::uint16_t compute_limit() const noexcept;
+  /// A path that carries `probed_size_` has lost `probe_count` probes of it.
+  void record_random_loss(std::uint16_t probe_count, BootTime now) noexcept;
   void finish_size(bool has_passed, BootTime now) noexcept;
   void raise_upper_bound() noexcept;
 
@@ -96,7 +100,7 @@ class MtuSearch {
   std::uint16_t limit_ = base_size_;
   bool is_requested_ = false;
   /// The confirmed size from before `restart_search`, until a complete search replaces it.
-  std::uint16_t doubted_size_ = 0;
+  std::uint16_t unconfirmed_size_ = 0;
   std::uint16_t verified_bound_ = max_size_;
   /// The search also probes `min_size_`. Only congestion can explain the loss of those probes.
   std::uint16_t confirmed_size_ = min_size_ - 1;

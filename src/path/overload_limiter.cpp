@@ -14,8 +14,9 @@ constexpr int kSmoothedIntervalCount = 4;
 constexpr Duration kSmoothingTime = kSmoothedIntervalCount * kInterval;
 constexpr Duration kMaxMinRttIncrease = 1ms;
 
-/// The limit rises while the queue is shorter than this.
-constexpr Duration kTargetQueueDelay = 5ms;
+/// The limit rises while the queue is below half of its full length, within these bounds.
+constexpr Duration kMinTargetQueueDelay = 2ms;
+constexpr Duration kMaxTargetQueueDelay = 5ms;
 /// The window holds the packets of this time beyond the round trip. While it is full, only
 /// `kFullWindowRatio` of the limit applies, which is left for the light origins.
 constexpr Duration kWindowDelay = 50ms;
@@ -33,6 +34,8 @@ constexpr double kMaxOriginCostRate = 16e9;
 constexpr Duration kHalvingTime = 200ms;
 constexpr Duration kLastingOverloadTime = 1500ms;
 constexpr double kMaxOverloadFactor = 32;
+/// A sender that delivers fewer packets per second cannot be the cause of an overload.
+constexpr double kMinLimitedRate = 200;
 
 /// The part of the unlimited rate that the limit preserves until the congestion has ended.
 constexpr double kReducedRatio = 0.875;
@@ -83,9 +86,11 @@ void OverloadLimiter::refill_tokens(BootTime now) noexcept {
     const bool is_regular =
         interval_start_time_ >= std::max(congestion_start_time_, stall_time_) + kSmoothingTime &&
         now < interval_start_time_ + 2 * kInterval;
-    const bool is_full = is_regular && has_queue(smoothed_rates_.delivered + smoothed_rates_.lost,
-                                                 kTimestampTolerance / 2);
-    token_count_ = is_full ? 0 : HUGE_VAL;
+    // The rate lags behind flows that have just moved here, so the round trip must confirm a queue.
+    const double rate = std::max(smoothed_rates_.delivered + smoothed_rates_.lost, kMinLimitedRate);
+    const bool is_too_long =
+        queue_delay_ > 2 * kMaxQueueDelay && has_queue(rate, kTimestampTolerance / 2);
+    token_count_ = is_regular && is_too_long ? 0 : HUGE_VAL;
   }
   refill_time_ = now;
 }
@@ -102,10 +107,11 @@ bool OverloadLimiter::record_deliveries(std::uint32_t packet_count, const PathQu
   // Most of an interval must show the effect of the previous adjustment.
   const Duration elapsed = now - interval_start_time_;
   const std::optional<Duration> round_trip = quality.get_round_trip();
-  if (elapsed < kInterval + (has_limit ? 2 * min_rtt_ : 0s) || !round_trip) return false;
+  if (!round_trip || elapsed < kInterval + (has_limit ? min_rtt_ + *round_trip : 0s)) return false;
   interval_start_time_ = now;
   if (quality.is_own_worker_starved() || elapsed > 2 * kInterval) stall_time_ = now;
   min_rtt_ = std::min(quality.get_min_rtt(), min_rtt_ + (has_limit ? 0s : kMaxMinRttIncrease));
+  queue_delay_ = *round_trip - min_rtt_;
   if (!is_active(now)) {
     if (*round_trip > quality.get_min_rtt() + kMaxQueueDelay) activate(now);
     return false;
@@ -120,7 +126,7 @@ bool OverloadLimiter::record_deliveries(std::uint32_t packet_count, const PathQu
   counts_ = {};
   const double origin_cost_rate = origins_.finish_interval() / to_seconds(elapsed);
   if (is_limiting()) {
-    adjust_limit(rates, *round_trip - min_rtt_, now);
+    adjust_limit(rates, now);
   } else {
     measure_overload(rates, origin_cost_rate, elapsed, now);
   }
@@ -150,15 +156,15 @@ void OverloadLimiter::measure_overload(const Counts& rates, double origin_cost_r
   const double halving_count = std::log2(kMaxOriginCostRate / (1 + origin_cost_rate));
   if (!is_lossy || now < congestion_start_time_ + halving_count * kHalvingTime) return;
   // A peer that answers probes but takes hardly any packet has failed, and its rate says nothing.
-  if (kMaxOverloadFactor * unlimited_rate_ <= smoothed_rates_.offered)
+  if (unlimited_rate_ <= std::max(smoothed_rates_.offered / kMaxOverloadFactor, kMinLimitedRate))
     return enter_phase(Phase::kMeasuring, now);
   enter_phase(Phase::kReducing, now);
+  target_queue_delay_ = std::clamp(queue_delay_ / 2, kMinTargetQueueDelay, kMaxTargetQueueDelay);
   limit_ = kReducedRatio * unlimited_rate_;
   limit_increase_ = 0;
 }
 
-void OverloadLimiter::adjust_limit(const Counts& rates, Duration queue_delay,
-                                   BootTime now) noexcept {
+void OverloadLimiter::adjust_limit(const Counts& rates, BootTime now) noexcept {
   const bool is_congested = rates.lost > kMaxLossRatio * rates.delivered ||
                             has_queue(smoothed_rates_.delivered, kMaxQueueDelay);
   if (has_dropped_ || is_congested) idle_time_ = now + kIdleTimeout;
@@ -171,10 +177,11 @@ void OverloadLimiter::adjust_limit(const Counts& rates, Duration queue_delay,
     // Beside a flood, deliveries fall in proportion to the limit, which therefore rises again.
     limit_ *= std::min(reduced_rate / (1 + rates.delivered), has_dropped_ ? 2.0 : 1.0);
     limit_ = std::max(limit_, reduced_rate);
-  } else if (is_congested || (queue_delay > kTargetQueueDelay && rates.delivered < limit_)) {
+  } else if (is_congested || (queue_delay_ > target_queue_delay_ && rates.delivered < limit_)) {
     // Among the senders that share a bottleneck, those above their reduced rate yield first.
     if (limit_ > reduced_rate || now > congestion_start_time_ + kSmoothingTime)
-      limit_ *= is_congested ? kCongestionDecreaseFactor : kQueueDecreaseFactor;
+      limit_ = std::max(kCongestionDecreaseFactor * limit_,
+                        is_congested ? 0 : kQueueDecreaseFactor * rates.delivered);
     limit_increase_ = 0;
   } else if (has_dropped_) {
     // However low the limit is, it reaches the offered rate within seconds.

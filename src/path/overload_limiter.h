@@ -14,6 +14,10 @@ class OverloadLimiter {
   /// Returns whether each packet for the peer must pass `admit_packet`.
   [[nodiscard]] bool is_active(BootTime now) const noexcept { return now < idle_time_; }
   [[nodiscard]] bool is_limiting() const noexcept { return phase_ != Phase::kMeasuring; }
+  /// Returns whether the peer can take no further traffic.
+  [[nodiscard]] bool is_full(BootTime now) const noexcept {
+    return is_active(now) && (is_limiting() || token_count_ <= 0);
+  }
   [[nodiscard]] bool is_heavy(OriginKey origin) const noexcept { return origins_.is_heavy(origin); }
 
   /// Follows each resend that exceeds the budget. A limit starts only if that continues.
@@ -59,7 +63,7 @@ class OverloadLimiter {
   /// `rates` are those of the latest interval.
   void measure_overload(const Counts& rates, double origin_cost_rate, Duration elapsed,
                         BootTime now) noexcept;
-  void adjust_limit(const Counts& rates, Duration queue_delay, BootTime now) noexcept;
+  void adjust_limit(const Counts& rates, BootTime now) noexcept;
   void enter_phase(Phase phase, BootTime now) noexcept;
 
   std::int64_t unacknowledged_count_ = 0;
@@ -79,6 +83,8 @@ class OverloadLimiter {
   double limit_increase_ = 0;
   /// Unlike that of `PathQuality`, it excludes a queue that has lasted for seconds.
   Duration min_rtt_ = kTimestampTolerance;
+  Duration queue_delay_{};
+  Duration target_queue_delay_{};
   BootTime interval_start_time_;
   BootTime exhaustion_time_;
   /// When either end last lacked CPU time.

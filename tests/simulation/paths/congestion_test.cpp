@@ -68,8 +68,12 @@ TEST_P(IsolationTest, OnlyHeavySendersLosePackets) {
 INSTANTIATE_TEST_SUITE_P(Congestion, IsolationTest, testing::ValuesIn(kOverloads),
                          get_scenario_name);
 
-TEST(CongestionTest, LimitFollowsTheCapacityAndEndsWithTheOverload) {
-  CongestedNetwork congested(take_random_seed(), {.name = "CapacitySteps"});
+/// The parameter is the packet size.
+class CapacityStepTest : public testing::TestWithParam<std::uint16_t> {};
+
+TEST_P(CapacityStepTest, LimitFollowsTheCapacityAndEndsWithTheOverload) {
+  CongestedNetwork congested(take_random_seed(),
+                             {.name = "CapacitySteps", .packet_size = GetParam()});
   congested.send_load(4s);
   for (const double link_capacity : {0.3, 0.6}) {
     congested.link_capacity = link_capacity;
@@ -80,6 +84,8 @@ TEST(CongestionTest, LimitFollowsTheCapacityAndEndsWithTheOverload) {
 
   EXPECT_NEAR(congested.measure_load(1s).goodput, 2.05, 0.01);
 }
+
+INSTANTIATE_TEST_SUITE_P(Congestion, CapacityStepTest, testing::Values(1000, 1400));
 
 const CongestionScenario kFloods[] = {
     {.name = "Flood40", .heavy_load = 1, .native_load = 0.4, .packet_size = 1400},
