@@ -60,7 +60,10 @@ bool SiblingRing::try_delegate_packet(const BatchContext& context, StampedPacket
   if (relay_count >= std::min<std::size_t>(siblings.size(), Stamp::kMaxRelayCount)) return false;
   packet.stamp.set_relay_count(relay_count + 1);
   packet.stamp.bits = (packet.stamp.bits | Stamp::kResent) & ~Stamp::kDiverted;
-  if (try_pass_packet(context, siblings, packet)) return true;
+  // The last router of the ring also gets the diverted copies, and so delivers only one of all.
+  for (std::size_t index = siblings.size(); index-- > 0;) {
+    if (try_pass_packet(context, siblings.subspan(index, 1), packet)) return true;
+  }
   // Delivery by this router would lose the packet, so it waits for a sibling that may only stall.
   const auto sibling = std::ranges::find_if(siblings, &Neighbor::is_ready);
   if (sibling == siblings.end()) return false;
