@@ -100,6 +100,14 @@ class alignas(2 * kCacheLineSize) Channel {
   }
 
   /// An ordinary packet needs only the first two cache lines.
+  /// A poll shows that the peer misses acknowledgements, perhaps because some paths have failed.
+  void request_path_check(BootTime now) noexcept {
+    if (now < path_check_time_ + std::chrono::seconds(1)) return;
+    path_check_time_ = now;
+    is_path_check_due_ = true;
+  }
+  [[nodiscard]] bool take_path_check() noexcept { return std::exchange(is_path_check_due_, false); }
+
   Neighbor& neighbor;
   HeaderTemplate header_template;
   FrameQuota frame_quota;
@@ -114,7 +122,9 @@ class alignas(2 * kCacheLineSize) Channel {
 
   /// The channel is in the table's list of those that may have a deadline.
   bool is_active_ = false;
+  bool is_path_check_due_ = false;
   std::uint8_t probe_path_index_ = 0;
+  BootTime path_check_time_;
 };
 
 }  // namespace zanmere

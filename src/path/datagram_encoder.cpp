@@ -8,15 +8,23 @@ void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channe
   if (whole.data == nullptr) return counters_.count_drops(DropReason::kSendFailed, 1);
   counters_.fragmented_count.add(1);
   prepare_channel(context, channel, packet.measure_datagram());
-  const std::size_t max_size =
-      channel.outgoing.get_mtu_search().get_limit() - kTagHeaderSize - sizeof(FragmentHeader);
+  split_packet(context, channel, path_index, whole, /*is_redundant=*/false);
+}
+
+void DatagramEncoder::split_packet(const BatchContext& context, Channel& channel,
+                                   unsigned path_index, const PooledBytes& whole,
+                                   bool is_redundant) {
+  const MtuSearch& search = channel.outgoing.get_mtu_search();
+  const std::size_t max_size = (is_redundant ? search.get_min_size() : search.get_limit()) -
+                               kTagHeaderSize - sizeof(FragmentHeader);
   FragmentHeader fragment{static_cast<std::uint16_t>(whole.size), 0,
                           static_cast<std::uint8_t>((whole.size + max_size - 1) / max_size)};
   for (; fragment.index < fragment.count; ++fragment.index) {
-    Plan& plan =
-        add_datagram(channel, DatagramType::kFragment, path_index,
-                     sizeof fragment + fragment.get_size(), get_traffic_class(packet.bytes));
+    Plan& plan = add_datagram(channel, DatagramType::kFragment, path_index,
+                              sizeof fragment + fragment.get_size(),
+                              get_traffic_class(whole.get_bytes().subspan(kStampSize)));
     plan.stamped_packet = whole.data;
+    plan.is_retained = !is_redundant && fragment.index == 0;
     plan.fragment = fragment;
   }
   if (bundler_.is_full()) send_batch(context);
@@ -43,9 +51,11 @@ void DatagramEncoder::add_acknowledgement(const BatchContext& context, Channel& 
   header.worker_count = config_.worker_count;
   header.clock_step_ms = std::clamp<std::int64_t>(context.clock_step / std::chrono::milliseconds(1),
                                                   INT16_MIN, INT16_MAX);
-  // A router without data for the peer does not learn which paths fail. The step of 5 mixes the
-  // preferred paths with the spare ones.
-  const std::uint8_t path_index = channel.outgoing.select_path(5 * path_rotation, kMaxPathCount);
+  // The failed paths of a channel without data may be outdated, so some acknowledgements ignore
+  // them. The step of 5 mixes the preferred paths with the spare ones.
+  const unsigned path_index = path_rotation % 3 == 0
+                                  ? 5 * path_rotation % kMaxPathCount
+                                  : channel.outgoing.select_path(5 * path_rotation, kMaxPathCount);
   add_datagram(channel, DatagramType::kAcknowledgement, path_index,
                stream.measure_acknowledgement());
   acknowledgements_.append_item({&stream, header});
@@ -149,18 +159,17 @@ void DatagramEncoder::finish_datagram(const BatchContext& context, const Plan& p
   prepare_channel(context, channel, datagram.size);
   write_header(context, channel.header_template, plan.type, channel.outgoing.get_next_position(),
                bytes, job);
-  const bool is_first_fragment = plan.type == DatagramType::kFragment && plan.fragment.index == 0;
   SentDatagram& record = record_datagram(context.now.boot, channel, datagram.size, plan.path_index,
-                                         is_first_fragment ? 1 : datagram.packet_count);
+                                         plan.is_retained ? 1 : datagram.packet_count);
   if (plan.type == DatagramType::kData) {
     if (retention_pool_.reserve_bytes(datagram.size)) retain_payload(datagram.size, job, record);
   } else if (plan.type == DatagramType::kProbe) {
     record.is_size_probe = plan.is_size_probe;
-  } else if (is_first_fragment) {
+  } else if (plan.is_retained) {
     record.packet_data = plan.stamped_packet;
     record.packet_data_size = plan.fragment.total_size;
   } else {
-    // The receiver acknowledges only the first fragment.
+    // The receiver acknowledges only the first fragment, and a redundant copy has no timeout.
     record.is_acknowledged = true;
     record.size = 0;
   }

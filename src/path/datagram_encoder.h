@@ -45,6 +45,11 @@ class DatagramEncoder {
     return true;
   }
 
+  /// Adds the stamped packet `whole` in fragments. A redundant copy uses the size that every path
+  /// carries, is not retained, and must follow a packet of the same channel.
+  void split_packet(const BatchContext& context, Channel& channel, unsigned path_index,
+                    const PooledBytes& whole, bool is_redundant);
+
   /// Adds an empty probe or, with a `size`, one of the MTU search.
   void add_probe(const BatchContext& context, Channel& channel, unsigned path_index,
                  std::optional<std::uint16_t> size = std::nullopt);
@@ -77,6 +82,8 @@ class DatagramEncoder {
     DatagramType type{};
     std::uint8_t path_index = 0;
     bool is_size_probe = false;
+    /// This fragment's record owns `stamped_packet`.
+    bool is_retained = false;
     FragmentHeader fragment;
   };
 

@@ -67,6 +67,20 @@ void Dispatcher::dispatch_exceptional_packet(const BatchContext& context, Route&
   send_packet(context, router, packet);
 }
 
+void Dispatcher::send_redundant_copy(const BatchContext& context, const Neighbor& router,
+                                     const StampedPacket& packet, unsigned path_offset) {
+  Channel* channel = router.find_usable_channel(packet.stamp.get_lane());
+  if (channel == nullptr) return;
+  const PooledBytes copy = copy_stamped_packet(packet, neighbors_.get_retention_pool());
+  if (copy.data == nullptr) return;
+  release_after_batch(neighbors_.get_retention_pool(), copy);
+  counters_.resent_count.add(1);
+  const unsigned path_index = channel->outgoing.select_path(
+      (packet.flow_hash >> 8) % router.get_path_count() + path_offset + kMaxPathCount / 2,
+      kMaxPathCount);
+  encoder_.split_packet(context, *channel, path_index, copy, /*is_redundant=*/true);
+}
+
 bool Dispatcher::admit_packet(const BatchContext& context, Neighbor& router,
                               const StampedPacket& packet, bool is_resend) {
   const BootTime now = context.now.boot;
@@ -77,7 +91,7 @@ bool Dispatcher::admit_packet(const BatchContext& context, Neighbor& router,
   }
   // Until a limit starts, the flows of one slow router can still move to the others.
   const auto has_capacity = [&](const Neighbor* other) {
-    return other->get_health() == Health::kReady && !other->limiter.is_active(now);
+    return other->get_health() == Health::kReady && !other->limiter.is_full(now);
   };
   if (!router.limiter.is_limiting() &&
       std::ranges::any_of(router.get_route().get_routers(), has_capacity)) {

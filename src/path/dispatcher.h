@@ -50,6 +50,10 @@ class Dispatcher {
       handle_missing_path(context, router, packet);
   }
 
+  /// Follows `send_packet` with a copy on another path, which is never resent. It has datagrams of
+  /// its own, so it also passes a path whose MTU has fallen.
+  void send_redundant_copy(const BatchContext& context, const Neighbor& router,
+                           const StampedPacket& packet, unsigned path_offset);
   /// Tries the steps 2 and 3 for a packet whose next hop is `router`.
   bool try_relay_packet(const BatchContext& context, const Neighbor& router, StampedPacket packet,
                         unsigned path_offset);
@@ -100,8 +104,10 @@ class Dispatcher {
         [[unlikely]] {
       report_mtu(context, *channel, packet);
     }
-    const unsigned path_index = channel->outgoing.select_path((packet.flow_hash >> 8) + path_offset,
-                                                              router.get_path_count());
+    const unsigned usual_index =
+        channel->outgoing.select_path(packet.flow_hash >> 8, router.get_path_count());
+    const unsigned path_index =
+        channel->outgoing.select_path(usual_index + path_offset, kMaxPathCount);
     encoder_.add_packet(context, *channel, path_index, packet);
     return true;
   }

@@ -30,6 +30,8 @@ struct ForwarderConfig {
   std::uint32_t worker_count = 1;
   /// Limit on outer IP packets, from 1,280 to 65,535. Discovery can only lower it.
   std::size_t path_mtu = 1500;
+  /// From this rate to one peer on, the flows use several source ports.
+  std::uint64_t multipath_threshold_mbps = 1000;
   bool use_bundles = true;
   /// The `outside` endpoint also takes bare packets, because the router has no upstream link.
   bool accepts_bare_datagrams = true;

@@ -10,8 +10,6 @@ namespace {
 /// A shorter silence, such as a stall, does not show in readiness and status.
 constexpr Duration kUnreachableTime = std::chrono::seconds(1);
 constexpr Duration kStarvationMargin = std::chrono::milliseconds(30);
-/// More loss may mean that one of several equal-cost links is full.
-constexpr float kMaxStarvedLossRatio = 0.05;
 
 }  // namespace
 
@@ -53,12 +51,7 @@ void Neighbor::record_acknowledgement(const AcknowledgementHeader& header,
 
 void Neighbor::record_acknowledgement_delay(BootTime send_time, BootTime now) noexcept {
   silence_timeout_.record_acknowledgement(send_time, quality.get_min_rtt(), now);
-  // A change reorders packets once, so the threshold has a hysteresis.
-  const Duration threshold = quality.get_timeout() + (is_starved_ ? Duration() : kStarvationMargin);
-  const bool is_peer_late = silence_timeout_.get_duration() > threshold;
-  are_both_starved_ = quality.is_own_worker_starved() && is_peer_late;
-  is_starved_ = (quality.is_own_worker_starved() || is_peer_late) &&
-                quality.get_loss_ratio(now) < kMaxStarvedLossRatio;
+  is_late_ = silence_timeout_.get_duration() > quality.get_timeout() + kStarvationMargin;
 }
 
 void Neighbor::record_silence(BootTime now) noexcept {

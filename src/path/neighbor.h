@@ -27,9 +27,8 @@ class Neighbor {
 
   /// Returns 0 until the peer's endpoint has acknowledged a probe.
   [[nodiscard]] std::uint8_t get_worker_count() const noexcept { return worker_count_; }
-  /// Returns how many paths each channel uses while they work. It is a power of 2. A peer that
-  /// lacks CPU time gets one, because its packets then fill fewer datagrams.
-  [[nodiscard]] unsigned get_path_count() const noexcept { return is_starved_ ? 1 : path_count_; }
+  /// Returns how many paths each channel uses while they work. It is a power of 2.
+  [[nodiscard]] unsigned get_path_count() const noexcept { return path_count_; }
   /// Returns null unless the channel that carries `lane` may be sent packets.
   [[nodiscard]] Channel* find_usable_channel(std::uint8_t lane) const noexcept {
     if (worker_count_ == 0) return nullptr;
@@ -61,6 +60,7 @@ class Neighbor {
   [[nodiscard]] BootTime get_last_reception_time() const noexcept { return last_reception_time_; }
 
   void record_probe(BootTime now) noexcept { last_probe_time_ = now; }
+  void record_delivered_bytes(std::uint64_t size) noexcept { delivered_size_ += size; }
   void record_reception(BootTime now) noexcept { last_reception_time_ = now; }
   /// `is_current` is that of `OutgoingStream::Progress`. Only then does a failure end.
   void record_acknowledgement(const AcknowledgementHeader& header, bool is_current) noexcept;
@@ -84,9 +84,14 @@ class Neighbor {
     return acknowledgement_position_++;
   }
 
-  /// Returns whether the peer and this worker were both often late at the last acknowledgement. A
-  /// timeout is then probably false, and speculative resends would sustain the lack of CPU time.
-  [[nodiscard]] bool are_both_starved() const noexcept { return are_both_starved_; }
+  /// These return whether the peer or this worker, or both, were often late at the last
+  /// acknowledgement. A timeout is then probably false.
+  [[nodiscard]] bool is_starved() const noexcept {
+    return is_late_ || quality.is_own_worker_starved();
+  }
+  [[nodiscard]] bool are_both_starved() const noexcept {
+    return is_late_ && quality.is_own_worker_starved();
+  }
   /// Returns after how long a silence of the peer counts as a failure.
   [[nodiscard]] Duration get_failure_timeout() const noexcept;
 
@@ -107,14 +112,14 @@ class Neighbor {
   Route* route_ = nullptr;
   /// All channels below this index exist.
   std::uint8_t worker_count_ = 0;
-  std::uint8_t path_count_ = kMaxPathCount;
+  std::uint8_t path_count_ = 1;
   bool is_ready_ = false;
-  /// The peer or this worker is often late, although the paths lose nothing.
-  bool is_starved_ = false;
-  bool are_both_starved_ = false;
+  bool is_late_ = false;
   std::uint8_t retention_time_ = 0;
   /// By the index of the peer's worker.
   boost::container::small_vector<std::unique_ptr<Channel>, 8> channels_;
+  /// The bytes that the peer has acknowledged since the path count was last updated.
+  std::uint64_t delivered_size_ = 0;
   NeighborKey key_;
   Endpoint endpoint_;
   SilenceTimeout silence_timeout_;

@@ -137,13 +137,22 @@ void NeighborTable::create_channel(Neighbor& neighbor, std::size_t worker_index)
 
 void NeighborTable::set_worker_count(Neighbor& neighbor, std::uint8_t worker_count) {
   neighbor.worker_count_ = worker_count;
-  // Only packets of one path share a datagram, so the channels divide the paths among them. Each
-  // keeps two, to tell a failed path from a failed peer.
-  const unsigned channel_count = std::max<unsigned>(worker_count, own_worker_count_);
-  neighbor.path_count_ = std::max(std::bit_floor(kMaxPathCount / channel_count), 2U);
+  update_path_count(neighbor);
   neighbor.get_route().request_check();
   for (std::size_t index = 0; index < worker_count; ++index)
     assign_source_ports(get_channel(neighbor, index));
+}
+
+// Only packets of one path share a datagram and a system call, so further paths cost CPU time. They
+// are used only at rates that could fill one of several equal-cost links.
+void NeighborTable::update_path_count(Neighbor& neighbor) const noexcept {
+  // A change can reorder packets, so the threshold has a hysteresis.
+  const std::uint64_t threshold = multipath_byte_rate_ / (neighbor.path_count_ > 1 ? 4 : 1);
+  const unsigned channel_count = std::max<unsigned>(neighbor.worker_count_, own_worker_count_);
+  neighbor.path_count_ = neighbor.delivered_size_ * own_worker_count_ < threshold
+                             ? 1
+                             : std::max(std::bit_floor(kMaxPathCount / channel_count), 2U);
+  neighbor.delivered_size_ = 0;
 }
 
 void NeighborTable::add_waiting_route(Route& route, BootTime now) {
@@ -168,7 +177,7 @@ OutgoingStream::Loss NeighborTable::expire_datagram(Channel& channel, BootTime n
 
 void NeighborTable::rewind_neighbor(const Neighbor& neighbor, BootTime now) {
   const auto declare_lost = [&](const PooledBytes& packets, BootTime time) {
-    if (time < now - kTimestampTolerance) return retention_pool_.release_bytes(packets);
+    if (time < now - kMaxResendAge) return retention_pool_.release_bytes(packets);
     lost_packets_.push_back({.packets = packets,
                              .pool = &retention_pool_,
                              .time = time,
@@ -184,10 +193,11 @@ void NeighborTable::release_idle_resources(BootTime now) {
   retention_pool_.free_idle_blocks();
   wait_pool_.free_idle_blocks();
   for (auto& [key, route] : routes_) route.budget.decay_reserve();
-  for (const Neighbor* neighbor : neighbors_by_peer_) {
+  for (Neighbor* neighbor : neighbors_by_peer_) {
+    update_path_count(*neighbor);
     for (const auto& channel : neighbor->channels_) {
       if (!channel) continue;
-      channel->outgoing.release_acknowledged_packets(now - kTimestampTolerance, retention_pool_);
+      channel->outgoing.release_acknowledged_packets(now - kMaxResendAge, retention_pool_);
       channel->outgoing.shrink_if_sparse();
     }
   }

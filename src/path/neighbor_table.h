@@ -8,6 +8,9 @@
 
 namespace zanmere {
 
+/// A retained packet is not sent again after this time.
+constexpr Duration kMaxResendAge = kTimestampTolerance + std::chrono::milliseconds(500);
+
 /// Stamped packets that must be routed again.
 struct LostPackets {
   PooledBytes packets;
@@ -30,6 +33,7 @@ class NeighborTable {
   /// `random_seed` must be random. It determines the stream numbers.
   NeighborTable(const ForwarderConfig& config, std::uint64_t random_seed)
       : path_mtu_(config.path_mtu),
+        multipath_byte_rate_(config.multipath_threshold_mbps * 125'000),
         own_worker_count_(config.worker_count),
         next_stream_number_(random_seed),
         retention_pool_(config.recovery_memory.get_max_retained_size(),
@@ -127,7 +131,7 @@ class NeighborTable {
   [[nodiscard]] BlockPool& get_retention_pool() noexcept { return retention_pool_; }
   /// It is separate, because a waiting packet would pin a whole block of retained ones.
   [[nodiscard]] BlockPool& get_wait_pool() noexcept { return wait_pool_; }
-  /// Call it every few seconds.
+  /// Also updates the path counts. Call it every second.
   void release_idle_resources(BootTime now);
 
  private:
@@ -135,6 +139,7 @@ class NeighborTable {
   using RouteKey = std::tuple<Side, ParticipantId, RouterId>;
 
   void create_channel(Neighbor& neighbor, std::size_t worker_index);
+  void update_path_count(Neighbor& neighbor) const noexcept;
   void remove_former_neighbors(const ForwardingTable& table, BootTime now);
   /// Discards all that was learned about the endpoint. `peer` is null for a former peer.
   void reset_neighbor(Neighbor& neighbor, const Peer* peer, BootTime now);
@@ -142,6 +147,7 @@ class NeighborTable {
   void remove_empty_routes(BootTime now);
 
   std::size_t path_mtu_;
+  std::uint64_t multipath_byte_rate_;
   unsigned own_worker_count_;
   std::uint64_t next_stream_number_;
   std::uint64_t table_serial_number_ = 0;

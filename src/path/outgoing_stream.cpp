@@ -39,6 +39,8 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
         now - std::min(header.retention_time, kMaxRetentionTimeUnits) * kRetentionTimeUnit, pool);
   }
 
+  if (highest >= oldest_position_ && !datagrams_.get_item(highest).is_acknowledged)
+    acknowledged_send_time_ = datagrams_.get_item(highest).time;
   acknowledge_datagrams(acknowledgement, std::max(lowest, oldest_position_), highest + 1, now, pool,
                         progress);
   skip_acknowledged_datagrams();
@@ -101,7 +103,9 @@ bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
     return false;
   }
   const PathMask path = 1U << lost.path_index;
-  if (position >= acknowledged_end_) {
+  // An answer to one probe of a round shows that the others have failed only on their paths.
+  if (position >= acknowledged_end_ &&
+      (lost.packet_count > 0 || lost.time > acknowledged_send_time_)) {
     is_down_ = true;
     lost_probe_count_ = 0;
     timeout_position_ = position;
@@ -114,7 +118,7 @@ bool OutgoingStream::analyze_loss(const SentDatagram& lost, BootTime now) {
   }
   if ((failed_paths_ & path) != 0 || lost.size > mtu_search_.get_limit()) return false;
   // One search of the later datagrams is enough for a burst of losses.
-  if (std::exchange(last_analysis_time_, now) == now) return true;
+  if (std::exchange(last_analysis_time_, now) == now && lost.packet_count > 0) return true;
   const std::size_t carried_size = find_carried_size(lost);
   if (carried_size == 0) failed_paths_ |= path;
   if (position >= search_position_ &&

@@ -200,6 +200,8 @@ class OutgoingStream {
   /// Like `state_position_`, for the last restart of the MTU search.
   StreamPosition search_position_ = 0;
   BootTime last_analysis_time_;
+  /// When the newest acknowledged datagram was sent.
+  BootTime acknowledged_send_time_;
 };
 
 }  // namespace zanmere

@@ -7,6 +7,7 @@ using namespace std::chrono_literals;
 
 /// Shorter than the time from the last datagram of a failed peer to the first timeout.
 constexpr Duration kRecentReceptionTime = 60ms;
+constexpr Duration kConfirmedFailureTime = 1s;
 
 void publish_peer_state(const Neighbor& neighbor, Duration clock_offset) {
   neighbor.publish_reachability(neighbor.is_ready() ? Reachability::kReady
@@ -77,6 +78,7 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
   }
   if (progress.oldest_send_time)
     neighbor.record_acknowledgement_delay(*progress.oldest_send_time, now.boot);
+  neighbor.record_delivered_bytes(progress.byte_count);
   congestion_detector_.record_deliveries(progress.datagram_count, now.boot);
   const bool has_become_congested =
       header.is_congested != 0 && neighbor.quality.clear_weight(now.boot);
@@ -134,7 +136,8 @@ void PathMonitor::send_acknowledgements(const BatchContext& context, Channel& ch
   // Without new datagrams, an acknowledgement only announces the readiness.
   const bool is_announcement = !timer.has_new_datagrams();
   const bool is_congested = congestion_detector_.is_congested(now);
-  const unsigned copy_count = is_congested ? 1 : timer.get_copy_count();
+  const unsigned copy_count =
+      is_congested && !sender.get_peer().is_sibling() ? 1 : timer.get_copy_count();
   timer.record_acknowledgement(now);
   PeerState& state = *sender.get_peer().state;
   for (IncomingStream& stream : channel.incoming.get_streams()) {
@@ -192,8 +195,8 @@ void PathMonitor::expire_datagram(Channel& channel, BootTime now) {
 
   const auto [datagram, is_unexpected, is_reported] = neighbors_.expire_datagram(channel, now);
   if (datagram.packet_count > 0) neighbor.quality.record_loss(is_unexpected, now);
-  // A silent peer has probably failed, which says nothing about the own link.
-  if (now < neighbor.get_last_reception_time() + kRecentReceptionTime)
+  // A silent or unready peer has probably failed, which says nothing about the own link.
+  if (neighbor.is_ready() && now < neighbor.get_last_reception_time() + kRecentReceptionTime)
     congestion_detector_.record_loss(neighbor.get_peer().owner, now);
   if (neighbor.quality.get_weight(now) != previous_weight ||
       stream.get_failed_paths() != previous_failed_paths) {
@@ -204,14 +207,17 @@ void PathMonitor::expire_datagram(Channel& channel, BootTime now) {
 
   if (!neighbor.get_failure_time()) prober_.advance_poll_time(now);
   neighbor.record_silence(now);
+  // Copies would prolong a lack of CPU time or a congestion of the own link, and both cause false
+  // timeouts. The rewind then waits until the peer has been silent for far longer.
+  const bool is_trusted =
+      is_unexpected && !neighbor.is_starved() && !congestion_detector_.is_congested(now);
+  if (is_trusted || now > neighbor.get_last_reception_time() + kConfirmedFailureTime)
+    neighbors_.rewind_neighbor(neighbor, now);
   if (!is_unexpected) return;
   // This timeout has taken the channel down.
   counters_.failover_count.add(was_usable && route.get_routers().size() > 1);
   route.record_failure(neighbor, now);
   if (route.is_waiting()) neighbors_.add_waiting_route(route, now);
-  if (neighbor.are_both_starved()) return;
-  // Silence on a congested own link is no sign of a failure, and more copies would prolong it.
-  if (!congestion_detector_.is_congested(now)) neighbors_.rewind_neighbor(neighbor, now);
 }
 
 }  // namespace zanmere

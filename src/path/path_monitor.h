@@ -33,6 +33,7 @@ class PathMonitor {
       channel.acknowledgement_timer.record_datagram(interval);
     } else {
       channel.acknowledgement_timer.record_probe();
+      if (header.type == DatagramType::kAcknowledgement) channel.request_path_check(now);
     }
     neighbors_.activate_channel(channel, channel.acknowledgement_timer.get_deadline());
   }

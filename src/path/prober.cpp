@@ -84,6 +84,10 @@ void Prober::probe_siblings(const BatchContext& context, const Route& route, boo
 
 BootTime Prober::probe_channel(const BatchContext& context, Channel& channel) {
   OutgoingStream& stream = channel.outgoing;
+  // The own data shows which paths work, but a router that only receives must probe them.
+  if (channel.take_path_check() && !channel.neighbor.is_starved() &&
+      channel.neighbor.get_peer().link.sending_seed_index)
+    probe_paths(context, channel, kAllPaths);
   if (stream.is_down()) return BootTime::max();
   const unsigned path_count = channel.neighbor.get_path_count();
   if (MtuSearch& search = stream.get_mtu_search();

@@ -24,7 +24,7 @@ class Prober {
       update_route(context, route);
   }
 
-  /// Sends the channel's due MTU probes and tail probe. Returns when the next is due.
+  /// Sends the channel's due path probes, MTU probes and tail probe. Returns when the next is due.
   BootTime probe_channel(const BatchContext& context, Channel& channel);
 
   /// Probes some peers whatever the traffic, for readiness and status.

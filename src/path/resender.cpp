@@ -11,12 +11,20 @@ constexpr unsigned kRewoundResendCount = 7;
 /// Later resends wait for `kResendBackoff`, which gives the traffic time to leave a congested link.
 constexpr unsigned kMaxPromptResendCount = 2;
 constexpr Duration kResendBackoff = 200ms;
-/// Only a pause of this process makes a retained packet this old.
-constexpr Duration kMaxResendAge = kTimestampTolerance + 500ms;
 /// Most acknowledged packets have arrived, so their copies must not overload the other borders.
 /// They leave at up to `kRewindSpeed` times their original rate, and this far apart.
 constexpr Duration kMinRewindInterval = 8us;
 constexpr int kRewindSpeed = 4;
+
+/// Returns whether a border should relay a lost packet although `router` answers. A router or a
+/// path can pass probes and refuse packets, and a sibling may have a better one.
+bool needs_relay(const Neighbor& router, unsigned resend_count, BootTime now) {
+  const auto is_down = [](const Neighbor* other) { return other->get_health() == Health::kDown; };
+  if (router.limiter.is_active(now) && router.limiter.is_limiting()) return false;
+  return (resend_count > kMaxPromptResendCount && resend_count % 2 == 1) ||
+         (router.get_health() == Health::kUnready &&
+          std::ranges::any_of(router.get_route().get_routers(), is_down));
+}
 
 }  // namespace
 
@@ -118,14 +126,17 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
   const bool follows_flow =
       &router != receiver && (stamp.get_resend_count() == 1 || lost.was_acknowledged);
   const unsigned path_offset = follows_flow ? 0 : stamp.get_resend_count();
-  // An unready router may refuse all packets, and a sibling may reach one that is down from here.
-  const auto is_down = [](const Neighbor* other) { return other->get_health() == Health::kDown; };
-  if (router.get_health() == Health::kUnready && !route->is_sibling() &&
-      std::ranges::any_of(route->get_routers(), is_down) &&
+  const BootTime now = context.now.boot;
+  if (!lost.was_acknowledged && needs_relay(router, stamp.get_resend_count(), now) &&
       dispatcher_.try_relay_packet(context, router, packet, path_offset)) {
     return;
   }
   dispatcher_.send_packet(context, router, packet, path_offset);
+  // Few packets are lost twice, so this costs little, and it shortens the longest delays.
+  if (stamp.get_resend_count() > 1 && !lost.was_acknowledged && !router.limiter.is_active(now) &&
+      !congestion_detector_.is_congested(now)) {
+    dispatcher_.send_redundant_copy(context, router, packet, path_offset);
+  }
 }
 
 bool Resender::try_charge_resend(const BatchContext& context, BootTime send_time, Route& route,

@@ -20,6 +20,7 @@ struct DataPlaneConfig {
   std::size_t worker_count = 1;
   /// Limit on outer IP packets.
   std::size_t path_mtu = 1500;
+  std::uint64_t multipath_threshold_mbps = 1000;
   bool use_offload = true;
   /// For all workers together. 0 selects a size that fits the host.
   std::size_t recovery_memory_mib = 0;

@@ -54,7 +54,7 @@ def test_outer_congestion_mark_reaches_the_receiver_across_borders(testbed):
 
 @pytest.mark.parametrize("outer_version, field", [(4, "source"), (6, "source"), (6, "flow_label")])
 def test_flows_of_one_worker_spread_over_equal_cost_paths(testbed, field):
-    pair = testbed.build_pair()
+    pair = testbed.build_pair(multipath_threshold_mbps=0)
     flows = create_flows(pair.alpha.host, pair.beta.host, count=64)
 
     with LinkCapture(testbed.west.core) as capture:

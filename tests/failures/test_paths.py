@@ -21,8 +21,12 @@ PACKET_RATE = 2000
 pytestmark = pytest.mark.usefixtures("require_namespaces")
 
 
-def create_traffic(lab):
-    lab.up("--shape", "2x1x1", "--workers", 2, "--skew-ms", 500)
+def create_traffic(lab, settings=""):
+    lab.run("create", "--shape", "2x1x1", "--workers", 2, "--skew-ms", 500)
+    for router in list_routers(lab):
+        path = lab.get_config_path(router)
+        path.write_text(settings + path.read_text())
+    lab.up()
     first, second = members = lab.list_nodes("member")
     flows = create_flows([(first, second), (second, first)] * PAIR_REPEAT_COUNT)
     return Traffic(members, flows, PACKET_RATE)
@@ -58,7 +62,7 @@ def test_one_way_cut_loses_nothing(lab, alliance, receiver_kind, receiver_allian
 @pytest.mark.parametrize("kind", ["member", "border"])
 @pytest.mark.parametrize("port_count", [1, 3, 6])
 def test_blocked_source_ports_lose_nothing(lab, kind, port_count):
-    with create_traffic(lab) as traffic:
+    with create_traffic(lab, "multipath_threshold_mbps = 0\n" * (port_count > 1)) as traffic:
         senders = lab.list_nodes(kind)
         ports = [port for sender in senders for port in find_data_ports(sender, port_count)]
         match = match_datagrams(senders, list_routers(lab))

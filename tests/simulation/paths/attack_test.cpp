@@ -86,7 +86,8 @@ TEST_P(AttackTest, DroppingDelayingAndReplayingDuplicatesNothing) {
   network_.faults.clear();
   scheduler_.run_for(kMaxReplayDelay);
   network_.send_traffic(1s, kInterval);
-  EXPECT_EQ(network_.count_lost_packets(), lost_count) << "packets are lost after the attack";
+  EXPECT_EQ(network_.count_lost_packets(), lost_count)
+      << "packets are lost after the attack" << network_.describe_drops();
 }
 
 INSTANTIATE_TEST_SUITE_P(Recovery, AttackTest, testing::Range(0, 20));

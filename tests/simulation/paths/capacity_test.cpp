@@ -99,7 +99,7 @@ TEST(CapacityTest, UnequalBordersEachGetWhatTheyCanCarry) {
   EXPECT_LT(measurement.move_count, kLightFlowCount / 10);
 }
 
-TEST(CapacityTest, LightFlowsMakeRoomForHeavyOnes) {
+TEST(CapacityTest, LightFlowsAreMovedForHeavyOnes) {
   BorderNetwork network(std::vector(6, 1500));
   // Each of three flows takes 30% of a border's capacity.
   const std::uint64_t first_heavy_flow = network.scheduler.draw_number(kLightFlowCount);
@@ -168,10 +168,34 @@ TEST(CapacityTest, LosingOrAddingOneOfSixteenBordersMovesOnlyItsOwnFlows) {
   EXPECT_EQ(network.count_lost_packets(), 0);
 }
 
+TEST(CapacityTest, OnlyRatesAboveTheThresholdUseSeveralPaths) {
+  PathNetwork network(0, {.router_counts = {1, 1, 1, 1, 1, 1}, .multipath_threshold_mbps = 30});
+  std::set<std::uint8_t> paths;
+  network.faults.emplace_back([&](Transmission& sent) {
+    if (sent.sender.stage == 0 && sent.datagram.has_packets())
+      paths.insert(sent.datagram.source_port_index);
+  });
+  network.is_one_way = true;
+  network.packet_sizes = {1200};
+  network.scheduler.run_for(4s);
+  const auto count_paths = [&](Duration interval) {
+    network.send_traffic(2s, interval);
+    paths.clear();
+    network.send_traffic(100ms, interval);
+    return paths.size();
+  };
+  // These are 10, 40 and 2 Mbit/s.
+  EXPECT_EQ(count_paths(1ms), 1);
+  EXPECT_EQ(count_paths(240us), kMaxPathCount);
+  EXPECT_EQ(count_paths(5ms), 1);
+}
+
 TEST(CapacityTest, WorkersOfABorderDoNotMultiplyItsPaths) {
   std::set<std::size_t> worker_counts;
-  for (std::uint64_t seed = 0; worker_counts.size() < 4; ++seed) {
-    PathNetwork network(seed, {.router_counts = {1, 1, 1, 1, 1, 1}, .max_worker_count = 4});
+  for (std::uint64_t random_seed = 0; worker_counts.size() < 4; ++random_seed) {
+    PathNetwork network(random_seed, {.router_counts = {1, 1, 1, 1, 1, 1},
+                                      .max_worker_count = 4,
+                                      .multipath_threshold_mbps = 0});
     const PathRouter& border = network.get_router(kStage, 0);
     if (!worker_counts.insert(border.workers.size()).second) continue;
     // Packets share a datagram only if they share a path.

@@ -149,8 +149,6 @@ TEST_P(MemberRouterTest, UnnoticedRestartLosesNothing) {
   scheduler_.run_for(5s);
   network_.start_router(router_);
   network_.allow_copies(router_, 3s);
-  // A delegated packet and a diverted copy of it can end at two different siblings.
-  network_.allow_copies(network_.sibling, 3s);
   scheduler_.run_for(1550ms);
   network_.send_traffic(500ms, kInterval);
 }
@@ -230,8 +228,6 @@ TEST_P(DoubleFaultTest, RouterFailureAroundABorderFaultLosesNothing) {
   MemberNetwork network(random_seed, round_trip_ms * 1ms);
   Scheduler& scheduler = network.scheduler;
   PathRouter& border = network.get_router(3 + scheduler.draw_number(2), scheduler.draw_number(3));
-  // A router learns only from its own data which of its source ports are blocked.
-  network.is_one_way = std::string_view(fault.name) != "MostSourcePortsBlocked";
   scheduler.call_after(scheduler.draw_duration({}, 800ms), [&] {
     if (scheduler.draw_boolean(30)) {
       const Duration duration = scheduler.draw_duration(100ms, 2s);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/paths/faulty_federation.h"
+#include "simulation/paths/path_faults.h"
 #include "simulation/paths/test_seed.h"
 
 namespace zanmere::simulation {
@@ -23,6 +24,14 @@ TEST_P(RandomFaultsTest, LoseNothing) {
     std::erase_if(network.senders, [](const PathRouter* router) { return router->stage != 0; });
     std::erase_if(network.receivers, [](const PathRouter* router) { return router->stage == 0; });
   }
+  // With few flows, some workers only receive.
+  if (scheduler.draw_boolean(50))
+    network.draw_flow_index = [&] { return scheduler.draw_number(2); };
+  // An earlier outage leaves state behind.
+  network.add_fault(
+      kNoReception,
+      network.get_router(kLastStage * scheduler.draw_number(2), 2 + scheduler.draw_number(2)), 0s,
+      1s);
   network.send_load(2s, rate_pps);
 
   Duration end_time{};
@@ -119,6 +128,28 @@ TEST(OverlappingFaultsTest, BorderThatReachesOnlyAnUnreadyRouterRelays) {
   });
   network.add_fault(kNoLease, network.get_router(kLastStage, 1), 0s, 4s);
   network.send_load(4s, 1000);
+
+  EXPECT_EQ(network.describe_losses(), "");
+}
+
+// An outage leaves a router with one usable path to a peer for which it has no data.
+TEST(OverlappingFaultsTest, ReceiverAcknowledgesWhenItsOnlyUsablePathFails) {
+  FaultyFederation network(take_random_seed(), 3);
+  PathRouter& sender = network.get_router(0, 2);
+  PathRouter& receiver = network.get_router(0, 3);
+  network.senders = {&receiver};
+  network.receivers = {&sender};
+  network.send_load(1s, 1000);
+  network.add_fault(kNoReception, sender, 0s, 4s);
+  network.send_load(1s, 1000);
+  network.scheduler.run_for(10s);
+  std::swap(network.senders, network.receivers);
+  std::size_t blocked_index = 0;
+  drop_datagrams(network, [&](const Transmission& sent) {
+    return &sent.sender == &receiver &&
+           sent.datagram.source_port_index / sender.workers.size() == blocked_index;
+  });
+  for (; blocked_index < kMaxPathCount; ++blocked_index) network.send_load(2500ms, 200);
 
   EXPECT_EQ(network.describe_losses(), "");
 }

@@ -82,8 +82,10 @@ const Fault kFaults[] = {
      [](PathNetwork& network, PathRouter&) {
        drop_datagrams(network, [selection = network.scheduler.draw_number()](const auto& sent) {
          const std::uint64_t offset = mix_bits(selection + sent.sender.inputs.signing_key[0]);
-         const std::size_t path_index = sent.datagram.source_port_index /
-                                        std::max<std::size_t>(sent.receiver.workers.size(), 1);
+         const std::size_t path_index =
+             sent.datagram.source_port_index /
+             std::max<std::size_t>(load_tag_header(sent.datagram.bytes).get_assumed_worker_count(),
+                                   1);
          return sent.sender.inputs.is_border && (path_index + offset) % 8 < 6;
        });
      },

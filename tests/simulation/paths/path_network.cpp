@@ -16,7 +16,10 @@ std::size_t get_end(std::size_t stage) { return stage / (kStageCount / 2); }
 }  // namespace
 
 PathNetwork::PathNetwork(std::uint64_t random_seed, const PathTopology& topology)
-    : scheduler(random_seed, false, event_counts), max_worker_count_(topology.max_worker_count) {
+    : scheduler(random_seed, false, event_counts),
+      max_worker_count_(topology.max_worker_count),
+      multipath_threshold_mbps_(
+          topology.multipath_threshold_mbps.value_or(mix_bits(~random_seed) % 2 * 1000)) {
   for (std::size_t stage = 0; stage < kStageCount; ++stage) {
     const bool is_border = stage % kLastStage != 0;
     const std::size_t count = topology.router_counts[stage];
@@ -92,9 +95,11 @@ void PathNetwork::start_router(PathRouter& router) {
     const Forwarder::RandomValues random_values{
         scheduler.draw_number(), scheduler.draw_number(),
         static_cast<std::uint32_t>(scheduler.draw_number())};
-    worker.forwarder.emplace(
-        ForwarderConfig{.worker_index = index, .worker_count = worker_count, .reports_mtu = true},
-        random_values, worker.port, router.counters);
+    worker.forwarder.emplace(ForwarderConfig{.worker_index = index,
+                                             .worker_count = worker_count,
+                                             .multipath_threshold_mbps = multipath_threshold_mbps_,
+                                             .reports_mtu = true},
+                             random_values, worker.port, router.counters);
     wake_worker(router, index, {});
   }
 }

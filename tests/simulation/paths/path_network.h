@@ -20,6 +20,8 @@ struct PathTopology {
   Duration max_clock_error = 400ms;
   /// The first and the last stage each get this many further members, with one router each.
   std::size_t other_member_count = 0;
+  /// By default the random seed selects 0 or 1,000.
+  std::optional<std::uint64_t> multipath_threshold_mbps;
 };
 
 /// A router process with the production packet path, fixed states and an unlimited lease.
@@ -151,6 +153,7 @@ class PathNetwork {
   [[nodiscard]] Bytes make_numbered_packet(std::uint32_t number) const;
 
   std::size_t max_worker_count_;
+  std::uint64_t multipath_threshold_mbps_;
   std::vector<std::uint32_t> highest_numbers_ = std::vector<std::uint32_t>(UINT16_MAX + 1);
 };
 

@@ -99,7 +99,7 @@ TEST_P(PowerLossTest, LosesNoPacketThatTwoBordersOnOneHostHaveAcknowledged) {
 
 INSTANTIATE_TEST_SUITE_P(Recovery, PowerLossTest, testing::Values(2, 20, 80, 200, 300));
 
-TEST(RecoveryTest, BorderThatDiesBeforeItCanResendLosesNothing) {
+TEST(RecoveryTest, BorderThatFailsBeforeItCanResendLosesNothing) {
   PathNetwork network(take_random_seed(), {.max_worker_count = 2});
   network.scheduler.run_for(4s);
   network.send_traffic(1s, 500us);
@@ -125,6 +125,27 @@ TEST(RecoveryTest, RepeatedStallsStopCausingFailovers) {
   EXPECT_GT(count_failovers(), 10);
   // Each stall would otherwise cause one failover on each of the border's six peers.
   EXPECT_LT(count_failovers(), 20);
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+}
+
+TEST(RecoveryTest, StarvedRoutersStillRewindAfterAPowerLoss) {
+  PathNetwork network(take_random_seed(), {.router_counts = {1, 2, 1, 1, 1, 1}});
+  PathRouter& border = network.get_router(1, 0);
+  network.is_one_way = true;
+  network.scheduler.run_for(4s);
+  for (int count = 0; count < 10; ++count) {
+    network.send_traffic(300ms, 1ms);
+    (count % 2 == 0 ? border : network.routers.front()).paused_until =
+        network.scheduler.get_time() + 100ms;
+  }
+  network.send_traffic(150ms, 1ms);
+  network.faults.emplace_back([&](Transmission& sent) {
+    if (&sent.sender == &border && sent.datagram.has_packets()) sent.delays.clear();
+  });
+  network.send_traffic(40ms, 1ms);
+  PathNetwork::kill_router(border);
+  network.send_traffic(2s, 1ms);
+
   EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
 }
 

@@ -171,7 +171,7 @@ class NarrowPathTest : public testing::TestWithParam<std::tuple<std::size_t, std
 TEST_P(NarrowPathTest, DeliversEverySizeAndReportsTheExactMtu) {
   const std::size_t mtu = std::get<0>(GetParam());
   const std::size_t first_stage = std::get<1>(GetParam());
-  PathNetwork network(mtu, {.max_worker_count = 2});
+  PathNetwork network(mtu, {.max_worker_count = 2, .multipath_threshold_mbps = 0});
   network.packet_sizes = {64, 200, 1300, 1400, 1452, 1500};
   // Only half of the paths of one hop are narrow.
   network.faults.emplace_back([&](Transmission& sent) {
