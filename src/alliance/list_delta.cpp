@@ -4,6 +4,7 @@
 
 #include "alliance/list_codec.h"
 #include "base/error.h"
+#include "base/search.h"
 
 namespace zanmere {
 namespace {
@@ -89,9 +90,7 @@ const ListSummary& summarize_list(const AnyList& list) {
 }
 
 std::vector<ListSummary> summarize_lists(std::span<const AnyList> lists) {
-  std::vector<ListSummary> summaries(lists.size());
-  std::ranges::transform(lists, summaries.begin(), summarize_list);
-  return summaries;
+  return transform_elements(lists, summarize_list);
 }
 
 void KnownNodes::add_base_node(const AnyList& node, const auto& is_replaced) {
@@ -173,11 +172,8 @@ AnyList KnownNodes::decode_node(const Digest& digest, ByteView& input, unsigned 
 
 std::vector<AnyList> KnownNodes::decode_lists(std::span<const ListSummary> summaries,
                                               ByteView nodes) {
-  std::vector<AnyList> lists;
-  lists.reserve(summaries.size());
-  for (const ListSummary& summary : summaries)
-    lists.push_back(decode_node(summary.digest, nodes, 0));
-  return lists;
+  return transform_elements(
+      summaries, [&](const ListSummary& summary) { return decode_node(summary.digest, nodes, 0); });
 }
 
 }  // namespace zanmere

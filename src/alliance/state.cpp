@@ -16,9 +16,7 @@ std::optional<std::size_t> find_replica_slot(const ReplicaSet& replicas, const P
 }
 
 std::vector<PublicKey> list_replica_keys(const ReplicaSet& replicas) {
-  std::vector<PublicKey> keys(replicas.size());
-  std::ranges::transform(replicas, keys.begin(), &ServerAddress::key);
-  return keys;
+  return transform_elements(replicas, &ServerAddress::key);
 }
 
 std::optional<ReplicaConflict> find_replica_conflict(const ReplicaSet& replicas) {

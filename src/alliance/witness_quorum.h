@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "alliance/state.h"
+#include "base/search.h"
 
 // Which groups of witnesses can renew a lease. A revision is confirmed when those that lack it are
 // no such group, so this one rule decides both. tests/unit/alliance/lease_model.h checks it.
@@ -30,11 +31,9 @@ using WitnessPredicate = std::function<bool(const Witness&)>;
 template <typename GetValue, typename Compare = std::less<>>
 [[nodiscard]] auto find_quorum_value(std::span<const Witness> witnesses, const GetValue& get_value,
                                      Compare precedes = {}) {
-  using Value = std::invoke_result_t<GetValue, const Witness&>;
-  std::vector<Value> values(witnesses.size());
-  std::ranges::transform(witnesses, values.begin(), get_value);
+  auto values = transform_elements(witnesses, get_value);
   std::ranges::sort(values, precedes);
-  const auto match = std::ranges::partition_point(values, [&](const Value& limit) {
+  const auto match = std::ranges::partition_point(values, [&](const auto& limit) {
     return !is_quorum(witnesses,
                       [&](const Witness& witness) { return !precedes(limit, get_value(witness)); });
   });

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/search.h"
+
 namespace zanmere {
 namespace {
 
@@ -41,8 +43,7 @@ std::vector<RouterId> select_dropped_routers(const AllianceState& state,
   std::erase_if(routers, [&](const Router* router) { return is_running(*router); });
   keep_preferred(routers, max_count,
                  [&](const Router* router) { return is_listed(current, *router); });
-  std::vector<RouterId> identifiers(routers.size());
-  std::ranges::transform(routers, identifiers.begin(), &Router::id);
+  std::vector<RouterId> identifiers = transform_elements(routers, &Router::id);
   std::ranges::sort(identifiers);
   return identifiers;
 }

@@ -1,4 +1,5 @@
 #include "base/error.h"
+#include "base/search.h"
 #include "cli/registry_group.h"
 #include "cli/registry_reports.h"
 #include "config/public_files.h"
@@ -54,7 +55,7 @@ struct AttachArguments {
 
 void attach_alliance(const RegistrySession& session, const AttachArguments& arguments) {
   std::vector<Change> changes =
-      convert_arguments(arguments.border_files, [](const Path& path) -> Change {
+      transform_elements(arguments.border_files, [](const Path& path) -> Change {
         return AddRouter{std::string(kEdgeName), read_router_file(path)};
       });
   changes.emplace_back(AttachParent{read_alliance_file(arguments.parent_file)});

@@ -3,6 +3,7 @@
 #include "cli/life_cycle_commands.h"
 
 #include "base/error.h"
+#include "base/search.h"
 #include "cli/command_line.h"
 
 namespace zanmere {
@@ -21,7 +22,7 @@ Change make_stage_change(const StageArguments& arguments) {
     change.participant = targets.front();
     targets.erase(targets.begin());
   }
-  change.prefixes = convert_arguments(targets, parse_prefix);
+  change.prefixes = transform_elements(targets, parse_prefix);
   return change;
 }
 
@@ -51,7 +52,7 @@ Change make_transfer(const TransferArguments& arguments) {
   return UpdatePrefixes{
       arguments.name,
       arguments.prepares_only ? PrefixAction::kPrepareTransfer : PrefixAction::kTransfer,
-      convert_arguments(arguments.prefixes, parse_prefix)};
+      transform_elements(arguments.prefixes, parse_prefix)};
 }
 
 void define_transfer(const RegistryGroup& group) {

@@ -24,8 +24,8 @@ struct AddArguments {
 
 Change make_admission(const AddArguments& arguments) {
   validate_name(arguments.name);
-  const auto prefixes = convert_arguments(arguments.prefixes, parse_prefix);
-  const auto routers = convert_arguments(arguments.router_files, read_router_file);
+  const auto prefixes = transform_elements(arguments.prefixes, parse_prefix);
+  const auto routers = transform_elements(arguments.router_files, read_router_file);
   AddParticipant admission =
       arguments.child_file.empty()
           ? AddParticipant{arguments.name, prefixes, routers}

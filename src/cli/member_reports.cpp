@@ -81,8 +81,7 @@ Json format_member(const AllianceState& state, const ListedMember& member, bool 
   result["pending"] = format_prefixes(participant.pending.to_prefixes());
   result["shared"] = format_prefixes(participant.shared.to_prefixes());
   result["incoming"] = format_prefixes(participant.incoming_prefixes.to_vector());
-  Json& routers = result["routers"] = Json::array();
-  for (const Router& router : participant.routers) routers.push_back(format_router(router));
+  result["routers"] = transform_elements(participant.routers, format_router);
   return result;
 }
 

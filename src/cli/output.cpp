@@ -6,6 +6,8 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <nlohmann/json.hpp>
 
+#include "base/search.h"
+
 namespace zanmere {
 namespace {
 
@@ -59,10 +61,7 @@ Table tabulate_records(const Json& records) {
   for (const auto& field : records.front().items()) {
     table.front().push_back(boost::to_upper_copy(field.key()));
   }
-  for (const Json& record : records) {
-    auto& row = table.emplace_back();
-    for (const Json& value : record) row.push_back(format_cell(value));
-  }
+  for (const Json& record : records) table.push_back(transform_elements(record, format_cell));
   return table;
 }
 
@@ -73,9 +72,7 @@ void print_records(const std::string& name, Json records, std::uint64_t revision
 }
 
 std::vector<std::string> format_prefixes(std::span<const Prefix> prefixes) {
-  std::vector<std::string> texts;
-  for (const Prefix& prefix : prefixes) texts.push_back(to_string(prefix));
-  return texts;
+  return transform_elements(prefixes, [](const Prefix& prefix) { return to_string(prefix); });
 }
 
 void report_progress(std::string_view message) { fmt::print(stderr, "{}\n", message); }

@@ -1,3 +1,4 @@
+#include "base/search.h"
 #include "cli/life_cycle_commands.h"
 #include "cli/member_reports.h"
 #include "cli/prefix_import.h"
@@ -16,8 +17,8 @@ void define_update(const RegistryGroup& group, const std::string& name, PrefixAc
                    const std::string& description) {
   auto [command, arguments] =
       group.add_change<UpdateArguments>(name, description, [=](const UpdateArguments& update) {
-        return UpdatePrefixes{update.name, action, convert_arguments(update.prefixes, parse_prefix),
-                              update.options};
+        return UpdatePrefixes{update.name, action,
+                              transform_elements(update.prefixes, parse_prefix), update.options};
       });
   command.add_option("NAME", arguments.name, "Name of the participant")->required();
   command.add_option("PREFIX", arguments.prefixes, "IPv4 or IPv6 prefixes")->required();

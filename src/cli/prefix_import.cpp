@@ -1,6 +1,7 @@
 #include "cli/prefix_import.h"
 
 #include "base/error.h"
+#include "base/search.h"
 #include "cli/command_line.h"
 #include "cli/import_plan.h"
 #include "cli/life_cycle_commands.h"
@@ -24,7 +25,7 @@ struct ImportArguments {
 };
 
 std::vector<std::uint32_t> select_asns(const ImportArguments& arguments) {
-  if (!arguments.asns.empty()) return convert_arguments(arguments.asns, parse_asn);
+  if (!arguments.asns.empty()) return transform_elements(arguments.asns, parse_asn);
   try {
     return {parse_asn(arguments.name)};
   } catch (const InputError&) {
@@ -35,7 +36,7 @@ std::vector<std::uint32_t> select_asns(const ImportArguments& arguments) {
 
 ImportOptions parse_options(const ImportArguments& arguments, PrefixFileFormat format) {
   ImportOptions options = arguments.options;
-  options.ignored_prefixes = convert_arguments(arguments.ignored_prefixes, parse_prefix);
+  options.ignored_prefixes = transform_elements(arguments.ignored_prefixes, parse_prefix);
   if (format == PrefixFileFormat::kRpkiExport) {
     options.asns = select_asns(arguments);
   } else if (!arguments.asns.empty()) {

@@ -1,6 +1,7 @@
 #include "cli/recovery_commands.h"
 
 #include "base/error.h"
+#include "base/search.h"
 #include "cli/command_line.h"
 #include "cli/output.h"
 #include "cli/registry_reports.h"
@@ -48,7 +49,7 @@ RecoveredState select_state(const RegistrySession& session, const RecoverArgumen
   RecoverySources sources{
       .descriptor = session.get_descriptor(),
       .backup_chain = backup.proof.chain,
-      .signed_states = convert_arguments(arguments.state_files, read_stored_state)};
+      .signed_states = transform_elements(arguments.state_files, read_stored_state)};
   if (!arguments.backup_file.empty()) sources.backup = backup.state;
   RecoveredState newest =
       find_newest_state(std::move(sources), [&](const auto& witnesses, const auto& trusted) {
@@ -89,8 +90,8 @@ void recover_registry(const RegistrySession& session, const RecoverArguments& ar
   ledger.proof.chain.successions = std::move(newest.successions);
   const bool is_followed = certify_recovery(
       ledger, state.get_descriptor(),
-      convert_arguments(arguments.signer_directories,
-                        [](const Path& path) { return read_identity(path).signing_key; }));
+      transform_elements(arguments.signer_directories,
+                         [](const Path& path) { return read_identity(path).signing_key; }));
   create_registry(ledger, arguments.data_directory, arguments.output_file, std::move(audit_reader));
   print_written_file(arguments.output_file, ledger.state, session.uses_json());
   if (is_followed) return;

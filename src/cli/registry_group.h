@@ -59,12 +59,4 @@ class RegistryGroup {
   RegistryOptions& options_;
 };
 
-/// Returns `convert(argument)` for each of a repeated option's `arguments`.
-template <typename Argument, typename Function>
-[[nodiscard]] auto convert_arguments(const std::vector<Argument>& arguments, Function convert) {
-  std::vector<std::invoke_result_t<Function, Argument>> values;
-  std::ranges::transform(arguments, std::back_inserter(values), convert);
-  return values;
-}
-
 }  // namespace zanmere

@@ -57,8 +57,7 @@ void AttestationCollector::handle_attestation(ConnectionId connection,
 
 BootTime AttestationCollector::find_quorum_time(const Times& times) const {
   const auto get_time = [&](const Witness& witness) {
-    const auto entry = times.find(witness.key);
-    return entry == times.end() ? BootTime::min() : entry->second;
+    return get_or_default(times, witness.key, BootTime::min());
   };
   return find_quorum_value(witnesses_, get_time, std::greater<>()).value_or(BootTime::min());
 }

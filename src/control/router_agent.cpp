@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/search.h"
+
 namespace zanmere {
 
 RouterAgent::RouterAgent(const SigningKey& signing_key,
@@ -73,9 +75,7 @@ void RouterAgent::update_authorization(Instant now) {
 }
 
 std::vector<AllianceAgentStatus> RouterAgent::get_status() const {
-  std::vector<AllianceAgentStatus> statuses;
-  for (const AllianceAgent& agent : agents_) statuses.push_back(agent.get_status());
-  return statuses;
+  return transform_elements(agents_, &AllianceAgent::get_status);
 }
 
 }  // namespace zanmere

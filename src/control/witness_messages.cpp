@@ -1,6 +1,7 @@
 #include "control/witness_messages.h"
 
 #include "alliance/codec.h"
+#include "base/search.h"
 
 namespace zanmere {
 namespace {
@@ -42,9 +43,7 @@ bool verify_attestation(const Attestation& attestation, const AllianceId& allian
 WitnessReport make_witness_report(GrantTimes attestations, BootTime now) {
   attestations.raise_min_time(now - kSettlementTimeout);
   if (attestations.times.size() > kMaxReportedRouterCount) {
-    std::vector<BootTime> times;
-    times.reserve(attestations.times.size());
-    for (const auto& [key, time] : attestations.times) times.push_back(time);
+    auto times = transform_elements(attestations.times, [](auto& entry) { return entry.second; });
     std::ranges::sort(times, std::greater<>());
     attestations.raise_min_time(times[kMaxReportedRouterCount]);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/search.h"
 #include "ledger/witness_sets.h"
 
 namespace zanmere {
@@ -43,7 +44,7 @@ void ConfirmationTracker::update_round(const Ledger& ledger, const RouterPositio
   });
   if (!has_new_acknowledgement_ && round_revision_ == ledger.state.version.revision) return;
   const auto get_applied_revision = [&](const PublicKey& key) {
-    return get_position(positions, key).applied_revision;
+    return get_or_default(positions, key).applied_revision;
   };
   if (compute_confirmed_revision(ledger, get_applied_revision) == ledger.confirmed_revision) return;
   ++round_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "alliance/access.h"
+#include "base/search.h"
 #include "ledger/ownership.h"
 #include "ledger/senders.h"
 #include "ledger/stages.h"
@@ -110,7 +111,7 @@ std::optional<RecordReport> accept_report(const Ledger& ledger, RecordReport com
       !are_valid_replica_keys(state, *child, report.replica_keys))
     return std::nullopt;
   const bool is_first = !ledger.children.contains(child->id);
-  const ChildProgress progress = is_first ? ChildProgress{} : ledger.children.at(child->id);
+  const ChildProgress progress = get_or_default(ledger.children, child->id);
   if (report.child_version < progress.child_version) return std::nullopt;
 
   const Version recorded_grant{state.version.incarnation, progress.settled_grant};

@@ -9,8 +9,7 @@
 namespace zanmere {
 
 BootTime GrantTimes::get_time(const PublicKey& key) const {
-  const auto entry = times.find(key);
-  return entry == times.end() ? min_time : std::max(min_time, entry->second);
+  return std::max(min_time, get_or_default(times, key, min_time));
 }
 
 void GrantTimes::record_grant(const PublicKey& key, BootTime now) {
@@ -118,7 +117,7 @@ LeaseTracker::Result LeaseTracker::compute_settlement(const Ledger& ledger,
     for (const Router& router : participant.routers) {
       const PublicKey& key = router.descriptor.signing_key;
       const Revision known =
-          std::max(ledger.settled_revision, get_position(positions, key).confirmed_revision);
+          std::max(ledger.settled_revision, get_or_default(positions, key).confirmed_revision);
       if (known < settled)
         settled = std::max(known, find_oldest_leased_revision(ledger, key, settled, now, result));
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/search.h"
 #include "ledger/hosted_nodes.h"
 #include "ledger/senders.h"
 #include "ledger/stages.h"
@@ -233,8 +234,7 @@ Delegation derive_delegation(const AllianceState& state, const Participant& chil
 }
 
 RangeSet collect_exclusions(const AllianceState& state) {
-  std::vector<RangeSet> exclusions(state.participants.size());
-  std::ranges::transform(state.participants, exclusions.begin(), get_excluded_ranges);
+  std::vector<RangeSet> exclusions = transform_elements(state.participants, get_excluded_ranges);
   const auto claims = resolve_claims(state, state, merge_sets(exclusions));
   for (std::size_t index = 0; index < claims.size(); ++index) {
     if (exclusions[index].empty()) continue;

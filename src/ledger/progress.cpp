@@ -44,7 +44,7 @@ std::string describe_confirmation(const Ledger& ledger, const RouterPositions& p
   for (const WitnessSet& set : ledger.witness_sets) {
     for (const Witness& witness : set.witnesses) {
       if (!witness.is_switched_off &&
-          get_position(positions, witness.key).applied_revision < revision)
+          get_or_default(positions, witness.key).applied_revision < revision)
         names.insert(witness.name);
     }
   }
@@ -62,7 +62,7 @@ std::string describe_settlement(const Ledger& ledger, const RouterPositions& pos
   Names names;
   for (const Participant& owner : ledger.state.participants) {
     for (const Router& router : owner.routers) {
-      if (get_position(positions, router.descriptor.signing_key).confirmed_revision < revision) {
+      if (get_or_default(positions, router.descriptor.signing_key).confirmed_revision < revision) {
         names.insert(router.descriptor.name);
       }
     }
@@ -118,11 +118,6 @@ std::string describe_unfinished_request(const Ledger& ledger, const RouterPositi
 }
 
 }  // namespace
-
-RouterPosition get_position(const RouterPositions& positions, const PublicKey& key) {
-  const auto entry = positions.find(key);
-  return entry == positions.end() ? RouterPosition{} : entry->second;
-}
 
 bool is_settled_below(const Ledger& ledger, Revision revision,
                       std::optional<ParticipantId> participant) {

@@ -20,8 +20,6 @@ struct RouterPosition {
 /// By signing key.
 using RouterPositions = std::map<PublicKey, RouterPosition>;
 
-[[nodiscard]] RouterPosition get_position(const RouterPositions& positions, const PublicKey& key);
-
 /// Returns whether `revision` is settled in this alliance and below `participant`, or below every
 /// participant if that is absent, and no revoked router there can still use an earlier one.
 [[nodiscard]] bool is_settled_below(const Ledger& ledger, Revision revision,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/search.h"
 #include "ledger/ledger_encoder.h"
 
 namespace zanmere {
@@ -125,7 +126,7 @@ std::optional<RecordReport> verify_proposal(const Ledger& ledger, const ReportPr
   };
   command.report.child_version = std::min(first.child_version, second.child_version);
   if (child == nullptr || first.signature.signer == second.signature.signer ||
-      command.report.child_version < ledger.guard.get_report_version(child->id) ||
+      command.report.child_version < get_or_default(ledger.guard.report_versions, child->id) ||
       !std::ranges::all_of(proposal.signatures, is_valid))
     return std::nullopt;
   return command;
@@ -139,7 +140,7 @@ std::optional<AllianceDescriptor> verify_proposal(const Ledger& ledger,
     return std::nullopt;
   // A parent knows a child by its keys alone.
   AllianceDescriptor trusted{.id = proposal.successions.back().alliance,
-                             .version = ledger.guard.get_report_version(child->id)};
+                             .version = get_or_default(ledger.guard.report_versions, child->id)};
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot)
     trusted.replicas[slot].key = child->replica_keys[slot];
   follow_successions(trusted, proposal.successions);

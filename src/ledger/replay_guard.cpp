@@ -2,15 +2,16 @@
 
 #include <algorithm>
 
+#include "base/search.h"
+
 namespace zanmere {
 
 /// Twice the connections of one administrator, whose requests may overtake each other.
 constexpr std::size_t kRecentRequestCount = 1'024;
 
 bool ReplayGuard::may_be_replay(const RequestIdentity& request) const {
-  const auto expired = expired_times.find(request.key);
   return request.signing_time < recovery_time ||
-         (expired != expired_times.end() && request.signing_time <= expired->second) ||
+         request.signing_time <= get_or_default(expired_times, request.key, WallTime::min()) ||
          std::ranges::any_of(recent_requests, [&](const RequestIdentity& recent) {
            return recent.key == request.key && recent.idempotency_key == request.idempotency_key;
          });
@@ -22,11 +23,6 @@ void ReplayGuard::record_request(RequestIdentity request) {
   WallTime& expired_time = expired_times[recent_requests.front().key];
   expired_time = std::max(expired_time, recent_requests.front().signing_time);
   recent_requests.pop_front();
-}
-
-Version ReplayGuard::get_report_version(ParticipantId child) const {
-  const auto entry = report_versions.find(child);
-  return entry == report_versions.end() ? Version{} : entry->second;
 }
 
 }  // namespace zanmere

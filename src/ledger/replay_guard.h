@@ -35,7 +35,6 @@ struct ReplayGuard {
   /// later, has been recorded.
   [[nodiscard]] bool may_be_replay(const RequestIdentity& request) const;
   void record_request(RequestIdentity request);
-  [[nodiscard]] Version get_report_version(ParticipantId child) const;
 };
 
 }  // namespace zanmere

@@ -119,11 +119,9 @@ RangeSet find_unenforceable_ranges(const AllianceState& state, const Participant
 
 RangeSet collect_unenforceable_ranges(const AllianceState& state) {
   if (state.stages.unenforced.empty()) return {};
-  std::vector<RangeSet> sets;
-  sets.reserve(state.participants.size());
-  for (const Participant& participant : state.participants)
-    sets.push_back(find_unenforceable_ranges(state, participant));
-  return merge_sets(sets);
+  return merge_sets(transform_elements(state.participants, [&](const Participant& participant) {
+    return find_unenforceable_ranges(state, participant);
+  }));
 }
 
 void validate_requested_stages(const AllianceState& previous, const AllianceState& next) {

@@ -4,6 +4,7 @@
 #include <boost/beast/http.hpp>
 #include <deque>
 
+#include "base/search.h"
 #include "platform/stream_socket.h"
 
 namespace zanmere {
@@ -62,10 +63,7 @@ std::vector<std::optional<HttpResponse>> fetch_responses(const std::vector<HttpR
   for (const HttpRequest& request : requests) exchanges.emplace_back(context, request);
   context.run_until(deadline);
 
-  std::vector<std::optional<HttpResponse>> responses;
-  responses.reserve(exchanges.size());
-  for (Exchange& exchange : exchanges) responses.push_back(exchange.take_response());
-  return responses;
+  return transform_elements(exchanges, &Exchange::take_response);
 }
 
 }  // namespace zanmere

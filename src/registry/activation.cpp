@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
+#include "base/search.h"
+
 namespace zanmere {
 namespace {
 
 bool has_child_activated(const Participant& child, const NodeVersions& versions,
                          ProtocolVersion version) {
   const std::size_t count = std::ranges::count_if(child.replica_keys, [&](const PublicKey& key) {
-    return versions.child_versions.contains(key) && versions.child_versions.at(key) >= version;
+    return get_or_default(versions.child_versions, key) >= version;
   });
   return count >= kRequiredSignatureCount;
 }

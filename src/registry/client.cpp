@@ -60,11 +60,9 @@ class Call final : private ControlNode {
   }
 
   [[nodiscard]] std::string describe_timeout() const {
-    std::vector<std::string> answers;
-    answers.reserve(candidates_.size());
-    for (const Candidate& candidate : candidates_) {
-      answers.push_back(to_string(candidate.address.endpoint) + ": " + candidate.last_answer);
-    }
+    const auto answers = transform_elements(candidates_, [](const Candidate& candidate) {
+      return to_string(candidate.address.endpoint) + ": " + candidate.last_answer;
+    });
     return fmt::format("no leader of the registry answered ({})", fmt::join(answers, "; "));
   }
 

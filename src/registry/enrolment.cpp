@@ -33,9 +33,7 @@ AllianceDescriptor create_descriptor(const std::string& name, const ReplicaSet& 
 AddParticipant make_child_admission(const std::string& name, const AllianceDescriptor& child,
                                     std::vector<RouterDescriptor> borders,
                                     std::vector<Prefix> prefixes) {
-  AddParticipant admission{name, std::move(prefixes), std::move(borders)};
-  for (const ServerAddress& replica : child.replicas) admission.replica_keys.push_back(replica.key);
-  return admission;
+  return {name, std::move(prefixes), std::move(borders), list_replica_keys(child.replicas)};
 }
 
 Ledger create_first_ledger(const AllianceDescriptor& descriptor, std::vector<Change> changes,

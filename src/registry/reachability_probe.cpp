@@ -1,12 +1,13 @@
 #include "registry/reachability_probe.h"
 
+#include "base/search.h"
+
 namespace zanmere {
 
 std::vector<ParticipantId> ReachabilityProbe::list_silent_children(std::uint64_t round) const {
   std::vector<ParticipantId> children;
   for (const auto& [child, progress] : context_.ledger.children) {
-    const auto answer = answered_rounds_.find(child);
-    if (answer == answered_rounds_.end() || answer->second < round) children.push_back(child);
+    if (get_or_default(answered_rounds_, child) < round) children.push_back(child);
   }
   return children;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/search.h"
 #include "ledger/additions.h"
 #include "ledger/ownership.h"
 #include "ledger/preview.h"
@@ -278,9 +279,9 @@ LedgerReply RequestService::make_ledger_reply(const RequestSession::Reading& rea
     for (const Router& router : participant.routers) {
       const auto watcher = watchers.find(router.descriptor.signing_key);
       if (watcher == watchers.end()) continue;
-      const auto request_time = context_.request_times.find(watcher->first);
-      const bool is_silent = request_time == context_.request_times.end() ||
-                             now > request_time->second + kLeaseRenewalInterval + kMaxRequestDelay;
+      const bool is_silent =
+          get_or_default(context_.request_times, watcher->first, BootTime::min()) <
+          now - kLeaseRenewalInterval - kMaxRequestDelay;
       reply.routers.push_back(
           {.name = router.descriptor.name, .version = watcher->second, .is_silent = is_silent});
     }

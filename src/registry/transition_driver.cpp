@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/search.h"
 #include "ledger/transition_progress.h"
 #include "ledger/transitions.h"
 #include "tag/constants.h"
@@ -46,10 +47,10 @@ bool TransitionDriver::has_started_router(const Transition& transition) const {
       context_.ledger.state.find_participant(transition.participant.value_or(ParticipantId{}));
   return member != nullptr && std::ranges::any_of(member->routers, [&](const Router& router) {
            const auto report = get_observation(router).report;
-           const auto position = context_.positions.find(router.descriptor.signing_key);
+           const RouterPosition position =
+               get_or_default(context_.positions, router.descriptor.signing_key);
            return router.is_settled() && report && report->accepts_tags &&
-                  position != context_.positions.end() &&
-                  position->second.applied_revision >= transition.version.revision;
+                  position.applied_revision >= transition.version.revision;
          });
 }
 
@@ -66,8 +67,7 @@ std::vector<RouterSetting> TransitionDriver::list_changed_settings() const {
 }
 
 TransitionDriver::RouterObservation TransitionDriver::get_observation(const Router& router) const {
-  const auto entry = routers_.find(router.descriptor.signing_key);
-  return entry == routers_.end() ? RouterObservation{} : entry->second;
+  return get_or_default(routers_, router.descriptor.signing_key);
 }
 
 std::vector<ParticipantId> TransitionDriver::list_stopped_members(BootTime now) const {

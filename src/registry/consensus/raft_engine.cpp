@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/search.h"
 
 namespace zanmere::consensus {
 namespace {
@@ -48,12 +49,9 @@ raft_snapshot_metadata make_metadata(LogPosition position) {
 
 /// libraft reads only the term and the type of an entry.
 std::vector<raft_entry> make_headers(std::span<const LogEntry> entries, void* batch) {
-  std::vector<raft_entry> headers;
-  headers.reserve(entries.size());
-  for (const LogEntry& entry : entries) {
-    headers.push_back({.term = entry.term, .type = RAFT_COMMAND, .batch = batch});
-  }
-  return headers;
+  return transform_elements(entries, [&](const LogEntry& entry) {
+    return raft_entry{.term = entry.term, .type = RAFT_COMMAND, .batch = batch};
+  });
 }
 
 /// libraft rejects a request that starts before the snapshot, although committed entries match.

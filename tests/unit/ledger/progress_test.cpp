@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "alliance/lease.h"
+#include "base/search.h"
 #include "ledger/lease_tracker.h"
 #include "ledger/progress_tracker.h"
 #include "ledger/witness_sets.h"
@@ -17,7 +18,7 @@ class ProgressTest : public WitnessFixture {
 
   [[nodiscard]] Revision get_acknowledged_revision() const {
     return compute_confirmed_revision(ledger, [&](const PublicKey& key) {
-      return get_position(positions, key).applied_revision;
+      return get_or_default(positions, key).applied_revision;
     });
   }
 
