@@ -98,6 +98,17 @@ struct Describer {
 
 }  // namespace
 
+std::vector<PrefixUpdateView> list_prefix_updates(const std::vector<Change>& changes) {
+  std::vector<PrefixUpdateView> views;
+  for (const Change& change : changes) {
+    if (const auto* added = std::get_if<AddParticipant>(&change))
+      views.push_back({added->name, PrefixAction::kAdd, added->prefixes, added->options});
+    if (const auto* update = std::get_if<UpdatePrefixes>(&change))
+      views.push_back({update->participant, update->action, update->prefixes, update->options});
+  }
+  return views;
+}
+
 std::array<Change, 2> list_departure_steps(const std::string& member) {
   return {SetStage{member, {}, Stage::kAnnounced},
           RemoveParticipant{.name = member, .has_left = true}};

@@ -160,6 +160,17 @@ struct ChangeRequest {
   std::vector<Change> changes;
 };
 
+/// The `UpdatePrefixes` in a change, which is also how an `AddParticipant` registers its prefixes.
+/// It refers to that change.
+struct PrefixUpdateView {
+  const std::string& participant;
+  PrefixAction action;
+  const std::vector<Prefix>& prefixes;
+  AdditionOptions options;
+};
+
+[[nodiscard]] std::vector<PrefixUpdateView> list_prefix_updates(const std::vector<Change>& changes);
+
 /// Returns the changes by which `member` leaves without loss. Each must be complete before the
 /// next.
 [[nodiscard]] std::array<Change, 2> list_departure_steps(const std::string& member);

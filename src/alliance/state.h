@@ -325,6 +325,13 @@ struct AllianceState {
   [[nodiscard]] std::vector<const Router*> list_witness_servers() const;
 };
 
+/// Calls `visit` with each router of `state`.
+void visit_routers(auto& state, const auto& visit) {
+  for (auto& participant : state.participants) {
+    for (auto& router : participant.routers) visit(router);
+  }
+}
+
 /// Calls `visit` with each `RangeSet` and each `PrefixList` of `state`.
 void visit_address_lists(auto& state, const auto& visit) {
   const auto visit_each = [&](auto&... lists) { (visit(lists), ...); };

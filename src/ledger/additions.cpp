@@ -15,20 +15,10 @@ namespace {
 /// No registry has allocated a larger block to one network, in either family.
 constexpr unsigned kMinUnforcedPrefixLength = 8;
 
-struct Addition {
-  const std::string& participant;
-  const std::vector<Prefix>& prefixes;
-  AdditionOptions options;
-};
-
-std::vector<Addition> list_additions(const std::vector<Change>& changes) {
-  std::vector<Addition> additions;
-  for (const Change& change : changes) {
-    if (const auto* admission = std::get_if<AddParticipant>(&change))
-      additions.push_back({admission->name, admission->prefixes, admission->options});
-    const auto* update = std::get_if<UpdatePrefixes>(&change);
-    if (update != nullptr && update->action == PrefixAction::kAdd)
-      additions.push_back({update->participant, update->prefixes, update->options});
+std::vector<PrefixUpdateView> list_additions(const std::vector<Change>& changes) {
+  std::vector<PrefixUpdateView> additions;
+  for (const PrefixUpdateView& update : list_prefix_updates(changes)) {
+    if (update.action == PrefixAction::kAdd) additions.push_back(update);
   }
   return additions;
 }
@@ -107,7 +97,7 @@ void start_trial(AllianceState& next, const Participant& participant, const Rang
 
 bool enforces_new_addresses(const AllianceState& state, const std::vector<Change>& changes) {
   if (state.delegation) return false;
-  return std::ranges::any_of(list_additions(changes), [&](const Addition& addition) {
+  return std::ranges::any_of(list_additions(changes), [&](const PrefixUpdateView& addition) {
     if (addition.options.is_trial) return false;
     const RangeSet added = RangeSet(addition.prefixes) - state.protected_ranges;
     const Participant* participant =
@@ -119,11 +109,11 @@ bool enforces_new_addresses(const AllianceState& state, const std::vector<Change
 
 void apply_additions(const AllianceState& previous, AllianceState& next,
                      const std::vector<Change>& changes, const ChangeContext& context) {
-  const std::vector<Addition> additions = list_additions(changes);
+  const std::vector<PrefixUpdateView> additions = list_additions(changes);
   if (additions.empty() || next.active_version < kLifeCycleVersion) return;
   const RangeSet weakened = find_weakened_ranges(previous);
   std::vector<RangeSet> scopes;
-  for (const auto& [name, prefixes, options] : additions) {
+  for (const auto& [name, action, prefixes, options] : additions) {
     if (options.refuses_short_prefix) refuse_short_prefixes(prefixes);
     const RangeSet ranges(prefixes);
     if (options.refuses_takeover) refuse_excluded_prefixes(previous.find_participant(name), ranges);

@@ -164,14 +164,12 @@ void apply_progress(Ledger& ledger, const RecordProgress& progress) {
   if (has_new_selection)
     next.witness_selection = limit_selection(next, *progress.witness_selection);
   std::size_t erased_count = 0;
-  for (Participant& participant : next.participants) {
-    for (Router& router : participant.routers) {
-      erased_count += std::erase_if(router.seeds, [&](const Seed& seed) {
-        return seed.phase == SeedPhase::kRetiring &&
-               std::ranges::count(progress.expired_seeds, SeedReference{router.id, seed.salt}) > 0;
-      });
-    }
-  }
+  visit_routers(next, [&](Router& router) {
+    erased_count += std::erase_if(router.seeds, [&](const Seed& seed) {
+      return seed.phase == SeedPhase::kRetiring &&
+             std::ranges::count(progress.expired_seeds, SeedReference{router.id, seed.salt}) > 0;
+    });
+  });
   if (erased_count > 0 || has_new_selection) commit_revision(ledger, std::move(next));
 }
 
@@ -213,11 +211,9 @@ bool apply_settlement(Ledger& ledger, const RecordObservations& observations = {
   }
   AllianceState next = advanced ? std::move(*advanced) : begin_revision(ledger.state);
   std::erase_if(next.quarantines, has_ended);
-  for (Participant& participant : next.participants) {
-    for (Router& router : participant.routers) {
-      activate_settled_seed(router, ledger.settled_revision, next.version.revision);
-    }
-  }
+  visit_routers(next, [&](Router& router) {
+    activate_settled_seed(router, ledger.settled_revision, next.version.revision);
+  });
   commit_revision(ledger, std::move(next));
   return true;
 }

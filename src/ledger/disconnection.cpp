@@ -14,22 +14,17 @@ constexpr std::size_t kMaxListedPrefixCount = 16;
 /// returns their addresses.
 RangeSet apply_guarded_changes(AllianceState& state, const std::vector<Change>& changes) {
   std::vector<RangeSet> sets;
-  const auto edit_prefixes = [&](const std::string& name, const auto& change, bool is_removal) {
-    if (!change.options.refuses_disconnection) return;
+  for (const auto& [name, action, listed, options] : list_prefix_updates(changes)) {
+    if (!options.refuses_disconnection) continue;
     Participant* participant = find_by(state.participants, &Participant::name, name);
     if (participant == nullptr)
       participant = &state.participants.emplace_back(
           Participant{ParticipantId{++state.last_identifier}, name});
-    const PrefixList edited = sort_prefixes(change.prefixes);
+    const PrefixList edited = sort_prefixes(listed);
     PrefixList& prefixes = participant->prefixes;
-    prefixes = is_removal ? prefixes.subtract_elements(edited) : prefixes.add_elements(edited);
+    prefixes = action == PrefixAction::kRemove ? prefixes.subtract_elements(edited)
+                                               : prefixes.add_elements(edited);
     sets.emplace_back(edited);
-  };
-  for (const Change& change : changes) {
-    if (const auto* admission = std::get_if<AddParticipant>(&change))
-      edit_prefixes(admission->name, *admission, /*is_removal=*/false);
-    if (const auto* update = std::get_if<UpdatePrefixes>(&change))
-      edit_prefixes(update->participant, *update, update->action == PrefixAction::kRemove);
   }
   return merge_sets(sets);
 }

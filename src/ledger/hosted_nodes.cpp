@@ -16,13 +16,11 @@ std::vector<Endpoint> list_hosted_nodes(const AllianceState& state,
   };
   if (state.delegation) std::ranges::for_each(state.delegation->node_endpoints, add_if_hosted);
   for (const ServerAddress& replica : state.replicas) add_if_hosted(replica.endpoint);
-  for (const Participant& other : state.participants) {
-    for (const Router& router : other.routers) {
-      if (!router.descriptor.control) continue;
-      add_if_hosted(*router.descriptor.control);
-      add_if_hosted(router.descriptor.outside);
-    }
-  }
+  visit_routers(state, [&](const Router& router) {
+    if (!router.descriptor.control) return;
+    add_if_hosted(*router.descriptor.control);
+    add_if_hosted(router.descriptor.outside);
+  });
   return {endpoints.begin(), endpoints.end()};
 }
 

@@ -11,16 +11,9 @@ namespace {
 std::map<std::string, std::vector<Prefix>> collect_trial_prefixes(
     const std::vector<Change>& changes) {
   std::map<std::string, std::vector<Prefix>> prefixes;
-  const auto add_prefixes = [&](const std::string& name, const auto& change) {
-    if (change.options.is_trial)
-      std::ranges::copy(change.prefixes, std::back_inserter(prefixes[name]));
-  };
-  for (const Change& change : changes) {
-    if (const auto* admission = std::get_if<AddParticipant>(&change))
-      add_prefixes(admission->name, *admission);
-    const auto* update = std::get_if<UpdatePrefixes>(&change);
-    if (update != nullptr && update->action == PrefixAction::kAdd)
-      add_prefixes(update->participant, *update);
+  for (const PrefixUpdateView& update : list_prefix_updates(changes)) {
+    if (update.action == PrefixAction::kAdd && update.options.is_trial)
+      std::ranges::copy(update.prefixes, std::back_inserter(prefixes[update.participant]));
   }
   return prefixes;
 }
@@ -39,8 +32,7 @@ void refuse_enforced_trials(const AllianceState& previous, const AllianceState& 
     if (gained.empty()) continue;
     throw InputError(
         "{} cannot have {} on trial, because those addresses are already enforced; lower them "
-        "first "
-        "with `prefix relax --announced`, or omit --trial",
+        "first with `prefix relax --announced`, or omit --trial",
         name, describe_ranges(gained));
   }
 }

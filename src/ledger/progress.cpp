@@ -60,13 +60,11 @@ std::string describe_settlement(const Ledger& ledger, const RouterPositions& pos
            format_names(list_unsettled_children(ledger, revision, participant));
   }
   Names names;
-  for (const Participant& owner : ledger.state.participants) {
-    for (const Router& router : owner.routers) {
-      if (get_or_default(positions, router.descriptor.signing_key).confirmed_revision < revision) {
-        names.insert(router.descriptor.name);
-      }
+  visit_routers(ledger.state, [&](const Router& router) {
+    if (get_or_default(positions, router.descriptor.signing_key).confirmed_revision < revision) {
+      names.insert(router.descriptor.name);
     }
-  }
+  });
   if (names.empty()) return "the registry to record the settlement";
   return "acknowledgement or lease expiry of routers " + format_names(names);
 }

@@ -62,19 +62,17 @@ ProgressTracker::Result ProgressTracker::compute_progress(const Ledger& ledger,
   const Revision awaited_revision =
       1 + (is_revocation_pending ? oldest_leased_revision : progress.settled_revision);
   Result result{.next_deadline = confirmations_.get_deadline(awaited_revision, kSettlementTimeout)};
-  for (const Participant& participant : ledger.state.participants) {
-    for (const Router& router : participant.routers) {
-      const auto& seeds = router.seeds;
-      for (std::size_t index = 0; seeds[index].phase == SeedPhase::kRetiring; ++index) {
-        const BootTime expiry_time = get_expiry_time(seeds[index], seeds[index + 1]);
-        if (expiry_time <= now) {
-          progress.expired_seeds.push_back({router.id, seeds[index].salt});
-        } else {
-          result.next_deadline = std::min(result.next_deadline, expiry_time);
-        }
+  visit_routers(ledger.state, [&](const Router& router) {
+    const auto& seeds = router.seeds;
+    for (std::size_t index = 0; seeds[index].phase == SeedPhase::kRetiring; ++index) {
+      const BootTime expiry_time = get_expiry_time(seeds[index], seeds[index + 1]);
+      if (expiry_time <= now) {
+        progress.expired_seeds.push_back({router.id, seeds[index].salt});
+      } else {
+        result.next_deadline = std::min(result.next_deadline, expiry_time);
       }
     }
-  }
+  });
   if (progress != RecordProgress{ledger.confirmed_revision, ledger.settled_revision})
     result.command = std::move(progress);
   return result;

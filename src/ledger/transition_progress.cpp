@@ -127,13 +127,11 @@ std::optional<AllianceState> end_transitions(const Ledger& ledger,
 
   AllianceState next = begin_revision(state);
   next.transitions = std::move(remaining);
-  for (Participant& participant : next.participants) {
-    for (Router& router : participant.routers) {
-      if (const auto* setting =
-              find_by(observations.router_settings, &RouterSetting::router, router.id))
-        router.passes_until_enrolled = setting->passes_until_enrolled;
-    }
-  }
+  visit_routers(next, [&](Router& router) {
+    if (const auto* setting =
+            find_by(observations.router_settings, &RouterSetting::router, router.id))
+      router.passes_until_enrolled = setting->passes_until_enrolled;
+  });
   for (const Transition* transition : ended) {
     if (transition->end == TransitionEnd::kSwitchTime) {
       start_transition(next, {.end = TransitionEnd::kGracePeriod,

@@ -48,17 +48,14 @@ bool exceeds_delegation(const AllianceState& state, const ChangeRequest& request
   const auto is_assignable = [&](const Prefix& prefix) {
     return state.delegation->assignable.contains(prefix);
   };
-  return state.delegation && std::ranges::any_of(request.changes, [&](const Change& change) {
-           if (const auto* addition = std::get_if<AddParticipant>(&change)) {
-             return !std::ranges::all_of(addition->prefixes, is_assignable);
-           }
-           const auto* update = std::get_if<UpdatePrefixes>(&change);
-           if (update == nullptr) return false;
-           if (update->action < PrefixAction::kShare)
-             return !std::ranges::all_of(update->prefixes, is_assignable);
-           return !(RangeSet(update->prefixes) - state.delegation->ranges).empty() &&
-                  update->action != PrefixAction::kUnshare;
-         });
+  const auto exceeds_ranges = [&](const PrefixUpdateView& update) {
+    if (update.action < PrefixAction::kShare)
+      return !std::ranges::all_of(update.prefixes, is_assignable);
+    return !(RangeSet(update.prefixes) - state.delegation->ranges).empty() &&
+           update.action != PrefixAction::kUnshare;
+  };
+  return state.delegation &&
+         std::ranges::any_of(list_prefix_updates(request.changes), exceeds_ranges);
 }
 
 template <typename ChangeType>
@@ -275,17 +272,14 @@ LedgerReply RequestService::make_ledger_reply(const RequestSession::Reading& rea
   if (request.address_scope)
     reply.ledger.state = restrict_state(std::move(reply.ledger.state), *request.address_scope);
   const auto watchers = list_watchers_();
-  for (const Participant& participant : ledger.state.participants) {
-    for (const Router& router : participant.routers) {
-      const auto watcher = watchers.find(router.descriptor.signing_key);
-      if (watcher == watchers.end()) continue;
-      const bool is_silent =
-          get_or_default(context_.request_times, watcher->first, BootTime::min()) <
-          now - kLeaseRenewalInterval - kMaxRequestDelay;
-      reply.routers.push_back(
-          {.name = router.descriptor.name, .version = watcher->second, .is_silent = is_silent});
-    }
-  }
+  visit_routers(ledger.state, [&](const Router& router) {
+    const auto watcher = watchers.find(router.descriptor.signing_key);
+    if (watcher == watchers.end()) return;
+    const bool is_silent = get_or_default(context_.request_times, watcher->first, BootTime::min()) <
+                           now - kLeaseRenewalInterval - kMaxRequestDelay;
+    reply.routers.push_back(
+        {.name = router.descriptor.name, .version = watcher->second, .is_silent = is_silent});
+  });
   reply.release = get_own_release();
   reply.node_releases = context_.versions.releases;
   return reply;

@@ -56,13 +56,11 @@ bool TransitionDriver::has_started_router(const Transition& transition) const {
 
 std::vector<RouterSetting> TransitionDriver::list_changed_settings() const {
   std::vector<RouterSetting> settings;
-  for (const Participant& participant : context_.ledger.state.participants) {
-    for (const Router& router : participant.routers) {
-      const auto report = get_observation(router).report;
-      if (report && report->passes_until_enrolled != router.passes_until_enrolled)
-        settings.push_back({router.id, report->passes_until_enrolled});
-    }
-  }
+  visit_routers(context_.ledger.state, [&](const Router& router) {
+    const auto report = get_observation(router).report;
+    if (report && report->passes_until_enrolled != router.passes_until_enrolled)
+      settings.push_back({router.id, report->passes_until_enrolled});
+  });
   return settings;
 }
 
@@ -88,11 +86,9 @@ std::vector<ParticipantId> TransitionDriver::list_stopped_members(BootTime now) 
 
 WallTime TransitionDriver::estimate_router_time(Instant now) const {
   std::vector<Duration> offsets{now.get_wall_offset()};
-  for (const Participant& participant : context_.ledger.state.participants) {
-    for (const Router& router : participant.routers) {
-      if (const auto offset = get_observation(router).wall_offset) offsets.push_back(*offset);
-    }
-  }
+  visit_routers(context_.ledger.state, [&](const Router& router) {
+    if (const auto offset = get_observation(router).wall_offset) offsets.push_back(*offset);
+  });
   std::ranges::sort(offsets);
   return WallTime(now.boot.time_since_epoch() + offsets[offsets.size() / 2]);
 }
