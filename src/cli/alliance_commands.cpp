@@ -31,8 +31,10 @@ void define_init(CLI::App& group) {
       group, "init", "Create an alliance, once, on the host of one of its replicas",
       initialize_alliance);
   command.add_option("NAME", arguments.name, "Name of the alliance")->required();
-  add_list_option(command, "--replica", arguments.replica_files,
+  command
+      .add_option("--replica", arguments.replica_files,
                   "Public file of a replica; give 3, in slot order")
+      ->allow_extra_args(false)
       ->type_name("FILE")
       ->required();
   command.add_option("--admin", arguments.administrator, "The first administrator's public file")
@@ -49,24 +51,25 @@ void define_init(CLI::App& group) {
 }
 
 struct AttachArguments {
-  Path parent_file;
-  std::vector<Path> border_files;
+  AttachParent attachment;
+  std::vector<RouterDescriptor> borders;
 };
 
 void attach_alliance(const RegistrySession& session, const AttachArguments& arguments) {
-  std::vector<Change> changes =
-      transform_elements(arguments.border_files, [](const Path& path) -> Change {
-        return AddRouter{std::string(kEdgeName), read_router_file(path)};
-      });
-  changes.emplace_back(AttachParent{read_alliance_file(arguments.parent_file)});
+  std::vector<Change> changes;
+  for (const RouterDescriptor& border : arguments.borders)
+    changes.emplace_back(AddRouter{std::string(kEdgeName), border});
+  changes.emplace_back(arguments.attachment);
   session.submit_changes(std::move(changes));
 }
 
 void define_attach(const RegistryGroup& group) {
   auto [command, arguments] = group.add_update<AttachArguments>(
       "attach", "Attach the alliance to a parent that has added it", attach_alliance);
-  command.add_option("PARENT", arguments.parent_file, "The parent's public file")->required();
-  add_list_option(command, "--border", arguments.border_files,
+  add_parsed_option(command, "PARENT", arguments.attachment.parent, read_alliance_file,
+                    "The parent's public file")
+      ->required();
+  add_list_option(command, "--border", arguments.borders, read_router_file,
                   "Public file of a border to register in the same revision")
       ->type_name("FILE");
 }
@@ -117,24 +120,16 @@ void define_activate(const RegistryGroup& group) {
                    "Skip offline routers; one that is too old then gets no lease");
 }
 
-struct AdministratorArguments {
-  std::string name;
-  Path public_file;
-  std::optional<std::string> participant;
-};
-
-Change make_administrator_addition(const AdministratorArguments& arguments) {
-  return AddAdministrator{
-      {arguments.name, read_administrator_file(arguments.public_file), arguments.participant}};
-}
-
 void define_administrator_addition(const RegistryGroup& group) {
-  auto [command, arguments] = group.add_change<AdministratorArguments>(
-      "add", "Authorize an administrator's key", make_administrator_addition);
-  command.add_option("NAME", arguments.name, "Name for the audit log")->required();
-  command.add_option("FILE", arguments.public_file, "The administrator's public file")->required();
+  auto [command, change] =
+      group.add_change<AddAdministrator>("add", "Authorize an administrator's key");
+  auto& [name, key, participant] = change.administrator;
+  command.add_option("NAME", name, "Name for the audit log")->required();
+  add_parsed_option(command, "FILE", key, read_administrator_file,
+                    "The administrator's public file")
+      ->required();
   command
-      .add_option("--participant", arguments.participant,
+      .add_option("--participant", participant,
                   "Limit the key to this participant's seed, router keys and endpoints, and to "
                   "`prefix relax NAME --announced`")
       ->type_name("NAME");

@@ -24,17 +24,17 @@ struct ExportArguments {
 
 void export_administrator(const ExportArguments& arguments) {
   write_administrator_file(arguments.output_file,
-                           read_identity(arguments.identity_directory).signing_key.public_key);
+                           read_signing_key(arguments.identity_directory).public_key);
 }
 
 void export_recovery_key(const ExportArguments& arguments) {
   write_recovery_file(arguments.output_file,
-                      read_identity(arguments.identity_directory).signing_key.public_key);
+                      read_signing_key(arguments.identity_directory).public_key);
 }
 
 void export_replica(const ExportArguments& arguments) {
   write_replica_file(arguments.output_file,
-                     {read_identity(arguments.identity_directory).signing_key.public_key,
+                     {read_signing_key(arguments.identity_directory).public_key,
                       parse_public_endpoint(arguments.control)});
 }
 

@@ -1,8 +1,6 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <set>
-
 #include "base/error.h"
 #include "cli/command_line.h"
 #include "cli/lab_reports.h"
@@ -18,6 +16,7 @@
 #include "lab/registries.h"
 #include "lab/status.h"
 #include "ledger/editor.h"
+#include "ledger/prefix_editor.h"
 #include "router/router_config.h"
 
 namespace zanmere {
@@ -34,16 +33,11 @@ struct LabArguments {
   LabSettings settings;
   std::string name;
   std::string alliance;
-  std::string prefix;
-  std::vector<std::string> prefixes;
+  Prefix prefix;
+  std::vector<Prefix> prefixes;
   bool include_all_hosts = false;
   bool is_trial = false;
   RegistryOptions options;
-
-  [[nodiscard]] Duration get_timeout() const {
-    return std::chrono::duration_cast<Duration>(
-        std::chrono::duration<double>(options.timeout_seconds));
-  }
 };
 
 /// Adds a command whose first argument is the lab directory.
@@ -55,9 +49,7 @@ std::pair<CLI::App&, LabArguments&> add_lab_command(
         try {
           run(arguments);
         } catch (const IncompleteError& error) {
-          throw CommandError(
-              ExitStatus::kIncomplete,
-              fmt::format("timed out: {}\nTo retry safely, repeat the command", error.what()));
+          throw_timeout(error.what());
         }
       });
   result.first.add_option("DIR", result.second.directory, "The lab's directory")->required();
@@ -141,10 +133,10 @@ void run_up_command(const LabArguments& arguments) {
     start_nodes(lab, lab.list_local_nodes());
   }
   const std::vector<LabNode> nodes = lab.list_local_nodes();
-  wait_until_ready(lab, nodes, arguments.get_timeout(), report_progress);
+  wait_until_ready(lab, nodes, arguments.options.get_timeout(), report_progress);
   // A running lab, or one on several hosts, is upgraded in steps, and must stay able to go back.
   if (was_down && nodes.size() == lab.manifest.nodes.size())
-    activate_lab(lab, arguments.get_timeout(), report_progress);
+    activate_lab(lab, arguments.options.get_timeout(), report_progress);
   fmt::print("{} is up: {} nodes on {}\n", arguments.directory.string(), nodes.size(),
              to_string(lab.manifest.local_host));
 }
@@ -183,14 +175,12 @@ void define_start(CLI::App& group) {
 }
 
 void run_join_command(const LabArguments& arguments) {
-  std::set<Prefix> prefixes;
-  for (const std::string& text : arguments.prefixes) prefixes.insert(parse_prefix(text));
   const MemberRecord member{.alliance = parse_alliance_path(arguments.alliance),
                             .name = arguments.name,
-                            .prefixes = {prefixes.begin(), prefixes.end()}};
+                            .prefixes = sort_prefixes(arguments.prefixes).to_vector()};
   fmt::print("Added {}\n",
              describe_member(join_member(arguments.directory, member, arguments.is_trial,
-                                         arguments.get_timeout())));
+                                         arguments.options.get_timeout())));
 }
 
 void define_join(CLI::App& group) {
@@ -200,7 +190,7 @@ void define_join(CLI::App& group) {
   command.add_option("--alliance", arguments.alliance, "Such as /t0/r1")
       ->type_name("PATH")
       ->required();
-  add_list_option(command, "--prefix", arguments.prefixes,
+  add_list_option(command, "--prefix", arguments.prefixes, parse_prefix,
                   "A prefix to delegate and register (default: free address space)")
       ->type_name("PREFIX");
   command.add_flag("--trial", arguments.is_trial, "Put its new address space on trial");
@@ -212,7 +202,7 @@ void define_member_step(CLI::App& group, const std::string& name, const std::str
   auto [command, arguments] =
       add_lab_command(group, name, description, [=](const LabArguments& values) {
         const Lab lab = read_lab(values.directory);
-        perform_step(lab, Registries(lab, values.get_timeout()), values.name);
+        perform_step(lab, Registries(lab, values.options.get_timeout()), values.name);
         fmt::print("{} {}: complete\n", name, values.name);
       });
   command.add_option("MEMBER", arguments.name, "Name of the member")->required();
@@ -221,14 +211,16 @@ void define_member_step(CLI::App& group, const std::string& name, const std::str
 
 void define_prefix_step(CLI::App& group, const std::string& name, const std::string& description,
                         const std::string& member_option, decltype(&share_prefix) perform_step) {
-  auto [command, arguments] =
-      add_lab_command(group, name, description, [=](const LabArguments& values) {
-        const Lab lab = read_lab(values.directory);
-        const Prefix prefix = parse_prefix(values.prefix);
-        perform_step(lab, Registries(lab, values.get_timeout()), prefix, values.name);
-        fmt::print("{} {} {} {}: complete\n", name, to_string(prefix), member_option, values.name);
-      });
-  command.add_option("PREFIX", arguments.prefix, "IPv4 or IPv6 prefix")->required();
+  auto [command,
+        arguments] = add_lab_command(group, name, description, [=](const LabArguments& values) {
+    const Lab lab = read_lab(values.directory);
+
+    perform_step(lab, Registries(lab, values.options.get_timeout()), values.prefix, values.name);
+    fmt::print("{} {} {} {}: complete\n", name, to_string(values.prefix), member_option,
+               values.name);
+  });
+  add_parsed_option(command, "PREFIX", arguments.prefix, parse_prefix, "IPv4 or IPv6 prefix")
+      ->required();
   command.add_option(member_option, arguments.name, "Name of the member")
       ->type_name("MEMBER")
       ->required();
@@ -239,9 +231,9 @@ void run_attach_command(const LabArguments& arguments) {
   const std::string alliance = parse_alliance_path(arguments.alliance);
   if (arguments.members_file) {
     create_alliance(arguments.directory, alliance, *arguments.members_file,
-                    arguments.get_timeout());
+                    arguments.options.get_timeout());
   }
-  attach_alliance(arguments.directory, alliance, arguments.get_timeout());
+  attach_alliance(arguments.directory, alliance, arguments.options.get_timeout());
   fmt::print("Attached alliance {}\n", alliance);
 }
 

@@ -1,4 +1,4 @@
-// The commands that change the stage and the senders of addresses.
+// The commands that change the stage of addresses.
 
 #include "cli/life_cycle_commands.h"
 
@@ -9,62 +9,26 @@
 namespace zanmere {
 namespace {
 
-struct StageArguments {
-  /// The first is a participant unless it is a prefix; a name has no slash.
-  std::vector<std::string> targets;
-  Stage stage = Stage::kEnforced;
-};
-
-Change make_stage_change(const StageArguments& arguments) {
-  SetStage change{.stage = arguments.stage};
-  std::vector<std::string> targets = arguments.targets;
-  if (targets.front().find('/') == std::string::npos) {
-    change.participant = targets.front();
-    targets.erase(targets.begin());
-  }
-  change.prefixes = transform_elements(targets, parse_prefix);
-  return change;
+/// The first of `targets` is a participant unless it is a prefix; a name has no slash.
+void assign_targets(SetStage& change, std::span<const std::string> targets) {
+  if (targets.front().find('/') == std::string::npos) change.participant = targets.front();
+  change.prefixes = transform_elements(targets.subspan(change.participant ? 1 : 0), parse_prefix);
 }
 
 void define_stage_change(const RegistryGroup& group, const std::string& name, Stage stage,
                          const std::string& description) {
-  auto [command, arguments] =
-      group.add_change<StageArguments>(name, description, make_stage_change);
-  arguments.stage = stage;
+  auto [command, change] = group.add_change<SetStage>(name, description);
+  change.stage = stage;
   command
-      .add_option("TARGET", arguments.targets,
-                  "NAME for all addresses of a participant, NAME PREFIX... for some of them, or "
-                  "PREFIX... for those of any participant")
+      .add_option_function<std::vector<std::string>>(
+          "TARGET", std::bind_front(assign_targets, std::ref(change)),
+          "NAME for all addresses of a participant, NAME PREFIX... for some of them, or "
+          "PREFIX... for those of any participant")
       ->required();
   if (stage != Stage::kTrial) return;
   command.add_flag_callback(
-      "--announced", [&target_stage = arguments.stage] { target_stage = Stage::kAnnounced; },
+      "--announced", [&target_stage = change.stage] { target_stage = Stage::kAnnounced; },
       "Also stop tagging, so that the traffic is native and needs no router");
-}
-
-struct TransferArguments {
-  std::string name;
-  std::vector<std::string> prefixes;
-  bool prepares_only = false;
-};
-
-Change make_transfer(const TransferArguments& arguments) {
-  return UpdatePrefixes{
-      arguments.name,
-      arguments.prepares_only ? PrefixAction::kPrepareTransfer : PrefixAction::kTransfer,
-      transform_elements(arguments.prefixes, parse_prefix)};
-}
-
-void define_transfer(const RegistryGroup& group) {
-  auto [command, arguments] = group.add_change<TransferArguments>(
-      "transfer", "Move prefixes that are in use to another participant, without loss",
-      make_transfer);
-  command
-      .add_option("NAME", arguments.name, "The new owner, or the child alliance that leads to it")
-      ->required();
-  command.add_option("PREFIX", arguments.prefixes, "IPv4 or IPv6 prefixes")->required();
-  command.add_flag("--prepare", arguments.prepares_only,
-                   "Let both owners send and receive until the command is repeated without this");
 }
 
 void leave_alliance(const RegistrySession& session, const std::string& member) {
@@ -96,12 +60,11 @@ void add_trial_option(CLI::App& command, AdditionOptions& options) {
                    "Drop no packet of new address space until `prefix enforce`");
 }
 
-void define_life_cycle_commands(const RegistryGroup& prefix_group) {
+void define_stage_changes(const RegistryGroup& prefix_group) {
   define_stage_change(prefix_group, "enforce", Stage::kEnforced,
                       "End a trial, so that untagged packets are dropped");
   define_stage_change(prefix_group, "relax", Stage::kTrial,
                       "Put enforced addresses on trial, so that untagged packets are only counted");
-  define_transfer(prefix_group);
 }
 
 void define_leave(const RegistryGroup& member_group) {

@@ -9,8 +9,8 @@ void add_addition_options(CLI::App& command, AdditionOptions& options);
 void add_trial_option(CLI::App& command, AdditionOptions& options);
 void add_disconnection_option(CLI::App& command, AdditionOptions& options);
 
-/// Adds `enforce`, `relax` and `transfer`.
-void define_life_cycle_commands(const RegistryGroup& prefix_group);
+/// Adds `enforce` and `relax`.
+void define_stage_changes(const RegistryGroup& prefix_group);
 void define_leave(const RegistryGroup& member_group);
 
 }  // namespace zanmere

@@ -9,63 +9,42 @@
 #include "config/public_files.h"
 #include "ledger/claims.h"
 #include "ledger/prefix_editor.h"
-#include "registry/enrolment.h"
 
 namespace zanmere {
 namespace {
 
-struct AddArguments {
-  std::string name;
-  std::vector<std::string> prefixes;
-  std::vector<Path> router_files;
-  Path child_file;
-  AdditionOptions options;
-};
-
-Change make_admission(const AddArguments& arguments) {
-  validate_name(arguments.name);
-  const auto prefixes = transform_elements(arguments.prefixes, parse_prefix);
-  const auto routers = transform_elements(arguments.router_files, read_router_file);
-  AddParticipant admission =
-      arguments.child_file.empty()
-          ? AddParticipant{arguments.name, prefixes, routers}
-          : make_child_admission(arguments.name, read_alliance_file(arguments.child_file), routers,
-                                 prefixes);
-  admission.options = arguments.options;
-  return admission;
+std::vector<PublicKey> read_replica_keys(const Path& alliance_file) {
+  return list_replica_keys(read_alliance_file(alliance_file).replicas);
 }
 
 void define_add(const RegistryGroup& group) {
-  auto [command, arguments] =
-      group.add_change<AddArguments>("add", "Add a member or a child alliance", make_admission);
-  command.add_option("NAME", arguments.name, "Name of the new participant")->required();
-  add_list_option(command, "--prefix", arguments.prefixes, "Address space to delegate")
+  auto [command, change] =
+      group.add_change<AddParticipant>("add", "Add a member or a child alliance");
+  add_parsed_option(command, "NAME", change.name, parse_name, "Name of the new participant")
+      ->required();
+  add_list_option(command, "--prefix", change.prefixes, parse_prefix, "Address space to delegate")
       ->type_name("PREFIX");
-  add_list_option(command, "--router", arguments.router_files,
+  add_list_option(command, "--router", change.routers, read_router_file,
                   "Public file of a member router, or of a child's border")
       ->type_name("FILE");
-  command.add_option("--child", arguments.child_file, "Public file of the child alliance")
+  add_parsed_option(command, "--child", change.replica_keys, read_replica_keys,
+                    "Public file of the child alliance")
       ->type_name("FILE");
-  add_addition_options(command, arguments.options);
+  add_addition_options(command, change.options);
 }
 
-struct UpdateArguments {
-  std::string name;
-  Path child_file;
-};
-
-Change make_child_update(const UpdateArguments& arguments) {
-  UpdateChild change{arguments.name};
-  std::ranges::transform(read_alliance_file(arguments.child_file).replicas,
-                         change.replica_keys.begin(), &ServerAddress::key);
-  return change;
+std::array<PublicKey, kReplicaCount> read_replica_key_array(const Path& alliance_file) {
+  std::array<PublicKey, kReplicaCount> keys;
+  std::ranges::copy(read_replica_keys(alliance_file), keys.begin());
+  return keys;
 }
 
 void define_update(const RegistryGroup& group) {
-  auto [command, arguments] = group.add_change<UpdateArguments>(
-      "update", "Trust the new replicas of a recovered child alliance", make_child_update);
-  command.add_option("NAME", arguments.name, "Name of the child alliance")->required();
-  command.add_option("--child", arguments.child_file, "The child's new public file")
+  auto [command, change] = group.add_change<UpdateChild>(
+      "update", "Trust the new replicas of a recovered child alliance");
+  command.add_option("NAME", change.name, "Name of the child alliance")->required();
+  add_parsed_option(command, "--child", change.replica_keys, read_replica_key_array,
+                    "The child's new public file")
       ->type_name("FILE")
       ->required();
 }

@@ -1,37 +1,37 @@
 #include "base/search.h"
 #include "cli/life_cycle_commands.h"
 #include "cli/member_reports.h"
-#include "cli/prefix_import.h"
 #include "cli/registry_group.h"
 
 namespace zanmere {
 namespace {
 
-struct UpdateArguments {
-  std::string name;
-  std::vector<std::string> prefixes;
-  AdditionOptions options;
-};
-
 void define_update(const RegistryGroup& group, const std::string& name, PrefixAction action,
                    const std::string& description) {
-  auto [command, arguments] =
-      group.add_change<UpdateArguments>(name, description, [=](const UpdateArguments& update) {
-        return UpdatePrefixes{update.name, action,
-                              transform_elements(update.prefixes, parse_prefix), update.options};
-      });
-  command.add_option("NAME", arguments.name, "Name of the participant")->required();
-  command.add_option("PREFIX", arguments.prefixes, "IPv4 or IPv6 prefixes")->required();
-  if (action == PrefixAction::kAdd) add_addition_options(command, arguments.options);
-  if (action == PrefixAction::kRemove) add_disconnection_option(command, arguments.options);
+  auto [command, change] = group.add_change<UpdatePrefixes>(name, description);
+  change.action = action;
+  const bool is_transfer = action == PrefixAction::kTransfer;
+  command
+      .add_option("NAME", change.participant,
+                  is_transfer ? "The new owner, or the child alliance that leads to it"
+                              : "Name of the participant")
+      ->required();
+  add_list_option(command, "PREFIX", change.prefixes, parse_prefix, "IPv4 or IPv6 prefixes")
+      ->required();
+  if (action == PrefixAction::kAdd) add_addition_options(command, change.options);
+  if (action == PrefixAction::kRemove) add_disconnection_option(command, change.options);
+  if (!is_transfer) return;
+  command.add_flag_callback(
+      "--prepare", [&target = change.action] { target = PrefixAction::kPrepareTransfer; },
+      "Let both owners send and receive until the command is repeated without this");
 }
 
 void define_release(const RegistryGroup& group) {
-  auto [command, prefix] = group.add_change<std::string>(
+  auto [command, change] = group.add_change<ReleasePrefix>(
       "release",
-      "Return withdrawn addresses to their covering prefix or, at the root, stop protecting them",
-      [](const std::string& text) { return ReleasePrefix{parse_prefix(text)}; });
-  command.add_option("PREFIX", prefix, "IPv4 or IPv6 prefix")->required();
+      "Return withdrawn addresses to their covering prefix or, at the root, stop protecting them");
+  add_parsed_option(command, "PREFIX", change.prefix, parse_prefix, "IPv4 or IPv6 prefix")
+      ->required();
 }
 
 void list_prefixes(const RegistrySession& session, const std::optional<std::string>& name) {
@@ -60,8 +60,10 @@ void add_prefix_commands(CLI::App& app, RegistryOptions& options) {
   define_update(group, "share", PrefixAction::kShare,
                 "Let a participant also send from addresses that another owns");
   define_update(group, "unshare", PrefixAction::kUnshare, "Withdraw a right to send");
-  define_life_cycle_commands(group);
-  define_prefix_import(group);
+  define_stage_changes(group);
+  define_update(group, "transfer", PrefixAction::kTransfer,
+                "Move prefixes that are in use to another participant, without loss");
+  add_import_command(group);
   define_list(group);
 }
 

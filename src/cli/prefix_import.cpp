@@ -1,5 +1,3 @@
-#include "cli/prefix_import.h"
-
 #include "base/error.h"
 #include "base/search.h"
 #include "cli/command_line.h"
@@ -7,6 +5,7 @@
 #include "cli/life_cycle_commands.h"
 #include "cli/member_reports.h"
 #include "cli/output.h"
+#include "cli/registry_group.h"
 #include "platform/clock.h"
 
 namespace zanmere {
@@ -15,34 +14,25 @@ namespace {
 struct ImportArguments {
   std::string name;
   Path file;
-  std::vector<std::string> asns;
-  std::vector<std::string> ignored_prefixes;
-  /// Has the flags only.
+
   ImportOptions options;
   bool is_dry_run = false;
   bool is_forced = false;
   AdditionOptions addition;
 };
 
-std::vector<std::uint32_t> select_asns(const ImportArguments& arguments) {
-  if (!arguments.asns.empty()) return transform_elements(arguments.asns, parse_asn);
-  try {
-    return {parse_asn(arguments.name)};
-  } catch (const InputError&) {
-    throw CommandError(ExitStatus::kUsageError,
-                       "--asn is required for an RPKI export unless NAME is an AS number");
-  }
-}
-
-ImportOptions parse_options(const ImportArguments& arguments, PrefixFileFormat format) {
+/// Returns the options with the default of `--asn`, which depends on the file's `format`.
+ImportOptions complete_options(const ImportArguments& arguments, PrefixFileFormat format) try {
   ImportOptions options = arguments.options;
-  options.ignored_prefixes = transform_elements(arguments.ignored_prefixes, parse_prefix);
   if (format == PrefixFileFormat::kRpkiExport) {
-    options.asns = select_asns(arguments);
-  } else if (!arguments.asns.empty()) {
+    if (options.asns.empty()) options.asns = {parse_asn(arguments.name)};
+  } else if (!options.asns.empty()) {
     report_progress("--asn has no effect, because the file has no AS numbers");
   }
   return options;
+} catch (const InputError&) {
+  throw CommandError(ExitStatus::kUsageError,
+                     "--asn is required for an RPKI export unless NAME is an AS number");
 }
 
 /// A valid export can lack a whole trust anchor.
@@ -60,7 +50,7 @@ void check_withdrawal_count(const ImportArguments& arguments, const Participant&
 
 void import_prefixes(const RegistrySession& session, const ImportArguments& arguments) {
   PrefixFile file = read_prefix_file(arguments.file);
-  const ImportOptions options = parse_options(arguments, file.format);
+  const ImportOptions options = complete_options(arguments, file.format);
   const Ledger ledger = session.read_ledger().ledger;
   const Participant& participant = get_participant(ledger.state, arguments.name);
   ImportPlan plan;
@@ -80,7 +70,7 @@ void import_prefixes(const RegistrySession& session, const ImportArguments& argu
 
 }  // namespace
 
-void define_prefix_import(const RegistryGroup& group) {
+void add_import_command(const RegistryGroup& group) {
   auto [command, arguments] = group.add_update<ImportArguments>(
       "import", "Register prefixes from an RPKI export or a list", import_prefixes);
   command.add_option("NAME", arguments.name, "Name of the participant")->required();
@@ -88,9 +78,10 @@ void define_prefix_import(const RegistryGroup& group) {
       .add_option("FILE", arguments.file,
                   "Validated ROA payloads as CSV or JSON, the JSON of bgpq4, or a list of prefixes")
       ->required();
-  add_list_option(command, "--asn", arguments.asns, "Origin AS (default: NAME, such as as64500)")
+  add_list_option(command, "--asn", arguments.options.asns, parse_asn,
+                  "Origin AS (default: NAME, such as as64500)")
       ->type_name("ASN");
-  add_list_option(command, "--ignore", arguments.ignored_prefixes,
+  add_list_option(command, "--ignore", arguments.options.ignored_prefixes, parse_prefix,
                   "Treat a prefix as absent from the file")
       ->type_name("PREFIX");
   command.add_flag("--keep-nested", arguments.options.keeps_nested,

@@ -1,9 +1,8 @@
-#include "cli/recovery_commands.h"
-
 #include "base/error.h"
 #include "base/search.h"
 #include "cli/command_line.h"
 #include "cli/output.h"
+#include "cli/registry_group.h"
 #include "cli/registry_reports.h"
 #include "config/identity.h"
 #include "config/public_files.h"
@@ -25,10 +24,10 @@ bool has_leader(const std::vector<std::optional<Message>>& answers) {
 }
 
 struct RecoverArguments {
-  std::vector<Path> state_files;
+  std::vector<StateCandidate> states;
   Path backup_file;
   std::vector<Path> replica_files;
-  std::vector<Path> signer_directories;
+  std::vector<SigningKey> signing_keys;
   std::pair<std::string, std::string> administrator;
   Path data_directory;
   Path output_file;
@@ -46,10 +45,9 @@ StateCandidate read_stored_state(const Path& path) {
 
 RecoveredState select_state(const RegistrySession& session, const RecoverArguments& arguments,
                             const Ledger& backup) {
-  RecoverySources sources{
-      .descriptor = session.get_descriptor(),
-      .backup_chain = backup.proof.chain,
-      .signed_states = transform_elements(arguments.state_files, read_stored_state)};
+  RecoverySources sources{.descriptor = session.get_descriptor(),
+                          .backup_chain = backup.proof.chain,
+                          .signed_states = arguments.states};
   if (!arguments.backup_file.empty()) sources.backup = backup.state;
   RecoveredState newest =
       find_newest_state(std::move(sources), [&](const auto& witnesses, const auto& trusted) {
@@ -88,10 +86,7 @@ void recover_registry(const RegistrySession& session, const RecoverArguments& ar
   if (const auto& [name, public_file] = arguments.administrator; !public_file.empty())
     appoint_administrator(ledger, {name, read_administrator_file(public_file)});
   ledger.proof.chain.successions = std::move(newest.successions);
-  const bool is_followed = certify_recovery(
-      ledger, state.get_descriptor(),
-      transform_elements(arguments.signer_directories,
-                         [](const Path& path) { return read_identity(path).signing_key; }));
+  const bool is_followed = certify_recovery(ledger, state.get_descriptor(), arguments.signing_keys);
   create_registry(ledger, arguments.data_directory, arguments.output_file, std::move(audit_reader));
   print_written_file(arguments.output_file, ledger.state, session.uses_json());
   if (is_followed) return;
@@ -106,15 +101,17 @@ void define_recover(const RegistryGroup& group) {
       "recover",
       "Start a new incarnation after the loss of replicas or of the last administrator's key",
       recover_registry);
-  add_list_option(command, "--state", arguments.state_files,
+  add_list_option(command, "--state", arguments.states, read_stored_state,
                   "A router's stored state of this alliance (upper.state or lower.state)")
       ->type_name("FILE");
   command.add_option("--backup", arguments.backup_file, "A backup, which also keeps the audit log")
       ->type_name("FILE");
-  add_list_option(command, "--replica", arguments.replica_files,
+  command
+      .add_option("--replica", arguments.replica_files,
                   "Public file of a replica; give 3, in slot order (default: the same replicas)")
+      ->allow_extra_args(false)
       ->type_name("FILE");
-  add_list_option(command, "--sign-with", arguments.signer_directories,
+  add_list_option(command, "--sign-with", arguments.signing_keys, read_signing_key,
                   "Identity of the recovery key, or of each of two old replicas; needed if more "
                   "than one replica changes")
       ->type_name("DIR");

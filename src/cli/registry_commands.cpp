@@ -1,6 +1,6 @@
 #include "base/error.h"
 #include "cli/output.h"
-#include "cli/recovery_commands.h"
+#include "cli/registry_group.h"
 #include "cli/registry_reports.h"
 #include "config/public_files.h"
 #include "ledger/ledger_encoder.h"
@@ -71,22 +71,15 @@ void define_backup(const RegistryGroup& group) {
   command.add_option("FILE", output_file, "The backup to write")->required();
 }
 
-struct ReplaceArguments {
-  std::uint32_t slot = 0;
-  Path replica_file;
-};
-
-Change make_replacement(const ReplaceArguments& arguments) {
-  return ReplaceReplica{arguments.slot, read_replica_file(arguments.replica_file)};
-}
-
 void define_replace(const RegistryGroup& group) {
-  auto [command, arguments] = group.add_change<ReplaceArguments>(
-      "replace", "Give the slot of a lost replica to a new one", make_replacement);
-  command.add_option("SLOT", arguments.slot, "The slot, as `registry status` shows it")
+  auto [command, change] =
+      group.add_change<ReplaceReplica>("replace", "Give the slot of a lost replica to a new one");
+  command.add_option("SLOT", change.slot, "The slot, as `registry status` shows it")
       ->check(CLI::Range(kReplicaCount - 1))
       ->required();
-  command.add_option("FILE", arguments.replica_file, "The new replica's public file")->required();
+  add_parsed_option(command, "FILE", change.address, read_replica_file,
+                    "The new replica's public file")
+      ->required();
 }
 
 }  // namespace

@@ -24,11 +24,6 @@ const Path& require_path(const Path& path, std::string_view option, std::string_
       fmt::format("{} or the environment variable {} is required", option, variable));
 }
 
-Duration get_timeout(const RegistryOptions& options) {
-  return std::chrono::duration_cast<Duration>(
-      std::chrono::duration<double>(options.timeout_seconds));
-}
-
 std::string_view get_outcome_name(ChangeOutcome outcome) {
   constexpr std::array kNames{"complete", "refused", "saved", "unknown"};
   return kNames.at(static_cast<std::size_t>(outcome));
@@ -43,13 +38,13 @@ void require_completion(const ChangeResult& result, std::string_view idempotency
                   describe_result(result), idempotency_key));
 }
 
-[[noreturn]] void throw_timeout(std::string_view wait_reason) {
+}  // namespace
+
+void throw_timeout(std::string_view wait_reason) {
   throw CommandError(
       ExitStatus::kIncomplete,
       fmt::format("timed out: {}\nTo retry safely, repeat the command", wait_reason));
 }
-
-}  // namespace
 
 std::string describe_result(const ChangeResult& result) {
   switch (result.outcome) {
@@ -68,11 +63,10 @@ RegistrySession::RegistrySession(const RegistryOptions& options)
     : options_(options),
       descriptor_(read_alliance_file(
           require_path(options.descriptor_file, "--descriptor", "ZANMERE_DESCRIPTOR"))),
-      signing_key_(
-          read_identity(require_path(options.identity_directory, "--identity", "ZANMERE_IDENTITY"))
-              .signing_key),
+      signing_key_(read_signing_key(
+          require_path(options.identity_directory, "--identity", "ZANMERE_IDENTITY"))),
       client_(descriptor_, signing_key_),
-      deadline_(read_clocks().boot + get_timeout(options)) {
+      deadline_(read_clocks().boot + options.get_timeout()) {
   if (options_.idempotency_key.empty()) options_.idempotency_key = generate_idempotency_key();
 }
 
@@ -95,7 +89,7 @@ AuditReader RegistrySession::open_audit_chain(const AuditHead& head,
                                               std::uint64_t first_index) const {
   return {head, first_index, [this](std::uint64_t index) {
             const LedgerRequest request{.address_scope = RangeSet(), .audit_index = index};
-            return client_.read_ledger(request, get_timeout(options_)).audit_records;
+            return client_.read_ledger(request, options_.get_timeout()).audit_records;
           }};
 }
 

@@ -20,7 +20,14 @@ struct RegistryOptions {
   bool use_json = false;
   /// Random if empty.
   std::string idempotency_key;
+
+  [[nodiscard]] Duration get_timeout() const {
+    return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(timeout_seconds));
+  }
 };
+
+/// Fails with `ExitStatus::kIncomplete`, for a command that is safe to repeat.
+[[noreturn]] void throw_timeout(std::string_view wait_reason);
 
 [[nodiscard]] std::string describe_result(const ChangeResult& result);
 

@@ -7,23 +7,14 @@
 namespace zanmere {
 namespace {
 
-struct AddArguments {
-  std::string participant;
-  Path router_file;
-};
-
-Change make_addition(const AddArguments& arguments) {
-  return AddRouter{arguments.participant, read_router_file(arguments.router_file)};
-}
-
 void define_add(const RegistryGroup& group) {
-  auto [command, arguments] =
-      group.add_change<AddArguments>("add", "Register a participant's router", make_addition);
+  auto [command, change] = group.add_change<AddRouter>("add", "Register a participant's router");
   command
-      .add_option("PARTICIPANT", arguments.participant,
+      .add_option("PARTICIPANT", change.participant,
                   "Name of the participant, or @edge for a border of this alliance")
       ->required();
-  command.add_option("FILE", arguments.router_file, "The router's public file")->required();
+  add_parsed_option(command, "FILE", change.router, read_router_file, "The router's public file")
+      ->required();
 }
 
 /// Adds a command that submits `prototype` with the name of a router filled in.
@@ -35,29 +26,20 @@ void define_named_change(const RegistryGroup& group, const std::string& name,
   command.add_option("NAME", change.name, "Name of the router")->required();
 }
 
-struct UpdateArguments {
-  std::string name;
-  std::optional<std::string> outside;
-  std::optional<std::string> control;
-};
-
-Change make_endpoint_update(const UpdateArguments& arguments) {
-  if (!arguments.outside && !arguments.control) {
-    throw CommandError(ExitStatus::kUsageError, "--outside or --control is required");
-  }
-  UpdateRouter change{.name = arguments.name};
-  if (arguments.outside) change.outside = parse_public_endpoint(*arguments.outside);
-  if (arguments.control) change.control = parse_public_endpoint(*arguments.control);
-  return change;
+UpdateRouter require_endpoint(const UpdateRouter& change) {
+  if (change.outside || change.control) return change;
+  throw CommandError(ExitStatus::kUsageError, "--outside or --control is required");
 }
 
 void define_update(const RegistryGroup& group) {
-  auto [command, arguments] = group.add_change<UpdateArguments>(
-      "update", "Change a router's registered endpoints", make_endpoint_update);
-  command.add_option("NAME", arguments.name, "Name of the router")->required();
-  command.add_option("--outside", arguments.outside, "UDP endpoint for tagged datagrams")
+  auto [command, change] = group.add_change<UpdateRouter>(
+      "update", "Change a router's registered endpoints", require_endpoint);
+  command.add_option("NAME", change.name, "Name of the router")->required();
+  add_parsed_option(command, "--outside", change.outside, parse_public_endpoint,
+                    "UDP endpoint for tagged datagrams")
       ->type_name("ADDRESS:PORT");
-  command.add_option("--control", arguments.control, "TCP endpoint of a border's witness service")
+  add_parsed_option(command, "--control", change.control, parse_public_endpoint,
+                    "TCP endpoint of a border's witness service")
       ->type_name("ADDRESS:PORT");
 }
 

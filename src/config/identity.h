@@ -23,6 +23,11 @@ Identity create_identity(const Path& directory, Durability durability = Durabili
 /// Throws `InputError` if a key is missing, malformed or accessible to other users.
 [[nodiscard]] Identity read_identity(const Path& directory);
 
+/// Returns the signing key of `read_identity`.
+[[nodiscard]] inline SigningKey read_signing_key(const Path& directory) {
+  return read_identity(directory).signing_key;
+}
+
 /// Durably adds a new exchange key, which becomes the newest, and returns it.
 ExchangeKey add_exchange_key(const Path& directory);
 

@@ -23,11 +23,6 @@ Array read_hex(const TomlReader& table, std::string_view key) {
   });
 }
 
-std::string parse_name(const std::string& text) {
-  validate_name(text);
-  return text;
-}
-
 /// An alliance's name can be a path, such as "/t0/r1".
 std::string parse_alliance_name(const std::string& text) {
   std::ignore = parse_alliance_path(text);
@@ -74,6 +69,11 @@ ReplicaSet read_replicas(const TomlReader& root) {
 }
 
 }  // namespace
+
+std::string parse_name(const std::string& text) {
+  validate_name(text);
+  return text;
+}
 
 Endpoint parse_public_endpoint(std::string_view text) {
   const Endpoint endpoint = parse_endpoint(text);

@@ -9,6 +9,8 @@
 
 namespace zanmere {
 
+/// Returns `text` if `validate_name` accepts it.
+[[nodiscard]] std::string parse_name(const std::string& text);
 /// Parses an endpoint at which others reach a node. Throws `InputError`, also for a wildcard
 /// address.
 [[nodiscard]] Endpoint parse_public_endpoint(std::string_view text);
