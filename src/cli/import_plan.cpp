@@ -1,13 +1,12 @@
 #include "cli/import_plan.h"
 
-#include <fmt/chrono.h>
-
 #include <algorithm>
 #include <map>
 #include <set>
 
 #include "base/error.h"
 #include "base/search.h"
+#include "cli/output.h"
 
 namespace zanmere {
 namespace {
@@ -15,10 +14,6 @@ namespace {
 using std::chrono::sys_seconds;
 
 constexpr std::string_view kStaleRemedy = "fetch a current export, or pass --allow-stale";
-
-std::string format_time(sys_seconds time) {
-  return fmt::format("{:%FT%TZ}", fmt::gmtime(time.time_since_epoch().count()));
-}
 
 /// Returns the prefixes of the rows for `asns` that are valid at `time`.
 std::set<Prefix> select_own_prefixes(const std::vector<RouteOrigin>& origins,

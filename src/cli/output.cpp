@@ -1,5 +1,6 @@
 #include "cli/output.h"
 
+#include <fmt/chrono.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -73,6 +74,10 @@ void print_records(const std::string& name, Json records, std::uint64_t revision
 
 std::vector<std::string> format_prefixes(std::span<const Prefix> prefixes) {
   return transform_elements(prefixes, [](const Prefix& prefix) { return to_string(prefix); });
+}
+
+std::string format_time(std::chrono::sys_seconds time) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(time.time_since_epoch().count()));
 }
 
 void report_progress(std::string_view message) { fmt::print(stderr, "{}\n", message); }

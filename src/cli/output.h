@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <nlohmann/json_fwd.hpp>
 #include <span>
 #include <string>
@@ -36,6 +37,9 @@ void print_json_failure(std::string_view status, std::string_view detail);
 void print_records(const std::string& name, Json records, std::uint64_t revision, bool use_json);
 
 [[nodiscard]] std::vector<std::string> format_prefixes(std::span<const Prefix> prefixes);
+
+/// Returns `time` in the UTC form of ISO 8601.
+[[nodiscard]] std::string format_time(std::chrono::sys_seconds time);
 
 /// Prints one line to standard error.
 void report_progress(std::string_view message);

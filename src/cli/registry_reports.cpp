@@ -1,7 +1,5 @@
 #include "cli/registry_reports.h"
 
-#include <fmt/chrono.h>
-
 #include <nlohmann/json.hpp>
 
 #include "alliance/witnesses.h"
@@ -49,10 +47,6 @@ Json summarize_ledger(const Ledger& ledger) {
           {"protected_range_count", state.protected_ranges.get_range_count()}};
 }
 
-std::string format_time(WallTime time) {
-  return fmt::format("{:%FT%TZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
-}
-
 }  // namespace
 
 std::optional<Release> find_release(const std::optional<Message>& answer) {
@@ -97,7 +91,7 @@ void print_audit_log(const Ledger& ledger, AuditReader audit_reader, const Audit
   const auto add_entry = [&](const AuditEntry& entry) {
     if (entry.revision < options.first_revision) return;
     Json record{{"revision", entry.revision},
-                {"time", format_time(entry.time)},
+                {"time", format_time(floor<std::chrono::seconds>(entry.time))},
                 {"actor", entry.actor},
                 {"change", describe_entry(entry)}};
     if (options.verifies_signatures) {

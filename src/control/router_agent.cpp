@@ -62,9 +62,9 @@ void RouterAgent::update_authorization(Instant now) {
     const AllianceAgentStatus status = agent.get_status();
     authorization.lease_deadline = std::min(authorization.lease_deadline, status.lease_deadline);
     const Subscription& subscription = agent.get_subscription();
-    authorization.is_removed |=
-        status.side == Side::kUpper && subscription.is_participant_removed();
-    authorization.has_left |= subscription.has_participant_left();
+    const Revocation revocation = subscription.get_revocation().value_or(Revocation{});
+    authorization.is_removed |= status.side == Side::kUpper && revocation.is_participant_removed;
+    authorization.has_left |= revocation.has_left;
     std::ranges::copy(subscription.list_clock_offsets(), std::back_inserter(offsets));
   }
   if (const auto offset = find_majority_offset(std::move(offsets), now.get_wall_offset())) {

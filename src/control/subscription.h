@@ -68,12 +68,7 @@ class Subscription {
     return replica_evidence_.get_revocation();
   }
   [[nodiscard]] bool is_revoked() const { return get_revocation().has_value(); }
-  [[nodiscard]] bool is_participant_removed() const {
-    return is_revoked() && get_revocation()->is_participant_removed;
-  }
-  [[nodiscard]] bool has_participant_left() const {
-    return is_revoked() && get_revocation()->has_left;
-  }
+
   /// Returns when a leader last said that it does not know this node's key.
   [[nodiscard]] std::optional<BootTime> get_denial_time() const { return denial_time_; }
 

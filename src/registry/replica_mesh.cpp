@@ -106,8 +106,7 @@ bool ReplicaMesh::handle_close(ConnectionId connection, BootTime now) {
 
 void ReplicaMesh::send_to_replica(std::size_t slot, Bytes payload) {
   const auto& connection = peers_[slot].outgoing;
-  if (connection)
-    context_.transport.send(*connection, encode_message(ConsensusMessage{std::move(payload)}));
+  if (connection) context_.send_message(*connection, ConsensusMessage{std::move(payload)});
 }
 
 BootTime ReplicaMesh::poll(BootTime now) {
@@ -143,17 +142,16 @@ ReplicaMesh::Peer* ReplicaMesh::find_peer(ConnectionId connection) {
 }
 
 void ReplicaMesh::send_hello(ConnectionId connection) {
-  context_.transport.send(
-      connection, encode_message(ReplicaHello{.alliance = descriptor_.id,
-                                              .incarnation = descriptor_.version.incarnation,
-                                              .chain = certifier_.get_chain(),
-                                              .release = get_own_release()}));
+  context_.send_message(connection, ReplicaHello{.alliance = descriptor_.id,
+                                                 .incarnation = descriptor_.version.incarnation,
+                                                 .chain = certifier_.get_chain(),
+                                                 .release = get_own_release()});
 }
 
 void ReplicaMesh::send_endorsement(const Peer& peer) {
   const StateCertificate& endorsement = certifier_.get_endorsement();
   if (peer.outgoing && !endorsement.signatures.empty())
-    context_.transport.send(*peer.outgoing, encode_message(Endorsement{endorsement}));
+    context_.send_message(*peer.outgoing, Endorsement{endorsement});
 }
 
 void ReplicaMesh::close_connection(std::optional<ConnectionId>& connection) {
