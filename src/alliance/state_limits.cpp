@@ -4,8 +4,6 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <map>
 
-#include "base/error.h"
-
 namespace zanmere {
 namespace {
 

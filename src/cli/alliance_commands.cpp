@@ -1,5 +1,4 @@
 #include "base/error.h"
-#include "base/search.h"
 #include "cli/registry_group.h"
 #include "cli/registry_reports.h"
 #include "config/public_files.h"

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/error.h"
-#include "base/search.h"
 #include "cli/output.h"
 
 namespace zanmere {

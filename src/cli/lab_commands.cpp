@@ -15,7 +15,6 @@
 #include "lab/processes.h"
 #include "lab/registries.h"
 #include "lab/status.h"
-#include "ledger/editor.h"
 #include "ledger/prefix_editor.h"
 #include "router/router_config.h"
 

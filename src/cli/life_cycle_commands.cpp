@@ -2,9 +2,7 @@
 
 #include "cli/life_cycle_commands.h"
 
-#include "base/error.h"
 #include "base/search.h"
-#include "cli/command_line.h"
 
 namespace zanmere {
 namespace {

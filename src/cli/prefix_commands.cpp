@@ -1,4 +1,3 @@
-#include "base/search.h"
 #include "cli/life_cycle_commands.h"
 #include "cli/member_reports.h"
 #include "cli/registry_group.h"

@@ -1,5 +1,4 @@
 #include "base/error.h"
-#include "base/search.h"
 #include "cli/command_line.h"
 #include "cli/import_plan.h"
 #include "cli/life_cycle_commands.h"

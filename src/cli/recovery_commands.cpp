@@ -1,5 +1,4 @@
 #include "base/error.h"
-#include "base/search.h"
 #include "cli/command_line.h"
 #include "cli/output.h"
 #include "cli/registry_group.h"
@@ -9,7 +8,6 @@
 #include "platform/clock.h"
 #include "registry/backup_file.h"
 #include "registry/enrolment.h"
-#include "registry/query.h"
 #include "registry/recovery.h"
 
 namespace zanmere {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "alliance/access.h"
 #include "alliance/state_limits.h"
 #include "alliance/witnesses.h"
 #include "base/error.h"

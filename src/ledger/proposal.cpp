@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/error.h"
 #include "base/search.h"
 #include "ledger/ledger_encoder.h"
 

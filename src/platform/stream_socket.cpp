@@ -7,7 +7,6 @@
 #include <boost/asio/local/stream_protocol.hpp>
 #include <boost/asio/post.hpp>
 
-#include "base/error.h"
 #include "platform/log.h"
 #include "platform/random.h"
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 
 #include "control/transport.h"
 #include "platform/event_loop.h"

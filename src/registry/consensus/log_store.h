@@ -5,7 +5,6 @@
 #include <functional>
 #include <future>
 #include <optional>
-#include <span>
 #include <stdexcept>
 #include <vector>
 

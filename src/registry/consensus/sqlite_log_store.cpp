@@ -3,7 +3,6 @@
 #include <sqlite3.h>
 
 #include "alliance/codec.h"
-#include "platform/files.h"
 #include "tag/keys.h"
 
 namespace zanmere {
