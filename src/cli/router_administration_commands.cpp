@@ -71,11 +71,11 @@ void add_router_administration_commands(CLI::App& app, RegistryOptions& options)
   define_key_rotation(router_group, options);
 
   const RegistryGroup witnesses(
-      add_group(app, "witness", "Tell the registry which borders are switched off"), options);
+      add_group(app, "witness", "Tell the registry which witnesses are switched off"), options);
   define_named_change(witnesses, "off", DeclareWitness{.is_switched_off = true},
                       "Declare that a witness is not running, so that no change waits for it");
   define_named_change(witnesses, "on", DeclareWitness{.is_switched_off = false},
-                      "Make a switched-off border a witness again");
+                      "Make a switched-off router or replica a witness again");
 }
 
 }  // namespace zanmere

@@ -55,6 +55,10 @@ std::string parse_device_name(const std::string& name) {
 }
 
 BareTarget read_target(const TomlReader& table, const TargetKeys& keys) {
+  if (!table.contains(keys.device) && !table.contains(keys.endpoint))
+    table.reject_value(
+        keys.endpoint,
+        fmt::format("the key is missing; a TUN device needs {} instead", keys.device));
   if (!table.contains(keys.device)) return table.parse_string(keys.endpoint, parse_endpoint);
   if (table.contains(keys.endpoint))
     table.reject_value(keys.endpoint, fmt::format("conflicts with {}", keys.device));

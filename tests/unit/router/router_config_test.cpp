@@ -53,6 +53,7 @@ TEST_F(ConfigTest, RejectsInvalidTargets) {
       {"upstream_device = 'tun0'", "upstream_device: must differ from inside_device"},
       {"upstream_device = 'sixteen-letters0'", "has more than 15 characters"},
       {"inside = '192.0.2.1:4'\nupstream = '192.0.2.1:4'", "upstream: must differ from inside"},
+      {"", "upstream: the key is missing; a TUN device needs upstream_device instead"},
       {"deliver = '192.0.2.1:4'", "deliver: conflicts with inside_device"}};
   for (const auto& [line, expected_message] : test_cases) {
     write_router_config(path, router);
