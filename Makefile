@@ -11,13 +11,20 @@ ASAN_TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) / 3 + 2)
 HEAVY_TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) / 8 + 1)
 PYTEST := $(PYTHON) -m pytest
 
-.PHONY: build build-sanitized build-tsan setup setup-test demo package lint test test-unit
+.PHONY: configure build build-sanitized build-tsan setup setup-test demo package lint test test-unit
 .PHONY: test-simulation test-release test-asan test-tsan test-long fuzz bench
 .PHONY: bench-scale bench-registry bench-tun test-installation test-dpdk-cards test-upgrade clean
+.PHONY: test-programs lint-and-build-tsan
+# Only `test` runs targets in parallel, in a make of its own.
+ifndef IS_PARALLEL
 .NOTPARALLEL:
+endif
 
-build: setup
+configure: setup
 	@test -f build/build.ninja || cmake -S . -B build -G Ninja
+	@cmake --build build --target build.ninja
+
+build: configure
 	cmake --build build
 	@test -f build/bin/ipsec-secgw || bench/build-ipsec-gateway.sh build
 
@@ -46,10 +53,20 @@ package: build
 	@scripts/install-packages.sh scripts/packages-deb.txt
 	packaging/build-package.sh build/bin/zanmere build
 
-lint: build setup-test
+lint: configure setup-test
 	scripts/lint.sh
 
-test: lint test-unit test-simulation test-release test-asan test-tsan
+# Process-level tests depend on timing, so no compiler or linter runs beside them.
+test: configure setup-test
+	$(MAKE) -j2 IS_PARALLEL=1 test-programs lint-and-build-tsan
+	$(MAKE) test-release test-asan test-tsan
+
+test-programs:
+	$(MAKE) IS_PARALLEL= -o configure build test-unit test-simulation
+
+# This gets the cores that links, serial steps and the longest tests of `test-programs` leave idle.
+lint-and-build-tsan:
+	nice -n 19 $(MAKE) IS_PARALLEL= -o configure lint build-tsan
 
 test-unit: build-sanitized
 	ctest --test-dir build/asan --output-on-failure -j $(CORE_COUNT)

@@ -8,5 +8,6 @@ list_files() { find . -path ./build -prune -o -name "$1" -print; }
 { list_files '*.cpp'; list_files '*.h'; } | xargs clang-format --dry-run --Werror
 /usr/bin/python3 -m flake8
 list_files '*.py' | sed '\|^./tests/|d' | xargs -r /usr/bin/python3 -m mypy
+# Unlike Debian's default version 14, this one skips system headers, which halves its time.
 if [ "$#" -gt 0 ]; then printf '%s\n' "$@"; else list_files '*.cpp'; fi |
-  xargs -P "$(nproc)" -n 1 clang-tidy -p build --quiet 2>&1 | sed '/ warnings\? generated/d'
+  xargs -P "$(nproc)" -n 1 clang-tidy-22 -p build --quiet 2>&1 | sed '/ warnings\? generated/d'

@@ -24,6 +24,7 @@ void measure_tags(benchmark::State& state, const MacBackend& backend,
   Bytes buffers(kBatchSize * kBufferSize, 1);
   std::array<MacTag, kBatchSize> tags{};
   std::vector<MacJob> jobs;
+  jobs.reserve(kJobCount);
   for (std::size_t index = 0; index < kJobCount; ++index) {
     jobs.push_back({.key = &keys[random() % keys.size()],
                     .message = {&buffers[index % kBatchSize * kBufferSize],

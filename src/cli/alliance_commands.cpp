@@ -55,9 +55,9 @@ struct AttachArguments {
 };
 
 void attach_alliance(const RegistrySession& session, const AttachArguments& arguments) {
-  std::vector<Change> changes;
-  for (const RouterDescriptor& border : arguments.borders)
-    changes.emplace_back(AddRouter{std::string(kEdgeName), border});
+  auto changes = transform_elements(arguments.borders, [](const RouterDescriptor& border) {
+    return Change(AddRouter{std::string(kEdgeName), border});
+  });
   changes.emplace_back(arguments.attachment);
   session.submit_changes(std::move(changes));
 }

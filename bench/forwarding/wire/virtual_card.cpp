@@ -69,7 +69,7 @@ std::shared_ptr<void> map_region(const FileDescriptor& file, std::size_t size) {
   std::size_t space = size + kHugePageSize;
   void* address = mmap(nullptr, space, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   check_system_call(address == MAP_FAILED ? -1 : 0, "mmap");
-  const std::shared_ptr<void> reservation(address, [space](void* start) { munmap(start, space); });
+  std::shared_ptr<void> reservation(address, [space](void* start) { munmap(start, space); });
   address = mmap(std::align(kHugePageSize, size, address, space), size, PROT_READ | PROT_WRITE,
                  MAP_SHARED | MAP_FIXED, file.get(), 0);
   check_system_call(address == MAP_FAILED ? -1 : 0, "mmap");

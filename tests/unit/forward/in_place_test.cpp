@@ -42,7 +42,7 @@ TEST_F(InPlaceTest, BuildsTheSameDatagramsAsACopy) {
   TestRouter other_bob(kBob);
   connect_router(copier, other_bob);
   std::vector<Bytes> packets;
-  for (std::uint16_t index = 0; index < 2 * kFrameGroupSize + 1; ++index) {
+  for (std::size_t index = 0; index < 2 * kFrameGroupSize + 1; ++index) {
     packets.push_back(build_packet(28 + 9 * index));
     packets.back()[1] = index;
     packets.back()[19] = index;

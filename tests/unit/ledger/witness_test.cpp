@@ -51,6 +51,7 @@ TEST_F(WitnessSelectionTest, ReplacesOnlyTheWitnessesThatDoNotRun) {
 TEST_F(WitnessSelectionTest, FaultyLeaderCannotExceedTheLimits) {
   add_more_routers();
   std::vector<RouterId> all_routers;
+  all_routers.reserve(1000);
   for (std::uint32_t number = 0; number < 1000; ++number) all_routers.push_back(RouterId{number});
   EXPECT_EQ(apply_selection({all_routers, all_routers}), "w1 w2 a a1 a2 z m1 m2 m3 m4");
 }
