@@ -23,9 +23,9 @@ class Internet(Recorder):
         self.routes = {ipaddress.ip_network(prefix): member
                        for member in members for prefix in member.prefixes}
 
-    def _receive_packets(self, receiver, name):
+    def _receive_packets(self, receiver, name, router_name):
         if not name.endswith(".upstream"):
-            return super()._receive_packets(receiver, name)
+            return super()._receive_packets(receiver, name, router_name)
         data, ancillary, _, _ = receiver.recvmsg(MAX_DATAGRAM_SIZE, socket.CMSG_SPACE(4))
         size = int.from_bytes(ancillary[0][2], "little") if ancillary else len(data)
         for packet in (data[offset:offset + size] for offset in range(0, len(data), size)):
