@@ -19,7 +19,8 @@ MAX_CLOCK_STEP_S = 0.7
 
 def pytest_collection_modifyitems(items):
     """Starts the slowest directories first, so that the others run beside them."""
-    ranks = {"history": 0, "federation": 1, "failures": 2}
+    names = "history federation failures carrier differential life_cycle operations".split()
+    ranks = {name: rank for rank, name in enumerate(names)}
     items.sort(key=lambda item: ranks.get(item.path.parent.name, len(ranks)))
 
 
