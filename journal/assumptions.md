@@ -81,6 +81,33 @@ One of 3,100 schedules of a root without children failed the simulation's check 
 transfer is removed one revision after the move, while a router is two revisions behind. That router lets the
 removed member send, which P4 allows for 20 s. The check now allows exactly that case.
 
+## Third reading: netlink, nftables, XFRM and TUN
+
+The gateway and the TUN queue were read against Debian's source of Linux 6.1.197 and nftables 1.0.6, and the examples against
+BIRD 2.0.12 and FRR 8.4.4. Fragmentation was read against the text of RFC 791, and the rebuilt pipeline's decapsulation against
+figure 4 of RFC 6040. The MTU search and the traffic classes were compared with the second reading's notes only.
+
+| Assumption | Behaviour | Effect | Remedy and test |
+|---|---|---|---|
+| Whatever arrives on `zm-inside` has been validated | A packet that the host decrypts keeps the device of its outer packet | An IPsec peer could send any source past the router, against P1 | `test_policy_tunnel_takes_no_packet_past_the_router` |
+| A netlink request returns at once | It can wait for the RTNL lock, and so can libnftables whenever it resolves a link | A [late withdrawal](routing-withdrawal.md#a-slow-withdrawal-on-a-busy-host) | `test_sessions_end_while_the_check_of_the_host_hangs` |
+| A second link may have a copy of an address | FRR identifies a next hop by the address alone | IPv6 routes without a valid next hop | `test_devices_get_no_copy_of_an_address` |
+| The kernel splits at the segment size that we give it | `virtio_net_hdr_to_skb` raises a size below 8 | Tiny TCP segments were delivered with other boundaries | `CoalescingStopsAtEachLimit` |
+| Every fragment has the whole header | Options without the copied flag belong in the first only | Record Route and Timestamp were repeated | `OnlyTheFirstFragmentHasOptionsWithoutTheCopiedFlag` |
+| A request fits into 512 bytes | `RTA_MULTIPATH` takes 28 bytes for each IPv6 next hop | A withdrawal did not copy a route with about 16 next hops | The buffer grows. There is no test. |
+
+| Dependency | Confirmed |
+|---|---|
+| XFRM | A zero field leaves that default policy alone; an update replaces the policy with the same selector and mark, whatever its priority, so the old one is deleted first; the lowest priority wins across the hashed and the inexact policies; a policy matches only packets with its `if_id`; `disable_policy` applies by the arriving device when forwarding |
+| Routing rules | A deletion treats a zero mark mask as a wildcard and takes the first match, which is the old rule because a new one follows those of its priority |
+| Netlink dumps | The final message has the error number, and can be the one that reports an interruption |
+| nftables | Setting an IPv6 source updates the ICMPv6 checksum; setting the MSS only lowers it; a terse listing omits the elements of named sets only; `dup` decrements the hop limit before routing |
+| libnftables | Contexts share the link cache, and freeing one releases it, so the calls take a mutex |
+| TUN | Without `TUN_F_TSO_ECN` no large packet has CWR; only TCP is offloaded; closing a queue takes the RTNL lock, so a killed router's carrier is no fast signal |
+
+Two differences remain. libnftables exits the process if it cannot open a netlink socket; systemd then restarts the watcher, and
+the host stays closed. A copy of a route omits its metrics and its encapsulation.
+
 ## Third reading: libraft
 
 `RaftEngine` and its callers were read again, against every file of libraft's tag v0.22.1 that `raft_step` reaches

@@ -48,6 +48,35 @@ The BGP test fails there only because its setting is unknown.
 | Control connections stalled on a narrow path without ICMP, so a router got no lease | They use small segments |
 | A host firewall dropped all transit traffic while the router was ready | That ends readiness |
 
+## What the later tests show on release 0.2.0
+
+Each fault that was fixed after 0.2.0 has a test that fails on that release's programs.
+
+| Fault | Test | Result on 0.2.0 |
+|---|---|---|
+| A departed router's key rejoins | `DepartedRouterIsRefusedAfterAnyNumberOfRevocationsAndAfterARecovery`, without its version steps | Accepted after 4,096 revocations |
+| Link-local and multicast destinations, segment routing | `test_exceptions.py` | Spoofed packets delivered |
+| A local NAT64 source with a suffix | `test_source_that_embeds_a_member_address_is_dropped` | Delivered |
+| The host's ESP policies | `test_host_ipsec.py` | Cleartext delivered |
+| `member apply`, and `member add --trial` | Two tests of `test_exit_status.py` | Exit status 0 |
+| A recreated AF_XDP interface | `test_recreated_interface.py` | Never ready again |
+| The neighbours' protocols, ICMP and fragments | `test_neighbor_routers.py` | Dropped |
+| A router that cannot forward | `test_routing.py` | Its sessions stay up |
+| A trial without a router | `test_dead_routers.py` | No fallback within 30 s |
+| A full disk, and a changed MTU | `test_full_disks.py`, `test_host_commands.py` | The replica exits; "cannot replace a qdisc" |
+
+The tests of the physical drivers' requirements use a model of a card, whose interface 0.2.0 lacks. They were not run on it.
+
+## Addresses that an inside host can use natively
+
+Neither of these breaks P1, because the packet stays bare and the destination's router decides.
+
+- A host could send with the address of any known replica or border, to any destination. That exception reached further than
+  the nodes behind the router. With a lease, a router now excludes enforced addresses of other networks unless its
+  configuration names them. Without a lease it does not, because its state may be too old and its next lease may depend on that node.
+- A host can send with an address of a DPDK router's link. The router cannot tell that from the edge router's own packets.
+  These addresses are configured like a customer's, and are treated like them. This remains.
+
 ## Wrong guesses
 
 - A provider's host reached its customer on `f7c78c7`, once the provider's interior router sent that traffic

@@ -48,11 +48,11 @@ looked for the result:
 - We expected `disable_policy` on the devices to suffice. Nothing passed: the way into a device is
   forwarding too.
 - A preferred source on the route did not give ICMPv6 errors a member's address. The kernel takes it from
-  the device on which the packet arrived, so the inside device has a copy of one address.
+  the device on which the packet arrived, so the inside device first had a copy of one address.
 - That copy opened a hole. IPv6 applies `disable_policy` by the local route, not by the arriving link. Once
   the original address had been removed and added, the copy's route won, and with nftables flushed
-  spoofed packets reached the host. The watcher now deletes the copy's local route.
-  `test_either_filter_alone_keeps_an_unrepaired_gateway_closed` failed before that.
+  spoofed packets reached the host. The copy also made FRR forget its IPv6 next hop. nftables now rewrites the
+  source of those errors, and the devices have no address.
 - Blocking first made the conversion of a forwarding host, and its undoing, lose about 150 ms of traffic
   each. The first set-up now steers into an attached router before it blocks. A repair still blocks first.
 - A firewall that drops all forwarded packets is not the gateway's to override, but the router stayed ready.
@@ -71,6 +71,23 @@ last priority. The router's output needs another way past the default block, and
 | Always a mark from nftables | `flush ruleset` would stop traffic on every host, and the mark breaks rules that match a whole `fwmark`. |
 | A mark from tc | It needs `act_skbedit` or `CAP_BPF`. |
 | The nftables mark only while the host has policies (chosen) | The first policy applies only once the watcher has seen it. |
+
+### Tunnels
+
+This was tested with ESP on Debian's Linux 6.1 under QEMU (`tests/installation/ipsec.py`).
+
+A policy-based tunnel to a protected address of the host broke P1. The router validated the outer packet, and the
+kernel forwarded the decrypted one as the router's output, with any source. The forward chain now drops it. By reading,
+such a tunnel never carried traffic in both directions: the kernel encrypts before it enters `zm-inside`, and the forward
+chain then sees an upstream link as the output.
+
+| Way to let a policy-based tunnel work | Weakness |
+|---|---|
+| Decrypted packets bypass the router | A tunnel with the selector `0.0.0.0/0` would switch validation off. |
+| A set of recently decrypted flows that skip the second policy check | Cleartext with the same addresses would pass too. |
+| The router returns bare and tagged packets on different devices | It changes the packet path, and does not help outbound packets. |
+
+None was built, because an XFRM interface needs no mechanism. It is a link like any other, and passes the test in both directions.
 
 ## Local delivery
 
