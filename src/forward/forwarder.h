@@ -17,7 +17,7 @@ namespace zanmere {
 ///     classify        `Rules`             drops a packet, or names its next stage
 ///     dispatch        `PathManager`       selects the next hop of each packet that needs a tag
 ///     deliver         `PathManager`       discards the copies of packets for the own member
-///     write, record   `DatagramEncoder`
+///     write, record   `PathManager`       in the own frame, or else in a bundle
 ///     tag and retain  `compute_tags`
 ///
 /// Meanwhile the stages prefetch the frames of the next group.

@@ -9,6 +9,7 @@
 #include "net/port.h"
 #include "net/traffic_class.h"
 #include "path/block_pool.h"
+#include "path/mtu_search.h"
 #include "rules/address_table.h"
 #include "tag/header.h"
 #include "tag/stamp.h"
@@ -29,6 +30,8 @@ struct StampedPacket {
   [[nodiscard]] std::size_t measure_datagram() const noexcept {
     return kTagHeaderSize + kStampSize + bytes.size();
   }
+  /// Returns the bits of the hash that select one of the paths of a channel.
+  [[nodiscard]] unsigned get_path_slot() const noexcept { return (flow_hash >> 8) % kMaxPathCount; }
   [[nodiscard]] BarePacket remove_stamp() const noexcept {
     return {bytes.data(), static_cast<std::uint32_t>(bytes.size()), frame_index};
   }

@@ -54,10 +54,10 @@ class AcknowledgementTimer {
   BootTime last_acknowledgement_time_;
 };
 
-/// What `DatagramEncoder` needs for each datagram of a channel. It repeats what the encoder would
+/// What `StreamWriter` needs for each datagram of a channel. It repeats what the writer would
 /// otherwise gather from several cache lines of the channel and its neighbor.
 struct HeaderTemplate {
-  /// The other fields are stale unless this is the encoder's current version.
+  /// The other fields are stale unless this is the writer's current version.
   std::uint32_t version = 0;
   const MacKey* key = nullptr;
   ResendBudget* budget = nullptr;
@@ -66,7 +66,7 @@ struct HeaderTemplate {
   boost::endian::big_uint64_t stream_id = 0;
 };
 
-/// Lets `DatagramEncoder` tag packets in their frames without a check of the channel's state. Each
+/// Lets `FrameEncoder` tag packets in their frames without a check of the channel's state. Each
 /// poll of the channel revokes it, because the poll may change that state.
 struct FrameQuota {
   /// How many more datagrams it covers, and their largest size.
@@ -75,7 +75,7 @@ struct FrameQuota {
   /// The bundler has a datagram of the channel, which no frame may overtake.
   bool is_blocked = false;
   const Endpoint* destination = nullptr;
-  /// Both are by the bits of the flow hash that select a path.
+  /// Both are by `StampedPacket::get_path_slot`.
   std::array<std::uint8_t, kMaxPathCount> path_indexes{};
   std::array<std::uint8_t, kMaxPathCount> source_port_indexes{};
 };

@@ -4,10 +4,10 @@ namespace zanmere {
 
 void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channel,
                                     unsigned path_index, const StampedPacket& packet) {
-  const PooledBytes whole = copy_stamped_packet(packet, retention_pool_);
+  const PooledBytes whole = copy_stamped_packet(packet, writer_.get_pool());
   if (whole.data == nullptr) return counters_.count_drops(DropReason::kSendFailed, 1);
   counters_.fragmented_count.add(1);
-  prepare_channel(context, channel, packet.measure_datagram());
+  writer_.prepare_channel(context, channel, packet.measure_datagram());
   split_packet(context, channel, path_index, whole, /*is_redundant=*/false);
 }
 
@@ -75,34 +75,9 @@ DatagramEncoder::Plan& DatagramEncoder::add_datagram(Channel& channel, DatagramT
   return add_plan(channel, type, path_index);
 }
 
-[[gnu::noinline]] bool DatagramEncoder::try_grant_quota(const BatchContext& context,
-                                                        Channel& channel,
-                                                        const StampedPacket& packet) {
-  FrameQuota& quota = channel.frame_quota;
-  const std::size_t size = packet.measure_datagram();
-  if (quota.is_blocked || !channel.can_carry_packet(packet) || !retention_pool_.reserve_bytes(size))
-    return false;
-  quota.datagram_count = prepare_channel(context, channel, size);
-  quota.max_size = channel.outgoing.get_mtu_search().get_requested_limit(context.now.boot);
-  quota.destination = channel.paths[0].destination;
-  for (unsigned slot = 0; slot < kMaxPathCount; ++slot) {
-    const unsigned index = channel.outgoing.select_path(slot, channel.neighbor.get_path_count());
-    quota.path_indexes[slot] = index;
-    quota.source_port_indexes[slot] = channel.paths[index].source_port_index;
-  }
-  return true;
-}
-
-[[gnu::noinline]] void DatagramEncoder::send_frames(const BatchContext& context) {
-  if (frames_end_ == frames_.data()) return;
-  context.prefetch_cursor = compute_tags({jobs_.data(), frame_jobs_end_}, context.prefetch_cursor);
-  port_.send_frames({frames_.data(), frames_end_});
-  frames_end_ = frames_.data();
-  frame_jobs_end_ = jobs_.data();
-}
-
 [[gnu::flatten, gnu::noinline]] void DatagramEncoder::send_batch(const BatchContext& context) {
-  send_frames(context);
+  // A channel's frames precede its planned datagrams.
+  frames_.send_frames(context);
   if (plans_.empty()) return;
   const std::span datagrams = bundler_.get_datagrams();
   port_.allocate_datagrams(datagrams);
@@ -148,21 +123,15 @@ void DatagramEncoder::finish_datagram(const BatchContext& context, const Plan& p
   Channel& channel = *plan.channel;
   const std::span bytes(datagram.data, datagram.size);
   channel.frame_quota.is_blocked = false;
-  job.copy = nullptr;
-  if (plan.type == DatagramType::kAcknowledgement) {
-    const StreamPosition position = channel.neighbor.take_acknowledgement_position();
-    HeaderTemplate source;
-    fill_header_template(context, channel, channel.neighbor.get_acknowledgement_stream_number(),
-                         position, source);
-    return write_header(context, source, plan.type, position, bytes, job);
-  }
-  prepare_channel(context, channel, datagram.size);
-  write_header(context, channel.header_template, plan.type, channel.outgoing.get_next_position(),
-               bytes, job);
-  SentDatagram& record = record_datagram(context.now.boot, channel, datagram.size, plan.path_index,
-                                         plan.is_retained ? 1 : datagram.packet_count);
+  if (plan.type == DatagramType::kAcknowledgement)
+    return writer_.add_acknowledgement(context, channel, bytes, job);
+  writer_.prepare_channel(context, channel, datagram.size);
+  SentDatagram& record =
+      StreamWriter::add_datagram(context, channel, plan.type, plan.path_index,
+                                 plan.is_retained ? 1 : datagram.packet_count, bytes, job);
   if (plan.type == DatagramType::kData) {
-    if (retention_pool_.reserve_bytes(datagram.size)) retain_payload(datagram.size, job, record);
+    if (writer_.get_pool().reserve_bytes(datagram.size))
+      writer_.retain_payload(datagram.size, job, record);
   } else if (plan.type == DatagramType::kProbe) {
     record.is_size_probe = plan.is_size_probe;
   } else if (plan.is_retained) {
@@ -173,46 +142,6 @@ void DatagramEncoder::finish_datagram(const BatchContext& context, const Plan& p
     record.is_acknowledged = true;
     record.size = 0;
   }
-}
-
-[[gnu::noinline]] void DatagramEncoder::fill_header_template(const BatchContext& context,
-                                                             const Channel& channel,
-                                                             std::uint64_t stream_number,
-                                                             StreamPosition position,
-                                                             HeaderTemplate& output) const {
-  Neighbor& neighbor = channel.neighbor;
-  const Link& link = neighbor.get_peer().link;
-  const TagHeader header =
-      make_tag_header(link, DatagramType::kData, channel.peer_worker_index, {});
-  output.version = template_version_;
-  output.key = neighbor.keys.find_sending_key(link, context.now.wall);
-  // The keys outlast the lease, so only a probe or an acknowledgement can get an invalid tag.
-  static constexpr MacKey kMissingKey;
-  if (output.key == nullptr) output.key = &kMissingKey;
-  output.budget = &neighbor.get_route().budget;
-  std::memcpy(output.header_start.data(), &header, output.header_start.size());
-  output.stream_id = make_stream_id(config_.worker_index, neighbor.get_worker_count(),
-                                    stream_number + (position >> 32));
-}
-
-std::uint32_t DatagramEncoder::prepare_channel(const BatchContext& context, Channel& channel,
-                                               std::size_t size) {
-  OutgoingStream& stream = channel.outgoing;
-  const StreamPosition position = stream.get_next_position();
-  if (channel.header_template.version != template_version_ ||
-      static_cast<std::uint32_t>(position) == 0) [[unlikely]]
-    fill_header_template(context, channel, stream.get_stream_number(), position,
-                         channel.header_template);
-  const BootTime now = context.now.boot;
-  MtuSearch& search = stream.get_mtu_search();
-  if (size > search.get_requested_limit(now)) [[unlikely]]
-    search.request_search(now);
-  if (search.is_round_due() && !stream.is_down()) [[unlikely]] {
-    neighbors_.activate_channel(channel, now);
-  } else if (!stream.get_oldest_send_time()) {
-    neighbors_.activate_channel(channel, now + channel.neighbor.quality.get_timeout());
-  }
-  return stream.reserve_datagrams();
 }
 
 }  // namespace zanmere

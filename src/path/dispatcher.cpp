@@ -50,8 +50,8 @@ bool is_recent(Stamp stamp, WallTime now) noexcept {
          slot <= compute_time_slot(now + kTimestampTolerance);
 }
 
-void Dispatcher::dispatch_exceptional_packet(const BatchContext& context, Route& route,
-                                             const StampedPacket& packet) {
+void Dispatcher::dispatch_packet(const BatchContext& context, Route& route,
+                                 const StampedPacket& packet) {
   if (!route.has_routers()) return drop_packet(context, DropReason::kNoRoute, packet);
   prober_.check_route(context, route);
   if (packet.sender < kNoOwner && try_detour_packet(context, route, packet)) return;
@@ -76,7 +76,7 @@ void Dispatcher::send_redundant_copy(const BatchContext& context, const Neighbor
   release_after_batch(neighbors_.get_retention_pool(), copy);
   counters_.resent_count.add(1);
   const unsigned path_index = channel->outgoing.select_path(
-      (packet.flow_hash >> 8) % router.get_path_count() + path_offset + kMaxPathCount / 2,
+      packet.get_path_slot() % router.get_path_count() + path_offset + kMaxPathCount / 2,
       kMaxPathCount);
   encoder_.split_packet(context, *channel, path_index, copy, /*is_redundant=*/true);
 }
@@ -217,7 +217,7 @@ void Dispatcher::handle_missing_path(const BatchContext& context, const Neighbor
   }
   router.get_route().budget.grant_resend();
   Channel& channel = *router.get_channels()[packet.stamp.get_lane() % router.get_worker_count()];
-  encoder_.add_packet(context, channel, (packet.flow_hash >> 8) % router.get_path_count(), packet);
+  encoder_.add_packet(context, channel, packet.get_path_slot() % router.get_path_count(), packet);
 }
 
 void Dispatcher::hold_packet(const BatchContext& context, Route& route,

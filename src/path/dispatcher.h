@@ -35,12 +35,7 @@ class Dispatcher {
 
   /// Makes this router's first transmission of `packet`. A packet from a sibling takes no detour,
   /// so that it cannot loop.
-  void dispatch_packet(const BatchContext& context, Route& route, const StampedPacket& packet) {
-    if (!route.can_bypass_dispatcher(context.now.boot)) [[unlikely]]
-      return dispatch_exceptional_packet(context, route, packet);
-    route.budget.record_first_transmission();
-    send_packet(context, route.select_router(packet.flow_hash), packet);
-  }
+  void dispatch_packet(const BatchContext& context, Route& route, const StampedPacket& packet);
 
   /// Sends `packet` to `router` or, if that is down, continues with step 2. `path_offset` selects
   /// another path than the flow's usual one.
@@ -105,15 +100,13 @@ class Dispatcher {
       report_mtu(context, *channel, packet);
     }
     const unsigned usual_index =
-        channel->outgoing.select_path(packet.flow_hash >> 8, router.get_path_count());
+        channel->outgoing.select_path(packet.get_path_slot(), router.get_path_count());
     const unsigned path_index =
         channel->outgoing.select_path(usual_index + path_offset, kMaxPathCount);
     encoder_.add_packet(context, *channel, path_index, packet);
     return true;
   }
 
-  void dispatch_exceptional_packet(const BatchContext& context, Route& route,
-                                   const StampedPacket& packet);
   bool try_detour_packet(const BatchContext& context, const Route& route,
                          const StampedPacket& packet);
   bool try_return_packet(const BatchContext& context, Side next_side, StampedPacket packet);

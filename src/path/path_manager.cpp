@@ -7,7 +7,9 @@ PathManager::PathManager(const ForwarderConfig& config, std::uint64_t stream_num
                          ForwardingCounters& counters)
     : counters_(counters),
       neighbors_(config, stream_number),
-      encoder_(config, neighbors_, port, counters),
+      writer_(config.worker_index, neighbors_),
+      frames_(writer_, port),
+      encoder_(config, writer_, frames_, port, counters),
       prober_(config, neighbors_, encoder_, congestion_detector_),
       monitor_(neighbors_, encoder_, prober_, congestion_detector_, counters),
       dispatcher_(neighbors_, encoder_, prober_, monitor_, counters),

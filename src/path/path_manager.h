@@ -12,7 +12,9 @@ namespace zanmere {
 /// Each part depends only on those before it:
 ///
 ///     NeighborTable    owns the state about the peers
-///     DatagramEncoder  writes, tags and retains datagrams
+///     StreamWriter     numbers, records and retains datagrams
+///     FrameEncoder     tags ordinary packets in their frames
+///     DatagramEncoder  builds and tags all other datagrams
 ///     Prober           probes idle paths, and updates each route's selection
 ///     PathMonitor      sends and applies acknowledgements, and times datagrams out
 ///     Dispatcher       sends, relays, returns or holds a packet
@@ -33,12 +35,12 @@ class PathManager {
     if (neighbors_.has_table(table)) return;
     neighbors_.update_table(table, now);
     monitor_.update_table(table);
-    encoder_.invalidate_header_templates();
+    writer_.invalidate_header_templates();
   }
   /// Must precede each batch too.
   void update_epoch(WallTime now) noexcept {
     const Epoch epoch = compute_epoch(now);
-    if (std::exchange(epoch_, epoch) != epoch) encoder_.invalidate_header_templates();
+    if (std::exchange(epoch_, epoch) != epoch) writer_.invalidate_header_templates();
   }
   /// Must follow each change of this router's readiness.
   void announce_readiness(BootTime now) { monitor_.announce_readiness(now); }
@@ -63,7 +65,7 @@ class PathManager {
                               const StreamAcknowledgement& acknowledgement) {
     const std::uint8_t worker_count = sender.get_worker_count();
     monitor_.handle_acknowledgement(context, sender, timestamp, acknowledgement);
-    if (sender.get_worker_count() != worker_count) encoder_.invalidate_header_templates();
+    if (sender.get_worker_count() != worker_count) writer_.invalidate_header_templates();
   }
   /// Returns memory that is valid until `send_batch`, or an empty span.
   [[nodiscard]] std::span<std::uint8_t> allocate_temporary(std::size_t size) {
@@ -86,19 +88,18 @@ class PathManager {
   /// Returns false if the packet needs `dispatch_packet` after all, because of its size.
   [[nodiscard]] bool send_packet(const BatchContext& context, Route& route, Channel& channel,
                                  const StampedPacket& packet) {
-    if (!encoder_.try_add_frame(context, channel, packet)) {
+    if (!frames_.try_add_packet(context, channel, packet)) {
       if (!channel.can_carry_packet(packet)) [[unlikely]]
         return false;
       encoder_.add_packet(
           context, channel,
-          channel.outgoing.select_path(packet.flow_hash >> 8, channel.neighbor.get_path_count()),
+          channel.outgoing.select_path(packet.get_path_slot(), channel.neighbor.get_path_count()),
           packet);
     }
     route.budget.record_first_transmission();
     return true;
   }
-  [[gnu::noinline]] void dispatch_packet(const BatchContext& context, Route& route,
-                                         const StampedPacket& packet) {
+  void dispatch_packet(const BatchContext& context, Route& route, const StampedPacket& packet) {
     dispatcher_.dispatch_packet(context, route, packet);
   }
   bool accept_returned_packet(const BatchContext& context, const Neighbor& sender,
@@ -112,7 +113,7 @@ class PathManager {
   }
 
   /// Must follow each group of frames.
-  void send_frames(const BatchContext& context) { encoder_.send_frames(context); }
+  void send_frames(const BatchContext& context) { frames_.send_frames(context); }
 
   // Ending a batch, in this order.
 
@@ -144,6 +145,8 @@ class PathManager {
   ForwardingCounters& counters_;
   NeighborTable neighbors_;
   CongestionDetector congestion_detector_;
+  StreamWriter writer_;
+  FrameEncoder frames_;
   DatagramEncoder encoder_;
   Prober prober_;
   PathMonitor monitor_;

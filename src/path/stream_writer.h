@@ -1,0 +1,77 @@
+#pragma once
+
+#include "path/forwarder_context.h"
+#include "path/neighbor_table.h"
+
+namespace zanmere {
+
+/// Adds datagrams to the streams of channels. It writes their headers, records them and retains
+/// their payloads. Each datagram leaves with a `MacJob`, which completes its tag and its copy.
+class StreamWriter {
+ public:
+  /// `neighbors` must outlive the writer.
+  StreamWriter(std::uint32_t worker_index, NeighborTable& neighbors)
+      : worker_index_(worker_index), neighbors_(neighbors), pool_(neighbors.get_retention_pool()) {}
+
+  /// Must follow each change of the table, the epoch, or a neighbor's worker count.
+  void invalidate_header_templates() noexcept {
+    ++template_version_;
+    neighbors_.revoke_frame_quotas();
+  }
+
+  /// Makes the channel's template current, and starts its timeout and its MTU search, for a
+  /// datagram of `size`. Returns how many calls of `add_datagram` may follow before the channel's
+  /// next poll.
+  std::uint32_t prepare_channel(const BatchContext& context, Channel& channel, std::size_t size);
+
+  /// Writes the header of `datagram`, and fills `job`. Returns the datagram's record.
+  static SentDatagram& add_datagram(const BatchContext& context, Channel& channel,
+                                    DatagramType type, std::uint8_t path_index,
+                                    std::uint16_t packet_count, std::span<std::uint8_t> datagram,
+                                    MacJob& job) noexcept {
+    write_header(context, channel.header_template, type, channel.outgoing.get_next_position(),
+                 datagram, job);
+    channel.header_template.budget->add_unacknowledged_packets(packet_count);
+    channel.neighbor.limiter.record_transmissions(packet_count);
+    SentDatagram& record =
+        channel.outgoing.add_datagram(context.now.boot, datagram.size(), path_index);
+    record.packet_count = packet_count;
+    return record;
+  }
+  /// Makes `job` copy the payload for `record`. The pool must have reserved the datagram's `size`.
+  void retain_payload(std::size_t size, MacJob& job, SentDatagram& record) noexcept {
+    std::uint8_t* copy = pool_.allocate_reserved_bytes(size - kTagHeaderSize + MacJob::kCopyOffset);
+    job.copy = copy;
+    record.packet_data = copy + MacJob::kCopyOffset;
+    record.packet_data_size = size - kTagHeaderSize;
+  }
+  [[nodiscard]] BlockPool& get_pool() const noexcept { return pool_; }
+
+  /// Like `add_datagram`, for the neighbor's stream of acknowledgements, which has no records.
+  void add_acknowledgement(const BatchContext& context, const Channel& channel,
+                           std::span<std::uint8_t> datagram, MacJob& job) const;
+
+ private:
+  [[nodiscard]] HeaderTemplate make_header_template(const BatchContext& context,
+                                                    const Channel& channel,
+                                                    std::uint64_t stream_number,
+                                                    StreamPosition position) const;
+  static void write_header(const BatchContext& context, const HeaderTemplate& source,
+                           DatagramType type, StreamPosition position,
+                           std::span<std::uint8_t> datagram, MacJob& job) noexcept {
+    auto& header = *reinterpret_cast<TagHeader*>(datagram.data());
+    job = make_mac_job(*source.key, datagram, header.tag.data());
+    std::memcpy(datagram.data(), source.header_start.data(), source.header_start.size());
+    header.type = type;
+    header.timestamp_ns = context.now.wall.time_since_epoch().count();
+    header.stream_id = source.stream_id;
+    header.sequence = position;
+  }
+
+  std::uint32_t worker_index_;
+  std::uint32_t template_version_ = 1;
+  NeighborTable& neighbors_;
+  BlockPool& pool_;
+};
+
+}  // namespace zanmere
