@@ -19,11 +19,14 @@ bool Route::update_selection(const Neighbor* detour, BootTime now) {
   detour_ = detour;
   // The first router to answer would get all flows for a moment, and moving them would reorder
   // them. A new route therefore selects its unprobed routers, which makes the packets wait.
-  if (!std::ranges::all_of(routers_, &Neighbor::is_unprobed))
-    start_deadline_ = std::min(start_deadline_, now + kFirstAnswerWindow);
+  start_time_ = std::min(start_time_, now);
+  Duration min_rtt = kTimestampTolerance;
+  for (const Neighbor* router : routers_)
+    min_rtt = std::min(min_rtt, router->quality.get_min_rtt());
+  const BootTime start_deadline = start_time_ + min_rtt + kFirstAnswerWindow;
   const bool is_starting =
-      now < start_deadline_ && std::ranges::any_of(routers_, &Neighbor::is_unprobed);
-  if (is_starting) next_check_time_ = std::min(next_check_time_, start_deadline_);
+      now < start_deadline && std::ranges::any_of(routers_, &Neighbor::is_unprobed);
+  if (is_starting) next_check_time_ = std::min(next_check_time_, start_deadline);
   boost::container::small_vector<NextHopSelector::Candidate, kMaxRoutersPerParticipant> candidates;
   for (Neighbor* router : routers_) {
     const Health start_health = router->is_unprobed() ? Health::kReady : Health::kDown;

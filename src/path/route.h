@@ -109,8 +109,8 @@ class Route {
   const Neighbor* detour_ = nullptr;
   std::unique_ptr<Failover> failover_;
   BootTime next_probe_round_time_;
-  /// Until then, a new route waits for the first answers of its other routers.
-  BootTime start_deadline_ = BootTime::max();
+  /// The time of the first check, which probes all routers.
+  BootTime start_time_ = BootTime::max();
   bool has_active_limiter_ = false;
   bool has_new_failure_ = false;
   bool is_sibling_ = false;
