@@ -1,7 +1,7 @@
 """Measures the lossless rate of one alliance's DPDK borders, for several border counts.
 
 Each sender is a member of the alliance, and each receiver a member of its parent, so a packet
-passes one border. A pair of members needs about five cores with its load, and a border needs one.
+passes one border. A pair of members needs four cores with its load, and a border needs one.
 """
 
 import argparse
@@ -24,7 +24,9 @@ class Trial:
     loss_ratio: float
     # The packets of the busiest border, divided by the mean of all.
     busiest_ratio: float
-    mean_utilization: float
+    border_utilization: float
+    # Near 1, a member router and not the borders limits the rate.
+    max_member_utilization: float
 
 
 def start_lab(lab: Lab, pair_count: int, border_count: int) -> None:
@@ -37,14 +39,14 @@ def start_lab(lab: Lab, pair_count: int, border_count: int) -> None:
     lab.run("up", "--members", members_file, "--borders", border_count, "--dpdk")
 
 
-def fetch_border_counters(lab: Lab) -> list[tuple[int, float]]:
-    """Returns each border's forwarded packets and busy seconds."""
+def fetch_counters(lab: Lab, kind: str) -> list[tuple[int, float]]:
+    """Returns the forwarded packets and busy seconds of each router of `kind`."""
     return [(node["forwarded_count"], fetch_metric(node, "zanmere_worker_busy_seconds_total"))
-            for node in lab.fetch_nodes().values() if node["kind"] == "border"]
+            for node in lab.fetch_nodes().values() if node["kind"] == kind]
 
 
 def run_trial(lab: Lab, pair_count: int, rate_mpps: float, duration_s: int) -> Trial:
-    initial_counters = fetch_border_counters(lab)
+    initial_borders, initial_members = fetch_counters(lab, "border"), fetch_counters(lab, "member")
     processes = [subprocess.Popen(
         [PROGRAM.with_name("memif-load"), lab.directory, f"--duration={duration_s}",
          f"--rate={rate_mpps * 1e6 / pair_count}", f"--from=sender{index}",
@@ -53,14 +55,17 @@ def run_trial(lab: Lab, pair_count: int, rate_mpps: float, duration_s: int) -> T
     totals = {name: sum(report[name] for report in reports) for name in reports[0]}
     if totals["wrong_count"] > 0:
         raise RuntimeError(f"wrong_count={totals['wrong_count']} must be 0")
-    counter_pairs = list(zip(initial_counters, fetch_border_counters(lab)))
+    counter_pairs = list(zip(initial_borders, fetch_counters(lab, "border")))
     packet_counts = [final[0] - initial[0] for initial, final in counter_pairs]
     busy_s = sum(final[1] - initial[1] for initial, final in counter_pairs)
+    member_busy_s = max(final[1] - initial[1] for initial, final
+                        in zip(initial_members, fetch_counters(lab, "member")))
     return Trial(offered_mpps=round(totals["sent_count"] / duration_s / 1e6, 2),
                  loss_ratio=totals["lost_count"] / totals["sent_count"],
                  busiest_ratio=round(max(packet_counts) * len(packet_counts)
                                      / sum(packet_counts), 2),
-                 mean_utilization=round(busy_s / duration_s / len(packet_counts), 2))
+                 border_utilization=round(busy_s / duration_s / len(packet_counts), 2),
+                 max_member_utilization=round(member_busy_s / duration_s, 2))
 
 
 def find_lossless_rate(lab: Lab, pair_count: int, first_mpps: float, duration_s: int) -> float:
@@ -88,7 +93,7 @@ def find_lossless_rate(lab: Lab, pair_count: int, first_mpps: float, duration_s:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--borders", type=int, nargs="+", default=[1, 4])
-    parser.add_argument("--pairs", type=int, default=5, help="senders, and as many receivers")
+    parser.add_argument("--pairs", type=int, default=6, help="senders, and as many receivers")
     parser.add_argument("--first-rate", type=float, default=0.8, help="Mpps per border")
     parser.add_argument("--duration", type=int, default=5, help="seconds of each trial")
     options = parser.parse_args()
