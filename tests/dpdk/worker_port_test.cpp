@@ -36,6 +36,9 @@ struct CardModel {
   /// The number of frames that the transmit queues still take.
   std::size_t free_descriptor_count = 0;
   Sequences output;
+  std::uint16_t headroom = RTE_PKTMBUF_HEADROOM;
+  /// The start of the buffer that has received the latest frame.
+  const void* last_storage = nullptr;
   /// By UDP source port.
   std::map<std::uint16_t, std::uint16_t> rule_queue_indexes;
 } card;
@@ -45,6 +48,8 @@ std::uint16_t receive_burst(void* queue, rte_mbuf** buffers, std::uint16_t max_c
   std::uint16_t count = 0;
   for (; count < max_count && !card.input.empty(); ++count, card.input.pop_front()) {
     buffers[count] = rte_pktmbuf_alloc(card.pool);
+    buffers[count]->data_off = card.headroom;
+    card.last_storage = buffers[count]->buf_addr;
     const Bytes& frame = card.input.front();
     std::ranges::copy(frame, rte_pktmbuf_append(buffers[count], frame.size()));
   }
@@ -98,6 +103,7 @@ class WorkerPortTest : public testing::Test {
     EXPECT_EQ(rte_mempool_in_use_count(card.pool), 0);
     card.output.clear();
     card.free_descriptor_count = 0;
+    card.headroom = RTE_PKTMBUF_HEADROOM;
   }
 
   static void add_input(const TagHeader& header) {
@@ -157,6 +163,18 @@ TEST_F(WorkerPortTest, OutputWaitsForAFullQueueUpToTheLimitOfTheBacklog) {
   std::ranges::copy(list_sequences(22'000, 30'000), std::back_inserter(expected));
   EXPECT_EQ(card.output, expected);
   EXPECT_EQ(count_overflows(), 30'000 - expected.size());
+}
+
+TEST_F(WorkerPortTest, MovesAFrameThatHasNoSpaceForNewHeaders) {
+  card.headroom = 0;
+  add_input({.type = DatagramType::kData, .sequence = 7});
+
+  const Frame frame = ports[0]->receive_batch().frames.front();
+
+  EXPECT_EQ(load_tag_header(frame.get_bytes()).sequence, 7);
+  const std::uint8_t* start = frame.data - kPayloadOffset - kMaxEncapsulationSize;
+  EXPECT_EQ(start, card.last_storage);
+  run_worker(0);
 }
 
 TEST_F(WorkerPortTest, OutputWaitsFor25Milliseconds) {

@@ -65,6 +65,18 @@ TEST_F(InPlaceTest, NoPacketOvertakesFragments) {
   EXPECT_EQ(deliver_datagrams(alice.forward_datagrams(kInside, packets)), packets);
 }
 
+TEST_F(InPlaceTest, UsesTheKeyOfANewEpochAtOnce) {
+  const std::vector<Bytes> packets{build_packet(64)};
+  const Duration time_to_rotation =
+      kRotationPeriod - alice.now.wall.time_since_epoch() % kRotationPeriod;
+  // No timer runs between the last two packets.
+  for (const Duration time : {time_to_rotation - 2ms, time_to_rotation - 1ms, time_to_rotation}) {
+    alice.now = bob.now = make_instant(5s + time);
+    EXPECT_EQ(deliver_datagrams(alice.forward_datagrams(kInside, packets)), packets);
+    if (time < time_to_rotation - 1ms) alice.exchange_control_datagrams(bob);
+  }
+}
+
 TEST_F(InPlaceTest, ResendsALostPacket) {
   const std::vector packets{build_packet(64), build_packet(1200)};
   std::vector<PortOutput> outputs = alice.forward_datagrams(kInside, packets);
