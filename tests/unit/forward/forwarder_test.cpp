@@ -94,7 +94,28 @@ TEST_F(TaggedDatagramTest, PassesNoSiblingOfTheReceiver) {
   EXPECT_EQ(TestRouter(kBorders[1]).get_outcome(kOutside, datagram), "tag_mismatch");
 }
 
+TEST(SiblingTest, CannotSendThroughAnotherRouterOfItsMember) {
+  constexpr std::uint8_t kSibling = 0;
+  AllianceState region = make_region();
+  region.participants[1].routers.push_back(
+      make_participant(Side::kLower, ParticipantKind::kMember, {{kSibling}}).routers[0]);
+  TestRouter alice(kAlice);
+  TestRouter sibling(kSibling);
+  alice.install_state(Side::kUpper, region);
+  sibling.install_state(Side::kUpper, region);
+  DatagramSealer sealer = sibling.make_sealer(kAlice);
+  const auto relay_packet = [&](std::string_view source, std::string_view destination) {
+    return alice.get_outcome(
+        kOutside, sealer.seal_packet(0, alice.now.wall, make_packet(source, destination)));
+  };
+  EXPECT_EQ(relay_packet("10.1.2.1", "10.1.1.1"), "deliver");
+  EXPECT_EQ(relay_packet("10.1.1.1", "10.1.2.1"), "source_not_owned");
+}
+
 TEST_F(TaggedDatagramTest, DropsEveryFlippedBitAndTruncation) {
+  // The stream is then known and busy, so its datagrams take the shortest way.
+  bob.forward_datagrams(kOutside, {send_packet()});
+  bob.forward_datagrams(kOutside, {send_packet()});
   const Bytes datagram = send_packet();
   for (std::size_t bit = 0; bit < 8 * datagram.size(); ++bit) {
     Bytes flipped = datagram;

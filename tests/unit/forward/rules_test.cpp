@@ -30,6 +30,15 @@ constexpr EmbeddedSource kEmbeddedSources[] = {
 
 struct EmbeddedSourceTest : RulesFixture, testing::WithParamInterface<EmbeddedSource> {};
 
+TEST_P(EmbeddedSourceTest, IsNoRightOfTheOwnerOfItsIpv6Prefix) {
+  const RangeSet prefixes = make_ranges({"64:ff9b::/32", "2002::/16", "2001::/32", "::/64"});
+  region.protected_ranges = region.protected_ranges | prefixes;
+  region.delegation->ranges = region.delegation->ranges | prefixes;
+  bob.owned = bob.owned | prefixes;
+  EXPECT_EQ(classify_tagged("bob", make_packet(GetParam().of_alice, "2001:db8:1::1")),
+            "source_not_owned");
+}
+
 TEST_P(EmbeddedSourceTest, CountsAsItsIpv4Address) {
   const EmbeddedSource& row = GetParam();
   const Bytes from_bob = make_packet(row.of_bob, "2001:db8:1::1");

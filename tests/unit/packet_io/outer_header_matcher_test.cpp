@@ -36,8 +36,11 @@ TEST(OuterHeaderMatcherTest, AgreesWithTheParserOnEveryValueOfEveryByte) {
 TEST(UnicastPacketTest, AgreesWithTheParserOnEveryValueOfEveryTwoBytes) {
   for (const char* destination : {"192.0.2.2", "2001:db8::2"}) {
     const FrameParser parser = make_frame_parser(parse_address(destination).family);
-    const Bytes valid_frame =
+    Bytes valid_frame =
         make_frame(encode_packet(destination, IPPROTO_UDP, "c000 1ce8 0009 0000 87"));
+    // Over IPv4, a link-local destination matters only with a link-local source.
+    if (parse_address(destination).family == Family::kIpv4)
+      store_address(parse_address("169.254.0.2"), &valid_frame[ETH_HLEN + 12]);
     ASSERT_EQ(parser.measure_unicast_packet(valid_frame), valid_frame.size() - ETH_HLEN);
     for (std::size_t offset = 0; offset + 1 < valid_frame.size(); ++offset) {
       Bytes frame = valid_frame;
