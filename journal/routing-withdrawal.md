@@ -49,7 +49,7 @@ gateway, and `ip monitor` showed no deletion in 144 restarts. Four testbeds on f
 **A starting router was not withdrawn.** One of those 144 restarts lost 10 packets of five IPv6 flows. The workers had started
 0.8 s before the router had read its state and made its first decision. The sessions came up in that time, and routing moved to
 a router whose lease arrived 25 ms later. A router now starts withdrawn. The test
-holds the router in that phase with a named pipe in place of its state file.
+holds the router in that phase with a named pipe in place of its state file. The next 144 restarts lost nothing.
 
 **BIRD sent routes late.** Its main loop misses an event that a timer or its work list has scheduled, and then sleeps for up to
 3 s. Version 2.17 does not. A sibling withdraws 5 s after this router is ready, so that delay uses up most of the margin.
