@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "simulation/paths/path_network.h"
+#include "simulation/paths/path_faults.h"
 #include "simulation/paths/test_seed.h"
 
 namespace zanmere::simulation {
@@ -166,27 +166,43 @@ TEST(SelectionTest, EndpointThatNeverAcknowledgesGetsOnlyProbes) {
   EXPECT_LT(probe_count, 100);
 }
 
-class NarrowPathTest : public testing::TestWithParam<std::tuple<std::size_t, std::size_t>> {};
+/// The parameters are the MTU and the first stage of the narrow hop.
+class NarrowPathTest : public testing::TestWithParam<std::tuple<std::size_t, std::size_t>> {
+ protected:
+  /// Narrows half of the hop's paths. `parity` selects the half.
+  static void narrow_paths(PathNetwork& network, unsigned parity) {
+    network.packet_sizes = {64, 200, 1300, 1400, 1452, 1500};
+    drop_datagrams(network, [=](const Transmission& sent) {
+      const auto [mtu, first_stage] = GetParam();
+      return sent.sender.stage + sent.receiver.stage == 2 * first_stage + 1 &&
+             sent.datagram.source_port_index / 2U % 2 == parity &&
+             kIpv4HeaderSize + kUdpHeaderSize + sent.datagram.bytes.size() > mtu;
+    });
+  }
+};
 
 TEST_P(NarrowPathTest, DeliversEverySizeAndReportsTheExactMtu) {
   const std::size_t mtu = std::get<0>(GetParam());
-  const std::size_t first_stage = std::get<1>(GetParam());
   PathNetwork network(mtu, {.max_worker_count = 2, .multipath_threshold_mbps = 0});
-  network.packet_sizes = {64, 200, 1300, 1400, 1452, 1500};
-  // Only half of the paths of one hop are narrow.
-  network.faults.emplace_back([&](Transmission& sent) {
-    if (sent.sender.stage + sent.receiver.stage == 2 * first_stage + 1 &&
-        sent.datagram.source_port_index / 2 % 2 == 1 &&
-        kIpv4HeaderSize + kUdpHeaderSize + sent.datagram.bytes.size() > mtu) {
-      sent.delays.clear();
-    }
-  });
+  narrow_paths(network, 1);
   network.scheduler.run_for(4s);
   network.send_traffic(6s, 2ms);
 
   EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
   ASSERT_FALSE(network.reported_mtus.empty());
   EXPECT_EQ(std::ranges::min(network.reported_mtus), mtu - 76);
+}
+
+TEST_P(NarrowPathTest, DeliversEverySizeBelowTheMultipathThreshold) {
+  const auto [mtu, first_stage] = GetParam();
+  const std::uint64_t random_seed = take_random_seed() + mtu / 100 + first_stage;
+  PathNetwork network(random_seed, {.max_worker_count = 2, .multipath_threshold_mbps = 1000});
+  // The narrow half of the paths includes the only one in use, or only those of resends.
+  narrow_paths(network, random_seed % 2);
+  network.scheduler.run_for(4s);
+  network.send_traffic(3s, 2ms);
+
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
 }
 
 INSTANTIATE_TEST_SUITE_P(Selection, NarrowPathTest,
