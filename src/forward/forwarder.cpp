@@ -47,7 +47,8 @@ void Forwarder::forward_batch(const ForwardingSnapshot& snapshot, Instant now,
   for (std::span rest = batch.frames; !rest.empty();) {
     const std::span group = rest.first(std::min(rest.size(), kFrameGroupSize));
     rest = rest.subspan(group.size());
-    start_prefetch(context, rest.empty() ? batch.next_frames : rest);
+    rest.empty() ? start_prefetch(context, batch.next_origin, batch.next_frames)
+                 : start_prefetch(context, batch.origin, rest);
     decoder_.decode_frames(context, batch, group, packets_);
     route_packets(context, batch.origin);
   }
@@ -97,10 +98,13 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
       {now.boot, WallTime(now.boot.time_since_epoch() + *wall_offset_)});
 }
 
-[[gnu::noinline]] void Forwarder::start_prefetch(const BatchContext& context,
+[[gnu::noinline]] void Forwarder::start_prefetch(const BatchContext& context, Origin origin,
                                                  std::span<const Frame> frames) {
   context.prefetch_cursor.prefetch_remaining_lines();
-  const std::size_t count = prefetches_payloads_ ? std::min(frames.size(), kFrameGroupSize) : 0;
+  // Only a MAC reads more than the headers.
+  const bool needs_payloads =
+      origin == Origin::kOutside || (origin == Origin::kInside && tags_inside_packets_);
+  const std::size_t count = needs_payloads ? std::min(frames.size(), kFrameGroupSize) : 0;
   context.prefetch_cursor = prefetch_list_.assign_buffers(
       frames.first(count), [](const Frame& frame) { return frame.get_bytes(); });
 }
@@ -129,7 +133,7 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
   dispatch_packets(context);
   deliver_packets(context);
   paths_.send_frames(context);
-  prefetches_payloads_ = 8 * (packets_to_dispatch_.size() + packets_to_deliver_.size()) >= count;
+  if (origin == Origin::kInside) tags_inside_packets_ = 8 * packets_to_dispatch_.size() >= count;
   packets_.remove_packets_from(0);
   packets_to_dispatch_.clear();
   packets_to_deliver_.clear();

@@ -55,7 +55,7 @@ class Forwarder {
   /// Returns `now` without any step of the wall clock that has led away from the reference.
   [[nodiscard]] Instant filter_clock_steps(const Authorization& authorization,
                                            Instant now) noexcept;
-  void start_prefetch(const BatchContext& context, std::span<const Frame> frames);
+  void start_prefetch(const BatchContext& context, Origin origin, std::span<const Frame> frames);
   void route_packets(const BatchContext& context, Origin origin);
   void dispatch_packets(const BatchContext& context);
 
@@ -92,9 +92,9 @@ class Forwarder {
   BatchArray<Departure> packets_to_dispatch_;
   BatchArray<std::uint32_t> packets_to_deliver_;
   PrefetchList<kFrameGroupSize> prefetch_list_;
-  /// So much of the last group needed a MAC that a prefetch of whole frames is cheaper than the
-  /// misses.
-  bool prefetches_payloads_ = true;
+  /// So much of the last group from the inside needed a tag that a prefetch of whole frames is
+  /// cheaper than the misses.
+  bool tags_inside_packets_ = true;
   /// By `Exit`.
   std::array<BatchArray<BarePacket>, 2> bare_packets_;
 

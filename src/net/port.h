@@ -39,6 +39,7 @@ struct FrameBatch {
   bool has_own_buffers = false;
   /// If set too, the port offers `send_frames`, and each frame has space for the new headers.
   bool can_send_frames = false;
+  Origin next_origin = Origin::kOutside;
 };
 
 /// The index of a frame in the current batch. Output names a frame only if nothing else refers to

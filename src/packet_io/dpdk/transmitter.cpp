@@ -44,8 +44,6 @@ Transmitter::Transmitter(const InterfaceTable& table, std::size_t worker_index,
 }
 
 inline rte_mbuf* Transmitter::mark_buffer(rte_mbuf* buffer) const noexcept {
-  // The driver reads the second line when it frees the buffer.
-  rte_mbuf_prefetch_part2(buffer);
   buffer->hash.usr = now_ms_;
   return buffer;
 }

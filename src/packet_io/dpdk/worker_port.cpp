@@ -55,7 +55,8 @@ FrameBatch DpdkWorkerPort::receive_batch() {
           .frames = {batch.frames.data(), batch.count},
           .next_frames = {batches_[1]->frames.data(), batches_[1]->count},
           .has_own_buffers = true,
-          .can_send_frames = !prefers_bundles_};
+          .can_send_frames = !prefers_bundles_,
+          .next_origin = batches_[1]->origin};
 }
 
 void DpdkWorkerPort::wait(BootTime now, BootTime deadline) {
