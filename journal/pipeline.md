@@ -41,7 +41,7 @@ Time per packet without the change, relative to the time with it, on `wire`:
 | Only the first datagram after an acknowledgement touches the timer | border | 1.01 | Yes |
 | Prefetch the stream's replay window | border | 1.01 | Yes |
 | Groups of 64 frames instead of 32 | each | 1.01 | Yes |
-| Hash only the addresses and the lane | border | 1.00 to 1.03 | No. It leaves one pair of hosts 256 values for 16 borders. |
+| Hash only the addresses and the lane | border | 1.00 to 1.03 | In the third version |
 | No retention copy (a bound) | border | 1.01 to 1.02 | |
 | Load the MAC's last line with a permutation instead of a mask | border | 1.01 to 1.02 | No. It needs another extension and a second loader. |
 | Prefetch the sources or the output of a bundle | `imix` border | 0.98 to 0.99 | No |
@@ -51,38 +51,54 @@ Time per packet without the change, relative to the time with it, on `wire`:
 
 The first version had the stages, but used `std::vector`, a general hash map and the general parser for every datagram. It
 was no faster than 0.2.0 (0.84 to 1.08 in three series). In place, every packet pays for a frame of its own, which bundling
-had spared 0.2.0.
+had spared 0.2.0. The second version (2d2d6ff) reached 0.86 to 1.50 times 0.2.0.
 
-| Stage | First version | Now |
-|---|---|---|
-| Check headers | 143 | 91 |
-| Both MACs | 410 | 387 |
-| Accept | 241 | 160 |
-| Classify, hash, select and queue | 427 | 370 |
-| Write headers and record | 176 | 143 |
+We had compared it with the prototype's 1,030 instructions, and thought that those included the driver. They do not. With the
+driver, the two took about 1,950 and 1,300, which is close to the ratio of their speeds. The third version therefore removed
+instructions from every stage. The counts are per packet at a border, without the first datagram after an acknowledgement or a timer:
 
-The lookups add about 200, and the list of lines to prefetch 50. So the pipeline takes about 1,400 instructions without the port
-and the driver. The prototype took about 1,030 with them. What remains is spread over the steps that it fused or left out:
-the separate MACs, the general rules, the chain from route to neighbor to channel, and a 24-byte record that an
-acknowledgement reads and copies. The next step would be one flat next-hop record that also holds the outer header. That
-needs a port interface in which the pipeline writes the outer header itself.
+| Stage | First | Second | Third | What the third changed |
+|---|---|---|---|---|
+| Parse the frame | | 72 | 75 | It also checks the headroom. |
+| List the lines to prefetch | | 52 | 52 | |
+| Check headers | 143 | 86 | 84 | |
+| Both MACs | 410 | 390 | 390 | |
+| Accept | 241 | 160 | 120 | The short way calls nothing, and a table validates the IP header's first byte. |
+| Look up both addresses | | 185 | 140 | One loop descends the directory, and one instruction joins two masks. |
+| Classify and hash | 427 with the next row | 228 | 78 | Four bytes per label decide an ordinary packet, and the lane replaces the ports. |
+| Select, queue, allocate, write and record | 176 for the last two | 318 | 143 | A quota replaces the checks, and a frame bypasses the bundler. |
+| Write the outer headers | | 100 | 86 | |
+| Apply the acknowledgement, and release | | about 100 | not counted | One ring holds sent and retained records. |
+| The memif driver | | 270 | 270 | |
+
+The changes of the third version were not timed one by one, because each replaced a structure that a switch could not keep.
+
+These did not help a `wire` border. The ratio is the time with the change to the time without it:
+
+| Change | Ratio |
+|---|---|
+| Prefetch payloads into the level 2 cache only, or as non-temporal | 1.13; 1.11 |
+| Prefetch payloads for writing | 1.00 |
+| Prefetch the round keys and the last powers of each key | 1.00 to 1.02 |
+| Prefetch in the first MAC too | 0.99 to 1.02 |
+| Requests of 32, 64 or 256 frames instead of 128 | 0.98 to 1.01 |
+| Transmit bursts of 256 frames | 0.99 to 1.03 |
+| Timers every 3 ms under a backlog | 1.00 |
+| Predict the driver's next mbufs from the pool's cache, and prefetch them | 0.97. The prediction was right in 99.9% of the bursts, but it depends on how one driver refills its ring. |
+| Compile everything for x86-64-v3 | About 20 instructions fewer, and it would exclude older processors |
 
 ## Result
 
-The targets of 3 Mpps and of twice the saturation of 0.2.0 are missed. The table has the saturation relative to 0.2.0 in
-alternating runs of `bench/compare_builds.py`. `wire` had four rounds on each of three machines, and `imix` nine on one.
+[release-figures.md](release-figures.md) has the final rates against their targets. In six alternating rounds on a shared
+Zen 5 machine, a `wire` border saturated at 3.45 Mpps against 2.07 for 0.2.0, with a median ratio of 1.59 (1.14 to 1.91).
+The target of 2 is missed.
 
-| Workload | Ingress | Border | Egress |
-|---|---|---|---|
-| `wire` | 1.06, 1.07, 1.10 | 1.11, 0.86, 1.28 | 1.00, 1.12, 1.04 |
-| `imix` | 1.08 | 1.11 | 0.92 |
-| `imix` of 0.1.0 | 1.35 | 1.36 | 1.17 |
+In a profile of that border under overload, the driver takes 34%. A third of that is one store to each received mbuf, which
+misses the caches. Both MACs take 20%, selecting and writing 8%, lookups 6%, the port's parser 5%, and checking and
+accepting 3% each. No other part exceeds 3%.
 
-On a quiet machine with 32 CPUs, the `wire` border reached 1.50 in three runs (2.47 against 1.65 Mpps). The baseline commit
-has no DPDK back end, and was not run again.
-
-A border's last profile, before the port's final changes: both MACs 17%, the port's receive loop and parser 9%, its
-transmitter 4%, the five other stages 4 to 5% each, lookups 5%, acknowledgements 3%. The driver took 23% in a like run.
+Beside a flood of 10 Mpps, the driver takes a third of both workers. Freeing dropped frames took another 11%, until their
+mbufs were prefetched like those of sent ones. Two workers then handled 8 to 9 million frames per second, where the target needs 12.
 
 ## Decisions
 
@@ -99,14 +115,27 @@ members on one host cannot afford. The pool now maps its own range and reuses th
 back to the kernel. In 0.2.0 it went back to `malloc`, which kept it. When the pool had to grow during a burst, page faults
 took 23% of a worker's time and the border collapsed into resends. A DPDK worker therefore keeps 256 MiB mapped.
 
-**The last packet of a bundle takes the frame.** A bundle rarely has one next hop, because each hop divides the flows
-anew. The earlier packets are copied before the last one's headers overwrite them.
+**A bundle's packets are all copied.** A bundle rarely has one next hop, because each hop divides the flows anew. The second
+version let the last packet take the frame, which forced every packet through the bundler to keep the order. Now a channel with
+a planned datagram refuses frames until the end of the batch.
 
-**Next hops are read from the live objects.** A flat copy needs invalidation on every change of health, weight, path or
-MTU. A short loop that only selects the channel overlaps the same loads without that.
+**A quota stands for a channel's state.** A flat copy of a next hop needs invalidation on every change of health, path, MTU
+or key. Nearly all of those happen while the timers poll the channel, so each poll revokes its quota, and the next packet
+renews it. The path simulation runs every second border this way.
+
+**Ordinary packets have a shortcut through the rules.** It applies if both addresses are enforced and have a single user. It
+is derived from the same classes as the general rules, and every unit test of the rules also checks that it declines or agrees.
+
+**The lane replaces the ports in a border's hash.** One pair of hosts then has 256 values. That is uneven over 16 borders, but
+only for a pair that carries much of an alliance's traffic. The second version had rejected it for that reason, when it seemed
+to gain nothing. It is 50 instructions.
 
 ## Wrong guesses
 
 - We expected the structure alone to double the rate. The prefetches did gain 1.7, but 0.2.0 already had most of that.
 - We expected the retention copy to matter. It costs 2%.
 - We removed the prefetch of the headroom with the old encoder, and ingress became slower than 0.2.0 until it was back.
+- A template wrote the Ethernet header with four spare bytes in front. Those lay in another cache line, and tripled the time of
+  the transmitter.
+- Assigning a whole record made GCC build it on the stack, and load it with wider loads that must wait for those stores.
+- Requests of 64 frames seemed to gain 10 to 20%. The timer had skipped the batches that did the receiving.
