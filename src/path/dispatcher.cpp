@@ -199,7 +199,8 @@ bool Dispatcher::accept_returned_packet(const BatchContext& context, const Neigh
   // `sender` has no path, so even a lossy router is better.
   const Neighbor* router = &route.select_other_router(packet.flow_hash, &sender);
   for (const Neighbor* other : route.get_routers()) {
-    if (router == &sender && other->find_usable_channel(packet.stamp.get_lane()) != nullptr) router = other;
+    if (router == &sender && other->find_usable_channel(packet.stamp.get_lane()) != nullptr)
+      router = other;
   }
   send_packet(context, *router, packet);
   return true;

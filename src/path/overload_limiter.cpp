@@ -23,6 +23,10 @@ constexpr Duration kWindowDelay = 50ms;
 constexpr double kFullWindowRatio = 0.25;
 /// A longer queue or a higher loss means congestion.
 constexpr Duration kMaxQueueDelay = 2 * kWindowDelay;
+/// Between clocks that differ by 800 ms, datagrams expire in a slightly longer queue.
+constexpr Duration kMaxUnlimitedQueueDelay = kTimestampTolerance - 850ms;
+/// Fewer packets give no reliable estimate of that queue.
+constexpr std::int64_t kMinBoundedCount = 512;
 constexpr double kMaxLossRatio = 0.005;
 /// The token bucket holds, and may owe, the packets of this time.
 constexpr Duration kBurstTime = 10ms;
@@ -38,7 +42,7 @@ constexpr double kMaxOverloadFactor = 32;
 constexpr double kMinLimitedRate = 200;
 
 /// The part of the unlimited rate that the limit preserves until the congestion has ended.
-constexpr double kReducedRatio = 0.875;
+constexpr double kReducedRatio = 0.94;
 /// Afterwards it yields down to this part. The unlimited rate is measured again if no limit reaches
 /// that part, or if the congestion lasts for `kMaxCongestionTime`.
 constexpr double kMinTrackedRatio = 0.75;
@@ -83,13 +87,12 @@ void OverloadLimiter::refill_tokens(BootTime now) noexcept {
   } else {
     // Until the limit starts, the queue must only stay so short that no datagram expires in it.
     // Stalls lengthen a queue only briefly, so it counts only while acknowledgements are regular.
-    const bool is_regular =
-        interval_start_time_ >= std::max(congestion_start_time_, stall_time_) + kSmoothingTime &&
-        now < interval_start_time_ + 2 * kInterval;
+    const bool is_regular = interval_start_time_ >= stall_time_ + kSmoothingTime &&
+                            now < interval_start_time_ + 2 * kInterval;
     // The rate lags behind flows that have just moved here, so the round trip must confirm a queue.
-    const double rate = std::max(smoothed_rates_.delivered + smoothed_rates_.lost, kMinLimitedRate);
     const bool is_too_long =
-        queue_delay_ > 2 * kMaxQueueDelay && has_queue(rate, kTimestampTolerance / 2);
+        queue_delay_ > 2 * kMaxQueueDelay && unacknowledged_count_ > kMinBoundedCount &&
+        has_queue(smoothed_rates_.delivered + smoothed_rates_.lost, kMaxUnlimitedQueueDelay);
     token_count_ = is_regular && is_too_long ? 0 : HUGE_VAL;
   }
   refill_time_ = now;
@@ -113,6 +116,7 @@ bool OverloadLimiter::record_deliveries(std::uint32_t packet_count, const PathQu
   min_rtt_ = std::min(quality.get_min_rtt(), min_rtt_ + (has_limit ? 0s : kMaxMinRttIncrease));
   queue_delay_ = *round_trip - min_rtt_;
   if (!is_active(now)) {
+    has_dropped_ = false;
     if (*round_trip > quality.get_min_rtt() + kMaxQueueDelay) activate(now);
     return false;
   }

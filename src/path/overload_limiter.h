@@ -18,6 +18,8 @@ class OverloadLimiter {
   [[nodiscard]] bool is_full(BootTime now) const noexcept {
     return is_active(now) && (is_limiting() || token_count_ <= 0);
   }
+  /// Returns whether it has dropped a packet in the current interval.
+  [[nodiscard]] bool has_dropped() const noexcept { return has_dropped_; }
   [[nodiscard]] bool is_heavy(OriginKey origin) const noexcept { return origins_.is_heavy(origin); }
 
   /// Follows each resend that exceeds the budget. A limit starts only if that continues.

@@ -101,7 +101,9 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
   }
   const WallTime echo{Duration(header.echo_ns)};
   if (echo <= now.wall && echo >= now.wall - 2 * kTimestampTolerance) {
-    neighbor.quality.record_round_trip(now.wall - echo, header.get_utilization(), now.boot);
+    // The limit hides an overload from the peer and from the round trip.
+    const float utilization = neighbor.limiter.has_dropped() ? 1 : header.get_utilization();
+    neighbor.quality.record_round_trip(now.wall - echo, utilization, now.boot);
   }
   prober_.record_answer(neighbor);
   if (!context.table.is_border()) return;

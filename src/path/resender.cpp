@@ -113,9 +113,11 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
   // A copy for another router of a member must pass all of them, so an equally healthy one keeps
   // it. A border keeps a returned packet, because the other may be the one that has returned it.
   Neighbor& other_router = route->select_other_router(packet.flow_hash, receiver);
-  const bool keeps_router = previous_route == route && !lost.was_acknowledged &&
+  const bool keeps_router =
+      previous_route == route && !lost.was_acknowledged &&
       receiver->find_usable_channel(stamp.get_lane()) != nullptr &&
-      (route->is_member() ? receiver->get_health() >= other_router.get_health() : stamp.has_flag(Stamp::kReturned) && receiver->is_ready());
+      (route->is_member() ? receiver->get_health() >= other_router.get_health()
+                          : stamp.has_flag(Stamp::kReturned) && receiver->is_ready());
   Neighbor& router = keeps_router ? *receiver : other_router;
   if (!dispatcher_.admit_packet(context, router, packet, /*is_resend=*/true)) return;
   stamp.bits |= keeps_router ? Stamp::kResent : Stamp::kResent | Stamp::kDiverted;

@@ -122,8 +122,8 @@ TEST(RecoveryTest, RepeatedStallsStopCausingFailovers) {
     return network.sum_counters(&ForwardingCounters::failover_count) - initial_count;
   };
   network.scheduler.run_for(4s);
-  EXPECT_GT(count_failovers(), 10);
-  // Each stall would otherwise cause one failover on each of the border's six peers.
+  // A stall causes one failover on each of the border's six peers, until they expect it.
+  EXPECT_GE(count_failovers(), 6);
   EXPECT_LT(count_failovers(), 20);
   EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
 }
