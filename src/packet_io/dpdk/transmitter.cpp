@@ -50,7 +50,7 @@ inline rte_mbuf* Transmitter::mark_buffer(rte_mbuf* buffer) const noexcept {
 
 void Transmitter::allocate_datagrams(std::span<OutgoingDatagram> datagrams) noexcept {
   const std::size_t header_size = ETH_HLEN + outer_header_.get_size();
-  for (FrameIndex index = 0; index < datagrams.size(); ++index) {
+  for (std::size_t index = 0; index < datagrams.size(); ++index) {
     OutgoingDatagram& datagram = datagrams[index];
     rte_mbuf* buffer = datagram_buffers_[index] =
         table_.get_pool().allocate_frame(header_size + datagram.size);
