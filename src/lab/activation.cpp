@@ -1,5 +1,7 @@
 #include "lab/activation.h"
 
+#include <boost/range/adaptor/reversed.hpp>
+
 #include "base/error.h"
 #include "lab/registries.h"
 #include "lab/topology.h"
@@ -12,11 +14,10 @@ void activate_lab(const Lab& lab, Duration timeout, const ProgressReporter& repo
   if (registries.read_state(std::string(kRootAlliance), RangeSet()).active_version ==
       kNewestVersion)
     return;
-  AllianceStates states = registries.read_states(lab.manifest.alliances, RangeSet());
-  while (!states.empty()) {
-    const auto entry = states.extract(std::prev(states.end()));
-    if (entry.mapped().active_version == kNewestVersion) continue;
-    registries.submit_changes(entry.key(), {ActivateVersion{kNewestVersion, /*is_forced=*/true}},
+  // This includes the removed alliances, which could otherwise not be attached again.
+  for (const std::string& alliance : boost::adaptors::reverse(lab.manifest.alliances)) {
+    if (registries.read_state(alliance, RangeSet()).active_version == kNewestVersion) continue;
+    registries.submit_changes(alliance, {ActivateVersion{kNewestVersion, /*is_forced=*/true}},
                               ChangeOutcome::kComplete);
   }
   report_progress(fmt::format("activated protocol version {}", kNewestVersion));

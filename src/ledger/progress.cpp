@@ -123,6 +123,11 @@ bool is_settled_below(const Ledger& ledger, Revision revision,
          list_unsettled_children(ledger, revision, participant).empty();
 }
 
+std::string describe_missing_delegation(const AllianceState& state) {
+  return fmt::format("a delegation from alliance {}, whose active version must not exceed {}",
+                     state.parent->name, state.active_version);
+}
+
 std::optional<std::string> describe_wait(const Ledger& ledger, const RouterPositions& positions,
                                          Revision revision, Completion completion) {
   const AllianceState& state = ledger.state;
@@ -144,10 +149,7 @@ std::optional<std::string> describe_wait(const Ledger& ledger, const RouterPosit
     return describe_unfinished_request(ledger, positions, *request);
   if (completion == Completion::kAssigned || !state.parent || ledger.settled_grant != Version{})
     return std::nullopt;
-  if (ledger.unsettled_grants.empty()) {
-    return fmt::format("a delegation from alliance {}, whose active version must not exceed {}",
-                       state.parent->name, state.active_version);
-  }
+  if (ledger.unsettled_grants.empty()) return describe_missing_delegation(state);
   return describe_settlement(ledger, positions, ledger.unsettled_grants.front().revision, {});
 }
 

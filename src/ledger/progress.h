@@ -25,6 +25,9 @@ using RouterPositions = std::map<PublicKey, RouterPosition>;
 [[nodiscard]] bool is_settled_below(const Ledger& ledger, Revision revision,
                                     std::optional<ParticipantId> participant = std::nullopt);
 
+/// Requires `state.parent`.
+[[nodiscard]] std::string describe_missing_delegation(const AllianceState& state);
+
 /// Returns what the change saved as `revision` waits for, or `std::nullopt` if it is complete.
 [[nodiscard]] std::optional<std::string> describe_wait(const Ledger& ledger,
                                                        const RouterPositions& positions,

@@ -33,6 +33,11 @@ bool ParentLink::is_connected() const {
   return subscription_ && subscription_->get_leader_connection();
 }
 
+bool ParentLink::can_apply_grants() const {
+  return is_connected() && subscription_->get_state() &&
+         subscription_->get_state()->state.active_version <= context_.ledger.state.active_version;
+}
+
 bool ParentLink::has_grants_until(BootTime time) const {
   return subscription_ && subscription_->get_read_time() >= time && find_new_grant() == nullptr;
 }

@@ -31,6 +31,8 @@ class ParentLink {
   /// Returns what the parent's leader has said about this alliance since `time`.
   [[nodiscard]] ParentStatus get_status_since(BootTime time) const;
   [[nodiscard]] bool is_connected() const;
+  /// Returns whether the parent serves this alliance, and has no higher active version.
+  [[nodiscard]] bool can_apply_grants() const;
 
  private:
   /// Returns this alliance in the parent's state if its grant is newer than the ledger's.

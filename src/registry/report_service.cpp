@@ -12,8 +12,11 @@ void ReportService::handle_report(const PublicKey& client_key, SignedReport repo
   if (child == nullptr) throw InputError("only a child registry may report");
   validate_chain(report.successions, {});
   context_.versions.child_versions[client_key] = report.active_version;
-  // A child with a lower version could not apply a grant, so it does not attach.
-  if (report.active_version < context_.ledger.state.active_version) return;
+  // A child with a lower version cannot apply a grant, so it does not attach. If it still has an
+  // earlier grant, its members rely on that protected set, so new address space must wait for it.
+  if (report.active_version < context_.ledger.state.active_version &&
+      report.report.settled_grant == Version{})
+    return;
   reports_[client_key] = std::move(report);
   due_children_.insert(child->id);
 }

@@ -71,7 +71,8 @@ std::optional<RequestSession::Question> find_question(const AllianceState& state
   if (has_change<ActivateVersion>(request)) return kSupport;
   if (state.delegation && has_change<DetachParent>(request)) return kListing;
   if (enforces_new_addresses(state, request.changes)) return kReachability;
-  if (exceeds_delegation(state, request)) return kGrant;
+  if (exceeds_delegation(state, request) || (state.delegation && has_change<AttachParent>(request)))
+    return kGrant;
   return std::nullopt;
 }
 
@@ -250,8 +251,12 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
 
 ChangeReply RequestService::make_change_reply(const RequestOutcome& outcome) const {
   if (outcome.refusal) return {ChangeStatus::kRefused, 0, *outcome.refusal};
-  const auto wait =
+  auto wait =
       describe_wait(context_.ledger, context_.positions, outcome.revision, outcome.completion);
+  // After a removal by the parent, the ledger still has the previous delegation.
+  if (!wait && outcome.completion == Completion::kAttached && context_.ledger.state.parent &&
+      !parent_.can_apply_grants())
+    wait = describe_missing_delegation(context_.ledger.state);
   return {wait ? ChangeStatus::kSaved : ChangeStatus::kComplete, outcome.revision,
           wait.value_or("")};
 }

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.administration import Alliance
+from support.administration import Alliance, parse_retry_options
 from support.lab import Lab
 from support.program import run_zanmere
 from support.release_data import ALLIANCE_PATHS, REGION, extract_files
@@ -57,3 +57,33 @@ def test_listings_and_metrics_show_releases_and_offline_routers(lab):
     wait_until(lambda: list_offline_routers() == {"t0-r0-m0", "t0-r0-border0"},
                "the killed and the paused router are offline")
     assert {router["release"] for router in region.read_routers().values()} == {release}
+
+
+def test_readmitted_child_with_a_lower_version_is_awaited(lab):
+    """The child still has the protected set of its earlier delegation, and its borders forward."""
+    child_path = "/t0/r1"
+    lab.administer("/t0", "member", "remove", "r1")
+    parent_file = Alliance(lab, "/t0").get_descriptor_file()
+    wait_until(lambda: not any(node.fetch_metrics().get("zanmere_replica_parent_connected")
+                               for node in lab.list_nodes("replica", child_path)),
+               "the parent has disconnected the child")
+    lab.administer(child_path, "alliance", "attach", parent_file, "--timeout", 4, expected_status=3)
+    for path in REGION, "/t0", "/":
+        lab.administer(path, "alliance", "activate", "--force")
+
+    attachment = lab.run("attach", child_path, "--timeout", 8, expected_status=3)
+    assert "active version must not exceed 2" in attachment.stderr
+    addition = lab.administer("/", "prefix", "add", "t0", "192.0.2.0/24", "--timeout", 2,
+                              expected_status=3)
+
+    lab.administer(child_path, "alliance", "activate", "--force")
+    lab.run("attach", child_path)
+    lab.administer("/", "prefix", "add", "t0", "192.0.2.0/24", *parse_retry_options(addition))
+
+
+def test_lab_up_activates_a_removed_alliance(lab):
+    lab.administer("/t0", "member", "remove", "r1")
+    lab.down()
+    lab.up()
+
+    assert Alliance(lab, "/t0/r1").read_json("registry", "status")["active_version"] == 3
