@@ -71,6 +71,9 @@ instructions from every stage. The counts are per packet at a border, without th
 | Apply the acknowledgement, and release | | about 100 | not counted | One ring holds sent and retained records. |
 | The memif driver | | 270 | 270 | |
 
+With only AVX2, both MACs took 668 instructions and the IPv4 lookups 181. They take 596 and 147 since the first line of a long
+message is loaded without padding, and the comparisons of a node are packed into one mask.
+
 The changes of the third version were not timed one by one, because each replaced a structure that a switch could not keep.
 
 These did not help a `wire` border. The ratio is the time with the change to the time without it:

@@ -32,27 +32,36 @@ struct PortableComparer {
 
 #ifdef __x86_64__
 struct Avx2Comparer {
-  /// Returns one bit per key. AVX2 compares only signed integers, so the sign bits are inverted.
-  [[gnu::target("avx2")]] static unsigned compare_keys(const __m256i& keys, std::uint32_t value) {
+  /// Sets all bits of each smaller key. AVX2 compares only signed integers, so the sign bits are
+  /// inverted.
+  [[gnu::target("avx2")]] static __m256i compare_keys(const __m256i& keys, std::uint32_t value) {
     const __m256i sign = _mm256_set1_epi32(INT32_MIN);
-    return _mm256_movemask_ps(
-        _mm256_castsi256_ps(_mm256_cmpgt_epi32(_mm256_set1_epi32(value) ^ sign, keys ^ sign)));
+    return _mm256_cmpgt_epi32(_mm256_set1_epi32(value) ^ sign, keys ^ sign);
   }
-  [[gnu::target("avx2")]] static unsigned compare_keys(const __m256i& keys, std::uint64_t value) {
+  [[gnu::target("avx2")]] static __m256i compare_keys(const __m256i& keys, std::uint64_t value) {
     const __m256i sign = _mm256_set1_epi64x(INT64_MIN);
-    return _mm256_movemask_pd(
-        _mm256_castsi256_pd(_mm256_cmpgt_epi64(_mm256_set1_epi64x(value) ^ sign, keys ^ sign)));
+    return _mm256_cmpgt_epi64(_mm256_set1_epi64x(value) ^ sign, keys ^ sign);
   }
 
   template <typename Value, std::size_t Count>
-  [[gnu::target("avx2")]] static unsigned count_smaller_keys(const std::array<Value, Count>& keys,
-                                                             Value value) {
-    std::uint64_t mask = 0;
-#pragma GCC unroll 4
-    for (std::size_t index = 0; index < Count; index += sizeof(__m256i) / sizeof(Value)) {
-      mask |= compare_keys(*reinterpret_cast<const __m256i*>(&keys[index]), value) << index;
-    }
-    return std::popcount(mask % (1ULL << Count));
+  [[gnu::target("avx2")]] static std::size_t count_smaller_keys(
+      const std::array<Value, Count>& keys, Value value) {
+    const auto* vectors = reinterpret_cast<const __m256i*>(&keys);
+    constexpr std::size_t kWordCount = sizeof keys / sizeof(std::uint32_t);
+    __m256i results =
+        _mm256_packs_epi32(compare_keys(vectors[0], value), compare_keys(vectors[1], value));
+    // Packing leaves one byte of each 32 bits, in the order 0-3, 8-11, 16-19, 24-27, 4-7, 12-15,
+    // ...
+    static_assert(kWordCount == 32 || kWordCount == 12 || kWordCount == 10);
+    constexpr std::uint32_t kMask = kWordCount == 32   ? UINT32_MAX
+                                    : kWordCount == 12 ? 0x000f'00ff
+                                                       : 0x000f'003f;
+    results = _mm256_packs_epi16(results, kWordCount == 32
+                                              ? _mm256_packs_epi32(compare_keys(vectors[2], value),
+                                                                   compare_keys(vectors[3], value))
+                                              : results);
+    return _mm_popcnt_u64(_mm256_movemask_epi8(results) & kMask) /
+           (sizeof(Value) / sizeof(std::uint32_t));
   }
 
   [[gnu::target("avx2"), gnu::flatten]] static void run_inlined(const auto& search) { search(); }

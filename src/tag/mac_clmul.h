@@ -33,11 +33,15 @@ struct Simd128 {
   /// that `bytes` has at least one block.
   static Vector load_padded_vector(ByteView bytes, std::size_t offset) {
     const std::size_t load_offset = std::min(offset, bytes.size() - kBlockSize);
-    // The shuffle uses the low 4 bits of an index, and gives zero from 0x80 upwards.
-    const Vector indices =
-        _mm_add_epi8(_mm_setr_epi8(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15),
-                     _mm_set1_epi8(0x70 + offset - load_offset));
-    return _mm_shuffle_epi8(load_vector(&bytes[load_offset]), indices);
+    // The shuffle gives zero for an index from 0x80 upwards.
+    static constexpr auto kIndices = [] {
+      std::array<std::uint8_t, 2 * kCacheLineSize> indices{};
+      for (std::size_t index = 0; index < indices.size(); ++index)
+        indices[index] = index < kBlockSize ? index : 0x80;
+      return indices;
+    }();
+    return _mm_shuffle_epi8(load_vector(&bytes[load_offset]),
+                            load_vector(&kIndices[offset - load_offset]));
   }
   static void store_without_caching(Vector vector, void* output) {
     _mm_stream_si128(static_cast<Vector*>(output), vector);
@@ -165,13 +169,13 @@ __m128i hash_segment(const MacKey& key, __m128i first_block, ByteView segment, _
                             (MacKey::kPowerCount - 1) * kBlockSize;
   const std::uint8_t* powers = first_power - ((segment.size() + kBlockSize - 1) & -kBlockSize);
 
-  Blocks head = copy_line(Blocks(segment, 0), 0);
+  const std::size_t last_offset = (segment.size() - 1) & -kCacheLineSize;
+  Blocks head = copy_line(last_offset > 0 ? Blocks(segment.data()) : Blocks(segment, 0), 0);
   Blocks head_powers(powers);
   head.template replace_block<0>(last_block);
   head_powers.template replace_block<0>(Simd128::load_vector(first_power));
   head.template replace_block<1>(first_block);
   add_line(head, head_powers);
-  const std::size_t last_offset = (segment.size() - 1) & -kCacheLineSize;
   if (last_offset > 0) [[likely]]
     add_line(copy_line(Blocks(segment, last_offset), last_offset), Blocks(powers + last_offset));
   for (std::size_t offset = kCacheLineSize; offset < last_offset; offset += kCacheLineSize)
