@@ -17,7 +17,7 @@ MAX_TRIAL_COUNT = 6
 
 
 def measure_saturation(command: list[str], estimate_pps: float) -> float:
-    """Returns the delivered rate of the first trial whose overload is within the limits."""
+    """Returns the delivered rate of the first valid trial whose overload is within the limits."""
     for _ in range(MAX_TRIAL_COUNT):
         rate_pps = OVERLOAD_FACTOR * estimate_pps
         result = subprocess.run([*command, f"--rate={rate_pps}"], capture_output=True, text=True)
@@ -27,13 +27,16 @@ def measure_saturation(command: list[str], estimate_pps: float) -> float:
         if trial["violation_count"] != 0:
             raise SystemExit(f"{command[0]} delivered {trial['violation_count']} wrong packets")
         delivered_pps = float(trial["delivered_pps"])
+        # The log names the bottleneck in every release, and the JSON only in later ones.
+        if "bottleneck none" not in result.stderr:
+            continue
         if rate_pps < MIN_OVERLOAD_FACTOR * delivered_pps:
             estimate_pps = OVERLOAD_FACTOR * rate_pps
         elif rate_pps > MAX_OVERLOAD_FACTOR * delivered_pps:
             estimate_pps = max(delivered_pps, estimate_pps / MAX_OVERLOAD_FACTOR)
         else:
-            break
-    return delivered_pps
+            return delivered_pps
+    raise SystemExit(f"{command[0]} had no valid trial in {MAX_TRIAL_COUNT}:\n{result.stderr}")
 
 
 def summarize_values(values: list[float]) -> str:

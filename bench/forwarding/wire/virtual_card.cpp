@@ -1,6 +1,7 @@
 #include "forwarding/wire/virtual_card.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 #include <rte_memzone.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -81,6 +82,11 @@ FileDescriptor set_timeout(int socket) {
   return FileDescriptor(socket);
 }
 
+bool is_closed(const FileDescriptor& connection) {
+  pollfd request{.fd = connection.get()};
+  return poll(&request, 1, /*timeout=*/0) > 0;
+}
+
 }  // namespace
 
 // DPDK maps its memory directly after two arrays, and the length of one follows from the size.
@@ -114,9 +120,12 @@ std::string VirtualCard::make_device(std::size_t device_index, unsigned ring_siz
 }
 
 void VirtualCard::accept_client() {
-  connection_ =
-      set_timeout(check_system_call(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC),
-                                    "the device under test did not connect"));
+  // A client that takes seconds to start has given up its first connection.
+  do {
+    connection_ =
+        set_timeout(check_system_call(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC),
+                                      "the device under test did not connect"));
+  } while (is_closed(connection_));
   send_message(connection_, MessageType::kHello);
   std::vector<std::uint8_t*> regions;
   for (;; send_message(connection_, MessageType::kAcknowledgement)) {
@@ -126,7 +135,7 @@ void VirtualCard::accept_client() {
     if (type == MessageType::kAddRegion) {
       mappings_.push_back(map_region(passed_descriptor, load_little_u64(&bytes[4])));
       regions.push_back(static_cast<std::uint8_t*>(mappings_.back().get()));
-      buffer_region_ = {regions.back(), load_little_u64(&bytes[4])};
+      regions_.emplace_back(regions.back(), load_little_u64(&bytes[4]));
     } else if (type == MessageType::kAddRing) {
       const bool is_from_client = (bytes[2] & 1) != 0;
       std::uint8_t* address = regions.at(load_little_u16(&bytes[6])) + load_little_u32(&bytes[8]);
@@ -137,7 +146,13 @@ void VirtualCard::accept_client() {
 }
 
 void VirtualCard::use_huge_pages() const {
-  request_huge_pages(buffer_region_.data(), buffer_region_.size());
+  request_huge_pages(regions_.back().data(), regions_.back().size());
+}
+
+void VirtualCard::populate_mappings() const {
+  for (const std::span region : regions_) {
+    check_system_call(madvise(region.data(), region.size(), MADV_POPULATE_READ), "madvise");
+  }
 }
 
 void VirtualCard::bring_link_up() const { send_message(connection_, MessageType::kConnected); }

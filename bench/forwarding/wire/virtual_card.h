@@ -31,6 +31,8 @@ class VirtualCard {
   /// Moves the client's buffers to huge pages, which it would have beside a real card. That can
   /// take longer than a client waits during the handshake.
   void use_huge_pages() const;
+  /// Maps all pages in advance. A forked process inherits no page tables of shared memory.
+  void populate_mappings() const;
 
   /// By queue index. The client receives from the first and transmits to the second.
   [[nodiscard]] std::span<const MemifRing> get_receive_rings() const { return rings_[0]; }
@@ -41,7 +43,8 @@ class VirtualCard {
   FileDescriptor listener_;
   FileDescriptor connection_;
   std::vector<std::shared_ptr<void>> mappings_;
-  ByteView buffer_region_;
+  /// The last one has the buffers.
+  std::vector<std::span<std::uint8_t>> regions_;
   std::array<std::vector<MemifRing>, 2> rings_;
 };
 

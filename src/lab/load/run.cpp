@@ -21,9 +21,9 @@ constexpr std::uint8_t kStatisticsFormatVersion = 1;
 constexpr Duration kStartDelay = 5ms;
 
 ForkedProcess start_sink(const LoadContext& context) {
-  LoadTasks tasks = context.scenario.make_sink_tasks ? context.scenario.make_sink_tasks(context)
-                                                     : make_sink_tasks(context);
+  LoadTasks tasks = context.scenario.make_sink_tasks ? LoadTasks() : make_sink_tasks(context);
   return ForkedProcess([&](const auto& wait_for_stop) {
+    if (context.scenario.make_sink_tasks) tasks = context.scenario.make_sink_tasks(context);
     LoadThreads threads;
     threads.start_tasks(std::move(tasks), context.options.sink);
     wait_for_stop();

@@ -113,6 +113,7 @@ struct LoadScenario {
   };
   /// If these are empty, the datagrams enter and leave through UDP sockets.
   std::function<std::unique_ptr<DatagramWriter>()> make_writer;
+  /// Runs in the sink's process, so that the tasks take no copy-on-write faults under load.
   std::function<LoadTasks(const LoadContext&)> make_sink_tasks;
 };
 
