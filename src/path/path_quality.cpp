@@ -16,10 +16,13 @@ constexpr std::uint32_t kMinRttSampleCount = 6;
 constexpr std::uint32_t kPreciseSampleCount = 32;
 constexpr Duration kPreciseMinRttMargin = 750us;
 constexpr Duration kImpreciseMinRttMargin = 4ms;
-/// Between those two limits, the margin is this multiple of the jitter. A smaller difference does
-/// not show in the packets' delay, and would leave borders of the same site unused.
+/// The margin is at least this multiple of the jitter. A smaller difference does not show in the
+/// packets' delay, and would leave borders of the same site unused.
 constexpr int kJitterMarginFactor = 8;
-constexpr int kJitterSampleCount = 16;
+/// An unused peer has only a few samples, whose lowest exceeds that of a used one by milliseconds
+/// on a busy host. Half of this margin must cover that, or the peer would stay unused.
+constexpr Duration kMaxJitterMargin = 8ms;
+constexpr std::uint32_t kJitterSampleCount = 16;
 
 constexpr Duration kLossHalfLife = 500ms;
 constexpr float kMaxLossRatio = 0.004;
@@ -43,8 +46,9 @@ void PathQuality::record_round_trip(Duration sample, float utilization, BootTime
   }
   ++window_sample_count_;
   min_round_trips_[0] = std::min(min_round_trips_[0], sample);
-  jitter_ +=
-      (std::min(sample - get_min_rtt(), kImpreciseMinRttMargin) - jitter_) / kJitterSampleCount;
+  // The first samples weigh more, because they decide whether the peer gets any further traffic.
+  jitter_ += (std::min(sample - get_min_rtt(), kImpreciseMinRttMargin) - jitter_) /
+             std::min(previous_sample_count_ + window_sample_count_, kJitterSampleCount);
   shedder_.record_sample(utilization, sample, get_min_rtt(), now);
 }
 
@@ -87,10 +91,9 @@ bool PathQuality::is_farther_than(Duration other_min_rtt, bool was_farther) cons
   if (is_own_worker_starved_) return false;
   const bool is_precise =
       was_farther || previous_sample_count_ + window_sample_count_ >= kPreciseSampleCount;
-  const Duration jitter_margin =
-      std::clamp(kJitterMarginFactor * jitter_, kPreciseMinRttMargin, kImpreciseMinRttMargin);
+  const Duration min_margin = is_precise ? kPreciseMinRttMargin : kImpreciseMinRttMargin;
   const Duration margin =
-      other_min_rtt / 20 + (is_precise ? jitter_margin : kImpreciseMinRttMargin);
+      other_min_rtt / 20 + std::clamp(kJitterMarginFactor * jitter_, min_margin, kMaxJitterMargin);
   return get_min_rtt() - other_min_rtt > (was_farther ? margin / 2 : margin);
 }
 

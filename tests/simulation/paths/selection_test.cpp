@@ -69,6 +69,27 @@ TEST(SelectionTest, PrefersBordersThatAreTwoMillisecondsNearer) {
   EXPECT_LT(network.get_max_delay(start_time), 1ms);
 }
 
+TEST(SelectionTest, JitterLeavesNoBorderOfTheSameSiteUnused) {
+  constexpr std::size_t kBorderCount = 12;
+  PathNetwork network(take_random_seed(), {.router_counts = {1, kBorderCount, 1, 1, 1, 1}});
+  network.is_one_way = true;
+  network.get_delay = [&](const PathRouter& /*sender*/, const PathRouter& /*receiver*/) {
+    return network.scheduler.draw_duration(500us, 8ms);
+  };
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 1ms);
+  const auto get_count = [&](std::size_t index) {
+    return network.get_router(1, index).counters.forwarded_count.get_value();
+  };
+  std::array<std::uint64_t, kBorderCount> initial_counts{};
+  for (std::size_t index = 0; index < kBorderCount; ++index)
+    initial_counts[index] = get_count(index);
+  network.send_traffic(500ms, 1ms);
+
+  for (std::size_t index = 0; index < kBorderCount; ++index)
+    EXPECT_GT(get_count(index), initial_counts[index]) << "index=" << index;
+}
+
 TEST(SelectionTest, TakesAShorterDetourThroughASiblingUntilThatFails) {
   PathNetwork network(0, {.max_worker_count = 2});
   // The members are 40 ms apart, and 10 and 25 ms from site 1.
