@@ -160,6 +160,8 @@ def test_departed_router_passes_traffic_only_on_the_statement_of_its_registry(fe
     assert not accepts_untagged(federation, source, router)
     federation.start(*replicas)
     wait_until(lambda: accepts_untagged(federation, source, router), "the router passes traffic")
+    status = run_zanmere("router", "status", federation.get_config_path(router)).stdout
+    assert "all traffic passes untagged" in status
 
 
 @pytest.mark.parametrize("origin, target", [("/", "/a/b/c/d"), ("/a/b/c/d", "/a"), ("/", "/")])
