@@ -61,6 +61,11 @@ def run_generator(source: Interface, sink: Interface, rate: float, duration_s: i
     return sent_count
 
 
+def read_arrival_count(sink: Interface) -> int:
+    (count,) = re.findall(r"packets (\d+)", sink.host.run("nft", "list table netdev sink"))
+    return int(count)
+
+
 def send_packets(source: Interface, sink: Interface, rate: float, duration_s: int) -> Result:
     sink.host.run("nft", f"""table netdev sink {{ chain ingress {{
         type filter hook ingress device {sink.name} priority 0; udp dport {UDP_PORT} counter drop
@@ -70,10 +75,12 @@ def send_packets(source: Interface, sink: Interface, rate: float, duration_s: in
         generators = [executor.submit(run_generator, source, sink, rate / generator_count,
                                       duration_s) for _ in range(generator_count)]
         sent_count = sum(generator.result() for generator in generators)
+    # Packets that are still queued are not lost, but counting them would overstate the rate.
+    delivered_rate = read_arrival_count(sink) / duration_s
     time.sleep(ARRIVAL_TIMEOUT_S)
-    (count,) = re.findall(r"packets (\d+)", sink.host.run("nft", "list table netdev sink"))
+    loss_ratio = 1 - read_arrival_count(sink) / sent_count
     sink.host.run("nft", "delete table netdev sink")
-    return Result(int(count) / duration_s, 1 - int(count) / sent_count)
+    return Result(delivered_rate, loss_ratio)
 
 
 def measure_saturation(source: Interface, sink: Interface, offered_rate: int) -> float:
