@@ -15,7 +15,7 @@ void DatagramEncoder::split_packet(const BatchContext& context, Channel& channel
                                    unsigned path_index, const PooledBytes& whole,
                                    bool is_redundant) {
   const MtuSearch& search = channel.outgoing.get_mtu_search();
-  const std::size_t max_size = (is_redundant ? search.get_min_size() : search.get_limit()) -
+  const std::size_t max_size = (is_redundant ? search.get_safe_limit() : search.get_limit()) -
                                kTagHeaderSize - sizeof(FragmentHeader);
   FragmentHeader fragment{static_cast<std::uint16_t>(whole.size), 0,
                           static_cast<std::uint8_t>((whole.size + max_size - 1) / max_size)};

@@ -29,8 +29,8 @@ class DatagramEncoder {
     if (bundler_.is_full()) [[unlikely]]
       send_batch(context);
   }
-  /// Adds the stamped packet `whole` in fragments. A redundant copy uses the size that every path
-  /// carries, is not retained, and must follow a packet of the same channel.
+  /// Adds the stamped packet `whole` in fragments. A redundant copy uses
+  /// `MtuSearch::get_safe_limit`, is not retained, and must follow a packet of the same channel.
   void split_packet(const BatchContext& context, Channel& channel, unsigned path_index,
                     const PooledBytes& whole, bool is_redundant);
 

@@ -30,8 +30,10 @@ class MtuSearch {
   /// Returns a size above which datagrams are known to be lost. Hosts keep a reported MTU for
   /// minutes, so only the verified result of a complete search lowers it.
   [[nodiscard]] std::uint16_t get_upper_bound() const noexcept { return verified_bound_; }
-  /// Returns the size that every path carries.
-  [[nodiscard]] std::uint16_t get_min_size() const noexcept { return min_size_; }
+  /// Returns a size that passes even if the path MTU has just fallen to that of a tunnel.
+  [[nodiscard]] std::uint16_t get_safe_limit() const noexcept {
+    return std::min(limit_, base_size_);
+  }
   /// Returns whether some paths may be too narrow for `size`.
   [[nodiscard]] bool is_large(std::size_t size) const noexcept { return size > min_size_; }
 

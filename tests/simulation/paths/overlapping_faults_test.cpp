@@ -149,9 +149,53 @@ TEST(OverlappingFaultsTest, ReceiverAcknowledgesWhenItsOnlyUsablePathFails) {
     return &sent.sender == &receiver &&
            sent.datagram.source_port_index / sender.workers.size() == blocked_index;
   });
-  for (; blocked_index < kMaxPathCount; ++blocked_index) network.send_load(2500ms, 200);
+  for (; blocked_index < kMaxPathCount; ++blocked_index) network.send_load(4s, 100);
 
   EXPECT_EQ(network.describe_losses(), "");
+}
+
+TEST(OverlappingFaultsTest, BorderRelaysAroundPathsThatPassOnlyProbes) {
+  FaultyFederation network(take_random_seed(), 2);
+  network.send_load(1s, 300);
+  drop_datagrams(network, [&](const Transmission& sent) {
+    return &sent.sender == &network.get_router(4, 0) && sent.receiver.stage == kLastStage &&
+           sent.datagram.has_packets();
+  });
+  network.send_load(3s, 300);
+
+  EXPECT_EQ(network.describe_losses(), "");
+}
+
+// Random loss delays the MTU search, so the resends are too large as well.
+TEST(OverlappingFaultsTest, LossyOnlyPathThatNarrowsLosesNothing) {
+  FaultyFederation network(6 + take_random_seed(), 3);
+  network.senders = {&network.get_router(0, 2)};
+  network.receivers = {&network.get_router(0, 3)};
+  network.packet_sizes = {64, 64, 1400};
+  network.add_fault(kTenPercentLoss, *network.senders[0], 0s, 1h);
+  network.add_fault(kNarrowPath, *network.receivers[0], 3s, 1h);
+  network.send_load(6s, 1000);
+
+  EXPECT_EQ(network.describe_losses(), "");
+}
+
+TEST(OverlappingFaultsTest, MemberWithoutALeaseIsNoSignOfACongestedLink) {
+  FaultyFederation network(take_random_seed(), 2);
+  network.senders = {&network.get_router(0, 2)};
+  network.receivers = {&network.get_router(kLastStage, 0), &network.get_router(kLastStage, 2)};
+  for (const std::size_t index : {0, 1})
+    network.add_fault(kTenPercentLoss, network.get_router(kLastStage, index), 1s, 1h);
+  network.add_fault(kNoLease, *network.receivers[1], 1s, 1h);
+  std::size_t report_count = 0;
+  network.faults.emplace_back([&](Transmission& sent) {
+    const ByteView bytes = sent.datagram.bytes;
+    if (DatagramType{bytes[0]} != DatagramType::kAcknowledgement) return;
+    const std::optional acknowledgement = parse_acknowledgement(bytes.subspan(kTagHeaderSize));
+    report_count += acknowledgement && acknowledgement->header.is_congested != 0;
+  });
+  network.send_load(4s, 2000);
+
+  EXPECT_EQ(report_count, 0);
 }
 
 TEST(OverlappingFaultsTest, ReturnedPacketsAvoidTheirBorderBesideALossySibling) {

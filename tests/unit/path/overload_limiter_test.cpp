@@ -28,5 +28,21 @@ TEST(OverloadLimiterTest, AdmitsEverythingOnceAPeerThatRefusedAllPacketsHasRecov
   EXPECT_EQ(drop_count, 0);
 }
 
+// The lost packets are resent to another router, so this one delivers fewer than it is offered.
+TEST(OverloadLimiterTest, AdmitsEverythingWhileTheBudgetCoversTheLoss) {
+  OverloadLimiter limiter;
+  PathQuality quality;
+  limiter.record_budget_exhaustion(BootTime(10s));
+  for (int index = 0; index < 100'000; ++index) {
+    const BootTime now = BootTime(10s) + index * 100us;
+    ASSERT_TRUE(!limiter.is_active(now) || limiter.admit_packet({}, 500, false, now)) << index;
+    const bool is_lost = index % 10 == 0;
+    limiter.record_transmissions(1);
+    limiter.record_timeouts(is_lost, true);
+    quality.record_round_trip(1ms, 0, now);
+    limiter.record_deliveries(!is_lost, quality, now);
+  }
+}
+
 }  // namespace
 }  // namespace zanmere
