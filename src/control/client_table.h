@@ -42,8 +42,12 @@ class ClientTable {
   /// and those that have been idle for one lease.
   template <typename Serve>
   void serve_clients(BootTime now, Serve serve) {
+    // After a stall of this process, the messages that have arrived meanwhile may still be unread.
+    const bool has_stalled = now > last_serve_time_ + kLeaseDuration / 2;
+    last_serve_time_ = now;
     for (auto entry = clients_.begin(); entry != clients_.end();) {
       auto& [connection, client] = *entry++;
+      if (has_stalled) client.last_activity_time = now;
       if (!serve(connection, client) ||
           (!client.is_on_standby && now > client.last_activity_time + kLeaseDuration))
         close(connection);
@@ -58,6 +62,7 @@ class ClientTable {
  private:
   Transport& transport_;
   std::map<ConnectionId, Client> clients_;
+  BootTime last_serve_time_;
 };
 
 }  // namespace zanmere
