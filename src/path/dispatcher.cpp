@@ -15,7 +15,6 @@ constexpr Duration kMaxSpeculationTime = 1s;
 constexpr std::size_t kGuaranteedWaitSize = std::size_t{4} << 20;
 /// The last router still accepts a packet that is resent at this age.
 constexpr Duration kMaxStampAge = DuplicateFilter::kMaxAge - 400ms;
-/// A returned packet comes back while the previous hop has no other router, and could then loop.
 constexpr RateLimit kRepeatedReturnLimit{.burst_count = 64, .interval = 4ms};
 constexpr RateLimit kMtuReportLimit{.burst_count = 100, .interval = 1ms};
 
@@ -163,12 +162,9 @@ bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& r
 // relay.
 bool Dispatcher::try_return_packet(const BatchContext& context, Side next_side,
                                    StampedPacket packet) {
-  if (!context.rules.may_return_packet(packet.bytes, packet.stamp)) return false;
-  if (packet.stamp.has_flag(Stamp::kReturned) &&
-      (!is_recent(packet.stamp, context.now.wall) ||
-       !kRepeatedReturnLimit.take_token(return_refill_time_, context.now.boot))) {
+  if (packet.stamp.has_flag(Stamp::kReturned) ||
+      !context.rules.may_return_packet(packet.bytes, packet.stamp))
     return false;
-  }
   const OwnerIndex sender = find_previous_owner(context, next_side, packet.bytes);
   if (sender == kNoOwner) return false;
   Route& route = neighbors_.get_route(sender);
@@ -277,7 +273,15 @@ BootTime Dispatcher::release_held_packets(const BatchContext& context, Route& ro
 
   const BootTime release_time = queue.advance_release_time(now);
   while (const auto bytes = queue.find_packet(release_time)) {
-    if (!try_release_packet(context, route, load_stamped_packet(*bytes))) {
+    StampedPacket packet = load_stamped_packet(*bytes);
+    // A returned packet comes back while the previous hop has no other router. That may have
+    // changed after a wait, so a few packets may then be returned again.
+    if (packet.stamp.has_flag(Stamp::kReturned) && queue.find_packet(now - kRouteCheckInterval) &&
+        is_recent(packet.stamp, context.now.wall) &&
+        kRepeatedReturnLimit.take_token(return_refill_time_, now)) {
+      packet.stamp.bits &= ~Stamp::kReturned;
+    }
+    if (!try_release_packet(context, route, packet)) {
       queue.mark_blocked();
       return route.get_next_check_time();
     }
