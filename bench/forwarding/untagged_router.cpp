@@ -36,7 +36,8 @@ class UntaggedForwarder final : public BatchHandler {
   }
 
   void handle_batch(Instant /*now*/, const FrameBatch& batch) override {
-    for (FrameIndex index = 0; index < batch.frames.size(); ++index) {
+    const auto frame_count = static_cast<FrameIndex>(batch.frames.size());
+    for (FrameIndex index = 0; index < frame_count; ++index) {
       if (index < batch.next_frames.size()) {
         __builtin_prefetch(batch.next_frames[index].data + kIpv6HeaderSize + 3);
       }

@@ -61,7 +61,7 @@ struct Avx2Comparer {
                                                                    compare_keys(vectors[3], value))
                                               : results);
     return _mm_popcnt_u64(_mm256_movemask_epi8(results) & kMask) /
-           (sizeof(Value) / sizeof(std::uint32_t));
+           (sizeof(Value) / sizeof(std::uint32_t));  // NOLINT(bugprone-sizeof-expression)
   }
 
   [[gnu::target("avx2"), gnu::flatten]] static void run_inlined(const auto& search) { search(); }
