@@ -18,8 +18,11 @@ Bytes make_packet(std::uint16_t identifier, const Address& source, const Address
 }
 
 bool is_resent_copy(const PortOutput& output) {
-  return !output.exit &&
-         Stamp{boost::endian::load_big_u64(&output.bytes[kTagHeaderSize])}.get_resend_count() != 0;
+  if (output.exit) return false;
+  // A redundant copy of these small packets is a single fragment.
+  const bool is_fragment = DatagramType{output.bytes[0]} == DatagramType::kFragment;
+  const std::size_t offset = kTagHeaderSize + (is_fragment ? sizeof(FragmentHeader) : 0);
+  return Stamp{boost::endian::load_big_u64(&output.bytes[offset])}.get_resend_count() != 0;
 }
 
 }  // namespace
