@@ -50,9 +50,10 @@ class LoopbackSocket {
 
   void connect_and_send(const Endpoint& server, std::string_view text = "") const {
     const sockaddr_in name = make_name(server);
-    check_invariant(
-        connect(descriptor_, reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0,
-        "the test connects to its server");
+    // The timer of libFuzzer can interrupt the call.
+    const long result = TEMP_FAILURE_RETRY(
+        connect(descriptor_, reinterpret_cast<const sockaddr*>(&name), sizeof name));
+    check_invariant(result == 0, "the test connects to its server");
     send(descriptor_, text.data(), text.size(), MSG_NOSIGNAL);
   }
 
