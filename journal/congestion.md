@@ -81,8 +81,49 @@ how many probes a path loses before it carries one. With only two paths per chan
 reports in simulation, so a lossy path verifies its result 64 times. Data keeps its size while a size is merely doubted.
 Fragments had lowered goodput beside a flood to 72% to 85% of native traffic's.
 
+## The second round
+
+The column "Now" above describes the first round. These changes followed.
+
+| Finding in the simulation | Change | Failing seeds |
+|---|---|---|
+| On a long link, the limit overshot by 4% and fell by 1% per interval | At a queue, it falls to 99% of the deliveries | From 13 of 15 to 0 of 10 |
+| A queue of 5 ms never reached the target of 5 ms | The target is half of the full queue, from 2 to 5 ms | From 2 of 10 to 0 of 20 |
+| Behind a queue of 400 ms, the limit doubled five times before any effect showed | An interval includes the current round trip | From 2 of 15 to 0 of 10 |
+| At seven times the capacity, no MTU probe passed. Data was split, and 1% of the capacity arrived whole | Lost data of a size that still passes counts as random loss | From 4 of 10 to 0 of 12 |
+| A queue bound of 750 ms let datagrams expire between clocks 800 ms apart | 650 ms | From 2 of 40 to 0 of 40 |
+| Limited borders looked idle to the load shedder, so one of three stayed half used | A limit that drops counts as full utilization | From 3 of 20 to 1 of 30 |
+
+**Floods.** Beside a flood of 0.7 of the link, tagged traffic got this part of native traffic's rate, on three machines:
+
+| Limit | Part |
+|---|---|
+| None | 1.03 to 1.04 |
+| Seven eighths of the unlimited rate | 0.92 to 0.96, and 0.83 in a fourth run |
+| The same for at most 3 s instead of 8 | 0.83 to 0.94 |
+| 94% of the unlimited rate (kept) | 0.94 to 0.99 |
+
+**Source ports.** One port per channel lowers the bursts' 99th percentile from 10, 12 and 22 ms to 5, 7 and 10 ms. Two ports gave
+5, 8 and 8 ms. Spreading is useful only at rates that can fill a link, so it now starts at 1 Gbit/s, which is a setting. That replaced
+the rule that gave a late peer one port. The worst of seven bursts still has about 30 ms, where f7c78c7 has 5 to 15. Its cause was not found.
+In the final runs, the typical burst had 5.9, 6.9 and 7.7 ms, and under f7c78c7 4.9, 5.9 and 7.1 ms.
+
+**Starved hosts.** These machines were slower than those of the first round. At 70,000 packets/s, f7c78c7 was lossless in 5 of 9 runs and
+lost up to 7%. This code was lossless in 3 of 9 and lost up to 40%. At 40,000, both were lossless in all 9, with about equal delays.
+
+All 144 workers get an equal part of the CPUs, and the top-level borders need all of theirs. Their profile is flat: 60% is the
+kernel, and the largest function of recovery is the rebuilding of the selection, at 3%. Once their queues reach 1.5 s,
+datagrams expire, and the resends deepen the loss. Tried at 55,000 or 60,000 packets/s, and not kept:
+
+| Experiment | Loss in each run |
+|---|---|
+| Eight ports, as before | 0, 0, 23%, 45%, 54%, 68% |
+| No timeout before 1.5 s, which bounds what any better timeout could gain | 0, 0, 0, 0.003%, 10%, 44% |
+| No rewinds | 0, 0.2%, 1.5%, 12% |
+| One port, deferred rewinds (kept) | 0 in 7 of 18; up to 33% |
+| The same, and a resend after a queue of 600 ms costs 8 times the budget | 0 in 2 of 8; up to 29% |
+
 ## What remains
 
-Beside a flood of 0.7 of the link, tagged traffic got 82%, 84% and 92% of native traffic's rate in three runs. In five
-seeds of the simulation, 6 of 170 runs miss a bound. Those are the cases with a long link, a queue of 5 ms, a queue of
-3 s, and three overloaded borders.
+A host near its capacity still loses more than f7c78c7 does. Three overloaded first links miss 90% goodput in about 1 of 20 seeds.
+A modified router can forge origins. Its first border could bound their number, but only with work for every packet.

@@ -211,3 +211,82 @@ These are medians of 3 runs of `lab up --shape 5x12x50` on 32 virtual CPUs.
 | `seed rotate` in a region (ms) | 33 | 41 |
 | `member remove` in a region (ms) | 36 | 38 |
 | `prefix add` of a new block at the root (ms) | 265 | 327 |
+
+## Failures under release 0.2.0
+
+These tables were in `docs/failures.md`. They were measured on virtual machines with 3 borders per alliance, and not repeated
+for the later releases.
+
+### Failed borders and links between three sites
+
+The lab has three top-level alliances, each with one region of two members. It runs on
+[nine machines](../docs/lab.md#several-hosts) with 4 or 5 cores each, three in each site. Each router has two workers, and the
+clocks differ by up to 500 ms. The links are software tunnels with a 1,500-byte MTU. The round trip between the
+sites is 2, 20, 80 or 200 ms, plus up to 1, 5, 10 or 20 ms of jitter.
+
+The members send each other 2,400 numbered packets/s in all. A fault lasts up to 3 s, and recurs every 6 s at
+changing borders. Each fault has 24 trials at each round trip. In 12 of them each alliance is in one site, and in
+the other 12 it is spread over all three.
+
+The last four columns give the longest delay of any packet at each round trip. The delay is in milliseconds above
+the median between the same two members. It includes stalls of the machines, which delayed plain UDP by up to 103 ms.
+
+| Fault | Packets lost | 2 ms | 20 ms | 80 ms | 200 ms |
+|---|---|---|---|---|---|
+| A border is killed | 0 | 87 | 105 | 230 | 445 |
+| A border hangs, and resumes with its backlog | 0 | 96 | 104 | 218 | 436 |
+| A host is cut off, and its two borders and two replicas are killed | 0 | 146 | 160 | 248 | 482 |
+| That host receives nothing | 0 | 141 | 187 | 248 | 625 |
+| One such host loses power about every 10 s, and is finally destroyed | 0 | 103 | 152 | 232 | 379 |
+| A border cannot send to one member | 0 | 90 | 126 | 255 | 463 |
+| A border cannot send to the next alliance's borders | 0 | 361 | 397 | 565 | 803 |
+| A border is cut off from one site | 0 | 342 | 402 | 394 | 791 |
+| One of a border's source ports is blocked | 0 | 82 | 206 | 210 | 535 |
+| A border's clock steps by 1.2 s | 0 | 42 | 32 | 98 | 325 |
+| A border's link loses 1% each way | 0 | 139 | 192 | 259 | 610 |
+| It loses 10% each way | 0 | 338 | 381 | 527 | 732 |
+| It is capped at 10 Mbit/s (30,000 packets/s, first 12 trials only) | 0 | 744 | 591 | 544 | 620 |
+| It is capped at 0.7 Mbit/s | 13 in 96 trials | 2,232 | 1,446 | 1,537 | 2,675 |
+
+The caps count every datagram as 420 bytes. Under the lower cap, probes and acknowledgements alone can fill the link.
+In some trials of the site cut, the blocked port and the higher cap, no packet had to be resent.
+
+### Delay without a fault
+
+Here the sites are 20, 50 and 80 ms apart, and the members send 1,200 packets/s for 69 s. The best path is the
+lowest sum of the plain UDP delays over all choices of borders. Each figure is the range of the median round trips of
+all pairs of members, in milliseconds.
+
+| Layout | Between the members' sites | Best path | Measured |
+|---|---|---|---|
+| Each alliance is in one site | 20 | 19.5 to 19.6 | 21.2 to 21.3 |
+| | 50 | 49.5 to 50.0 | 51.3 to 51.6 |
+| | 80 | 79.5 to 79.9 | 81.4 to 81.7 |
+| Each alliance is in all three | Same site | 1.3 to 1.6 | 1.9 to 2.3 |
+| | 20 | 19.4 to 19.7 | 21.2 to 21.6 |
+| | 50 | 49.5 to 49.7 | 51.3 to 51.8 |
+| | 80, or 70 through the third site | 68.6 to 68.8 | 70.9 to 75.6 |
+
+Traffic can take one more hop inside a site than the best path does. That hop took about 1.5 ms here.
+
+### TCP
+
+These labs run on two machines, with the jitter stated above. In each case a router is killed four times and
+stopped four times. The TCP connection uses CUBIC, is paced at 50 Mbit/s, and crosses a `2x1x1` lab with `--tun`.
+TCP treats the reordering during a recovery as loss, so it retransmits segments that arrive nevertheless.
+
+| Failed router | Measure | 20 ms | 80 ms | 200 ms |
+|---|---|---|---|---|
+| The remote top-level border of a TCP connection | Retransmitted segments, median | 48 | 403 | 8 |
+| | Throughput in the worst 0.5 s, median | 81% | 67% | 45% |
+
+### High load and registry failures
+
+All rows but the last are from one machine.
+
+| Failure | Method | Result |
+|---|---|---|
+| A border is killed or stopped at 2 million packets/s | `python3 -m bench.failover --members 2 --rates 2000000` | 0 of 61 million packets are lost on 32 cores. The longest delay is 155 ms. |
+| Every registry is down for 5 minutes, at 1,000 packets/s | `make test-long` | No packet is lost. |
+| Replicas are killed, paused, wiped and restored 1,000 times | `make test-long` | No packet or change is lost, and no read is stale. |
+| All machines lose power twice, while each registry saves about 20 changes per second | A `2x1x3` lab on six machines | No acknowledged change is lost. All nodes are ready 3.1 s after their start. |
