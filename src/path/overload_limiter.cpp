@@ -48,6 +48,9 @@ constexpr double kReducedRatio = 0.94;
 constexpr double kMinTrackedRatio = 0.75;
 constexpr Duration kMaxCongestionTime = 8s;
 
+/// A sender that offers less than this multiple of its limit yields to a queue last.
+constexpr double kMaxLightExcess = 1.5;
+
 constexpr double kCongestionDecreaseFactor = 0.95;
 constexpr double kQueueDecreaseFactor = 0.99;
 /// An increase is this part of the unlimited rate at first, and grows in each following interval.
@@ -163,7 +166,7 @@ void OverloadLimiter::measure_overload(const Counts& rates, double origin_cost_r
   if (unlimited_rate_ <= std::max(smoothed_rates_.offered / kMaxOverloadFactor, kMinLimitedRate))
     return enter_phase(Phase::kMeasuring, now);
   enter_phase(Phase::kReducing, now);
-  target_queue_delay_ = std::clamp(queue_delay_ / 2, kMinTargetQueueDelay, kMaxTargetQueueDelay);
+  full_queue_delay_ = queue_delay_;
   limit_ = kReducedRatio * unlimited_rate_;
   limit_increase_ = 0;
 }
@@ -177,11 +180,15 @@ void OverloadLimiter::adjust_limit(const Counts& rates, BootTime now) noexcept {
   const double reduced_rate = kReducedRatio * unlimited_rate_;
   const bool has_yielded = smoothed_rates_.delivered <
                            kMinTrackedRatio * std::min(unlimited_rate_, smoothed_rates_.offered);
+  // A light sender can start a limit too. It must outgrow that beside the queue of a heavy one.
+  const bool is_light = smoothed_rates_.offered < kMaxLightExcess * limit_;
+  const Duration target_delay = std::clamp(full_queue_delay_ / 2, kMinTargetQueueDelay,
+                                           is_light ? kWindowDelay : kMaxTargetQueueDelay);
   if (phase_ == Phase::kReducing || has_yielded) {
     // Beside a flood, deliveries fall in proportion to the limit, which therefore rises again.
     limit_ *= std::min(reduced_rate / (1 + rates.delivered), has_dropped_ ? 2.0 : 1.0);
     limit_ = std::max(limit_, reduced_rate);
-  } else if (is_congested || (queue_delay_ > target_queue_delay_ && rates.delivered < limit_)) {
+  } else if (is_congested || (queue_delay_ > target_delay && rates.delivered < limit_)) {
     // Among the senders that share a bottleneck, those above their reduced rate yield first.
     if (limit_ > reduced_rate || now > congestion_start_time_ + kSmoothingTime)
       limit_ = std::max(kCongestionDecreaseFactor * limit_,

@@ -86,7 +86,8 @@ class OverloadLimiter {
   /// Unlike that of `PathQuality`, it excludes a queue that has lasted for seconds.
   Duration min_rtt_ = kTimestampTolerance;
   Duration queue_delay_{};
-  Duration target_queue_delay_{};
+  /// Its value when the limit started.
+  Duration full_queue_delay_{};
   BootTime interval_start_time_;
   BootTime exhaustion_time_;
   /// When either end last lacked CPU time.

@@ -49,6 +49,7 @@ const CongestionScenario kOverloads[] = {
     {.name = "LaterLinkWithMediumQueue", .queue_delay = 35ms},
     {.name = "LaterLinkWithDeepQueue", .queue_delay = 200ms},
     {.name = "LaterLinkAtFiveTimesItsCapacity", .heavy_load = 5},
+    {.name = "LaterLinkAtSlightOverload", .heavy_load = 1.3},
     {.name = "LongLink", .hop_delay = 40ms},
     {.name = "ThreeLaterLinks", .capacity = 12000, .border_count = 3, .max_worker_count = 3},
     {.name = "LastLinkBehindThreeBorders",

@@ -44,5 +44,26 @@ TEST(OverloadLimiterTest, AdmitsEverythingWhileTheBudgetCoversTheLoss) {
   }
 }
 
+// A heavier sender ends the overload after 4 s, and then keeps a queue of 25 ms.
+TEST(OverloadLimiterTest, LightSenderOutgrowsItsLimitBesideAStandingQueue) {
+  OverloadLimiter limiter;
+  PathQuality quality;
+  quality.record_round_trip(1ms, 0, BootTime(10s));
+  BootTime last_drop_time;
+  for (int index = 0; index < 150'000; ++index) {
+    const BootTime now = BootTime(10s) + index * 100us;
+    const bool is_admitted = !limiter.is_active(now) || limiter.admit_packet({}, 500, false, now);
+    if (!is_admitted) last_drop_time = now;
+    const bool is_lost = is_admitted && now < BootTime(14s) && index % 5 == 0;
+    if (is_lost) limiter.record_budget_exhaustion(now);
+    limiter.record_transmissions(is_admitted);
+    limiter.record_timeouts(is_lost, true);
+    quality.record_round_trip(now < BootTime(14s) ? 400ms : 26ms, 0, now);
+    limiter.record_deliveries(is_admitted && !is_lost, quality, now);
+  }
+  EXPECT_GT(last_drop_time, BootTime(12s));
+  EXPECT_LT(last_drop_time, BootTime(18s));
+}
+
 }  // namespace
 }  // namespace zanmere
