@@ -99,7 +99,6 @@ class alignas(2 * kCacheLineSize) Channel {
     return probe_path_index_;
   }
 
-  /// An ordinary packet needs only the first two cache lines.
   /// A poll shows that the peer misses acknowledgements, perhaps because some paths have failed.
   void request_path_check(BootTime now) noexcept {
     if (now < path_check_time_ + std::chrono::seconds(1)) return;
@@ -108,6 +107,7 @@ class alignas(2 * kCacheLineSize) Channel {
   }
   [[nodiscard]] bool take_path_check() noexcept { return std::exchange(is_path_check_due_, false); }
 
+  /// An ordinary packet needs only the first two cache lines.
   Neighbor& neighbor;
   HeaderTemplate header_template;
   FrameQuota frame_quota;

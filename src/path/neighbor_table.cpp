@@ -190,6 +190,8 @@ void NeighborTable::rewind_neighbor(const Neighbor& neighbor, BootTime now) {
 }
 
 void NeighborTable::release_idle_resources(BootTime now) {
+  // A quota reserves space in a ring that may shrink here.
+  revoke_frame_quotas();
   retention_pool_.free_idle_blocks();
   wait_pool_.free_idle_blocks();
   for (auto& [key, route] : routes_) route.budget.decay_reserve();
