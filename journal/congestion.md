@@ -94,6 +94,11 @@ The column "Now" above describes the first round. These changes followed.
 | A queue bound of 750 ms let datagrams expire between clocks 800 ms apart | 650 ms | From 2 of 40 to 0 of 40 |
 | Limited borders looked idle to the load shedder, so one of three stayed half used | A limit that drops counts as full utilization | From 3 of 20 to 1 of 30 |
 
+**A light sender's own limit.** In one of four runs of `overloaded-border`, the light member lost 28% throughout. Its counters were
+not recorded. A unit test shows one way to get that figure: the light sender starts a limit during the onset, and the heavy one's standing queue
+of 27 ms then forbids every increase. A sender that offers less than 1.5 times its limit now tolerates up to 50 ms. The next 18 runs lost
+nothing after the onset. Tolerating 50 ms regardless of the queue's length raised the delay behind short queues in 3 of 20 seeds.
+
 **Floods.** Beside a flood of 0.7 of the link, tagged traffic got this part of native traffic's rate, on three machines:
 
 | Limit | Part |
@@ -125,5 +130,6 @@ datagrams expire, and the resends deepen the loss. Tried at 55,000 or 60,000 pac
 
 ## What remains
 
-A host near its capacity still loses more than f7c78c7 does. Three overloaded first links miss 90% goodput in about 1 of 20 seeds.
+A host near its capacity still loses more than f7c78c7 does. In about 1 of 20 seeds each, three overloaded first links miss 90% goodput,
+and a last link behind three borders misses the bound on delay.
 A modified router can forge origins. Its first border could bound their number, but only with work for every packet.
