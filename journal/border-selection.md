@@ -13,6 +13,19 @@ A fixed margin of 4 ms would give up a real gain of 2 ms on quiet paths. The mar
 0.75 and 4 ms. At 120,000 and 1,200,000 packets/s, the busiest of 12 borders then had 1.06 and 1.05 times the mean. That
 build also had the other changes below.
 
+That was not enough on hosts with one busy CPU. A trace showed a border of the same site unused for 4.5 s: the lowest of its
+one probe per second was 4 ms, and the lowest of its siblings' many samples was 1 ms. The jitter estimate also started at 0, so
+it was far too low after the six samples that decide. These are 40 simulated starts with 12 equal borders and 0.5 to 8 ms each way:
+
+| Rule | Starts that left a border unused |
+|---|---|
+| Margin up to 4 ms | 20 |
+| Margin up to 8 ms | 10 |
+| The same, and the first samples weigh more (chosen) | 1 |
+
+We first dropped the larger margin, because a fault simulation failed for 3 of 16 seeds with it and for none without. That was
+chance: over 60 seeds, after other fixes, each variant failed once.
+
 ## Rules for load
 
 The path simulation ran each rule for 60 s with 8,192 flows and one seed. Each cell has lost packets / resent packets /
@@ -48,12 +61,45 @@ a second signal, because the virtual machines' network was full while their work
 
 ## The bucket table
 
-With 1,024 buckets and a single origin, the busiest of 12 simulated borders had 1.35 times the mean. Many origins average
-that out. With 2,048 buckets, and a permutation of them for each border, it had 1.09 to 1.12.
+With rendezvous hashing over 1,024 buckets and a single origin, the busiest of 12 simulated borders had 1.35 times the mean.
+Many origins average that out.
 
-A second change let a new route wait for all its borders' first answers. Without it, about a third of the simulated starts
-reorder a few packets. Neither change is included. With both, the isolation test with three overloaded borders failed for
-4 of 12 seeds, and the cause is not known. All measurements of the new rule on separate hosts had the more even hash.
+| Table | Busiest of 12 | Cost |
+|---|---|---|
+| Rendezvous hashing, 1,024 buckets | 1.35 | |
+| 2,048 buckets, with a permutation for each border | 1.09 to 1.12 | Twice the memory and time per update |
+| Each border is the primary of an equal number of buckets (chosen) | Under 1.07 with 100,000 flows | 1 KiB per route, and the table depends on its history |
+
+A table whose size follows the number of borders was not built, because it would move every flow when it grows. The chosen table
+also multiplies the hash by a constant of each sender. Otherwise a border's flows fill only a twelfth of its own buckets, and
+the second hop is as uneven as plain rendezvous hashing.
+
+A new route gave all flows to the first border that answered, which reordered packets in 8 of 24 simulated starts. It now waits
+for the others for one round trip and 4 ms, so a dead border costs no timeout. The first version counted the 4 ms from the first
+known answer. An idle poll can supply that before the traffic starts, and 4 of 20 starts reordered again. Counting from the
+route's first check gave 0 of 40.
+
+## Finding the limits on separate hosts
+
+With 4 virtual CPUs per border, 3 borders carried 550,000 packets/s and 12 carried 2,000,000, and neither was the limit. Smaller
+hosts reach it with ten load hosts. These are all the series, as lossless packets/s:
+
+| Border hosts | 12 borders | Four groups of 3 | Busiest of 12 | Remark |
+|---|---|---|---|---|
+| 1 CPU | 640,000 | 160,000, 160,000, 180,000 and at least 240,000 | 1.73 | Under overload the hosts forwarded 52,000 to 104,000 packets/s each. |
+| 1 CPU, 30 Mbit/s | 84,000 | 22,500 to 25,500 | 1.08 | The rate limiter saturated the CPU. Losses fell in the first 2 s. |
+| 2 CPUs, 80 Mbit/s | 252,000 | 63,000 to 69,000 | 1.08 | Coarser steps, and before the last change of the margin |
+| 2 CPUs, 80 Mbit/s (published) | 264,000 | 66,000 to 69,000 | 1.05 | |
+| 1 CPU, other hosts (published) | 800,000 | 160,000, and at least 240,000 in three | 1.55 | At most 3.3 times a typical group |
+
+On hosts with one CPU, the tunnel takes over half of it, the hypervisor a quarter and the router a tenth. A stall of a few
+hundred milliseconds sheds a fifth to a half of a border's flows, and they return over 20 s. A trace at 660,000 packets/s had every
+border at 25 to 70% shed while the loads were near 0.5. Shares there thus follow the stalls as well as the capacities. We did not
+fix that. Most loss just above the limit falls in the first seconds, because each shedding step waits for a round trip that
+includes the queue.
+
+The runs with two sites and with several workers used the margin of 8 ms without the faster jitter estimate. An earlier run of the
+lost host, at 96,000 packets/s and with the margin of 4 ms, lost nothing but had a delay of 956 ms.
 
 ## Workers
 
@@ -69,4 +115,7 @@ per second with one worker, 51,000 with two and 63,000 with four. The network's 
 | The chosen rule on another host, with one CPU stolen | 36,000 | 7.1% |
 
 Each figure is one run of 4 s. One worker lost nothing. The pause would add its delay on every hop, so we left it out.
-No run shows that a socket worker adds capacity, because the tunnel was always the limit.
+
+A border host with 8 virtual CPUs then showed the cause. At 300,000 packets/s and above, the tunnel's one main thread used 93 to
+100% of a CPU with 1, 2 and 4 workers, and also under a plain UDP relay, while over 4 CPUs were idle. Over loopback on the same host,
+one worker saturated at 2.0 to 2.5 million packets/s and two at 4.8 to 5.1 million. With four, the benchmark's sink was the limit.

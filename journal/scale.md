@@ -47,6 +47,9 @@ In the second run one `lab status` showed no leader or no forwarding border, so 
 select a node to kill, failed and lost its report. CPU starvation is the likely cause, but was not
 established. The script now selects any node in that case.
 
+With release 0.2.0 on one machine, with 24 virtual CPUs for the nodes, the run lost 0.021% at 70,000 packets/s and 7.7% at 100,000.
+Both loads overloaded the machine at times.
+
 ## False alarms
 
 The first run on 60 machines reported 123,867 spoofed deliveries. The flood replays validly tagged
@@ -60,3 +63,9 @@ distant site needed over 20 s to read the registries and bound its sinks after t
 
 One measurement of portable prefixes and restart on 32 cores overlapped a second federation by
 mistake (1.3 s median, 3.5 s worst; 28 s) and is not published.
+
+## Cold starts on many hosts
+
+We expected to need an ordered start, with the replicas first. The federation on 40 hosts was ready about 5 s after its hosts
+started together. It was ready within 7 s of the last host when they started over 53 s, with the top-level borders first.
+So the lab has no such order.
