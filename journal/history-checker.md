@@ -248,10 +248,10 @@ out of CPU time after three minutes, so a run at 10,000 started beside it before
 
 ## The 30-minute runs of `6b81523`
 
-`docs/promises.md` has the figures. Each run was made once. Neither includes `a174c1f` or `cbfd115`.
+Three sites lost 16,421 of 84 million packets, and one machine none of 83 million. Each run was made once. Neither includes `a174c1f` or `cbfd115`.
 
 - **One machine** had no violation.
-- **Three sites broke P2 in 143 of 1,742 windows, not fixed.** The failover check had 12 violations, and the others none.
+- **Three sites broke P2 in 143 of 1,742 windows.** The failover check had 12 violations, and the others none.
   - 15,548 packets were lost in 13 s, around the end of a 35 s round. One router of a member could not send, the link of
     the other dropped an eighth of the port pairs, and a border of each region had failed.
   - 873 packets were lost in 30 s, at a steady rate. The same link dropped port pairs, and a border of its region could not receive.
@@ -265,11 +265,50 @@ dropped its traffic for 78 s after the repair. The 30-minute run had the same de
 On `7fcfde4`, 12 lose none. The other four stop with "a node polls in a busy loop", which also occurred before the
 change. They send 2,000 packets/s in one direction. That is not explained, and the variants are not among the tests.
 
-A review of the checks for second copies found three gaps:
+## Tightening the checks for second copies
 
-- A router is identified by its UDP source port, which can change at a restart. A copy by the same router of two can thus be excused.
-- Half of the `AttackTest` cases allow copies in every round, also without a fault at the member.
-- With three routers, the path simulation also excuses a copy between the two that have not failed.
+A review had found three ways in which the checks excused too much.
+
+| Gap | Change | What the stricter check found |
+|---|---|---|
+| A router was identified by its UDP source port, which changes at a restart. | Each router delivers to an endpoint of its own. | Nothing |
+| With three routers, a fault of one excused a copy between the other two. | One of the two deliverers must have had the fault. | A restarted router delegated packets to the first sibling, while diverted copies ended at the last: 11 of 60 seeds. Fixed in `5f33e4a`. |
+| Half of the `AttackTest` cases allowed copies in every round, and any loss short of all. | Only injected faults excuse a copy. Loss has a bound, and must end with the attack. | A border still dropped 4% of 333 packets/s as `overload` after 7 s of silence. Fixed in `dabc30f`. |
+
+The attack's bounds are measured, not derived. Over 320 runs it lost up to 31% without a spared path, and up to 0.9% with
+one. A bound by drop counters was rejected, because the attacker's replays raise those too.
+
+The host of the routing tests cannot tell two gateways apart. Those tests now excuse only a packet that was sent before
+the failed router had stopped.
+
+Reading the other changed tests found two lost cases, which are restored: 3% loss on all links at real round trips, and
+narrow paths with the default number of source ports. Three tests are looser because the product or the method changed:
+
+- A DPDK worker absorbs a burst of 6,000 frames in `WorkerPortTest`, and absorbed 8,000 before its input backlog was halved.
+- A peer can request 480 ms of retention, and could request 320 ms.
+- `memif-load` warms the routers for a second, so no test offers the full rate to a cold router.
+
+## Finding the losses between three sites
+
+All runs have six machines and 10,000 packets/s per member. Each was made once. The timeline listed most counters twice
+and named no flow, which had hidden that most episodes hit a single flow. It now groups the losses by period and flow.
+
+| Commit | Seed | Minutes | Lost | Finding |
+|---|---|---|---|---|
+| `2d2d6ff` | 21 | 30 | 1,402 of 84 million | One episode of blocked ports. Two packets arrived twice beside a link that lost 10%. |
+| `8371006` | 23 | 30 | 987 of 84 million | Three episodes of blocked ports, and 14 packets just after a member's restart |
+| `6c2e102` | 24 | 18 | 0 of 50 million | No violation |
+| `b7ba799` | 25 | 18 | 0 of 50 million | No violation |
+
+- **Blocked ports.** An eighth of the port pairs between two members of one region were blocked, and one channel stayed
+  down until the repair. The receiver chose the ports of its acknowledgements by the outdated state of a channel without
+  data. A run has only about 25 such faults, so a directed script repeated this one on one machine. `8371006` lost packets
+  in 3 of 110 faults, and `b7ba799` in 0 of 275.
+- **The two copies.** Losses towards a member without a lease counted as congestion of the own link. A router then
+  answered only one probe of a round, and its sibling took it for failed. Fixed in `f0e7018`.
+- **The 14 packets.** A member's only router had just restarted, and a top-level border had resent 6,561 packets in that
+  second. Its link then lost 10%, and it dropped 14 packets as `unacknowledged`. An exhausted resend budget is the likely
+  cause. Neither the simulation nor a later run reproduced it, so no fix is known to cover it.
 
 ## What went wrong
 
