@@ -58,6 +58,10 @@ class RoutedSite:
 
     def enrol(self):
         self.alliance.enrol(self._alpha, self.site)
+        expected = len(self.site.gateways) * SESSIONS_PER_LINK
+        for neighbor in self._neighbors:
+            wait_until(lambda: neighbor.count_negotiated_sessions() == expected,
+                       "both ends have confirmed each BFD session")
         self.wait_for_routing()
 
     def wait_for_routing(self, gateway_count=2):

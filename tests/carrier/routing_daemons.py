@@ -14,6 +14,7 @@ EXAMPLES_DIRECTORY = REPOSITORY_ROOT / "packaging/examples"
 HIGH_PRIORITY = ["nice", "-n", "-15"]
 MEMBER_AS, UPSTREAM_AS = 64500, 64496
 DEFAULT_PREFIXES = {4: "0.0.0.0/0", 6: "::/0"}
+BFD_DETECTION_TIME_S = 0.3
 
 
 class RoutingDaemon(contextlib.ExitStack):
@@ -43,11 +44,21 @@ class Bird(RoutingDaemon):
 
     def count_sessions(self):
         """Returns the number of BGP sessions that are established, and whose BFD session is up."""
+        return min(self._run_command("show protocols").count("Established"),
+                   self._run_command("show bfd sessions").count(" Up "))
+
+    def count_negotiated_sessions(self):
+        """Returns the number of BFD sessions that are up with the configured detection time.
+
+        A session that is up at only one end keeps its initial 3 s, and then ends its BGP session.
+        """
+        timeouts = re.findall(r"(?m) Up .* (\S+)$", self._run_command("show bfd sessions"))
+        return list(map(float, timeouts)).count(BFD_DETECTION_TIME_S)
+
+    def _run_command(self, command):
         # The absolute path of the control socket can exceed the limit of a Unix address.
-        bgp, bfd = (self._host.run("env", "-C", self._directory, TOOLS_DIRECTORY / "sbin/birdc",
-                                   "-s", "bird.ctl", command, check=False)
-                    for command in ("show protocols", "show bfd sessions"))
-        return min(bgp.count("Established"), bfd.count(" Up "))
+        return self._host.run("env", "-C", self._directory, TOOLS_DIRECTORY / "sbin/birdc",
+                              "-s", "bird.ctl", command, check=False)
 
 
 class Frr(RoutingDaemon):
