@@ -19,6 +19,8 @@ struct alignas(kCacheLineSize) ForwardingCounters : DropRecorder {
   /// Packets that waited because no path to their next hop was known to work.
   Counter held_count;
   UtilizationMeter utilization;
+  /// For the worker's thread only. It is 0 unless the host lacks CPU time (see `WakePacer`).
+  Duration scheduling_delay{};
 };
 
 }  // namespace zanmere

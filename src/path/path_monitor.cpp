@@ -120,6 +120,7 @@ void PathMonitor::recompute_retention_times() noexcept {
 
 void PathMonitor::poll_channels(const BatchContext& context) {
   const BootTime now = context.now.boot;
+  stalls_.set_scheduling_delay(counters_.scheduling_delay);
   stalls_.record_expiry(next_poll_time_, now);
   neighbors_.poll_active_channels([&](Channel& channel) {
     if (now >= channel.acknowledgement_timer.get_deadline())

@@ -25,6 +25,10 @@ constexpr Duration kMinStallDuration = 25ms;
 constexpr int kGraceFactor = 4;
 constexpr Duration kMaxGraceDuration = 500ms;
 constexpr Duration kStarvationWindow = 2s;
+constexpr Duration kStarvedTimeout = Duration(kTimestampTolerance) / 2;
+constexpr Duration kMinStarvedDelay = 500us;
+/// A busy peer on the same host waits far longer for a CPU than a worker that often sleeps.
+constexpr int kSchedulingDelayFactor = 400;
 
 }  // namespace
 
@@ -66,11 +70,16 @@ bool StallDetector::record_expiry(BootTime deadline, BootTime now) noexcept {
 }
 
 bool StallDetector::is_starved(BootTime now) const noexcept {
+  return scheduling_delay_ > kMinStarvedDelay || has_repeated_stalls(now);
+}
+
+bool StallDetector::has_repeated_stalls(BootTime now) const noexcept {
   return now < stall_end_times_.back() + kStarvationWindow;
 }
 
 Duration StallDetector::get_min_failure_timeout(BootTime now) const noexcept {
-  return is_starved(now) ? Duration(kTimestampTolerance) / 2 : Duration();
+  if (has_repeated_stalls(now)) return kStarvedTimeout;
+  return std::min(kSchedulingDelayFactor * scheduling_delay_, kStarvedTimeout);
 }
 
 }  // namespace zanmere

@@ -48,7 +48,7 @@ class SnapshotForwarder final : public BatchHandler {
                     ForwardingCounters& counters)
       : worker_index_(config.worker_index),
         snapshots_(snapshots),
-        utilization_(counters.utilization),
+        counters_(counters),
         forwarder_(config, generate_random<Forwarder::RandomValues>(), port, counters) {}
 
   void handle_batch(Instant now, const FrameBatch& batch) override {
@@ -58,8 +58,9 @@ class SnapshotForwarder final : public BatchHandler {
   }
 
   void record_busy_interval(BootTime start_time, BootTime end_time) override {
-    utilization_.record_busy_interval(start_time, end_time);
+    counters_.utilization.record_busy_interval(start_time, end_time);
   }
+  void record_scheduling_delay(Duration delay) override { counters_.scheduling_delay = delay; }
 
   BootTime poll(Instant now) override {
     BootTime deadline;
@@ -72,7 +73,7 @@ class SnapshotForwarder final : public BatchHandler {
  private:
   std::size_t worker_index_;
   SnapshotCell& snapshots_;
-  UtilizationMeter& utilization_;
+  ForwardingCounters& counters_;
   Forwarder forwarder_;
 };
 
@@ -101,7 +102,8 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const RuleOptions& options,
         [this, forwarder_config = make_forwarder_config(config, index)](PacketPort& port) {
           return std::make_unique<SnapshotForwarder>(forwarder_config, snapshots_, port,
                                                      counters_[forwarder_config.worker_index]);
-        });
+        },
+        /*is_paced=*/config.uses_sockets());
   }
   set_options(options);
 }

@@ -6,10 +6,26 @@
 #include <optional>
 
 #include "platform/clock.h"
+#include "router/wake_pacer.h"
 
 namespace zanmere {
+namespace {
 
-Worker::Worker(PortGroup& ports, std::size_t index, const HandlerFactory& make_handler) {
+/// Returns whether `batch` is so large that the port may have left further input in its queue.
+bool is_large(const FrameBatch& batch) {
+  constexpr std::size_t kMinFrameCount = 64;
+  constexpr std::size_t kMinByteCount = 64 << 10;
+  if (batch.frames.size() >= kMinFrameCount) return true;
+  std::size_t byte_count = 0;
+  for (const Frame& frame : batch.frames) byte_count += frame.size;
+  return byte_count >= kMinByteCount;
+}
+
+}  // namespace
+
+Worker::Worker(PortGroup& ports, std::size_t index, const HandlerFactory& make_handler,
+               bool is_paced)
+    : is_paced_(is_paced) {
   std::packaged_task<void()> bind_port([&, index] { port_ = &ports.bind_worker(index); });
   std::future<void> result = bind_port.get_future();
   thread_ = std::jthread([this, make_handler, bind_port = std::move(bind_port)](
@@ -23,18 +39,28 @@ Worker::Worker(PortGroup& ports, std::size_t index, const HandlerFactory& make_h
 
 void Worker::run_loop(const std::stop_token& stop_token, BatchHandler& handler) {
   const std::stop_callback wake_for_stop(stop_token, [this] { wake(); });
+  const SchedulingTimesReader scheduling_times;
+  WakePacer pacer;
   while (!stop_token.stop_requested()) {
     const BootTime start_time = read_boot_clock();
     std::optional<Instant> now;
+    Duration pause = pacer.get_pause();
     for (FrameBatch batch; batch = port_->receive_batch(), !batch.frames.empty();) {
       now = read_clocks();
       batch_start_time_.store(now->boot, std::memory_order_relaxed);
+      if (pause > Duration() && is_large(batch)) pause = {};
       handler.handle_batch(*now, batch);
     }
     batch_start_time_.store(BootTime::max(), std::memory_order_relaxed);
     if (now) handler.record_busy_interval(start_time, read_boot_clock());
     if (!now) now = read_clocks();
-    port_->wait(now->boot, handler.poll(*now));
+    if (is_paced_ && pacer.record_pass(now->boot)) {
+      pacer.record_times(scheduling_times.read_times(), read_boot_clock());
+      handler.record_scheduling_delay(pacer.get_scheduling_delay());
+    }
+    const BootTime deadline = handler.poll(*now);
+    std::this_thread::sleep_for(pause);
+    port_->wait(now->boot + pause, deadline);
   }
 }
 

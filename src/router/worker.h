@@ -18,6 +18,8 @@ class BatchHandler {
   virtual void handle_batch(Instant now, const FrameBatch& batch) = 0;
   /// Follows each pass over the port's queues that had input.
   virtual void record_busy_interval(BootTime /*start_time*/, BootTime /*end_time*/) {}
+  /// Follows each new value of `WakePacer::get_scheduling_delay`.
+  virtual void record_scheduling_delay(Duration /*delay*/) {}
   /// Follows each pass over the port's queues. Returns the latest time for the next call.
   [[nodiscard]] virtual BootTime poll(Instant now) = 0;
 };
@@ -27,8 +29,10 @@ class Worker {
  public:
   using HandlerFactory = std::function<std::unique_ptr<BatchHandler>(PacketPort&)>;
 
-  /// `ports` must outlive the worker. `make_handler` runs on the new thread.
-  Worker(PortGroup& ports, std::size_t index, const HandlerFactory& make_handler);
+  /// `ports` must outlive the worker. `make_handler` runs on the new thread. `is_paced`
+  /// enables a `WakePacer`, which is of no use for a port that never sleeps.
+  Worker(PortGroup& ports, std::size_t index, const HandlerFactory& make_handler,
+         bool is_paced = false);
 
   /// These methods are thread-safe. This one makes the worker poll its handler.
   void wake() const { port_->wake(); }
@@ -43,6 +47,7 @@ class Worker {
  private:
   void run_loop(const std::stop_token& stop_token, BatchHandler& handler);
 
+  const bool is_paced_;
   PacketPort* port_ = nullptr;
   alignas(64) std::atomic<BootTime> batch_start_time_ = BootTime::max();
   std::jthread thread_;

@@ -207,6 +207,31 @@ TEST(CongestionTest, SlowPeersAreNotTakenForDeadOnes) {
   EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
 }
 
+TEST(CongestionTest, WorkerThatWaitsForACpuToleratesTheFirstStallOfAPeer) {
+  PathNetwork network(take_random_seed(), {});
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 2ms);
+  for (PathRouter& router : network.routers) router.counters.scheduling_delay = 1ms;
+  network.get_router(2, 0).paused_until = network.scheduler.get_time() + 300ms;
+  network.send_traffic(1s, 2ms);
+
+  EXPECT_EQ(network.sum_counters(&ForwardingCounters::failover_count), 0);
+  EXPECT_EQ(network.sum_counters(&ForwardingCounters::resent_count), 0);
+}
+
+TEST(CongestionTest, WorkerThatWaitsForACpuLosesNoPacketToADeadBorder) {
+  PathNetwork network(take_random_seed(), {});
+  network.scheduler.run_for(4s);
+  for (PathRouter& router : network.routers) router.counters.scheduling_delay = 50ms;
+  network.send_traffic(1s, 2ms);
+  const Duration start_time = network.scheduler.get_time();
+  PathNetwork::kill_router(network.get_router(2, 0));
+  network.send_traffic(2s, 2ms);
+
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+  EXPECT_LT(network.get_max_delay(start_time - 100ms) / 1ms, 1200);
+}
+
 TEST(CongestionTest, BorderThatHangsEverySixSecondsStillFailsOverQuickly) {
   PathNetwork network(take_random_seed(), {});
   network.scheduler.run_for(4s);
