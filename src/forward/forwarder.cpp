@@ -44,6 +44,7 @@ void Forwarder::forward_batch(const ForwardingSnapshot& snapshot, Instant now,
                               const FrameBatch& batch) {
   BatchContext context = start_batch(snapshot, now);
   context.can_send_frames = batch.can_send_frames;
+  if (batch.may_lose_acknowledgements) paths_.record_input_loss(now.boot);
   for (std::span rest = batch.frames; !rest.empty();) {
     const std::span group = rest.first(std::min(rest.size(), kFrameGroupSize));
     rest = rest.subspan(group.size());

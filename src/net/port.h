@@ -40,6 +40,8 @@ struct FrameBatch {
   /// If set too, the port offers `send_frames`, and each frame has space for the new headers.
   bool can_send_frames = false;
   Origin next_origin = Origin::kOutside;
+  /// The port gets more than the worker can take, so a peer's silence is no sign of its failure.
+  bool may_lose_acknowledgements = false;
 };
 
 /// The index of a frame in the current batch. Output names a frame only if nothing else refers to

@@ -47,6 +47,9 @@ class PathManager {
 
   // Receiving datagrams.
 
+  /// Follows each batch with `FrameBatch::may_lose_acknowledgements`.
+  void record_input_loss(BootTime now) noexcept { monitor_.record_input_loss(now); }
+
   [[nodiscard]] Neighbor& get_neighbor(std::size_t peer_index) const noexcept {
     return *neighbors_.get_neighbors()[peer_index];
   }

@@ -37,6 +37,7 @@ class PathMonitor {
     }
     neighbors_.activate_channel(channel, channel.acknowledgement_timer.get_deadline());
   }
+  void record_input_loss(BootTime now) noexcept { stalls_.record_input_loss(now); }
   /// Makes the next poll tell this router's readiness to every peer that has sent to it.
   void announce_readiness(BootTime now);
   /// Must be called when a packet waits for an unprobed `next_hop`, or goes to a member's sibling.

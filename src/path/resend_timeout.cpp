@@ -29,6 +29,8 @@ constexpr Duration kStarvedTimeout = Duration(kTimestampTolerance) / 2;
 constexpr Duration kMinStarvedDelay = 500us;
 /// A busy peer on the same host waits far longer for a CPU than a worker that often sleeps.
 constexpr int kSchedulingDelayFactor = 400;
+/// A later acknowledgement replaces the lost ones within this time.
+constexpr Duration kInputLossWindow = 200ms;
 
 }  // namespace
 
@@ -70,15 +72,16 @@ bool StallDetector::record_expiry(BootTime deadline, BootTime now) noexcept {
 }
 
 bool StallDetector::is_starved(BootTime now) const noexcept {
-  return scheduling_delay_ > kMinStarvedDelay || has_repeated_stalls(now);
+  return scheduling_delay_ > kMinStarvedDelay || has_fallen_behind(now);
 }
 
-bool StallDetector::has_repeated_stalls(BootTime now) const noexcept {
-  return now < stall_end_times_.back() + kStarvationWindow;
+bool StallDetector::has_fallen_behind(BootTime now) const noexcept {
+  return now < stall_end_times_.back() + kStarvationWindow ||
+         now < input_loss_time_ + kInputLossWindow;
 }
 
 Duration StallDetector::get_min_failure_timeout(BootTime now) const noexcept {
-  if (has_repeated_stalls(now)) return kStarvedTimeout;
+  if (has_fallen_behind(now)) return kStarvedTimeout;
   return std::min(kSchedulingDelayFactor * scheduling_delay_, kStarvedTimeout);
 }
 

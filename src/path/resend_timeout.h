@@ -50,19 +50,23 @@ class StallDetector {
   /// `delay` is that of `ForwardingCounters`. Unlike a stall, it also shows in a worker that has
   /// little traffic, and so needs little CPU time itself.
   void set_scheduling_delay(Duration delay) noexcept { scheduling_delay_ = delay; }
+  /// Notes that the worker is too slow for its input, and may thus lose acknowledgements.
+  void record_input_loss(BootTime now) noexcept { input_loss_time_ = now; }
 
   /// Returns the time until which datagrams should not time out.
   [[nodiscard]] BootTime get_grace_end_time() const noexcept { return grace_end_time_; }
-  /// Returns whether the worker has just stalled several times, or always waits long for a CPU.
+  /// Returns whether the worker has just stalled repeatedly or lost input, or always waits long for
+  /// a CPU.
   [[nodiscard]] bool is_starved(BootTime now) const noexcept;
   /// Returns a lower bound on the silence that counts as a failure. It is 0 for a punctual worker.
   [[nodiscard]] Duration get_min_failure_timeout(BootTime now) const noexcept;
 
  private:
-  [[nodiscard]] bool has_repeated_stalls(BootTime now) const noexcept;
+  [[nodiscard]] bool has_fallen_behind(BootTime now) const noexcept;
 
   Duration scheduling_delay_{};
   BootTime grace_end_time_;
+  BootTime input_loss_time_;
   /// When the latest stalls ended, the newest first.
   std::array<BootTime, 3> stall_end_times_{};
 };

@@ -116,14 +116,22 @@ class WorkerPortTest : public testing::Test {
   }
 
   /// Runs the loop of a worker until a pass moves no frame, and returns what the worker has got.
-  Sequences run_worker(std::size_t worker_index) const {
+  /// If it `forwards_frames`, it sends each frame on.
+  Sequences run_worker(std::size_t worker_index, bool forwards_frames = false) {
     PacketPort& port = *ports[worker_index];
     Sequences sequences;
     for (bool is_busy = true; is_busy; port.wait(now, now)) {
       is_busy = worker_index == 0 && !card.input.empty();
       for (FrameBatch batch; batch = port.receive_batch(), !batch.frames.empty(); is_busy = true) {
+        may_lose_acknowledgements |= batch.may_lose_acknowledgements;
         for (const Frame& frame : batch.frames) {
           sequences.push_back(load_tag_header(frame.get_bytes()).sequence);
+          const OutgoingDatagram datagram{
+              .destination = &kOutside,
+              .data = frame.data,
+              .frame_index = static_cast<FrameIndex>(&frame - batch.frames.data()),
+              .size = static_cast<std::uint16_t>(frame.size)};
+          if (forwards_frames) port.send_frames({&datagram, 1});
         }
       }
     }
@@ -150,6 +158,7 @@ class WorkerPortTest : public testing::Test {
   static inline std::array<PacketPort*, kWorkerCount> ports;
   std::uint64_t initial_overflow_count = group->read_statistics().overflow_count;
   BootTime now;
+  bool may_lose_acknowledgements = false;
 };
 
 TEST_F(WorkerPortTest, OutputWaitsForAFullQueueUpToTheLimitOfTheBacklog) {
@@ -198,6 +207,7 @@ TEST_F(WorkerPortTest, InputWithinTheLimitOfTheBacklogArrivesInOrder) {
   }
 
   EXPECT_EQ(run_worker(0), list_sequences(0, 6000));
+  EXPECT_FALSE(may_lose_acknowledgements);
 }
 
 TEST_F(WorkerPortTest, InputStaysInAQueueThatIsAtMostHalfFull) {
@@ -218,12 +228,26 @@ TEST_F(WorkerPortTest, OverloadDiscardsDataButNoAcknowledgement) {
                .sequence = sequence});
   }
 
-  const Sequences sequences = run_worker(0);
+  card.free_descriptor_count = SIZE_MAX;
+  const Sequences sequences = run_worker(0, /*forwards_frames=*/true);
 
   EXPECT_TRUE(std::ranges::is_sorted(sequences));
   EXPECT_EQ(std::ranges::count_if(sequences, is_urgent), kCount / kInterval);
-  EXPECT_GT(count_overflows(), kCount / 2);
+  EXPECT_GT(count_overflows(), kCount * 2 / 5);
+  EXPECT_LE(count_overflows(), card.output.size());
   EXPECT_EQ(sequences.size() + count_overflows(), kCount);
+}
+
+TEST_F(WorkerPortTest, FloodThatCausesNoOutputCausesNoDiscards) {
+  constexpr std::uint32_t kCount = 100'000;
+  add_input({.type = DatagramType::kAcknowledgement});
+  for (const std::uint32_t sequence : list_sequences(1, kCount)) {
+    add_input({.type = DatagramType::kData, .sequence = sequence});
+  }
+
+  // Earlier output permits one request.
+  EXPECT_GE(run_worker(0).size(), kCount - 8 * kBatchSize);
+  EXPECT_TRUE(may_lose_acknowledgements);
 }
 
 TEST_F(WorkerPortTest, DatagramsWaitForAStalledWorker) {

@@ -6,7 +6,6 @@ namespace zanmere {
 namespace {
 
 constexpr std::size_t kRequestSize = 2 * kBatchSize;
-/// The device's queue does not overflow up to 8 times the worker's capacity.
 constexpr std::size_t kMaxFrameCountPerCall = 8 * kBatchSize;
 /// A flood of forged acknowledgements can take no more than this part of a batch.
 constexpr std::size_t kUrgentTokenCountPerCall = kBatchSize / 8;
@@ -15,7 +14,7 @@ constexpr std::size_t kPrefetchDistance = 32;
 
 }  // namespace
 
-std::size_t ReceiveQueue::receive_frames() noexcept {
+std::size_t ReceiveQueue::receive_frames(std::size_t output_count) noexcept {
   urgent_token_count_ =
       std::min(urgent_token_count_ + kUrgentTokenCountPerCall, kMaxUrgentTokenCount);
   Device& device = interface_.device;
@@ -34,15 +33,15 @@ std::size_t ReceiveQueue::receive_frames() noexcept {
   if (!device.is_half_full(queue_index_).value_or(busy_frame_count_ >= get_limit())) return 0;
   // The other half of the limit remains for output.
   is_overloaded_ |= get_size() >= get_limit() / 2;
-  // Discarding a frame costs a third as much as forwarding it, so the device drops the excess if
-  // that cannot include an acknowledgement.
-  if (is_overloaded_ && !has_acknowledgements_) return 0;
-  const std::span buffers = device.receive_frames(queue_index_, storage);
   if (!is_overloaded_) {
-    push_buffers(buffers);
+    push_buffers(device.receive_frames(queue_index_, storage));
     return 0;
   }
-  return discard_excess(buffers);
+  // The device drops the excess at no cost if that cannot include an acknowledgement.
+  const std::size_t quota = std::min(output_count - discard_output_count_, storage.size());
+  if (!has_acknowledgements_ || quota < kRequestSize) return 0;
+  discard_output_count_ = output_count;
+  return discard_excess(device.receive_frames(queue_index_, {storage.data(), quota}));
 }
 
 [[gnu::flatten]] std::size_t ReceiveQueue::discard_excess(std::span<rte_mbuf*> buffers) noexcept {

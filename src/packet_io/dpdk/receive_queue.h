@@ -11,9 +11,11 @@ namespace zanmere {
 /// The mbuf of a frame in a long backlog is loaded from memory twice, which costs a fifth of the
 /// worker's capacity. Frames therefore stay in the device's queue until that is half full.
 ///
-/// An overloaded device would drop acknowledgements like any other frame, and the resulting resends
-/// would multiply the overload. So once the backlog is full, the worker discards the excess itself,
-/// except for acknowledgements and link protocols.
+/// An overloaded device drops acknowledgements and link protocols like any other frame. So once the
+/// backlog is full, the worker discards the excess itself, except for those. Discarding a frame
+/// costs a third as much as forwarding it, and nearly as much as rejecting a spoofed one. The
+/// worker therefore discards at most one frame for each that it sends, and leaves the rest to the
+/// device.
 class ReceiveQueue : public InputBacklog {
  public:
   ReceiveQueue(const Interface& interface, const Endpoint& outside, std::size_t queue_index,
@@ -21,8 +23,12 @@ class ReceiveQueue : public InputBacklog {
       : InputBacklog(budget), interface_(interface), matcher_(outside), queue_index_(queue_index) {}
 
   /// Moves frames from the device to the backlog, and returns how many others it has discarded.
-  /// The caller consumes one batch after each call.
-  [[nodiscard]] std::size_t receive_frames() noexcept;
+  /// `output_count` is the number of frames that the worker has sent so far. The caller consumes
+  /// one batch after each call.
+  [[nodiscard]] std::size_t receive_frames(std::size_t output_count) noexcept;
+  [[nodiscard]] bool may_lose_acknowledgements() const noexcept {
+    return is_overloaded_ && has_acknowledgements_;
+  }
   /// Must be called when a frame of this queue turns out to be an acknowledgement.
   void record_acknowledgement() noexcept { has_acknowledgements_ = true; }
 
@@ -39,6 +45,8 @@ class ReceiveQueue : public InputBacklog {
   /// The frames of the requests that the device has filled since the worker was last idle.
   std::size_t busy_frame_count_ = 0;
   bool has_acknowledgements_ = false;
+  /// The `output_count` of the latest call that has discarded frames.
+  std::size_t discard_output_count_ = 0;
   /// A token bucket: the number of urgent frames that a full backlog still takes.
   std::size_t urgent_token_count_ = 0;
 };

@@ -201,7 +201,9 @@ void Transmitter::add_mtu_report(ByteView packet, std::size_t mtu) noexcept {
     Backlog& backlog = queue.backlog;
     if (backlog.get_size() < min_frame_count) continue;
     const std::size_t excess_count = backlog.flush_buffers([&](std::span<rte_mbuf*> buffers) {
-      return queue.interface.device.offer_frames(worker_index_, buffers);
+      const std::size_t count = queue.interface.device.offer_frames(worker_index_, buffers);
+      output_count_ += count;
+      return count;
     });
     std::size_t expired_count = 0;
     while (expired_count < backlog.get_size() &&

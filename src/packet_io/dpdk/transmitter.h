@@ -38,6 +38,9 @@ class Transmitter {
   /// headers. The caller removes them, and routes them like packets from the inside.
   [[nodiscard]] MtuReports& get_mtu_reports() noexcept { return mtu_reports_; }
 
+  /// Returns the number of frames that the devices have taken so far.
+  [[nodiscard]] std::size_t get_output_count() const noexcept { return output_count_; }
+
   /// Offers each backlog of at least `min_frame_count` frames to its device.
   void flush_queues(std::size_t min_frame_count = 1) noexcept;
   /// Sets the time from which the age of further output counts.
@@ -73,6 +76,7 @@ class Transmitter {
   std::atomic<std::uint64_t>& overflow_count_;
   OuterHeaderWriter outer_header_;
   std::uint32_t now_ms_ = 0;
+  std::size_t output_count_ = 0;
   /// By interface index.
   std::vector<Queue> queues_;
   /// By datagram index; null for a datagram in `scratch_`.

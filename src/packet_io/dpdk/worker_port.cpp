@@ -56,7 +56,9 @@ FrameBatch DpdkWorkerPort::receive_batch() {
           .next_frames = {batches_[1]->frames.data(), batches_[1]->count},
           .has_own_buffers = true,
           .can_send_frames = !prefers_bundles_,
-          .next_origin = batches_[1]->origin};
+          .next_origin = batches_[1]->origin,
+          .may_lose_acknowledgements =
+              std::ranges::any_of(receive_queues_, &ReceiveQueue::may_lose_acknowledgements)};
 }
 
 void DpdkWorkerPort::wait(BootTime now, BootTime deadline) {
@@ -122,7 +124,7 @@ void DpdkWorkerPort::receive_mtu_reports() noexcept {
 
 [[gnu::flatten]] void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept {
   ReceiveQueue& queue = receive_queues_[interface.index];
-  const std::size_t discarded_count = queue.receive_frames();
+  const std::size_t discarded_count = queue.receive_frames(transmitter_.get_output_count());
   if (discarded_count != 0) overflow_count_ += discarded_count;
   if (queue.get_size() == 0) return;
   has_worked_ = true;

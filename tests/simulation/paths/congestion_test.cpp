@@ -232,6 +232,27 @@ TEST(CongestionTest, WorkerThatWaitsForACpuLosesNoPacketToADeadBorder) {
   EXPECT_LT(network.get_max_delay(start_time - 100ms) / 1ms, 1200);
 }
 
+TEST(CongestionTest, BorderThatLosesItsInputTakesNoPeerForDead) {
+  PathNetwork network(take_random_seed(), {.router_counts = {1, 1, 3, 1, 1, 1}});
+  network.is_one_way = true;
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 200us);
+  PathRouter& border = network.get_router(1, 0);
+  border.may_lose_acknowledgements = true;
+  network.faults.emplace_back([&](Transmission& transmission) {
+    if (&transmission.receiver == &border && transmission.sender.stage == 2 &&
+        border.may_lose_acknowledgements && network.scheduler.draw_number(2) == 0) {
+      transmission.delays.clear();
+    }
+  });
+  network.send_traffic(3s, 200us);
+  border.may_lose_acknowledgements = false;
+
+  EXPECT_EQ(border.counters.failover_count.get_value(), 0);
+  EXPECT_LT(border.counters.resent_count.get_value(), 50);
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+}
+
 TEST(CongestionTest, BorderThatHangsEverySixSecondsStillFailsOverQuickly) {
   PathNetwork network(take_random_seed(), {});
   network.scheduler.run_for(4s);

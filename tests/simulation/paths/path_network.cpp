@@ -219,8 +219,13 @@ void PathNetwork::run_worker(PathRouter& router, std::size_t worker_index) {
     if (!frames.empty()) {
       // Every second router replaces tags in place, as on DPDK. Bare packets have no headroom.
       const bool is_in_place = router.index % 2 == 1 && queue.front().origin == Origin::kOutside;
-      worker.forwarder->forward_batch(router.snapshot, now,
-                                      {queue.front().origin, frames, {}, is_in_place, is_in_place});
+      worker.forwarder->forward_batch(
+          router.snapshot, now,
+          {.origin = queue.front().origin,
+           .frames = frames,
+           .has_own_buffers = is_in_place,
+           .can_send_frames = is_in_place,
+           .may_lose_acknowledgements = router.may_lose_acknowledgements});
     }
     queue.erase(queue.begin(), queue.begin() + frames.size());
   }

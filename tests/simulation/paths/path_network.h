@@ -61,6 +61,8 @@ struct PathRouter {
   Duration copy_end_time{};
   /// The time that a worker needs for each tagged packet.
   Duration processing_time{};
+  /// As in `FrameBatch`.
+  bool may_lose_acknowledgements = false;
 };
 
 /// What happens to one datagram. A fault may change any field.
