@@ -88,9 +88,11 @@ class WorkerPortTest : public testing::Test {
     rte_eth_fp_ops[0].rx_pkt_burst = receive_burst;
     rte_eth_fp_ops[0].rx_descriptor_status = get_receive_status;
     rte_eth_fp_ops[0].tx_pkt_burst = transmit_burst;
+    for (int index = 0; index < 1000; ++index) add_input({.type = DatagramType::kData});
     for (std::size_t index = 0; index < kWorkerCount; ++index) {
       ports[index] = &group->bind_worker(index);
     }
+    stale_frame_count = std::exchange(card.input, {}).size();
     while (!group->get_fault().empty()) std::this_thread::sleep_for(1ms);
   }
 
@@ -156,10 +158,17 @@ class WorkerPortTest : public testing::Test {
 
   static inline std::unique_ptr<PortGroup> group;
   static inline std::array<PacketPort*, kWorkerCount> ports;
+  /// The frames from before the start of the workers that were still queued afterwards.
+  static inline std::size_t stale_frame_count = 0;
   std::uint64_t initial_overflow_count = group->read_statistics().overflow_count;
   BootTime now;
   bool may_lose_acknowledgements = false;
 };
+
+TEST_F(WorkerPortTest, InputFromBeforeTheStartIsDroppedAndCounted) {
+  EXPECT_EQ(stale_frame_count, 0);
+  EXPECT_GE(initial_overflow_count, 1000);
+}
 
 TEST_F(WorkerPortTest, OutputWaitsForAFullQueueUpToTheLimitOfTheBacklog) {
   card.free_descriptor_count = 100;

@@ -46,6 +46,7 @@ class DpdkPortGroup final : public PortGroup {
     register_packet_thread(cpus.empty() ? cpus : cpus.subspan(worker_index, 1));
     populate_heap();
     resume_device_access();
+    workers_[worker_index]->discard_input();
     if (sockets_ == nullptr) return *workers_[worker_index];
     mixed_ports_[worker_index] = std::make_unique<MixedPort>(table_, *workers_[worker_index],
                                                              sockets_->bind_worker(worker_index));

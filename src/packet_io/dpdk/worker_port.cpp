@@ -74,6 +74,15 @@ void DpdkWorkerPort::wait(BootTime now, BootTime deadline) {
   resume_device_access();
 }
 
+void DpdkWorkerPort::discard_input() noexcept {
+  std::vector<rte_mbuf*> storage(table_.get_config().descriptor_count);
+  for (const auto& interface : table_.get_interfaces()) {
+    const std::span buffers = interface->device.receive_frames(worker_index_, storage);
+    free_buffers(buffers);
+    overflow_count_ += buffers.size();
+  }
+}
+
 void DpdkWorkerPort::release_current_batch() noexcept {
   if (current_buffers_.buffers.empty()) return;
   free_buffers(current_buffers_.buffers);

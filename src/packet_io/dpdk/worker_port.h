@@ -38,6 +38,10 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
     return transmitter_.send_packets(exit, packets, current_buffers_);
   }
 
+  /// Drops the frames that the devices have received so far. Those from before a worker's start can
+  /// be seconds old, and a stale BFD packet would confuse the neighboring routers.
+  void discard_input() noexcept;
+
   /// Counts the current pass as busy, so that `wait` does not sleep.
   void record_activity() noexcept { has_worked_ = true; }
 
