@@ -79,6 +79,9 @@ class RoutedSite:
             + create_two_way_flows(self._non_member, host)
             + create_forbidden_flows(self._non_member, host, self._alpha.host.addresses))
 
+    def select_tagged_inbound_flows(self, flows):
+        return [flow for flow in flows if flow.target.sender is self._alpha.host]
+
     @contextlib.contextmanager
     def end_leases(self, *gateways):
         """Cuts the control connections of `gateways`, and waits until they have no lease."""

@@ -64,12 +64,17 @@ def test_traffic_leaves_a_router_with_a_hung_worker(member):
 
 
 def test_traffic_leaves_a_revoked_router(member):
+    """Senders resend the packets that the router has not acknowledged to its sibling."""
     with member.create_traffic() as traffic:
+        fault_time = time.time()
         member.alliance.administer("router", "revoke", member.primary.router.name)
+        stop_time = time.time()
         time.sleep(4)
         member.wait_for_routing(gateway_count=1)
 
-    check_outage(traffic)
+    report = RouterFaultReport(traffic.report, member.site.host.namespace, fault_time, stop_time)
+    check_outage(traffic, report)
+    report.assert_delivered(member.select_tagged_inbound_flows(traffic.flows), traffic.start_time)
 
 
 def test_sessions_end_while_the_check_of_the_host_hangs(member):
