@@ -12,6 +12,7 @@ constexpr Duration kIdleTimeout = 2s;
 /// The smoothed rates cover about this many intervals.
 constexpr int kSmoothedIntervalCount = 4;
 constexpr Duration kSmoothingTime = kSmoothedIntervalCount * kInterval;
+constexpr double kPeakDecayFactor = 0.94;
 constexpr Duration kMaxMinRttIncrease = 1ms;
 
 /// The limit rises while the queue is below half of its full length, within these bounds.
@@ -66,6 +67,7 @@ void OverloadLimiter::activate(BootTime now) {
     enter_phase(Phase::kMeasuring, now);
     origins_ = {};
     counts_ = smoothed_rates_ = {};
+    peak_rate_ = 0;
     interval_start_time_ = now;
   }
   idle_time_ = now + kIdleTimeout;
@@ -93,9 +95,9 @@ void OverloadLimiter::refill_tokens(BootTime now) noexcept {
     const bool is_regular = interval_start_time_ >= stall_time_ + kSmoothingTime &&
                             now < interval_start_time_ + 2 * kInterval;
     // The rate lags behind flows that have just moved here, so the round trip must confirm a queue.
-    const bool is_too_long =
-        queue_delay_ > 2 * kMaxQueueDelay && unacknowledged_count_ > kMinBoundedCount &&
-        has_queue(smoothed_rates_.delivered + smoothed_rates_.lost, kMaxUnlimitedQueueDelay);
+    const bool is_too_long = queue_delay_ > 2 * kMaxQueueDelay &&
+                             unacknowledged_count_ > kMinBoundedCount &&
+                             has_queue(peak_rate_, kMaxUnlimitedQueueDelay);
     token_count_ = is_regular && is_too_long ? 0 : HUGE_VAL;
   }
   refill_time_ = now;
@@ -131,6 +133,7 @@ bool OverloadLimiter::record_deliveries(std::uint32_t packet_count, const PathQu
     smoothed_rates_.*count = std::lerp(smoothed_rates_.*count, rates.*count, weight);
   }
   counts_ = {};
+  peak_rate_ = std::max(kPeakDecayFactor * peak_rate_, rates.delivered + rates.lost);
   const double origin_cost_rate = origins_.finish_interval() / to_seconds(elapsed);
   if (is_limiting()) {
     adjust_limit(rates, now);
@@ -186,7 +189,9 @@ void OverloadLimiter::adjust_limit(const Counts& rates, BootTime now) noexcept {
                                            is_light ? kWindowDelay : kMaxTargetQueueDelay);
   if (phase_ == Phase::kReducing || has_yielded) {
     // Beside a flood, deliveries fall in proportion to the limit, which therefore rises again.
-    limit_ *= std::min(reduced_rate / (1 + rates.delivered), has_dropped_ ? 2.0 : 1.0);
+    // Senders that share a bottleneck all fall by only `kReducedRatio`, so a decrease counts twice.
+    const double ratio = reduced_rate / (1 + rates.delivered);
+    limit_ *= std::min({ratio, ratio * std::max(ratio, kReducedRatio), has_dropped_ ? 2.0 : 1.0});
     limit_ = std::max(limit_, reduced_rate);
   } else if (is_congested || (queue_delay_ > target_delay && rates.delivered < limit_)) {
     // Among the senders that share a bottleneck, those above their reduced rate yield first.

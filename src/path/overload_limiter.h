@@ -80,6 +80,9 @@ class OverloadLimiter {
   Counts counts_;
 
   Counts smoothed_rates_;
+  /// The highest recent rate at which packets have left the queue. The mean is too low while other
+  /// senders' bursts share that queue.
+  double peak_rate_ = 0;
   /// The mean delivery rate of the overload before the limit started.
   double unlimited_rate_ = 0;
   double limit_increase_ = 0;

@@ -65,5 +65,46 @@ TEST(OverloadLimiterTest, LightSenderOutgrowsItsLimitBesideAStandingQueue) {
   EXPECT_LT(last_drop_time, BootTime(18s));
 }
 
+// Until 16 s, other senders have no limit, so two of three packets are lost at any rate. Then they
+// keep their own parts of the link, which leaves this sender 3,333 packets/s.
+TEST(OverloadLimiterTest, LossEndsSoonAfterTheOtherSendersHaveLimits) {
+  OverloadLimiter limiter;
+  PathQuality quality;
+  int admitted_count = 0;
+  int token_count = 0;
+  BootTime last_loss_time;
+  for (int index = 0; index < 80'000; ++index) {
+    const BootTime now = BootTime(10s) + index * 100us;
+    const bool is_admitted = !limiter.is_active(now) || limiter.admit_packet({}, 500, false, now);
+    admitted_count += is_admitted;
+    token_count = std::min(token_count + (index % 3 == 0), 30);
+    const bool is_lost =
+        is_admitted && (now < BootTime(16s) ? admitted_count % 3 != 0 : token_count == 0);
+    token_count = std::max(token_count - is_admitted, 0);
+    if (is_lost) limiter.record_budget_exhaustion(last_loss_time = now);
+    limiter.record_transmissions(is_admitted);
+    limiter.record_timeouts(is_lost, true);
+    quality.record_round_trip(1ms, 0, now);
+    limiter.record_deliveries(is_admitted && !is_lost, quality, now);
+    if (now > BootTime(16s) && now > last_loss_time + 200ms) break;
+  }
+  EXPECT_LT((last_loss_time - BootTime(16s)) / 1ms, 1200);
+}
+
+// The peer alternates between this sender's packets and those of others, in a queue of 500 ms.
+TEST(OverloadLimiterTest, UnevenDeliveriesDoNotMakeAQueueLookTooLong) {
+  OverloadLimiter limiter;
+  PathQuality quality;
+  quality.record_round_trip(1ms, 0, BootTime(10s));
+  limiter.record_transmissions(5000);
+  for (int index = 0; index < 18'000; ++index) {
+    const BootTime now = BootTime(10s) + index * 100us;
+    ASSERT_TRUE(!limiter.is_active(now) || limiter.admit_packet({}, 500, false, now)) << index;
+    limiter.record_transmissions(1);
+    quality.record_round_trip(500ms, 0, now);
+    limiter.record_deliveries(index % 5000 < 2500 ? 2 : 0, quality, now);
+  }
+}
+
 }  // namespace
 }  // namespace zanmere
