@@ -132,3 +132,18 @@ Two behaviours were not known before, and neither needs a remedy.
   a lease needs a read that a leader has completed, so nothing relies on that name.
 - A new leader counts every entry above `match_index`, which is 0, as in flight. With an index above 1,024, its first
   request therefore has no entries, and its barrier commits one round trip later.
+
+## Fourth reading: the DPDK calls of release 0.3.0
+
+[dpdk-cards.md](dpdk-cards.md) has the reading of the drivers. The calls that the rebuilt port added were then read against
+their documentation in the headers of DPDK 22.11, but not against any driver. The reading found no fault.
+
+| The port assumes | The header |
+|---|---|
+| Only a queue's own worker asks for a descriptor's status, and only after the start | `rte_eth_rx_descriptor_status` requires both, and checks neither. |
+| A negative status means that the driver cannot tell | It is `-ENOTSUP`, or `-EINVAL` for an offset outside the ring. The offset is half of the adjusted ring size. |
+| `rte_eth_tx_prepare` stops at the first refused frame | It leaves the others untouched. A frame that the full queue then refuses is prepared again, and the header does not say whether that is safe. |
+| A chained frame that does not fit its first buffer stays intact | `rte_pktmbuf_linearize` needs tailroom in the first segment, and otherwise fails. |
+| The MTU is set before the start | `rte_eth_dev_set_mtu` may return `-EBUSY` on a running port. |
+| One flow rule serves frames with and without a VLAN tag | An Ethernet item without a type matches both. |
+| Flow rules last as long as the process | Only a stop may remove them, and the router stops no card before it exits. A lost rule only costs a handoff. |
