@@ -44,6 +44,10 @@ constexpr double kMinLimitedRate = 200;
 
 /// The part of the unlimited rate that the limit preserves until the congestion has ended.
 constexpr double kReducedRatio = 0.94;
+/// It preserves less while a further reduction is likely to end the loss. The unlimited rate
+/// includes what a heavy sender has displaced of the light ones, which can be more than 6% of it.
+constexpr double kSlightLossRatio = 0.15;
+constexpr double kSlightLossReducedRatio = 0.9;
 /// Afterwards it yields down to this part. The unlimited rate is measured again if no limit reaches
 /// that part, or if the congestion lasts for `kMaxCongestionTime`.
 constexpr double kMinTrackedRatio = 0.75;
@@ -180,7 +184,9 @@ void OverloadLimiter::adjust_limit(const Counts& rates, BootTime now) noexcept {
   if (has_dropped_ || is_congested) idle_time_ = now + kIdleTimeout;
   if (!is_congested) enter_phase(Phase::kTracking, now);
 
-  const double reduced_rate = kReducedRatio * unlimited_rate_;
+  const bool has_slight_loss = is_congested && rates.lost < kSlightLossRatio * rates.delivered;
+  const double reduced_rate =
+      (has_slight_loss ? kSlightLossReducedRatio : kReducedRatio) * unlimited_rate_;
   const bool has_yielded = smoothed_rates_.delivered <
                            kMinTrackedRatio * std::min(unlimited_rate_, smoothed_rates_.offered);
   // A light sender can start a limit too. It must outgrow that beside the queue of a heavy one.

@@ -91,6 +91,29 @@ TEST(OverloadLimiterTest, LossEndsSoonAfterTheOtherSendersHaveLimits) {
   EXPECT_LT((last_loss_time - BootTime(16s)) / 1ms, 1200);
 }
 
+// The link carries 4,000 packets/s of this sender. Once that has a limit, a light sender regains
+// 8%.
+TEST(OverloadLimiterTest, LossEndsAfterALightSenderHasRegainedItsPart) {
+  OverloadLimiter limiter;
+  PathQuality quality;
+  double token_count = 0;
+  int late_loss_count = 0;
+  for (int index = 0; index < 80'000; ++index) {
+    const BootTime now = BootTime(10s) + index * 100us;
+    const bool is_admitted = !limiter.is_active(now) || limiter.admit_packet({}, 500, false, now);
+    token_count = std::min(token_count + (limiter.is_limiting() ? 0.368 : 0.4), 30.0);
+    const bool is_lost = is_admitted && token_count < 1;
+    token_count -= is_admitted && !is_lost;
+    late_loss_count += is_lost && now > BootTime(15s);
+    if (is_lost) limiter.record_budget_exhaustion(now);
+    limiter.record_transmissions(is_admitted);
+    limiter.record_timeouts(is_lost, true);
+    quality.record_round_trip(1ms, 0, now);
+    limiter.record_deliveries(is_admitted && !is_lost, quality, now);
+  }
+  EXPECT_LT(late_loss_count, 300);
+}
+
 // The peer alternates between this sender's packets and those of others, in a queue of 500 ms.
 TEST(OverloadLimiterTest, UnevenDeliveriesDoNotMakeAQueueLookTooLong) {
   OverloadLimiter limiter;
