@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+import sys
 import time
 from collections import defaultdict
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -50,7 +51,10 @@ class Churn:
                     futures.append(self._executor.submit(self._kill_and_restart, kind))
                 time.sleep(max(0, start_time + second + 1 - time.monotonic()))
         for future in futures:
-            future.result()
+            # The report of the load is most useful after a run in which a command has failed.
+            if error := future.exception():
+                print(error, file=sys.stderr)
+                self.counts["failed_commands"] += 1
 
     def count_lost_changes(self) -> int:
         return len(self._expected_generations.items() ^ self._read_generations().items())
@@ -126,6 +130,8 @@ def measure_churn(lab: Lab, up_options: list[str], duration_s: int,
                 for key in ("sent_count", "received_count")}
                for start in range(max(len(seconds) - 59, 1))]
     lost_change_count = churn.count_lost_changes()
+    has_passed = (report["has_passed"] and lost_change_count == 0
+                  and churn.counts["failed_commands"] == 0)
     return {"churn": {"total": churn.counts},
             "load": {"total": {key: report[key] for key in ("offered_pps", "p50_us", "p99_us")}
                      | {"host_cores": host_cores}},
@@ -136,4 +142,4 @@ def measure_churn(lab: Lab, up_options: list[str], duration_s: int,
             "promises": {"total": {"flood": report["flood_count"],
                                    "spoofed_deliveries": report["spoofed_count"],
                                    "lost_changes": lost_change_count,
-                                   "kept": report["has_passed"] and lost_change_count == 0}}}
+                                   "kept": has_passed}}}
