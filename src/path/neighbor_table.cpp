@@ -8,6 +8,9 @@ namespace {
 
 /// Leaves space for the wraps of a channel's sequence number during a century.
 constexpr std::uint64_t kStreamNumberSpacing = std::uint64_t{1} << 24;
+/// Memory stays for at least this long after its last use. A pool grows whenever a peer stalls, and
+/// the page faults can then stall this worker in turn (journal/socket-tuning.md).
+constexpr Duration kFreeInterval = std::chrono::seconds(4);
 
 /// No source port serves two workers of the peer, so receive offload never joins their datagrams.
 void assign_source_ports(Channel& channel) {
@@ -192,8 +195,11 @@ void NeighborTable::rewind_neighbor(const Neighbor& neighbor, BootTime now) {
 void NeighborTable::release_idle_resources(BootTime now) {
   // A quota reserves space in a ring that may shrink here.
   revoke_frame_quotas();
-  retention_pool_.free_idle_blocks();
-  wait_pool_.free_idle_blocks();
+  if (now >= next_free_time_) {
+    next_free_time_ = now + kFreeInterval;
+    retention_pool_.free_idle_blocks();
+    wait_pool_.free_idle_blocks();
+  }
   for (auto& [key, route] : routes_) route.budget.decay_reserve();
   for (Neighbor* neighbor : neighbors_by_peer_) {
     update_path_count(*neighbor);

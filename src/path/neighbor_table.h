@@ -152,6 +152,7 @@ class NeighborTable {
   std::uint64_t next_stream_number_;
   std::uint64_t table_serial_number_ = 0;
   BootTime deadline_ = BootTime::max();
+  BootTime next_free_time_;
   BlockPool retention_pool_;
   BlockPool wait_pool_;
   std::map<NeighborKey, Neighbor> neighbors_;

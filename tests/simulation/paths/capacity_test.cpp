@@ -168,6 +168,22 @@ TEST(CapacityTest, LosingOrAddingOneOfSixteenBordersMovesOnlyItsOwnFlows) {
   EXPECT_EQ(network.count_lost_packets(), 0);
 }
 
+TEST(CapacityTest, MemoryOfABurstIsKeptForAFewSecondsAndThenFreed) {
+  PathNetwork network(0, {.router_counts = {1, 1, 1, 1, 1, 1}});
+  const auto& memory_size = network.routers.front().counters.recovery_memory_size;
+  constexpr std::size_t kMinBurstSize = 2 << 20;
+  network.is_one_way = true;
+  network.packet_sizes = {1200};
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 10ms);
+  network.send_traffic(200ms, 25us);
+
+  network.send_traffic(3500ms, 10ms);
+  EXPECT_GT(memory_size, kMinBurstSize);
+  network.send_traffic(15s, 10ms);
+  EXPECT_LT(memory_size, kMinBurstSize);
+}
+
 TEST(CapacityTest, OnlyRatesAboveTheThresholdUseSeveralPaths) {
   PathNetwork network(0, {.router_counts = {1, 1, 1, 1, 1, 1}, .multipath_threshold_mbps = 30});
   std::set<std::uint8_t> paths;
