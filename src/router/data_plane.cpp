@@ -33,7 +33,7 @@ ForwarderConfig make_forwarder_config(const DataPlaneConfig& config, std::uint32
       .worker_index = worker_index,
       .worker_count = static_cast<std::uint32_t>(config.worker_count),
       .path_mtu = config.path_mtu,
-      .multipath_threshold_mbps = config.multipath_threshold_mbps,
+      .multipath_threshold_mbps = config.get_multipath_threshold_mbps(),
       .use_bundles = config.use_offload,
       .accepts_bare_datagrams =
           config.uses_sockets() && std::holds_alternative<Endpoint>(member.upstream),

@@ -20,7 +20,8 @@ struct DataPlaneConfig {
   std::size_t worker_count = 1;
   /// Limit on outer IP packets.
   std::size_t path_mtu = 1500;
-  std::uint64_t multipath_threshold_mbps = 1000;
+  /// If absent, the default depends on the ports.
+  std::optional<std::uint64_t> multipath_threshold_mbps;
   bool use_offload = true;
   /// For all workers together. 0 selects a size that fits the host.
   std::size_t recovery_memory_mib = 0;
@@ -28,6 +29,11 @@ struct DataPlaneConfig {
 
   /// If not, `member` has no endpoints, and only tells a member router from a border.
   [[nodiscard]] bool uses_sockets() const noexcept { return !dpdk || dpdk->use_sockets; }
+  /// Each source port costs a socket worker a kernel traversal per batch, and such a worker cannot
+  /// fill a link of 10 Gbit/s by itself (journal/socket-tuning.md).
+  [[nodiscard]] std::uint64_t get_multipath_threshold_mbps() const noexcept {
+    return multipath_threshold_mbps.value_or(uses_sockets() ? 10'000 : 1000);
+  }
   bool operator==(const DataPlaneConfig&) const = default;
 };
 

@@ -33,8 +33,8 @@ void read_packet_settings(const TomlReader& root, DataPlaneConfig& config) {
   config.worker_count =
       root.get_integer("worker_count", 1, kMaxConfiguredWorkerCount, config.worker_count);
   config.path_mtu = root.get_integer("path_mtu", kMinPathMtu, kMaxPathMtu, config.path_mtu);
-  config.multipath_threshold_mbps =
-      root.get_integer("multipath_threshold_mbps", 0, 1'000'000, config.multipath_threshold_mbps);
+  if (root.contains("multipath_threshold_mbps"))
+    config.multipath_threshold_mbps = root.get_integer("multipath_threshold_mbps", 0, 1'000'000);
   config.use_offload = root.get_boolean("use_offload", config.use_offload);
   config.recovery_memory_mib =
       root.get_integer("recovery_memory_mib", kMinRecoveryMemoryMib * config.worker_count,

@@ -40,6 +40,18 @@ TEST_F(ConfigTest, MemberSurvivesWriting) {
   EXPECT_EQ(loaded.options, router.options);
 }
 
+TEST_F(ConfigTest, DefaultMultipathThresholdDependsOnThePorts) {
+  router.data_plane.member = MemberEndpoints{make_endpoint(3), make_endpoint(4), make_endpoint(5)};
+  write_router_config(path, router);
+  DataPlaneConfig config = read_router_config(path).data_plane;
+  EXPECT_EQ(config.get_multipath_threshold_mbps(), 10'000);
+  config.dpdk.emplace();
+  EXPECT_EQ(config.get_multipath_threshold_mbps(), 1000);
+
+  write_file(path, "multipath_threshold_mbps = 0\n" + read_file(path));
+  EXPECT_EQ(read_router_config(path).data_plane.get_multipath_threshold_mbps(), 0);
+}
+
 TEST_F(ConfigTest, DevicesSurviveWriting) {
   router.data_plane.member = {.deliver = TunDevice{"inside", "site"},
                               .upstream = TunDevice{"upstream", "site"}};
