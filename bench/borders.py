@@ -14,6 +14,8 @@ from scripts.lab_client import PROGRAM, Lab, fetch_metric, open_temporary_lab
 MAX_LOSS_RATIO = 1e-4
 # A generator that skips more of its packets has not offered the requested rate.
 MAX_SKIPPED_RATIO = 0.02
+# A stall of any member loses packets that no border has seen, so a rate gets a second trial.
+MAX_TRIAL_COUNT = 2
 RATE_STEP = 1.3
 RATE_RESOLUTION = 1.04
 
@@ -69,15 +71,18 @@ def run_trial(lab: Lab, pair_count: int, rate_mpps: float, duration_s: int) -> T
 
 
 def find_lossless_rate(lab: Lab, pair_count: int, first_mpps: float, duration_s: int) -> float:
-    """Raises the rate in steps until two trials at one rate fail, and then bisects."""
+    """Raises the rate in steps until one fails, and then bisects."""
     def is_lossless(rate_mpps: float) -> bool:
-        trial = run_trial(lab, pair_count, rate_mpps, duration_s)
-        print(f"  {rate_mpps=:.2f} {trial}", flush=True)
-        return (trial.loss_ratio < MAX_LOSS_RATIO
-                and trial.offered_mpps > (1 - MAX_SKIPPED_RATIO) * rate_mpps)
+        for _ in range(MAX_TRIAL_COUNT):
+            trial = run_trial(lab, pair_count, rate_mpps, duration_s)
+            print(f"  {rate_mpps=:.2f} {trial}", flush=True)
+            if (trial.loss_ratio < MAX_LOSS_RATIO
+                    and trial.offered_mpps > (1 - MAX_SKIPPED_RATIO) * rate_mpps):
+                return True
+        return False
 
     passed_mpps, failed_mpps = 0.0, first_mpps
-    while is_lossless(failed_mpps) or is_lossless(failed_mpps):
+    while is_lossless(failed_mpps):
         passed_mpps, failed_mpps = failed_mpps, failed_mpps * RATE_STEP
     if passed_mpps == 0:
         raise RuntimeError(f"{first_mpps=} is not lossless; lower --first-rate")
