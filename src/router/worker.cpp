@@ -41,6 +41,7 @@ void Worker::run_loop(const std::stop_token& stop_token, BatchHandler& handler) 
   const std::stop_callback wake_for_stop(stop_token, [this] { wake(); });
   const SchedulingTimesReader scheduling_times;
   WakePacer pacer;
+  BootTime deadline = BootTime::max();
   while (!stop_token.stop_requested()) {
     const BootTime start_time = read_boot_clock();
     std::optional<Instant> now;
@@ -52,13 +53,16 @@ void Worker::run_loop(const std::stop_token& stop_token, BatchHandler& handler) 
       handler.handle_batch(*now, batch);
     }
     batch_start_time_.store(BootTime::max(), std::memory_order_relaxed);
-    if (now) handler.record_busy_interval(start_time, read_boot_clock());
-    if (!now) now = read_clocks();
+    const bool has_input = now.has_value();
+    if (!has_input) now = read_clocks();
     if (is_paced_ && pacer.record_pass(now->boot)) {
       pacer.record_times(scheduling_times.read_times(), read_boot_clock());
       handler.record_scheduling_delay(pacer.get_scheduling_delay());
     }
-    const BootTime deadline = handler.poll(*now);
+    // The timers resend packets, which can take all of a worker's time.
+    const bool is_busy = has_input || now->boot >= deadline;
+    deadline = handler.poll(*now);
+    if (is_busy) handler.record_busy_interval(start_time, read_boot_clock());
     std::this_thread::sleep_for(pause);
     port_->wait(now->boot + pause, deadline);
   }

@@ -16,7 +16,7 @@ class BatchHandler {
 
   /// `batch` arrived before `now`.
   virtual void handle_batch(Instant now, const FrameBatch& batch) = 0;
-  /// Follows each pass over the port's queues that had input.
+  /// Follows each pass over the port's queues that had input or a due timer.
   virtual void record_busy_interval(BootTime /*start_time*/, BootTime /*end_time*/) {}
   /// Follows each new value of `WakePacer::get_scheduling_delay`.
   virtual void record_scheduling_delay(Duration /*delay*/) {}
