@@ -132,6 +132,7 @@ def test_upgrade_passes_nothing_spoofed(previous):
 
     with assert_nothing_spoofed_passes():
         UPGRADE_PROCEDURES[previous["version"]]()
+        run_changelog_step("ip address flush dev zm-inside")
         run_changelog_step("zanmere-gateway --status")
 
     assert run_shell("zanmere --version") not in UPGRADE_PROCEDURES
