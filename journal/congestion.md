@@ -128,8 +128,22 @@ datagrams expire, and the resends deepen the loss. Tried at 55,000 or 60,000 pac
 | One port, deferred rewinds (kept) | 0 in 7 of 18; up to 33% |
 | The same, and a resend after a queue of 600 ms costs 8 times the budget | 0 in 2 of 8; up to 29% |
 
+[starved-hosts.md](starved-hosts.md) has the later fix.
+
+## The third round
+
+Traces of the limiter on failing seeds showed three more causes.
+
+| Finding in the simulation | Change | Failing seeds |
+|---|---|---|
+| Each of six senders raised its limit while the others had none. All then fell by 6% per interval, which took 3 s. | A decrease counts twice. | From 2 of 64 to 0 of 176 |
+| A sender's deliveries alternated with those of others, so their mean made a queue of 400 ms look like 650 ms | The bound uses the peak rate. | From 3 of 64 to 2 of 160 |
+| A heavy sender held 94% of a rate that included what it had displaced of a sender with 30% of the link. The congestion lasted, and that sender limited itself. | It holds 90% while under 15% is lost. | From 5 of 160 to 0 of 320 |
+
+For the last row we first let heavy senders yield further once the congestion had ended. That changed nothing (5 of 160), because it never ended.
+
 ## What remains
 
-A host near its capacity still loses more than f7c78c7 does. In about 1 of 20 seeds each, three overloaded first links miss 90% goodput,
-and a last link behind three borders misses the bound on delay.
+In about 1 of 30 seeds, three overloaded first links reach only 87% to 90% goodput, because the flows leave the one link that has no limit yet.
+Before the last change, 11 of 9,408 runs of the whole path simulation failed on seeds outside CI's, and four of those were of its kind.
 A modified router can forge origins. Its first border could bound their number, but only with work for every packet.

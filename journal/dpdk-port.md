@@ -45,6 +45,27 @@ Discarding a frame costs about a third as much as forwarding it. When it was off
 that it delivered 1.1. The port therefore discards only on a queue that has carried an acknowledgement. For the same
 reason, the benchmark measures saturation at no more than 1.6 times the delivered rate.
 
+## How much to discard
+
+The port first discarded up to eight frames for each that it processed. That was a receive livelock: the more a border was offered,
+the less it delivered. Under a flood it was pure loss, because rejecting a spoofed frame costs little more than discarding it,
+and the discards took genuine frames too. These are pairs of 2 s trials of a `wire` border at 6 Mpps, on a host whose other tenants made
+the capacity vary from 1.6 to 3.4 Mpps. Only the resends and the largest differences exceed that noise.
+
+| Rule | Delivered, Mpps | Resent packets |
+|---|---|---|
+| Up to eight discards per processed frame | 0.5, 0.6; in another run 1.6, 1.8 | 93,000; 3,300 |
+| No discards | 0.7, 1.9 | 672,000 |
+| One discard per sent frame | 1.0, 2.4 | 297,000 |
+| **The same, and the worker counts as starved meanwhile** | 1.9, 1.8 | 156 |
+
+Each acknowledgement repeats the previous 15, so losing half of them loses no information. The resends of the middle rows came from false
+timeouts in the first trial, before the peers' silences had been learned. No discards at all would be simpler, but a slight
+overload would then end BFD sessions. Beside the flood, the new rule lost 19% to 43% of the genuine packets and the old one 19% to 69%.
+
+A first guess for the collapse of six routers in series was false timeouts in deep queues. A timeline showed real discards at the last
+member router, which copies each packet twice. The resends then overloaded each earlier router in turn.
+
 ## Output and the handoff
 
 Output, and datagrams for other workers, wait in backlogs too. All backlogs of a worker share one budget, and each may

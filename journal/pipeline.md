@@ -103,6 +103,10 @@ accepting 3% each. No other part exceeds 3%.
 Beside a flood of 10 Mpps, the driver takes a third of both workers. Freeing dropped frames took another 11%, until their
 mbufs were prefetched like those of sent ones. Two workers then handled 8 to 9 million frames per second, where the target needs 12.
 
+A later host had a memory latency of 250 to 360 ns, and took 14 ns for each of many independent cache lines. A border touches about ten
+lines per packet that no cache holds, so it saturated at 2.2 Mpps there, and ipsec-secgw at 0.9. Queues of 4,096 slots instead of 16,384 made
+no measurable difference.
+
 ## Decisions
 
 **Two passes for the two MACs.** One pass gained 1.05 in the prototype. It must look up and route a datagram before its tag
