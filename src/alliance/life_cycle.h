@@ -49,7 +49,7 @@ enum class AddressAction : std::uint8_t {
   kAnnounce,        ///< To announce those addresses that are not protected yet.
   kStartTrial,      ///< To put those addresses on trial that are announced.
   kStopTagging,     ///< To make the addresses announced, from any stage.
-  kRelax,           ///< To put the addresses on trial, from any stage.
+  kRelax,           ///< To put those addresses on trial that are enforced.
   kEnforce,         ///< To enforce the addresses, from any stage.
   kEndShares,       ///< To withdraw all rights to send, because the owner is removed.
   kAcceptTransfer,  ///< To move prefixes whose transfer is prepared.

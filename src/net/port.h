@@ -114,7 +114,7 @@ class PacketPort {
 };
 
 struct PortStatistics {
-  /// Input that was dropped from full receive queues.
+  /// Input that was dropped from full receive queues, and output that a DPDK device did not take.
   std::uint64_t overflow_count = 0;
   /// Packets that the ports discarded because they had waited too long.
   std::uint64_t timeout_count = 0;

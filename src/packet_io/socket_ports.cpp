@@ -23,6 +23,8 @@ namespace {
 
 /// After a longer batch, the next has the minimum size, so that a slow worker stays responsive.
 constexpr std::chrono::milliseconds kMaxBatchDuration{5};
+/// The batches that one pass discards. A worker that pauses after each pass must still catch up.
+constexpr std::size_t kMaxExpiredBatchCount = 64;
 
 /// What the ports of one router share.
 struct SharedSockets {
@@ -174,15 +176,17 @@ class SocketPort final : public PacketPort {
 
   // Tagged datagrams need neither limit: they expire, and senders avoid a stalled border.
   std::span<Frame> read_inside_socket() {
-    const std::span frames = read_socket(kInsideSocket);
-    if (!receiver_.is_batch_full()) return frames;
-    const Duration delay = read_queue_delay(descriptors_[kInsideSocket].fd);
-    if (delay > kTimestampTolerance) {
+    for (std::size_t index = 0; index < kMaxExpiredBatchCount; ++index) {
+      const std::span frames = read_socket(kInsideSocket);
+      if (!receiver_.is_batch_full()) return frames;
+      const Duration delay = read_queue_delay(descriptors_[kInsideSocket].fd);
+      if (delay <= kTimestampTolerance) {
+        inside_pacer_.record_batch(delay, read_clocks().boot);
+        return frames;
+      }
       shared_.timeout_count += frames.size();
-      return {};
     }
-    inside_pacer_.record_batch(delay, read_clocks().boot);
-    return frames;
+    return {};
   }
 
   std::span<Frame> read_device(Exit exit, Source source) {
