@@ -122,6 +122,7 @@ void PathMonitor::poll_channels(const BatchContext& context) {
   const BootTime now = context.now.boot;
   stalls_.set_scheduling_delay(counters_.scheduling_delay);
   stalls_.record_expiry(next_poll_time_, now);
+  if (is_border_) retention_times_.cover_own_timeout(stalls_.get_min_failure_timeout(now), now);
   neighbors_.poll_active_channels([&](Channel& channel) {
     if (now >= channel.acknowledgement_timer.get_deadline())
       send_acknowledgements(context, channel);

@@ -40,6 +40,12 @@ class RetentionTimes {
       raise_time(kMaxRetentionTimeUnits, now);
   }
 
+  /// Follows each poll of a border. A starved one resends nothing before `min_failure_timeout`.
+  void cover_own_timeout(Duration min_failure_timeout, BootTime now) noexcept {
+    const int time = min_failure_timeout / kRetentionTimeUnit;
+    if (time > 0) raise_time(time + std::ranges::max(times_), now);
+  }
+
   /// Returns the time for the packets from `sender`, in `kRetentionTimeUnit`.
   [[nodiscard]] std::uint8_t get_time(const Neighbor& sender, BootTime now) const noexcept {
     return std::max(times_[sender.get_peer().get_group_index()], get_raised_time(now));

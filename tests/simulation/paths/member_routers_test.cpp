@@ -219,6 +219,20 @@ TEST_P(MemberRouterTest, LostAcknowledgementsAloneDuplicateNothing) {
 INSTANTIATE_TEST_SUITE_P(MemberRouters, MemberRouterTest, testing::Values(2, 20, 80, 200),
                          testing::PrintToStringParamName());
 
+TEST(MemberRoutersTest, StarvedBorderThatFailsBeforeItsLongerTimeoutLosesNothing) {
+  MemberNetwork network(take_random_seed(), 20ms);
+  PathRouter& border = network.get_router(kLastStage - 1, 0);
+  border.counters.scheduling_delay = 1ms;
+  network.send_traffic(500ms, kInterval);
+
+  network.kill_member_router(network.router);
+  network.send_traffic(300ms, kInterval);
+  PathNetwork::kill_router(border);
+  network.send_traffic(1s, kInterval);
+
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+}
+
 class DoubleFaultTest : public testing::TestWithParam<std::tuple<Fault, int>> {};
 
 TEST_P(DoubleFaultTest, RouterFailureAroundABorderFaultLosesNothing) {
