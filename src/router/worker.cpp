@@ -26,11 +26,14 @@ bool is_large(const FrameBatch& batch) {
 Worker::Worker(PortGroup& ports, std::size_t index, const HandlerFactory& make_handler,
                bool is_paced)
     : is_paced_(is_paced) {
-  std::packaged_task<void()> bind_port([&, index] { port_ = &ports.bind_worker(index); });
+  std::packaged_task<void()> bind_port([&, index] {
+    port_ = &ports.bind_worker(index);
+    // From here on, the port drops no input unseen.
+    pthread_setname_np(pthread_self(), "worker");
+  });
   std::future<void> result = bind_port.get_future();
   thread_ = std::jthread([this, make_handler, bind_port = std::move(bind_port)](
                              const std::stop_token& stop_token) mutable {
-    pthread_setname_np(pthread_self(), "worker");
     bind_port();
     if (port_ != nullptr) run_loop(stop_token, *make_handler(*port_));
   });
