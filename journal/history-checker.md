@@ -310,6 +310,35 @@ and named no flow, which had hidden that most episodes hit a single flow. It now
   second. Its link then lost 10%, and it dropped 14 packets as `unacknowledged`. An exhausted resend budget is the likely
   cause. Neither the simulation nor a later run reproduced it, so no fix is known to cover it.
 
+## The 30-minute runs of `970d280`
+
+`docs/promises.md` has the figures. Each run was made once, and neither broke P1 to P5.
+
+- **Three sites lost 3 packets of the life cycle's flows, not fixed.** All were sent at one instant, 1.6 s before a `leave` ended, and 0.4 s after
+  a border of that region had stopped receiving. They probably needed a resend after their prefix had been withdrawn. That was not traced.
+- **One machine lost 4 packets**, when a border was killed 0.2 s after one of a member's routers. The machine was 91% busy.
+- **Directed faults lost 23 of 19 million packets**, in 2 of 336 trials. The borders' host had a quarter of its CPU time stolen. A border died 0.2 s after
+  the member's router had hung in one trial, and stopped sending 1 s after its kill in the other.
+
+A starved border waits up to 750 ms before it resends, but it stated its usual retention time. A simulation of that lost packets for 32 of 32
+seeds, and for 0 of 64 since the border states the longer time. That probably covers the 4 packets and the first trial. It cannot cover the second, because
+a peer can request at most 480 ms. No run on separate machines includes that fix.
+
+The rolling upgrade from 0.2.0 failed its check in both of two runs, although neither lost a packet. In the first, a new member's router and the
+checker itself stalled for the same 45 s, for an unknown reason. In the second, both owners of a transfer delivered some packets. That was early in
+the run, so presumably before the activation, when transfers still follow the rules of 0.2.0.
+
+## A review of five paths
+
+A reader who had not written the code followed a packet on each back end, a resend and a trial.
+
+| Finding | Outcome |
+|---|---|
+| A paused worker discarded one expired batch per pause, and so might never catch up. | Fixed |
+| Two comments contradicted their code. | Fixed |
+| A trial starts, and continues, although a firewall blocks the router's tagged traffic. | Not fixed. The router's report would have to include whether peers answer it. |
+| A packet whose second border also dies after acknowledging it is not rewound again, and has no counter. | Not fixed. The sender cannot know whether it was lost. |
+
 ## What went wrong
 
 - A first run of the 1,000 replica cycles and of the 5-minute outage lost packets in all eleven labs
