@@ -92,11 +92,19 @@ These did not help a `wire` border. The ratio is the time with the change to the
 
 ## Result
 
-[release-figures.md](release-figures.md) has the final rates against their targets. In six alternating rounds on a shared
-Zen 5 machine, a `wire` border saturated at 3.45 Mpps against 2.07 for 0.2.0, with a median ratio of 1.59 (1.14 to 1.91).
-The target of 2 is missed.
+[performance.md](../docs/performance.md#dpdk) has the final rates. These are the saturations against 0.2.0, in alternating rounds:
 
-In a profile of that border under overload, the driver takes 34%. A third of that is one store to each received mbuf, which
+| Machine | Role | Mpps | 0.2.0 | Ratio (range) | Target |
+|---|---|---|---|---|---|
+| Shared Zen 5, six rounds | border | 3.45 | 2.07 | 1.59 (1.14 to 1.91) | 2 |
+| Zen 3 with AVX2, five rounds | border | 2.65 | 2.03 | 1.31 (1.21 to 1.46) | 1.5 |
+| The same on another host | border | 2.34 | 1.88 | 1.19 (1.18 to 1.38) | 1.5 |
+| Zen 3 with AVX2, five rounds | ingress | 3.23 | 2.85 | 1.17 (1.02 to 1.19) | 1 |
+
+Every absolute target is missed: 3 Mpps, 2 Mpps at a border, six routers at 2 Mpps, the flood, and a killed border at 3 Mpps. A lab cannot
+even carry that last rate, because its members copy each frame twice.
+
+In a profile of the Zen 5 border under overload, the driver takes 34%. A third of that is one store to each received mbuf, which
 misses the caches. Both MACs take 20%, selecting and writing 8%, lookups 6%, the port's parser 5%, and checking and
 accepting 3% each. No other part exceeds 3%.
 
