@@ -101,6 +101,15 @@ includes the queue.
 The runs with two sites and with several workers used the margin of 8 ms without the faster jitter estimate. An earlier run of the
 lost host, at 96,000 packets/s and with the margin of 4 ms, lost nothing but had a delay of 956 ms.
 
+## Four DPDK borders
+
+Four searches with `bench.borders` gave ratios of 3.41 on a Zen 3 machine, and 2.9, 3.72 and 3.48 on a busy Zen 5. A timeout cut the 2.9 off at its last step.
+A fifth search failed at its first rate, on a host that withheld CPU time. An earlier search, which gave each step of the bisection only one
+trial, had 2.46: losses of 0.01% to 0.03% at borders that were under 80% busy decided it. At the limit of four borders, the busiest of the twelve members
+is as busy as the borders or busier, and the machine has no cores for more members. So the members probably bound the ratio.
+
+Just above the limit, such a lab loses 10% to 45%, although its borders report under 90% utilization. That is not explained.
+
 ## Workers
 
 Only packets of one path share a datagram, and each worker added paths. At 100,000 packets/s, a border sent 38,000 datagrams
