@@ -158,6 +158,23 @@ ArchiveRecord read_archive_record(sqlite3* database, const Statement& statement)
   return record;
 }
 
+/// An entry of the index has no checksum. A binary search that a damaged entry misdirects ends next
+/// to that entry, so the search for `key` is right if the entries on both sides match their
+/// records.
+void verify_adjacent_index_entries(sqlite3* database, const Digest& key) {
+  for (const char* selection : {"key >= ?2 ORDER BY key", "key < ?2 ORDER BY key DESC"}) {
+    const std::string sql = fmt::format(
+        "SELECT key, (SELECT key FROM archive NOT INDEXED WHERE id = entry.id) "
+        "FROM archive AS entry INDEXED BY archive_keys WHERE {} LIMIT ?1",
+        selection);
+    Statement statement(database, sql.c_str(), 1);
+    statement.bind_blob(2, key);
+    if (statement.execute_step() &&
+        !std::ranges::equal(statement.get_blob(0), statement.get_blob(1)))
+      throw_corruption(database, "an entry of the index archive_keys does not match its record");
+  }
+}
+
 FileDescriptor lock_data_directory(const Path& data_directory) try {
   create_private_directory(data_directory);
   return lock_directory(data_directory, LockWait::kRefuse);
@@ -232,6 +249,7 @@ Bytes SqliteLogStore::read_snapshot() { return read_record<Bytes>(reader_.get(),
 
 std::optional<Bytes> SqliteLogStore::find_record(const Digest& key, std::uint64_t end_index) {
   if (end_index == 0) return std::nullopt;
+  verify_adjacent_index_entries(reader_.get(), key);
   Statement statement(
       reader_.get(),
       "SELECT checksum, key, value FROM archive WHERE id < ? AND key = ? ORDER BY id", end_index);
