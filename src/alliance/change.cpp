@@ -36,6 +36,9 @@ struct Describer {
   std::string operator()(const RemoveParticipant& change) const {
     return (change.has_left ? "member leave " : "member remove ") + change.name;
   }
+  std::string operator()(const StartDeparture& change) const {
+    return "member leave " + change.name;
+  }
   std::string operator()(const UpdatePrefixes& change) const {
     constexpr std::array kVerbs{
         "add",     "remove", "exclude", "include", "share", "unshare", "transfer --prepare",

@@ -56,7 +56,7 @@ struct UpdatePrefixes {
   std::string participant;
   PrefixAction action = PrefixAction::kAdd;
   std::vector<Prefix> prefixes;
-  /// For `kAdd`. `refuses_disconnection` also applies to `kRemove`.
+  /// For `kAdd`. `refuses_disconnection` also applies to `kRemove` and `kExclude`.
   AdditionOptions options;
 };
 
@@ -148,10 +148,18 @@ struct ActivateVersion {
   bool is_forced = false;
 };
 
-using Change = std::variant<AddParticipant, RemoveParticipant, UpdatePrefixes, ReleasePrefix,
-                            RotateSeed, AddRouter, RevokeRouter, UpdateRouter, DeclareWitness,
-                            AddAdministrator, RevokeAdministrator, ReplaceReplica, AttachParent,
-                            DetachParent, UpdateChild, SetStage, SetRecoveryKey, ActivateVersion>;
+/// Makes the addresses of a member announced, and then removes it as with
+/// `RemoveParticipant::has_left`.
+struct StartDeparture {
+  Since<kCorrectedRulesVersion> since_version_4;
+  std::string name;
+};
+
+using Change =
+    std::variant<AddParticipant, RemoveParticipant, UpdatePrefixes, ReleasePrefix, RotateSeed,
+                 AddRouter, RevokeRouter, UpdateRouter, DeclareWitness, AddAdministrator,
+                 RevokeAdministrator, ReplaceReplica, AttachParent, DetachParent, UpdateChild,
+                 SetStage, SetRecoveryKey, ActivateVersion, StartDeparture>;
 
 /// Changes that are saved together in one revision, or refused together.
 struct ChangeRequest {
@@ -171,8 +179,8 @@ struct PrefixUpdateView {
 
 [[nodiscard]] std::vector<PrefixUpdateView> list_prefix_updates(const std::vector<Change>& changes);
 
-/// Returns the changes by which `member` leaves without loss. Each must be complete before the
-/// next.
+/// Returns the changes by which `member` leaves without loss before `kCorrectedRulesVersion`. Each
+/// must be complete before the next.
 [[nodiscard]] std::array<Change, 2> list_departure_steps(const std::string& member);
 
 /// Returns one line of bounded length for the audit log, such as "member remove as64500". The audit

@@ -54,6 +54,13 @@ enum class AddressAction : std::uint8_t {
   kEndShares,       ///< To withdraw all rights to send, because the owner is removed.
   kAcceptTransfer,  ///< To move prefixes whose transfer is prepared.
   kSuspendTrial,    ///< Since version 3: to make those addresses announced that are on trial.
+  /// Since version 4: to cancel the transfers of the addresses, because their holder has lost them.
+  kCancelTransfer,
+  /// Since version 4: to undo `kAcceptTransfer`, because the receiver has lost the incoming prefix.
+  kRevokeAcceptance,
+  /// Since version 4: to withdraw the rights to send that were given for a covering prefix, because
+  /// its holder does not hold the addresses.
+  kLimitShares,
 };
 
 /// What ends a `Transition`.

@@ -178,8 +178,20 @@ struct Participant {
   TransferRestrictions reported_restrictions;
   /// `kAlliance` only: the child's version of the newest `AddressRequest` that has been applied.
   Version request_version;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// Addresses that it holds (see claims.h) but does not own, because of an exclusion at any level.
+  /// After an exclusion that has ended within its quarantine, they are also in `pending`.
+  RangeSet withheld;
+  /// The prefixes for which `shared` was given.
+  PrefixList shared_prefixes;
+  /// `kMember` only: the revisions that a `StartDeparture` for it has made.
+  std::vector<Revision> departure_requests;
+  /// `kMember` only: the revision from which its routers pass all traffic natively, or 0.
+  Revision departure_revision = 0;
 
   bool operator==(const Participant&) const = default;
+
+  [[nodiscard]] bool has_left() const { return departure_revision != 0; }
 };
 
 struct Administrator {
@@ -215,13 +227,28 @@ struct Delegation {
   Since<kRollingUpgradeVersion> since_version_3;
   /// The parent's active version, which limits what this alliance's reports may contain.
   ProtocolVersion parent_active_version = kLifeCycleVersion;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// `Participant::withheld` and `Participant::shared` of this alliance in the parent.
+  RangeSet withheld;
+  RangeSet shared;
+  /// The addresses, including excluded ones, that prepared transfers will move into this alliance
+  /// and out of it.
+  RangeSet incoming;
+  RangeSet outgoing;
+  /// The prefixes that the administrators above have named for `outgoing` and `edge_sendable`.
+  PrefixList outgoing_prefixes;
+  PrefixList edge_shared_prefixes;
 
   bool operator==(const Delegation&) const = default;
 };
 
 constexpr std::array kDelegatedSets{&Delegation::ranges,        &Delegation::assignable,
                                     &Delegation::sendable,      &Delegation::receivable,
-                                    &Delegation::edge_sendable, &Delegation::unsettled};
+                                    &Delegation::edge_sendable, &Delegation::unsettled,
+                                    &Delegation::withheld,      &Delegation::shared,
+                                    &Delegation::incoming,      &Delegation::outgoing};
+constexpr std::array kDelegatedPrefixLists{&Delegation::outgoing_prefixes,
+                                           &Delegation::edge_shared_prefixes};
 
 enum class WitnessKind : std::uint8_t {
   kPrimary,  ///< A border of the edge, else of a child, else a replica. Routers connect to it.
@@ -338,6 +365,7 @@ void visit_address_lists(auto& state, const auto& visit) {
   visit_each(state.protected_ranges, state.orphaned, state.orphaned_exclusions);
   if (auto& delegation = state.delegation) {
     for (const auto set : kDelegatedSets) visit(*delegation.*set);
+    for (const auto list : kDelegatedPrefixLists) visit(*delegation.*list);
   }
   for (auto& quarantine : state.quarantines) visit(quarantine.ranges);
   for (auto& participant : state.participants) {
@@ -345,7 +373,8 @@ void visit_address_lists(auto& state, const auto& visit) {
                participant.reported_exclusions, participant.sendable, participant.receivable,
                participant.shared, participant.incoming_prefixes, participant.accepted,
                participant.outgoing, participant.reported_unenforceable,
-               participant.reported_restrictions.blocked, participant.reported_restrictions.shared);
+               participant.reported_restrictions.blocked, participant.reported_restrictions.shared,
+               participant.withheld, participant.shared_prefixes);
   }
   visit_each(state.stages.unenforced, state.stages.untagged, state.target_stages.unenforced,
              state.target_stages.untagged);

@@ -121,7 +121,12 @@ void validate_state(const AllianceState& state) {
 void validate_growth(const AllianceState& previous, const AllianceState& next) {
   const auto has_new_prefix = [&](const Participant& participant) {
     const Participant* before = previous.find_participant(participant.id);
-    return before == nullptr || !participant.prefixes.subtract_elements(before->prefixes).empty();
+    if (before == nullptr) return true;
+    const PrefixList added = participant.prefixes.subtract_elements(before->prefixes);
+    if (next.active_version < kCorrectedRulesVersion) return !added.empty();
+    // A transfer counts when it is requested, because the revision that moves it must not fail.
+    return !added.subtract_elements(before->incoming_prefixes).empty() ||
+           !participant.incoming_prefixes.subtract_elements(before->incoming_prefixes).empty();
   };
   if (std::ranges::none_of(next.participants, has_new_prefix)) return;
   std::size_t size = 0;

@@ -44,10 +44,11 @@ std::set<Prefix> select_own_prefixes(const std::vector<RouteOrigin>& origins,
   return prefixes;
 }
 
-/// Returns the part of `scope` whose longest match is in `origins` and not in `own_prefixes`.
+/// Returns the part of `scope - shared` whose longest match is in `origins` and not in
+/// `own_prefixes`.
 RangeSet find_foreign_ranges(const std::vector<RouteOrigin>& origins,
                              const std::set<Prefix>& own_prefixes, const RangeSet& scope,
-                             std::vector<std::string>& notes) {
+                             const RangeSet& shared, std::vector<std::string>& notes) {
   constexpr std::size_t kOwnLabel = 0;
   constexpr std::size_t kForeignLabel = 1;
   std::map<Prefix, std::uint32_t> foreign_asns;
@@ -63,10 +64,16 @@ RangeSet find_foreign_ranges(const std::vector<RouteOrigin>& origins,
   std::ranges::sort(prefixes, {}, &LabelledPrefix::prefix);
   RangeSet ranges = resolve_longest_match(prefixes, 2)[kForeignLabel] & scope;
   for (const auto& [prefix, asn] : foreign_asns) {
-    if ((ranges & RangeSet(prefix)).empty()) continue;
+    const RangeSet concerned = ranges & RangeSet(prefix);
+    if (const RangeSet kept = concerned & shared; !kept.empty()) {
+      notes.push_back(fmt::format(
+          "not excluding {}, for which AS{} has a ROA, because another member may send from it",
+          describe_ranges(kept), asn));
+    }
+    if ((concerned - shared).empty()) continue;
     notes.push_back(fmt::format("excluding {}, for which AS{} has a ROA", to_string(prefix), asn));
   }
-  return ranges;
+  return ranges - shared;
 }
 
 /// Returns the registered prefixes that the import does not withdraw.
@@ -126,7 +133,8 @@ ImportPlan plan_import(PrefixFile file, const Participant& participant,
   });
   if (options.keeps_nested) return plan;
   const RangeSet scope = get_exclusion_scope(participant, imported, RangeSet(kept));
-  const RangeSet foreign = find_foreign_ranges(file.origins, prefixes, scope, plan.notes);
+  const RangeSet foreign =
+      find_foreign_ranges(file.origins, prefixes, scope, options.shared_ranges, plan.notes);
   if (foreign.empty()) return plan;
   if (plan.difference.empty()) plan.difference.push_back({participant.name});
   plan.difference.front().excluded = foreign.to_prefixes();

@@ -19,6 +19,8 @@ struct ImportOptions {
   bool allows_stale = false;
   /// Excludes nothing for the more-specific ROAs of other autonomous systems.
   bool keeps_nested = false;
+  /// Addresses with a further sender. A ROA for them may be that member's, so none is excluded.
+  RangeSet shared_ranges;
 };
 
 struct ImportPlan {

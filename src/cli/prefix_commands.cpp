@@ -18,7 +18,8 @@ void define_update(const RegistryGroup& group, const std::string& name, PrefixAc
   add_list_option(command, "PREFIX", change.prefixes, parse_prefix, "IPv4 or IPv6 prefixes")
       ->required();
   if (action == PrefixAction::kAdd) add_addition_options(command, change.options);
-  if (action == PrefixAction::kRemove) add_disconnection_option(command, change.options);
+  if (action == PrefixAction::kRemove || action == PrefixAction::kExclude)
+    add_disconnection_option(command, change.options);
   if (!is_transfer) return;
   command.add_flag_callback(
       "--prepare", [&target = change.action] { target = PrefixAction::kPrepareTransfer; },

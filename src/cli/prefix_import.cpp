@@ -5,6 +5,7 @@
 #include "cli/member_reports.h"
 #include "cli/output.h"
 #include "cli/registry_group.h"
+#include "ledger/claims.h"
 #include "platform/clock.h"
 
 namespace zanmere {
@@ -49,9 +50,10 @@ void check_withdrawal_count(const ImportArguments& arguments, const Participant&
 
 void import_prefixes(const RegistrySession& session, const ImportArguments& arguments) {
   PrefixFile file = read_prefix_file(arguments.file);
-  const ImportOptions options = complete_options(arguments, file.format);
+  ImportOptions options = complete_options(arguments, file.format);
   const Ledger ledger = session.read_ledger().ledger;
   const Participant& participant = get_participant(ledger.state, arguments.name);
+  options.shared_ranges = merge_field(ledger.state.participants, &Participant::sendable);
   ImportPlan plan;
   try {
     plan = plan_import(std::move(file), participant, options,

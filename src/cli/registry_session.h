@@ -61,9 +61,10 @@ class RegistrySession {
   /// Submits `changes` as one revision and prints the result. Returns only if they are complete.
   void submit_changes(std::vector<Change> changes) const;
 
-  /// Submits the change that precedes `submit_changes` in a command of two steps, under a key that
-  /// is derived from the command's. Returns only if it is complete.
-  void submit_first_step(const Change& change) const;
+  /// Submits `first` under a key that is derived from the command's, and `second` once that is
+  /// complete. Returns only if both are. Between them, the outcome is reported as unknown, because
+  /// something has changed and the rest does not complete by itself.
+  void submit_steps(const Change& first, const Change& second) const;
 
   /// Polls until `condition` is met. At the deadline, fails with `ExitStatus::kIncomplete`.
   void wait_for_ledger(const LedgerCondition& condition) const;

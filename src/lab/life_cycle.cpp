@@ -6,6 +6,7 @@
 #include "base/search.h"
 #include "lab/delegation.h"
 #include "lab/topology.h"
+#include "ledger/departures.h"
 
 namespace zanmere {
 namespace {
@@ -140,7 +141,7 @@ void release_member(const Lab& lab, const Registries& registries, const std::str
   std::vector<Prefix> prefixes = find_by(lab.manifest.nodes, &LabNode::name, member)->prefixes;
   if (const Participant* participant = state.find_participant(member)) {
     prefixes = participant->prefixes.to_vector();
-    for (const Change& change : list_departure_steps(member))
+    for (const Change& change : plan_departure(state, member))
       registries.submit_changes(alliance, {change}, ChangeOutcome::kComplete);
   } else if ((state.orphaned - state.stages.untagged)
                  .overlaps(state.protected_ranges & RangeSet(prefixes))) {

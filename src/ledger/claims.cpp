@@ -61,6 +61,10 @@ RangeSet find_owned_ranges(const AllianceState& state, const RangeSet& scope) {
   return owned;
 }
 
+RangeSet get_held_ranges(const Participant& participant) {
+  return participant.owned | participant.pending | participant.withheld;
+}
+
 RangeSet get_excluded_ranges(const Participant& participant) {
   return RangeSet(participant.exclusions) | participant.reported_exclusions;
 }
@@ -73,6 +77,12 @@ PrefixList select_uncovered(const Participant& member, const PrefixList& candida
     if (!registered.contains(candidate)) uncovered.append_element(candidate);
   }
   return uncovered.finish_list();
+}
+
+PrefixList subtract_ranges(const PrefixList& prefixes, const RangeSet& ranges) {
+  const PrefixList overlapping = ranges.select_overlapping(prefixes);
+  return prefixes.subtract_elements(overlapping)
+      .add_elements(PrefixList((RangeSet(overlapping) - ranges).to_prefixes()));
 }
 
 void withdraw_prefixes(Participant& member, const PrefixList& prefixes) {

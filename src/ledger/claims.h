@@ -2,7 +2,10 @@
 
 #include "alliance/state.h"
 
-// A participant claims the addresses whose longest registered prefix is one of its own.
+// A participant claims the addresses whose longest registered prefix is one of its own. It holds
+// those of them that are not withdrawn, and that its alliance holds in the parent. It owns those of
+// them that are neither excluded nor in quarantine. Rights to send, transfers and stages belong to
+// the holder, so an exclusion neither ends them nor lets them pass to the next holder.
 
 namespace zanmere {
 
@@ -28,11 +31,17 @@ struct Claim {
 /// Returns the addresses in `scope` that any participant owns.
 [[nodiscard]] RangeSet find_owned_ranges(const AllianceState& state, const RangeSet& scope);
 
+/// Before `kCorrectedRulesVersion`, the result lacks the excluded addresses.
+[[nodiscard]] RangeSet get_held_ranges(const Participant& participant);
+
 /// Returns the addresses that `participant`, or an alliance below it, leaves to non-members.
 [[nodiscard]] RangeSet get_excluded_ranges(const Participant& participant);
 
 /// Returns those `candidates` that the registered and incoming prefixes of `member` do not cover.
 [[nodiscard]] PrefixList select_uncovered(const Participant& member, const PrefixList& candidates);
+
+/// Returns `prefixes` with those that overlap `ranges` replaced by their parts outside `ranges`.
+[[nodiscard]] PrefixList subtract_ranges(const PrefixList& prefixes, const RangeSet& ranges);
 
 /// Removes those registered and incoming `prefixes` that `member` has, with their exclusions.
 void withdraw_prefixes(Participant& member, const PrefixList& prefixes);

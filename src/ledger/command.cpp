@@ -6,6 +6,7 @@
 #include "alliance/witnesses.h"
 #include "base/error.h"
 #include "base/search.h"
+#include "ledger/departures.h"
 #include "ledger/hierarchy.h"
 #include "ledger/ownership.h"
 #include "ledger/progress.h"
@@ -37,17 +38,24 @@ void record_removals(Ledger& ledger, const AllianceState& next) {
       append_bounded(ledger.revoked_keys, {key, participant.id}, kMaxRevokedKeyCount);
       if (!is_removed) ledger.revocation_revision = next.version.revision;
     }
+    if (participant.has_left()) record_departure(ledger, &participant);
   }
 }
 
-Completion get_completion(const Change& change) {
+Completion get_completion(const AllianceState& previous, const Change& change) {
   if (std::holds_alternative<AttachParent>(change)) return Completion::kAttached;
   const auto* update = std::get_if<UpdatePrefixes>(&change);
-  const bool takes_nothing_from_routers =
-      (update != nullptr && update->action == PrefixAction::kAdd) ||
-      std::holds_alternative<AddParticipant>(change) || std::holds_alternative<AddRouter>(change) ||
-      std::holds_alternative<AddAdministrator>(change) ||
-      std::holds_alternative<RevokeAdministrator>(change);
+  const bool adds_prefixes = update != nullptr && update->action == PrefixAction::kAdd;
+  if (adds_prefixes && previous.active_version >= kCorrectedRulesVersion) {
+    // A participant that has routers may use the prefixes as soon as the request is complete.
+    const Participant* participant = previous.find_participant(update->participant);
+    if (participant != nullptr && !participant->routers.empty()) return Completion::kSettled;
+  }
+  const bool takes_nothing_from_routers = adds_prefixes ||
+                                          std::holds_alternative<AddParticipant>(change) ||
+                                          std::holds_alternative<AddRouter>(change) ||
+                                          std::holds_alternative<AddAdministrator>(change) ||
+                                          std::holds_alternative<RevokeAdministrator>(change);
   return takes_nothing_from_routers ? Completion::kSaved : Completion::kConfirmed;
 }
 
@@ -65,11 +73,6 @@ void declare_witness(Ledger& ledger, const DeclareWitness& declaration) {
       witness->is_switched_off = declaration.is_switched_off;
     }
   }
-}
-
-void record_departure(Ledger& ledger, const Participant* member) {
-  for (RevokedKey& entry : ledger.revoked_keys)
-    entry.has_left |= member != nullptr && entry.participant == member->id;
 }
 
 /// Returns the audit entry of the request, which it saves unless it has done so before.
@@ -100,7 +103,7 @@ AuditEntry save_request(Ledger& ledger, const SubmitRequest& command, const Dige
                         ? Completion::kAssigned
                         : Completion::kSaved;
   for (const Change& change : request.changes) {
-    completion = std::max(completion, get_completion(change));
+    completion = std::max(completion, get_completion(previous, change));
     if (const auto* declaration = std::get_if<DeclareWitness>(&change))
       declare_witness(ledger, *declaration);
     if (const auto* removal = std::get_if<RemoveParticipant>(&change); removal && removal->has_left)
@@ -247,7 +250,7 @@ std::optional<RequestOutcome> apply_command(Ledger& ledger, const Command& comma
     apply_grant(ledger, std::get<ApplyGrant>(command));
   }
   settle_grants(ledger);
-  while (apply_settlement(ledger)) {
+  while (apply_settlement(ledger) || advance_departures(ledger)) {
   }
   return outcome;
 }

@@ -70,6 +70,13 @@ struct RecordReport {
   ChildReport report;
 };
 
+struct PrefixListDelta {
+  PrefixList added;
+  PrefixList removed;
+
+  bool operator==(const PrefixListDelta&) const = default;
+};
+
 /// Moves the delegation and the protected set from the parent's grant `base` to `version`.
 struct ApplyGrant {
   AllianceDescriptor parent;
@@ -89,6 +96,13 @@ struct ApplyGrant {
   std::vector<Endpoint> node_endpoints;
   Since<kRollingUpgradeVersion> since_version_3;
   ProtocolVersion parent_active_version = kLifeCycleVersion;
+  Since<kCorrectedRulesVersion> since_version_4;
+  RangeSetDelta withheld;
+  RangeSetDelta shared;
+  RangeSetDelta incoming;
+  RangeSetDelta outgoing;
+  PrefixListDelta outgoing_prefixes;
+  PrefixListDelta edge_shared_prefixes;
 };
 
 /// Stands for a large request that the leader has found invalid, so that no follower receives it.

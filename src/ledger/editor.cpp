@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/search.h"
 #include "ledger/additions.h"
+#include "ledger/departures.h"
 #include "ledger/prefix_editor.h"
 #include "ledger/seed_lifecycle.h"
 #include "ledger/transitions.h"
@@ -54,7 +55,7 @@ class Editor {
 
   void operator()(const RemoveParticipant& change) {
     const Participant& member = get_member(change.name);
-    if (change.has_left) {
+    if (change.has_left || member.has_left()) {
       validate_departure(state_, member);
       for (const Router& router : member.routers)
         record_departed_key(router.descriptor.signing_key);
@@ -67,6 +68,10 @@ class Editor {
     std::erase_if(state_.participants, [&](const auto& entry) { return entry.id == id; });
     std::erase_if(state_.administrators,
                   [&](const auto& entry) { return entry.participant == change.name; });
+  }
+
+  void operator()(const StartDeparture& change) {
+    start_departure(state_, get_member(change.name));
   }
 
   void operator()(const UpdatePrefixes& change) {
@@ -306,6 +311,7 @@ AllianceState edit_state(const Ledger& ledger, const std::vector<Change>& change
   AllianceState next = begin_revision(ledger.state);
   Editor editor(ledger, context, next);
   for (const Change& change : changes) std::visit(editor, change);
+  remove_uncovered_exclusions(ledger.state, next);
   validate_state(next);
   apply_additions(ledger.state, next, changes, context);
   validate_requested_stages(ledger.state, next);

@@ -15,7 +15,12 @@ namespace {
 /// Corresponds to `kDelegatedSets`.
 constexpr std::array kDelegatedDeltas{&ApplyGrant::ranges,        &ApplyGrant::assignable,
                                       &ApplyGrant::sendable,      &ApplyGrant::receivable,
-                                      &ApplyGrant::edge_sendable, &ApplyGrant::unsettled};
+                                      &ApplyGrant::edge_sendable, &ApplyGrant::unsettled,
+                                      &ApplyGrant::withheld,      &ApplyGrant::shared,
+                                      &ApplyGrant::incoming,      &ApplyGrant::outgoing};
+/// Corresponds to `kDelegatedPrefixLists`.
+constexpr std::array kPrefixListDeltas{&ApplyGrant::outgoing_prefixes,
+                                       &ApplyGrant::edge_shared_prefixes};
 
 /// What a child stores exactly as its parent grants it.
 struct GrantedValues {
@@ -158,6 +163,10 @@ ApplyGrant make_grant(const AllianceState& state, const AllianceState& parent,
       .parent_active_version = target.parent_active_version};
   for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)
     grant.** delta++ = compute_delta(base.delegation.*set, target.*set);
+  for (auto delta = kPrefixListDeltas.begin(); const auto list : kDelegatedPrefixLists) {
+    grant.** delta++ = {(target.*list).subtract_elements(base.delegation.*list),
+                        (base.delegation.*list).subtract_elements(target.*list)};
+  }
   return grant;
 }
 
@@ -169,6 +178,10 @@ AllianceState make_granted_state(const AllianceState& state, const ApplyGrant& g
   delegation.parent_active_version = grant.parent_active_version;
   for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)
     delegation.*set = apply_delta(delegation.*set, grant.**delta++);
+  for (auto delta = kPrefixListDeltas.begin(); const auto list : kDelegatedPrefixLists) {
+    const auto& [added, removed] = grant.**delta++;
+    delegation.*list = (delegation.*list).subtract_elements(removed).add_elements(added);
+  }
   AllianceState next = begin_revision(state);
   next.parent = grant.parent;
   next.protected_ranges = apply_delta(protected_ranges, grant.protected_ranges);

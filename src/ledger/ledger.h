@@ -18,6 +18,7 @@ enum class Completion : std::uint8_t {
   kConfirmed,  ///< The change is confirmed.
   kAssigned,   ///< The change is confirmed, and its addresses have left quarantine.
   kAttached,   ///< The first grant from the parent is settled.
+  kSettled,    ///< Since version 4: as `kAssigned`, and every router with a lease has the change.
 };
 
 /// A saved request. The audit log is also the table of idempotency keys.

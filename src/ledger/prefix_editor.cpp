@@ -5,6 +5,7 @@
 #include "alliance/state_limits.h"
 #include "base/error.h"
 #include "ledger/claims.h"
+#include "ledger/departures.h"
 #include "ledger/ownership.h"
 #include "ledger/transitions.h"
 
@@ -48,7 +49,10 @@ void remove_prefixes(const AllianceState& previous, AllianceState& next, Partici
                      const PrefixList& prefixes) {
   require_listed(member.prefixes, prefixes.subtract_elements(member.incoming_prefixes),
                  "prefixes of " + member.name);
+  const PrefixList exclusions = member.exclusions;
   withdraw_prefixes(member, prefixes);
+  // A later change of the same request may cover them again.
+  if (next.active_version >= kCorrectedRulesVersion) member.exclusions = exclusions;
   const RangeSet in_transition =
       RangeSet(prefixes) & merge_field(next.transitions, &Transition::ranges);
   cancel_trial_start(next, find_claim(previous, member.id, in_transition) -
@@ -152,6 +156,8 @@ void add_prefixes(const AllianceState& previous, const AllianceState& next,
 
 void update_prefixes(const AllianceState& previous, AllianceState& next, Participant& participant,
                      const UpdatePrefixes& change) {
+  if (change.action == PrefixAction::kAdd || change.action >= PrefixAction::kPrepareTransfer)
+    refuse_leaving_member(participant);
   if (change.action == PrefixAction::kAdd)
     return add_prefixes(previous, next, participant, change.prefixes);
   const PrefixList prefixes = sort_prefixes(change.prefixes);
@@ -174,6 +180,20 @@ void update_prefixes(const AllianceState& previous, AllianceState& next, Partici
                                change.action == PrefixAction::kPrepareTransfer);
     default:
       throw InputError("unknown prefix action {}", static_cast<int>(change.action));
+  }
+}
+
+void remove_uncovered_exclusions(const AllianceState& previous, AllianceState& next) {
+  if (next.active_version < kCorrectedRulesVersion) return;
+  for (Participant& member : next.participants) {
+    const Participant* before =
+        member.exclusions.empty() ? nullptr : previous.find_participant(member.id);
+    if (before == nullptr || (before->prefixes == member.prefixes &&
+                              before->incoming_prefixes == member.incoming_prefixes))
+      continue;
+    const RangeSet uncovered(select_uncovered(member, member.exclusions));
+    member.exclusions = subtract_ranges(
+        member.exclusions, uncovered - RangeSet(uncovered.select_overlapping(member.prefixes)));
   }
 }
 
@@ -212,6 +232,7 @@ void set_stage(AllianceState& next, const Participant* participant, const SetSta
   if (change.stage != Stage::kEnforced)
     throw InputError("unknown stage {}", static_cast<int>(change.stage));
   for (const Participant& owner : next.participants) {
+    if (ranges.overlaps(owner.owned)) refuse_leaving_member(owner);
     const RangeSet unenforceable = ranges & find_unenforceable_ranges(next, owner);
     validate_enforceable(owner, unenforceable);
     if (unenforceable.empty()) continue;
@@ -222,17 +243,6 @@ void set_stage(AllianceState& next, const Participant* participant, const SetSta
             : "has a member that has not started its trial, or that sets pass_until_enrolled");
   }
   perform_action(next, AddressAction::kEnforce, ranges);
-}
-
-void validate_departure(const AllianceState& state, const Participant& member) {
-  if (member.kind != ParticipantKind::kMember)
-    throw InputError("{} is an alliance; its members leave one by one", member.name);
-  const RangeSet held = member.owned | member.pending | member.receivable;
-  const RangeSet tagged = held - (state.stages.untagged - collect_unsettled_ranges(state));
-  if (!tagged.empty()) {
-    throw InputError("{} cannot leave while the traffic of {} may still be tagged", member.name,
-                     describe_ranges(tagged));
-  }
 }
 
 }  // namespace zanmere

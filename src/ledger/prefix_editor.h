@@ -18,12 +18,12 @@ void add_prefixes(const AllianceState& previous, const AllianceState& next,
 void update_prefixes(const AllianceState& previous, AllianceState& next, Participant& participant,
                      const UpdatePrefixes& change);
 
+/// Ends the exclusions outside the prefixes that remain after all changes of one request.
+void remove_uncovered_exclusions(const AllianceState& previous, AllianceState& next);
+
 void release_prefix(AllianceState& next, const Prefix& prefix);
 
 /// `participant` is the one that `change` names, or null.
 void set_stage(AllianceState& next, const Participant* participant, const SetStage& change);
-
-/// Requires that no router tags or drops the traffic of `member` any more.
-void validate_departure(const AllianceState& state, const Participant& member);
 
 }  // namespace zanmere

@@ -39,8 +39,9 @@ void refuse_enforced_trials(const AllianceState& previous, const AllianceState& 
 
 }  // namespace
 
-bool starts_trial(const std::vector<Change>& changes) {
-  return !collect_trial_prefixes(changes).empty();
+bool needs_preview(const AllianceState& state, const std::vector<Change>& changes) {
+  return (state.active_version < kCorrectedRulesVersion && !list_prefix_updates(changes).empty()) ||
+         !collect_trial_prefixes(changes).empty();
 }
 
 void preview_changes(const Ledger& ledger, const std::vector<Change>& changes,

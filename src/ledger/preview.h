@@ -4,9 +4,9 @@
 
 namespace zanmere {
 
-/// Returns whether `changes` register prefixes on trial. The leader must then preview them, because
-/// the ledger itself does not refuse a trial of enforced addresses.
-[[nodiscard]] bool starts_trial(const std::vector<Change>& changes);
+/// Returns whether the leader must preview `changes`, because `preview_changes` has a check for
+/// them that the ledger itself lacks.
+[[nodiscard]] bool needs_preview(const AllianceState& state, const std::vector<Change>& changes);
 
 /// Throws the `InputError` with which the registry would refuse `changes` from an administrator of
 /// the whole alliance. It is a `LimitError` if they exceed a limit.

@@ -7,6 +7,7 @@
 
 #include "base/search.h"
 #include "ledger/senders.h"
+#include "ledger/transitions.h"
 
 namespace zanmere {
 namespace {
@@ -115,6 +116,25 @@ std::string describe_unfinished_request(const Ledger& ledger, const RouterPositi
       describe_ranges(request.unsettled), parent);
 }
 
+/// Returns what the `StartDeparture` that made `revision` waits for, if there is one.
+std::optional<std::string> describe_departure(const Ledger& ledger,
+                                              const RouterPositions& positions, Revision revision) {
+  const auto is_requested = [&](const Participant& member) {
+    return std::ranges::count(member.departure_requests, revision) > 0;
+  };
+  for (const Removal& removal : ledger.removals) {
+    if (is_requested(removal.participant))
+      return describe_confirmation(ledger, positions, removal.revision);
+  }
+  const auto member = std::ranges::find_if(ledger.state.participants, is_requested);
+  if (member == ledger.state.participants.end()) return std::nullopt;
+  if (member->has_left())
+    return describe_settlement(ledger, positions, member->departure_revision, member->id);
+  return describe_unfinished_request(ledger, positions,
+                                     {.unsettled = (get_held_ranges(*member) | member->receivable) &
+                                                   collect_unsettled_ranges(ledger.state)});
+}
+
 }  // namespace
 
 bool is_settled_below(const Ledger& ledger, Revision revision,
@@ -134,6 +154,7 @@ std::optional<std::string> describe_wait(const Ledger& ledger, const RouterPosit
   if (completion == Completion::kSaved) return std::nullopt;
   if (ledger.confirmed_revision < revision)
     return describe_confirmation(ledger, positions, revision);
+  if (auto wait = describe_departure(ledger, positions, revision)) return wait;
   if (completion == Completion::kConfirmed) return std::nullopt;
 
   for (const Quarantine& quarantine : state.quarantines) {
@@ -147,7 +168,9 @@ std::optional<std::string> describe_wait(const Ledger& ledger, const RouterPosit
   if (const auto* request =
           find_by(state.unfinished_requests, &UnfinishedRequest::revision, revision))
     return describe_unfinished_request(ledger, positions, *request);
-  if (completion == Completion::kAssigned || !state.parent || ledger.settled_grant != Version{})
+  if (completion == Completion::kSettled && ledger.settled_revision < revision)
+    return describe_settlement(ledger, positions, revision, {});
+  if (completion != Completion::kAttached || !state.parent || ledger.settled_grant != Version{})
     return std::nullopt;
   if (ledger.unsettled_grants.empty()) return describe_missing_delegation(state);
   return describe_settlement(ledger, positions, ledger.unsettled_grants.front().revision, {});

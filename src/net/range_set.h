@@ -84,6 +84,8 @@ class RangeSet {
 struct RangeSetDelta {
   RangeSet added;
   RangeSet removed;
+
+  bool operator==(const RangeSetDelta&) const = default;
 };
 
 /// Does not read the nodes that the two sets share.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "alliance/lease.h"
+#include "ledger/attachment.h"
 #include "ledger/ownership.h"
 
 namespace zanmere {
@@ -80,6 +81,20 @@ void ParentLink::update_subscription() {
   subscription_->set_message_handler(std::bind_front(&ParentLink::handle_question, this));
 }
 
+void ParentLink::update_attachment_conflict() {
+  const AllianceState& state = context_.ledger.state;
+  const Participant* child = subscription_ && !state.delegation ? find_new_grant() : nullptr;
+  if (child == nullptr) {
+    attachment_conflict_.reset();
+    compared_versions_ = {};
+    return;
+  }
+  const AllianceState& parent = subscription_->get_state()->state;
+  const std::pair versions(state.version, parent.version);
+  if (std::exchange(compared_versions_, versions) != versions)
+    attachment_conflict_ = describe_attachment_conflict(state, parent, *child);
+}
+
 bool ParentLink::handle_question(ConnectionId connection, const Message& message, BootTime now) {
   if (const auto* reachability = std::get_if<ReachabilityRequest>(&message)) {
     probe_.handle_request(connection, *reachability);
@@ -110,7 +125,8 @@ void ParentLink::send_report(ConnectionId connection) {
 
 BootTime ParentLink::propose_grant(BootTime now) {
   const AllianceState& state = context_.ledger.state;
-  const Participant* child = context_.is_leader ? find_new_grant() : nullptr;
+  const Participant* child =
+      context_.is_leader && !attachment_conflict_ ? find_new_grant() : nullptr;
   if (child != nullptr && proposed_base_ == state.get_grant_version() && now < grant_retry_time_)
     return grant_retry_time_;
   proposed_base_.reset();
@@ -138,15 +154,19 @@ BootTime ParentLink::propose_grant(BootTime now) {
 
 BootTime ParentLink::poll(BootTime now) {
   update_subscription();
-  if (!subscription_) return BootTime::max();
-  const BootTime deadline = subscription_->poll(now);
+  const BootTime deadline = subscription_ ? subscription_->poll(now) : BootTime::max();
+  update_attachment_conflict();
+  if (!subscription_) return deadline;
 
   const BootTime grant_time = propose_grant(now);
 
   // The report is repeated because the parent does not acknowledge it.
   update_report();
   const auto connection = subscription_->get_leader_connection();
-  if (!connection || !context_.certifier.is_verified()) {
+  // After the first report, the parent's changes wait until this alliance has applied its grants.
+  const bool is_attaching =
+      !context_.ledger.state.delegation && (attachment_conflict_ || !subscription_->get_state());
+  if (!connection || !context_.certifier.is_verified() || is_attaching) {
     next_report_time_ = BootTime::min();
   } else if (now >= next_report_time_ ||
              (signed_report_ &&

@@ -33,11 +33,16 @@ class ParentLink {
   [[nodiscard]] bool is_connected() const;
   /// Returns whether the parent serves this alliance, and has no higher active version.
   [[nodiscard]] bool can_apply_grants() const;
+  /// Returns why the first grant is not applied (see `describe_attachment_conflict`).
+  [[nodiscard]] const std::optional<std::string>& get_attachment_conflict() const {
+    return attachment_conflict_;
+  }
 
  private:
   /// Returns this alliance in the parent's state if its grant is newer than the ledger's.
   [[nodiscard]] const Participant* find_new_grant() const;
   void update_subscription();
+  void update_attachment_conflict();
   /// Returns false unless `message` is for one of the probes.
   bool handle_question(ConnectionId connection, const Message& message, BootTime now);
   /// Returns the time at which a waiting grant is due.
@@ -51,6 +56,9 @@ class ParentLink {
   SigningKey key_;
   std::uint64_t random_seed_;
   std::optional<Subscription> subscription_;
+  std::optional<std::string> attachment_conflict_;
+  /// The versions of this alliance and of its parent from which `attachment_conflict_` is derived.
+  std::pair<Version, Version> compared_versions_;
   ChildReport report_;
   /// The last report that was sent. A repetition needs no new signature.
   std::optional<SignedReport> signed_report_;

@@ -182,7 +182,8 @@ void RequestService::conclude_request(const PublicKey& client_key, RequestSessio
         find_activation_error(context_.ledger, context_.versions, watchers, request.changes);
     if (!cause.empty()) throw InputError("{}", cause);
     // Any other cause of refusal takes precedence.
-    if (!verified.signed_request || usage.may_be_used() || starts_trial(request.changes) ||
+    if (!verified.signed_request || usage.may_be_used() ||
+        needs_preview(context_.ledger.state, request.changes) ||
         request.changes.size() + count_prefixes(request) > kMaxUnexaminedItemCount)
       preview_changes(context_.ledger, request.changes, change_context);
     refuse_disconnection(context_.ledger.state, usage);
@@ -257,6 +258,8 @@ ChangeReply RequestService::make_change_reply(const RequestOutcome& outcome) con
   if (!wait && outcome.completion == Completion::kAttached && context_.ledger.state.parent &&
       !parent_.can_apply_grants())
     wait = describe_missing_delegation(context_.ledger.state);
+  if (outcome.completion == Completion::kAttached && parent_.get_attachment_conflict())
+    wait = parent_.get_attachment_conflict();
   return {wait ? ChangeStatus::kSaved : ChangeStatus::kComplete, outcome.revision,
           wait.value_or("")};
 }

@@ -1,0 +1,100 @@
+#include "ledger/departures.h"
+
+#include "base/error.h"
+#include "base/search.h"
+#include "ledger/claims.h"
+#include "ledger/command.h"
+#include "ledger/transitions.h"
+
+namespace zanmere {
+namespace {
+
+void require_member(const Participant& participant) {
+  if (participant.kind != ParticipantKind::kMember)
+    throw InputError("{} is an alliance; its members leave one by one", participant.name);
+}
+
+RangeSet find_tagged_ranges(const AllianceState& state, const Participant& member) {
+  const RangeSet held = member.owned | member.pending | member.receivable;
+  return held - (state.stages.untagged - collect_unsettled_ranges(state));
+}
+
+/// Returns the revision with the next step of the departure of `member`, if that is due.
+std::optional<AllianceState> make_departure_step(const Ledger& ledger, const Participant& member) {
+  const AllianceState& state = ledger.state;
+  if (member.has_left()) {
+    if (ledger.settled_revision < member.departure_revision) return std::nullopt;
+    return edit_state(ledger, {RemoveParticipant{member.name}}, {});
+  }
+  const RangeSet tagged = find_tagged_ranges(state, member);
+  // These are settled at a higher stage, because a command without the member's name raised them.
+  const RangeSet raised =
+      (tagged & member.owned) - state.stages.untagged - collect_unsettled_ranges(state);
+  if (!tagged.empty() && raised.empty()) return std::nullopt;
+  AllianceState next = begin_revision(state);
+  perform_action(next, AddressAction::kStopTagging, raised);
+  if (tagged.empty())
+    find_by(next.participants, &Participant::id, member.id)->departure_revision =
+        next.version.revision;
+  return next;
+}
+
+}  // namespace
+
+void validate_departure_start(const Participant& member) {
+  require_member(member);
+  const PrefixList incoming = member.receivable.select_overlapping(member.incoming_prefixes);
+  if (incoming.empty()) return;
+  throw InputError(
+      "{} cannot leave while {} is being transferred to it; `prefix remove` cancels that",
+      member.name, to_string(*incoming.begin()));
+}
+
+void start_departure(AllianceState& next, Participant& member) {
+  validate_departure_start(member);
+  member.departure_requests.push_back(next.version.revision);
+  withdraw_prefixes(member, PrefixList(member.incoming_prefixes));
+  const RangeSet held = get_held_ranges(member);
+  perform_action(next, AddressAction::kStopTagging, held);
+}
+
+void refuse_leaving_member(const Participant& member) {
+  if (!member.departure_requests.empty()) throw InputError("member {} is leaving", member.name);
+}
+
+void validate_departure(const AllianceState& state, const Participant& member) {
+  require_member(member);
+  const RangeSet tagged = find_tagged_ranges(state, member);
+  if (!tagged.empty() && !member.has_left()) {
+    throw InputError("{} cannot leave while the traffic of {} may still be tagged", member.name,
+                     describe_ranges(tagged));
+  }
+}
+
+void record_departure(Ledger& ledger, const Participant* member) {
+  for (RevokedKey& entry : ledger.revoked_keys)
+    entry.has_left |= member != nullptr && entry.participant == member->id;
+}
+
+bool advance_departures(Ledger& ledger) {
+  for (const Participant& member : ledger.state.participants) {
+    if (member.departure_requests.empty()) continue;
+    if (std::optional<AllianceState> next = make_departure_step(ledger, member)) {
+      commit_revision(ledger, std::move(*next));
+      return true;
+    }
+  }
+  return false;
+}
+
+std::vector<Change> plan_departure(const AllianceState& state, const std::string& member) {
+  if (state.active_version >= kCorrectedRulesVersion) return {StartDeparture{.name = member}};
+  const auto [stop_tagging, removal] = list_departure_steps(member);
+  const Participant* participant = state.find_participant(member);
+  if (participant == nullptr) return {removal};
+  validate_departure_start(*participant);
+  if (participant->owned.empty() && participant->pending.empty()) return {removal};
+  return {stop_tagging, removal};
+}
+
+}  // namespace zanmere
