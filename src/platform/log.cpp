@@ -1,13 +1,11 @@
 #include "platform/log.h"
 
-#include <poll.h>
-#include <spdlog/logger.h>
-#include <spdlog/sinks/stdout_sinks.h>
-#include <unistd.h>
+#include <spdlog/pattern_formatter.h>
 
 #include <climits>
 #include <mutex>
-#include <utility>
+
+#include "platform/log_writer.h"
 
 namespace zanmere {
 namespace {
@@ -15,32 +13,20 @@ namespace {
 /// A writable pipe takes `PIPE_BUF` bytes without blocking. This leaves space for the other text.
 constexpr std::size_t kMaxLogMessageSize = PIPE_BUF - 256;
 
-spdlog::logger make_logger() {
-  spdlog::logger logger("zanmere", std::make_shared<spdlog::sinks::stderr_sink_st>());
-  logger.set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
-  return logger;
-}
-
-// Setting O_NONBLOCK instead would affect every process that shares the descriptor.
-bool is_output_writable() {
-  pollfd descriptor{STDERR_FILENO, POLLOUT};
-  return poll(&descriptor, 1, 0) == 1;
-}
-
 void write_line(spdlog::level::level_enum level, std::string_view message) {
-  static spdlog::logger logger = make_logger();
+  static spdlog::pattern_formatter formatter("%Y-%m-%dT%H:%M:%S.%eZ %l: %v",
+                                             spdlog::pattern_time_type::utc);
   static std::mutex mutex;
   static std::uint64_t dropped_count = 0;
   const std::lock_guard lock(mutex);
-  if (!is_output_writable()) {
-    ++dropped_count;
-    return;
-  }
+  spdlog::memory_buf_t text;
   if (dropped_count > 0) {
-    logger.warn("dropped {} log lines while standard error was blocked",
-                std::exchange(dropped_count, 0));
+    const std::string notice =
+        fmt::format("dropped {} log lines while standard error was blocked", dropped_count);
+    formatter.format({"", spdlog::level::warn, notice}, text);
   }
-  logger.log(level, spdlog::string_view_t(message.substr(0, kMaxLogMessageSize)));
+  formatter.format({"", level, message.substr(0, kMaxLogMessageSize)}, text);
+  dropped_count = try_write_log({text.data(), text.size()}) ? 0 : dropped_count + 1;
 }
 
 }  // namespace
