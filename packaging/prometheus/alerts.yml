@@ -68,7 +68,7 @@ groups:
         annotations:
           summary: The other borders could not carry the traffic of the largest. Add borders or workers.
       - alert: ZanmereDropRateHigh
-        expr: rate(zanmere_dropped_packets_total[2m]) > 10000
+        expr: sum without (reason) (rate(zanmere_dropped_packets_total[2m])) > 10000
         for: 3m
         labels: {severity: info}
         annotations:

@@ -79,11 +79,14 @@ tests:
     input_series:
       - {series: 'zanmere_dropped_packets_total{instance="faulty"}', values: '0+900000x30'}
       - {series: 'zanmere_dropped_packets_total{instance="healthy"}', values: '0+6000x30'}
+      - {series: 'zanmere_dropped_packets_total{instance="mixed",reason="missing_tag"}', values: '0+420000x30'}
+      - {series: 'zanmere_dropped_packets_total{instance="mixed",reason="source_not_owned"}', values: '0+420000x30'}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="ZanmereDropRateHigh",instance="faulty"}', value: 1}
+          - {labels: '{alertname="ZanmereDropRateHigh",instance="mixed"}', value: 1}
   - interval: 1m
     input_series:
       - {series: 'zanmere_replica_has_leader{alliance="faulty",instance="a"}', values: '0x30'}
