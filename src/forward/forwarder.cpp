@@ -83,7 +83,8 @@ BatchContext Forwarder::start_batch(const ForwardingSnapshot& snapshot, Instant 
           filtered_now,
           now.wall - filtered_now.wall,
           is_ready_,
-          snapshot.can_deliver};
+          snapshot.can_deliver,
+          snapshot.inside_routes};
 }
 
 // A step within the tolerance would otherwise put this router beyond that of some of its peers.

@@ -25,15 +25,11 @@ void check_link(const Links& links, const std::string& name) {
   if (name == "lo" || is_device_name(name)) {
     throw InputError("{} cannot be an inside or upstream link", name);
   }
-  if (links.at(name).has_master) {
+  if (links.at(name).master_index != 0) {
     throw InputError("the link {} is a port of a bridge, bond or VRF, which receives its packets",
                      quote_text(name));
   }
-  // nftables has no escapes in strings.
-  const auto is_unsupported = [](unsigned char character) {
-    return std::isgraph(character) == 0 || std::strchr("\"\\*", character) != nullptr;
-  };
-  if (std::any_of(name.begin(), name.end(), is_unsupported)) {
+  if (!is_supported_link_name(name)) {
     throw InputError("the link name {} must be ASCII without quotes, backslashes or asterisks",
                      quote_text(name));
   }
@@ -60,7 +56,13 @@ void change_settings(const std::function<void(Settings&)>& edit) {
   Settings previous = store.load_settings();
   Settings settings = previous;
   edit(settings);
-  store.save_settings(settings);
+  try {
+    host.check_conflicts(previous, settings);
+    store.save_settings(settings);
+  } catch (const std::exception&) {
+    if (!was_set_up) store.remove_directory();
+    throw;
+  }
   try {
     host.apply_settings();
   } catch (const std::exception&) {

@@ -6,10 +6,9 @@
 #include <linux/netfilter/nfnetlink.h>
 #include <nftables/libnftables.h>
 
-#include <mutex>
-
 #include "alliance/node_ports.h"
 #include "gateway/constants.h"
+#include "gateway/firewall_probe.h"
 #include "gateway/sysctls.h"
 #include "net/ip_packet.h"
 #include "net/packet_fields.h"
@@ -46,13 +45,28 @@ table {ip} zanmere {{
   }}
   chain from_router_sockets {{
     {ip} saddr . udp sport {udp_endpoints} accept
-    meta skuid {router_user} udp sport {ephemeral_ports} accept
+    # Other programs may have the router's user, so a datagram must also look like a tagged one.
+    meta skuid {router_user} udp sport {ephemeral_ports} udp dport {peer_ports} \
+      @th,64,8 & {type_mask} == {data_type} accept
     # Anyone can provoke a reset or a SYN-ACK, and `update` fails once the set has 65,535 entries.
     tcp sport {control_ports} tcp flags & rst == 0 tcp flags & (syn | ack) != syn | ack \
       update @control_connections {{ {ip} daddr . tcp dport . tcp sport }} accept
   }}
   chain admit {{
     meta mark set meta mark | {admit_mark} accept
+  }}
+
+  # Reassembly ignores the input link, so it would join a fragment that the router has not seen with
+  # validated ones. Connection tracking reassembles at priority -400, except untracked fragments.
+  chain before_reassembly {{
+    type filter hook prerouting priority -450
+    {is_fragment} iif != {{ "lo", {inside_device}, {upstream_device} }} goto separate_fragments
+  }}
+  chain separate_fragments {{
+    iifname {inside_links} fib saddr oifname {inside_links} accept
+    iifname {upstream_links} {ip} daddr {validated} notrack accept
+    iifname != {inside_links} {ip} daddr {guarded} counter drop
+    fib daddr type != {{ local, broadcast, multicast }} notrack
   }}
 
   chain prerouting {{
@@ -111,6 +125,8 @@ table {ip} zanmere {{
     type filter hook forward priority mangle
     # The router has validated only the outer header of a packet that the host has decrypted since.
     iif {inside_device} meta ipsec exists counter drop
+    # With br_netfilter, frames between the ports of one bridge pass this hook too.
+    iifname . oifname {bridge_pairs} accept
     tcp flags syn jump clamp_segment_size
     iif {inside_device} meta mark set meta mark & {other_marks} counter name entered accept
     iif {upstream_device} counter name entered accept
@@ -121,11 +137,15 @@ table {ip} zanmere {{
   }}
   chain after_forward {{
     type filter hook forward priority 2147483647
+    iifname . oifname {bridge_pairs} accept
     counter name passed
+    udp sport {probe_port} @th,64,32 {probe_payload} drop
   }}
   # Spares TCP between members a Packet Too Big, which a subscriber's firewall may drop. A delivered
   # SYN came with a tag unless it has just arrived natively. A wrong guess loses no packet.
   chain clamp_segment_size {{
+    # The MAC of TCP-AO covers the other options.
+    tcp option 29 exists return
     oif {upstream_device} update @native_tcp_peers {{ {ip} saddr }}
     iif {inside_device} {ip} saddr != @native_tcp_peers tcp option maxseg size set {segment_size}
   }}
@@ -137,6 +157,7 @@ struct FamilySyntax {
   const char* address_type;
   const char* link_scope;
   const char* icmp_errors;
+  const char* is_fragment;
   /// Also the next hop that `dup` needs and a TUN device ignores.
   const char* unused_address;
   std::uint32_t tcp_header_size;
@@ -144,9 +165,16 @@ struct FamilySyntax {
 
 FamilySyntax get_syntax(Family family) {
   if (family == Family::kIpv6)
-    return {"ip6", "ipv6_addr", "{ fe80::/10, ff00::/8 }", "icmpv6 type 1-4", "100::", 60};
-  return {"ip",        "ipv4_addr", "{ 224.0.0.0/4, 255.255.255.255 }", "icmp type { 3, 11, 12 }",
-          "192.0.0.8", 40};
+    return {
+        "ip6",   "ipv6_addr", "{ fe80::/10, ff00::/8 }", "icmpv6 type 1-4", "exthdr frag exists",
+        "100::", 60};
+  return {"ip",
+          "ipv4_addr",
+          "{ 224.0.0.0/4, 255.255.255.255 }",
+          "icmp type { 3, 11, 12 }",
+          "ip frag-off & 0x3fff != 0",
+          "192.0.0.8",
+          40};
 }
 
 Family get_family(const Address& address) { return address.family; }
@@ -175,6 +203,26 @@ std::string format_set(const std::set<std::string>& links) {
   return links.empty() ? R"({ "/" })" : fmt::format(R"({{ "{}" }})", fmt::join(links, R"(", ")"));
 }
 
+/// Omits a bridge that has a listed link as a port, because its frames would bypass the router.
+std::string format_bridge_pairs(const Settings& settings, const Links& links) {
+  std::set<int> excluded_indices;
+  for (const std::string& name : list_transit_links(settings)) {
+    if (links.contains(name)) excluded_indices.insert(links.at(name).master_index);
+  }
+  std::string pairs = R"("/" . "/")";
+  for (const auto& [name, link] : links) {
+    if (link.is_bridge && !excluded_indices.contains(link.index) && is_supported_link_name(name))
+      pairs += fmt::format(R"(, "{0}" . "{0}")", name);
+  }
+  return "{ " + pairs + " }";
+}
+
+/// A router of release 0.3.0 reports no ports.
+std::string format_peer_ports(const RouterReport& router) {
+  if (router.peer_ports.empty()) return "1-65535";
+  return fmt::format("{{ {} }}", fmt::join(router.peer_ports, ", "));
+}
+
 std::string format_mark_statement(bool is_needed, std::uint32_t mark) {
   return is_needed ? fmt::format("meta mark set meta mark | {}", mark) : "";
 }
@@ -185,11 +233,15 @@ struct CommandResult {
   std::string text;
 };
 
+/// Throws `std::system_error` if libnftables could not open its sockets. It would end the process.
+void require_free_descriptors() {
+  const std::array sockets{NetlinkSocket(NETLINK_NETFILTER), NetlinkSocket(NETLINK_ROUTE),
+                           NetlinkSocket(NETLINK_ROUTE)};
+}
+
 /// Each call has a new context, because a context caches the kernel's tables and link names.
 CommandResult run_commands(const std::string& commands) {
-  // The contexts of libnftables share global variables.
-  static std::mutex mutex;
-  const std::lock_guard lock(mutex);
+  require_free_descriptors();
   const std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> context(nft_ctx_new(NFT_CTX_DEFAULT),
                                                              nft_ctx_free);
   nft_ctx_output_set_flags(context.get(), NFT_CTX_OUTPUT_STATELESS | NFT_CTX_OUTPUT_TERSE);
@@ -229,6 +281,12 @@ std::string list_tables() {
 
 }  // namespace
 
+bool is_supported_link_name(const std::string& name) {
+  return std::ranges::all_of(name, [](unsigned char character) {
+    return std::isgraph(character) != 0 && std::strchr("\"\\*", character) == nullptr;
+  });
+}
+
 std::string format_firewall_table(Family family, const Settings& settings, const Links& links,
                                   const HostAddresses& addresses, bool marks_router_output) {
   using namespace fmt::literals;
@@ -266,13 +324,10 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "mark_for_policies"_a = format_mark_statement(marks_router_output, kAdmitMark),
       "withdrawn_links"_a = format_set(withdrawn_links), "bgp_port"_a = kBgpPort,
       "routing_ports"_a = fmt::format("{}", fmt::join(kRoutingUdpPorts, ", ")),
-      "segment_size"_a = inner_mtu - syntax.tcp_header_size);
-}
-
-void block_routing_sessions(const std::set<std::string>& links) {
-  run_commands(format_for_families(
-      "flush set {0} zanmere blocked_links\nadd element {0} zanmere blocked_links {1}\n",
-      format_set(links)));
+      "is_fragment"_a = syntax.is_fragment, "bridge_pairs"_a = format_bridge_pairs(settings, links),
+      "peer_ports"_a = format_peer_ports(settings.router), "type_mask"_a = kDatagramTypeMask,
+      "data_type"_a = static_cast<int>(DatagramType::kData), "probe_port"_a = kProbePort,
+      "probe_payload"_a = kProbePayload, "segment_size"_a = inner_mtu - syntax.tcp_header_size);
 }
 
 void Firewall::load_tables(const std::string& tables) {
@@ -283,6 +338,7 @@ void Firewall::load_tables(const std::string& tables) {
     return;
   }
   replace_tables(tables);
+  counts_ = {};
   changes_.insert("the nftables tables");
   listing_ = list_tables();
   verified_generation_ = read_generation();
@@ -290,12 +346,15 @@ void Firewall::load_tables(const std::string& tables) {
   loaded_tables_ = verified_generation_ == generation + 1 ? tables : "";
 }
 
-bool Firewall::is_traffic_blocked() {
-  constexpr std::uint64_t kMinDropCount = 10;
-  const std::uint64_t entered_count = read_counter("entered");
-  const Progress progress{read_counter("passed"), verified_generation_};
-  if (std::exchange(progress_, progress) != progress) entered_count_at_progress_ = entered_count;
-  return entered_count >= entered_count_at_progress_ + kMinDropCount;
+ForwardCounts Firewall::take_new_counts() {
+  const ForwardCounts previous =
+      std::exchange(counts_, {read_counter("entered"), read_counter("passed")});
+  // Another program may have reset the counters.
+  if (counts_.entered_count < previous.entered_count ||
+      counts_.passed_count < previous.passed_count)
+    return counts_;
+  return {counts_.entered_count - previous.entered_count,
+          counts_.passed_count - previous.passed_count};
 }
 
 std::uint64_t Firewall::read_counter(const std::string& name) {

@@ -4,16 +4,20 @@
 
 namespace zanmere::gateway {
 
+/// Returns whether nftables can name the link. It has no escapes in strings.
+[[nodiscard]] bool is_supported_link_name(const std::string& name);
+
 /// Returns the nftables table "zanmere" of `family`. Requires both devices in `links`. With
 /// `marks_router_output`, every packet from the devices gets `kAdmitMark`.
 [[nodiscard]] std::string format_firewall_table(Family family, const Settings& settings,
                                                 const Links& links, const HostAddresses& addresses,
                                                 bool marks_router_output);
 
-/// Blocks the host's routing sessions on exactly `links`, until the next call or until the tables
-/// are replaced. It makes no routing netlink request, so it does not wait for the kernel's RTNL
-/// lock. It does nothing if the tables are absent. Thread-safe.
-void block_routing_sessions(const std::set<std::string>& links);
+/// The forwarded packets before and after the chains of other programs.
+struct ForwardCounts {
+  std::uint64_t entered_count = 0;
+  std::uint64_t passed_count = 0;
+};
 
 /// The kernel's nftables tables named "zanmere".
 class Firewall {
@@ -25,14 +29,10 @@ class Firewall {
   void load_tables(const std::string& tables);
   void delete_tables();
 
-  /// Returns whether other programs' chains have dropped several forwarded packets, and passed
-  /// none, since the last change of any table. Requires that `load_tables` has just succeeded.
-  [[nodiscard]] bool is_traffic_blocked();
+  /// Returns the counts since the previous call. Requires that `load_tables` has just succeeded.
+  [[nodiscard]] ForwardCounts take_new_counts();
 
  private:
-  /// The count of passed packets, and the generation.
-  using Progress = std::pair<std::uint64_t, std::uint32_t>;
-
   std::uint64_t read_counter(const std::string& name);
   /// Returns a counter of the transactions of all programs.
   std::uint32_t read_generation();
@@ -43,8 +43,8 @@ class Firewall {
   /// How the kernel lists `loaded_tables_`, and the last generation in which it did so.
   std::string listing_;
   std::uint32_t verified_generation_ = 0;
-  Progress progress_;
-  std::uint64_t entered_count_at_progress_ = 0;
+  /// The values of the counters at the last `take_new_counts`.
+  ForwardCounts counts_;
 };
 
 }  // namespace zanmere::gateway

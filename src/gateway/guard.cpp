@@ -11,7 +11,10 @@ namespace {
 /// The kernel applies only the matching policy with the lowest number. The gateway's allowing
 /// policies have the highest, so that they override none of the host's.
 constexpr std::uint32_t kAllowPriority = UINT32_MAX;
-constexpr std::uint32_t kBlockPriority = 7301;
+/// The blocks match no packet with `kAdmitMark`, so the host's policies still apply to those.
+constexpr std::uint32_t kBlockPriority = 0;
+/// Releases up to 0.3.0 leave policies with this priority.
+constexpr std::uint32_t kObsoletePriority = 7301;
 constexpr const char* kSubject = "the XFRM policies";
 
 /// By default it lets packets be forwarded into a device or, if `device_index` is 0, with
@@ -24,18 +27,22 @@ struct Policy {
   auto operator<=>(const Policy&) const = default;
 };
 
+Address get_destination(const xfrm_selector& selector) {
+  return load_address(from_socket_family(selector.family),
+                      reinterpret_cast<const std::uint8_t*>(&selector.daddr));
+}
+
 /// Returns nothing for a policy of another program.
 std::optional<Policy> parse_own_policy(const NetlinkMessage& entry) {
   const auto [header, attributes] = entry.parse_payload<xfrm_userpolicy_info>();
   const bool allows_device = header.sel.ifindex != 0 && header.dir == XFRM_POLICY_FWD &&
                              header.action == XFRM_POLICY_ALLOW && !attributes.contains(XFRMA_TMPL);
-  if ((header.priority != kAllowPriority && header.priority != kBlockPriority) ||
-      (!allows_device && attributes.get_value<xfrm_mark>(XFRMA_MARK).m != kAdmitMark)) {
-    return std::nullopt;
-  }
-  return Policy{load_address(header.sel.family == AF_INET ? Family::kIpv4 : Family::kIpv6,
-                             reinterpret_cast<const std::uint8_t*>(&header.sel.daddr)),
-                header.sel.ifindex, header.priority};
+  const bool tests_mark = attributes.get_value<xfrm_mark>(XFRMA_MARK).m == kAdmitMark;
+  const bool is_own = header.priority == kAllowPriority || header.priority == kObsoletePriority
+                          ? allows_device || tests_mark
+                          : header.priority == kBlockPriority && tests_mark;
+  if (!is_own) return std::nullopt;
+  return Policy{get_destination(header.sel), header.sel.ifindex, header.priority};
 }
 
 std::vector<NetlinkMessage> list_policies(NetlinkSocket& socket) {
@@ -97,6 +104,27 @@ bool has_host_policies(NetlinkSocket& socket) {
   };
   return read_default_policy(socket).in == XFRM_USERPOLICY_BLOCK ||
          std::ranges::any_of(list_policies(socket), is_host_policy);
+}
+
+std::string find_policy_conflict(NetlinkSocket& socket, const HostAddresses& addresses) {
+  for (const NetlinkMessage& entry : list_policies(socket)) {
+    const auto [header, attributes] = entry.parse_payload<xfrm_userpolicy_info>();
+    if (header.dir != XFRM_POLICY_IN || header.priority != kBlockPriority ||
+        header.action != XFRM_POLICY_ALLOW || attributes.contains(XFRMA_TMPL) ||
+        attributes.contains(XFRMA_IF_ID))
+      continue;
+    const Address destination = get_destination(header.sel);
+    for (const Address& address : addresses.guarded) {
+      const unsigned length = header.sel.prefixlen_d;
+      if (address.family == destination.family &&
+          (length == 0 ||
+           (address.value ^ destination.value) >> (get_bit_count(address.family) - length) == 0)) {
+        return "an IPsec policy with priority 0 allows cleartext for " + to_string(address) +
+               "; give it a priority above 0";
+      }
+    }
+  }
+  return {};
 }
 
 void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked) {

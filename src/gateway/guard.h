@@ -18,6 +18,11 @@ void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked);
 /// pass the default policy by `kAdmitMark`.
 [[nodiscard]] bool has_host_policies(NetlinkSocket& socket);
 
+/// Returns why a policy of the host can override the block of a guarded address, or an empty
+/// string.
+[[nodiscard]] std::string find_policy_conflict(NetlinkSocket& socket,
+                                               const HostAddresses& addresses);
+
 /// Lets packets be forwarded into the devices, and blocks those to a guarded address unless they
 /// have `kAdmitMark`. With `marks_router_output`, that mark also lets a packet be forwarded.
 /// Requires both devices in `links`.

@@ -4,8 +4,10 @@
 
 #include <thread>
 
+#include "base/error.h"
 #include "gateway/constants.h"
 #include "gateway/guard.h"
+#include "gateway/route_lookup.h"
 #include "gateway/routing.h"
 #include "gateway/sysctls.h"
 #include "gateway/withdrawal.h"
@@ -52,7 +54,7 @@ std::string find_link_fault(const Settings& settings, const Links& links) {
 
 }  // namespace
 
-HostStatus Host::apply_settings() {
+HostStatus Host::apply_settings(bool ignores_route_copies) {
   Settings settings = store_.load_settings();
   if (settings.inside_links.empty()) return {.fault = "zanmere-gateway has been given no links"};
 
@@ -84,9 +86,30 @@ HostStatus Host::apply_settings() {
   if (needs_mark) sysctls.configure_policy_exemptions(false);
   block_forwarding();
   sysctls.enable_forwarding();
-  if (firewall_.is_traffic_blocked())
+  if (auto fault = find_policy_conflict(xfrm_socket_, addresses); !fault.empty())
+    status.fault = std::move(fault);
+  status.routes = survey_routes(route_socket_, settings, links, ignores_route_copies);
+  if (firewall_probe_.is_traffic_blocked(firewall_, settings.router, links))
     status.fault = "the host's firewall drops every forwarded packet";
   return status;
+}
+
+void Host::check_conflicts(const Settings& previous, const Settings& settings) {
+  // At a boot, a refusal would keep the router from starting. The conflict is a fault then.
+  if (!is_forwarding_enabled() ||
+      (previous.inside_links.empty() && is_forwarding_blocked(xfrm_socket_)))
+    return;
+  const Links links = list_links(route_socket_);
+  const auto find_conflict = [&](const Settings& candidate) {
+    for (const Family family : list_kernel_families()) {
+      if (auto conflict = find_rule_conflict(route_socket_, family, candidate); !conflict.empty())
+        return conflict;
+    }
+    return find_policy_conflict(xfrm_socket_, classify_addresses(route_socket_, links, candidate));
+  };
+  if (const std::string conflict = find_conflict(settings);
+      !conflict.empty() && (previous.inside_links.empty() || find_conflict(previous).empty()))
+    throw InputError("{}", conflict);
 }
 
 void Host::block_forwarding() { set_forwarding_blocked(xfrm_socket_, true); }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/firewall.h"
+#include "gateway/firewall_probe.h"
 
 namespace zanmere::gateway {
 
@@ -14,8 +14,12 @@ class Host {
   void block_forwarding();
 
   /// Changes whatever differs from the stored settings. No step lets a packet bypass the router
-  /// that could not before.
-  HostStatus apply_settings();
+  /// that could not before. `ignores_route_copies` is for `survey_routes`.
+  HostStatus apply_settings(bool ignores_route_copies = false);
+
+  /// Throws `InputError` if a change from `previous` to `settings` would conflict with the host's
+  /// own rules or policies, and thereby disturb traffic that the host forwards now.
+  void check_conflicts(const Settings& previous, const Settings& settings);
 
   /// Removes everything that `apply_settings` has added, and the store.
   void undo_settings();
@@ -32,6 +36,7 @@ class Host {
   NetlinkSocket route_socket_{NETLINK_ROUTE, &changes_};
   NetlinkSocket xfrm_socket_{NETLINK_XFRM, &changes_};
   Firewall firewall_{changes_};
+  FirewallProbe firewall_probe_;
 };
 
 }  // namespace zanmere::gateway

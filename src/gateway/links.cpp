@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "gateway/constants.h"
 #include "gateway/sysctls.h"
+#include "net/range_set.h"
 
 namespace zanmere::gateway {
 namespace {
@@ -18,17 +19,47 @@ namespace {
 constexpr const char* kDeviceAlias = "zanmere-gateway";
 constexpr std::uint32_t kQueueLength = 4096;
 
-void create_device(const std::string& name, std::uint32_t user_id) {
-  const std::string context = "cannot create the TUN device " + name;
-  const FileDescriptor queue(
-      check_system_call(open("/dev/net/tun", O_RDWR | O_CLOEXEC), context.c_str()));
+FileDescriptor open_queue(const std::string& name, int flags, const std::string& context) {
+  FileDescriptor queue(
+      check_system_call(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), context.c_str()));
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
   request.ifr_flags =
-      static_cast<short>(IFF_TUN | IFF_NO_PI | IFF_MULTI_QUEUE | IFF_VNET_HDR | IFF_TUN_EXCL);
+      static_cast<short>(IFF_TUN | IFF_NO_PI | IFF_MULTI_QUEUE | IFF_VNET_HDR | flags);
   check_system_call(ioctl(queue.get(), TUNSETIFF, &request), context.c_str());
+  return queue;
+}
+
+void create_device(const std::string& name, std::uint32_t user_id) {
+  const std::string context = "cannot create the TUN device " + name;
+  const FileDescriptor queue = open_queue(name, IFF_TUN_EXCL, context);
   check_system_call(ioctl(queue.get(), TUNSETOWNER, std::uintptr_t{user_id}), context.c_str());
   check_system_call(ioctl(queue.get(), TUNSETPERSIST, 1UL), context.c_str());
+}
+
+struct AddressEntry {
+  int link_index = 0;
+  Address address;
+  NetlinkMessage message;
+};
+
+/// Selects addresses by value, because the scope of an IPv4 address does not limit who reaches it.
+std::vector<AddressEntry> list_global_addresses(NetlinkSocket& socket) {
+  static const RangeSet local_ranges(
+      std::vector{parse_prefix("127.0.0.0/8"), parse_prefix("169.254.0.0/16"),
+                  parse_prefix("::1/128"), parse_prefix("fe80::/10")});
+  std::vector<AddressEntry> entries;
+  for (const auto& entry : socket.list_entries({RTM_GETADDR, ifaddrmsg{}}, "the addresses")) {
+    const auto [header, attributes] = entry.parse_payload<ifaddrmsg>();
+    if (header.ifa_family != AF_INET && header.ifa_family != AF_INET6) continue;
+    // On a point-to-point link, IFA_ADDRESS is the peer's.
+    const Address address =
+        attributes.get_address(attributes.contains(IFA_LOCAL) ? IFA_LOCAL : IFA_ADDRESS,
+                               from_socket_family(header.ifa_family));
+    if (!local_ranges.contains(address))
+      entries.push_back({static_cast<int>(header.ifa_index), address, entry});
+  }
+  return entries;
 }
 
 void configure_device(NetlinkSocket& socket, const std::string& name, std::uint32_t mtu) {
@@ -61,7 +92,8 @@ Links list_links(NetlinkSocket& socket) {
               .is_up = (header.ifi_flags & IFF_UP) != 0,
               .has_carrier = (header.ifi_flags & IFF_LOWER_UP) != 0,
               .is_loopback = (header.ifi_flags & IFF_LOOPBACK) != 0 || kind == "dummy",
-              .has_master = attributes.contains(IFLA_MASTER),
+              .is_bridge = kind == "bridge",
+              .master_index = attributes.get_value<int>(IFLA_MASTER),
               .mtu = attributes.get_value(IFLA_MTU),
               .alias = attributes.get_string(IFLA_IFALIAS)};
     const NetlinkAttributes tun = type.get_nested(IFLA_INFO_DATA);
@@ -82,19 +114,19 @@ std::set<std::string> list_transit_links(const Settings& settings) {
   return links;
 }
 
+std::set<int> find_link_indices(const Links& links, const std::set<std::string>& names) {
+  std::set<int> indices;
+  for (const std::string& name : names) {
+    if (links.contains(name)) indices.insert(links.at(name).index);
+  }
+  return indices;
+}
+
 HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
                                  const Settings& settings) {
   std::map<int, std::vector<Address>> addresses_by_index;
-  for (const auto& entry : socket.list_entries({RTM_GETADDR, ifaddrmsg{}}, "the addresses")) {
-    const auto [header, attributes] = entry.parse_payload<ifaddrmsg>();
-    if (header.ifa_family != AF_INET && header.ifa_family != AF_INET6) continue;
-    if (header.ifa_scope >= RT_SCOPE_LINK) continue;
-    // On a point-to-point link, IFA_ADDRESS is the peer's.
-    const Address address =
-        attributes.get_address(attributes.contains(IFA_LOCAL) ? IFA_LOCAL : IFA_ADDRESS,
-                               header.ifa_family == AF_INET ? Family::kIpv4 : Family::kIpv6);
-    addresses_by_index[header.ifa_index].push_back(address);
-  }
+  for (const AddressEntry& entry : list_global_addresses(socket))
+    addresses_by_index[entry.link_index].push_back(entry.address);
 
   std::set<Address> upstream;
   for (const auto& [name, link] : links) {
@@ -117,6 +149,15 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
   return result;
 }
 
+FileDescriptor open_detached_queue(const std::string& device) {
+  const std::string context = "cannot open the TUN device " + device;
+  FileDescriptor queue = open_queue(device, 0, context);
+  ifreq request{};
+  request.ifr_flags = IFF_DETACH_QUEUE;
+  check_system_call(ioctl(queue.get(), TUNSETQUEUE, &request), context.c_str());
+  return queue;
+}
+
 void configure_devices(NetlinkSocket& socket, Links& links, std::uint32_t user_id,
                        std::uint32_t mtu) {
   delete_devices(socket, links, user_id);
@@ -126,11 +167,18 @@ void configure_devices(NetlinkSocket& socket, Links& links, std::uint32_t user_i
     } else if (const Link& link = links.at(name); !link.tun_owner) {
       throw InputError("the link {} exists and is not a multi-queue TUN device with an owner",
                        name);
-    } else if (link.is_up && link.mtu == mtu && link.alias == kDeviceAlias && !link.has_master) {
+    } else if (link.is_up && link.mtu == mtu && link.alias == kDeviceAlias &&
+               link.master_index == 0) {
       continue;
     }
     configure_device(socket, name, mtu);
     links = list_links(socket);
+  }
+  // Release 0.2.0 gave the inside device addresses. `disable_policy` would exempt them from the
+  // XFRM blocks.
+  for (const AddressEntry& entry : list_global_addresses(socket)) {
+    if (entry.link_index == links.at(kInsideDevice).index)
+      socket.delete_entry(entry.message, RTM_DELADDR, "the addresses of the inside device");
   }
 }
 

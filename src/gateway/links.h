@@ -15,8 +15,9 @@ struct Link {
   bool has_carrier = false;
   /// Whether it is `lo` or a dummy link, which only holds addresses.
   bool is_loopback = false;
-  /// Whether it is a port of a bridge, bond or VRF, which receives its packets.
-  bool has_master = false;
+  bool is_bridge = false;
+  /// The bridge, bond or VRF of which it is a port, and which receives its packets, or 0.
+  int master_index = 0;
   std::uint32_t mtu = 0;
   std::string alias;
   /// Absent unless it is a multi-queue TUN device with an owner.
@@ -31,6 +32,10 @@ using Links = std::map<std::string, Link>;
 
 /// Returns the names of the inside links, the upstream links and the two devices.
 [[nodiscard]] std::set<std::string> list_transit_links(const Settings& settings);
+
+/// Returns the indices of those of `names` that exist.
+[[nodiscard]] std::set<int> find_link_indices(const Links& links,
+                                              const std::set<std::string>& names);
 
 /// The host's global addresses, by how their packets are treated.
 struct HostAddresses {
@@ -47,7 +52,11 @@ struct HostAddresses {
 [[nodiscard]] HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
                                                const Settings& settings);
 
-/// Makes both TUN devices exist for `user_id`, with `mtu`, and be up. Updates `links`.
+/// Returns a descriptor through which packets enter the kernel from `device`. It receives none.
+[[nodiscard]] FileDescriptor open_detached_queue(const std::string& device);
+
+/// Makes both TUN devices exist for `user_id`, with `mtu` and no address, and be up. Updates
+/// `links`.
 void configure_devices(NetlinkSocket& socket, Links& links, std::uint32_t user_id,
                        std::uint32_t mtu);
 /// Deletes the devices, unless they have their names and `kept_owner`. Updates `links`.

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "net/address.h"
+#include "net/route_survey.h"
 
 // What a router and the watcher of its host tell each other, and its JSON form.
 
@@ -19,6 +20,7 @@ inline void from_json(const nlohmann::json& json, Prefix& prefix) {
   prefix = parse_prefix(json.get<std::string>());
 }
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RouteCounts, sample_count, inside_count, unrouted_count)
 
 }  // namespace zanmere
 
@@ -37,12 +39,17 @@ struct RouterReport {
   /// The hosts that the router must still reach while it is withdrawn from routing.
   std::set<Address> replica_addresses;
   std::set<Address> peer_addresses;
+  /// The UDP ports to which the router sends tagged datagrams.
+  std::set<std::uint16_t> peer_ports;
+  /// Addresses that are spread over the member's prefixes.
+  std::vector<Address> sample_addresses;
 
   bool operator==(const RouterReport&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RouterReport, user_id, udp_endpoints,
                                                 unprotected_addresses, interior_prefixes,
-                                                has_siblings, replica_addresses, peer_addresses)
+                                                has_siblings, replica_addresses, peer_addresses,
+                                                peer_ports, sample_addresses)
 
 /// What a router's heartbeat asks of its host. A silent router counts as failed.
 enum class RoutingRequest : std::uint8_t { kAnnounce, kWithdrawPlanned, kWithdrawFailed };
@@ -57,7 +64,10 @@ struct HostStatus {
   std::set<Address> addresses;
   /// Whether the host still waits for the BGP sessions that a withdrawal has ended.
   bool is_awaiting_sessions = false;
+  /// For `RouterReport::sample_addresses`.
+  RouteSurvey routes;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostStatus, fault, addresses, is_awaiting_sessions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostStatus, fault, addresses, is_awaiting_sessions,
+                                                routes)
 
 }  // namespace zanmere::gateway

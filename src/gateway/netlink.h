@@ -17,6 +17,10 @@ namespace zanmere::gateway {
   return family == Family::kIpv4 ? AF_INET : AF_INET6;
 }
 
+[[nodiscard]] constexpr Family from_socket_family(int family) noexcept {
+  return family == AF_INET ? Family::kIpv4 : Family::kIpv6;
+}
+
 /// Names of the parts of the configuration that had to be changed.
 using Changes = std::set<std::string>;
 
@@ -63,6 +67,14 @@ class NetlinkMessage {
   void add_payload(std::uint16_t type, std::string_view payload);
   void add_string(std::uint16_t type, const std::string& value);
   void add_address(std::uint16_t type, const Address& address);
+
+  /// Adds an attribute that contains those which `add_attributes()` adds.
+  void add_nested(std::uint16_t type, const auto& add_attributes) {
+    const std::size_t offset = buffer_.size();
+    add_payload(type | NLA_F_NESTED, "");
+    add_attributes();
+    mnl_attr_nest_end(get(), reinterpret_cast<nlattr*>(&buffer_[offset]));
+  }
 
   /// Returns the header and the attributes of a received message.
   template <typename Header>

@@ -79,6 +79,31 @@ std::uint32_t choose_priority(const std::vector<NetlinkMessage>& entries) {
   return std::max(priority, local_priority.value_or(0));
 }
 
+/// A packet returns from the router on a device, where a rule for its input link no longer matches.
+std::string describe_input_link_rule(const std::vector<NetlinkMessage>& entries,
+                                     const Settings& settings) {
+  std::vector<Rule> rules;
+  std::ranges::transform(entries, std::back_inserter(rules), parse_rule);
+  const std::uint32_t priority = choose_priority(entries);
+  for (const Rule& rule : rules) {
+    const bool is_upstream = settings.upstream_links.contains(rule.input_link);
+    if (rule.is_own() || rule.table == RT_TABLE_LOCAL || rule.priority < priority ||
+        (!is_upstream && !settings.inside_links.contains(rule.input_link)))
+      continue;
+    const char* device = is_upstream ? kInsideDevice : kUpstreamDevice;
+    const auto is_counterpart = [&](const Rule& other) {
+      return other.input_link == device && other.action == rule.action && other.table == rule.table;
+    };
+    if (std::ranges::none_of(rules, is_counterpart)) {
+      return fmt::format(
+          "the routing rule with priority {} and iif {} misses the packets that return from the "
+          "router; add the same rule with iif {}",
+          rule.priority, rule.input_link, device);
+    }
+  }
+  return {};
+}
+
 /// Adds before it deletes, so that moving the rules loses no packet.
 void set_rules(NetlinkSocket& socket, Family family, const std::vector<NetlinkMessage>& entries,
                std::set<Rule> expected) {
@@ -141,7 +166,7 @@ std::string configure_routing(NetlinkSocket& socket, Family family, const Settin
     if (mask != 0) rules.insert(Rule{priority, kInsideTable, link, "", mask, mask});
   }
 
-  std::string fault;
+  std::string fault = describe_input_link_rule(entries, settings);
   bool has_local_rule = false;
   bool has_forwarding_rule = false;
   for (const NetlinkMessage& entry : entries) {
@@ -159,6 +184,10 @@ std::string configure_routing(NetlinkSocket& socket, Family family, const Settin
   if (!has_forwarding_rule) rules.insert(Rule{kMainRulePriority, RT_TABLE_MAIN});
   set_rules(socket, family, entries, std::move(rules));
   return fault;
+}
+
+std::string find_rule_conflict(NetlinkSocket& socket, Family family, const Settings& settings) {
+  return describe_input_link_rule(list_rules(socket, family), settings);
 }
 
 void remove_routing(NetlinkSocket& socket, Family family) {

@@ -13,4 +13,8 @@ namespace zanmere::gateway {
 
 void remove_routing(NetlinkSocket& socket, Family family);
 
+/// Returns why a rule of the host would no longer apply with `settings`, or an empty string.
+[[nodiscard]] std::string find_rule_conflict(NetlinkSocket& socket, Family family,
+                                             const Settings& settings);
+
 }  // namespace zanmere::gateway

@@ -5,6 +5,8 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include "platform/log.h"
+
 namespace zanmere::gateway {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, inside_links, upstream_links,
@@ -36,11 +38,31 @@ void SettingsStore::unlock() { flock(lock_file_.get(), LOCK_UN); }
 
 Settings SettingsStore::load_settings() const {
   if (!exists(directory_ / kSettingsFile)) return {};
-  return nlohmann::json::parse(read_file(directory_ / kSettingsFile));
+  Settings settings = nlohmann::json::parse(read_file(directory_ / kSettingsFile));
+  if (retained_) {
+    settings.router = retained_->router;
+    settings.original_sysctls.merge(SysctlValues(retained_->original_sysctls));
+    settings.routing_state = retained_->routing_state;
+    settings.bgp_connection_count = retained_->bgp_connection_count;
+  } else if (lseek(lock_file_.get(), 0, SEEK_END) > 0) {
+    // An old report must exempt no address from validation.
+    settings.router.unprotected_addresses.clear();
+    settings.router.interior_prefixes.clear();
+  }
+  return settings;
 }
 
 void SettingsStore::save_settings(const Settings& settings) {
   write_file(directory_ / kSettingsFile, nlohmann::json(settings).dump(2), Durability::kBuffered);
+  check_system_call(ftruncate(lock_file_.get(), 0), "ftruncate");
+  retained_.reset();
+}
+
+void SettingsStore::save_or_retain_settings(const Settings& settings) try {
+  save_settings(settings);
+} catch (const std::system_error& error) {
+  if (!std::exchange(retained_, settings)) log_warning(error.what());
+  std::ignore = ftruncate(lock_file_.get(), 1);
 }
 
 void SettingsStore::remove_directory() { remove_all(directory_); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "gateway/messages.h"
 #include "platform/file_descriptor.h"
@@ -49,6 +50,10 @@ class SettingsStore {
   /// Returns the defaults if nothing has been saved.
   [[nodiscard]] Settings load_settings() const;
   void save_settings(const Settings& settings);
+  /// For a change of the fields from `router` on, which must take effect even if /run is full. If
+  /// the write fails, this object retains them, and its `load_settings` returns them.
+  void save_or_retain_settings(const Settings& settings);
+  [[nodiscard]] bool has_retained_settings() const { return retained_.has_value(); }
 
   void remove_directory();
   /// Returns whether any process has called `remove_directory` since this object was created.
@@ -56,7 +61,9 @@ class SettingsStore {
 
  private:
   Path directory_ = get_runtime_directory();
+  /// Its size is 1 while the saved settings are out of date. That size needs no free space.
   FileDescriptor lock_file_ = open_lock_file("settings.lock");
+  std::optional<Settings> retained_;
 };
 
 }  // namespace zanmere::gateway

@@ -2,7 +2,7 @@
 
 #include <poll.h>
 
-#include "gateway/firewall.h"
+#include "gateway/session_block.h"
 #include "platform/clock.h"
 #include "platform/log.h"
 
@@ -54,7 +54,7 @@ void StatusServer::serve_requests(const std::stop_token& stop_token) {
     if (router_.request == RoutingRequest::kWithdrawFailed) links = blockable_links_;
     lock.unlock();
 
-    if (links != blocked_links) block_routing_sessions(links);
+    if (links != blocked_links) block_routing_sessions(netfilter_socket_, links);
     blocked_links = links;
     if (has_changed) notifier_.notify();
   }

@@ -3,6 +3,7 @@
 #include <mutex>
 #include <thread>
 
+#include "gateway/netlink.h"
 #include "gateway/status_socket.h"
 #include "platform/notifier.h"
 
@@ -39,6 +40,7 @@ class StatusServer {
   void handle_message(const StatusSocket::Datagram& datagram);
 
   StatusSocket socket_{get_status_socket_path()};
+  NetlinkSocket netfilter_socket_{NETLINK_NETFILTER};
   Notifier notifier_;
   std::mutex mutex_;
   RouterState router_;

@@ -19,10 +19,20 @@ std::string make_name(int version, const std::string& link, std::string_view key
   return fmt::format("ipv{}/conf/{}/{}", version, link, key);
 }
 
+/// Throws unless the sysctl can be opened or is absent. A lack of file descriptors must not look
+/// like a kernel without IPv6.
+std::ifstream open_sysctl(const std::string& name) {
+  std::ifstream file(get_path(name));
+  if (const int error = errno; !file && error != ENOENT)
+    throw std::system_error(error, std::generic_category(),
+                            "cannot read " + get_path(name).string());
+  return file;
+}
+
 /// A sysctl is absent if its link or its IP version is.
 std::optional<int> read_sysctl(const std::string& name) {
   int value = 0;
-  if (std::ifstream(get_path(name)) >> value) return value;
+  if (open_sysctl(name) >> value) return value;
   return std::nullopt;
 }
 
@@ -45,7 +55,7 @@ std::vector<Family> list_kernel_families() {
 std::string read_ephemeral_ports() {
   int first_port = 0;
   int last_port = 0;
-  std::ifstream(get_path("ipv4/ip_local_port_range")) >> first_port >> last_port;
+  open_sysctl("ipv4/ip_local_port_range") >> first_port >> last_port;
   return fmt::format("{}-{}", first_port, last_port);
 }
 
@@ -59,16 +69,22 @@ SysctlEditor::SysctlEditor(const Links& links, Settings& settings, SettingsStore
   for (const auto& [name, link] : links) {
     if (!is_device_name(name)) host_links_.push_back(name);
   }
+  std::erase_if(settings.original_sysctls, [&](const auto& entry) {
+    const std::string link = Path(entry.first).parent_path().filename();
+    return !links.contains(link) && !read_sysctl(entry.first);
+  });
 }
 
 void SysctlEditor::distribute_reverse_path_filter() {
   const std::string common_name = make_name(4, "all", "rp_filter");
   const int common_value = read_sysctl(common_name).value_or(0);
   if (common_value == 0) return;
+  SysctlValues values;
   for (const std::string& link : host_links_) {
     const std::string name = make_name(4, link, "rp_filter");
-    if (read_sysctl(name) < common_value) set_value(name, common_value);
+    if (read_sysctl(name) < common_value) values[name] = common_value;
   }
+  set_values(std::move(values));
   set_value(common_name, 0);
 }
 
@@ -76,14 +92,16 @@ void SysctlEditor::keep_router_advertisements() {
   const SysctlValues& originals = settings_.original_sysctls;
   const bool was_off = originals.contains(kIpv6Forwarding) && originals.at(kIpv6Forwarding) == 0;
   if (!was_off && read_sysctl(kIpv6Forwarding) != 0) return;
+  SysctlValues values;
   for (const std::string& link : host_links_) {
     const std::string name = make_name(6, link, "accept_ra");
     if (settings_.inside_links.contains(link)) {
-      if (originals.contains(name) && read_sysctl(name) == 2) set_value(name, 1);
+      if (originals.contains(name) && read_sysctl(name) == 2) values[name] = 1;
     } else if (link != "default" && read_sysctl(name) == 1) {
-      set_value(name, 2);
+      values[name] = 2;
     }
   }
+  set_values(std::move(values));
 }
 
 void SysctlEditor::configure_policy_exemptions(bool are_devices_exempt) {
@@ -111,11 +129,12 @@ void SysctlEditor::enable_forwarding() {
   for (const auto& [version, name] : {std::pair(4, kIpv4Forwarding), {6, kIpv6Forwarding}}) {
     if (read_sysctl(name) != 0) continue;
     // The kernel overwrites these whenever the global value changes.
-    if (version == 4) save_original_value(make_name(4, "all", "accept_redirects"));
+    if (version == 4) record_original_value(make_name(4, "all", "accept_redirects"));
     for (const std::string& link : host_links_) {
       const std::string link_name = make_name(version, link, "forwarding");
-      if (read_sysctl(link_name) == 1) save_original_value(link_name);
+      if (read_sysctl(link_name) == 1) record_original_value(link_name);
     }
+    store_.save_or_retain_settings(settings_);
     set_value(name, 1);
   }
   for (const std::string& link : list_transit_links(settings_)) {
@@ -123,18 +142,22 @@ void SysctlEditor::enable_forwarding() {
   }
 }
 
-void SysctlEditor::save_original_value(const std::string& name) {
+bool SysctlEditor::record_original_value(const std::string& name) {
   const std::optional<int> value = read_sysctl(name);
-  if (value && settings_.original_sysctls.emplace(name, *value).second) {
-    store_.save_settings(settings_);
-  }
+  return value && settings_.original_sysctls.emplace(name, *value).second;
 }
 
-void SysctlEditor::set_value(const std::string& name, int value) {
-  if (read_sysctl(name).value_or(value) == value) return;
-  save_original_value(name);
-  write_sysctl(name, value);
-  changes_.insert("sysctl net/" + name);
+void SysctlEditor::set_values(SysctlValues values) {
+  std::erase_if(values, [](const auto& entry) {
+    return read_sysctl(entry.first).value_or(entry.second) == entry.second;
+  });
+  bool has_new_original = false;
+  for (const auto& [name, value] : values) has_new_original |= record_original_value(name);
+  if (has_new_original) store_.save_or_retain_settings(settings_);
+  for (const auto& [name, value] : values) {
+    write_sysctl(name, value);
+    changes_.insert("sysctl net/" + name);
+  }
 }
 
 bool is_forwarding_enabled() {

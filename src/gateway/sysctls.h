@@ -31,8 +31,11 @@ class SysctlEditor {
   void enable_forwarding();
 
  private:
-  void save_original_value(const std::string& name);
-  void set_value(const std::string& name, int value);
+  /// Returns whether `settings_` has changed.
+  bool record_original_value(const std::string& name);
+  /// Saves the settings at most once, because their size grows with the number of links.
+  void set_values(SysctlValues values);
+  void set_value(const std::string& name, int value) { set_values({{name, value}}); }
 
   Settings& settings_;
   SettingsStore& store_;

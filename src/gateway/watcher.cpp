@@ -45,15 +45,23 @@ class Watcher {
     for (const NetlinkSocket& socket : event_sockets_) socket.discard_notifications();
     const std::lock_guard lock(store_);
     if (store_.is_removed()) return false;
-    try {
-      host_.block_forwarding();
-      const Settings settings = update_settings();
-      status_ = host_.apply_settings();
-      blockable_links_.clear();
-      if (withdrawal_.is_prepared()) blockable_links_ = list_transit_links(settings);
-    } catch (const std::exception& error) {
-      status_.fault = error.what();
-    }
+    // No step depends on the success of an earlier one.
+    std::string first_error;
+    const auto run_step = [&](const auto& step) {
+      try {
+        step();
+      } catch (const std::exception& error) {
+        if (first_error.empty()) first_error = error.what();
+      }
+    };
+    const StatusServer::RouterState router = server_.take_router_state();
+    run_step([&] { host_.block_forwarding(); });
+    run_step([&] { store_report(router.report); });
+    run_step([&] { update_withdrawal(router.request); });
+    run_step([&] {
+      status_ = host_.apply_settings(withdrawal_.are_sessions_overdue(read_clocks().boot));
+    });
+    if (!first_error.empty()) status_.fault = first_error;
     server_.publish_status(status_, blockable_links_);
     if (const Changes changes = host_.take_changes(); !changes.empty())
       log_info(fmt::format("configured {}", fmt::join(changes, ", ")));
@@ -71,19 +79,24 @@ class Watcher {
   }
 
  private:
-  Settings update_settings() {
-    const auto [request, report] = server_.take_router_state();
-    const Settings previous = store_.load_settings();
-    check_system_call(chown(get_status_socket_path().c_str(), previous.user_id, -1),
+  void store_report(const std::optional<RouterReport>& report) {
+    Settings settings = store_.load_settings();
+    const bool has_changed = report && std::exchange(settings.router, *report) != *report;
+    if (has_changed || store_.has_retained_settings()) store_.save_or_retain_settings(settings);
+    check_system_call(chown(get_status_socket_path().c_str(), settings.user_id, -1),
                       "cannot give the status socket to the router's user");
+  }
+
+  void update_withdrawal(RoutingRequest request) {
+    const Settings previous = store_.load_settings();
     Settings settings = previous;
-    settings.router = report.value_or(previous.router);
     withdrawal_.update_state(settings, request != RoutingRequest::kAnnounce, read_clocks().boot);
-    if (settings != previous) store_.save_settings(settings);
+    if (settings != previous) store_.save_or_retain_settings(settings);
     if (settings.routing_state == RoutingState::kWithdrawn &&
         previous.routing_state != RoutingState::kWithdrawn)
       log_info("withdrew from routing");
-    return settings;
+    blockable_links_.clear();
+    if (withdrawal_.is_prepared()) blockable_links_ = list_transit_links(settings);
   }
 
   SettingsStore& store_;

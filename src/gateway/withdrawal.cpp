@@ -6,17 +6,16 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "gateway/route_lookup.h"
 #include "gateway/sysctls.h"
 #include "net/icmp_error.h"
+#include "net/range_set.h"
 
 namespace zanmere::gateway {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// Every other route to the same prefix precedes a copy. Routing daemons and systemd-networkd
-/// ignore the routes of the copies' protocol, `RTPROT_KERNEL`.
-constexpr std::uint32_t kCopyMetric = 4'290'007'301;
 constexpr const char* kCopiesSubject = "the copies of routes";
 /// Copying a full BGP table would delay the withdrawal by seconds.
 constexpr std::size_t kMaxCopyCountPerLink = 2000;
@@ -25,6 +24,7 @@ constexpr Duration kRestorationTimeout = 2min;
 /// The time in which an established session is expected to exchange its routes.
 constexpr Duration kConvergenceTime = 3s;
 constexpr Duration kSnapshotInterval = 1s;
+constexpr Duration kPruningInterval = 500ms;
 
 std::size_t count_bgp_connections() {
   NetlinkSocket socket(NETLINK_SOCK_DIAG);
@@ -42,25 +42,78 @@ std::size_t count_bgp_connections() {
   return count;
 }
 
-/// Returns the matching route of each of `addresses` that is reachable.
-std::vector<NetlinkMessage> find_routes(NetlinkSocket& socket, const std::set<Address>& addresses) {
+std::vector<NetlinkMessage> find_default_routes(NetlinkSocket& socket) {
+  // Only a default route matches a dummy address.
+  return find_routes(socket, {get_dummy_address(Family::kIpv4), get_dummy_address(Family::kIpv6)});
+}
+
+/// Returns about the first `kMaxCopyCountPerLink` routes of each link and family.
+std::vector<NetlinkMessage> list_link_routes(const std::set<int>& link_indices) {
   std::vector<NetlinkMessage> routes;
-  for (const Address& address : addresses) {
-    NetlinkMessage query(
-        RTM_GETROUTE, rtmsg{.rtm_family = to_socket_family(address.family),
-                            .rtm_dst_len = static_cast<std::uint8_t>(get_bit_count(address.family)),
-                            .rtm_flags = RTM_F_FIB_MATCH});
-    query.add_address(RTA_DST, address);
-    try {
-      routes.push_back(socket.read_entry(query, "a route"));
-    } catch (const std::system_error&) {
-      // The error number depends on the type of the route that rejects the address.
+  for (const Family family : list_kernel_families()) {
+    for (const int index : link_indices) {
+      NetlinkMessage query(
+          RTM_GETROUTE, rtmsg{.rtm_family = to_socket_family(family), .rtm_table = RT_TABLE_MAIN});
+      query.add_value(RTA_OIF, index);
+      std::ranges::move(
+          NetlinkSocket(NETLINK_ROUTE).list_entries(query, "the routes", kMaxCopyCountPerLink),
+          std::back_inserter(routes));
     }
   }
   return routes;
 }
 
-/// Copies those of `routes` that belong to a routing daemon into the main table.
+std::vector<NetlinkMessage> list_route_copies(NetlinkSocket& socket) {
+  std::vector<NetlinkMessage> copies;
+  for (const Family family : list_kernel_families()) {
+    const rtmsg query{.rtm_family = to_socket_family(family),
+                      .rtm_table = RT_TABLE_MAIN,
+                      .rtm_protocol = RTPROT_KERNEL};
+    std::ranges::copy_if(socket.list_entries({RTM_GETROUTE, query}, "the routes"),
+                         std::back_inserter(copies), is_route_copy);
+  }
+  return copies;
+}
+
+Prefix get_destination(const NetlinkMessage& route) {
+  const auto [header, attributes] = route.parse_payload<rtmsg>();
+  return {attributes.get_address(RTA_DST, from_socket_family(header.rtm_family)),
+          header.rtm_dst_len};
+}
+
+/// A copy precedes every route to a shorter prefix. This deletes the stale copies that hide a
+/// working route through a link of the same side. A copy is stale if its link has no carrier, and
+/// always with `are_sessions_overdue`.
+void prune_route_copies(NetlinkSocket& socket, const Settings& settings,
+                        bool are_sessions_overdue) {
+  const Links links = list_links(socket);
+  for (std::set<std::string> names : {settings.inside_links, settings.upstream_links}) {
+    const std::set<int> side_indices = find_link_indices(links, names);
+    std::erase_if(names, [&](const auto& name) {
+      return links.contains(name) && !links.at(name).has_carrier;
+    });
+    const std::set<int> working_indices = find_link_indices(links, names);
+    if (!are_sessions_overdue && working_indices == side_indices) continue;
+    const auto is_working = [&](const NetlinkMessage& route) {
+      return uses_links(route, working_indices) && !(are_sessions_overdue && is_route_copy(route));
+    };
+    std::vector<Prefix> prefixes;
+    for (const auto& routes : {find_default_routes(socket), list_link_routes(working_indices)}) {
+      for (const NetlinkMessage& route : routes) {
+        if (is_working(route)) prefixes.push_back(get_destination(route));
+      }
+    }
+    const RangeSet routed_addresses(prefixes);
+    for (const NetlinkMessage& copy : list_route_copies(socket)) {
+      if (uses_links(copy, side_indices) && !is_working(copy) &&
+          routed_addresses.contains(get_destination(copy)))
+        socket.delete_entry(copy, RTM_DELROUTE, kCopiesSubject);
+    }
+  }
+}
+
+/// Copies those of `routes` that belong to a routing daemon into the main table. Routing daemons
+/// and systemd-networkd ignore the routes of the copies' protocol, `RTPROT_KERNEL`.
 void copy_routes(NetlinkSocket& socket, const std::vector<NetlinkMessage>& routes) {
   for (const NetlinkMessage& route : routes) {
     auto [header, attributes] = route.parse_payload<rtmsg>();
@@ -71,29 +124,14 @@ void copy_routes(NetlinkSocket& socket, const std::vector<NetlinkMessage>& route
     NetlinkMessage request(RTM_NEWROUTE, header);
     request.add_value(RTA_PRIORITY, kCopyMetric);
     // The copy omits RTA_NH_ID, because the daemon deletes its next hop objects too.
-    for (const int type : {RTA_DST, RTA_PREFSRC, RTA_OIF, RTA_GATEWAY, RTA_VIA, RTA_MULTIPATH}) {
+    for (const int type : {RTA_DST, RTA_PREFSRC, RTA_OIF, RTA_GATEWAY, RTA_VIA, RTA_MULTIPATH,
+                           RTA_METRICS, RTA_ENCAP_TYPE, RTA_ENCAP}) {
       if (attributes.contains(type)) request.add_payload(type, attributes.get_payload(type));
     }
     try {
       socket.apply_change(request, kCopiesSubject, NLM_F_CREATE | NLM_F_EXCL);
     } catch (const std::system_error&) {
       // The prefix has a copy already, or its link has failed. Neither may prevent the withdrawal.
-    }
-  }
-}
-
-void add_route_copies(NetlinkSocket& socket, const Settings& settings) {
-  copy_routes(socket, find_routes(socket, settings.router.peer_addresses));
-  const Links links = list_links(socket);
-  for (const Family family : list_kernel_families()) {
-    for (const auto& [name, link] : links) {
-      if (!settings.inside_links.contains(name) && !settings.upstream_links.contains(name))
-        continue;
-      NetlinkMessage query(
-          RTM_GETROUTE, rtmsg{.rtm_family = to_socket_family(family), .rtm_table = RT_TABLE_MAIN});
-      query.add_value(RTA_OIF, link.index);
-      NetlinkSocket dump_socket(NETLINK_ROUTE);
-      copy_routes(socket, dump_socket.list_entries(query, "the routes", kMaxCopyCountPerLink));
     }
   }
 }
@@ -105,15 +143,16 @@ std::optional<Withdrawal::Snapshot> Withdrawal::take_snapshot(const Settings& se
   const std::set<Address>& replicas = settings.router.replica_addresses;
   std::vector<NetlinkMessage> routes = find_routes(socket_, replicas);
   if (!replicas.empty() && 2 * routes.size() <= replicas.size()) return std::nullopt;
-  // Only a default route matches a dummy address.
-  const std::set<Address> dummies{get_dummy_address(Family::kIpv4),
-                                  get_dummy_address(Family::kIpv6)};
-  std::ranges::move(find_routes(socket_, dummies), std::back_inserter(routes));
+  std::set<Address> others = settings.router.peer_addresses;
+  others.insert(settings.router.sample_addresses.begin(), settings.router.sample_addresses.end());
+  std::ranges::move(find_routes(socket_, others), std::back_inserter(routes));
+  std::ranges::move(find_default_routes(socket_), std::back_inserter(routes));
   return Snapshot{std::move(routes), count_bgp_connections(), now};
 }
 
 void Withdrawal::update_state(Settings& settings, bool is_requested, BootTime now) {
   RoutingState& state = settings.routing_state;
+  const RoutingState previous_state = state;
   // After a boot, the host attracts no traffic until its router has started.
   const bool may_have_siblings =
       settings.router.has_siblings || settings.router.udp_endpoints.empty();
@@ -130,31 +169,36 @@ void Withdrawal::update_state(Settings& settings, bool is_requested, BootTime no
       // The current routes come first, because a prefix keeps its first copy.
       if (const auto current = take_snapshot(settings, now)) copy_routes(socket_, current->routes);
       copy_routes(socket_, snapshot_->routes);
-      add_route_copies(socket_, settings);
+      const Links links = list_links(socket_);
+      for (const auto& names : {settings.inside_links, settings.upstream_links})
+        copy_routes(socket_, list_link_routes(find_link_indices(links, names)));
     }
     snapshot_.reset();
     state = RoutingState::kWithdrawn;
     restoration_deadline_.reset();
   } else if (state != RoutingState::kAnnounced) {
     BootTime deadline = restoration_deadline_.value_or(now + kRestorationTimeout);
-    if (count_bgp_connections() >= settings.bgp_connection_count)
+    const std::size_t connection_count = count_bgp_connections();
+    if (connection_count >= settings.bgp_connection_count) {
+      convergence_time_ = BootTime::max();
       deadline = std::min(deadline, now + kConvergenceTime);
+    } else if (connection_count > 0) {
+      convergence_time_ = std::min(convergence_time_, now + kConvergenceTime);
+    }
     restoration_deadline_ = deadline;
     if (now >= deadline) remove_route_copies(socket_);
     state = now >= deadline ? RoutingState::kAnnounced : RoutingState::kRestoring;
   }
+  if (state != RoutingState::kRestoring) convergence_time_ = BootTime::max();
+  if (state != RoutingState::kAnnounced && state == previous_state && now >= next_pruning_time_) {
+    next_pruning_time_ = now + kPruningInterval;
+    prune_route_copies(socket_, settings, are_sessions_overdue(now));
+  }
 }
 
 void remove_route_copies(NetlinkSocket& socket) {
-  for (const Family family : list_kernel_families()) {
-    const rtmsg query{.rtm_family = to_socket_family(family),
-                      .rtm_table = RT_TABLE_MAIN,
-                      .rtm_protocol = RTPROT_KERNEL};
-    for (const auto& entry : socket.list_entries({RTM_GETROUTE, query}, "the routes")) {
-      if (entry.parse_payload<rtmsg>().second.get_value(RTA_PRIORITY) == kCopyMetric)
-        socket.delete_entry(entry, RTM_DELROUTE, kCopiesSubject);
-    }
-  }
+  for (const NetlinkMessage& copy : list_route_copies(socket))
+    socket.delete_entry(copy, RTM_DELROUTE, kCopiesSubject);
 }
 
 }  // namespace zanmere::gateway

@@ -16,11 +16,14 @@ class Withdrawal {
 
   /// Returns whether the sessions may end before the next `update_state` that requests it.
   [[nodiscard]] bool is_prepared() const { return snapshot_.has_value(); }
+  /// Returns whether the copies remain only for sessions that have failed to return with the
+  /// others.
+  [[nodiscard]] bool are_sessions_overdue(BootTime now) const { return now >= convergence_time_; }
 
  private:
   /// What a withdrawal needs to know of the time before the sessions ended.
   struct Snapshot {
-    /// The routes to the replicas, and the default routes.
+    /// The routes to the replicas, the peers and the member's network, and the default routes.
     std::vector<NetlinkMessage> routes;
     std::size_t bgp_connection_count = 0;
     BootTime time;
@@ -34,6 +37,9 @@ class Withdrawal {
   std::optional<Snapshot> snapshot_;
   /// The end of `RoutingState::kRestoring`.
   std::optional<BootTime> restoration_deadline_;
+  /// When the first session of that state has had the time to exchange its routes.
+  BootTime convergence_time_ = BootTime::max();
+  BootTime next_pruning_time_;
 };
 
 /// Deletes the routes that a withdrawal has copied.

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "net/address.h"
+#include "net/route_survey.h"
 
 // The interface between a worker's packet path and the hardware or kernel. The forwarder decides
 // what is sent where, and a port owns the buffers and the outer headers.
@@ -133,6 +134,11 @@ class PortGroup {
   [[nodiscard]] virtual PortStatistics read_statistics() const = 0;
   /// For the control thread: returns why the ports cannot carry traffic, or an empty string.
   [[nodiscard]] virtual std::string get_fault() const { return {}; }
+  /// For the control thread: makes the ports probe the edge router's routes to `samples`, if they
+  /// have an edge router, and returns the latest result.
+  [[nodiscard]] virtual RouteSurvey survey_routes(std::span<const Address> /*samples*/) {
+    return {};
+  }
   /// Thread-safe. While it is set, no routing protocol bypasses the forwarder.
   virtual void set_withdrawn(bool /*is_withdrawn*/) {}
 };

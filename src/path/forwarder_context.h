@@ -51,6 +51,7 @@ struct BatchContext {
   bool is_ready;
   /// False if a fault of the host is known to lose the packets that this router delivers.
   bool can_deliver;
+  InsideRoutes inside_routes;
   /// As in `FrameBatch`.
   bool can_send_frames = false;
   /// The cache lines of the next group of frames that are not prefetched yet.

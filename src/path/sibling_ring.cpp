@@ -1,5 +1,7 @@
 #include "path/sibling_ring.h"
 
+#include "net/ip_packet.h"
+
 namespace zanmere {
 
 bool SiblingRing::accept_skipped_packet(const BatchContext& context, SkippedPacket skipped) {
@@ -37,9 +39,11 @@ bool SiblingRing::accept_exceptional_packet(const BatchContext& context,
   if (!record_packet(context, packet)) return false;
 
   // Peers fall back to an unready router, so one that cannot deliver still receives packets.
+  const bool can_deliver =
+      context.can_deliver && !context.inside_routes.is_missing[get_ipv6_bit(packet.bytes)];
   const bool is_passed =
       (is_in_ring && try_pass_packet(context, siblings.subspan(position), packet)) ||
-      (!context.can_deliver && try_delegate_packet(context, packet));
+      (!can_deliver && try_delegate_packet(context, packet));
   if (is_passed) duplicate_filter_.mark_passed_packet(packet.stamp, packet.bytes, context.now.wall);
   return !is_passed;
 }

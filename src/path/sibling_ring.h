@@ -31,6 +31,7 @@ class SiblingRing {
   [[nodiscard]] bool accept_packet(const BatchContext& context, const StampedPacket& packet,
                                    bool is_from_sibling) {
     if (is_from_sibling || packet.stamp.has_flag(Stamp::kDiverted) || !context.can_deliver ||
+        context.inside_routes.is_any_missing() ||
         context.header_checker.is_before_restart(packet.stamp)) [[unlikely]] {
       return accept_exceptional_packet(context, packet, is_from_sibling);
     }

@@ -2,6 +2,7 @@
 
 #include "forward/forwarder.h"
 #include "platform/clock.h"
+#include "platform/log.h"
 #include "platform/memory_limit.h"
 #include "platform/random.h"
 
@@ -126,6 +127,10 @@ void DataPlane::install_state(Side side, const SignedStatePointer& state,
                               const std::vector<ExchangeKey>& keys) {
   inputs_.states[side] = state;
   inputs_.exchange_keys = keys;
+  if (!inputs_.is_border) {
+    const auto own = state->state.find_router(inputs_.signing_key);
+    route_tracker_.set_own_addresses(own ? own->participant->owned : RangeSet());
+  }
   publish_snapshot(get_snapshot(), /*has_new_inputs=*/true);
 }
 
@@ -156,6 +161,28 @@ void DataPlane::set_host_fault(std::string reason, bool can_deliver) {
 void DataPlane::poll_links() {
   const std::string fault = ports_->get_fault();
   set_host_fault(fault, fault.empty());
+  set_route_survey(
+      ports_->survey_routes(has_siblings() ? get_sample_addresses() : std::span<const Address>()));
+}
+
+void DataPlane::set_route_survey(const RouteSurvey& survey) {
+  const InsideRoutes routes =
+      has_siblings() ? route_tracker_.evaluate_survey(survey) : InsideRoutes();
+  if (routes == get_snapshot().inside_routes) return;
+  ForwardingSnapshot snapshot = get_snapshot();
+  for (const auto& [index, name] : {std::pair(0, "IPv4"), {1, "IPv6"}}) {
+    if (routes.is_missing[index] == snapshot.inside_routes.is_missing[index]) continue;
+    const std::string subject = std::string("the member's ") + name + " prefixes ";
+    routes.is_missing[index]
+        ? log_warning(subject + "have no route to the inside; a sibling delivers their packets")
+        : log_info(subject + "have a route to the inside");
+  }
+  snapshot.inside_routes = routes;
+  publish_snapshot(std::move(snapshot));
+}
+
+bool DataPlane::has_siblings() const {
+  return std::ranges::any_of(get_snapshot().table->get_peers(), &Peer::is_sibling);
 }
 
 void DataPlane::start_shutdown() {

@@ -11,6 +11,7 @@
 #include "alliance/signed_state.h"
 #include "diagnosis/forwarding_counters.h"
 #include "router/data_plane_config.h"
+#include "router/inside_routes.h"
 #include "router/snapshot_cell.h"
 #include "router/worker.h"
 
@@ -54,7 +55,14 @@ class DataPlane {
   /// A non-empty `reason` makes the router unready. It keeps forwarding what still reaches it.
   /// Unless `can_deliver`, a sibling delivers its tagged packets.
   void set_host_fault(std::string reason, bool can_deliver);
-  /// Sets the host fault to that of the ports.
+  /// Returns the member's addresses whose routes `set_route_survey` is about.
+  [[nodiscard]] const std::vector<Address>& get_sample_addresses() const {
+    return route_tracker_.get_samples();
+  }
+  /// Has no effect on a router without siblings, which must deliver every packet itself.
+  void set_route_survey(const RouteSurvey& survey);
+  [[nodiscard]] bool has_siblings() const;
+  /// Sets the host fault and the route survey to those of the ports.
   void poll_links();
 
   /// Tells peers to move their flows away, and keeps forwarding.
@@ -86,6 +94,7 @@ class DataPlane {
   SnapshotCell snapshots_;
   /// By worker index.
   std::vector<ForwardingCounters> counters_;
+  InsideRouteTracker route_tracker_;
   BootTime shutdown_deadline_ = BootTime::max();
   std::deque<Worker> workers_;
 };

@@ -27,6 +27,7 @@ void HostMonitor::poll_watcher() {
     report_ = make_report(status->addresses);
     fault_ = std::move(status->fault);
     is_awaiting_sessions_ = status->is_awaiting_sessions;
+    data_plane_.set_route_survey(status->routes);
     unanswered_count_ = 0;
   }
   if (!client_.send_request(report_) || ++unanswered_count_ > kMaxUnansweredCount) {
@@ -38,9 +39,12 @@ void HostMonitor::poll_watcher() {
 
 gateway::RouterReport HostMonitor::make_report(const std::set<Address>& addresses) const {
   const AddressTable& table = data_plane_.get_snapshot().table->get_addresses();
-  gateway::RouterReport report{.user_id = geteuid(),
-                               .udp_endpoints = {outside_},
-                               .interior_prefixes = table.get_interior_addresses().to_prefixes()};
+  gateway::RouterReport report{
+      .user_id = geteuid(),
+      .udp_endpoints = {outside_},
+      .interior_prefixes = table.get_interior_addresses().to_prefixes(),
+      .has_siblings = is_revoked_ && !data_plane_.get_snapshot().authorization.is_removed,
+      .sample_addresses = data_plane_.get_sample_addresses()};
   for (const Address& address : addresses) {
     if (table.has_states() && table.find_class(address).protection == Protection::kNone) {
       report.unprotected_addresses.insert(address);
@@ -49,6 +53,7 @@ gateway::RouterReport HostMonitor::make_report(const std::set<Address>& addresse
   for (const Peer& peer : data_plane_.get_snapshot().table->get_peers()) {
     report.has_siblings |= peer.is_sibling();
     report.peer_addresses.insert(peer.link.endpoint.address);
+    report.peer_ports.insert(peer.link.endpoint.port);
   }
   for (const auto& [side, state] : table.get_states()) {
     for (const ServerAddress& replica : state->state.replicas)

@@ -18,6 +18,8 @@ class HostMonitor {
 
   /// Returns whether the host still waits for the BGP sessions that a withdrawal has ended.
   [[nodiscard]] bool is_awaiting_sessions() const { return is_awaiting_sessions_; }
+  /// A revoked router withdraws even if its last state names no sibling.
+  void set_revoked(bool is_revoked) { is_revoked_ = is_revoked; }
 
  private:
   void poll_watcher();
@@ -32,6 +34,7 @@ class HostMonitor {
   std::string fault_ = "waiting for the watcher of the gateway";
   std::int64_t unanswered_count_ = 0;
   bool is_awaiting_sessions_ = false;
+  bool is_revoked_ = false;
 };
 
 }  // namespace zanmere

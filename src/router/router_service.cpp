@@ -105,6 +105,7 @@ class RouterService final : public Service {
     for (const AllianceAgentStatus& alliance : agent_.get_status()) {
       report_lease(lease_logs_[alliance.side], alliance, read_clocks().boot);
       routing_monitor_.set_revoked(alliance.is_removed);
+      if (host_monitor_) host_monitor_->set_revoked(alliance.is_removed);
     }
   }
 

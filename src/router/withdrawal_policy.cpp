@@ -16,13 +16,13 @@ bool WithdrawalPolicy::update_state(const ForwardingSnapshot& snapshot, Faults f
                                     Instant now) {
   // A starting router assumes that its siblings are ready, so that a withdrawal spans a restart.
   const bool is_starting = now.boot < snapshot.process_start_time + kRouterStartDelay;
-  // Siblings do not answer a revoked router, and it needs no path to another lease.
+  // A revoked router learns nothing more about its siblings, and needs no path to another lease.
   const bool is_replaced = faults.is_revoked && !snapshot.authorization.is_removed;
   const bool has_ready_sibling =
       std::ranges::any_of(snapshot.table->get_peers(), [&](const Peer& peer) {
         const Reachability reachability = peer.state->reachability;
         return peer.is_sibling() && peer.is_in_service &&
-               (reachability == Reachability::kReady || is_replaced ||
+               (reachability == Reachability::kReady ||
                 (reachability == Reachability::kUnknown && is_starting));
       });
   if (!has_ready_sibling) unready_sibling_time_ = now.boot;
@@ -30,7 +30,7 @@ bool WithdrawalPolicy::update_state(const ForwardingSnapshot& snapshot, Faults f
   has_failed_ = faults.has_hung_worker || is_replaced || !snapshot.can_forward(now);
   const bool is_planned = (snapshot.is_shutting_down || snapshot.table->is_drained()) &&
                           now.boot >= unready_sibling_time_ + kSessionStartTime;
-  const bool is_withdrawn = has_ready_sibling && (has_failed_ || is_planned);
+  const bool is_withdrawn = is_replaced || (has_ready_sibling && (has_failed_ || is_planned));
   withdrawal_time_ =
       is_withdrawn ? std::optional(withdrawal_time_.value_or(now.boot)) : std::nullopt;
 

@@ -6,8 +6,9 @@
 
 namespace zanmere {
 
-/// Decides when a member router withdraws from routing. It does so only while a sibling is ready. A
-/// withdrawal that cuts the router off therefore ends by itself, and one router always remains.
+/// Decides when a member router withdraws from routing. Unless it is revoked, it does so only while
+/// a sibling is ready. A withdrawal that cuts the router off therefore ends by itself, and one
+/// router always remains.
 class WithdrawalPolicy {
  public:
   /// The faults that the snapshot does not show.

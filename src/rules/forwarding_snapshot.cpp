@@ -31,6 +31,7 @@ std::string_view ForwardingSnapshot::get_unready_reason(Instant now) const {
   const std::optional<DropReason> tag_drop_reason = find_tag_drop_reason(authorization, now);
   if (authorization.is_removed) return "removed from the alliance";
   if (!host_fault.empty()) return host_fault;
+  if (inside_routes.are_all_lost) return "the routes into the member's network are lost";
   const AddressTable& addresses = table->get_addresses();
   if (addresses.get_options().pass_until_enrolled &&
       addresses.get_own_protection() == Protection::kEnforced) {

@@ -10,6 +10,17 @@
 
 namespace zanmere {
 
+/// Whether the kernel or the edge router behind a member router reaches the member's network.
+struct InsideRoutes {
+  /// By `Family`. A sibling delivers the tagged packets of such a family.
+  std::array<bool, 2> is_missing{};
+  /// Makes the router unready. It does not withdraw, because only its sessions restore the routes.
+  bool are_all_lost = false;
+
+  [[nodiscard]] bool is_any_missing() const noexcept { return is_missing[0] || is_missing[1]; }
+  bool operator==(const InsideRoutes&) const = default;
+};
+
 /// Everything that the packet path reads. The control thread replaces it as a whole.
 struct ForwardingSnapshot {
   std::shared_ptr<const ForwardingTable> table;
@@ -20,6 +31,7 @@ struct ForwardingSnapshot {
   std::string host_fault;
   /// False if that fault is known to lose the packets that the router delivers.
   bool can_deliver = true;
+  InsideRoutes inside_routes;
   /// Whether the router has withdrawn from routing. It may be null. It is no part of the snapshot,
   /// because it must change even while a hung worker blocks the control thread.
   const std::atomic<bool>* is_withdrawn = nullptr;

@@ -15,9 +15,13 @@ std::string generate_name() {
   return "zanmere" + std::to_string(object_count++);
 }
 
-/// Several devices round the size of receive buffers down to whole kibibytes.
-std::size_t compute_storage_size(std::size_t mtu) {
-  return RTE_PKTMBUF_HEADROOM + RTE_ALIGN_CEIL(mtu + kMaxEthernetHeaderSize + ETH_FCS_LEN, 1024);
+std::size_t compute_storage_size(std::size_t mtu, bool uses_af_xdp) {
+  // The kernel puts this much in front of each frame, in addition to DPDK's headroom.
+  constexpr std::size_t kXdpHeadroom = 256;
+  const std::size_t frame_size = mtu + kMaxEthernetHeaderSize + ETH_FCS_LEN;
+  const std::size_t xdp_size = uses_af_xdp ? RTE_ALIGN_CEIL(kXdpHeadroom + frame_size, 128) : 0;
+  // Several devices round the size of receive buffers down to whole kibibytes.
+  return RTE_PKTMBUF_HEADROOM + std::max<std::size_t>(RTE_ALIGN_CEIL(frame_size, 1024), xdp_size);
 }
 
 /// Virtual devices are created after the pool.
@@ -25,17 +29,20 @@ bool has_cards() { return rte_eth_dev_count_avail() > 0; }
 
 }  // namespace
 
-std::size_t BufferPool::estimate_memory_size(std::size_t buffer_count, std::size_t mtu) {
+std::size_t BufferPool::estimate_memory_size(std::size_t buffer_count, std::size_t mtu,
+                                             bool uses_af_xdp) {
   // Without huge pages no buffer that is smaller than a page crosses a page boundary.
   constexpr std::size_t kPageSize = 4096;
   constexpr std::size_t kMetadataSize = 512;
-  return buffer_count * RTE_ALIGN_CEIL(compute_storage_size(mtu) + kMetadataSize, kPageSize);
+  return buffer_count *
+         RTE_ALIGN_CEIL(compute_storage_size(mtu, uses_af_xdp) + kMetadataSize, kPageSize);
 }
 
-BufferPool::BufferPool(std::size_t buffer_count, std::size_t mtu)
-    : max_frame_size_(compute_storage_size(mtu) - RTE_PKTMBUF_HEADROOM),
+BufferPool::BufferPool(std::size_t buffer_count, std::size_t mtu, bool uses_af_xdp)
+    : max_frame_size_(compute_storage_size(mtu, uses_af_xdp) - RTE_PKTMBUF_HEADROOM),
       pool_(rte_mempool_create_empty(
-                generate_name().c_str(), buffer_count, sizeof(rte_mbuf) + compute_storage_size(mtu),
+                generate_name().c_str(), buffer_count,
+                sizeof(rte_mbuf) + compute_storage_size(mtu, uses_af_xdp),
                 RTE_MEMPOOL_CACHE_MAX_SIZE, sizeof(rte_pktmbuf_pool_private),
                 has_cards() ? rte_eth_dev_socket_id(0) : SOCKET_ID_ANY,
                 // Otherwise each small page holds one buffer, and all share a few cache sets.

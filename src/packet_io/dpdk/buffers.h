@@ -51,9 +51,10 @@ inline void free_buffers(std::span<rte_mbuf*> buffers) noexcept {
 class BufferPool {
  public:
   /// Returns an upper bound on the memory of a pool, in bytes.
-  [[nodiscard]] static std::size_t estimate_memory_size(std::size_t buffer_count, std::size_t mtu);
+  [[nodiscard]] static std::size_t estimate_memory_size(std::size_t buffer_count, std::size_t mtu,
+                                                        bool uses_af_xdp = false);
 
-  BufferPool(std::size_t buffer_count, std::size_t mtu);
+  BufferPool(std::size_t buffer_count, std::size_t mtu, bool uses_af_xdp = false);
 
   [[nodiscard]] rte_mempool* get_handle() const noexcept { return pool_.get(); }
 

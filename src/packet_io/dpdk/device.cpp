@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "packet_io/dpdk/af_xdp.h"
 #include "packet_io/dpdk/environment.h"
 #include "packet_io/dpdk/grace_period.h"
 #include "packet_io/dpdk/memif.h"
@@ -29,6 +30,12 @@ int record_reset(std::uint16_t /*port_id*/, rte_eth_event_type /*event*/, void* 
   return 0;
 }
 
+std::uint16_t get_max_queue_count(const DeviceConfig& config) {
+  // That driver writes the statistics of each queue without checking the size of the arrays.
+  if (!is_af_xdp_device(config.specification)) return config.queue_count;
+  return std::min<std::uint16_t>(config.queue_count, RTE_ETHDEV_QUEUE_STAT_CNTRS);
+}
+
 }  // namespace
 
 Device::Device(const DeviceConfig& config, const BufferPool& pool)
@@ -39,7 +46,10 @@ Device::Device(const DeviceConfig& config, const BufferPool& pool)
       ioctl_socket_(check_system_call(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket")) {
   if (!is_card_) {
     remove_stale_socket(config.specification);
-    check_call(rte_dev_probe(config.specification.c_str()) < 0 ? -ENODEV : 0, "create");
+    const std::string specification =
+        is_af_xdp_device(name_) ? bind_all_queues(config.specification, get_max_queue_count(config))
+                                : config.specification;
+    check_call(rte_dev_probe(specification.c_str()) < 0 ? -ENODEV : 0, "create");
   }
   check_call(rte_eth_dev_get_port_by_name(name_.c_str(), &port_id_), "find");
   configure_queues(config, pool);
@@ -74,10 +84,7 @@ void Device::configure_queues(const DeviceConfig& config, const BufferPool& pool
   if (!is_card_ && if_indextoname(info.if_index, kernel_name_.data()) != nullptr) {
     kernel_index_ = info.if_index;
   }
-  queue_count_ = std::min({config.queue_count, info.max_rx_queues, info.max_tx_queues});
-  // That driver writes the statistics of each queue without checking the size of the arrays.
-  if (name_.starts_with("net_af_xdp"))
-    queue_count_ = std::min<std::uint16_t>(queue_count_, RTE_ETHDEV_QUEUE_STAT_CNTRS);
+  queue_count_ = std::min({get_max_queue_count(config), info.max_rx_queues, info.max_tx_queues});
   is_checksum_offloaded_ = config.should_offload_udp_checksum &&
                            (info.tx_offload_capa & RTE_ETH_TX_OFFLOAD_UDP_CKSUM) != 0;
   rte_eth_conf settings{};

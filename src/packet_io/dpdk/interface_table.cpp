@@ -1,7 +1,9 @@
 #include "packet_io/dpdk/interface_table.h"
 
 #include <algorithm>
+#include <functional>
 
+#include "packet_io/dpdk/af_xdp.h"
 #include "packet_io/dpdk/environment.h"
 
 namespace zanmere {
@@ -54,9 +56,11 @@ InterfaceTable::InterfaceTable(DpdkConfig config, const Endpoint& outside, std::
     buffer_count += Device::count_buffers(device);
   }
   const std::size_t mtu = std::ranges::max(devices, {}, &DeviceConfig::mtu).mtu;
-  start_environment(config_, specifications,
-                    kBaseMemorySize + BufferPool::estimate_memory_size(buffer_count, mtu));
-  pool_.emplace(buffer_count, mtu);
+  const bool uses_af_xdp = std::ranges::any_of(specifications, is_af_xdp_device);
+  start_environment(
+      config_, specifications,
+      kBaseMemorySize + BufferPool::estimate_memory_size(buffer_count, mtu, uses_af_xdp));
+  pool_.emplace(buffer_count, mtu, uses_af_xdp);
   for (const DeviceConfig& device : devices) {
     devices_.push_back(std::make_unique<Device>(device, *pool_));
   }
@@ -105,8 +109,8 @@ Interface* InterfaceTable::add_interface(const LinkConfig& link, Exit side) {
   return &interface;
 }
 
-Interface* InterfaceTable::find_route(const Endpoint& destination,
-                                      std::size_t entropy) const noexcept {
+Interface* InterfaceTable::find_longest_route(const Endpoint& destination, std::size_t entropy,
+                                              const auto& is_eligible) const noexcept {
   const Route* best = nullptr;
   // Rendezvous hashing: the failure of one interface moves no path between the others.
   const auto compute_score = [&](const Route& route) {
@@ -114,10 +118,20 @@ Interface* InterfaceTable::find_route(const Endpoint& destination,
   };
   for (const Route& route : routes_) {
     if (best != nullptr && route.length < best->length) break;
-    if (!route.contains(destination) || !route.interface->is_usable()) continue;
+    if (!route.contains(destination) || !is_eligible(*route.interface)) continue;
     if (best == nullptr || compute_score(route) > compute_score(*best)) best = &route;
   }
   return best == nullptr ? nullptr : best->interface;
+}
+
+Interface* InterfaceTable::find_route(const Endpoint& destination,
+                                      std::size_t entropy) const noexcept {
+  Interface* usable = find_longest_route(destination, entropy, std::mem_fn(&Interface::is_usable));
+  if (usable == nullptr || usable->is_working()) return usable;
+  Interface* working = find_longest_route(destination, entropy, [&](const Interface& interface) {
+    return interface.side == usable->side && interface.is_working();
+  });
+  return working != nullptr ? working : usable;
 }
 
 bool InterfaceTable::has_route(const Endpoint& destination) const noexcept {
@@ -126,13 +140,14 @@ bool InterfaceTable::has_route(const Endpoint& destination) const noexcept {
 }
 
 Interface* InterfaceTable::find_exit(Exit side) const noexcept {
+  Interface* last_resort = nullptr;
   for (const auto& interface : interfaces_) {
-    if (interface->side == side && (side == Exit::kInside || interface->opposite != nullptr) &&
-        interface->is_usable()) {
-      return interface.get();
-    }
+    if (interface->side != side || (side != Exit::kInside && interface->opposite == nullptr))
+      continue;
+    if (interface->is_working()) return interface.get();
+    if (last_resort == nullptr && interface->is_usable()) last_resort = interface.get();
   }
-  return nullptr;
+  return last_resort;
 }
 
 const Interface* InterfaceTable::find_host_interface() const noexcept {

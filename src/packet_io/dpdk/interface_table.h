@@ -14,7 +14,11 @@ struct Interface {
   /// Fits an atomic word.
   struct alignas(8) NextHop {
     MacAddress mac_address{};
+    /// The link is up, and the address is known. A next hop that limits the rate of its answers
+    /// still forwards, so such an interface is the last resort of its side.
     bool is_usable = false;
+    /// The next hop also answers, or is not monitored.
+    bool is_working = false;
   };
 
   Interface(std::size_t table_index, Exit link_side, const LinkConfig& link_config,
@@ -28,6 +32,9 @@ struct Interface {
 
   [[nodiscard]] bool is_usable() const noexcept {
     return next_hop.load(std::memory_order_relaxed).is_usable;
+  }
+  [[nodiscard]] bool is_working() const noexcept {
+    return next_hop.load(std::memory_order_relaxed).is_working;
   }
   [[nodiscard]] bool is_for_host(ByteView frame) const noexcept {
     return host_device != nullptr && host_device->is_destination_of(frame);
@@ -77,13 +84,14 @@ class InterfaceTable {
   }
 
   /// Returns the usable interface with the longest route to `destination`, or null. `entropy`
-  /// selects among equal ones.
+  /// selects among equal ones. Any working interface of the same side replaces one that is not.
   [[nodiscard]] Interface* find_route(const Endpoint& destination,
                                       std::size_t entropy) const noexcept;
   /// Also considers interfaces that are not usable.
   [[nodiscard]] bool has_route(const Endpoint& destination) const noexcept;
 
-  /// Returns the first usable interface on `side` that carries bare packets, or null.
+  /// Returns the first working interface on `side` that carries bare packets, or else the first
+  /// usable one, or null.
   [[nodiscard]] Interface* find_exit(Exit side) const noexcept;
   /// Returns the first interface with a host device, or null.
   [[nodiscard]] const Interface* find_host_interface() const noexcept;
@@ -109,6 +117,8 @@ class InterfaceTable {
     }
   };
 
+  [[nodiscard]] Interface* find_longest_route(const Endpoint& destination, std::size_t entropy,
+                                              const auto& is_eligible) const noexcept;
   [[nodiscard]] Device& get_device(const std::string& specification) const;
   void add_link(const LinkConfig& link);
   /// Returns null if `link` lacks `side`.

@@ -12,6 +12,7 @@ namespace zanmere {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{50};
+constexpr std::chrono::milliseconds kProbeInterval{200};
 constexpr Duration kNegotiationTimeout = std::chrono::seconds(10);
 
 NeighborConfig make_neighbor_config(const Interface& interface, const Address& own_address) {
@@ -51,6 +52,11 @@ LinkMonitor::Status LinkMonitor::get_status() const {
   return status_;
 }
 
+void LinkMonitor::set_sample_addresses(std::span<const Address> samples) {
+  const std::scoped_lock lock(status_mutex_);
+  sample_addresses_.assign(samples.begin(), samples.end());
+}
+
 void LinkMonitor::run_loop(const std::stop_token& stop_token) {
   const std::stop_callback wake_for_stop(stop_token, [this] { notifier_.notify(); });
   BootTime poll_time;
@@ -62,6 +68,7 @@ void LinkMonitor::run_loop(const std::stop_token& stop_token) {
       for (InterfaceState& state : states_) poll_interface(state, now);
       for (InterfaceState& state : states_) propagate_link_loss(state, now);
       for (const InterfaceState& state : states_) publish_next_hop(state);
+      probe_routes(now);
       publish_status();
     }
     pollfd descriptor{.fd = notifier_.get_descriptor(), .events = POLLIN};
@@ -76,6 +83,10 @@ void LinkMonitor::handle_frames(BootTime now) {
     const Interface& interface = states_[buffer->port].interface;
     const ByteView frame = get_frame(*buffer);
     const ParsedFrame parsed = interface.parser.parse_frame(frame);
+    if (parsed.kind == FrameKind::kPacket) {
+      prober_.record_returned_probe(frame.subspan(parsed.offset, parsed.size));
+      continue;
+    }
     for (const Interface* member : interface.aggregate) {
       if (member == &interface || is_multicast_frame(frame) ||
           member->device.is_destination_of(frame))
@@ -122,23 +133,37 @@ void LinkMonitor::propagate_link_loss(InterfaceState& state, BootTime now) {
   }
 }
 
-void LinkMonitor::publish_next_hop(const InterfaceState& state) const {
+void LinkMonitor::publish_next_hop(const InterfaceState& state) {
   Interface& interface = state.interface;
   const auto* configured = std::get_if<MacAddress>(&interface.config.next_hop);
   const std::optional mac_address =
       configured != nullptr ? *configured : state.agent.get_next_hop();
-  // A next hop that limits the rate of its answers still forwards, so it remains the last resort.
-  const auto is_replacement = [&](const InterfaceState& other) {
-    return other.fault.empty() && other.interface.side == interface.side &&
-           other.interface.config.routes == interface.config.routes;
-  };
-  const bool is_usable = state.is_link_up && mac_address &&
-                         (state.fault.empty() || std::ranges::none_of(states_, is_replacement));
-  interface.next_hop = {mac_address.value_or(MacAddress{}), is_usable};
+  const bool is_usable = state.is_link_up && mac_address;
+  interface.next_hop = {mac_address.value_or(MacAddress{}), is_usable,
+                        is_usable && state.fault.empty()};
+}
+
+void LinkMonitor::probe_routes(BootTime now) {
+  // With `use_sockets`, the inside is a program and no edge router.
+  if (now < next_probe_time_ || table_.get_config().use_sockets) return;
+  next_probe_time_ = now + kProbeInterval;
+  const Interface* interface = table_.find_exit(Exit::kInside);
+  std::vector<Address> samples;
+  if (interface != nullptr && interface->is_working()) {
+    const std::scoped_lock lock(status_mutex_);
+    samples = sample_addresses_;
+  }
+  for (const Bytes& packet : prober_.start_round(samples)) {
+    const EthernetHeader header = interface->get_header();
+    Bytes frame(header.get_size());
+    frame.insert(frame.end(), packet.begin(), packet.end());
+    header.prepend_to(&frame[header.get_size()], get_ether_type(packet));
+    send_frame(*interface, frame);
+  }
 }
 
 void LinkMonitor::publish_status() {
-  Status status{.fault = describe_fault(Exit::kUpstream)};
+  Status status{.fault = describe_fault(Exit::kUpstream), .routes = prober_.get_survey()};
   if (status.fault.empty()) status.fault = describe_fault(Exit::kInside);
   for (const auto& device : table_.get_devices()) {
     status.overflow_count += device->read_overflow_count();

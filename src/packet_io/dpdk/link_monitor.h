@@ -5,6 +5,7 @@
 
 #include "packet_io/dpdk/interface_table.h"
 #include "packet_io/ethernet/neighbor_agent.h"
+#include "packet_io/ethernet/route_prober.h"
 #include "platform/log.h"
 #include "platform/notifier.h"
 
@@ -22,14 +23,18 @@ class LinkMonitor {
     std::uint64_t overflow_count = 0;
     /// A device for which `needs_restart` holds, or null.
     const Device* reset_device = nullptr;
+    RouteSurvey routes;
   };
 
   explicit LinkMonitor(const InterfaceTable& table);
 
-  /// Queues a copy of a frame of `FrameKind::kNeighbor`. For workers; it does not block.
+  /// Queues a copy of a frame of `FrameKind::kNeighbor`, or of a returned probe. For workers; it
+  /// does not block.
   void submit_frame(const Interface& interface, ByteView frame) noexcept;
 
   [[nodiscard]] Status get_status() const;
+  /// Sets the addresses that `Status::routes` is about.
+  void set_sample_addresses(std::span<const Address> samples);
 
  private:
   struct InterfaceState {
@@ -49,7 +54,8 @@ class LinkMonitor {
   void handle_frames(BootTime now);
   void poll_interface(InterfaceState& state, BootTime now);
   void propagate_link_loss(InterfaceState& state, BootTime now);
-  void publish_next_hop(const InterfaceState& state) const;
+  static void publish_next_hop(const InterfaceState& state);
+  void probe_routes(BootTime now);
   void publish_status();
   [[nodiscard]] std::string describe_fault(Exit side) const;
   void send_frame(const Interface& interface, ByteView frame) const;
@@ -59,8 +65,12 @@ class LinkMonitor {
   std::vector<InterfaceState> states_;
   BufferRing frames_{kQueueCapacity};
   Notifier notifier_;
+  RouteProber prober_{table_.get_outside().address};
+  BootTime next_probe_time_;
   mutable std::mutex status_mutex_;
   Status status_{.fault = "the links are starting"};
+  /// Requires `status_mutex_`.
+  std::vector<Address> sample_addresses_;
   std::jthread thread_;
 };
 

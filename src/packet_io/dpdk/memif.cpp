@@ -12,21 +12,11 @@
 #include <fstream>
 #include <future>
 
+#include "packet_io/dpdk/device_arguments.h"
 #include "packet_io/dpdk/grace_period.h"
 #include "platform/file_descriptor.h"
 
 namespace zanmere {
-namespace {
-
-/// Returns the value of the driver's argument `key`, which is empty if `device` has none.
-std::string find_argument(const std::string& device, const std::string& key) {
-  const std::size_t key_offset = device.find(',' + key + '=');
-  if (key_offset == std::string::npos) return {};
-  const std::size_t offset = key_offset + key.size() + 2;
-  return device.substr(offset, device.find(',', offset) - offset);
-}
-
-}  // namespace
 
 bool is_memif_client(const std::string& device) {
   return device.starts_with("net_memif") && find_argument(device, "role") != "server";

@@ -68,6 +68,11 @@ class DpdkPortGroup final : public PortGroup {
                            " has been reset or created again");
   }
 
+  [[nodiscard]] RouteSurvey survey_routes(std::span<const Address> samples) override {
+    monitor_.set_sample_addresses(samples);
+    return monitor_.get_status().routes;
+  }
+
   void set_withdrawn(bool is_withdrawn) override { table_.set_withdrawn(is_withdrawn); }
 
  private:

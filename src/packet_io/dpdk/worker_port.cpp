@@ -149,7 +149,8 @@ void DpdkWorkerPort::receive_mtu_reports() noexcept {
                           frame[OuterHeaderMatcher::kTrafficClassOffset]);
     }
     const std::size_t size = interface.parser.measure_unicast_packet(frame);
-    if (!has_headroom || size == 0 || interface.is_for_host(frame))
+    if (!has_headroom || size == 0 || size == RouteProber::kProbeSize ||
+        interface.is_for_host(frame))
       return parse_frame(interface, buffer);
     packets.add_frame(buffer, frame.subspan(ETH_HLEN, size), 0);
   });
@@ -168,7 +169,12 @@ void DpdkWorkerPort::receive_mtu_reports() noexcept {
   const std::span payload(bytes.data() + parsed.offset, parsed.size);
   if (parsed.kind == FrameKind::kPacket && interface.is_for_host(bytes))
     parsed.kind = interface.parser.classify_host_packet(payload);
-  if (parsed.kind == FrameKind::kPacket) [[likely]] {
+  if (parsed.size == RouteProber::kProbeSize && parsed.kind == FrameKind::kPacket &&
+      interface.side == Exit::kInside &&
+      RouteProber::is_probe(payload, table_.get_outside().address)) [[unlikely]] {
+    monitor_.submit_frame(interface, bytes);
+    rte_pktmbuf_free(buffer);
+  } else if (parsed.kind == FrameKind::kPacket) [[likely]] {
     batches_[ready_count_ + 1]->add_frame(buffer, payload, 0);
   } else if (parsed.kind == FrameKind::kDatagram) {
     add_datagram(receive_queues_[interface.index], *batches_[ready_count_], buffer, payload,
@@ -242,7 +248,9 @@ void DpdkWorkerPort::transmit_foreign_frames() noexcept {
     const std::span buffers = interface->host_device->receive_frames(0, storage);
     if (buffers.empty()) continue;
     has_worked_ = true;
-    const auto member = std::ranges::find_if(interface->aggregate, &Interface::is_usable);
+    auto member = std::ranges::find_if(interface->aggregate, &Interface::is_working);
+    if (member == interface->aggregate.end())
+      member = std::ranges::find_if(interface->aggregate, &Interface::is_usable);
     Device& device = member != interface->aggregate.end() ? (*member)->device : interface->device;
     overflow_count_ += buffers.size() - device.transmit_frames(0, buffers);
   }

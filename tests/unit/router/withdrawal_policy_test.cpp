@@ -87,6 +87,20 @@ TEST_F(WithdrawalPolicyTest, RevokedRouterWithdrawsUnlessItsMemberIsRemoved) {
   EXPECT_FALSE(is_withdrawn_at(11s, {.is_revoked = true}));
 }
 
+TEST_F(WithdrawalPolicyTest, RevokedRouterWithdrawsWhateverItKnowsOfItsSiblings) {
+  get_alice().routers[1].is_drained = true;
+  install_state();
+  EXPECT_TRUE(is_withdrawn_at(10s, {.is_revoked = true}));
+  get_alice().routers.pop_back();
+  install_state();
+  EXPECT_TRUE(is_withdrawn_at(11s, {.is_revoked = true}));
+}
+
+TEST_F(WithdrawalPolicyTest, KeepsTheSessionsThatRestoreLostInsideRoutes) {
+  snapshot.inside_routes = {.is_missing = {true, true}, .are_all_lost = true};
+  EXPECT_FALSE(is_withdrawn_at(10s));
+}
+
 TEST_F(WithdrawalPolicyTest, DrainedRouterReturnsWhenItsSiblingFails) {
   get_alice().routers[0].is_drained = true;
   install_state();

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "gateway/links.h"
+
+// Reads the host's own routes.
+
+namespace zanmere::gateway {
+
+/// The metric of the routes that a `Withdrawal` has copied. Every other route to the same prefix
+/// precedes a copy.
+constexpr std::uint32_t kCopyMetric = 4'290'007'301;
+
+[[nodiscard]] bool is_route_copy(const NetlinkMessage& route);
+
+/// Returns whether a next hop of `route` is on one of `link_indices`.
+[[nodiscard]] bool uses_links(const NetlinkMessage& route, const std::set<int>& link_indices);
+
+/// Returns the matching route of each of `addresses` that is reachable.
+[[nodiscard]] std::vector<NetlinkMessage> find_routes(NetlinkSocket& socket,
+                                                      const std::set<Address>& addresses);
+
+/// Returns where the host sends delivered packets for `RouterReport::sample_addresses`. With
+/// `ignores_copies`, an address whose route is a copy counts as unrouted.
+[[nodiscard]] RouteSurvey survey_routes(NetlinkSocket& socket, const Settings& settings,
+                                        const Links& links, bool ignores_copies);
+
+}  // namespace zanmere::gateway

@@ -1,0 +1,164 @@
+"""A router attracts traffic exactly while its host or its edge router can deliver it."""
+
+import time
+
+import pytest
+
+from carrier.back_ends import DpdkGateway
+from carrier.deliveries import count_deliveries, wait_for_deliveries
+from carrier.gateways import TunGateway
+from carrier.network import add_filter, parse_networks, remove_filters
+from carrier.routed_site import RoutedSite
+from carrier.routing_daemons import Bird
+from carrier.test_withdrawal import COPY_METRIC, stop_thread
+from support.waiting import wait_until
+
+use_both_back_ends = pytest.mark.parametrize("gateway_class", [TunGateway, DpdkGateway])
+
+
+@pytest.fixture
+def member(testbed, tmp_path):
+    member = RoutedSite(testbed, tmp_path)
+    member.start_gateway_sessions(Bird)
+    member.enrol()
+    return member
+
+
+def read_log(router):
+    return router.config_path.with_name("node.log").read_text()
+
+
+def wait_for_reason(router, reason):
+    wait_until(lambda: reason in router.fetch_page("/readyz")[1], f"/readyz says {reason!r}")
+
+
+def check_traffic(member):
+    with member.create_traffic() as traffic:
+        time.sleep(3)
+    traffic.assert_delivered()
+
+
+@use_both_back_ends
+def test_sibling_delivers_while_the_interior_sessions_are_down(member):
+    router, link = member.backup.router, member.backup.downlink.peer.name
+    wait_until(lambda: "bird" in member.backup.host.run("ip", "route", "show", "10.2.0.0/16"),
+               "the gateway has its interior route")
+    check_traffic(member)
+
+    add_filter(member.site.host, "prerouting", f"iifname {link} drop")
+    wait_for_reason(router, "the routes into the member's network are lost")
+    check_traffic(member)
+
+    # The next process has never seen the routes.
+    router.kill()
+    router.start()
+    router.wait_until_started()
+    wait_until(lambda: router.is_ready() or "BGP sessions" in router.fetch_page("/readyz")[1],
+               "the router accepts packets")
+    time.sleep(5)
+    check_traffic(member)
+
+    remove_filters(member.site.host)
+    member.wait_for_routing()
+    router.wait_until_ready()
+
+
+@use_both_back_ends
+def test_sibling_delivers_the_family_whose_interior_session_is_down(member):
+    gateway = member.backup
+
+    add_filter(member.site.host, "prerouting",
+               f"iifname {gateway.downlink.peer.name} meta nfproto ipv6 drop")
+
+    wait_until(lambda: not gateway.host.run("ip", "-6", "route", "show", member.site.prefixes[1]),
+               "the daemon has deleted the route")
+    wait_until(lambda: read_log(gateway.router).rpartition("IPv6 prefixes have")[2].startswith(
+        " no route"), "the router has noticed that")
+    check_traffic(member)
+
+
+def test_packets_to_a_filtered_port_withdraw_no_gateway(testbed, member):
+    scanner, router = testbed.add_host("scanner", testbed.west), member.primary.router
+    add_filter(member.primary.host, "forward", "udp dport 23 drop")
+    wait_for_deliveries(scanner, member.site.host, count=5)
+    log_size = len(read_log(router))
+
+    assert count_deliveries(scanner, member.site.host, count=300, port=23) == 0
+
+    assert "withdrew from routing" not in read_log(router)[log_size:]
+    assert router.is_ready()
+
+
+def test_gateway_stays_withdrawn_while_its_firewall_drops_everything(member):
+    router = member.primary.router
+    with member.create_traffic():
+        add_filter(member.primary.host, "forward", "drop")
+        member.wait_for_routing(gateway_count=1)
+    log_size = len(read_log(router))
+
+    check_traffic(member)
+
+    assert "returned to routing" not in read_log(router)[log_size:]
+    assert "firewall" in router.fetch_page("/readyz")[1]
+    remove_filters(member.primary.host)
+    router.wait_until_ready()
+    member.wait_for_routing()
+
+
+@use_both_back_ends
+def test_router_that_is_revoked_beside_a_drained_sibling_withdraws(testbed, member):
+    member.alliance.administer("router", "drain", member.backup.router.name)
+    member.wait_for_routing(gateway_count=1)
+
+    member.alliance.administer("router", "revoke", member.primary.router.name)
+    member.alliance.administer("router", "resume", member.backup.router.name)
+
+    for version, address in member.backup.downlink.addresses.items():
+        wait_until(lambda: address in member.site.host.run("ip", f"-{version}", "route", "show",
+                                                           "default"), "the sibling is in routing")
+        wait_until(lambda: member.backup.uplink.peer.name in testbed.east.host.run(
+            "ip", "route", "get", member.site.host.addresses[version], check=False),
+            "the upstream uses the sibling")
+    check_traffic(member)
+
+
+def test_large_set_of_another_program_does_not_delay_a_withdrawal(member, tmp_path):
+    """libnftables reads such a set again after each transaction, and so would never finish."""
+    gateway, rules_path = member.primary, tmp_path / "rules.nft"
+    prefixes = ",".join(f"{20 + (index >> 15)}.{index >> 7 & 255}.{index % 128 * 2}.0/24"
+                        for index in range(100_000))
+    rules_path.write_text("table inet operator { set blocklist { type ipv4_addr; flags interval; "
+                          f"elements = {{ {prefixes} }}; }}\n}}\n")
+    gateway.host.run("nft", "-f", rules_path)
+    updates = "while sleep 0.02; do nft 'add table inet other; delete table inet other'; done"
+    # The watcher's snapshot of the routes is up to 1 s old.
+    time.sleep(1.5)
+
+    with gateway.host.start("sh", "-c", updates), stop_thread(*gateway.find_watchers()):
+        gateway.router.kill()
+        member.wait_for_routing(gateway_count=1)
+
+
+@pytest.mark.parametrize("loses_carrier", [True, False])
+def test_stale_route_copy_does_not_hide_the_default_route(testbed, member, loses_carrier):
+    gateway, client = member.primary, testbed.add_host("client", testbed.west)
+    link = testbed.network.connect(gateway.host, "peering", testbed.network.create_host("peer"))
+    gateway.run_setup_command(gateway.downlink.name, link.name)
+    (prefix,) = parse_networks(client.addresses[4])
+    link.add_route(prefix, "protocol", "bgp", "mtu", 1400)
+    member.alliance.administer("router", "drain", gateway.router.name)
+    member.wait_for_routing(gateway_count=1)
+    gateway.host.run("ip", "route", "delete", prefix, "protocol", "bgp")
+    assert f"metric {COPY_METRIC} mtu 1400" in gateway.host.run("ip", "route", "show", prefix)
+    # One session stays down, as that of the peer would.
+    add_filter(testbed.east.host, "input",
+               f"iifname {gateway.uplink.peer.name} ip6 nexthdr tcp drop")
+    if loses_carrier:
+        link.peer.set_link("down")
+        wait_until(lambda: not gateway.host.run("ip", "route", "show", prefix), "the copy is gone")
+
+    member.alliance.administer("router", "resume", gateway.router.name)
+
+    wait_until(lambda: gateway.downlink.addresses[4] in member.site.host.run(
+        "ip", "route", "get", client.addresses[4], check=False), "the gateway is in routing")
+    wait_for_deliveries(member.site.host, client)

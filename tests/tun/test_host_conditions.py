@@ -1,0 +1,204 @@
+"""A gateway on a host with its own rules, policies and bridges, or with scarce resources."""
+
+import contextlib
+import os
+import resource
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from carrier.deliveries import connect_neighbor, wait_for_deliveries
+from carrier.gateways import SETUP_COMMAND
+from carrier.host_traffic import (HostTraffic, check_flows, create_forbidden_flows,
+                                  create_two_way_flows)
+from carrier.network import VERSIONS, enable_forwarding, parse_networks
+from support.gateways import wait_until_in_force
+from support.hosts import Host
+from support.tools import run_tool
+from support.waiting import wait_until
+from tun.test_host_ipsec import wait_for_exemption
+
+
+def assert_nothing_arrives(flows):
+    with HostTraffic(flows) as traffic:
+        time.sleep(1)
+    traffic.report.assert_no_violation()
+
+
+@pytest.fixture
+def runtime_directory(require_namespaces):
+    """Gives the gateways a small file system, in the test's private mount namespace."""
+    directory = Path("/run/zanmere-gateway")
+    directory.mkdir(exist_ok=True)
+    run_tool("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", directory)
+    yield directory
+    run_tool("umount", "--lazy", directory)
+
+
+@contextlib.contextmanager
+def fill_file_system(directory):
+    """Shrinks the tmpfs at `directory` to its contents."""
+    usage = shutil.disk_usage(directory)
+    run_tool("mount", "-o", f"remount,size={usage.used}", directory)
+    try:
+        yield
+    finally:
+        run_tool("mount", "-o", f"remount,size={usage.total}", directory)
+
+
+def test_full_run_directory_prevents_neither_validation_nor_repair(runtime_directory, pair):
+    gateway = pair.beta.gateway
+    service, (prefix,) = Host(gateway.host.namespace, ["10.9.0.1"]), parse_networks("10.9.0.0/24")
+    gateway.host.run("ip", "address", "add", service.addresses[4], "dev", "lo")
+    gateway.uplink.peer.add_route(prefix)
+    gateway.upstream.announce_prefix(prefix)
+    wait_for_deliveries(pair.non_member, service)
+    spoofed_flows = create_forbidden_flows(pair.non_member, service,
+                                           {4: pair.alpha.host.addresses[4]})
+
+    with fill_file_system(runtime_directory):
+        pair.alliance.administer("prefix", "add", "beta", prefix)
+        wait_until(lambda: service.addresses[4] in gateway.host.run("ip", "xfrm", "policy"),
+                   "the address is guarded")
+        gateway.host.run("sh", "-c", "ip link set zm-inside down; ip link set zm-inside up")
+        check_flows(pair.create_genuine_flows() + spoofed_flows)
+
+        # The saved report still calls the address unprotected.
+        gateway.router.kill()
+        gateway.signal_watcher(signal.SIGKILL)
+        wait_until(lambda: not gateway.find_watchers(), "the watcher has ended")
+        with gateway.host.start(SETUP_COMMAND, "--watch") as watcher:
+            assert "configured" in watcher.stdout.readline()
+            assert_nothing_arrives(spoofed_flows)
+
+
+@pytest.mark.parametrize("scope", ["host", "link"])
+def test_address_is_validated_whatever_its_scope(testbed, pair, scope):
+    gateway = pair.beta.gateway
+    service = Host(gateway.host.namespace, ["10.2.200.1"])
+
+    gateway.host.run("ip", "address", "add", service.addresses[4], "dev", "lo", "scope", scope)
+
+    wait_for_deliveries(pair.non_member, service)
+    wait_for_deliveries(service, pair.alpha.host)
+    assert_nothing_arrives(create_forbidden_flows(connect_neighbor(testbed, gateway).host, service,
+                                                  {4: pair.alpha.host.addresses[4]}))
+
+
+def test_allowing_ipsec_policy_leaves_two_filters(pair):
+    gateway = pair.beta.gateway
+    for prefix in pair.beta.prefixes:
+        gateway.host.run("ip", "xfrm", "policy", "add", "dst", prefix, "dir", "in", "priority", 1)
+    wait_for_exemption(gateway, 0)
+    wait_for_deliveries(pair.non_member, gateway.get_inside_host())
+
+    gateway.signal_watcher(signal.SIGKILL)
+    gateway.host.run("nft", "flush", "ruleset")
+
+    assert_nothing_arrives(pair.create_spoofed_flows())
+
+
+def test_allowing_ipsec_policy_that_no_other_can_precede_ends_readiness(pair):
+    gateway, selector = pair.beta.gateway, ("dst", pair.beta.prefixes[0], "dir", "in")
+
+    gateway.host.run("ip", "xfrm", "policy", "add", *selector)
+
+    wait_until(lambda: "priority 0 allows cleartext" in gateway.router.fetch_page("/readyz")[1],
+               "the router names the policy")
+    gateway.host.run("ip", "xfrm", "policy", "delete", *selector)
+    gateway.router.wait_until_ready()
+
+
+def test_watcher_outlasts_a_lack_of_file_descriptors(pair):
+    gateway = pair.beta.gateway
+    (pid,) = gateway.find_watchers()
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    used_count = min(len(os.listdir(f"/proc/{pid}/fd")) for _ in range(100))
+
+    for free_count in 3, 2, 1, 0:
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (used_count + free_count, limits[1]))
+        gateway.host.run("nft", "flush", "ruleset")
+        time.sleep(1)
+        assert gateway.find_watchers() == [pid]
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+        wait_until(lambda: gateway.host.run("nft", "list", "tables").count("zanmere") == 2,
+                   "the watcher has restored both tables")
+
+
+def test_new_links_cost_the_watcher_few_writes(pair):
+    gateway, link_count = pair.beta.gateway, 200
+    (pid,) = gateway.find_watchers()
+
+    def read_written_size():
+        return int(Path(f"/proc/{pid}/task/{pid}/io").read_text().split()[3])
+
+    gateway.signal_watcher(signal.SIGSTOP)
+    start_size = read_written_size()
+    gateway.host.run("sh", "-ec",
+                     f"seq {link_count} | sed 's/.*/link add extra& type ifb/' | ip -batch -")
+    gateway.signal_watcher(signal.SIGCONT)
+
+    wait_until(lambda: gateway.host.run("sh", "-c", "cat /proc/sys/net/ipv6/conf/extra*/accept_ra")
+               == "2\n" * link_count, "the watcher has configured each link")
+    assert read_written_size() - start_size < 500 * link_count
+
+
+def test_hosts_of_an_inside_bridge_reach_each_other(testbed, pair):
+    gateway, subnets, hosts = pair.beta.gateway, pair.beta.get_subnets(9), []
+    gateway.host.run("ip", "link", "add", "lan", "up", "type", "bridge", "nf_call_iptables", 1,
+                     "nf_call_ip6tables", 1)
+    for index in 2, 3:
+        host = testbed.network.create_host(f"lan{index}", [subnet[index] for subnet in subnets])
+        hosts.append(host)
+        gateway.host.run("ip", "link", "add", f"port{index}", "up", "master", "lan", "type", "veth",
+                         "peer", "uplink", "netns", host.namespace)
+        host.run("ip", "link", "set", "uplink", "up")
+        for subnet in subnets:
+            host.run("ip", "address", "add", f"{subnet[index]}/{subnet.prefixlen}", "dev", "uplink")
+
+    gateway.run_setup_command("lan", gateway.uplink.name)
+
+    check_flows(create_two_way_flows(*hosts) + create_two_way_flows(*hosts, size=3000)
+                + pair.create_flows())
+
+
+def test_rule_for_an_input_link_needs_a_counterpart(testbed):
+    pair = testbed.prepare_pair()
+    gateway, prefix = pair.beta.gateway, pair.beta.prefixes[0]
+    enable_forwarding(gateway.host)
+    gateway.host.run("ip", "route", "delete", prefix)
+    gateway.downlink.add_route(prefix, "table", 100)
+    gateway.host.run("ip", "rule", "add", "iif", gateway.uplink.name, "table", 100)
+    remedy = "add the same rule with iif zm-inside"
+
+    with pytest.raises(AssertionError, match=remedy):
+        gateway.set_up()
+    wait_for_deliveries(pair.non_member, pair.beta.host)
+
+    gateway.host.run("ip", "rule", "add", "iif", "zm-inside", "table", 100)
+    pair.enrol()
+    check_flows(pair.create_flows())
+
+    gateway.host.run("ip", "rule", "delete", "iif", "zm-inside", "table", 100)
+    wait_until(lambda: remedy in gateway.router.fetch_page("/readyz")[1], "the rule is named")
+
+
+def test_udp_of_the_routers_user_gets_a_tag(pair):
+    """The payloads start with each byte up to 49, which includes those of tagged datagrams."""
+    for version in VERSIONS:
+        wait_for_deliveries(pair.beta.gateway.get_inside_host(), pair.alpha.host, version)
+
+
+def test_address_of_an_earlier_release_leaves_the_inside_device(pair):
+    gateway = pair.beta.gateway
+
+    for address in gateway.downlink.addresses.values():
+        gateway.host.run("ip", "address", "add", address, "dev", "zm-inside")
+
+    wait_until(lambda: "inet" not in gateway.host.run("ip", "address", "show", "zm-inside"),
+               "the watcher has deleted the addresses")
+    wait_until_in_force(gateway.host)
+    check_flows(pair.create_flows())

@@ -1,0 +1,38 @@
+#include "router/inside_routes.h"
+
+#include <gtest/gtest.h>
+
+namespace zanmere {
+namespace {
+
+constexpr RouteCounts kRouted{.sample_count = 8, .inside_count = 8};
+constexpr RouteCounts kOnlyConnected{.sample_count = 8, .inside_count = 1, .unrouted_count = 7};
+constexpr RouteCounts kDiscarded{.sample_count = 8};
+
+TEST(InsideRoutesTest, SamplesAreOwnAddresses) {
+  const RangeSet addresses(std::vector{parse_prefix("10.0.0.0/24"), parse_prefix("10.9.9.9/32"),
+                                       parse_prefix("2001:db8::/32")});
+  const std::vector<Address> samples = select_sample_addresses(addresses);
+  EXPECT_EQ(samples.size(), 16);
+  for (const Address& sample : samples) EXPECT_TRUE(addresses.contains(sample));
+  EXPECT_TRUE(select_sample_addresses({}).empty());
+}
+
+TEST(InsideRoutesTest, OnlyTheLossOfAllRoutesEndsReadiness) {
+  InsideRouteTracker tracker;
+  EXPECT_EQ(tracker.evaluate_survey({kOnlyConnected, kOnlyConnected}),
+            (InsideRoutes{{true, true}}));
+  EXPECT_EQ(tracker.evaluate_survey({kRouted, kOnlyConnected}), (InsideRoutes{{false, true}}));
+  EXPECT_TRUE(tracker.evaluate_survey({kOnlyConnected, kOnlyConnected}).are_all_lost);
+  EXPECT_EQ(tracker.evaluate_survey({}), InsideRoutes());
+}
+
+TEST(InsideRoutesTest, DiscardRouteIsAFaultOnlyInPlaceOfEarlierRoutes) {
+  InsideRouteTracker tracker;
+  EXPECT_EQ(tracker.evaluate_survey({kDiscarded}), InsideRoutes());
+  EXPECT_EQ(tracker.evaluate_survey({kRouted}), InsideRoutes());
+  EXPECT_TRUE(tracker.evaluate_survey({kDiscarded}).are_all_lost);
+}
+
+}  // namespace
+}  // namespace zanmere
