@@ -7,9 +7,7 @@ namespace zanmere::codec {
 namespace {
 
 constexpr std::size_t kMaxDepth = 16;
-/// The densest large input, a list of IPv4 prefixes, needs 10.3 bytes of memory per byte. The base
-/// covers denser ones whose size is limited, such as the removal of every participant.
-constexpr std::size_t kMemoryPerInputByte = 12;
+/// Covers dense inputs whose size is limited, such as the removal of every participant.
 constexpr std::size_t kBaseMemoryBudget = std::size_t{16} << 20;
 
 struct ElementCounter : msgpack::null_visitor {
@@ -59,7 +57,7 @@ void pack_value(Packer& packer, const Prefix& prefix) {
 Unpacker::Unpacker(ByteView bytes, const DecodingOptions& options)
     : bytes_(bytes),
       options_(options),
-      memory_budget_(kBaseMemoryBudget + kMemoryPerInputByte * bytes.size()) {}
+      memory_budget_(kBaseMemoryBudget + options.memory_per_input_byte * bytes.size()) {}
 
 void Unpacker::charge_memory(std::size_t size) {
   if (size > memory_budget_) {

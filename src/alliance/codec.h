@@ -27,6 +27,11 @@
 
 namespace zanmere {
 
+/// The memory budget for an input that contains a ledger, whose number of unconfirmed removals an
+/// earlier release did not limit. It exceeds what any structure needs if all of its fields are
+/// encoded: 24 bytes per element while parsing, and the structure itself.
+constexpr std::size_t kLedgerMemoryPerInputByte = 64;
+
 struct DecodingOptions {
   /// Limits the elements of all arrays together.
   std::size_t max_element_count = SIZE_MAX;
@@ -36,6 +41,8 @@ struct DecodingOptions {
   ProtocolVersion version = kNewestVersion;
   /// Throws `UnknownElementError` for an unknown field, as for an unknown alternative.
   bool rejects_unknown_fields = false;
+  /// The densest large request or state, a list of IPv4 prefixes, needs 10.3 bytes.
+  std::size_t memory_per_input_byte = 12;
 };
 
 namespace codec {

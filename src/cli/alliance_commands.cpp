@@ -2,6 +2,7 @@
 #include "cli/registry_group.h"
 #include "cli/registry_reports.h"
 #include "config/public_files.h"
+#include "registry/activation.h"
 #include "registry/enrolment.h"
 
 namespace zanmere {
@@ -91,8 +92,12 @@ void define_export(const RegistryGroup& group) {
 
 void activate_version(const RegistrySession& session, const ActivateVersion& change) {
   const LedgerReply reply = session.read_ledger({.address_scope = RangeSet()});
-  if (reply.release.supported_version >= kRollingUpgradeVersion)
+  if (reply.release.supported_version >= kRollingUpgradeVersion) {
+    // A leader of release 0.3.0 lacks this check.
+    if (const std::string error = find_version_error(reply.ledger.state, change); !error.empty())
+      throw InputError("refused: {}", error);
     return session.submit_changes({change});
+  }
   // A leader of release 0.2.0 cannot decode the request, and knows no router's release.
   const AllianceState& state = reply.ledger.state;
   std::vector<std::string> endpoints;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "alliance/lease.h"
 #include "control/transport.h"
@@ -8,7 +9,7 @@
 namespace zanmere {
 
 /// The accepted connections of a control server, each with a `Session`. It closes those that fall
-/// silent.
+/// silent, but none on which a long message makes progress.
 template <typename Session>
 class ClientTable {
  public:
@@ -17,6 +18,8 @@ class ClientTable {
     BootTime last_activity_time;
     /// See `Standby`. The transport closes such a connection when its peer is unreachable.
     bool is_on_standby = false;
+    /// The bytes in transit, in both directions, when the client was last found idle.
+    std::size_t pending_size = 0;
   };
 
   explicit ClientTable(Transport& transport) : transport_(transport) {}
@@ -48,9 +51,7 @@ class ClientTable {
     for (auto entry = clients_.begin(); entry != clients_.end();) {
       auto& [connection, client] = *entry++;
       if (has_stalled) client.last_activity_time = now;
-      if (!serve(connection, client) ||
-          (!client.is_on_standby && now > client.last_activity_time + kLeaseDuration))
-        close(connection);
+      if (!serve(connection, client) || !check_activity(connection, client, now)) close(connection);
     }
   }
 
@@ -60,6 +61,15 @@ class ClientTable {
   [[nodiscard]] auto end() const { return clients_.end(); }
 
  private:
+  /// Returns false if the client has been idle for one lease.
+  bool check_activity(ConnectionId connection, Client& client, BootTime now) const {
+    if (client.is_on_standby || now <= client.last_activity_time + kLeaseDuration) return true;
+    const std::size_t pending_size = transport_.get_pending_output_size(connection) +
+                                     transport_.get_pending_input_size(connection);
+    client.last_activity_time = now;
+    return std::exchange(client.pending_size, pending_size) != pending_size;
+  }
+
   Transport& transport_;
   std::map<ConnectionId, Client> clients_;
   BootTime last_serve_time_;

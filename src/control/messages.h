@@ -71,13 +71,16 @@ struct Revocation {
 };
 
 /// First message from one replica to another, repeated at intervals and when the replicas change.
-/// A follower also sends it to a child registry that may not have the state yet.
+/// A replica also sends it to a client that needs the current replicas and may not get the state.
 struct ReplicaHello {
   AllianceId alliance{};
   std::uint32_t incarnation = 0;
   CertificateChain chain;
   Since<kRollingUpgradeVersion> since_version_3;
   Release release;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// The sender's clock. Only another replica gets it.
+  std::optional<WallTime> time;
 };
 
 /// Replica to replica: the sender's signature on a state that it has computed.
@@ -103,6 +106,7 @@ struct Redirect {
 
 /// The server does not know the client's key. A replica that lags can be wrong about that.
 struct AccessDenied {
+  /// The denial is the result of a linearizable read.
   bool is_leader = false;
 };
 
@@ -118,6 +122,9 @@ struct ChangeReply {
   ChangeStatus status = ChangeStatus::kRefused;
   Revision revision = 0;
   std::string detail;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// The refusal is not in the log, so it holds only for this copy of the request.
+  bool is_unrecorded = false;
 
   bool operator==(const ChangeReply&) const = default;
 };
@@ -134,6 +141,9 @@ struct LedgerRequest {
   std::optional<std::uint64_t> audit_index;
   /// Asks whether the leader would refuse these changes. Honoured like `include_audit_log`.
   std::vector<Change> previewed_changes;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// Asks only whether the server leads and knows the key, so the reply may be empty.
+  bool is_probe = false;
 };
 
 struct RouterProgress {
@@ -211,5 +221,7 @@ constexpr std::size_t kMaxRouterElementCount = 2'048;
 /// Returns `std::nullopt` for a message type of a later version, which the receiver ignores.
 [[nodiscard]] std::optional<Message> decode_known_message(ByteView bytes,
                                                           std::size_t max_element_count = SIZE_MAX);
+/// Like `decode_known_message`, with the memory budget that a `LedgerReply` needs.
+[[nodiscard]] std::optional<Message> decode_known_reply(ByteView bytes);
 
 }  // namespace zanmere

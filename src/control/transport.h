@@ -27,6 +27,8 @@ struct KeyLimits {
   std::size_t max_connection_count = 1;
   /// A new connection beyond this rate is reset.
   RateLimit connection_rate;
+  /// After a connection's messages have taken this long, the next waits for all other connections.
+  Duration time_slice = Duration::max();
 };
 
 /// For every client but a registry's own replicas and administrators. A border watches a witness in
@@ -34,7 +36,8 @@ struct KeyLimits {
 /// fetch a whole state.
 constexpr KeyLimits kClientKeyLimits{
     .max_connection_count = 8,
-    .connection_rate = {.burst_count = 64, .interval = std::chrono::milliseconds(100)}};
+    .connection_rate = {.burst_count = 64, .interval = std::chrono::milliseconds(100)},
+    .time_slice = std::chrono::microseconds(200)};
 
 /// Ordered, mutually authenticated message connections: TLS in a process, queues in a simulation.
 /// No method blocks, throws or calls back into the `ControlNode`, and each ignores a connection
@@ -51,6 +54,14 @@ class Transport {
   virtual void admit(ConnectionId connection, const KeyLimits& limits) = 0;
   /// Closes after a bounded attempt to send what is queued. No further event follows.
   virtual void close(ConnectionId connection) = 0;
+  /// Returns the bytes that `send` has taken and the peer's host has not acknowledged.
+  [[nodiscard]] virtual std::size_t get_pending_output_size(ConnectionId /*connection*/) const {
+    return 0;
+  }
+  /// Returns the bytes that have arrived of messages that the node has not received yet.
+  [[nodiscard]] virtual std::size_t get_pending_input_size(ConnectionId /*connection*/) const {
+    return 0;
+  }
   /// During `ControlNode::handle_close`, returns why that connection has ended.
   [[nodiscard]] virtual std::string describe_failure() const { return "connection failed"; }
 };

@@ -37,7 +37,8 @@ Ledger decode_ledger(ByteView bytes) {
       bytes.empty() || bytes[0] < kRollingUpgradeVersion ? kLedgerFormatVersion : bytes[0];
   if (format_version > get_own_release().supported_version)
     throw InputError("{}", describe_unsupported_version(format_version));
-  auto ledger = decode_value<Ledger>(format_version, bytes);
+  auto ledger = decode_value<Ledger>(format_version, bytes,
+                                     {.memory_per_input_byte = kLedgerMemoryPerInputByte});
   validate_structure(ledger.state);
   if (ledger.witness_sets.empty()) throw InputError("the ledger has no witness set");
   return ledger;

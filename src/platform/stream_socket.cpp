@@ -118,17 +118,19 @@ StreamListener::StreamListener(EventLoop& loop, const StreamAddress& address)
 }
 
 void StreamListener::accept_connection(AcceptHandler handle_accept) {
-  acceptor_.async_accept(client_endpoint_, [this, handle_accept = std::move(handle_accept)](
-                                               SocketError error, StreamSocket socket) {
-    if (std::exchange(accept_error_, error) != error && error)
-      log_warning("cannot accept a connection: " + error.message());
-    if (error) {
-      loop_.call_after(kAcceptRetryDelay,
-                       [this, handle_accept] { accept_connection(handle_accept); });
-    } else {
-      handle_accept(std::move(socket), get_ip_address(client_endpoint_));
-    }
-  });
+  const auto client_endpoint = std::make_shared<SocketEndpoint>();
+  acceptor_.async_accept(
+      *client_endpoint, [this, client_endpoint, handle_accept = std::move(handle_accept)](
+                            SocketError error, StreamSocket socket) {
+        if (std::exchange(accept_error_, error) != error && error)
+          log_warning("cannot accept a connection: " + error.message());
+        if (error) {
+          loop_.call_after(kAcceptRetryDelay,
+                           [this, handle_accept] { accept_connection(handle_accept); });
+        } else {
+          handle_accept(std::move(socket), get_ip_address(*client_endpoint));
+        }
+      });
 }
 
 }  // namespace zanmere

@@ -33,13 +33,13 @@ class StreamListener {
   /// Listens, replacing the file of a Unix socket. Throws `std::system_error`, naming `address`.
   StreamListener(EventLoop& loop, const StreamAddress& address);
 
-  /// Accepts one connection. Errors, such as a lack of file descriptors, are retried.
+  /// Accepts one connection. Errors, such as a lack of file descriptors, are retried. Several
+  /// calls may be pending at once.
   void accept_connection(AcceptHandler handle_accept);
 
  private:
   EventLoop& loop_;
   boost::asio::basic_socket_acceptor<StreamSocket::protocol_type> acceptor_;
-  StreamSocket::endpoint_type client_endpoint_;
   SocketError accept_error_;
 };
 

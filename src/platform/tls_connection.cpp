@@ -1,12 +1,15 @@
 #include "platform/tls_connection.h"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <openssl/err.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/endian/conversion.hpp>
 
 #include "base/error.h"
+#include "platform/clock.h"
 
 namespace zanmere {
 namespace {
@@ -95,6 +98,12 @@ void TlsConnection::abort(std::string cause) {
                     [self = shared_from_this()] { self->observer_.handle_end(self->id_); });
 }
 
+std::size_t TlsConnection::get_pending_output_size() {
+  int socket_size = 0;
+  if (!is_open() || ioctl(socket_.native_handle(), SIOCOUTQ, &socket_size) != 0) return 0;
+  return output_.size() - written_size_ + socket_size;
+}
+
 void TlsConnection::wait_for_socket(StreamSocket::wait_type event,
                                     void (TlsConnection::*resume)()) {
   socket_.async_wait(event, [self = shared_from_this(), resume](SocketError error) {
@@ -120,7 +129,7 @@ bool TlsConnection::configure_socket() {
 
 void TlsConnection::resume_handshake() {
   if (SSL_is_server(session_.get()) == 0) return continue_handshake();
-  observer_.defer_handshake_step([self = shared_from_this()] {
+  observer_.defer_handshake_step(id_, [self = shared_from_this()] {
     if (self->is_open()) self->continue_handshake();
   });
 }
@@ -153,7 +162,9 @@ void TlsConnection::read_records() {
   // OpenSSL does not read ahead, and the buffer takes a whole record. So whatever is still unread
   // after the loop is in the socket, which then reports readiness again.
   std::array<std::uint8_t, SSL3_RT_MAX_PLAIN_LENGTH> record;
-  for (int count = 0; count < kMaxRecordsPerRead; ++count) {
+  const BootTime start_time = read_boot_clock();
+  bool has_time = deliver_messages(start_time);
+  for (int count = 0; has_time && is_open() && count < kMaxRecordsPerRead; ++count) {
     ERR_clear_error();
     const int size = SSL_read(session_.get(), record.data(), record.size());
     const int error = SSL_get_error(session_.get(), size);
@@ -161,22 +172,27 @@ void TlsConnection::read_records() {
     if (error != SSL_ERROR_NONE) return abort();
     if (is_shutting_down_) continue;
     input_.insert(input_.end(), record.begin(), record.begin() + size);
-    deliver_messages();
-    if (!is_open()) return;
+    has_time = deliver_messages(start_time);
   }
-  wait_for_socket(StreamSocket::wait_read, &TlsConnection::read_records);
+  if (!is_open()) return;
+  if (has_time || input_.empty())
+    return wait_for_socket(StreamSocket::wait_read, &TlsConnection::read_records);
+  boost::asio::post(socket_.get_executor(), [self = shared_from_this()] { self->read_records(); });
 }
 
-void TlsConnection::deliver_messages() {
+bool TlsConnection::deliver_messages(BootTime start_time) {
   ByteView unread = input_;
-  while (is_open() && !is_shutting_down_ && unread.size() >= kHeaderSize) {
+  bool has_time = true;
+  while (has_time && is_open() && !is_shutting_down_ && unread.size() >= kHeaderSize) {
     const std::size_t size = boost::endian::load_big_u32(unread.data());
-    if (!observer_.may_receive(id_, size)) return abort();
-    if (unread.size() < kHeaderSize + size) break;
+    if (!observer_.may_receive(id_, size)) abort();
+    if (!is_open() || unread.size() < kHeaderSize + size) break;
     observer_.handle_message(id_, unread.subspan(kHeaderSize, size));
     unread = unread.subspan(kHeaderSize + size);
+    has_time = read_boot_clock() - start_time < time_slice_;
   }
   discard_prefix(input_, input_.size() - unread.size());
+  return has_time;
 }
 
 void TlsConnection::write_output() {

@@ -19,8 +19,9 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
    public:
     virtual ~Observer() = default;
 
-    /// Must call `step` later. It does public-key operations for a client that is not yet known.
-    virtual void defer_handshake_step(EventLoop::Handler step) = 0;
+    /// Must call `step` later, unless the connection ends first. It does public-key operations for
+    /// a client that is not yet known.
+    virtual void defer_handshake_step(ConnectionId id, EventLoop::Handler step) = 0;
     /// Precedes every message in either direction, so the observer can still `abort`.
     virtual void handle_handshake(ConnectionId id, const PublicKey& peer_key) = 0;
     /// Is asked whenever part of a message arrives. A refusal aborts the connection.
@@ -38,6 +39,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   /// Aborts the connection after `timeout`, unless a later call replaces or cancels the timeout.
   void set_timeout(Duration timeout);
   void cancel_timeout();
+  /// See `KeyLimits::time_slice`.
+  void set_time_slice(Duration time_slice) { time_slice_ = time_slice; }
 
   /// Writes what the socket takes at once, and queues the rest.
   void send(ByteView message);
@@ -53,6 +56,9 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   [[nodiscard]] std::size_t get_buffered_size() const noexcept {
     return input_.size() + output_.size();
   }
+  /// See `Transport`.
+  [[nodiscard]] std::size_t get_pending_output_size();
+  [[nodiscard]] std::size_t get_pending_input_size() const noexcept { return input_.size(); }
 
  private:
   void wait_for_socket(StreamSocket::wait_type event, void (TlsConnection::*resume)());
@@ -61,7 +67,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void continue_handshake();
   void complete_handshake();
   void read_records();
-  void deliver_messages();
+  /// Returns false if the time slice that began at `start_time` has ended.
+  [[nodiscard]] bool deliver_messages(BootTime start_time);
   void write_output();
 
   ConnectionId id_;
@@ -69,6 +76,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   boost::asio::steady_timer timer_;
   OpenSslPointer<SSL, SSL_free> session_;
   Observer& observer_;
+  Duration time_slice_ = Duration::max();
   Bytes input_;
   Bytes output_;
   /// The length of the prefix of `output_` that OpenSSL has taken.

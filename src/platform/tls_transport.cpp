@@ -1,10 +1,10 @@
 #include "platform/tls_transport.h"
 
 #include <csignal>
-#include <list>
 #include <map>
 
 #include "base/error.h"
+#include "platform/admission_queue.h"
 #include "platform/clock.h"
 #include "platform/tls_connection.h"
 
@@ -13,6 +13,10 @@ namespace {
 
 /// Asio's timers stop during a suspension and the node's clock does not, so this bounds the delay.
 constexpr std::chrono::seconds kMaxPollInterval{5};
+/// The connections that one iteration of the event loop takes from the kernel's queue. That queue
+/// is first in, first out, so a flood must not accumulate there.
+constexpr int kPendingAcceptCount = 64;
+constexpr Duration kMaxHandshakeTimeSlice = std::chrono::milliseconds(20);
 
 struct Entry {
   std::shared_ptr<TlsConnection> connection;
@@ -23,8 +27,6 @@ struct Entry {
   bool is_admitted = false;
   /// Whether the node knows the connection and has not closed it.
   bool has_events = false;
-
-  [[nodiscard]] bool is_unadmitted() const { return !is_admitted && connection->is_open(); }
 };
 
 void count_message(TrafficCount& count, ByteView message) {
@@ -46,7 +48,7 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
 
   void listen(const Endpoint& endpoint) override {
     listener_.emplace(loop_, endpoint);
-    accept_connections();
+    for (int count = 0; count < kPendingAcceptCount; ++count) accept_connections();
   }
 
   void start(ControlNode& node, EventLoop::Handler after_poll) override {
@@ -85,11 +87,13 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
 
   void admit(ConnectionId id, const KeyLimits& limits) override {
     Entry* entry = find_active_entry(id);
-    if (entry == nullptr || entry->is_admitted) return;
+    if (entry == nullptr || entry->is_admitted || !entry->connection->is_open()) return;
     if (!admissions_.take_token(*entry->key, limits.connection_rate, read_clocks().boot))
       return entry->connection->abort();
     limit_admitted_connections(*entry->key, limits.max_connection_count);
     entry->is_admitted = true;
+    unadmitted_.record_admission(id, *entry->key);
+    entry->connection->set_time_slice(limits.time_slice);
     entry->connection->cancel_timeout();
   }
 
@@ -99,6 +103,16 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
     entry->has_events = false;
     entry->connection->set_timeout(limits_.close_timeout);
     entry->connection->shut_down();
+  }
+
+  [[nodiscard]] std::size_t get_pending_output_size(ConnectionId id) const override {
+    const auto match = entries_.find(id);
+    return match == entries_.end() ? 0 : match->second.connection->get_pending_output_size();
+  }
+
+  [[nodiscard]] std::size_t get_pending_input_size(ConnectionId id) const override {
+    const auto match = entries_.find(id);
+    return match == entries_.end() ? 0 : match->second.connection->get_pending_input_size();
   }
 
   [[nodiscard]] std::string describe_failure() const override {
@@ -122,28 +136,21 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
 
   void accept_connections() {
     listener_->accept_connection([this](StreamSocket socket, const Address& source) {
-      TlsConnection& connection =
-          *add_entry(std::move(socket), {.source = get_source_network(source)}).second.connection;
-      connection.set_timeout(limits_.admission_timeout);
-      connection.start_server();
+      auto& [id, entry] = add_entry(std::move(socket), {.source = get_source_network(source)});
+      unadmitted_.add_connection(id, *entry.source);
+      entry.connection->set_timeout(limits_.admission_timeout);
+      entry.connection->set_time_slice(kClientKeyLimits.time_slice);
+      entry.connection->start_server();
       limit_unadmitted_connections();
-      // Handshakes in progress go first, so that new arrivals do not evict them while they wait.
-      defer_handshake_step([this] { accept_connections(); });
+      accept_connections();
     });
   }
 
   void limit_unadmitted_connections() {
-    if (entries_.size() <= limits_.max_unadmitted_count) return;
-    std::vector<const Entry*> unadmitted;
-    std::map<Address, std::size_t> counts;
-    for (const auto& [id, entry] : entries_) {
-      if (!entry.is_unadmitted()) continue;
-      unadmitted.push_back(&entry);
-      ++counts[*entry.source];
-    }
-    if (unadmitted.size() <= limits_.max_unadmitted_count) return;
-    const auto get_source_count = [&](const Entry* entry) { return counts[*entry->source]; };
-    std::ranges::max(unadmitted, {}, get_source_count)->connection->abort();
+    if (unadmitted_.get_connection_count() <= limits_.max_unadmitted_count) return;
+    const ConnectionId id = unadmitted_.select_excess_connection(read_boot_clock());
+    unadmitted_.remove_connection(id);
+    entries_.at(id).connection->abort();
   }
 
   void limit_admitted_connections(const PublicKey& key, std::size_t max_count) {
@@ -167,15 +174,25 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
     return entry.is_admitted && total_size <= limits_.max_buffered_size_per_key;
   }
 
-  void defer_handshake_step(EventLoop::Handler step) override {
-    handshake_steps_.push_back(std::move(step));
-    if (handshake_steps_.size() == 1) loop_.post([this] { run_handshake_step(); });
+  void defer_handshake_step(ConnectionId id, EventLoop::Handler step) override {
+    unadmitted_.push_step(id, std::move(step));
+    if (!std::exchange(are_handshakes_scheduled_, true)) schedule_handshake_steps();
   }
 
-  void run_handshake_step() {
-    handshake_steps_.front()();
-    handshake_steps_.pop_front();
-    if (!handshake_steps_.empty()) loop_.post([this] { run_handshake_step(); });
+  /// Handshakes get as much time as all other work has taken while they waited, up to a limit.
+  void schedule_handshake_steps() {
+    loop_.post([this, schedule_time = read_boot_clock()] {
+      const BootTime now = read_boot_clock();
+      run_handshake_steps(now + std::min(now - schedule_time, kMaxHandshakeTimeSlice));
+    });
+  }
+
+  void run_handshake_steps(BootTime deadline) {
+    while (const EventLoop::Handler step = unadmitted_.pop_step(read_boot_clock())) {
+      step();
+      if (read_boot_clock() >= deadline) return schedule_handshake_steps();
+    }
+    are_handshakes_scheduled_ = false;
   }
 
   void handle_handshake(ConnectionId id, const PublicKey& peer_key) override {
@@ -210,6 +227,7 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
 
   void handle_end(ConnectionId id) override {
     const Entry entry = std::move(entries_.extract(id).mapped());
+    unadmitted_.remove_connection(id);
     if (!entry.is_admitted) ++statistics_.refused_count;
     if (!entry.has_events) return;
     abort_cause_ = entry.connection->get_abort_cause();
@@ -246,7 +264,8 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
   Entries entries_;
   RateLimiter<PublicKey> admissions_;
   std::uint64_t connection_count_ = 0;
-  std::list<EventLoop::Handler> handshake_steps_;
+  AdmissionQueue unadmitted_;
+  bool are_handshakes_scheduled_ = false;
   boost::asio::steady_timer poll_timer_;
   /// The deadline for which `poll_timer_` runs. Most messages leave it unchanged.
   std::optional<BootTime> timer_deadline_;

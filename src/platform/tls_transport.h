@@ -15,7 +15,7 @@ struct TransportLimits {
   Duration admission_timeout = std::chrono::seconds(10);
   /// For sending what is queued after `Transport::close`.
   Duration close_timeout = std::chrono::seconds(2);
-  /// One more resets the oldest of those from the source network that has the most.
+  /// One more resets one from the source network that has the most (see `AdmissionQueue`).
   std::size_t max_unadmitted_count = 1024;
   /// Bytes of incomplete input and unsent output. The connection that exceeds it fails.
   std::size_t max_buffered_size_per_key = 2 * kMaxMessageSize;
@@ -44,8 +44,8 @@ struct TransportStatistics {
 
 /// The `Transport` of a real process: mutually authenticated TLS 1.3 over TCP.
 ///
-/// Each iteration of the event loop serves every established connection, and at most one handshake
-/// step of a client. A flood of handshakes therefore hardly delays known peers.
+/// Each iteration of the event loop gives every established connection one time slice, and the
+/// handshakes of clients about as long as those have taken together. Neither can starve the other.
 class TlsTransport : public Transport {
  public:
   /// Accepts clients on `endpoint`. Throws `std::system_error`. Call it at most once.

@@ -15,6 +15,11 @@ struct NodeVersions {
   std::map<PublicKey, ProtocolVersion> child_versions;
 };
 
+/// Returns why `change` must not enter the log of `state`, or an empty string. Release 0.2.0 skips
+/// every activation, so its replicas would diverge after one that lets them stay in the alliance.
+[[nodiscard]] std::string find_version_error(const AllianceState& state,
+                                             const ActivateVersion& change);
+
 /// Returns why the leader must refuse an `ActivateVersion` among `changes`, or an empty string.
 /// Each attached child must have activated the version, because it stores this alliance's grants,
 /// and its nodes can go back until then. `watchers` has the keys of the connected routers.

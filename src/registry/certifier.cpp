@@ -35,6 +35,7 @@ void Certifier::restore_ledger(const Ledger& ledger) {
   digest_history_.clear();
   current_.reset();
   is_verified_ = !ledger.proof.is_unverified;
+  is_contradicted_ = false;
   observe_ledger(ledger);
 }
 
@@ -165,7 +166,9 @@ void Certifier::update_verification() {
   const auto named = digest_history_.find(trusted_.version);
   is_verified_ |= named != digest_history_.end() && named->second == trusted_.state_digest;
   const auto certified = digest_history_.find(chain_.newest.version);
-  if (certified != digest_history_.end()) is_verified_ = certified->second == chain_.newest.digest;
+  if (certified == digest_history_.end()) return;
+  is_verified_ = certified->second == chain_.newest.digest;
+  is_contradicted_ = !is_verified_;
 }
 
 }  // namespace zanmere

@@ -36,6 +36,8 @@ class Certifier {
   [[nodiscard]] const SignedStatePointer& get_state() const { return state_; }
   /// Returns whether the replica has verified its ledger.
   [[nodiscard]] bool is_verified() const { return is_verified_; }
+  /// Returns whether two replicas have certified another state for one of this ledger's versions.
+  [[nodiscard]] bool is_contradicted() const { return is_contradicted_; }
   /// Returns what a snapshot must hold for `restore_ledger`.
   [[nodiscard]] LedgerProof make_proof() const { return {chain_, trusted_, !is_verified_}; }
 
@@ -59,6 +61,7 @@ class Certifier {
   /// The digests of the recent states, back to the last snapshot at most.
   std::map<Version, Digest> digest_history_;
   bool is_verified_ = false;
+  bool is_contradicted_ = false;
   /// Whether any ledger of this process has listed its key.
   bool was_listed_ = false;
   /// The ledger's state, or null while the ledger accepts unsigned commands.

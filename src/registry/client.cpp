@@ -70,7 +70,7 @@ class Call final : private ControlNode {
   void handle_accept(ConnectionId, const PublicKey&, Instant) override {}
 
   void handle_message(ConnectionId connection, ByteView bytes, Instant now) override {
-    std::optional<Message> message = decode_known_message(bytes);
+    std::optional<Message> message = decode_known_reply(bytes);
     if (outcome_ || !message) return;
     Candidate& candidate = *find_by(candidates_, &Candidate::connection, std::optional(connection));
     if (const auto* denial = std::get_if<AccessDenied>(&*message)) {

@@ -30,7 +30,7 @@ class Query final : private ControlNode {
   void handle_accept(ConnectionId, const PublicKey&, Instant) override {}
 
   void handle_message(ConnectionId connection, ByteView bytes, Instant) override {
-    std::optional<Message> message = decode_known_message(bytes);
+    std::optional<Message> message = decode_known_reply(bytes);
     if (!message || !is_answer_(*message)) return;
     answers_[pending_indexes_.extract(connection).mapped()] = std::move(message);
     transport_->close(connection);

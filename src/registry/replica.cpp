@@ -292,6 +292,10 @@ std::string Replica::get_unready_reason() const {
   const ConsensusStatus status = consensus_.get_status();
   if (std::string reason = get_retirement_reason(); !reason.empty()) return reason;
   if (!status.storage_error.empty()) return status.storage_error;
+  if (certifier_.is_contradicted()) {
+    return "the replica's state differs from the one that both other replicas have signed; restart "
+           "it with an empty data directory";
+  }
   if (status.is_gated) return "the restart gate waits for both other replicas";
   const bool has_leader = status.is_leader || status.leader_slot.value_or(slot_) != slot_;
   if (!has_leader) return "no leader is elected";

@@ -70,6 +70,7 @@ class Replica final : public ControlNode, private ConsensusHost {
 
   void send_to_replica(std::size_t slot, Bytes message) override;
   void apply_command(ByteView command, Archive& archive) override;
+  [[nodiscard]] bool may_lead() const override { return !certifier_.is_contradicted(); }
   Bytes save_snapshot() override;
   [[nodiscard]] bool is_snapshot_usable() const override;
   Bytes import_snapshot(ByteView snapshot) override;

@@ -21,6 +21,12 @@ bool is_next_version_active() {
          selected_replica->get_replica().get_ledger().state.active_version >= kNextVersion;
 }
 
+bool is_decoded_as(const Bytes& message, const Bytes& expected_message) try {
+  return encode_message(decode_message(message)) == expected_message;
+} catch (const InputError&) {
+  return false;
+}
+
 }  // namespace
 
 // This definition replaces alliance/release.cpp at link time.
@@ -83,8 +89,11 @@ std::vector<Bytes> extend_message(const Host& host, Bytes message) {
     report->signature = sign_report(report->report, state.parent->id, host.key);
     message = encode_message(decoded);
   }
-  ++message[kFieldCountOffset];
-  message.push_back(kNewField);
+  Bytes extended = message;
+  ++extended[kFieldCountOffset];
+  extended.push_back(kNewField);
+  // If the encoding omits trailing defaults, the new field would take the position of the first.
+  if (is_decoded_as(extended, message)) message = std::move(extended);
   if (host.scheduler.draw_boolean(95)) return {message};
   return {message, {message[0], kNewAlternative[0], kNewAlternative[1], kEmptyArray}};
 }

@@ -63,7 +63,7 @@ class Consensus::Implementation {
     BootTime deadline = std::min(query_peers(now), now + ElectionTiming::kTickInterval);
     auto proposals = std::exchange(proposals_, {});
     if (!proposals.empty() && is_ready_leader()) engine_->submit_entries(std::move(proposals));
-    if (is_active()) {
+    if (is_active() && host_.may_lead()) {
       const Duration offset = timing_.get_stalled_time();
       deadline = std::min(deadline - offset, engine_->handle_timeout()) + offset;
     }
@@ -187,15 +187,18 @@ class Consensus::Implementation {
       engine_->handle_message(sender_slot, term, std::move(message));
   }
 
-  /// Starts the engine whenever the gate opens, and passes it the time and the gate's reports.
+  /// Starts the engine as a follower whenever the gate opens or the leader must resign, and passes
+  /// it the time and the gate's reports.
   void update_engine() {
     const BootTime now = timing_.get_time() - timing_.get_stalled_time();
     const std::optional<Vote> vote = gate_.make_initial_vote(get_term());
-    if (vote && (!engine_ || is_replaced_.any())) {
+    const bool has_gate_opened = vote && (!engine_ || is_replaced_.any());
+    if (has_gate_opened) {
       log_.set_vote(*vote);
-      engine_.emplace(slot_, log_, applier_.get_position().index, random_seed_, now);
       is_replaced_.reset();
     }
+    if (has_gate_opened || (engine_ && engine_->is_leader() && !host_.may_lead()))
+      engine_.emplace(slot_, log_, applier_.get_position().index, random_seed_, now);
     if (engine_)
       engine_->set_context(now, gate_.get_required_position(), timing_.compute_timeouts());
   }

@@ -24,6 +24,8 @@ class ConsensusHost {
   /// Applies a committed command. Commands arrive once each, in log order. What the host appends
   /// to `archive` is replicated with the snapshots, but is no part of them.
   virtual void apply_command(ByteView command, Archive& archive) = 0;
+  /// While this is false, the replica resigns and does not campaign. It still votes.
+  [[nodiscard]] virtual bool may_lead() const { return true; }
   virtual Bytes save_snapshot() = 0;
   /// While this is false, a follower could not use a snapshot, so the log is kept for longer.
   [[nodiscard]] virtual bool is_snapshot_usable() const { return true; }

@@ -159,6 +159,28 @@ TEST(TlsTransportTest, NumerousUnknownClientsEvictOnlyTheirOwnSource) {
   EXPECT_THAT(known_client.get_events().closed_connections, IsEmpty());
 }
 
+TEST(TlsTransportTest, BacklogOfOneClientDoesNotDelayANewClient) {
+  constexpr std::size_t kBacklogCount = 2'000;
+  std::atomic<std::size_t> handled_count = 0;
+  std::atomic<bool> has_new_message = false;
+  ScriptedNode server({.handle_message = [&](Transport&, ConnectionId, const Bytes& message) {
+    if (message != kShortMessage) has_new_message = true;
+    if (has_new_message) return;
+    ++handled_count;
+    std::this_thread::sleep_for(10ms);
+  }});
+  ScriptedNode busy_client;
+  ScriptedNode new_client;
+  busy_client.connect(server.get_address(), std::vector(kBacklogCount, kShortMessage));
+  ASSERT_TRUE(wait_until([&] { return handled_count > 0; }));
+
+  new_client.connect(server.get_address(), {Bytes{9}});
+
+  ASSERT_TRUE(wait_until([&] { return has_new_message.load(); }));
+  EXPECT_LT(handled_count, kBacklogCount);
+  EXPECT_TRUE(server.wait_for_messages(kBacklogCount + 1));
+}
+
 TEST(TlsTransportTest, CountsSourcesByIpv4AddressOrIpv6Subnet) {
   for (const auto& [source, expected] :
        {std::pair("192.0.2.1", "192.0.2.1"), std::pair("::ffff:192.0.2.1", "::ffff:192.0.2.1"),
