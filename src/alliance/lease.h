@@ -3,7 +3,6 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
-#include <vector>
 
 #include "base/time.h"
 #include "tag/constants.h"
@@ -32,11 +31,6 @@ enum class Side : std::uint8_t { kLower, kUpper };
 [[nodiscard]] constexpr bool are_clocks_close(Duration offset, Duration other_offset) noexcept {
   return std::chrono::abs(offset - other_offset) <= kTimestampTolerance;
 }
-
-/// Returns the median of the servers' clock `offsets` if more than half of all clocks, including
-/// the local one, are close to it. So one wrong clock, local or remote, is never the result.
-[[nodiscard]] std::optional<Duration> find_majority_offset(std::vector<Duration> offsets,
-                                                           Duration own_offset);
 
 /// The conditions under which workers may use the installed states. They check them per batch.
 struct Authorization {

@@ -34,18 +34,15 @@ AllianceAgent::AllianceAgent(const SigningKey& own_key, const AllianceAgentConfi
   if (config.stored_state) subscription_.adopt_state(config.stored_state);
 }
 
-BootTime AllianceAgent::poll(Instant now) {
+BootTime AllianceAgent::poll(Instant now, bool needs_every_clock) {
   if (!start_time_) start_time_ = attestations_.min_time = now.boot;
   const auto read_time = subscription_.get_read_time();
   const BootTime fallback_time =
       read_time ? *read_time + 2 * renewal_interval_ : *start_time_ + kStartupRegistryTimeout;
   const bool is_registry_overdue = now.boot >= fallback_time;
-  const auto leader_offset = subscription_.get_leader_clock_offset();
-  const bool has_clock_mismatch =
-      leader_offset && !are_clocks_close(*leader_offset, now.get_wall_offset());
   const bool is_registered = !subscription_.is_revoked();
   BootTime deadline = subscription_.poll(
-      now.boot, {.needs_every_server = is_registered && (is_registry_overdue || has_clock_mismatch),
+      now.boot, {.needs_every_server = is_registered && (is_registry_overdue || needs_every_clock),
                  .uses_witnesses = is_registered,
                  .is_witness = is_registered && find_witness(own_key_.public_key) != nullptr,
                  .renewal_interval = renewal_interval_,

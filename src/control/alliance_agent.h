@@ -53,8 +53,9 @@ class AllianceAgent {
   AllianceAgent(const AllianceAgent&) = delete;
   AllianceAgent& operator=(const AllianceAgent&) = delete;
 
-  /// Renews the lease and returns the time of the next timeout.
-  BootTime poll(Instant now);
+  /// Renews the lease and returns the time of the next timeout. With `needs_every_clock`, it asks
+  /// every replica and witness server.
+  BootTime poll(Instant now, bool needs_every_clock);
 
   [[nodiscard]] Subscription& get_subscription() { return subscription_; }
   [[nodiscard]] AllianceAgentStatus get_status() const;

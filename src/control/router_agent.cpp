@@ -36,8 +36,12 @@ void RouterAgent::handle_close(ConnectionId connection, Instant now) {
 
 BootTime RouterAgent::poll(Instant now) {
   BootTime deadline = BootTime::max();
-  for (AllianceAgent& agent : agents_) deadline = std::min(deadline, agent.poll(now));
-  update_authorization(now);
+  const bool needs_every_clock =
+      (authorization_.has_lease(now) && !clock_reference_.is_confirmed()) ||
+      has_clock_mismatch(list_clock_groups(), now.get_wall_offset());
+  for (AllianceAgent& agent : agents_)
+    deadline = std::min(deadline, agent.poll(now, needs_every_clock));
+  deadline = std::min(deadline, update_authorization(now));
   if (agents_.size() == 1) deadline = std::min(deadline, send_report(now.boot));
   witness_server_.poll(now.boot);
   return deadline;
@@ -55,9 +59,15 @@ BootTime RouterAgent::send_report(BootTime now) {
   return report_.accepts_tags ? BootTime::max() : acceptance_time;
 }
 
-void RouterAgent::update_authorization(Instant now) {
-  Authorization authorization{BootTime::max(), authorization_.reference_wall_offset};
-  std::vector<Duration> offsets;
+std::vector<ClockGroup> RouterAgent::list_clock_groups() {
+  std::vector<ClockGroup> groups;
+  for (AllianceAgent& agent : agents_)
+    std::ranges::move(agent.get_subscription().list_clock_groups(), std::back_inserter(groups));
+  return groups;
+}
+
+BootTime RouterAgent::update_authorization(Instant now) {
+  Authorization authorization{BootTime::max()};
   for (AllianceAgent& agent : agents_) {
     const AllianceAgentStatus status = agent.get_status();
     authorization.lease_deadline = std::min(authorization.lease_deadline, status.lease_deadline);
@@ -65,13 +75,13 @@ void RouterAgent::update_authorization(Instant now) {
     const Revocation revocation = subscription.get_revocation().value_or(Revocation{});
     authorization.is_removed |= status.side == Side::kUpper && revocation.is_participant_removed;
     authorization.has_left |= revocation.has_left;
-    std::ranges::copy(subscription.list_clock_offsets(), std::back_inserter(offsets));
   }
-  if (const auto offset = find_majority_offset(std::move(offsets), now.get_wall_offset())) {
-    authorization.reference_wall_offset = offset;
-  }
+  const BootTime deadline =
+      clock_reference_.update_offset(list_clock_groups(), authorization.has_lease(now), now);
+  authorization.reference_wall_offset = clock_reference_.get_offset();
   if (std::exchange(authorization_, authorization) != authorization)
     enforcer_.set_authorization(authorization);
+  return deadline;
 }
 
 std::vector<AllianceAgentStatus> RouterAgent::get_status() const {

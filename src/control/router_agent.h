@@ -26,7 +26,9 @@ class RouterAgent final : public ControlNode {
   void set_passes_until_enrolled(bool value) { report_.passes_until_enrolled = value; }
 
  private:
-  void update_authorization(Instant now);
+  [[nodiscard]] std::vector<ClockGroup> list_clock_groups();
+  /// Returns when the authorization will change by itself.
+  BootTime update_authorization(Instant now);
   /// Returns when the report will change by itself.
   BootTime send_report(BootTime now);
 
@@ -34,6 +36,7 @@ class RouterAgent final : public ControlNode {
   Enforcer& enforcer_;
   std::list<AllianceAgent> agents_;
   WitnessServer witness_server_;
+  ClockReference clock_reference_;
   Authorization authorization_;
   RouterReport report_;
   /// With the subscription's count of leader changes, because each leader starts without reports.

@@ -394,20 +394,13 @@ std::optional<ConnectionId> Subscription::get_leader_connection() const {
   return leader != nullptr ? std::optional(leader->connection) : std::nullopt;
 }
 
-std::optional<Duration> Subscription::get_leader_clock_offset() const {
-  const Session* leader = find_leader();
-  return leader != nullptr ? leader->clock_offset : std::nullopt;
-}
-
-std::vector<Duration> Subscription::list_clock_offsets() const {
-  std::vector<Duration> offsets;
-  // A replica that is also a witness has one clock.
-  std::set<PublicKey> keys;
+std::array<ClockGroup, 2> Subscription::list_clock_groups() const {
+  std::array<ClockGroup, 2> groups;
   for (const Server& server : servers_) {
-    if (server.session && server.session->clock_offset && keys.insert(server.address.key).second)
-      offsets.push_back(*server.session->clock_offset);
+    if (server.session && server.session->clock_offset)
+      groups[server.is_witness ? 1 : 0].emplace(server.address.key, *server.session->clock_offset);
   }
-  return offsets;
+  return groups;
 }
 
 }  // namespace zanmere

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/attestation_collector.h"
+#include "control/clock_reference.h"
 #include "control/messages.h"
 #include "control/renewal_schedule.h"
 #include "control/replica_evidence.h"
@@ -79,9 +80,8 @@ class Subscription {
   }
   [[nodiscard]] std::vector<WitnessConnection> list_witness_connections() const;
 
-  /// Return the wall time of connected servers minus the local boot time.
-  [[nodiscard]] std::vector<Duration> list_clock_offsets() const;
-  [[nodiscard]] std::optional<Duration> get_leader_clock_offset() const;
+  /// Returns the clocks of the replicas and those of the witness servers.
+  [[nodiscard]] std::array<ClockGroup, 2> list_clock_groups() const;
 
  private:
   struct Request {

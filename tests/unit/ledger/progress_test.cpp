@@ -108,12 +108,5 @@ TEST_F(ProgressTest, ContinuousRotationKeepsSeedsBounded) {
   }
 }
 
-TEST(ClockVoteTest, OneWrongClockIsNeverTheReference) {
-  EXPECT_EQ(find_majority_offset({800ms}, 0s), 800ms);
-  EXPECT_EQ(find_majority_offset({60s}, 0s), std::nullopt);
-  EXPECT_EQ(find_majority_offset({60s, 1s}, 0s), 1s);
-  EXPECT_EQ(find_majority_offset({0s, 0s}, -60s), 0s);
-}
-
 }  // namespace
 }  // namespace zanmere

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+
+#include "base/time.h"
+#include "tag/keys.h"
+
+namespace zanmere {
+
+/// The wall time of each server that answers, minus the local boot time. A group is the replicas of
+/// one alliance or its witness servers, so its servers run on different hosts. Servers of different
+/// groups can share one clock with each other and with the router.
+using ClockGroup = std::map<PublicKey, Duration>;
+
+/// Returns whether a server's clock differs from `own_offset` by more than correct clocks do.
+[[nodiscard]] bool has_clock_mismatch(std::span<const ClockGroup> groups, Duration own_offset);
+
+/// Derives `Authorization::reference_wall_offset`, so that no host's clock validates itself.
+class ClockReference {
+ public:
+  /// How long the other servers have to contradict the router's clock, once it has a lease.
+  static constexpr std::chrono::seconds kContradictionTimeout{3};
+
+  /// Returns when the result can change without a new reply.
+  BootTime update_offset(std::span<const ClockGroup> groups, bool has_lease, Instant now);
+
+  /// Returns the last offset on which most servers have agreed, two of one group among them. A
+  /// router that has only reached one host gets that host's offset, if it agrees with the own clock
+  /// and no server has contradicted it for `kContradictionTimeout`.
+  [[nodiscard]] std::optional<Duration> get_offset() const { return offset_; }
+  /// Returns whether two hosts have agreed on the offset.
+  [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
+
+ private:
+  std::optional<Duration> offset_;
+  bool is_confirmed_ = false;
+  std::optional<BootTime> agreement_time_;
+};
+
+}  // namespace zanmere

@@ -1,0 +1,67 @@
+#include "control/clock_reference.h"
+
+#include <gtest/gtest.h>
+
+namespace zanmere {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTimeout = ClockReference::kContradictionTimeout;
+
+struct ClockReferenceTest : testing::Test {
+  /// Each offset in `offsets_by_group` belongs to another server.
+  std::optional<Duration> update_offset(const std::vector<std::vector<Duration>>& offsets_by_group,
+                                        Duration elapsed = {}) {
+    std::vector<ClockGroup> groups;
+    std::uint8_t server_count = 0;
+    for (const std::vector<Duration>& offsets : offsets_by_group) {
+      groups.emplace_back();
+      for (const Duration offset : offsets) groups.back()[{++server_count}] = offset;
+    }
+    boot_time += elapsed;
+    reference.update_offset(groups, has_lease,
+                            {boot_time, WallTime(boot_time.time_since_epoch() + own_offset)});
+    return reference.get_offset();
+  }
+
+  ClockReference reference;
+  BootTime boot_time;
+  Duration own_offset{};
+  bool has_lease = true;
+};
+
+TEST_F(ClockReferenceTest, OneWrongClockIsNeverTheReference) {
+  EXPECT_EQ(update_offset({{60s}}), std::nullopt);
+  EXPECT_EQ(update_offset({{60s}}, kTimeout), std::nullopt);
+  EXPECT_EQ(update_offset({{60s, 1s, 0s}}), 1s);
+  own_offset = -60s;
+  EXPECT_EQ(update_offset({{0s, 0s}}), 0s);
+}
+
+TEST_F(ClockReferenceTest, ServersOnTheOwnHostOutvoteNoOtherHost) {
+  own_offset = -30s;
+  EXPECT_EQ(update_offset({{-30s}, {-30s}}), std::nullopt);
+  EXPECT_EQ(update_offset({{-30s, 0s}, {-30s}}, kTimeout), std::nullopt);
+  EXPECT_EQ(update_offset({{-30s, 0s}, {-30s}}, kTimeout), std::nullopt);
+  EXPECT_EQ(update_offset({{-30s, 0s, 0s}, {-30s, 0s, 0s}}), 0s);
+}
+
+TEST_F(ClockReferenceTest, OneHostDoesNotReplaceAConfirmedOffset) {
+  EXPECT_EQ(update_offset({{0s, 0s}}), 0s);
+  own_offset = -30s;
+  EXPECT_EQ(update_offset({{-30s}, {-30s}}), 0s);
+  EXPECT_EQ(update_offset({{-30s}, {-30s}}, kTimeout), 0s);
+}
+
+TEST_F(ClockReferenceTest, OnlyServerCountsOnceTheOthersHadTimeToContradictIt) {
+  has_lease = false;
+  EXPECT_EQ(update_offset({{800ms}}), std::nullopt);
+  has_lease = true;
+  EXPECT_EQ(update_offset({{800ms}}, kTimeout), std::nullopt);
+  EXPECT_EQ(update_offset({{800ms}}, kTimeout), 800ms);
+  EXPECT_EQ(update_offset({{800ms, 30s}}), std::nullopt);
+}
+
+}  // namespace
+}  // namespace zanmere
