@@ -102,16 +102,26 @@ void reject_loops(const TomlReader& table, const MemberEndpoints& member, const 
   }
 }
 
-RangeSet collect_link_addresses(const DpdkConfig& config) {
+void set_link_addresses(const DpdkConfig& config, RuleOptions& options) {
+  const auto make_host_prefix = [](const Address& address) {
+    return make_prefix(address, get_bit_count(address.family));
+  };
   std::vector<Prefix> subnets;
   std::vector<Prefix> upstream_routers;
+  std::vector<Prefix> edge_routers;
   for (const LinkConfig& link : config.links) {
     if (!link.inside || !link.outside) continue;
-    std::ranges::copy(link.prefixes, std::back_inserter(subnets));
+    const auto* edge_address = std::get_if<Address>(&link.inside->next_hop);
+    for (const Prefix& subnet : link.prefixes) {
+      subnets.push_back(subnet);
+      const bool is_known = edge_address != nullptr && subnet.contains(*edge_address);
+      edge_routers.push_back(is_known ? make_host_prefix(*edge_address) : subnet);
+    }
     if (const auto* address = std::get_if<Address>(&link.outside->next_hop))
-      upstream_routers.push_back(make_prefix(*address, get_bit_count(address->family)));
+      upstream_routers.push_back(make_host_prefix(*address));
   }
-  return RangeSet(subnets) - RangeSet(upstream_routers);
+  options.link_addresses = RangeSet(subnets) - RangeSet(upstream_routers);
+  options.unused_link_addresses = options.link_addresses - RangeSet(edge_routers);
 }
 
 void read_member_table(const TomlReader& table, RouterConfig& config) {
@@ -119,8 +129,7 @@ void read_member_table(const TomlReader& table, RouterConfig& config) {
       config.data_plane.uses_sockets() ? read_member_endpoints(table) : MemberEndpoints();
   reject_loops(table, *config.data_plane.member, config.data_plane.outside);
   config.options = read_rule_options(table);
-  if (config.data_plane.dpdk)
-    config.options.link_addresses = collect_link_addresses(*config.data_plane.dpdk);
+  if (config.data_plane.dpdk) set_link_addresses(*config.data_plane.dpdk, config.options);
 }
 
 void write_member_table(TomlWriter& writer, const MemberEndpoints& endpoints,

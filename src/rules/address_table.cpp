@@ -38,6 +38,15 @@ const Participant* find_own_participant(const AllianceState& state, const Public
   return own ? own->participant : nullptr;
 }
 
+Protection find_highest_protection(const AllianceState& state, const Participant& member) {
+  const RangeSet addresses = (collect_destinations(member) & state.protected_ranges) -
+                             get_embedding_addresses() - get_ipv4_mapped_addresses();
+  const RangeSet tagged = addresses - state.stages.untagged;
+  if (!(tagged - state.stages.unenforced).empty()) return Protection::kEnforced;
+  if (!tagged.empty()) return Protection::kTrial;
+  return addresses.empty() ? Protection::kNone : Protection::kAnnounced;
+}
+
 SoleUser find_sole_user(const AddressClass& addresses) {
   if (addresses.protection != Protection::kEnforced || addresses.is_customer ||
       addresses.is_interior || addresses.is_on_link || addresses.is_node || addresses.embeds_ipv4 ||
@@ -73,6 +82,8 @@ AddressTable::AddressTable(const PublicKey& signing_key, bool is_border, StatesB
     if (own != nullptr) {
       interior_ranges_ =
           RangeSet(options_.interior_prefixes) - own->owned - own->pending - own->sendable;
+      // The classes cannot tell, because they include labels that no address has any more.
+      own_protection_ = find_highest_protection(*state, *own);
     }
   }
   const SetMeanings meanings = collect_sets(signing_key);
@@ -152,8 +163,10 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
   };
   if (has_role(kReserved)) return classes_.push_back({.protection = Protection::kEnforced});
 
+  // The embedded IPv4 address gives the stage, even if a relay's operator registers the prefix.
+  const bool is_protected = has_role(kProtected) && !has_role(kEmbedding);
   AddressClass& result = classes_.emplace_back(
-      AddressClass{.protection = !has_role(kProtected)   ? Protection::kNone
+      AddressClass{.protection = !is_protected           ? Protection::kNone
                                  : has_role(kUntagged)   ? Protection::kAnnounced
                                  : has_role(kUnenforced) ? Protection::kTrial
                                                          : Protection::kEnforced,
@@ -172,7 +185,6 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
     if (participant == kOwnParticipant) {
       result.is_own_source |= role != kPending;
       result.is_own_destination |= role == kOwned || role == kReceivable;
-      if (role != kSendable) own_protection_ = std::max(own_protection_, result.protection);
       continue;
     }
     auto& users = result.users_by_side[static_cast<std::size_t>(owners_[participant].side)];
@@ -183,6 +195,19 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
     if (users.sender == kNoOwner) users.sender = participant;
     if (users.sender != participant) result.further_senders.push_back(participant);
   }
+  const OwnerIndex receiver = result.get_users(Side::kUpper).receiver;
+  result.is_member_customer = result.is_customer && !result.is_own_destination &&
+                              receiver != kNoOwner &&
+                              may_have_router_inside(*owners_[receiver].participant);
+}
+
+bool AddressTable::may_have_router_inside(const Participant& participant) const {
+  // The state does not name the routers of another alliance's members.
+  if (participant.kind != ParticipantKind::kMember) return true;
+  return std::ranges::any_of(participant.routers, [&](const Router& router) {
+    const Address& address = router.descriptor.outside.address;
+    return customer_ranges_.contains(address) || node_filter_.is_configured(address);
+  });
 }
 
 PacketLabels AddressTable::find_labels(ByteView packet) const noexcept {

@@ -48,6 +48,8 @@ struct AddressClass {
   /// That network receives the packets to them.
   bool is_own_destination = false;
   bool is_customer = false;
+  /// They are a customer's that is a member, and whose own router validates their packets.
+  bool is_member_customer = false;
   bool is_interior = false;
   /// They are among `RuleOptions::link_addresses`.
   bool is_on_link = false;
@@ -134,6 +136,7 @@ class AddressTable {
 
   /// Fills `owners_` and `sets_`.
   SetMeanings collect_sets(const PublicKey& signing_key);
+  [[nodiscard]] bool may_have_router_inside(const Participant& participant) const;
   void add_class(const std::vector<SetKey>& keys, const SetMeanings& meanings);
 
   bool is_border_;

@@ -39,7 +39,31 @@ bool contains_address(const std::vector<Endpoint>& endpoints, const Address& add
   return std::ranges::binary_search(endpoints, address, {}, &Endpoint::address);
 }
 
+/// A member chooses its `outside` freely, and must not exempt another member's host by that.
+/// `customer_prefixes` can be an aggregate, so it gives one of the provider's own addresses to a
+/// router only by a host entry or, for a customer's router, by a subnet of a registered prefix.
+bool has_owners_consent(const AllianceState& state, const Participant* own,
+                        const RuleOptions& options, const RangeSet& customers,
+                        const RouterLocation& location) {
+  const Address& address = location.router->descriptor.outside.address;
+  const RangeSet held = collect_destinations(*location.participant);
+  if (!state.protected_ranges.contains(address) || held.contains(address)) return true;
+  unsigned listed_length = 0;
+  for (const Prefix& prefix : options.customer_prefixes) {
+    if (prefix.contains(address)) listed_length = std::max<unsigned>(listed_length, prefix.length);
+  }
+  if (listed_length == get_bit_count(address.family)) return true;
+  if (own == nullptr || !collect_destinations(*own).contains(address)) return false;
+  return customers.overlaps(held) && std::ranges::none_of(own->prefixes, [&](const Prefix& prefix) {
+           return prefix.contains(address) && prefix.length >= listed_length;
+         });
+}
+
 }  // namespace
+
+RangeSet collect_destinations(const Participant& participant) {
+  return participant.owned | participant.pending | participant.receivable;
+}
 
 NodeTrafficFilter::NodeTrafficFilter(const AllianceState* state, const Participant* own,
                                      const RuleOptions& options, const RangeSet& customers)
@@ -51,7 +75,7 @@ NodeTrafficFilter::NodeTrafficFilter(const AllianceState* state, const Participa
     for (const ServerAddress& replica : options.alliance->replicas)
       servers_.push_back(replica.endpoint);
   }
-  if (state != nullptr) add_state(*state, own, customers);
+  if (state != nullptr) add_state(*state, own, options, customers);
 
   std::vector<Prefix> hosts;
   const auto add_host = [&](const Address& address) {
@@ -71,7 +95,7 @@ NodeTrafficFilter::NodeTrafficFilter(const AllianceState* state, const Participa
 }
 
 void NodeTrafficFilter::add_state(const AllianceState& state, const Participant* own,
-                                  const RangeSet& customers) {
+                                  const RuleOptions& options, const RangeSet& customers) {
   for (const ServerAddress& replica : state.replicas) servers_.push_back(replica.endpoint);
   if (state.delegation) {
     for (std::vector<Endpoint>* endpoints : {&servers_, &routers_}) {
@@ -83,9 +107,9 @@ void NodeTrafficFilter::add_state(const AllianceState& state, const Participant*
       const RouterDescriptor& descriptor = router.descriptor;
       node_addresses_.push_back(descriptor.outside.address);
       if (descriptor.control) servers_.push_back(*descriptor.control);
-      // A member chooses its `outside` freely, and must not exempt another member's host by that.
       if (descriptor.control || &participant == own ||
-          customers.contains(descriptor.outside.address)) {
+          (customers.contains(descriptor.outside.address) &&
+           has_owners_consent(state, own, options, customers, {&participant, &router}))) {
         routers_.push_back(descriptor.outside);
       }
     }
@@ -109,8 +133,7 @@ bool NodeTrafficFilter::matches_packet(const PacketFields& fields, Direction dir
   // Commands that run on a node's host use ordinary ports.
   if (std::ranges::binary_search(servers_, inner)) {
     return are_addresses_native || outer.port >= kFirstNodePort ||
-           (outer.port >= kFirstEphemeralPort &&
-            std::ranges::binary_search(node_addresses_, outer.address));
+           (outer.port >= kFirstEphemeralPort && is_node_address(outer.address));
   }
   if (!contains_address(servers_, inner.address) && !contains_address(routers_, inner.address))
     return false;
@@ -122,6 +145,10 @@ bool NodeTrafficFilter::matches_packet(const PacketFields& fields, Direction dir
 bool NodeTrafficFilter::is_configured(const Address& address) const noexcept {
   return contains_address(hosted_nodes_, address) ||
          std::ranges::binary_search(routing_peers_, address);
+}
+
+bool NodeTrafficFilter::is_node_address(const Address& address) const noexcept {
+  return std::ranges::binary_search(node_addresses_, address);
 }
 
 bool NodeTrafficFilter::is_routing_session(const PacketFields& fields) const noexcept {

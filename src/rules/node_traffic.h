@@ -12,6 +12,9 @@ namespace zanmere {
 
 enum class Direction : std::uint8_t { kInbound, kOutbound };
 
+/// Returns the addresses whose packets `participant` receives, or will after their quarantine.
+[[nodiscard]] RangeSet collect_destinations(const Participant& participant);
+
 /// Recognises the traffic of the nodes and routing sessions that a member router knows.
 class NodeTrafficFilter {
  public:
@@ -30,11 +33,14 @@ class NodeTrafficFilter {
                                     bool are_addresses_native, WallTime now) const noexcept;
   /// Returns whether `hosted_nodes` or `routing_peers` names `address`.
   [[nodiscard]] bool is_configured(const Address& address) const noexcept;
+  /// Returns whether a replica or router has `address`, wherever it runs.
+  [[nodiscard]] bool is_node_address(const Address& address) const noexcept;
   /// Returns whether the packet belongs to a session between two of the `routing_peers`.
   [[nodiscard]] bool is_routing_session(const PacketFields& fields) const noexcept;
 
  private:
-  void add_state(const AllianceState& state, const Participant* own, const RangeSet& customers);
+  void add_state(const AllianceState& state, const Participant* own, const RuleOptions& options,
+                 const RangeSet& customers);
   [[nodiscard]] bool is_between_routing_peers(const PacketFields& fields) const noexcept;
 
   // The lists are sorted.

@@ -10,7 +10,7 @@ struct RuleOptions {
   std::vector<Prefix> customer_prefixes;
   /// A provider's addresses whose packets reach the inside without having left its network.
   std::vector<Prefix> interior_prefixes;
-  /// Keeps delivering bare traffic by the last known protected set while there is no lease.
+  /// Without a lease, keeps delivering the packets that have no stage in the last known state.
   bool deliver_bare_without_lease = false;
   /// Passes all traffic natively while the router cannot tag, unless an own address is enforced.
   bool pass_until_enrolled = false;
@@ -21,6 +21,8 @@ struct RuleOptions {
   /// The subnets of the links in which a DPDK router is a bump, without the upstream routers. The
   /// edge router has its addresses there, and they usually belong to the upstream.
   RangeSet link_addresses;
+  /// The part of `link_addresses` in whose subnet the edge router is known to have another address.
+  RangeSet unused_link_addresses;
   /// The content of `alliance_file`, which names the replicas until the router has a newer state.
   std::optional<AllianceDescriptor> alliance;
 

@@ -15,10 +15,9 @@ Verdict add_would_drop(Verdict verdict, DropReason reason) {
   return verdict;
 }
 
-/// Returns whether the addresses are a customer's whose own member router validates its packets.
-bool is_member_customer(const AddressClass& addresses) {
-  return addresses.is_customer && !addresses.is_own_destination &&
-         addresses.get_users(Side::kUpper).receiver != kNoOwner;
+/// Returns whether a customer may trust `source` as one of its `interior_prefixes`.
+bool is_inner_source(const AddressClass& source) {
+  return source.is_own_source || source.is_own_destination || source.is_customer;
 }
 
 Side get_other_side(Side side) { return side == Side::kUpper ? Side::kLower : Side::kUpper; }
@@ -52,8 +51,8 @@ Rules::Rules(const AddressTable& table, const Authorization& authorization, Inst
       now_(authorization.correct_clock(now).wall),
       tag_drop_reason_(find_tag_drop_reason(authorization, now)),
       has_states_(table.has_states()),
-      may_deliver_bare_(authorization.has_lease(now) || authorization.is_removed ||
-                        table.get_options().deliver_bare_without_lease),
+      has_lease_(tag_drop_reason_ != DropReason::kNoLease),
+      may_deliver_non_members_(has_lease_ || table.get_options().deliver_bare_without_lease),
       is_withdrawn_(is_withdrawn) {
   if (!table.is_border()) {
     const Protection own = table.get_own_protection();
@@ -100,7 +99,7 @@ Verdict Rules::classify_foreign_source(ByteView packet, PacketLabels labels) con
   if (!has_states_) return DropReason::kNoLease;
   const AddressClass& source = resolve_source(packet, labels);
   const AddressClass& destination = table_.get_class(labels.destination);
-  const bool is_behind_router = source.is_customer || source.is_on_link;
+  const bool is_behind_router = source.is_customer || may_be_from_edge_router(packet, source);
   if (source.is_interior && !is_behind_router) return classify_interior_packet(packet, labels);
   const bool is_permitted = is_behind_router || table_.get_class(labels.source).is_customer ||
                             source.protection == kAnnounced;
@@ -111,6 +110,13 @@ Verdict Rules::classify_foreign_source(ByteView packet, PacketLabels labels) con
                               ? classify_bare_packet(packet, labels)
                               : Action::kUpstream;
   return is_permitted ? verdict : add_would_drop(verdict, DropReason::kSourceNotOwned);
+}
+
+bool Rules::may_be_from_edge_router(ByteView packet, const AddressClass& source) const noexcept {
+  if (!source.is_on_link || source.protection != kEnforced) return source.is_on_link;
+  const Address address = parse_packet_fields(packet).source.address;
+  return !table_.get_options().unused_link_addresses.contains(address) ||
+         table_.get_node_filter().is_configured(address);
 }
 
 Verdict Rules::classify_interior_packet(ByteView packet, PacketLabels labels) const noexcept {
@@ -151,8 +157,11 @@ Verdict Rules::classify_bare_addresses(const AddressClass& source,
   if (!is_inside && !is_on_trial_) {
     return source.protection == kEnforced ? DropReason::kMissingTag : DropReason::kNoRoute;
   }
-  if (is_member_customer(destination)) return Action::kDeliver;
-  if (!may_deliver_bare_) return DropReason::kNoLease;
+  // Without a lease, both addresses may be enforced by now. A customer's router would know that,
+  // but it relies on this router for inner sources.
+  if (destination.is_member_customer && (has_lease_ || !is_inner_source(source)))
+    return Action::kDeliver;
+  if (!(protection == kNone ? may_deliver_non_members_ : has_lease_)) return DropReason::kNoLease;
   if (!is_inside) return add_would_drop(Action::kDeliver, DropReason::kNoRoute);
   return protection == kTrial ? add_would_drop(Action::kDeliver, DropReason::kMissingTag)
                               : Action::kDeliver;
@@ -160,24 +169,24 @@ Verdict Rules::classify_bare_addresses(const AddressClass& source,
 
 Verdict Rules::find_exception(ByteView packet, PacketLabels labels,
                               Verdict verdict) const noexcept {
+  if (has_source_route(packet)) return verdict;
   const AddressClass& source = resolve_source(packet, labels);
   const AddressClass& destination = table_.get_class(labels.destination);
   const PacketFields fields = parse_packet_fields(packet);
   const bool is_for_other_member =
       !destination.is_own_destination && destination.get_users(Side::kUpper).receiver != kNoOwner;
-  // That member may trust sources behind this router as its `interior_prefixes`.
-  const bool has_inner_source = source.is_own_destination || source.is_customer;
-  if (is_for_other_member && !has_inner_source && may_be_node_traffic(fields, now_) &&
-      !has_source_route(packet)) {
-    if (destination.is_customer) return Action::kDeliver;
-    if (is_on_trial_) return add_would_drop(Action::kDeliver, verdict.drop_reason);
+  if (is_for_other_member && !is_inner_source(source) && may_be_node_traffic(fields, now_)) {
+    if (destination.is_member_customer) return Action::kDeliver;
+    if (is_on_trial_ && !destination.is_customer)
+      return add_would_drop(Action::kDeliver, verdict.drop_reason);
   }
 
   // A transit router cannot tag its ICMP errors. With the dummy source, such an error is one that
   // any non-member could have sent.
   const bool accepts_non_members =
-      destination.is_node || is_member_customer(destination) ||
-      ((destination.is_own_destination || destination.is_on_link) && may_deliver_bare_);
+      destination.is_node || destination.is_member_customer ||
+      ((destination.is_own_destination || destination.is_customer || destination.is_on_link) &&
+       may_deliver_non_members_);
   if (!accepts_non_members || !is_error_about_own_packet(fields)) return verdict;
   Verdict exception = Action::kDeliver;
   exception.must_replace_source = verdict.action == Action::kDrop;
@@ -320,8 +329,12 @@ bool Rules::is_node_traffic(ByteView packet, PacketLabels labels,
   const AddressClass& inner = table_.find_class(address);
   const NodeTrafficFilter& filter = table_.get_node_filter();
   // A node with another network's enforced address is not behind this router, unless the
-  // configuration says so. Only a lease shows that the state is recent enough to tell.
-  const bool is_elsewhere = !tag_drop_reason_ && !is_on_trial_ && inner.protection == kEnforced &&
+  // configuration says so. Without a lease, the address may have moved here, and the next lease can
+  // depend on that node's traffic with other nodes.
+  const Address& outer_address =
+      (direction == Direction::kInbound ? fields.source : fields.destination).address;
+  const bool may_restore_lease = !has_lease_ && filter.is_node_address(outer_address);
+  const bool is_elsewhere = !may_restore_lease && !is_on_trial_ && inner.protection == kEnforced &&
                             !inner.is_own_source && !inner.is_own_destination &&
                             !inner.is_customer && !inner.is_on_link &&
                             !filter.is_configured(address);

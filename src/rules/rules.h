@@ -103,6 +103,8 @@ class Rules {
   /// For a packet from the inside whose source this member may not use.
   [[nodiscard]] Verdict classify_foreign_source(ByteView packet,
                                                 PacketLabels labels) const noexcept;
+  [[nodiscard]] bool may_be_from_edge_router(ByteView packet,
+                                             const AddressClass& source) const noexcept;
   [[nodiscard]] Verdict classify_bare_addresses(const AddressClass& source,
                                                 const AddressClass& destination) const noexcept;
   /// Returns `verdict`, which the addresses of a bare packet give, unless its content admits it.
@@ -119,7 +121,8 @@ class Rules {
   WallTime now_;
   std::optional<DropReason> tag_drop_reason_;
   bool has_states_;
-  bool may_deliver_bare_;
+  bool has_lease_;
+  bool may_deliver_non_members_;
   bool is_withdrawn_;
   bool passes_natively_ = false;
   /// No own address is enforced yet, so the traffic of addresses that nobody has listed passes.

@@ -1,57 +1,11 @@
-#include <netinet/ip.h>
-#include <netinet/tcp.h>
-
+#include "base/search.h"
 #include "net/checksum.h"
 #include "net/icmp_error.h"
-#include "tag/header.h"
+#include "unit/forward/packet_builders.h"
 #include "unit/forward/rules_fixture.h"
 
 namespace zanmere {
 namespace {
-
-Bytes make_datagram(std::string_view source, std::string_view destination) {
-  const Endpoint from = parse_endpoint(source);
-  const Endpoint to = parse_endpoint(destination);
-  Bytes packet = make_packet(to_string(from.address), to_string(to.address), from.port, 128);
-  boost::endian::store_big_u16(&packet[kIpv4HeaderSize + 2], to.port);
-  return packet;
-}
-
-Bytes make_segment(std::string_view source, std::string_view destination,
-                   std::uint8_t flags = TH_ACK) {
-  Bytes packet = make_datagram(source, destination);
-  packet[9] = IPPROTO_TCP;
-  packet[kIpv4HeaderSize + 13] = flags;
-  return packet;
-}
-
-Bytes make_tagged_datagram(std::string_view source, std::string_view destination) {
-  Bytes packet = make_datagram(source, destination);
-  const TagHeader header{.type = DatagramType::kData,
-                         .timestamp_ns = make_instant(0s).wall.time_since_epoch().count()};
-  std::memcpy(&packet[kIpv4HeaderSize + kUdpHeaderSize], &header, sizeof header);
-  return packet;
-}
-
-/// Returns a Packet Too Big, or its IPv4 form, that quotes the header of `original`.
-Bytes make_icmp_error(std::string_view source, std::string_view destination,
-                      const Bytes& original) {
-  Bytes packet = make_packet(source, destination, 0, 128);
-  const bool is_ipv4 = packet[0] >> 4 == 4;
-  const std::size_t offset = is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
-  packet[is_ipv4 ? 9 : 6] = is_ipv4 ? 1 : 58;
-  packet[offset] = is_ipv4 ? 3 : 2;
-  std::ranges::copy(original, &packet[offset + 8]);
-  return packet;
-}
-
-/// Returns the IPv4 `packet` with a loose source route to 10.1.1.1.
-Bytes add_source_route(Bytes packet) {
-  packet.insert(packet.begin() + kIpv4HeaderSize, {IPOPT_NOP, IPOPT_LSRR, 7, 4, 10, 1, 1, 1});
-  packet[0] += 2;
-  boost::endian::store_big_u16(&packet[2], packet.size());
-  return packet;
-}
 
 struct NodeTrafficTest : RulesFixture {
   NodeTrafficTest() {
@@ -122,6 +76,8 @@ TEST_F(NodeTrafficTest, EnforcedAddressOfANodeInAnotherNetworkIsNoException) {
   // An old state may not show that the address has moved here, and the next lease can depend on it.
   options.hosted_nodes = {};
   end_lease();
+  EXPECT_EQ(classify_inside(outbound), "source_not_owned");
+  region.replicas[2].endpoint = parse_endpoint("10.2.0.1:7000");
   EXPECT_EQ(classify_inside(outbound), "upstream");
 }
 
@@ -146,6 +102,26 @@ TEST_F(NodeTrafficTest, ProviderLeavesUnknownNodesToItsCustomersRouter) {
   EXPECT_EQ(classify_bare(make_tagged_datagram("10.3.0.1:1", "10.2.0.1:7400")), "deliver");
   EXPECT_EQ(classify_bare(make_segment("10.1.1.1:7000", "10.2.0.1:64512")), "missing_tag");
   EXPECT_EQ(classify_bare(make_segment("10.3.0.1:7000", "10.1.3.1:64512")), "missing_tag");
+}
+
+TEST_F(NodeTrafficTest, ProvidersAddressIsARoutersOnlyIfTheListGivesItToThatCustomer) {
+  const auto classify_with = [&](const std::vector<std::string_view>& customer_prefixes) {
+    options.customer_prefixes = transform_elements(customer_prefixes, parse_prefix);
+    return classify_bare(make_tagged_datagram("10.2.0.1:40000", "10.1.1.7:7400"));
+  };
+  alice.prefixes = PrefixList(std::vector{parse_prefix("10.1.1.0/24")});
+  EXPECT_EQ(classify_with({"10.1.0.0/16"}), "missing_tag");
+  EXPECT_EQ(classify_with({"10.1.1.0/24", "10.1.2.0/24"}), "missing_tag");
+  EXPECT_EQ(classify_with({"10.1.1.4/30"}), "missing_tag");
+  EXPECT_EQ(classify_with({"10.1.1.4/30", "10.1.2.0/24"}), "deliver");
+}
+
+TEST_F(NodeTrafficTest, ProviderValidatesForAMemberWhoseRouterIsElsewhere) {
+  options.customer_prefixes = {parse_prefix("10.1.2.0/25")};
+  const Bytes packet = make_datagram("10.2.0.1:50000", "10.1.2.1:3784");
+  EXPECT_EQ(classify_bare(packet), "missing_tag");
+  bob.routers[0].descriptor.outside = parse_endpoint("10.1.2.2:7400");
+  EXPECT_EQ(classify_bare(packet), "deliver");
 }
 
 TEST_F(NodeTrafficTest, RoutingSessionsPassBetweenListedAddressesOnly) {
@@ -182,6 +158,8 @@ TEST_F(NodeTrafficTest, NoExceptionCarriesASourceRoute) {
     EXPECT_EQ(classify_bare(packet), "deliver");
     EXPECT_EQ(classify_bare(add_source_route(packet)), "missing_tag");
   }
+  const Bytes error = make_icmp_error("10.3.0.1", "10.1.1.2", make_packet("10.1.1.2", "192.0.2.1"));
+  EXPECT_EQ(classify_bare(add_source_route(error)), "missing_tag");
   EXPECT_EQ(classify_inside(add_source_route(packets[2])), "source_not_owned");
   EXPECT_EQ(classify_bare(add_source_route(make_datagram("203.0.113.1:1", "10.1.1.2:1"))),
             "deliver");

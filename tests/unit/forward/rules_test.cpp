@@ -1,3 +1,4 @@
+#include "net/embedded_address.h"
 #include "unit/forward/rules_fixture.h"
 
 namespace zanmere {
@@ -56,6 +57,16 @@ TEST_P(EmbeddedSourceTest, CountsAsItsIpv4Address) {
   EXPECT_EQ(classify_inside(from_bob), "missing_tag");
 }
 
+TEST_P(EmbeddedSourceTest, KeepsItsRulesIfAMemberRegistersItsIpv6Prefix) {
+  const EmbeddedSource& row = GetParam();
+  region.protected_ranges = region.protected_ranges | get_embedding_addresses();
+  EXPECT_EQ(classify_inside(make_packet(row.of_alice, "2001:db8:2::1")), "tag bob");
+  EXPECT_EQ(classify_tagged("bob", make_packet(row.of_bob, "2001:db8:1::1")), "deliver");
+  EXPECT_EQ(classify_bare(make_packet(row.of_bob, "2001:db8:1::1")), "missing_tag");
+  EXPECT_EQ(classify_bare(make_packet(row.of_non_member, "2001:db8:1::1")), "deliver");
+  EXPECT_EQ(classify_inside(make_packet("2001:db8:1::1", row.of_non_member)), "upstream");
+}
+
 INSTANTIATE_TEST_SUITE_P(Rules, EmbeddedSourceTest, testing::ValuesIn(kEmbeddedSources),
                          [](const auto& entry) { return entry.param.name; });
 
@@ -99,8 +110,18 @@ TEST_F(RulesTest, EdgeRouterUsesAddressesOfItsUpstreamNatively) {
   EXPECT_EQ(classify_inside(unlisted), "source_not_owned");
 }
 
+TEST_F(RulesTest, InsideHostCannotUseAnotherMembersAddressOfTheLink) {
+  options.link_addresses = make_ranges({"198.51.100.0/29", "10.1.2.0/29"});
+  options.unused_link_addresses = options.link_addresses - make_ranges({"10.1.2.2/32"});
+  options.routing_peers = {parse_address("10.1.2.3")};
+  EXPECT_EQ(classify_inside(make_packet("10.1.2.5", "192.0.2.1")), "source_not_owned");
+  for (const char* source : {"10.1.2.2", "10.1.2.3", "198.51.100.5"})
+    EXPECT_EQ(classify_inside(make_packet(source, "192.0.2.1")), "upstream") << source;
+}
+
 TEST_F(RulesTest, ProviderPassesNativeTrafficOfAMemberEvenWithoutLease) {
   options.customer_prefixes = {parse_prefix("10.1.0.0/16")};
+  bob.routers[0].descriptor.outside = parse_endpoint("10.1.2.9:7400");
   EXPECT_EQ(classify_inside(to_bob), "tag bob");
   EXPECT_EQ(classify_inside(from_bob), "missing_tag");
   EXPECT_EQ(classify_bare(from_bob), "missing_tag");

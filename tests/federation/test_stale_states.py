@@ -1,0 +1,64 @@
+"""A router's verdicts on bare packets depend on no outdated state."""
+
+from support.verdicts import (assert_dropped, assert_passed, build_udp_packets,
+                              reload_member_settings)
+from support.waiting import DEFAULT_TIMEOUT_S, wait_until
+
+REGION = "/t0/r0"
+NON_MEMBER_ADDRESS = "198.18.0.1"
+UNREGISTERED_ADDRESS = "203.0.113.5"
+
+
+def wait_for_unready_reason(router, reason):
+    wait_until(lambda: reason in router.fetch_page("/readyz")[1], f"{router} reports {reason=}")
+
+
+def test_removed_router_does_not_take_a_later_member_for_a_non_member(lab):
+    lab.up("--shape", "1x1x3")
+    removed = lab.list_nodes("member")[0]
+    lab.administer(REGION, "member", "remove", removed, "--timeout", DEFAULT_TIMEOUT_S)
+    wait_for_unready_reason(removed, "removed")
+    joiner = lab.join("joiner", REGION, "198.51.100.0/24")
+
+    assert_dropped(removed, removed.outside,
+                   build_udp_packets(joiner.get_address(), removed.get_address()), "no_lease")
+    assert_passed(removed.inside, removed.upstream,
+                  build_udp_packets(removed.get_address(), NON_MEMBER_ADDRESS))
+    reload_member_settings(lab, removed, deliver_bare_without_lease=True)
+    assert_passed(removed.outside, removed.deliver,
+                  build_udp_packets(NON_MEMBER_ADDRESS, removed.get_address()))
+
+
+def test_provider_without_a_lease_keeps_its_own_sources_from_its_customer(lab, firewall):
+    lab.up("--shape", "1x1x4")
+    provider, customer, *_ = lab.list_nodes("member")
+    reload_member_settings(lab, provider,
+                           customer_prefixes=[*customer.prefixes, f"{customer.outside[0]}/32"])
+    firewall.track(provider)
+    lab.administer(REGION, "prefix", "relax", customer, "--timeout", DEFAULT_TIMEOUT_S)
+    firewall.isolate(provider)
+    lab.administer(REGION, "prefix", "enforce", customer, "--timeout", DEFAULT_TIMEOUT_S)
+    wait_for_unready_reason(provider, "no lease")
+
+    assert_dropped(provider, provider.outside,
+                   build_udp_packets(provider.get_address(), customer.get_address()), "no_lease")
+    assert_passed(provider.outside, provider.deliver,
+                  build_udp_packets(NON_MEMBER_ADDRESS, customer.get_address()))
+
+
+def test_running_router_returns_to_the_rules_of_a_trial(lab):
+    lab.up("--shape", "1x1x2")
+    member = lab.list_nodes("member")[0]
+    outbound_packets = build_udp_packets(UNREGISTERED_ADDRESS, NON_MEMBER_ADDRESS)
+    assert_dropped(member, member.inside, outbound_packets, "source_not_owned")
+
+    lab.administer(REGION, "prefix", "relax", member, "--timeout", DEFAULT_TIMEOUT_S)
+
+    assert_passed(member.inside, member.upstream, outbound_packets)
+    inbound_packets = build_udp_packets(NON_MEMBER_ADDRESS, UNREGISTERED_ADDRESS)
+    assert_passed(member.outside, member.deliver, inbound_packets)
+    reload_member_settings(lab, member, pass_until_enrolled=True)
+    lab.wait_until_ready(member)
+    lab.set_clock_offset(member, 5000)
+    wait_for_unready_reason(member, "clock")
+    assert_passed(member.outside, member.deliver, inbound_packets)
