@@ -48,7 +48,7 @@ def test_provider_without_a_lease_keeps_its_own_sources_from_its_customer(lab, f
 
 def test_running_router_returns_to_the_rules_of_a_trial(lab):
     lab.up("--shape", "1x1x2")
-    member = lab.list_nodes("member")[0]
+    member, other_member = lab.list_nodes("member")
     outbound_packets = build_udp_packets(UNREGISTERED_ADDRESS, NON_MEMBER_ADDRESS)
     assert_dropped(member, member.inside, outbound_packets, "source_not_owned")
 
@@ -60,5 +60,7 @@ def test_running_router_returns_to_the_rules_of_a_trial(lab):
     reload_member_settings(lab, member, pass_until_enrolled=True)
     lab.wait_until_ready(member)
     lab.set_clock_offset(member, 5000)
-    wait_for_unready_reason(member, "clock")
-    assert_passed(member.outside, member.deliver, inbound_packets)
+    # Unlike the signal, the command waits for the router.
+    reload_member_settings(lab, member)
+    assert_passed(member.inside, member.upstream,
+                  build_udp_packets(member.get_address(), other_member.get_address()))

@@ -27,7 +27,7 @@ def reload_member_settings(lab, node, **settings):
         text = re.sub(rf"(?m)^{key}\b.*\n", "", text)
         text = text.replace("[member]\n", f"[member]\n{key} = {json.dumps(value)}\n")
     path.write_text(text)
-    run_zanmere("config", "reload", path)
+    run_zanmere("config", "reload", path, lab.get_node(node).pid)
 
 
 def fetch_drop_count(router, *reasons):
