@@ -120,7 +120,8 @@ void set_link_addresses(const DpdkConfig& config, RuleOptions& options) {
     if (const auto* address = std::get_if<Address>(&link.outside->next_hop))
       upstream_routers.push_back(make_host_prefix(*address));
   }
-  options.link_addresses = RangeSet(subnets) - RangeSet(upstream_routers);
+  options.link_subnets = RangeSet(subnets);
+  options.link_addresses = options.link_subnets - RangeSet(upstream_routers);
   options.unused_link_addresses = options.link_addresses - RangeSet(edge_routers);
 }
 

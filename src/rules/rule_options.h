@@ -21,6 +21,8 @@ struct RuleOptions {
   /// The subnets of the links in which a DPDK router is a bump, without the upstream routers. The
   /// edge router has its addresses there, and they usually belong to the upstream.
   RangeSet link_addresses;
+  /// The same subnets with the upstream routers.
+  RangeSet link_subnets;
   /// The part of `link_addresses` in whose subnet the edge router is known to have another address.
   RangeSet unused_link_addresses;
   /// The content of `alliance_file`, which names the replicas until the router has a newer state.

@@ -70,21 +70,21 @@ Verdict Rules::classify_inside_packet(ByteView packet, PacketLabels labels) cons
   if (is_withdrawn_ && is_neighbor_session(packet, source)) [[unlikely]]
     return DropReason::kWithdrawn;
   if (passes_natively_) return Action::kUpstream;
+  const bool is_for_inside = destination.is_own_destination && !must_cross_link(packet);
   // From `upstream`, the host would route a packet to an own address back to the inside.
-  if (source.is_node && !destination.is_own_destination &&
-      is_node_traffic(packet, labels, Direction::kOutbound)) [[unlikely]] {
+  if (source.is_node && !is_for_inside && is_node_traffic(packet, labels, Direction::kOutbound))
+      [[unlikely]] {
     return Action::kUpstream;
   }
   if (!source.is_own_source) [[unlikely]]
     return classify_foreign_source(packet, labels);
 
   const Protection protection = std::min(source.protection, destination.protection);
-  const Action native_action =
-      destination.is_own_destination ? Action::kDeliver : Action::kUpstream;
+  const Action native_action = is_for_inside ? Action::kDeliver : Action::kUpstream;
   if (protection < kTrial) return native_action;
   const OwnerIndex receiver = select_receiver(destination, Side::kUpper, Stamp{});
   if (!tag_drop_reason_) [[likely]] {
-    if (destination.is_own_destination) return Action::kDeliver;
+    if (destination.is_own_destination) return native_action;
     if (receiver != kNoOwner) return {Action::kTag, receiver};
   }
   if (protection == kTrial) return native_action;
@@ -110,6 +110,14 @@ Verdict Rules::classify_foreign_source(ByteView packet, PacketLabels labels) con
                               ? classify_bare_packet(packet, labels)
                               : Action::kUpstream;
   return is_permitted ? verdict : add_would_drop(verdict, DropReason::kSourceNotOwned);
+}
+
+bool Rules::must_cross_link(ByteView packet) const noexcept {
+  const RangeSet& subnets = table_.get_options().link_subnets;
+  if (subnets.empty()) return false;
+  const PacketFields fields = parse_packet_fields(packet);
+  return subnets.contains(fields.destination.address) ||
+         table_.get_node_filter().is_routing_session(fields);
 }
 
 bool Rules::may_be_from_edge_router(ByteView packet, const AddressClass& source) const noexcept {

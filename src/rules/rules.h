@@ -103,6 +103,8 @@ class Rules {
   /// For a packet from the inside whose source this member may not use.
   [[nodiscard]] Verdict classify_foreign_source(ByteView packet,
                                                 PacketLabels labels) const noexcept;
+  /// Returns whether a packet from the inside is for a station on the other side of a DPDK link.
+  [[nodiscard]] bool must_cross_link(ByteView packet) const noexcept;
   [[nodiscard]] bool may_be_from_edge_router(ByteView packet,
                                              const AddressClass& source) const noexcept;
   [[nodiscard]] Verdict classify_bare_addresses(const AddressClass& source,
