@@ -80,7 +80,7 @@ RangeSet find_weakened_ranges(const AllianceState& state) {
   for (const Transition& transition : state.transitions) {
     if (transition.end == TransitionEnd::kAcknowledgement) ranges = ranges | transition.ranges;
   }
-  return ranges | collect_exclusions(state);
+  return ranges | collect_exclusions(state) | state.delegation->withheld;
 }
 
 void start_trial(AllianceState& next, const Participant& participant, const RangeSet& ranges) {
@@ -139,8 +139,10 @@ void apply_additions(const AllianceState& previous, AllianceState& next,
         *participant,
         options.is_trial ? (gained & next.protected_ranges) - next.stages.unenforced : gained);
     if (options.is_trial) {
-      start_trial(next, *participant,
-                  (claim.ranges & scopes[index]) - get_excluded_ranges(*participant));
+      RangeSet ranges = (claim.ranges & scopes[index]) - get_excluded_ranges(*participant);
+      // `prefix include` must not enforce a part of a network on trial.
+      if (has_corrected_rules(next)) ranges = ranges | gained;
+      start_trial(next, *participant, ranges);
     } else {
       perform_action(next, AddressAction::kEnforce, gained & weakened);
     }

@@ -65,6 +65,29 @@ RangeSet get_held_ranges(const Participant& participant) {
   return participant.owned | participant.pending | participant.withheld;
 }
 
+RangeSet find_held_ranges(const AllianceState& state, const RangeSet& scope) {
+  if (scope.empty()) return {};
+  std::vector<RangeSet> sets;
+  for (const Participant& participant : state.participants) {
+    for (const auto set : {&Participant::owned, &Participant::pending, &Participant::withheld}) {
+      if (!(participant.*set).empty()) sets.push_back(participant.*set & scope);
+    }
+  }
+  return merge_sets(sets);
+}
+
+RangeSet select_held_ranges(const Delegation& delegation, const RangeSet& scope) {
+  return (scope & delegation.ranges) | (scope & delegation.withheld);
+}
+
+RangeSet find_external_rights(const AllianceState& state, const RangeSet& scope) {
+  if (!state.delegation) return {};
+  const Delegation& delegation = *state.delegation;
+  const RangeSet rights =
+      (scope & delegation.sendable) | (scope & delegation.shared) | (scope & delegation.incoming);
+  return rights - select_held_ranges(delegation, rights);
+}
+
 RangeSet get_excluded_ranges(const Participant& participant) {
   return RangeSet(participant.exclusions) | participant.reported_exclusions;
 }
@@ -83,6 +106,12 @@ PrefixList subtract_ranges(const PrefixList& prefixes, const RangeSet& ranges) {
   const PrefixList overlapping = ranges.select_overlapping(prefixes);
   return prefixes.subtract_elements(overlapping)
       .add_elements(PrefixList((RangeSet(overlapping) - ranges).to_prefixes()));
+}
+
+void cancel_incoming_prefixes(Participant& receiver, const PrefixList& prefixes) {
+  withdraw_prefixes(receiver, prefixes.subtract_elements(receiver.prefixes));
+  receiver.incoming_prefixes = receiver.incoming_prefixes.subtract_elements(prefixes);
+  receiver.accepted = receiver.accepted & RangeSet(receiver.incoming_prefixes);
 }
 
 void withdraw_prefixes(Participant& member, const PrefixList& prefixes) {

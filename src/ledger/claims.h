@@ -34,6 +34,25 @@ struct Claim {
 /// Before `kCorrectedRulesVersion`, the result lacks the excluded addresses.
 [[nodiscard]] RangeSet get_held_ranges(const Participant& participant);
 
+/// Returns the addresses in `scope` that any participant holds.
+[[nodiscard]] RangeSet find_held_ranges(const AllianceState& state, const RangeSet& scope);
+
+/// Returns the addresses in `scope` that the alliance with `delegation` holds in its parent.
+[[nodiscard]] RangeSet select_held_ranges(const Delegation& delegation, const RangeSet& scope);
+
+/// Returns the addresses of other alliances in `scope` for which this one may give rights to send.
+[[nodiscard]] RangeSet find_external_rights(const AllianceState& state, const RangeSet& scope);
+
+[[nodiscard]] inline bool has_corrected_rules(const AllianceState& state) {
+  return state.active_version >= kCorrectedRulesVersion;
+}
+
+/// Returns whether the alliance has a parent, and both have `kCorrectedRulesVersion`.
+[[nodiscard]] inline bool has_corrected_parent(const AllianceState& state) {
+  return has_corrected_rules(state) && state.delegation &&
+         state.delegation->parent_active_version >= kCorrectedRulesVersion;
+}
+
 /// Returns the addresses that `participant`, or an alliance below it, leaves to non-members.
 [[nodiscard]] RangeSet get_excluded_ranges(const Participant& participant);
 
@@ -45,6 +64,9 @@ struct Claim {
 
 /// Removes those registered and incoming `prefixes` that `member` has, with their exclusions.
 void withdraw_prefixes(Participant& member, const PrefixList& prefixes);
+
+/// Removes those `prefixes` that are being transferred to `receiver`.
+void cancel_incoming_prefixes(Participant& receiver, const PrefixList& prefixes);
 
 /// Returns the union of `field` over `elements`.
 template <typename Element>

@@ -55,6 +55,8 @@ void start_departure(AllianceState& next, Participant& member) {
   member.departure_requests.push_back(next.version.revision);
   withdraw_prefixes(member, PrefixList(member.incoming_prefixes));
   const RangeSet held = get_held_ranges(member);
+  // The receiver of a transfer would otherwise get the addresses as announced.
+  perform_action(next, AddressAction::kCancelTransfer, held);
   perform_action(next, AddressAction::kStopTagging, held);
 }
 

@@ -10,18 +10,21 @@ namespace {
 
 constexpr std::size_t kMaxListedPrefixCount = 16;
 
-/// Registers and withdraws the prefixes of the guarded `changes`, without any validation, and
-/// returns their addresses.
+/// Registers, withdraws and excludes the prefixes of the guarded `changes`, without any validation,
+/// and returns their addresses.
 RangeSet apply_guarded_changes(AllianceState& state, const std::vector<Change>& changes) {
   std::vector<RangeSet> sets;
   for (const auto& [name, action, listed, options] : list_prefix_updates(changes)) {
-    if (!options.refuses_disconnection) continue;
+    // The exclusions of an import have no options of their own.
+    if (!options.refuses_disconnection && (action != PrefixAction::kExclude || sets.empty()))
+      continue;
     Participant* participant = find_by(state.participants, &Participant::name, name);
     if (participant == nullptr)
       participant = &state.participants.emplace_back(
           Participant{ParticipantId{++state.last_identifier}, name});
     const PrefixList edited = sort_prefixes(listed);
-    PrefixList& prefixes = participant->prefixes;
+    PrefixList& prefixes =
+        action == PrefixAction::kExclude ? participant->exclusions : participant->prefixes;
     prefixes = action == PrefixAction::kRemove ? prefixes.subtract_elements(edited)
                                                : prefixes.add_elements(edited);
     sets.emplace_back(edited);
@@ -49,8 +52,10 @@ RangeSet find_guarded_losses(const Ledger& ledger, const std::vector<Change>& ch
   AllianceState next = ledger.state;
   const AddressUsage usage = find_local_usage(ledger, apply_guarded_changes(next, changes));
   RangeSet losses;
-  for (const auto& [child, owned] : usage.unanswered_children)
-    losses = losses | (owned - find_claim(next, child, owned));
+  for (const auto& [child, owned] : usage.unanswered_children) {
+    losses = losses | (owned - find_claim(next, child, owned)) |
+             (owned & RangeSet(next.find_participant(child)->exclusions));
+  }
   return losses;
 } catch (const InputError&) {
   return {};

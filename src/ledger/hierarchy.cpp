@@ -41,8 +41,14 @@ bool are_exclusions_within_limits(const AllianceState& state, const Participant&
   for (const Participant& sibling : state.participants) {
     if (&sibling != &child) total_count += sibling.reported_exclusions.get_range_count();
   }
-  return exclusions.get_range_count() <= kMaxReportedExclusionCount &&
-         total_count <= kMaxAcceptedExclusionCount;
+  if (exclusions.get_range_count() > kMaxReportedExclusionCount) return false;
+  if (total_count <= kMaxAcceptedExclusionCount) return true;
+  // Siblings cannot use up a child's equal share of the limit, or keep it from ending exclusions.
+  const std::size_t child_count =
+      std::ranges::count(state.participants, child.kind, &Participant::kind);
+  return has_corrected_rules(state) &&
+         exclusions.get_range_count() <= std::max(kMaxAcceptedExclusionCount / child_count,
+                                                  child.reported_exclusions.get_range_count());
 }
 
 bool are_requests_within_limits(const AllianceState& state,
@@ -62,14 +68,16 @@ void restrict_report(const AllianceState& state, const Participant& child, Child
   if (!are_requests_within_limits(state, report.requests)) report.requests.clear();
   if (!are_exclusions_within_limits(state, child, report.exclusions)) {
     report.exclusions = child.reported_exclusions;
-    // An acknowledgement would tell the child that its exclusions are in force.
-    report.requests.clear();
+    // An acknowledgement would tell an earlier child that its exclusions are in force.
+    if (!has_corrected_rules(state)) report.requests.clear();
   }
   if (report.unenforceable.get_range_count() > kMaxRequestedRangeCount)
     report.unenforceable = state.stages.unenforced & child.owned;
   const auto& [blocked, shared] = report.restrictions;
   if (blocked.get_range_count() + shared.get_range_count() > kMaxRequestedRangeCount)
-    report.restrictions = {.blocked = child.receivable};
+    report.restrictions = {.blocked = has_corrected_rules(state)
+                                          ? derive_delegation(state, child).outgoing
+                                          : child.receivable};
 }
 
 }  // namespace
@@ -91,6 +99,9 @@ ChildReport make_report(const Ledger& ledger) {
                      .exclusions = collect_exclusions(state),
                      .unenforceable = collect_unenforceable_ranges(state),
                      .restrictions = collect_transfer_restrictions(state)};
+  // Earlier rules apply the exclusion of a covering prefix to withdrawn addresses.
+  if (state.delegation && !has_corrected_rules(state))
+    report.exclusions = report.exclusions - (state.orphaned & state.delegation->ranges);
   for (const Transition& transition : state.transitions) {
     if (transition.end != TransitionEnd::kAcknowledgement) continue;
     report.requests.push_back(

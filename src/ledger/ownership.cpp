@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/search.h"
+#include "ledger/holders.h"
 #include "ledger/hosted_nodes.h"
 #include "ledger/senders.h"
 #include "ledger/stages.h"
@@ -64,18 +65,32 @@ void update_grant_revisions(const AllianceState& previous, AllianceState& next) 
   }
 }
 
+/// Returns the withdrawn addresses inside prefixes that a transfer has `moved` within the alliance.
+/// Only `prefix release` gives them to a covering prefix.
+RangeSet find_remaining_withdrawals(const AllianceState& previous, const RangeSet& moved) {
+  if (!has_corrected_rules(previous)) return {};
+  RangeSet ranges = previous.orphaned & moved;
+  return previous.delegation ? select_held_ranges(*previous.delegation, ranges) : ranges;
+}
+
 /// Requires both states to be restricted to `scope`.
 void derive_ownership(const AllianceState& previous, AllianceState& next, const RangeSet& scope,
                       const RangeSet& moved) {
   const auto claims = resolve_claims(next, previous, scope);
-  next.orphaned = (next.orphaned | find_withdrawn_ranges(previous, next, claims, scope)) -
-                  merge_field(claims, &Claim::changed_ranges);
+  next.orphaned =
+      (next.orphaned | find_withdrawn_ranges(previous, next, claims, scope)) -
+      (merge_field(claims, &Claim::changed_ranges) - find_remaining_withdrawals(previous, moved));
 
   // `owned` first holds all that a participant is entitled to. Quarantines are subtracted below.
   for (std::size_t index = 0; index < claims.size(); ++index) {
     Participant& participant = next.participants[index];
+    const RangeSet held =
+        has_corrected_rules(next)
+            ? select_delegated_ranges(next, participant, claims[index].ranges - next.orphaned)
+            : RangeSet();
     participant.owned = claims[index].ranges - get_excluded_ranges(participant) - next.orphaned;
     if (next.delegation) participant.owned = participant.owned & next.delegation->ranges;
+    participant.withheld = held - participant.owned;
   }
   const RangeSet transferred = find_transferred_ranges(previous, next, moved);
   quarantine_lost_ranges(previous, next, transferred);
@@ -85,7 +100,13 @@ void derive_ownership(const AllianceState& previous, AllianceState& next, const 
   for (Participant& participant : next.participants) {
     participant.pending = participant.owned & quarantined;
     participant.owned = participant.owned - quarantined;
+    // A child does not learn of `pending`, and must not take a quickly ended exclusion for a loss.
+    if (const Participant* before = participant.pending.empty() || !has_corrected_rules(next)
+                                        ? nullptr
+                                        : previous.find_participant(participant.id))
+      participant.withheld = participant.withheld | (participant.pending & before->withheld);
   }
+  if (has_corrected_rules(next)) end_obsolete_rights(previous, next, claims, moved);
   update_senders(previous, next, claims, transferred);
   update_exclusions(previous, next);
   update_grant_revisions(previous, next);
@@ -94,7 +115,7 @@ void derive_ownership(const AllianceState& previous, AllianceState& next, const 
 /// Returns the addresses for which some input of `derive_ownership` differs between the states.
 RangeSet find_changed_addresses(const AllianceState& previous, const AllianceState& next) {
   if (previous.delegation.has_value() != next.delegation.has_value() ||
-      previous.active_version != next.active_version)
+      have_different_rules(previous, next))
     return RangeSet(std::array{Prefix{{Family::kIpv4}}, Prefix{{Family::kIpv6}}});
   std::vector<RangeSet> changes;
   const auto compare_sets = [&](const RangeSet& before, const RangeSet& after) {
@@ -102,15 +123,20 @@ RangeSet find_changed_addresses(const AllianceState& previous, const AllianceSta
     const RangeSetDelta delta = compute_delta(before, after);
     changes.push_back(delta.added | delta.removed);
   };
+  const auto compare_prefixes = [&](const PrefixList& before, const PrefixList& after) {
+    changes.emplace_back(before.subtract_elements(after));
+    changes.emplace_back(after.subtract_elements(before));
+  };
   const auto compare_participants = [&](const Participant& before, const Participant& after) {
-    for (const auto list :
-         {&Participant::prefixes, &Participant::exclusions, &Participant::incoming_prefixes}) {
-      changes.emplace_back((before.*list).subtract_elements(after.*list));
-      changes.emplace_back((after.*list).subtract_elements(before.*list));
+    for (const auto list : {&Participant::prefixes, &Participant::exclusions,
+                            &Participant::incoming_prefixes, &Participant::shared_prefixes}) {
+      compare_prefixes(before.*list, after.*list);
     }
     for (const auto set : {&Participant::reported_exclusions, &Participant::shared,
                            &Participant::accepted, &Participant::outgoing})
       compare_sets(before.*set, after.*set);
+    if (has_corrected_rules(next))
+      compare_sets(before.reported_restrictions.blocked, after.reported_restrictions.blocked);
   };
   const Participant absent;
   for (const Participant& before : previous.participants) {
@@ -143,8 +169,49 @@ RangeSet find_changed_addresses(const AllianceState& previous, const AllianceSta
   if (previous.delegation && next.delegation) {
     for (const auto set : kDelegatedSets)
       compare_sets(*previous.delegation.*set, *next.delegation.*set);
+    for (const auto list : kDelegatedPrefixLists)
+      compare_prefixes(*previous.delegation.*list, *next.delegation.*list);
   }
-  return merge_sets(changes);
+  RangeSet changed = merge_sets(changes);
+  // A change of one address can cancel the transfer of a whole prefix.
+  for (const Participant& receiver : next.participants) {
+    if (has_corrected_rules(next) && !receiver.incoming_prefixes.empty())
+      changed = changed | RangeSet(changed.select_overlapping(receiver.incoming_prefixes));
+  }
+  return changed;
+}
+
+/// Sets the fields of `kCorrectedRulesVersion`.
+void delegate_holdings(const AllianceState& state, const Participant& child,
+                       Delegation& delegation) {
+  const auto select_held = [&](const RangeSet& ranges) {
+    return (ranges & child.owned) | (ranges & child.withheld);
+  };
+  const auto add_outgoing = [&](const RangeSet& ranges, const PrefixList& prefixes) {
+    const RangeSet outgoing = select_held(ranges);
+    delegation.outgoing = delegation.outgoing | outgoing;
+    delegation.outgoing_prefixes =
+        delegation.outgoing_prefixes.add_elements(outgoing.select_overlapping(prefixes));
+  };
+  const auto add_edge_shares = [&](const RangeSet& ranges, const PrefixList& prefixes) {
+    delegation.edge_shared_prefixes = delegation.edge_shared_prefixes.add_elements(
+        select_held(ranges).select_overlapping(prefixes));
+  };
+  delegation.withheld = child.withheld;
+  delegation.shared = child.shared;
+  const RangeSet incoming =
+      collect_transferable_ranges(state, predict_claim(state, child.incoming_prefixes));
+  delegation.incoming = incoming - select_held(incoming);
+  for (const Participant& other : state.participants) {
+    if (other.id == child.id) continue;
+    if (!other.incoming_prefixes.empty())
+      add_outgoing(predict_claim(state, other.incoming_prefixes), other.incoming_prefixes);
+    if (!other.shared_prefixes.empty()) add_edge_shares(other.shared, other.shared_prefixes);
+  }
+  if (const auto& own = state.delegation) {
+    add_outgoing(own->outgoing, own->outgoing_prefixes);
+    add_edge_shares(RangeSet(own->edge_shared_prefixes), own->edge_shared_prefixes);
+  }
 }
 
 }  // namespace
@@ -161,6 +228,7 @@ AllianceState restrict_state(AllianceState state, const RangeSet& scope) {
 }
 
 void update_ownership(const AllianceState& previous, AllianceState& next) {
+  respond_to_grant(previous, next);
   const RangeSet moved = advance_transfers(previous, next);
   update_ownership_within(previous, next, find_changed_addresses(previous, next), moved);
 }
@@ -187,11 +255,17 @@ void update_ownership_within(const AllianceState& previous, AllianceState& next,
   append_new_entries(next.quarantines, part.quarantines);
   append_new_entries(next.transitions, part.transitions);
   for (auto derived = part.participants.begin(); Participant & participant : next.participants) {
-    for (const auto set :
-         {&Participant::owned, &Participant::pending, &Participant::sendable,
-          &Participant::receivable, &Participant::shared, &Participant::outgoing}) {
+    for (const auto set : {&Participant::owned, &Participant::pending, &Participant::sendable,
+                           &Participant::receivable, &Participant::shared, &Participant::outgoing,
+                           &Participant::withheld}) {
       replace_scope(participant.*set, *derived.*set);
     }
+    const PrefixList cancelled = scope.select_overlapping(participant.incoming_prefixes)
+                                     .subtract_elements(derived->incoming_prefixes);
+    if (!cancelled.empty()) cancel_incoming_prefixes(participant, cancelled);
+    const PrefixList& shared = derived->shared_prefixes;
+    participant.shared_prefixes = participant.shared_prefixes.subtract_elements(
+        shared.subtract_elements(participant.shared.select_overlapping(shared)));
     participant.grant_revision = derived->grant_revision;
     ++derived;
     // An endpoint can change outside `scope`.
@@ -230,6 +304,7 @@ Delegation derive_delegation(const AllianceState& state, const Participant& chil
     if (sender.id != child.id && !sender.sendable.empty())
       delegation.edge_sendable = delegation.edge_sendable | (sender.sendable & child.owned);
   }
+  if (has_corrected_rules(state)) delegate_holdings(state, child, delegation);
   return delegation;
 }
 
@@ -239,13 +314,22 @@ RangeSet collect_exclusions(const AllianceState& state) {
   for (std::size_t index = 0; index < claims.size(); ++index) {
     if (exclusions[index].empty()) continue;
     const RangeSet incoming = predict_claim(state, state.participants[index].incoming_prefixes);
-    exclusions[index] =
-        exclusions[index] & (claims[index].ranges | (incoming - state.protected_ranges));
+    RangeSet claimed = claims[index].ranges;
+    RangeSet copied = incoming - state.protected_ranges;
+    if (has_corrected_rules(state)) {
+      // Only the holder's exclusion has an effect.
+      claimed = claimed - state.orphaned;
+      copied = copied - find_held_ranges(state, copied);
+    }
+    exclusions[index] = exclusions[index] & (claimed | copied);
   }
   exclusions.push_back(state.active_version < kLifeCycleVersion
                            ? state.orphaned - state.protected_ranges
                            : state.orphaned_exclusions);
-  return merge_sets(exclusions);
+  RangeSet ranges = merge_sets(exclusions);
+  if (!state.delegation || !has_corrected_rules(state)) return ranges;
+  // The parent would apply these to the protected addresses that a transfer brings here.
+  return ranges - (state.delegation->receivable - state.delegation->ranges);
 }
 
 }  // namespace zanmere

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "ledger/claims.h"
 #include "ledger/departures.h"
+#include "ledger/nesting.h"
 #include "ledger/ownership.h"
 #include "ledger/transitions.h"
 
@@ -63,6 +64,13 @@ void share_prefixes(const AllianceState& next, Participant& sender, const Prefix
   const RangeSet ranges(prefixes);
   RangeSet sharable = find_owned_ranges(next, ranges);
   if (next.delegation) sharable = sharable | (next.delegation->sendable & ranges);
+  if (has_corrected_rules(next)) {
+    sharable = find_sharable_ranges(next, prefixes);
+    // A right from before the activation has no prefix, and must not count as part of this one.
+    const RangeSet unlisted = (sender.shared & ranges) - RangeSet(sender.shared_prefixes);
+    sender.shared_prefixes = sender.shared_prefixes.add_elements(prefixes).add_elements(
+        PrefixList(unlisted.to_prefixes()));
+  }
   for (const Prefix& prefix : prefixes) {
     if (sharable.overlaps(RangeSet(prefix))) continue;
     throw InputError("no participant of alliance {} owns {}{}", next.name, to_string(prefix),
@@ -113,7 +121,11 @@ void transfer_prefixes(AllianceState& next, Participant& receiver, const PrefixL
   const RangeSet ranges = predict_claim(next, incoming);
   validate_enforceable(receiver, (ranges & next.protected_ranges) - next.stages.unenforced);
   // The non-members inside the prefixes are still there after the transfer.
-  add_exclusions(next, receiver, PrefixList((ranges - next.protected_ranges).to_prefixes()));
+  RangeSet excluded = ranges - next.protected_ranges;
+  if (has_corrected_rules(next)) excluded = excluded - find_held_ranges(next, excluded);
+  if (next.delegation && has_corrected_parent(next))
+    excluded = excluded & next.delegation->incoming;
+  add_exclusions(next, receiver, PrefixList(excluded.to_prefixes()));
   if (prepares_only) return;
   start_transition(next, {.end = TransitionEnd::kRouterStart,
                           .ranges = RangeSet(incoming),
@@ -130,10 +142,14 @@ RangeSet select_addresses(const AllianceState& state, const Participant* partici
     if (!held.overlaps(RangeSet(prefix)))
       throw InputError("{} owns no address of {}", holder, to_string(prefix));
   }
-  if (!prefixes.empty()) return held & RangeSet(prefixes);
+  // An excluded address returns to the stage that its holder has then.
+  RangeSet excluded = merge_field(state.participants, &Participant::withheld);
+  if (state.delegation) excluded = excluded | state.delegation->withheld;
+  if (participant != nullptr) excluded = participant->withheld;
+  if (!prefixes.empty()) return (held | excluded) & RangeSet(prefixes);
   if (participant == nullptr) throw InputError("the request names no participant and no prefix");
   if (held.empty()) throw InputError("{} owns no address", holder);
-  return held;
+  return held | excluded;
 }
 
 }  // namespace
@@ -142,6 +158,15 @@ PrefixList sort_prefixes(std::vector<Prefix> prefixes) {
   std::ranges::sort(prefixes);
   prefixes.erase(std::unique(prefixes.begin(), prefixes.end()), prefixes.end());
   return PrefixList(prefixes);
+}
+
+RangeSet find_sharable_ranges(const AllianceState& state, const PrefixList& prefixes) {
+  const RangeSet ranges(prefixes);
+  const RangeSet external = find_external_rights(state, ranges);
+  // A prefix with another alliance's addresses is no aggregate of the participants nested in it.
+  const PrefixList local = prefixes.subtract_elements(external.select_overlapping(prefixes));
+  return external | resolve_nesting(state, prefixes, ranges).named |
+         resolve_nesting(state, local, ranges).aggregated;
 }
 
 void add_prefixes(const AllianceState& previous, const AllianceState& next,
@@ -213,13 +238,21 @@ void release_prefix(AllianceState& next, const Prefix& prefix) {
   next.orphaned = next.orphaned - released;
 
   // An enforced participant must not get a part that is open to spoofing.
-  const RangeSet unenforced = released & next.stages.unenforced;
-  if (unenforced.empty()) return;
-  const auto claims = resolve_claims(next, next, unenforced);
-  for (std::size_t index = 0; index < claims.size(); ++index) {
-    if (!claims[index].ranges.empty() &&
-        !(next.participants[index].owned - next.stages.unenforced).empty())
-      perform_action(next, AddressAction::kEnforce, claims[index].ranges);
+  const bool is_corrected = has_corrected_rules(next);
+  RangeSet unenforced = released & next.stages.unenforced;
+  if (is_corrected) unenforced = unenforced | (released - next.protected_ranges);
+  if (unenforced.empty() && !is_corrected) return;
+  const auto claims = resolve_claims(next, next, is_corrected ? released : unenforced);
+  for (auto claim = claims.begin(); const Participant& holder : next.participants) {
+    const RangeSet& gained = claim++->ranges;
+    if (gained.empty()) continue;
+    validate_enforceable(holder, gained - unenforced);
+    if (is_corrected && holder.kind == ParticipantKind::kAlliance) {
+      // The member's own alliance chooses the stage (see `respond_to_grant`).
+      start_transition(next, {.ranges = gained & unenforced, .participant = holder.id});
+    } else if (!(holder.owned - next.stages.unenforced).empty()) {
+      perform_action(next, AddressAction::kEnforce, gained & unenforced);
+    }
   }
 }
 

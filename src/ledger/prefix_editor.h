@@ -10,6 +10,9 @@ namespace zanmere {
 /// Also removes duplicates.
 [[nodiscard]] PrefixList sort_prefixes(std::vector<Prefix> prefixes);
 
+/// Returns the addresses that `prefix share` of `prefixes` covers from `kCorrectedRulesVersion` on.
+[[nodiscard]] RangeSet find_sharable_ranges(const AllianceState& state, const PrefixList& prefixes);
+
 /// Registers `prefixes` for `participant`, which belongs to `next`. See also `apply_additions`.
 void add_prefixes(const AllianceState& previous, const AllianceState& next,
                   Participant& participant, const std::vector<Prefix>& prefixes);

@@ -100,7 +100,8 @@ std::string describe_unfinished_request(const Ledger& ledger, const RouterPositi
   if (const RangeSet blocked = request.incoming & find_blocked_transfers(state); !blocked.empty()) {
     return fmt::format(
         "an administrator to keep what the transfer of {} would cut off below its present owner: "
-        "nested prefixes with `prefix add`, and further senders with `prefix share`",
+        "nested and withdrawn prefixes with `prefix add`, and further senders with `prefix share`; "
+        "or to withdraw a longer prefix that no member has with `prefix remove`",
         describe_ranges(blocked));
   }
   if (request.unsettled.empty() && !request.incoming.empty()) {

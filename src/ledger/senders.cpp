@@ -1,5 +1,7 @@
 #include "ledger/senders.h"
 
+#include "ledger/holders.h"
+#include "ledger/transfer_exclusions.h"
 #include "ledger/transitions.h"
 
 namespace zanmere {
@@ -32,10 +34,16 @@ PrefixList select_movable_prefixes(const AllianceState& previous, const Alliance
   const PrefixList accepted = incoming.subtract_elements(
       (RangeSet(incoming) - receiver.accepted).select_overlapping(incoming));
   const RangeSet ranges = predict_claim(next, accepted);
-  const RangeSet present = next.delegation ? ranges & next.delegation->ranges : ranges;
-  const RangeSet awaited =
-      (ranges & (find_blocked_transfers(next) | get_external_transfers(next))) |
-      find_unprepared_transfers(previous, next, receiver, ranges);
+  RangeSet present = next.delegation ? ranges & next.delegation->ranges : ranges;
+  RangeSet awaited = (ranges & (find_blocked_transfers(next) | get_external_transfers(next))) |
+                     find_unprepared_transfers(previous, next, receiver, ranges);
+  if (has_corrected_rules(next)) {
+    // An acceptance does not apply to addresses that arrive after their offer has ended.
+    present = previous.delegation ? (present & previous.delegation->ranges) |
+                                        collect_transferable_ranges(previous, present)
+                                  : find_owned_ranges(previous, present);
+    awaited = awaited | find_unreported_exclusions(next, receiver, ranges);
+  }
   return present.select_overlapping(accepted).subtract_elements(
       awaited.select_overlapping(accepted));
 }
@@ -44,6 +52,15 @@ RangeSet move_accepted_prefixes(const AllianceState& previous, AllianceState& ne
                                 Participant& receiver) {
   const PrefixList moved = select_movable_prefixes(previous, next, receiver);
   if (moved.empty()) return {};
+  if (has_corrected_rules(next)) {
+    RangeSet ranges = predict_claim(next, moved);
+    if (next.delegation && has_corrected_parent(next))
+      ranges = select_held_ranges(*next.delegation, ranges);
+    replace_exclusions(next, receiver, ranges);
+    // The right would otherwise outlive the member's ownership.
+    if (receiver.kind == ParticipantKind::kMember)
+      receiver.shared = receiver.shared - collect_transferable_ranges(previous, ranges);
+  }
   const PrefixList exclusions = receiver.exclusions;
   for (Participant& participant : next.participants) withdraw_prefixes(participant, moved);
   receiver.prefixes = receiver.prefixes.add_elements(moved);
@@ -58,16 +75,18 @@ void withdraw_departed_prefixes(AllianceState& next, const Delegation& delegatio
     candidates = candidates.add_elements(departed.select_overlapping(participant.prefixes));
   // Of a prefix that is still partly delegated, only other prefixes nested in it may be left.
   PrefixList::Builder kept;
-  for (const Prefix& prefix : delegation.ranges.select_overlapping(candidates)) {
+  RangeSet held = select_held_ranges(delegation, RangeSet(candidates));
+  if (has_corrected_rules(next)) held = held - next.orphaned;
+  for (const Prefix& prefix : held.select_overlapping(candidates)) {
     const RangeSet ranges = predict_claim(next, {prefix});
-    if (!ranges.overlaps(departed) || ranges.overlaps(delegation.ranges))
-      kept.append_element(prefix);
+    if (!ranges.overlaps(departed) || ranges.overlaps(held)) kept.append_element(prefix);
   }
   const PrefixList withdrawn = candidates.subtract_elements(kept.finish_list());
   for (Participant& participant : next.participants) withdraw_prefixes(participant, withdrawn);
 }
 
-/// A right to send ends with the ownership or the delegation under which it was given.
+/// The predecessor of `end_obsolete_rights`: a right to send ends with the ownership or the
+/// delegation under which it was given.
 void end_obsolete_shares(const AllianceState& previous, AllianceState& next,
                          const std::vector<Claim>& claims, const RangeSet& transferred) {
   std::vector<RangeSet> lost;
@@ -131,7 +150,8 @@ void update_outgoing(const AllianceState& previous, AllianceState& next,
 
 void derive_rights(AllianceState& next, const RangeSet& owned) {
   const Delegation delegation = next.delegation.value_or(Delegation{});
-  const RangeSet transferable = owned | delegation.receivable;
+  RangeSet transferable = owned | delegation.receivable;
+  if (has_corrected_rules(next)) transferable = transferable - collect_reported_obstacles(next);
   for (Participant& participant : next.participants) {
     participant.receivable =
         participant.outgoing | (predict_claim(next, participant.incoming_prefixes) & transferable);
@@ -169,37 +189,16 @@ void start_right_transitions(const AllianceState& previous, AllianceState& next)
 
 }  // namespace
 
-RangeSet find_blocked_transfers(const AllianceState& state) {
-  RangeSet ranges;
-  for (const Participant& child : state.participants) {
-    if (child.receivable.empty()) continue;
-    const auto& [blocked, shared] = child.reported_restrictions;
-    ranges = ranges | ((blocked | (shared - child.shared)) & child.receivable & child.owned);
-  }
-  return ranges;
-}
-
-TransferRestrictions collect_transfer_restrictions(const AllianceState& state) {
-  if (!state.delegation || state.delegation->receivable.empty()) return {};
-  const RangeSet offered = state.delegation->receivable & state.delegation->ranges;
-  const PrefixList blocks(offered.to_prefixes());
-  TransferRestrictions restrictions{.blocked = find_blocked_transfers(state) & offered};
-  RangeSet occupied;
-  for (const Participant& participant : state.participants) {
-    const RangeSet owned = participant.owned & offered;
-    const RangeSet own_blocks(owned.select_overlapping(blocks));
-    restrictions.blocked = restrictions.blocked | (own_blocks & occupied);
-    occupied = occupied | own_blocks;
-    const RangeSet shared = participant.shared & offered;
-    restrictions.shared = restrictions.shared |
-                          (participant.kind == ParticipantKind::kMember ? shared - owned : shared);
-  }
-  return restrictions;
-}
-
 RangeSet advance_transfers(const AllianceState& previous, AllianceState& next) {
+  if (has_corrected_parent(next)) {
+    const RangeSet revoked = merge_field(previous.participants, &Participant::accepted) -
+                             merge_field(next.participants, &Participant::accepted);
+    if (next.delegation && revoked.overlaps(next.delegation->incoming))
+      request_from_parent(next, AddressAction::kRevokeAcceptance, revoked);
+  }
   RangeSet moved;
   for (Participant& participant : next.participants) {
+    if (has_corrected_rules(next)) copy_external_exclusions(next, participant);
     if (!participant.accepted.empty())
       moved = moved | move_accepted_prefixes(previous, next, participant);
   }
@@ -227,7 +226,7 @@ RangeSet find_transferred_ranges(const AllianceState& previous, const AllianceSt
 void update_senders(const AllianceState& previous, AllianceState& next,
                     const std::vector<Claim>& claims, const RangeSet& transferred) {
   const RangeSet owned = merge_field(next.participants, &Participant::owned);
-  end_obsolete_shares(previous, next, claims, transferred);
+  if (!has_corrected_rules(next)) end_obsolete_shares(previous, next, claims, transferred);
   update_outgoing(previous, next, transferred, owned);
   derive_rights(next, owned);
   start_right_transitions(previous, next);

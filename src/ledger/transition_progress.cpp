@@ -139,7 +139,7 @@ std::optional<AllianceState> end_transitions(const Ledger& ledger,
                               .participant = transition->participant,
                               .switch_time = observations.switch_time});
     } else if (transition->end != TransitionEnd::kAcknowledgement) {
-      perform_action(next, transition->action, transition->ranges);
+      conclude_transition(next, *transition);
     }
   }
   for (const ParticipantId member : observations.stopped_members)
@@ -186,6 +186,8 @@ void update_unfinished_requests(AllianceState& next) {
         merge_field(resolve_claims(next, next, request.unprotected), &Claim::ranges) -
         next.orphaned - collect_exclusions(next);
     if (next.delegation) request.unprotected = request.unprotected & next.delegation->assignable;
+    if (has_corrected_parent(next))
+      request.unprotected = find_held_ranges(next, request.unprotected);
   }
   std::erase_if(next.unfinished_requests, [](const UnfinishedRequest& request) {
     return request.unsettled.empty() && request.unprotected.empty() && request.incoming.empty();

@@ -11,24 +11,52 @@
 namespace zanmere {
 namespace {
 
-void request_from_parent(AllianceState& next, AddressAction action, RangeSet ranges) {
-  start_transition(
-      next,
-      {.end = TransitionEnd::kAcknowledgement, .ranges = std::move(ranges), .action = action});
+/// Removes `ranges` from the transitions that would perform `action` here.
+void cancel_action(AllianceState& next, AddressAction action, const RangeSet& ranges) {
+  for (Transition& transition : next.transitions) {
+    if (transition.action == action && transition.end != TransitionEnd::kAcknowledgement)
+      transition.ranges = transition.ranges - ranges;
+  }
+  std::erase_if(next.transitions, [](const Transition& other) { return other.ranges.empty(); });
 }
 
 void end_shares(AllianceState& next, const RangeSet& ranges) {
   for (Participant& participant : next.participants)
     participant.shared = participant.shared - ranges;
-  if (next.delegation)
-    request_from_parent(next, AddressAction::kEndShares, ranges & next.delegation->edge_sendable);
+  if (!next.delegation) return;
+  const Delegation& delegation = *next.delegation;
+  RangeSet shared = ranges & delegation.edge_sendable;
+  // `edge_sendable` lacks the rights for excluded addresses, and those of this alliance.
+  if (has_corrected_parent(next)) {
+    shared = shared | (ranges & delegation.withheld) | (ranges & delegation.shared);
+  } else if (has_corrected_rules(next)) {
+    shared = shared | ((ranges & delegation.assignable) - next.protected_ranges);
+  }
+  request_from_parent(next, AddressAction::kEndShares, shared);
 }
 
-void accept_transfer(AllianceState& next, const RangeSet& ranges) {
-  for (Participant& participant : next.participants)
+/// A share whose prefix has no other shared address than `ranges` names those, and so stays.
+void limit_shares(AllianceState& next, const RangeSet& ranges) {
+  for (Participant& sender : next.participants) {
+    const PrefixList prefixes = ranges.select_overlapping(sender.shared_prefixes);
+    const PrefixList covering = (sender.shared - ranges).select_overlapping(prefixes);
+    sender.shared = sender.shared - ((ranges & RangeSet(covering)) -
+                                     RangeSet(prefixes.subtract_elements(covering)));
+  }
+  if (next.delegation && !ranges.select_overlapping(next.delegation->edge_shared_prefixes).empty())
+    request_from_parent(next, AddressAction::kLimitShares, ranges);
+}
+
+/// `receiver` is absent for every participant.
+void accept_transfer(AllianceState& next, const RangeSet& ranges,
+                     std::optional<ParticipantId> receiver = std::nullopt) {
+  for (Participant& participant : next.participants) {
+    if (receiver.value_or(participant.id) != participant.id) continue;
     participant.accepted =
         participant.accepted | (ranges & RangeSet(participant.incoming_prefixes));
-  if (next.delegation && ranges.overlaps(next.delegation->receivable - next.delegation->ranges))
+  }
+  if (next.delegation && ranges.overlaps((next.delegation->receivable - next.delegation->ranges) |
+                                         next.delegation->incoming))
     request_from_parent(next, AddressAction::kAcceptTransfer, ranges);
 }
 
@@ -40,11 +68,52 @@ void start_transition(AllianceState& next, Transition transition) {
   next.transitions.push_back(std::move(transition));
 }
 
+void request_from_parent(AllianceState& next, AddressAction action, RangeSet ranges) {
+  start_transition(
+      next,
+      {.end = TransitionEnd::kAcknowledgement, .ranges = std::move(ranges), .action = action});
+}
+
+void conclude_transition(AllianceState& next, const Transition& transition) {
+  if (transition.action != AddressAction::kAcceptTransfer || !has_corrected_rules(next))
+    return perform_action(next, transition.action, transition.ranges);
+  if (const Participant* receiver =
+          next.find_participant(transition.participant.value_or(ParticipantId{})))
+    accept_transfer(next, transition.ranges & RangeSet(receiver->incoming_prefixes), receiver->id);
+}
+
+RangeSet collect_reported_obstacles(const AllianceState& state) {
+  RangeSet ranges;
+  for (const Participant& child : state.participants) {
+    const RangeSet& blocked = child.reported_restrictions.blocked;
+    if (!blocked.empty()) ranges = ranges | (blocked & get_held_ranges(child));
+  }
+  return ranges;
+}
+
+void cancel_transfers(const AllianceState& previous, AllianceState& next, const RangeSet& ranges) {
+  const RangeSet lost = ranges - collect_reported_obstacles(next);
+  for (Participant& receiver : next.participants) {
+    const PrefixList incoming = lost.select_overlapping(receiver.incoming_prefixes);
+    if (incoming.empty()) continue;
+    // A nested prefix that is registered in either state is no part of the transfer.
+    const RangeSet concerned =
+        lost & predict_claim(previous, incoming) & predict_claim(next, incoming);
+    cancel_incoming_prefixes(receiver, concerned.select_overlapping(incoming));
+  }
+  if (next.delegation)
+    request_from_parent(next, AddressAction::kCancelTransfer, ranges & next.delegation->outgoing);
+}
+
 void perform_action(AllianceState& next, AddressAction action, const RangeSet& ranges) {
   if (action == AddressAction::kNone || ranges.empty()) return;
   if (action == AddressAction::kSuspendTrial && !can_suspend_trials(next)) return;
   if (action == AddressAction::kEndShares) return end_shares(next, ranges);
   if (action == AddressAction::kAcceptTransfer) return accept_transfer(next, ranges);
+  if (has_corrected_rules(next)) {
+    if (action == AddressAction::kCancelTransfer) return cancel_transfers(next, next, ranges);
+    if (action == AddressAction::kLimitShares) return limit_shares(next, ranges);
+  }
   if (action == AddressAction::kStopTagging || action == AddressAction::kEnforce)
     cancel_trial_start(next, ranges);
   if (next.delegation) return request_from_parent(next, action, ranges);
@@ -53,6 +122,11 @@ void perform_action(AllianceState& next, AddressAction action, const RangeSet& r
 
 void apply_child_request(AllianceState& next, const Participant& child, AddressAction action,
                          const RangeSet& ranges) {
+  if (action == AddressAction::kRevokeAcceptance && has_corrected_rules(next)) {
+    find_by(next.participants, &Participant::id, child.id)->accepted = child.accepted - ranges;
+    return cancel_action(next, AddressAction::kAcceptTransfer,
+                         ranges & predict_claim(next, child.incoming_prefixes));
+  }
   const bool is_transfer = action == AddressAction::kAcceptTransfer;
   RangeSet permitted = is_transfer ? ranges & RangeSet(child.incoming_prefixes)
                                    : find_claim(next, child.id, ranges) - next.orphaned;
@@ -64,20 +138,17 @@ void apply_child_request(AllianceState& next, const Participant& child, AddressA
 }
 
 void cancel_trial_start(AllianceState& next, const RangeSet& ranges) {
-  for (Transition& transition : next.transitions) {
-    if (transition.action == AddressAction::kStartTrial &&
-        transition.end != TransitionEnd::kAcknowledgement) {
-      transition.ranges = transition.ranges - ranges;
-    }
-  }
-  std::erase_if(next.transitions, [](const Transition& entry) { return entry.ranges.empty(); });
+  cancel_action(next, AddressAction::kStartTrial, ranges);
 }
 
 RangeSet collect_unsettled_ranges(const AllianceState& state) {
   if (state.active_version < kLifeCycleVersion) return {};
-  return merge_field(state.transitions, &Transition::ranges) |
-         merge_field(state.quarantines, &Quarantine::ranges) |
-         (state.delegation ? state.delegation->unsettled : RangeSet());
+  RangeSet ranges = merge_field(state.transitions, &Transition::ranges) |
+                    merge_field(state.quarantines, &Quarantine::ranges);
+  if (!state.delegation) return ranges;
+  // A parent also acknowledges the report of exclusions that exceed its limit and stay delegated.
+  return ranges | state.delegation->unsettled |
+         (merge_field(state.participants, &Participant::withheld) & state.delegation->ranges);
 }
 
 bool can_suspend_trials(const AllianceState& state) {

@@ -11,6 +11,18 @@ namespace zanmere {
 /// Adds `transition` with the version of `next`, unless it has no address.
 void start_transition(AllianceState& next, Transition transition);
 
+/// Requires `next.delegation`.
+void request_from_parent(AllianceState& next, AddressAction action, RangeSet ranges);
+
+/// Performs the action of `transition`, which has ended.
+void conclude_transition(AllianceState& next, const Transition& transition);
+
+/// Returns the addresses in a transfer that, as a child reports, are not its holder's to give away.
+[[nodiscard]] RangeSet collect_reported_obstacles(const AllianceState& state);
+
+/// Performs `kCancelTransfer` for `ranges`, whose holder differs between the states.
+void cancel_transfers(const AllianceState& previous, AllianceState& next, const RangeSet& ranges);
+
 /// Performs this alliance's part of `action`, and requests the rest from its parent.
 void perform_action(AllianceState& next, AddressAction action, const RangeSet& ranges);
 

@@ -1,0 +1,141 @@
+#include "ledger/holders.h"
+
+#include "ledger/nesting.h"
+#include "ledger/transitions.h"
+
+namespace zanmere {
+namespace {
+
+/// An incoming prefix stays when the parent's offer ends, so that `prefix remove` succeeds at every
+/// level. It must not apply to a later offer or holder.
+void cancel_abandoned_transfers(const AllianceState& previous, AllianceState& next) {
+  for (Participant& receiver : next.participants) {
+    const Participant* before =
+        receiver.incoming_prefixes.empty() ? nullptr : previous.find_participant(receiver.id);
+    if (before == nullptr) continue;
+    const PrefixList& incoming = before->incoming_prefixes;
+    const RangeSet ranges = predict_claim(next, incoming);
+    const PrefixList abandoned = incoming.subtract_elements(
+        collect_transferable_ranges(previous, ranges).select_overlapping(incoming));
+    RangeSet available = collect_transferable_ranges(next, ranges);
+    if (previous.delegation && next.delegation)
+      available = available | ((ranges & next.delegation->ranges) - previous.delegation->ranges);
+    if (const PrefixList cancelled = available.select_overlapping(abandoned); !cancelled.empty())
+      cancel_incoming_prefixes(receiver, cancelled);
+  }
+}
+
+/// A right to send needs a holder in this alliance, or a right of this alliance in its parent.
+void end_unfounded_shares(AllianceState& next) {
+  const RangeSet shared = merge_field(next.participants, &Participant::shared);
+  const RangeSet unfounded =
+      shared - find_held_ranges(next, shared) - find_external_rights(next, shared);
+  if (unfounded.empty()) return;
+  for (Participant& sender : next.participants) sender.shared = sender.shared - unfounded;
+}
+
+void limit_edge_shares(const Delegation& before, const Delegation& after, AllianceState& next) {
+  const PrefixList& listed = after.edge_shared_prefixes;
+  const PrefixList prefixes =
+      listed.subtract_elements(before.edge_shared_prefixes)
+          .add_elements((after.edge_sendable - before.edge_sendable).select_overlapping(listed));
+  if (prefixes.empty()) return;
+  request_from_parent(next, AddressAction::kLimitShares,
+                      resolve_nesting(next, prefixes, RangeSet(prefixes)).nested);
+  request_from_parent(next, AddressAction::kEndShares,
+                      select_held_ranges(after, RangeSet(prefixes) & next.orphaned));
+}
+
+/// An enforced prefix of a member must not get a part that is open to spoofing.
+void enforce_released_ranges(const Delegation& before, const Delegation& after,
+                             AllianceState& next) {
+  const RangeSet added =
+      (compute_delta(before.ranges, after.ranges).added & next.stages.unenforced) |
+      compute_delta(before.withheld, after.withheld).added;
+  const RangeSet released =
+      added - select_held_ranges(before, added) - before.incoming - next.orphaned;
+  if (released.empty()) return;
+  const auto claims = resolve_claims(next, next, released);
+  for (auto claim = claims.begin(); const Participant& member : next.participants) {
+    const RangeSet& gained = claim++->ranges;
+    if (gained.empty() || member.kind != ParticipantKind::kMember) continue;
+    const PrefixList enforced = (member.owned - next.stages.unenforced)
+                                    .select_overlapping(gained.select_overlapping(member.prefixes));
+    perform_action(next, AddressAction::kEnforce, gained & RangeSet(enforced));
+  }
+}
+
+}  // namespace
+
+RangeSet select_delegated_ranges(const AllianceState& state, const Participant& participant,
+                                 const RangeSet& claimed) {
+  if (!state.delegation || claimed.empty()) return claimed;
+  RangeSet held = select_held_ranges(*state.delegation, claimed);
+  if (has_corrected_parent(state)) return held;
+  // An earlier parent does not tell an exclusion from a withdrawal, but the protected set does once
+  // the exclusion is settled.
+  const RangeSet missing = (claimed - held) & state.delegation->assignable;
+  const RangeSet held_before = missing & get_held_ranges(participant);
+  const RangeSet excluded = missing & get_excluded_ranges(participant);
+  return held | (held_before & excluded) | ((held_before | excluded) - state.protected_ranges);
+}
+
+RangeSet collect_transferable_ranges(const AllianceState& state, const RangeSet& scope) {
+  RangeSet held = find_held_ranges(state, scope);
+  if (!state.delegation) return held;
+  return held | (scope & state.delegation->incoming) |
+         ((scope & state.delegation->receivable) - state.delegation->ranges);
+}
+
+bool have_different_rules(const AllianceState& previous, const AllianceState& next) {
+  return previous.active_version != next.active_version ||
+         (previous.delegation && next.delegation &&
+          has_corrected_parent(previous) != has_corrected_parent(next));
+}
+
+void end_obsolete_rights(const AllianceState& previous, AllianceState& next,
+                         const std::vector<Claim>& claims, const RangeSet& moved) {
+  const auto subtract_held = [](const Participant& participant, const AllianceState& other_state) {
+    RangeSet held = get_held_ranges(participant);
+    const Participant* other =
+        held.empty() ? nullptr : other_state.find_participant(participant.id);
+    return other == nullptr ? held : held - get_held_ranges(*other);
+  };
+  std::vector<RangeSet> changes;
+  for (const Participant& before : previous.participants)
+    changes.push_back(subtract_held(before, next));
+  const Delegation delegation = previous.delegation.value_or(Delegation{});
+  std::vector<RangeSet> gains;
+  for (auto claim = claims.begin(); const Participant& after : next.participants) {
+    gains.push_back(subtract_held(after, previous));
+    // The parent cannot know that a part of its block had no member when it gave a right.
+    if (after.kind == ParticipantKind::kMember)
+      changes.push_back(gains.back() & claim->changed_ranges);
+    ++claim;
+  }
+  const RangeSet changed = merge_sets(changes) - moved;
+  cancel_transfers(previous, next, changed);
+  if (!next.delegation)
+    perform_action(next, AddressAction::kCancelTransfer,
+                   delegation.incoming | (delegation.receivable - delegation.ranges));
+  // The parent decides on the rights for addresses that have left the alliance.
+  perform_action(next, AddressAction::kEndShares,
+                 next.delegation ? changed - find_external_rights(next, changed) : changed);
+  if (!have_different_rules(previous, next)) {
+    const RangeSet gained = merge_sets(gains) - moved - delegation.incoming - delegation.receivable;
+    for (Participant& sender : next.participants) sender.shared = sender.shared - gained;
+    perform_action(next, AddressAction::kEndShares, (gained & previous.orphaned) - changed);
+    cancel_abandoned_transfers(previous, next);
+  }
+  end_unfounded_shares(next);
+}
+
+void respond_to_grant(const AllianceState& previous, AllianceState& next) {
+  if (!previous.delegation || !next.delegation || !has_corrected_parent(previous) ||
+      previous.delegation->version == next.delegation->version)
+    return;
+  limit_edge_shares(*previous.delegation, *next.delegation, next);
+  enforce_released_ranges(*previous.delegation, *next.delegation, next);
+}
+
+}  // namespace zanmere

@@ -1,0 +1,75 @@
+// What a child reports about a transfer out of it, and what its parent concludes (see senders.h).
+
+#include "ledger/nesting.h"
+#include "ledger/senders.h"
+
+namespace zanmere {
+namespace {
+
+/// A parent before `kCorrectedRulesVersion` names no prefixes, so they are inferred from `offered`.
+RangeSet infer_obstacles(const AllianceState& state, const RangeSet& offered) {
+  const PrefixList blocks(offered.to_prefixes());
+  RangeSet obstacles;
+  RangeSet occupied;
+  for (const Participant& participant : state.participants) {
+    const RangeSet owned = participant.owned & offered;
+    if (owned.empty()) continue;
+    const RangeSet own_blocks(owned.select_overlapping(blocks));
+    // A hole can make a nested prefix a block of its own.
+    const RangeSet nested =
+        (RangeSet(owned.select_overlapping(participant.prefixes)) & offered) - owned;
+    obstacles = obstacles | (own_blocks & occupied) | find_owned_ranges(state, nested);
+    occupied = occupied | own_blocks;
+  }
+  return obstacles;
+}
+
+/// Returns the outgoing addresses that are not those of the holder of an outgoing prefix, and the
+/// prefixes of which a member would keep a part because of a longer prefix above this alliance.
+RangeSet find_obstacles(const AllianceState& state, const Delegation& delegation) {
+  const PrefixList& prefixes = delegation.outgoing_prefixes;
+  const Nesting nesting = resolve_nesting(state, prefixes, delegation.outgoing);
+  RangeSet obstacles = nesting.nested | nesting.aggregated;
+  const RangeSet remaining = predict_claim(state, prefixes) - delegation.outgoing;
+  for (const Participant& member : state.participants) {
+    if (member.kind == ParticipantKind::kMember && !remaining.empty())
+      obstacles =
+          obstacles | RangeSet((remaining & get_held_ranges(member)).select_overlapping(prefixes));
+  }
+  return obstacles & delegation.outgoing;
+}
+
+}  // namespace
+
+RangeSet find_blocked_transfers(const AllianceState& state) {
+  RangeSet ranges;
+  for (const Participant& child : state.participants) {
+    const auto& [blocked, shared] = child.reported_restrictions;
+    if (blocked.empty() && shared.empty()) continue;
+    const RangeSet offered =
+        has_corrected_rules(state) ? get_held_ranges(child) : child.receivable & child.owned;
+    ranges = ranges | ((blocked | (shared - child.shared)) & offered);
+  }
+  return ranges;
+}
+
+TransferRestrictions collect_transfer_restrictions(const AllianceState& state) {
+  if (!state.delegation) return {};
+  const Delegation& delegation = *state.delegation;
+  const bool has_prefixes = has_corrected_parent(state);
+  const RangeSet offered =
+      has_prefixes ? delegation.outgoing : delegation.receivable & delegation.ranges;
+  if (offered.empty()) return {};
+  TransferRestrictions restrictions{.blocked = (find_blocked_transfers(state) & offered) |
+                                               (has_prefixes ? find_obstacles(state, delegation)
+                                                             : infer_obstacles(state, offered))};
+  for (const Participant& sender : state.participants) {
+    RangeSet shared = sender.shared & offered;
+    if (shared.empty()) continue;
+    if (sender.kind == ParticipantKind::kMember) shared = shared - get_held_ranges(sender);
+    restrictions.shared = restrictions.shared | shared;
+  }
+  return restrictions;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,305 @@
+// Runs the manual's procedures on real ledgers, and compares every address with the model.
+
+#include "unit/ledger/address_model.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "ledger/departures.h"
+#include "ledger/senders.h"
+#include "unit/ledger/test_federation.h"
+
+namespace zanmere::model {
+namespace {
+
+using Topology = std::vector<std::pair<std::string, std::string>>;
+
+const std::array<std::string, 2> kRegions{"north", "east"};
+const std::array<Topology, 3> kTopologies{
+    Topology{{"north", "root"}, {"east", "root"}},
+    Topology{{"europe", "root"}, {"north", "europe"}, {"east", "europe"}},
+    Topology{{"europe", "root"}, {"asia", "root"}, {"north", "europe"}, {"east", "asia"}}};
+/// A provider with a customer in its own region, one with a customer in the other, and neighbours.
+const std::array<std::map<Mask, Member>, 3> kRegistrations{
+    std::map<Mask, Member>{{0b1111, 'a'}, {0b0010, 'b'}},
+    {{0b1111, 'a'}, {0b0010, 'c'}},
+    {{0b0011, 'a'}, {0b1100, 'b'}}};
+
+class Mismatch : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+Address make_address(unsigned index) { return {Family::kIpv4, (10U << 24) + index}; }
+
+Prefix convert_prefix(Mask prefix) {
+  return make_prefix(make_address(std::countr_zero(prefix)),
+                     32 - std::countr_zero(static_cast<unsigned>(std::popcount(prefix))));
+}
+
+std::vector<Operation> list_operations(const AddressModel& model) {
+  std::vector<Operation> operations;
+  for (int index = 0; index <= static_cast<int>(Action::kLeave); ++index) {
+    const auto action = static_cast<Action>(index);
+    for (const Member member : kMembers) {
+      for (const Mask prefix :
+           std::span(kPrefixes).first(action < Action::kInclude ? kPrefixes.size() : 1)) {
+        if (model.is_defined({action, member, prefix}))
+          operations.push_back({action, member, prefix});
+      }
+    }
+  }
+  return operations;
+}
+
+/// The administrators of all alliances. Each method throws `Mismatch`.
+class Scenario {
+ public:
+  Scenario(const Topology& topology, const std::map<Mask, Member>& registrations,
+           ProtocolVersion version)
+      : federation_(topology, version), ancestor_(topology.size() == 3 ? "europe" : "root") {
+    model_.blocks[kPrefixes[0]] = 0;
+    if (ancestor_ != "root") update_prefix("root", ancestor_, PrefixAction::kAdd, kPrefixes[0]);
+    for (const auto& [prefix, member] : registrations) {
+      if (get_region(member) != 0) model_.blocks[prefix] = get_region(member);
+    }
+    for (const auto& [prefix, region] : model_.blocks)
+      update_levels(region, PrefixAction::kAdd, prefix);
+    for (const Member member : kMembers) add_member(member);
+    for (const auto& [prefix, member] : registrations) {
+      run_procedure({Action::kAssign, member, prefix});
+      model_.apply_operation({Action::kAssign, member, prefix});
+    }
+  }
+
+  [[nodiscard]] const AddressModel& get_model() const { return model_; }
+
+  void run_operation(const Operation& operation) {
+    if (model_.is_refused(operation)) {
+      const std::string& region = kRegions[get_region(operation.member)];
+      const AllianceState before = federation_.get_state(region);
+      run_command(region, StartDeparture{.name = {operation.member}}, {1});
+      require_condition(federation_.get_state(region) == before, "a refusal has changed the state");
+      return;
+    }
+    run_procedure(operation);
+    model_.apply_operation(operation);
+    if (model_.prepared) remove_obstacles(model_.prepared->prefix);
+    for (unsigned index = 0; index < kAddressCount; ++index) compare_address(index);
+  }
+
+ private:
+  void require_condition(bool condition, std::string_view message) const {
+    if (!condition) throw Mismatch(fmt::format("{}, after:\n{}", message, history_));
+  }
+
+  void compare_address(unsigned index) const {
+    const std::string actual = federation_.describe_address(make_address(index));
+    const std::string expected = model_.describe_address(index);
+    require_condition(actual == expected,
+                      fmt::format("address {} is '{}', not '{}'", index, actual, expected));
+    for (const Participant& child : federation_.get_state(ancestor_).participants) {
+      require_condition(!child.sendable.contains(make_address(index)) ||
+                            is_subset(1U << index, model_.select_delegated_rights()),
+                        fmt::format("{} may send from address {}", child.name, index));
+    }
+  }
+
+  void run_command(const std::string& alliance, const Change& change,
+                   const std::set<int>& expected_statuses = {0}) {
+    const int status = federation_.run_command(alliance, change);
+    history_ += fmt::format("  {}: {}: exit {}\n", alliance, describe_changes({change}), status);
+    require_condition(expected_statuses.contains(status), "the last exit status is unexpected");
+  }
+
+  void update_prefix(const std::string& alliance, const std::string& name, PrefixAction action,
+                     Mask prefix) {
+    run_command(alliance, UpdatePrefixes{name, action, {convert_prefix(prefix)}});
+  }
+
+  /// Returns each alliance from `ancestor_` down with its child that leads to `region`.
+  [[nodiscard]] Topology list_levels(int region) const {
+    Topology levels;
+    for (std::string name = kRegions[region]; name != ancestor_; name = levels.front().first)
+      levels.emplace(levels.begin(), federation_.get_state(name).parent.value().name, name);
+    return levels;
+  }
+
+  void update_levels(int region, PrefixAction action, Mask prefix) {
+    for (const auto& [alliance, child] : list_levels(region))
+      update_prefix(alliance, child, action, prefix);
+  }
+
+  void add_member(Member member) {
+    run_command(kRegions[get_region(member)], AddParticipant{{member}});
+  }
+
+  /// Applies the manual's remedies, but only if a registry reports the transfer as blocked.
+  void remove_obstacles(Mask prefix) {
+    if (!find_blocked_transfers(federation_.get_state(ancestor_))
+             .overlaps(RangeSet(convert_prefix(prefix))))
+      return;
+    const int region = model_.find_region(prefix);
+    const Mask named = model_.select_named(prefix);
+    for (unsigned index = 0; index < kAddressCount; ++index) {
+      const Mask address = 1U << index;
+      const AddressModel::Entry& entry = model_.entries[index];
+      if (!is_subset(address, prefix) || model_.find_region(address) != region) continue;
+      if (!is_subset(address, named)) {
+        const Mask nested = entry.holder == kNoMember
+                                ? address
+                                : AddressModel::find_longest_match(model_.registrations, address);
+        if (model_.blocks.emplace(nested, region).second)
+          update_levels(region, PrefixAction::kAdd, nested);
+      } else if (entry.is_shared) {
+        update_levels(region, PrefixAction::kShare, address);
+      }
+    }
+    std::erase_if(model_.blocks, [&](const auto& block) {
+      const bool is_redundant = !is_subset(prefix, block.first) && (block.first & named) != 0;
+      if (is_redundant) update_levels(region, PrefixAction::kRemove, block.first);
+      return is_redundant;
+    });
+  }
+
+  void transfer_prefix(const Operation& operation) {
+    const auto [action, receiver, prefix] = operation;
+    const int region = get_region(receiver);
+    const bool is_prepared = model_.prepared && model_.prepared->prefix == prefix;
+    if (!is_prepared) {
+      cancel_transfers(kRegions[region], prefix);
+      for (const auto& [alliance, child] : list_levels(region)) cancel_transfers(alliance, prefix);
+    }
+    if (!is_prepared && model_.find_region(prefix) != region) {
+      for (const auto& [alliance, child] : list_levels(region)) {
+        run_command(alliance,
+                    UpdatePrefixes{child, PrefixAction::kTransfer, {convert_prefix(prefix)}},
+                    {0, 3});
+        remove_obstacles(prefix);
+      }
+    }
+    update_prefix(
+        kRegions[region], {receiver},
+        action == Action::kPrepare ? PrefixAction::kPrepareTransfer : PrefixAction::kTransfer,
+        prefix);
+  }
+
+  /// Removes the incoming prefixes that `prefix list` shows in `alliance`.
+  void cancel_transfers(const std::string& alliance, Mask prefix) {
+    for (const Participant& receiver : std::vector(federation_.get_state(alliance).participants)) {
+      for (const Prefix& incoming :
+           RangeSet(convert_prefix(prefix)).select_overlapping(receiver.incoming_prefixes))
+        run_command(alliance, UpdatePrefixes{receiver.name, PrefixAction::kRemove, {incoming}});
+    }
+  }
+
+  void replace_member(const Operation& operation) {
+    const std::string name{operation.member};
+    const int region = get_region(operation.member);
+    if (operation.action == Action::kRemove) run_command(kRegions[region], RemoveParticipant{name});
+    if (operation.action == Action::kLeave) {
+      for (const Change& step : plan_departure(federation_.get_state(kRegions[region]), name))
+        run_command(kRegions[region], step);
+    }
+    if (model_.prepared && model_.prepared->member == operation.member) {
+      for (const auto& [alliance, child] : list_levels(region))
+        cancel_transfers(alliance, model_.prepared->prefix);
+    }
+    add_member(operation.member);
+  }
+
+  void run_procedure(const Operation& operation) {
+    const auto [action, member, prefix] = operation;
+    const std::string name{member};
+    const std::string& region = kRegions[get_region(member)];
+    const Participant& listed = *federation_.get_state(region).find_participant(name);
+    switch (action) {
+      case Action::kAssign:
+        return update_prefix(region, name, PrefixAction::kAdd, prefix);
+      case Action::kWithdraw:
+        return update_prefix(region, name, PrefixAction::kRemove, prefix);
+      case Action::kRelease:
+        return run_command(region, ReleasePrefix{convert_prefix(prefix)});
+      case Action::kExclude:
+        return update_prefix(region, name, PrefixAction::kExclude, prefix);
+      case Action::kInclude:
+        return run_command(
+            region, UpdatePrefixes{name, PrefixAction::kInclude, listed.exclusions.to_vector()});
+      case Action::kShare:
+        if (get_region(model_.find_registrant(prefix)) != get_region(member))
+          update_levels(get_region(member), PrefixAction::kShare, prefix);
+        return update_prefix(region, name, PrefixAction::kShare, prefix);
+      case Action::kUnshare:
+        return run_command(
+            region, UpdatePrefixes{name, PrefixAction::kUnshare, listed.shared.to_prefixes()});
+      case Action::kPrepare:
+      case Action::kTransfer:
+        return transfer_prefix(operation);
+      case Action::kRelax:
+        return run_command(region, SetStage{name, {}, Stage::kTrial});
+      case Action::kEnforce:
+        return run_command(region, SetStage{name});
+      case Action::kRemove:
+      case Action::kLeave:
+        return replace_member(operation);
+    }
+  }
+
+  TestFederation federation_;
+  /// The lowest alliance that contains both regions.
+  std::string ancestor_;
+  AddressModel model_;
+  std::string history_;
+};
+
+void run_all_sequences(const Scenario& scenario, int length) {
+  if (length == 0) return;
+  for (const Operation& operation : list_operations(scenario.get_model())) {
+    Scenario next = scenario;
+    next.run_operation(operation);
+    run_all_sequences(next, length - 1);
+  }
+}
+
+void run_random_sequence(unsigned random_seed, ProtocolVersion version) {
+  std::mt19937 random(random_seed);
+  const Topology& topology = kTopologies[random() % kTopologies.size()];
+  Scenario scenario(topology, kRegistrations[random() % kRegistrations.size()], version);
+  for (int step = 0; step < 24; ++step) {
+    // Each action is equally likely, whatever the number of its arguments.
+    std::map<Action, std::vector<Operation>> choices;
+    for (const Operation& operation : list_operations(scenario.get_model()))
+      choices[operation.action].push_back(operation);
+    const auto& operations = std::next(choices.begin(), random() % choices.size())->second;
+    scenario.run_operation(operations[random() % operations.size()]);
+  }
+}
+
+TEST(AddressModelTest, EveryPairOfProceduresAgrees) {
+  for (const auto& registrations : kRegistrations)
+    EXPECT_NO_THROW(run_all_sequences(Scenario(kTopologies[0], registrations, kNewestVersion), 2));
+}
+
+// Takes several minutes.
+TEST(AddressModelTest, DISABLED_EveryTripleOfProceduresAgrees) {
+  for (const auto& registrations : kRegistrations)
+    EXPECT_NO_THROW(run_all_sequences(Scenario(kTopologies[0], registrations, kNewestVersion), 3));
+}
+
+/// `--gtest_random_seed=N` selects other sequences.
+TEST(AddressModelTest, RandomSequencesAgree) {
+  constexpr unsigned kSequenceCount = 300;
+  const unsigned first_seed = GTEST_FLAG_GET(random_seed) * kSequenceCount;
+  for (unsigned index = 0; index < kSequenceCount; ++index)
+    EXPECT_NO_THROW(run_random_sequence(first_seed + index, kNewestVersion));
+}
+
+TEST(AddressModelTest, RulesOfVersion3Disagree) {
+  EXPECT_THROW(
+      run_all_sequences(Scenario(kTopologies[0], kRegistrations[0], kRollingUpgradeVersion), 2),
+      Mismatch);
+}
+
+}  // namespace
+}  // namespace zanmere::model
