@@ -107,10 +107,16 @@ bool ParentLink::handle_question(ConnectionId connection, const Message& message
 
 void ParentLink::update_report() {
   const Ledger& ledger = context_.ledger;
-  if (report_.child_version == ledger.state.version &&
-      report_.settled_grant == ledger.settled_grant)
+  // The parent's changes, including the remedy for a conflict, wait for this alliance. No router
+  // here uses an earlier grant before the first one, so a grant that is not applied is settled.
+  const Version settled_grant =
+      attachment_conflict_
+          ? Version{compared_versions_.second.incarnation, find_new_grant()->grant_revision}
+          : ledger.settled_grant;
+  if (report_.child_version == ledger.state.version && report_.settled_grant == settled_grant)
     return;
-  const ChildReport report = make_report(ledger);
+  ChildReport report = make_report(ledger);
+  report.settled_grant = settled_grant;
   report_.child_version = report.child_version;
   if (std::exchange(report_, report) != report) next_report_time_ = BootTime::min();
 }
@@ -163,10 +169,7 @@ BootTime ParentLink::poll(BootTime now) {
   // The report is repeated because the parent does not acknowledge it.
   update_report();
   const auto connection = subscription_->get_leader_connection();
-  // After the first report, the parent's changes wait until this alliance has applied its grants.
-  const bool is_attaching =
-      !context_.ledger.state.delegation && (attachment_conflict_ || !subscription_->get_state());
-  if (!connection || !context_.certifier.is_verified() || is_attaching) {
+  if (!connection || !context_.certifier.is_verified()) {
     next_report_time_ = BootTime::min();
   } else if (now >= next_report_time_ ||
              (signed_report_ &&
