@@ -139,9 +139,15 @@ std::vector<Witness> list_witnesses(const AllianceState& state,
 }
 
 WitnessSelection select_witnesses(const AllianceState& state, const RouterPredicate& is_running) {
-  const WitnessSelection current = state.witness_selection.value_or(WitnessSelection{});
-  return {select_dropped_routers(state, current.dropped_routers, is_running),
-          select_auxiliary_routers(state, current.auxiliary_routers, is_running)};
+  const WitnessSelection current =
+      limit_selection(state, state.witness_selection.value_or(WitnessSelection{}));
+  WitnessSelection selection{
+      select_dropped_routers(state, current.dropped_routers, is_running),
+      select_auxiliary_routers(state, current.auxiliary_routers, is_running)};
+  // The replicas stay witnesses, because routers that are cut off from the leader depend on them.
+  if (are_replicas_selected(state, current) && !are_replicas_selected(state, selection))
+    selection.auxiliary_routers = {current.auxiliary_routers.front()};
+  return selection;
 }
 
 std::optional<PublicKey> select_dropped_replica(const AllianceState& state,

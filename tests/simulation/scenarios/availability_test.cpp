@@ -128,6 +128,15 @@ TEST_P(AvailabilityTest, SettlementWaitsForALeaseFromWitnessesThatHaveRestarted)
   }
 }
 
+TEST_P(AvailabilityTest, LeasesSurviveACutBetweenAllRoutersAndAnyOneReplica) {
+  for (const ReplicaHost* replica : alliance.replicas) {
+    cut_off(*replica, routers);
+    expect_leases_for(2 * kLeaseDuration);
+    federation.network.cut_links.clear();
+    expect_leases_for(2 * kLeaseDuration);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(RandomSeeds, AvailabilityTest, testing::Range(0, 9));
 
 }  // namespace
