@@ -1,6 +1,8 @@
 #include "control/replica_evidence.h"
 
 #include <algorithm>
+#include <utility>
+#include <vector>
 
 namespace zanmere {
 
@@ -22,16 +24,27 @@ void ReplicaEvidence::record_reply(const PublicKey& replica, BootTime request_ti
 
 void ReplicaEvidence::record_revocation(const PublicKey& replica, const Revocation& revocation) {
   statements_[replica] = {.revocation = revocation};
-  const auto second = std::ranges::find_if(statements_, [&](const auto& entry) {
-    return entry.first != replica && entry.second.revocation;
-  });
-  if (second == statements_.end()) return;
-  const Revocation& other = *second->second.revocation;
-  revocation_ = {std::min(revocation.version, other.version),
-                 revocation.is_participant_removed && other.is_participant_removed,
-                 revocation.has_left && other.has_left};
+  std::vector<Revocation> revocations;
+  for (const auto& [key, statements] : statements_) {
+    if (statements.revocation) revocations.push_back(*statements.revocation);
+  }
+  if (revocations.size() < kRequiredSignatureCount) return;
+  std::ranges::sort(revocations, std::greater<>(), &Revocation::version);
+  const auto is_agreed = [&](bool Revocation::*flag) {
+    return std::cmp_greater_equal(std::ranges::count(revocations, true, flag),
+                                  kRequiredSignatureCount);
+  };
+  revocation_ = {revocations[kRequiredSignatureCount - 1].version,
+                 is_agreed(&Revocation::is_participant_removed), is_agreed(&Revocation::has_left)};
   read_time_.reset();
   for (auto& [key, statements] : statements_) statements = {.revocation = statements.revocation};
+}
+
+void ReplicaEvidence::discard_revocations_before(Version version) {
+  for (auto& [key, statements] : statements_) {
+    if (statements.revocation && statements.revocation->version < version)
+      statements.revocation.reset();
+  }
 }
 
 void ReplicaEvidence::retain_replicas(const ReplicaSet& replicas) {

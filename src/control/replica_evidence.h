@@ -14,6 +14,8 @@ class ReplicaEvidence {
   /// `is_read` if it has answered as the leader, from a linearizable read.
   void record_reply(const PublicKey& replica, BootTime request_time, bool is_read);
   void record_revocation(const PublicKey& replica, const Revocation& revocation);
+  /// Forgets the replicas' revocations that are older than `version`, that of the node's state.
+  void discard_revocations_before(Version version);
   /// Forgets the statements of all but `replicas`.
   void retain_replicas(const ReplicaSet& replicas);
 

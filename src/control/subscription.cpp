@@ -164,7 +164,9 @@ void Subscription::handle_lease_reply(Server& server, Session& session, const Le
 
 void Subscription::handle_revocation(Server& sender, const Revocation& revocation) {
   // A deposed leader may not know that the router has been added again.
-  if (revocation.version < publisher_.get_certificate().version) return;
+  const Version state_version = publisher_.get_certificate().version;
+  if (revocation.version < state_version) return;
+  replica_evidence_.discard_revocations_before(state_version);
   replica_evidence_.record_revocation(sender.address.key, revocation);
   sender.session->revocation_version = revocation.version;
   if (!is_revoked()) return;

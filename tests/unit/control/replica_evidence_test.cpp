@@ -50,5 +50,23 @@ TEST(ReplicaEvidenceTest, RevocationAndItsEndEachNeedTwoReplicas) {
   EXPECT_FALSE(evidence.get_revocation());
 }
 
+TEST(ReplicaEvidenceTest, ThirdReplicasOlderRevocationDoesNotCancelADeparture) {
+  ReplicaEvidence evidence;
+  evidence.record_revocation(kLeader, {{1, 3}});
+  for (const PublicKey& replica : {kFollower, kOtherFollower})
+    evidence.record_revocation(replica,
+                               {{1, 5}, /*is_participant_removed=*/true, /*has_left=*/true});
+  ASSERT_TRUE(evidence.get_revocation());
+  EXPECT_TRUE(evidence.get_revocation()->has_left);
+}
+
+TEST(ReplicaEvidenceTest, OneReplicaCannotRevokeARouterThatWasAddedAgain) {
+  ReplicaEvidence evidence;
+  evidence.record_revocation(kOtherFollower, {{1, 3}});
+  evidence.discard_revocations_before({1, 4});
+  evidence.record_revocation(kLeader, {{1, 5}});
+  EXPECT_FALSE(evidence.get_revocation());
+}
+
 }  // namespace
 }  // namespace zanmere
