@@ -11,8 +11,9 @@ namespace zanmere {
 /// previous one has settled never waits, and so neither do the commands of a single client.
 class GrantPacer {
  public:
-  /// No grant waits for longer than this after the previous one was applied.
-  static constexpr Duration kMaxInterval = std::chrono::seconds(5);
+  /// No grant waits for longer than this after the previous one was applied. A join has 20 s,
+  /// of which the settlement can take one lease.
+  static constexpr Duration kMaxInterval = std::chrono::seconds(3);
 
   void record_arrival(BootTime now);
   /// Makes the waiting grant due at once.

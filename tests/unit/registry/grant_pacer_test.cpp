@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "ledger/lease_tracker.h"
+
 namespace zanmere {
 namespace {
 
@@ -35,6 +37,11 @@ TEST_F(GrantPacerTest, StreamIsAppliedWhenItPausesOrAfterMaxInterval) {
 TEST_F(GrantPacerTest, GrantThatNeverSettlesDelaysTheNextOnlyByMaxInterval) {
   pacer.record_arrival(kStart + 100ms);
   EXPECT_EQ(pacer.get_due_time(), kStart + GrantPacer::kMaxInterval);
+}
+
+TEST_F(GrantPacerTest, BatchingAndOneLeaseLeaveASecondOfTheJoinDeadline) {
+  pacer.record_arrival(kStart + 100ms);
+  EXPECT_LT(pacer.get_due_time() + kSettlementTimeout, kStart + 2 * kRotationPeriod - 1s);
 }
 
 TEST_F(GrantPacerTest, UrgentGrantDoesNotWait) {
