@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -122,6 +123,9 @@ struct Router {
   /// The router has reported the setting `pass_until_enrolled`, so its addresses cannot be
   /// enforced.
   bool passes_until_enrolled = false;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// The endpoints of `descriptor` that the router or its participant's administrator has set.
+  std::vector<Endpoint> unapproved_endpoints;
 
   bool operator==(const Router&) const = default;
 
@@ -129,6 +133,10 @@ struct Router {
   [[nodiscard]] const Seed& get_sending_seed() const noexcept;
   /// Returns whether every peer with a lease knows the sending seed.
   [[nodiscard]] bool is_settled() const noexcept;
+  /// Returns whether other networks' gateways may exempt `endpoint`, which is one of `descriptor`.
+  [[nodiscard]] bool is_approved(const Endpoint& endpoint) const noexcept {
+    return std::ranges::count(unapproved_endpoints, endpoint) == 0;
+  }
 };
 
 enum class ParticipantKind : std::uint8_t { kMember, kAlliance, kEdge };

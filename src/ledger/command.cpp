@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/search.h"
 #include "ledger/departures.h"
+#include "ledger/endpoint_approval.h"
 #include "ledger/hierarchy.h"
 #include "ledger/ownership.h"
 #include "ledger/progress.h"
@@ -95,8 +96,9 @@ AuditEntry save_request(Ledger& ledger, const SubmitRequest& command, const Dige
   }
   const std::string actor =
       authorize_request(ledger.state, command.actor_key, request, command.router_scope).name;
-  const AllianceState previous =
-      commit_revision(ledger, edit_state(ledger, request.changes, command.context));
+  AllianceState next = edit_state(ledger, request.changes, command.context);
+  record_endpoint_approvals(ledger.state, next, command.actor_key, request.changes);
+  const AllianceState previous = commit_revision(ledger, std::move(next));
 
   const bool is_unfinished = track_request(ledger.state, request.changes);
   auto completion = is_unfinished || has_new_pending_ranges(previous, ledger.state)

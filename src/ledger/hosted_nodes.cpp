@@ -18,8 +18,9 @@ std::vector<Endpoint> list_hosted_nodes(const AllianceState& state,
   for (const ServerAddress& replica : state.replicas) add_if_hosted(replica.endpoint);
   visit_routers(state, [&](const Router& router) {
     if (!router.descriptor.control) return;
-    add_if_hosted(*router.descriptor.control);
-    add_if_hosted(router.descriptor.outside);
+    for (const Endpoint& endpoint : {*router.descriptor.control, router.descriptor.outside}) {
+      if (router.is_approved(endpoint)) add_if_hosted(endpoint);
+    }
   });
   return {endpoints.begin(), endpoints.end()};
 }

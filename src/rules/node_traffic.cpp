@@ -54,7 +54,8 @@ bool has_owners_consent(const AllianceState& state, const Participant* own,
   }
   if (listed_length == get_bit_count(address.family)) return true;
   if (own == nullptr || !collect_destinations(*own).contains(address)) return false;
-  return customers.overlaps(held) && std::ranges::none_of(own->prefixes, [&](const Prefix& prefix) {
+  return location.router->is_approved(location.router->descriptor.outside) &&
+         customers.overlaps(held) && std::ranges::none_of(own->prefixes, [&](const Prefix& prefix) {
            return prefix.contains(address) && prefix.length >= listed_length;
          });
 }
@@ -106,8 +107,9 @@ void NodeTrafficFilter::add_state(const AllianceState& state, const Participant*
     for (const Router& router : participant.routers) {
       const RouterDescriptor& descriptor = router.descriptor;
       node_addresses_.push_back(descriptor.outside.address);
-      if (descriptor.control) servers_.push_back(*descriptor.control);
-      if (descriptor.control || &participant == own ||
+      if (descriptor.control && router.is_approved(*descriptor.control))
+        servers_.push_back(*descriptor.control);
+      if ((descriptor.control && router.is_approved(descriptor.outside)) || &participant == own ||
           (customers.contains(descriptor.outside.address) &&
            has_owners_consent(state, own, options, customers, {&participant, &router}))) {
         routers_.push_back(descriptor.outside);
