@@ -9,7 +9,10 @@ namespace zanmere {
 RouterAgent::RouterAgent(const SigningKey& signing_key,
                          const std::vector<AllianceAgentConfig>& configs, Transport& transport,
                          Enforcer& enforcer, std::uint64_t random_seed)
-    : transport_(transport), enforcer_(enforcer), witness_server_(agents_, transport) {
+    : own_key_(signing_key.public_key),
+      transport_(transport),
+      enforcer_(enforcer),
+      witness_server_(agents_, transport) {
   const Duration renewal_interval = get_renewal_interval(/*is_border=*/configs.size() > 1);
   for (const AllianceAgentConfig& config : configs) {
     agents_.emplace_back(signing_key, config, renewal_interval, transport, enforcer, random_seed++);
@@ -66,6 +69,15 @@ std::vector<ClockGroup> RouterAgent::list_clock_groups() {
   return groups;
 }
 
+bool RouterAgent::is_listed_as_departed(const SignedState* state) {
+  if (state == nullptr || agents_.size() > 1) return false;
+  if (std::exchange(examined_version_, state->state.version) != state->state.version) {
+    const auto location = state->state.find_router(own_key_);
+    has_left_ = location && location->participant->has_left();
+  }
+  return has_left_;
+}
+
 BootTime RouterAgent::update_authorization(Instant now) {
   Authorization authorization{BootTime::max()};
   for (AllianceAgent& agent : agents_) {
@@ -74,7 +86,7 @@ BootTime RouterAgent::update_authorization(Instant now) {
     const Subscription& subscription = agent.get_subscription();
     const Revocation revocation = subscription.get_revocation().value_or(Revocation{});
     authorization.is_removed |= status.side == Side::kUpper && revocation.is_participant_removed;
-    authorization.has_left |= revocation.has_left;
+    authorization.has_left |= revocation.has_left || is_listed_as_departed(status.state.get());
   }
   const BootTime deadline =
       clock_reference_.update_offset(list_clock_groups(), authorization.has_lease(now), now);

@@ -27,17 +27,23 @@ class RouterAgent final : public ControlNode {
 
  private:
   [[nodiscard]] std::vector<ClockGroup> list_clock_groups();
+  /// Returns whether `state`, which may be null, says that this router's member has left.
+  [[nodiscard]] bool is_listed_as_departed(const SignedState* state);
   /// Returns when the authorization will change by itself.
   BootTime update_authorization(Instant now);
   /// Returns when the report will change by itself.
   BootTime send_report(BootTime now);
 
+  PublicKey own_key_;
   Transport& transport_;
   Enforcer& enforcer_;
   std::list<AllianceAgent> agents_;
   WitnessServer witness_server_;
   ClockReference clock_reference_;
   Authorization authorization_;
+  /// `has_left_` is the result of `is_listed_as_departed` for the state of `examined_version_`.
+  Version examined_version_;
+  bool has_left_ = false;
   RouterReport report_;
   /// With the subscription's count of leader changes, because each leader starts without reports.
   std::pair<std::uint64_t, RouterReport> sent_report_;

@@ -87,6 +87,12 @@ RangeSet collect_transferable_ranges(const AllianceState& state, const RangeSet&
          ((scope & state.delegation->receivable) - state.delegation->ranges);
 }
 
+RangeSet find_remaining_withdrawals(const AllianceState& previous, const RangeSet& moved) {
+  if (!has_corrected_rules(previous)) return {};
+  RangeSet ranges = previous.orphaned & moved;
+  return previous.delegation ? select_held_ranges(*previous.delegation, ranges) : ranges;
+}
+
 bool have_different_rules(const AllianceState& previous, const AllianceState& next) {
   return previous.active_version != next.active_version ||
          (previous.delegation && next.delegation &&

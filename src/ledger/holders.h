@@ -2,8 +2,7 @@
 
 #include "ledger/claims.h"
 
-// What follows from the holder of an address (see claims.h). Each function requires
-// `kCorrectedRulesVersion`.
+// What follows from the holder of an address (see claims.h), from `kCorrectedRulesVersion` on.
 
 namespace zanmere {
 
@@ -16,6 +15,11 @@ namespace zanmere {
 /// Returns the addresses that participants hold, or that the parent offers in a transfer.
 [[nodiscard]] RangeSet collect_transferable_ranges(const AllianceState& state,
                                                    const RangeSet& scope);
+
+/// Returns the withdrawn addresses inside prefixes that a transfer has `moved` within the alliance.
+/// Only `prefix release` gives them to a covering prefix.
+[[nodiscard]] RangeSet find_remaining_withdrawals(const AllianceState& previous,
+                                                  const RangeSet& moved);
 
 /// Returns whether the states derive their holders by different rules, as at an activation.
 [[nodiscard]] bool have_different_rules(const AllianceState& previous, const AllianceState& next);

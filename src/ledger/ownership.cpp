@@ -65,14 +65,6 @@ void update_grant_revisions(const AllianceState& previous, AllianceState& next) 
   }
 }
 
-/// Returns the withdrawn addresses inside prefixes that a transfer has `moved` within the alliance.
-/// Only `prefix release` gives them to a covering prefix.
-RangeSet find_remaining_withdrawals(const AllianceState& previous, const RangeSet& moved) {
-  if (!has_corrected_rules(previous)) return {};
-  RangeSet ranges = previous.orphaned & moved;
-  return previous.delegation ? select_held_ranges(*previous.delegation, ranges) : ranges;
-}
-
 /// Requires both states to be restricted to `scope`.
 void derive_ownership(const AllianceState& previous, AllianceState& next, const RangeSet& scope,
                       const RangeSet& moved) {

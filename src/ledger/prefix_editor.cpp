@@ -116,9 +116,12 @@ void transfer_prefixes(AllianceState& next, Participant& receiver, const PrefixL
   const PrefixList incoming = select_transferable_prefixes(next, receiver, prefixes);
   receiver.incoming_prefixes = receiver.incoming_prefixes.add_elements(incoming);
   check_limit(receiver.incoming_prefixes.size(), kMaxRequestedRangeCount, "incoming prefixes");
+  const RangeSet ranges = predict_claim(next, incoming);
+  // No right changes for excluded addresses, but a child may report them as another member's.
+  for (const Participant& holder : next.participants)
+    start_transition(next, {.ranges = ranges & holder.withheld, .participant = holder.id});
   if (receiver.kind != ParticipantKind::kMember) return;
 
-  const RangeSet ranges = predict_claim(next, incoming);
   validate_enforceable(receiver, (ranges & next.protected_ranges) - next.stages.unenforced);
   // The non-members inside the prefixes are still there after the transfer.
   RangeSet excluded = ranges - next.protected_ranges;

@@ -3,6 +3,7 @@
 #include "alliance/state_limits.h"
 #include "base/error.h"
 #include "ledger/ownership.h"
+#include "ledger/upgrade_guard.h"
 
 namespace zanmere {
 namespace {
@@ -50,6 +51,8 @@ void preview_changes(const Ledger& ledger, const std::vector<Change>& changes,
   update_ownership(ledger.state, next);
   validate_growth(ledger.state, next);
   refuse_enforced_trials(ledger.state, next, changes);
+  if (next.active_version < kCorrectedRulesVersion)
+    refuse_uncorrected_effects(ledger.state, next, changes);
 }
 
 }  // namespace zanmere

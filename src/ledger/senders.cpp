@@ -56,7 +56,7 @@ RangeSet move_accepted_prefixes(const AllianceState& previous, AllianceState& ne
     RangeSet ranges = predict_claim(next, moved);
     if (next.delegation && has_corrected_parent(next))
       ranges = select_held_ranges(*next.delegation, ranges);
-    replace_exclusions(next, receiver, ranges);
+    replace_exclusions(next, receiver, ranges - find_remaining_withdrawals(previous, ranges));
     // The right would otherwise outlive the member's ownership.
     if (receiver.kind == ParticipantKind::kMember)
       receiver.shared = receiver.shared - collect_transferable_ranges(previous, ranges);

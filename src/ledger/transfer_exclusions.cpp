@@ -24,7 +24,13 @@ void copy_external_exclusions(const AllianceState& state, Participant& receiver)
   if (receiver.incoming_prefixes.empty()) return;
   const RangeSet offered =
       collect_transferable_ranges(state, predict_claim(state, receiver.incoming_prefixes));
-  add_member_exclusions(receiver, find_external_exclusions(state, offered));
+  const RangeSet excluded = find_external_exclusions(state, offered);
+  add_member_exclusions(receiver, excluded);
+  if (!state.delegation || !has_corrected_parent(state)) return;
+  const RangeSet ended = (RangeSet(receiver.exclusions) & RangeSet(receiver.incoming_prefixes)) -
+                         excluded - (state.delegation->withheld - state.orphaned);
+  receiver.exclusions = subtract_ranges(
+      receiver.exclusions, ended - RangeSet(ended.select_overlapping(receiver.prefixes)));
 }
 
 RangeSet find_unreported_exclusions(const AllianceState& state, const Participant& receiver,

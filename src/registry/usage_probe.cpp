@@ -1,5 +1,9 @@
 #include "registry/usage_probe.h"
 
+#include <algorithm>
+
+#include "base/search.h"
+
 namespace zanmere {
 namespace {
 
@@ -57,10 +61,30 @@ bool UsageProbe::advance_request(ParentRequest& parent, std::uint64_t term, Boot
   if (!usage || !usage->unanswered_children.empty()) return false;
   context_.send_message(parent.connection, UsageReply{parent.request.query_id, usage->used});
   queries_.erase(*parent.query_id);
+  if (usage->used.empty()) append_bounded(reservations_, parent, kMaxParentRequestCount);
   return true;
 }
 
+bool UsageProbe::is_reserved(const std::vector<Change>& changes) const {
+  const std::optional<Delegation>& delegation = context_.ledger.state.delegation;
+  const auto has_conflict = [&](const ParentRequest& parent) {
+    const RangeSet reserved =
+        delegation ? parent.request.addresses & delegation->ranges : RangeSet();
+    return std::ranges::any_of(list_prefix_updates(changes), [&](const PrefixUpdateView& update) {
+      return update.action == PrefixAction::kAdd && reserved.overlaps(RangeSet(update.prefixes));
+    });
+  };
+  return std::ranges::any_of(parent_requests_, has_conflict) ||
+         std::ranges::any_of(reservations_, has_conflict);
+}
+
 void UsageProbe::poll(std::uint64_t term, BootTime now) {
+  // A reservation also ends with the withdrawal, so that it does not apply to a new delegation.
+  const std::optional<Delegation>& delegation = context_.ledger.state.delegation;
+  std::erase_if(reservations_, [&](const ParentRequest& parent) {
+    return parent.expiry_time <= now || !delegation ||
+           !delegation->ranges.overlaps(parent.request.addresses);
+  });
   std::erase_if(queries_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
   parent_requests_.remove_if([&](ParentRequest& parent) {
     return parent.expiry_time <= now || (context_.is_leader && advance_request(parent, term, now));

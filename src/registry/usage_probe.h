@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 #include <map>
 #include <optional>
@@ -28,6 +29,9 @@ class UsageProbe {
   void handle_reply(const PublicKey& child_key, const UsageReply& reply);
   /// Takes a request of the parent, which `poll` answers on `connection` if this replica leads.
   void handle_request(ConnectionId connection, const UsageRequest& request, BootTime now);
+  /// Returns whether `changes` register addresses about which the parent has just asked. It may
+  /// still withdraw them on the answer that they are unused, so the changes must wait.
+  [[nodiscard]] bool is_reserved(const std::vector<Change>& changes) const;
   void poll(std::uint64_t term, BootTime now);
 
  private:
@@ -52,6 +56,8 @@ class UsageProbe {
   std::uint64_t last_query_id_ = 0;
   std::map<std::uint64_t, Query> queries_;
   std::list<ParentRequest> parent_requests_;
+  /// The requests that were answered with no used address, until they expire.
+  std::deque<ParentRequest> reservations_;
 };
 
 }  // namespace zanmere

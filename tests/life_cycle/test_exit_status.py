@@ -37,7 +37,8 @@ def test_inclusion_waits_while_the_parent_excludes_the_prefix(federation):
     member = federation.get_node("t0-r0-m0")
     part = list(ipaddress.ip_network(member.prefixes[0]).subnets())[1]
     for alliance, participant in LEVELS[1:]:
-        federation.administer(alliance, "prefix", "exclude", participant, part)
+        federation.administer(alliance, "prefix", "exclude", participant, part,
+                              "--disconnect-members")
     Alliance(federation, "/t0/r0").assert_refused("prefix include", "prefix", "add", member, part)
     command = ("/t0/r0", "prefix", "include", member, part)
     result = federation.administer(*command, "--timeout", "3", expected_status=3)

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "ledger/departures.h"
 #include "simulation/command_checker.h"
 #include "simulation/traffic.h"
 
@@ -120,7 +121,8 @@ TEST_P(LifeCycleTest, NetworkJoinsMovesAndLeavesWithoutLoss) {
   complete_change(origin, RemoveParticipant{"first"});
 
   is_enforced = false;
-  for (const Change& change : list_departure_steps("second")) complete_change(target, change);
+  for (const Change& change : plan_departure(target.get_state(), "second"))
+    complete_change(target, change);
   for (const Alliance* child = &target; child->parent != nullptr; child = child->parent)
     complete_change(*child->parent,
                     UpdatePrefixes{child->descriptor.name, PrefixAction::kRemove, {prefix}});

@@ -51,6 +51,13 @@ TEST_F(ImportPlanTest, ExcludesOnlyAddressesWhoseLongestRoaIsForeign) {
   EXPECT_THAT(list_exclusions(), ElementsAre("10.1.64.0/18", "10.1.128.0/17"));
 }
 
+TEST_F(ImportPlanTest, ExcludesNoAddressWithAFurtherSender) {
+  add_row(kOwnAsn, "10.0.0.0/15");
+  add_row(1, "10.1.0.0/16");
+  options.shared_ranges = RangeSet(parse_prefix("10.1.0.0/17"));
+  EXPECT_THAT(list_exclusions(), ElementsAre("10.1.128.0/17"));
+}
+
 TEST_F(ImportPlanTest, EachOverrideKeepsANestedRange) {
   add_row(kOwnAsn, "10.0.0.0/15");
   add_row(1, "10.1.0.0/16");

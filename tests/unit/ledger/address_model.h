@@ -152,6 +152,19 @@ struct AddressModel {
     }
   }
 
+  /// Returns whether a member holds an address of its prefix behind a longer block of the other
+  /// region. The manual has no procedure that moves such a prefix.
+  [[nodiscard]] bool has_interleaved_blocks() const {
+    for (const auto& [prefix, member] : registrations) {
+      for (const auto& [block, region] : blocks) {
+        if (is_subset(block, prefix) && region != get_region(member) &&
+            (block & select_named(prefix)) != 0)
+          return true;
+      }
+    }
+    return false;
+  }
+
   [[nodiscard]] bool is_refused(const Operation& operation) const {
     return operation.action == Action::kLeave && prepared && prepared->member == operation.member &&
            (select_named(prepared->prefix) & select_protected()) != 0;
@@ -250,6 +263,11 @@ struct AddressModel {
         (prepared && find_registrant(prepared->prefix) == member))
       return false;
     AddressModel next = *this;
+    // A transfer withdraws a block of which it leaves nothing.
+    if (select_addresses([&](const Entry&, Mask address) {
+          return find_longest_match(blocks, address) == find_longest_match(blocks, prefix);
+        }) == 0)
+      return false;
     next.assign_prefix(member, prefix);
     return std::ranges::all_of(
         next.registrations, [&](const auto& entry) { return next.select_named(entry.first) != 0; });
@@ -294,9 +312,12 @@ struct AddressModel {
 
   void assign_prefix(Member member, Mask prefix) {
     registrations[prefix] = member;
+    std::map<Mask, Member> local = registrations;
+    std::erase_if(
+        local, [&](const auto& entry) { return get_region(entry.second) != get_region(member); });
     const Mask gained =
         select_region(get_region(member)) & select_addresses([&](const Entry& entry, Mask address) {
-          return entry.holder != member && find_longest_match(registrations, address) == prefix;
+          return entry.holder != member && find_longest_match(local, address) == prefix;
         });
     replace_holder(gained, member);
     set_stage(gained, "enforced");

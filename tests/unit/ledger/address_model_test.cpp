@@ -45,8 +45,10 @@ std::vector<Operation> list_operations(const AddressModel& model) {
     for (const Member member : kMembers) {
       for (const Mask prefix :
            std::span(kPrefixes).first(action < Action::kInclude ? kPrefixes.size() : 1)) {
-        if (model.is_defined({action, member, prefix}))
-          operations.push_back({action, member, prefix});
+        if (!model.is_defined({action, member, prefix})) continue;
+        AddressModel next = model;
+        next.apply_operation({action, member, prefix});
+        if (!next.has_interleaved_blocks()) operations.push_back({action, member, prefix});
       }
     }
   }

@@ -1,0 +1,324 @@
+// Sequences that the model of address_model.h does not have, and the checks before an activation.
+
+#include <gmock/gmock.h>
+
+#include "alliance/state_limits.h"
+#include "ledger/preview.h"
+#include "support/input_error.h"
+#include "unit/ledger/test_federation.h"
+
+namespace zanmere {
+namespace {
+
+using enum PrefixAction;
+
+constexpr const char* kBlock = "10.1.0.0/16";
+constexpr const char* kPart = "10.1.5.0/24";
+
+/// The member a has `kBlock`. The members a and b are in north, and c and d in east.
+class HolderTest : public testing::Test {
+ protected:
+  explicit HolderTest(ProtocolVersion version = kNewestVersion)
+      : federation({{"north", "root"}, {"east", "root"}}, version) {
+    for (const char* name : {"a", "b", "c", "d"})
+      federation.run_command(find_alliance(name), AddParticipant{name});
+    update_prefix("north", kAdd, kBlock);
+    update_prefix("a", kAdd, kBlock);
+  }
+
+  static std::string find_alliance(const std::string& name) {
+    if (name.size() > 1) return "root";
+    return name < "c" ? "north" : "east";
+  }
+
+  void update_prefix(const char* name, PrefixAction action, const char* prefix,
+                     int expected_status = 0, AdditionOptions options = {}) {
+    const UpdatePrefixes change{name, action, {parse_prefix(prefix)}, options};
+    EXPECT_EQ(federation.run_command(find_alliance(name), change), expected_status)
+        << describe_changes({change});
+  }
+
+  void complete_change(const char* alliance, const Change& change) {
+    EXPECT_EQ(federation.run_command(alliance, change), 0) << describe_changes({change});
+  }
+
+  [[nodiscard]] std::string describe_part() const {
+    return federation.describe_address(parse_prefix(kPart).address);
+  }
+
+  TestFederation federation;
+};
+
+TEST_F(HolderTest, TransferWaitsForANestedMemberBesideAHole) {
+  update_prefix("b", kAdd, kPart);
+  update_prefix("a", kExclude, "10.1.4.0/24");
+  update_prefix("east", kTransfer, kBlock, 3);
+  update_prefix("c", kTransfer, kBlock, 3);
+  EXPECT_EQ(describe_part(), "owner=b senders=b enforced");
+  update_prefix("north", kAdd, kPart);
+  EXPECT_EQ(describe_part(), "owner=b senders=b enforced");
+  EXPECT_EQ(federation.describe_address(parse_address("10.1.0.1")), "owner=c senders=c enforced");
+}
+
+TEST_F(HolderTest, TransferOfABlockWaitsForItsOnlyMember) {
+  update_prefix("a", kRemove, kBlock);
+  update_prefix("b", kAdd, kPart);
+  update_prefix("east", kTransfer, kBlock, 3);
+  update_prefix("c", kTransfer, kBlock, 3);
+  EXPECT_EQ(describe_part(), "owner=b senders=b enforced");
+}
+
+TEST_F(HolderTest, TransferGivesNoEffectToTheExclusionOfACoveringPrefix) {
+  update_prefix("east", kAdd, kPart);
+  update_prefix("c", kAdd, kPart);
+  update_prefix("a", kExclude, kPart);
+  update_prefix("north", kTransfer, kPart);
+  update_prefix("b", kTransfer, kPart);
+  EXPECT_EQ(describe_part(), "owner=b senders=b enforced");
+}
+
+TEST_F(HolderTest, RemovalGivesNoEffectToTheExclusionOfACoveringPrefix) {
+  update_prefix("b", kAdd, kPart);
+  update_prefix("a", kExclude, kPart);
+  complete_change("north", RemoveParticipant{"b"});
+  EXPECT_EQ(describe_part(), "owner= senders= enforced");
+}
+
+TEST_F(HolderTest, IncludedAddressesHaveTheStageOfTheirHolder) {
+  complete_change("north", SetStage{"a", {}, Stage::kTrial});
+  update_prefix("a", kExclude, kPart);
+  complete_change("north", SetStage{"a"});
+  update_prefix("a", kInclude, kPart);
+  EXPECT_EQ(describe_part(), "owner=a senders=a enforced");
+}
+
+TEST_F(HolderTest, TransferRestoresNoEndedExclusion) {
+  update_prefix("a", kExclude, kPart);
+  update_prefix("east", kTransfer, kBlock);
+  update_prefix("c", kPrepareTransfer, kBlock);
+  update_prefix("a", kInclude, kPart);
+  update_prefix("c", kTransfer, kBlock);
+  EXPECT_EQ(describe_part(), "owner=c senders=c enforced");
+}
+
+TEST_F(HolderTest, TransferTakesNoWithdrawnAddresses) {
+  update_prefix("b", kAdd, kPart);
+  update_prefix("b", kRemove, kPart);
+  update_prefix("b", kTransfer, kBlock);
+  EXPECT_EQ(describe_part(), "owner= senders= enforced");
+  update_prefix("east", kTransfer, kBlock, 3);
+}
+
+TEST_F(HolderTest, ShareOfExcludedAddressesEndsWithTheirHolder) {
+  for (const char* sender : {"b", "east", "c"}) update_prefix(sender, kShare, kBlock);
+  update_prefix("a", kExclude, kPart);
+  complete_change("north", RemoveParticipant{"a"});
+  complete_change("north", AddParticipant{"next", {parse_prefix(kBlock)}});
+  EXPECT_EQ(describe_part(), "owner=next senders=next enforced");
+}
+
+TEST_F(HolderTest, PreparedTransferEndsWithTheHolder) {
+  for (const char* receiver : {"east", "c"}) update_prefix(receiver, kPrepareTransfer, kBlock);
+  complete_change("north", RemoveParticipant{"a"});
+  update_prefix("b", kAdd, kBlock);
+  EXPECT_EQ(describe_part(), "owner=b senders=b enforced");
+  update_prefix("east", kTransfer, kBlock);
+  EXPECT_EQ(describe_part(), "owner=b senders=b enforced");
+}
+
+TEST_F(HolderTest, ShareCoversNoNestedMember) {
+  update_prefix("b", kAdd, kPart);
+  for (const char* sender : {"east", "c"}) update_prefix(sender, kShare, kBlock);
+  EXPECT_EQ(describe_part(), "owner=b senders=b enforced");
+}
+
+TEST_F(HolderTest, ShareCoversNoWithdrawnAddressesOfTheSendersRegion) {
+  for (const char* holder : {"east", "d"}) update_prefix(holder, kAdd, kPart);
+  update_prefix("d", kRemove, kPart);
+  for (const char* sender : {"east", "c"}) update_prefix(sender, kShare, kBlock);
+  update_prefix("d", kAdd, kPart);
+  EXPECT_EQ(describe_part(), "owner=d senders=d enforced");
+}
+
+TEST_F(HolderTest, ShareOutlastsAnExclusion) {
+  for (const char* sender : {"east", "c"}) update_prefix(sender, kShare, kBlock);
+  for (const PrefixAction action : {kExclude, kInclude}) update_prefix("a", action, kPart);
+  EXPECT_EQ(describe_part(), "owner=a senders=a,c enforced");
+}
+
+TEST_F(HolderTest, DetachmentEndsTheRightsForOtherAlliancesAddresses) {
+  for (const char* sender : {"east", "c"}) update_prefix(sender, kShare, kBlock);
+  for (const char* receiver : {"east", "d"}) update_prefix(receiver, kPrepareTransfer, kBlock);
+  complete_change("root", RemoveParticipant{"east"});
+  complete_change("east", DetachParent{});
+  EXPECT_TRUE(federation.get_state("east").find_participant("c")->shared.empty());
+  EXPECT_TRUE(federation.get_state("east").find_participant("d")->incoming_prefixes.empty());
+}
+
+TEST_F(HolderTest, TransferWaitsUntilItMovesTheWholePrefix) {
+  update_prefix("north", kAdd, kPart);
+  update_prefix("east", kTransfer, kBlock, 3);
+  update_prefix("north", kRemove, kPart);
+  update_prefix("c", kTransfer, kBlock);
+  EXPECT_EQ(describe_part(), "owner=c senders=c enforced");
+}
+
+TEST_F(HolderTest, WaitingTransferStopsWhenItsReceiverIsRemoved) {
+  update_prefix("b", kShare, kPart);
+  for (const char* receiver : {"east", "c"}) update_prefix(receiver, kTransfer, kBlock, 3);
+  complete_change("east", RemoveParticipant{"c"});
+  update_prefix("b", kUnshare, kPart);
+  EXPECT_EQ(describe_part(), "owner=a senders=a enforced");
+}
+
+TEST_F(HolderTest, TransfersOfAdjacentPrefixesAreIndependent) {
+  for (const char* holder : {"north", "b"}) update_prefix(holder, kAdd, "10.0.0.0/16");
+  for (const char* prefix : {kBlock, "10.0.0.0/16"}) update_prefix("east", kTransfer, prefix);
+  update_prefix("c", kTransfer, kBlock);
+  update_prefix("d", kTransfer, "10.0.0.0/16");
+  EXPECT_EQ(describe_part(), "owner=c senders=c enforced");
+}
+
+TEST_F(HolderTest, ExclusionOutlastsTheReplacementOfItsPrefix) {
+  update_prefix("a", kExclude, kPart);
+  federation.alliances.at("north").submit_request(
+      {"replacement",
+       {UpdatePrefixes{"a", kRemove, {parse_prefix(kBlock)}},
+        UpdatePrefixes{"a", kAdd, {parse_prefix("10.1.0.0/17")}}}});
+  federation.settle_changes();
+  EXPECT_EQ(describe_part(), "unprotected");
+}
+
+TEST_F(HolderTest, AddressesThatTheRootReleasesAreEnforcedOnlyForAnEnforcedMember) {
+  for (const char* holder : {"north", "b"}) update_prefix(holder, kAdd, "10.2.0.0/16");
+  for (const char* holder : {"east", "c"}) update_prefix(holder, kAdd, kPart);
+  complete_change("east", SetStage{"c", {}, Stage::kAnnounced});
+  for (const char* holder : {"c", "east"}) update_prefix(holder, kRemove, kPart);
+  const TestFederation before = federation;
+  complete_change("root", ReleasePrefix{parse_prefix(kPart)});
+  EXPECT_EQ(describe_part(), "owner=a senders=a enforced");
+
+  federation = before;
+  complete_change("north", SetStage{"a", {}, Stage::kTrial});
+  complete_change("root", ReleasePrefix{parse_prefix(kPart)});
+  EXPECT_EQ(describe_part(), "owner=a senders=a announced");
+}
+
+TEST_F(HolderTest, SiblingsCannotUseUpTheLimitOnExclusions) {
+  Ledger& root = federation.get_ledger("root");
+  const RangeSet exclusions(list_isolated_addresses("11.0.0.0/8", kMaxReportedExclusionCount));
+  for (const char* name : {"r0", "r1", "r2", "r3"}) {
+    complete_change("root", AddParticipant{name, {}, {}, list_replica_keys(name)});
+    apply_command(root,
+                  RecordReport{root.state.find_participant(name)->id,
+                               {{1, 2}, {1, 1'000'000}, list_replica_keys(name), exclusions}});
+  }
+  update_prefix("a", kExclude, kPart);
+  EXPECT_EQ(describe_part(), "unprotected");
+
+  // Exclusions beyond the region's share wait, and its other requests do not.
+  for (const char* holder : {"north", "b"}) update_prefix(holder, kAdd, "12.0.0.0/8");
+  EXPECT_EQ(
+      federation.run_command(
+          "north", UpdatePrefixes{"b", kExclude, list_isolated_addresses("12.0.0.0/8", 50'000)}),
+      3);
+  complete_change("north", SetStage{"a", {}, Stage::kAnnounced});
+}
+
+TEST_F(HolderTest, SizeOfATransferIsLimitedWhenItIsRequestedAndNotWhenItMoves) {
+  AllianceState initial = federation.get_state("north");
+  const PrefixList prefixes(list_isolated_addresses("2001:db8::/32", 1'000));
+  initial.participants.back().prefixes = prefixes;
+  initial.participants.resize(2'000, initial.participants.back());
+  AllianceState prepared = initial;
+  prepared.participants[1].incoming_prefixes = prefixes;
+  AllianceState moved = initial;
+  moved.participants[1].prefixes = prefixes;
+  EXPECT_NO_THROW(validate_growth(prepared, moved));
+  EXPECT_INPUT_ERROR(validate_growth(initial, prepared), "exceed the limit");
+}
+
+TEST_F(HolderTest, DepartureCompletesAlthoughTheRootEnforcesItsAddresses) {
+  TestAlliance& north = federation.alliances.at("north");
+  const RequestOutcome outcome = north.submit_change(StartDeparture{.name = "a"});
+  north.synchronize_with(federation.alliances.at("root"));
+  EXPECT_TRUE(describe_wait(north.ledger, {}, outcome.revision, outcome.completion));
+  EXPECT_EQ(north.submit_change(SetStage{"a"}).refusal, "member a is leaving");
+  complete_change("root", SetStage{"north"});
+  EXPECT_FALSE(describe_wait(north.ledger, {}, outcome.revision, outcome.completion));
+  EXPECT_EQ(describe_part(), "owner= senders= announced");
+}
+
+TEST_F(HolderTest, AdditionForAMemberWithARouterWaitsForTheSettlement) {
+  update_prefix("north", kAdd, "10.2.0.0/16");
+  complete_change("north", AddRouter{"b", make_router("b", /*is_border=*/false)});
+  TestAlliance& north = federation.alliances.at("north");
+  const RequestOutcome outcome =
+      north.submit_change(UpdatePrefixes{"b", kAdd, {parse_prefix("10.2.0.0/16")}});
+  apply_command(north.ledger, RecordProgress{outcome.revision});
+  EXPECT_TRUE(describe_wait(north.ledger, {}, outcome.revision, outcome.completion));
+  north.settle_revision();
+  EXPECT_FALSE(describe_wait(north.ledger, {}, outcome.revision, outcome.completion));
+}
+
+class HolderUpgradeTest : public HolderTest {
+ protected:
+  HolderUpgradeTest() : HolderTest(kRollingUpgradeVersion) {}
+
+  void preview_update(const char* name, PrefixAction action, const char* prefix) {
+    preview_changes(federation.get_ledger(find_alliance(name)),
+                    {UpdatePrefixes{name, action, {parse_prefix(prefix)}}});
+  }
+
+  void activate_version(std::initializer_list<const char*> alliances) {
+    for (const char* alliance : alliances)
+      complete_change(alliance, ActivateVersion{kCorrectedRulesVersion});
+  }
+};
+
+TEST_F(HolderUpgradeTest, LeaderRefusesWhatTheEarlierRulesWouldHarm) {
+  update_prefix("b", kAdd, kPart);
+  EXPECT_INPUT_ERROR(preview_update("b", kShare, kBlock), "also share 10.1.5.0/24");
+  update_prefix("a", kExclude, kPart);
+  EXPECT_INPUT_ERROR(preview_update("a", kTransfer, kPart), "end the protection of 10.1.5.0/24");
+  EXPECT_NO_THROW(preview_update("b", kTransfer, kBlock));
+  update_prefix("b", kRemove, kPart);
+  EXPECT_EQ(describe_part(), "owner= senders= enforced");
+  EXPECT_INPUT_ERROR(preview_update("b", kTransfer, kBlock), "withdrawn addresses 10.1.5.0/24");
+  EXPECT_INPUT_ERROR(preview_changes(federation.get_ledger("north"),
+                                     {UpdatePrefixes{"a", kRemove, {parse_prefix(kBlock)}},
+                                      UpdatePrefixes{"a", kAdd, {parse_prefix("10.1.0.0/17")}}}),
+                     "end the exclusion of 10.1.5.0/24");
+}
+
+TEST_F(HolderUpgradeTest, TransferWaitsForANestedMemberBesideAHole) {
+  update_prefix("b", kAdd, kPart);
+  update_prefix("a", kExclude, "10.1.4.0/24");
+  update_prefix("east", kTransfer, kBlock, 3);
+}
+
+TEST_F(HolderUpgradeTest, ActivationEndsAShareWithoutAHolder) {
+  update_prefix("b", kShare, kBlock);
+  update_prefix("a", kExclude, kPart);
+  update_prefix("a", kRemove, kBlock);
+  EXPECT_INPUT_ERROR(preview_update("a", kAdd, kBlock), "earlier right to send");
+  activate_version({"north"});
+  update_prefix("a", kAdd, kBlock);
+  EXPECT_EQ(describe_part(), "owner=a senders=a enforced");
+}
+
+TEST_F(HolderUpgradeTest, ActivationKeepsSharesAndAPreparedTransfer) {
+  for (const char* sender : {"b", "north", "east", "d"}) update_prefix(sender, kShare, kBlock);
+  update_prefix("a", kExclude, "10.1.4.0/24");
+  for (const char* receiver : {"east", "c"}) update_prefix(receiver, kPrepareTransfer, kBlock);
+  for (const char* alliance : {"north", "east", "root"}) {
+    activate_version({alliance});
+    EXPECT_EQ(describe_part(), "owner=a senders=a,b,c,d enforced");
+  }
+  update_prefix("c", kTransfer, kBlock);
+  EXPECT_EQ(describe_part(), "owner=c senders=b,c,d enforced");
+  EXPECT_EQ(federation.describe_address(parse_address("10.1.4.1")), "unprotected");
+}
+
+}  // namespace
+}  // namespace zanmere
