@@ -60,17 +60,45 @@ def delay_syncs(nodes, delay_s):
             tracer.terminate()
 
 
+@contextlib.contextmanager
+def mount_tmpfs(directory, options):
+    """Needs a private mount namespace."""
+    directory.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", options, "none", directory], check=True)
+    try:
+        yield directory
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+def fill_file_system(filler_path):
+    try:
+        with open("/dev/zero", "rb") as zeros, open(filler_path, "ab", buffering=0) as filler:
+            shutil.copyfileobj(zeros, filler, 4096)
+    except OSError as error:
+        assert error.errno == errno.ENOSPC
+
+
 class Volume:
     """A small ext4 file system that holds a node's data. Needs a private mount namespace."""
 
-    def __init__(self, node):
-        """Mounts a copy of the stopped node's data directory over the original."""
+    def __init__(self, node, pool_directory=None):
+        """Mounts a copy of the stopped node's data directory over the original.
+
+        With `pool_directory`, the volume is thinly provisioned: the writeback of a new block fails
+        while that directory's file system is full.
+        """
         self._directory = node.data_directory
-        self._image = self._directory.with_suffix(".ext4")
+        self._image = (pool_directory / node.name if pool_directory
+                       else self._directory.with_suffix(".ext4"))
         self._filler = self._directory / "filler"
         subprocess.run(["mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-d", self._directory,
                         self._image, f"{VOLUME_SIZE >> 10}k"], check=True, capture_output=True)
+        if pool_directory:
+            subprocess.run(["fallocate", "-l", str(VOLUME_SIZE), self._image], check=True)
         self._mount()
+        if pool_directory:
+            subprocess.run(["fstrim", self._directory], check=True)
 
     def __enter__(self):
         return self
@@ -89,14 +117,11 @@ class Volume:
         self._mount()
 
     def fill(self):
-        try:
-            with open("/dev/zero", "rb") as zeros, open(self._filler, "ab", buffering=0) as filler:
-                shutil.copyfileobj(zeros, filler, 4096)
-        except OSError as error:
-            assert error.errno == errno.ENOSPC
+        fill_file_system(self._filler)
 
     def free(self):
         self._filler.unlink()
 
     def _mount(self):
-        subprocess.run(["mount", "-o", "loop,commit=600", self._image, self._directory], check=True)
+        subprocess.run(["mount", "-o", "loop,commit=600,noinit_itable", self._image,
+                        self._directory], check=True)

@@ -1,6 +1,8 @@
 #include "registry/consensus/sqlite_log_store.h"
 
+#include <fcntl.h>
 #include <sqlite3.h>
+#include <unistd.h>
 
 #include "alliance/codec.h"
 #include "tag/keys.h"
@@ -8,6 +10,7 @@
 namespace zanmere {
 namespace {
 
+constexpr const char* kDatabaseName = "log.sqlite";
 constexpr std::uint8_t kRecordFormatVersion = 1;
 
 // An entry's key is its log index.
@@ -20,6 +23,7 @@ constexpr const char* kSettingsSql = R"(
   PRAGMA wal_autocheckpoint = 64;
   PRAGMA journal_size_limit = 524288;
   PRAGMA cache_size = 32;
+  PRAGMA busy_timeout = 1000;
 )";
 
 // These statements write, even to an existing database. They run with the first update, so that a
@@ -175,9 +179,20 @@ void verify_adjacent_index_entries(sqlite3* database, const Digest& key) {
   }
 }
 
+/// After a failed sync, Linux keeps the unwritten pages in its cache and marks them clean, so no
+/// later sync writes them. Evicting them makes this process read what the device holds. Errors are
+/// left to the first update, because a replica must start on a disk that refuses writes.
+void evict_cached_pages(const Path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  fdatasync(file.get());
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
 FileDescriptor lock_data_directory(const Path& data_directory) try {
   create_private_directory(data_directory);
-  return lock_directory(data_directory, LockWait::kRefuse);
+  FileDescriptor lock = lock_directory(data_directory, LockWait::kRefuse);
+  evict_cached_pages(data_directory / "log.sqlite-wal");
+  return lock;
 } catch (const std::system_error& error) {
   throw StorageError(fmt::format("{}: {}", data_directory.string(), error.code().message()));
 } catch (const InputError& error) {
@@ -185,7 +200,7 @@ FileDescriptor lock_data_directory(const Path& data_directory) try {
 }
 
 sqlite3* open_database(const Path& data_directory) {
-  const std::filesystem::path path = data_directory / "log.sqlite";
+  const std::filesystem::path path = data_directory / kDatabaseName;
   sqlite3* database = nullptr;
   // This VFS excludes other processes, and so needs no shared-memory file, which a full disk
   // refuses.
@@ -195,6 +210,9 @@ sqlite3* open_database(const Path& data_directory) {
     sqlite3_close(database);
     throw StorageError(fmt::format("{}: {}", path.string(), sqlite3_errstr(result)));
   }
+  // A full disk may refuse to create the write-ahead log again.
+  int keeps_write_ahead_log = 1;
+  sqlite3_file_control(database, "main", SQLITE_FCNTL_PERSIST_WAL, &keeps_write_ahead_log);
   return database;
 }
 
@@ -206,6 +224,10 @@ SqliteLogStore::SqliteLogStore(const std::filesystem::path& data_directory)
       reader_(open_database(data_directory), sqlite3_close) {
   execute_sql(database_.get(), kSettingsSql);
   execute_sql(reader_.get(), "PRAGMA cache_size = 32");
+}
+
+bool SqliteLogStore::has_database(const Path& data_directory) {
+  return exists(data_directory / kDatabaseName);
 }
 
 StoredLog SqliteLogStore::load_log() {
@@ -230,7 +252,13 @@ void SqliteLogStore::save_update(const LogUpdate& update) {
   sqlite3* database = database_.get();
   // An error in the previous call may have left its transaction open.
   if (sqlite3_get_autocommit(database) == 0) execute_sql(database, "ROLLBACK");
-  if (!has_schema_) execute_sql(database, kSchemaSql);
+  if (!has_schema_) {
+    execute_sql(database, kSchemaSql);
+    // SQLite discards every frame that follows an unwritten one, and `evict_cached_pages` is only
+    // advice to the kernel. So no update is appended to the frames of an earlier process.
+    check_result(database, sqlite3_wal_checkpoint_v2(database, "main", SQLITE_CHECKPOINT_TRUNCATE,
+                                                     nullptr, nullptr));
+  }
   has_schema_ = true;
   execute_sql(database,
               fmt::format("BEGIN; DELETE FROM records WHERE key BETWEEN 1 AND {} OR key >= {}",

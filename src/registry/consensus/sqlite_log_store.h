@@ -19,6 +19,8 @@ class SqliteLogStore : public LogStore {
   /// space in an existing directory.
   explicit SqliteLogStore(const std::filesystem::path& data_directory);
 
+  [[nodiscard]] static bool has_database(const Path& data_directory);
+
   [[nodiscard]] StoredLog load_log() override;
   void save_update(const LogUpdate& update) override;
   [[nodiscard]] Bytes read_snapshot() override;
