@@ -9,6 +9,17 @@
 #include "platform/log.h"
 
 namespace zanmere {
+namespace {
+
+/// Returns free heap memory to the kernel. If a sanitizer or a preloaded library replaces `malloc`,
+/// the first `malloc_trim` initializes glibc's allocator, which two threads must not do at once.
+void trim_heap() {
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  malloc_trim(0);
+}
+
+}  // namespace
 
 StateCache::StateCache(Path path, Duration write_interval)
     : path_(std::move(path)),
@@ -72,7 +83,7 @@ void StateCache::write_unsaved_state(std::unique_lock<std::mutex>& lock) {
       const bool is_first_write = saved_size_ == 0;
       replace_file(*state);
       // Receiving, indexing and writing a whole state takes several times its size for a moment.
-      if (is_first_write || saved_size_ > kMinStateFileSlack) malloc_trim(0);
+      if (is_first_write || saved_size_ > kMinStateFileSlack) trim_heap();
     }
     saved_lists_ = state->lists;
     if (has_write_failed_.exchange(false)) log_info("resumed writing " + path_.string());
