@@ -161,7 +161,7 @@ def test_recovery_key_is_registered_and_import_is_repeated():
 def test_alliances_activate_the_new_version():
     for alliance in reversed(ALLIANCES):
         run_shell(f"{alliance} alliance activate")
-        assert json.loads(run_shell(f"{alliance} registry status --json"))["active_version"] == 3
+        assert json.loads(run_shell(f"{alliance} registry status --json"))["active_version"] == 4
 
 
 def test_previous_commands_options_and_metrics_remain(previous):

@@ -17,7 +17,7 @@ from support.waiting import DEFAULT_TIMEOUT_S
 FORMAT_VERSION = b"\x02"
 STATEMENT_FORMAT_VERSION = b"\x01"
 LENGTH_SIZE = 4
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 RELEASE = [[0, 3, 0], PROTOCOL_VERSION]
 
 Message = enum.IntEnum("Message", """

@@ -13,7 +13,7 @@ from history.nodes import select_nodes
 from support.disks import restore_disk
 from support.lab import Lab
 from support.node import is_process_running
-from support.program import BINARY
+from support.program import BINARY, run_zanmere
 from support.waiting import wait_until
 
 PREVIOUS_BINARY = Path(os.environ.get("ZANMERE_PREVIOUS_BINARY", "")).resolve()
@@ -76,7 +76,8 @@ class UpgradeInjector(Injector):
         result = self._lab.administer(node.alliance, "alliance", "activate", expected_status=1)
         name = (f":{self._lab.get_node(node).find_control_endpoint()[1]}"
                 if node.kind == "replica" else node.name)
-        assert name in result.stderr and "release 0.2.0" in result.stderr, result.stderr
+        release = run_zanmere("--version", program=PREVIOUS_BINARY).stdout.split()[-1]
+        assert name in result.stderr and f"release {release}" in result.stderr, result.stderr
 
     def _activate_alliances(self, paths, generator):
         """Tries the alliances in random order, so that the command decides which order is valid."""

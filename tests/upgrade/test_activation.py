@@ -26,13 +26,13 @@ def test_alliances_activate_after_their_children(lab):
     assert top.read_json("registry", "status")["active_version"] == 2
     top.assert_refused("child alliance r0", "alliance", "activate", "--force")
     region.assert_refused("router joined (offline", "alliance", "activate")
-    region.assert_refused("replica 0 at", "alliance", "activate", 4, "--force")
+    region.assert_refused("replica 0 at", "alliance", "activate", 5, "--force")
     region.run("alliance", "activate", "--force")
-    region.assert_refused("below the active version 3", "alliance", "activate", 2)
+    region.assert_refused("below the active version 4", "alliance", "activate", 2)
 
     for path in reversed(ALLIANCE_PATHS):
         lab.administer(path, "alliance", "activate")
-        assert Alliance(lab, path).read_json("registry", "status")["active_version"] == 3
+        assert Alliance(lab, path).read_json("registry", "status")["active_version"] == 4
     lab.wait_until_ready(lab.join("later", REGION, "192.0.2.0/24"))
 
 
@@ -47,7 +47,7 @@ def test_listings_and_metrics_show_releases_and_offline_routers(lab):
     assert [replica["release"] for replica in replicas] == [release] * 3
     for name in "t0-r0-replica0", "t0-r0-m0":
         metrics = lab.get_node(name).fetch_metrics()
-        assert metrics[f'zanmere_build_info{{release="{release}",supported_version="3"}}'] == 1
+        assert metrics[f'zanmere_build_info{{release="{release}",supported_version="4"}}'] == 1
         assert [value for series, value in metrics.items()
                 if series.startswith("zanmere_active_version")] == [2]
     wait_until(lambda: not list_offline_routers(), "every router is online")
@@ -86,4 +86,4 @@ def test_lab_up_activates_a_removed_alliance(lab):
     lab.down()
     lab.up()
 
-    assert Alliance(lab, "/t0/r1").read_json("registry", "status")["active_version"] == 3
+    assert Alliance(lab, "/t0/r1").read_json("registry", "status")["active_version"] == 4

@@ -13,7 +13,7 @@ from support.release_data import (ALLIANCE_PATHS, REGION, assert_preserved, extr
 from support.traffic import Traffic
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
 def release(request):
     return request.param
 
@@ -33,8 +33,8 @@ def lab(tmp_path, listings, require_namespaces):
 def read_upgraded_listings(lab, path):
     """Checks that `lab up` has activated the new version, and omits that entry of the audit log."""
     listings = read_listings(lab, path)
-    assert listings["registry audit"]["entries"].pop()["change"] == "alliance activate 3"
-    assert Alliance(lab, path).read_json("registry", "status")["active_version"] == 3
+    assert listings["registry audit"]["entries"].pop()["change"] == "alliance activate 4"
+    assert Alliance(lab, path).read_json("registry", "status")["active_version"] == 4
     return listings
 
 
