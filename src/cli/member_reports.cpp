@@ -237,6 +237,9 @@ void print_routers(const LedgerReply& reply, bool use_json) {
             release != reply.node_releases.end() ? Json(to_string(release->second)) : Json()}});
     }
   }
+  // The edge is the first participant. Its borders are the witnesses, which restart last.
+  auto& list = records.get_ref<Json::array_t&>();
+  std::ranges::rotate(list, list.begin() + state.participants.front().routers.size());
   print_records("routers", std::move(records), state.version.revision, use_json);
 }
 

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "base/error.h"
 #include "cli/command_line.h"
 #include "cli/output.h"
@@ -9,6 +11,7 @@
 #include "registry/backup_file.h"
 #include "registry/enrolment.h"
 #include "registry/recovery.h"
+#include "registry/replica_backup.h"
 
 namespace zanmere {
 namespace {
@@ -23,7 +26,7 @@ bool has_leader(const std::vector<std::optional<Message>>& answers) {
 
 struct RecoverArguments {
   std::vector<StateCandidate> states;
-  Path backup_file;
+  std::vector<Path> backup_paths;
   std::vector<Path> replica_files;
   std::vector<SigningKey> signing_keys;
   std::pair<std::string, std::string> administrator;
@@ -46,7 +49,10 @@ RecoveredState select_state(const RegistrySession& session, const RecoverArgumen
   RecoverySources sources{.descriptor = session.get_descriptor(),
                           .backup_chain = backup.proof.chain,
                           .signed_states = arguments.states};
-  if (!arguments.backup_file.empty()) sources.backup = backup.state;
+  if (!arguments.backup_paths.empty()) {
+    sources.backup = backup.state;
+    sources.is_backup_verified = verify_backup(backup, sources.descriptor);
+  }
   RecoveredState newest =
       find_newest_state(std::move(sources), [&](const auto& witnesses, const auto& trusted) {
         return fetch_witness_states(witnesses, trusted, session.get_signing_key(), kQueryTimeout);
@@ -65,33 +71,40 @@ RecoveredState select_state(const RegistrySession& session, const RecoverArgumen
   return newest;
 }
 
-/// Reads the file through once, so that damage at its end is found before anything is written.
-Backup open_intact_backup(const Path& path) {
-  if (path.empty()) return {};
-  open_backup_file(path).audit_reader.visit_records([](const auto& /*record*/) {});
-  return open_backup_file(path);
+Backup open_backup(const Path& path) {
+  return is_directory(path) ? open_replica_backup(path) : open_backup_file(path);
+}
+
+/// Reads each backup through once, so that damage at its end is found before anything is written.
+Backup open_newest_backup(const std::vector<Path>& paths) {
+  std::map<Version, Path> paths_by_version;
+  for (const Path& path : paths) {
+    Backup backup = open_backup(path);
+    backup.audit_reader.visit_records([](const auto& /*record*/) {});
+    paths_by_version[backup.ledger.state.version] = path;
+  }
+  return paths.empty() ? Backup{} : open_backup(paths_by_version.rbegin()->second);
 }
 
 void recover_registry(const RegistrySession& session, const RecoverArguments& arguments) {
-  auto [backup, audit_reader] = open_intact_backup(arguments.backup_file);
-  RecoveredState newest = select_state(session, arguments, backup);
-  AllianceState& state = newest.state;
-  // An earlier recovery may have issued a descriptor whose state has reached no router.
-  state.version = std::max(state.version, session.get_descriptor().version);
+  auto [backup, audit_reader] = open_newest_backup(arguments.backup_paths);
+  const RecoveredState newest = select_state(session, arguments, backup);
+  const AllianceState& state = newest.state;
   const ReplicaSet replicas =
       arguments.replica_files.empty() ? state.replicas : read_replica_set(arguments.replica_files);
-  Ledger ledger = recover_ledger(std::move(backup), state, replicas, read_clocks().wall);
+  Ledger ledger = make_recovered_ledger(std::move(backup), newest, session.get_descriptor(),
+                                        replicas, read_clocks().wall);
   if (const auto& [name, public_file] = arguments.administrator; !public_file.empty())
     appoint_administrator(ledger, {name, read_administrator_file(public_file)});
-  ledger.proof.chain.successions = std::move(newest.successions);
   const bool is_followed = certify_recovery(ledger, state.get_descriptor(), arguments.signing_keys);
   create_registry(ledger, arguments.data_directory, arguments.output_file, std::move(audit_reader));
   print_written_file(arguments.output_file, ledger.state, session.uses_json());
   if (is_followed) return;
-  report_progress(
+  report_progress(fmt::format(
       "no node trusts the new registry yet, because neither two of the old replicas nor the "
       "recovery key have signed it (see --sign-with): each node's operator must install the new "
-      "public file");
+      "public file. Restart the routers one at a time, in this order: {}",
+      fmt::join(list_restart_order(state), ", ")));
 }
 
 void define_recover(const RegistryGroup& group) {
@@ -102,8 +115,12 @@ void define_recover(const RegistryGroup& group) {
   add_list_option(command, "--state", arguments.states, read_stored_state,
                   "A router's stored state of this alliance (upper.state or lower.state)")
       ->type_name("FILE");
-  command.add_option("--backup", arguments.backup_file, "A backup, which also keeps the audit log")
-      ->type_name("FILE");
+  command
+      .add_option("--backup", arguments.backup_paths,
+                  "A backup, or the data directory of a stopped replica; the newest also supplies "
+                  "the audit log")
+      ->allow_extra_args(false)
+      ->type_name("PATH");
   command
       .add_option("--replica", arguments.replica_files,
                   "Public file of a replica; give 3, in slot order (default: the same replicas)")

@@ -26,6 +26,10 @@ struct Watch {
   bool has_fresh_lease = false;
   Since<kRollingUpgradeVersion> since_version_3;
   Release release;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// That of the sender's state. It proves the loss to a registry that no longer has that revision.
+  /// A replica reads it only in a connection's first `Watch`.
+  std::optional<StateCertificate> certificate;
 };
 
 /// Leader to router: every revision up to `revision` is confirmed.

@@ -99,6 +99,7 @@ void Certifier::certify_candidate(const SignedState& candidate) {
   if (!is_newest_complete_ || !have_same_statement(certificate, chain_.newest) ||
       (state_ && state_->certificate == chain_.newest))
     return;
+  complete_recovery_succession();
   auto state = std::make_shared<SignedState>(candidate);
   state->certificate = chain_.newest;
   state->successions = chain_.successions;
@@ -144,6 +145,20 @@ void Certifier::record_certificate(const StateCertificate& certificate,
     append_bounded(chain_.successions, std::move(succession), kMaxSuccessionCount);
   if (is_valid) std::tie(chain_.newest, is_newest_complete_) = std::tie(certificate, is_complete);
   update_verification();
+}
+
+void Certifier::complete_recovery_succession() {
+  const StateCertificate& newest = chain_.newest;
+  if (newest.signatures.size() < kReplicaCount) return;
+  for (StateCertificate& succession : chain_.successions) {
+    if (succession.signatures.empty() && succession.replicas == newest.replicas &&
+        succession.recovery_key == newest.recovery_key)
+      succession = newest;
+  }
+}
+
+bool Certifier::contradicts_ledger(Version version, const Digest& digest) const {
+  return digest != Digest{} && get_or_default(digest_history_, version, digest) != digest;
 }
 
 void Certifier::keep_earlier_successions(const Successions& successions) {

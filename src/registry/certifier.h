@@ -38,6 +38,9 @@ class Certifier {
   [[nodiscard]] bool is_verified() const { return is_verified_; }
   /// Returns whether two replicas have certified another state for one of this ledger's versions.
   [[nodiscard]] bool is_contradicted() const { return is_contradicted_; }
+  /// Returns whether the ledger has recently had `version` with another digest than `digest`. A
+  /// zero `digest` is unknown.
+  [[nodiscard]] bool contradicts_ledger(Version version, const Digest& digest) const;
   /// Returns what a snapshot must hold for `restore_ledger`.
   [[nodiscard]] LedgerProof make_proof() const { return {chain_, trusted_, !is_verified_}; }
 
@@ -48,6 +51,9 @@ class Certifier {
   [[nodiscard]] StateCertificate collect_signatures(const SignedState& candidate) const;
   /// Follows `successions` and `certificate` as far as they are valid.
   void record_certificate(const StateCertificate& certificate, const Successions& successions = {});
+  /// A recovery onto one new replica leaves a succession without signatures. This replaces it once
+  /// all three replicas, and so the two old ones, have signed one state.
+  void complete_recovery_succession();
   void keep_earlier_successions(const Successions& successions);
   [[nodiscard]] bool may_adopt(const AllianceDescriptor& descriptor) const;
   void update_verification();

@@ -13,10 +13,11 @@ class Query final : private ControlNode {
       : transport_(make_tls_transport(loop_, key)), is_answer_(is_answer) {}
 
   std::vector<std::optional<Message>> collect_answers(std::span<const ServerAddress> servers,
-                                                      const Bytes& request, Duration timeout) {
+                                                      std::span<const Message> requests,
+                                                      Duration timeout) {
     for (const ServerAddress& server : servers) {
       const ConnectionId connection = transport_->connect(server);
-      transport_->send(connection, request);
+      for (const Message& request : requests) transport_->send(connection, encode_message(request));
       pending_indexes_[connection] = answers_.size();
       answers_.emplace_back();
     }
@@ -58,7 +59,14 @@ class Query final : private ControlNode {
 std::vector<std::optional<Message>> query_servers(std::span<const ServerAddress> servers,
                                                   const SigningKey& key, const Message& request,
                                                   MessagePredicate is_answer, Duration timeout) {
-  return Query(key, is_answer).collect_answers(servers, encode_message(request), timeout);
+  return query_servers(servers, key, std::span(&request, 1), is_answer, timeout);
+}
+
+std::vector<std::optional<Message>> query_servers(std::span<const ServerAddress> servers,
+                                                  const SigningKey& key,
+                                                  std::span<const Message> requests,
+                                                  MessagePredicate is_answer, Duration timeout) {
+  return Query(key, is_answer).collect_answers(servers, requests, timeout);
 }
 
 }  // namespace zanmere

@@ -15,5 +15,9 @@ using MessagePredicate = bool (*)(const Message&);
 [[nodiscard]] std::vector<std::optional<Message>> query_servers(
     std::span<const ServerAddress> servers, const SigningKey& key, const Message& request,
     MessagePredicate is_answer, Duration timeout);
+/// The same for several `requests`, which each server gets on one connection.
+[[nodiscard]] std::vector<std::optional<Message>> query_servers(
+    std::span<const ServerAddress> servers, const SigningKey& key,
+    std::span<const Message> requests, MessagePredicate is_answer, Duration timeout);
 
 }  // namespace zanmere

@@ -11,13 +11,25 @@
 #include "base/search.h"
 #include "ledger/ledger_encoder.h"
 #include "ledger/proposal.h"
+#include "platform/clock.h"
 #include "registry/query.h"
 
 namespace zanmere {
 namespace {
 
+/// Leaves incarnations for later recoveries, however far ahead a clock is.
+constexpr std::int64_t kMaxTimedIncarnation = 4'000'000'000;
+
 /// Has each witness server that has been asked, by signing key.
 using WitnessAnswers = std::map<PublicKey, WitnessAnswer>;
+
+/// Returns whether every source is of release 0.1.0, whose backups have no certificate.
+bool predates_certificates(const RecoverySources& sources) {
+  return !sources.descriptor.state_digest && sources.backup_chain.newest.signatures.empty() &&
+         std::ranges::all_of(sources.signed_states, [](const StateCandidate& candidate) {
+           return candidate.state->sole_signer.has_value();
+         });
+}
 
 RecoveredState select_newest_state(const RecoverySources& sources) {
   RecoveredState newest;
@@ -32,8 +44,10 @@ RecoveredState select_newest_state(const RecoverySources& sources) {
     if (state.version > newest.state.version) newest = {origin, state, successions};
   };
 
-  if (sources.backup)
-    consider_state("the backup", *sources.backup, sources.backup_chain.successions, true);
+  if (sources.backup) {
+    consider_state("the backup", *sources.backup, sources.backup_chain.successions,
+                   sources.is_backup_verified || predates_certificates(sources));
+  }
   std::vector<StateCandidate> candidates = sources.signed_states;
   const auto get_version = [](const StateCandidate& entry) { return entry.state->state.version; };
   std::ranges::stable_sort(candidates, {}, get_version);
@@ -54,6 +68,11 @@ RecoveredState select_newest_state(const RecoverySources& sources) {
         "{} has the newest state, but too few trusted replicas signed it: leave it out, or use a "
         "newer descriptor",
         candidates.back().origin);
+  }
+  if (sources.backup && sources.backup->version > newest.state.version) {
+    throw InputError(
+        "the backup has the newest state, but too few replicas of the descriptor signed it: leave "
+        "it out, add a newer state file, or use a descriptor from before the backup");
   }
   if (newest.origin.empty()) throw InputError("recovery needs a backup or a router's state file");
   return newest;
@@ -94,19 +113,51 @@ std::string assess_risk(const AllianceState& state, const AllianceDescriptor& de
   if (witnesses.empty()) return "the alliance has no witness to attest that no newer state exists";
   std::vector<std::string> silent_names;
   bool has_quorum = is_quorum(list_witnesses(state), [&](const Witness& witness) {
-    return answers.contains(witness.key) && answers.at(witness.key).state;
+    return answers.contains(witness.key) && answers.at(witness.key).is_attesting;
   });
+  bool has_unattested_state = false;
   for (const Router* witness : witnesses) {
     const WitnessAnswer& answer = answers.at(witness->descriptor.signing_key);
-    if (!answer.state) silent_names.push_back(witness->descriptor.name);
+    has_unattested_state |= answer.state && !answer.is_attesting;
+    if (!answer.is_attesting) silent_names.push_back(witness->descriptor.name);
     has_quorum |= answer.has_fresh_lease;
   }
   if (has_quorum && 2 * silent_names.size() < witnesses.size()) return {};
-  return fmt::format("{} of {} witnesses sent no state ({})", silent_names.size(), witnesses.size(),
+  return fmt::format("{} of {} witnesses sent no state{} ({})", silent_names.size(),
+                     witnesses.size(), has_unattested_state ? " that they can attest" : "",
                      fmt::join(silent_names, ", "));
 }
 
+Duration compute_clock_offset(const WitnessAnswers& answers) {
+  std::vector<Duration> offsets;
+  for (const auto& [key, answer] : answers) {
+    if (answer.clock_offset && answer.is_attesting) offsets.push_back(*answer.clock_offset);
+  }
+  // This host's clock decides only a tie.
+  if (offsets.size() % 2 == 0) offsets.emplace_back();
+  std::ranges::sort(offsets);
+  return offsets[offsets.size() / 2];
+}
+
+template <typename Type>
+bool holds_message(const Message& message) {
+  return std::holds_alternative<Type>(message);
+}
+
 }  // namespace
+
+bool verify_backup(const Ledger& backup, const AllianceDescriptor& trusted) {
+  const CertificateChain& chain = backup.proof.chain;
+  if (chain.newest.signatures.empty()) return false;
+  if (describe_first_ledger(backup).state_digest != chain.newest.digest)
+    throw InputError("the backup has been altered: it is not the state that its certificate names");
+  try {
+    verify_chain(chain, trusted);
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
 
 RecoveredState find_newest_state(RecoverySources sources, const WitnessFetcher& query_witnesses) {
   WitnessAnswers answers;
@@ -116,10 +167,32 @@ RecoveredState find_newest_state(RecoverySources sources, const WitnessFetcher& 
         ask_new_witnesses(newest.state, sources.descriptor, query_witnesses, answers);
     if (candidates.empty()) {
       newest.risk = assess_risk(newest.state, sources.descriptor, answers);
+      if (newest.risk.empty() && !sources.is_backup_verified)
+        newest.risk = "too few replicas of the descriptor signed the backup";
+      newest.clock_offset = compute_clock_offset(answers);
       return newest;
     }
     std::ranges::copy(candidates, std::back_inserter(sources.signed_states));
   }
+}
+
+Ledger make_recovered_ledger(Ledger backup, const RecoveredState& newest,
+                             const AllianceDescriptor& descriptor, const ReplicaSet& replicas,
+                             WallTime local_time) {
+  const WallTime time = local_time + newest.clock_offset;
+  AllianceState state = newest.state;
+  // An earlier recovery may have issued a descriptor whose state has reached no router.
+  state.version = std::max(state.version, descriptor.version);
+  if (!newest.risk.empty()) {
+    // Routers may have an incarnation that no source names. The Unix time exceeds it unless a clock
+    // is wrong, and then the routers' certificates stop the replicas.
+    const std::int64_t unix_time = time.time_since_epoch() / std::chrono::seconds(1);
+    state.version.incarnation = std::max<std::int64_t>(state.version.incarnation,
+                                                       std::min(unix_time, kMaxTimedIncarnation));
+  }
+  Ledger ledger = recover_ledger(std::move(backup), state, replicas, time);
+  ledger.proof.chain.successions = newest.successions;
+  return ledger;
 }
 
 void appoint_administrator(Ledger& ledger, const Administrator& administrator) {
@@ -144,18 +217,31 @@ bool certify_recovery(Ledger& ledger, const AllianceDescriptor& previous,
     append_bounded(ledger.proof.chain.successions, certificate, kMaxSuccessionCount);
     return true;
   }
-  return are_keys_of_registry(list_replica_keys(previous.replicas), ledger.state.replicas);
+  if (!are_keys_of_registry(list_replica_keys(previous.replicas), ledger.state.replicas))
+    return false;
+  certificate.signatures.clear();
+  if (is_succession(certificate, previous))
+    append_bounded(ledger.proof.chain.successions, certificate, kMaxSuccessionCount);
+  return true;
+}
+
+std::vector<std::string> list_restart_order(const AllianceState& state) {
+  std::multimap<std::pair<bool, std::size_t>, std::string> names;
+  for (const Participant& participant : state.participants) {
+    const bool has_servers = participant.kind == state.get_witness_server_kind();
+    for (std::size_t index = 0; index < participant.routers.size(); ++index)
+      names.emplace(std::pair(has_servers, index), participant.routers[index].descriptor.name);
+  }
+  return transform_elements(names, [](const auto& entry) { return entry.second; });
 }
 
 std::vector<WitnessAnswer> fetch_witness_states(const std::vector<ServerAddress>& witnesses,
                                                 const AllianceDescriptor& trusted,
                                                 const SigningKey& key, Duration timeout) {
-  const auto is_update = [](const Message& message) {
-    return std::holds_alternative<StateUpdate>(message);
-  };
   std::vector<WitnessAnswer> answers;
   Watch request{.alliance = trusted.id, .release = get_own_release()};
-  for (const auto& answer : query_servers(witnesses, key, request, is_update, timeout)) {
+  for (const auto& answer :
+       query_servers(witnesses, key, request, holds_message<StateUpdate>, timeout)) {
     SignedStatePointer& state = answers.emplace_back().state;
     try {
       if (answer) state = apply_update(std::get<StateUpdate>(*answer), /*base=*/nullptr, trusted);
@@ -163,16 +249,22 @@ std::vector<WitnessAnswer> fetch_witness_states(const std::vector<ServerAddress>
       // A faulty witness counts as silent, so that it cannot block a recovery.
     }
   }
-  const auto is_watch = [](const Message& message) {
-    return std::holds_alternative<Watch>(message);
-  };
   for (std::size_t index = 0; index < answers.size(); ++index) {
-    if (!answers[index].state) continue;
-    request.version = answers[index].state->state.version;
-    const auto reply = query_servers({&witnesses[index], 1}, key, request, is_watch, timeout)[0];
-    const Watch* watch = reply ? &std::get<Watch>(*reply) : nullptr;
-    answers[index].has_fresh_lease =
-        watch != nullptr && watch->has_fresh_lease && watch->version == request.version;
+    WitnessAnswer& answer = answers[index];
+    if (!answer.state) continue;
+    const std::span witness(&witnesses[index], 1);
+    request.version = answer.state->state.version;
+    if (const auto reply = query_servers(witness, key, request, holds_message<Watch>, timeout)[0]) {
+      const auto& watch = std::get<Watch>(*reply);
+      answer.has_fresh_lease = watch.has_fresh_lease && watch.version == request.version;
+    }
+    const std::array<Message, 2> requests{request, LeaseRequest{}};
+    if (const auto reply =
+            query_servers(witness, key, requests, holds_message<LeaseReply>, timeout)[0]) {
+      const auto& lease = std::get<LeaseReply>(*reply);
+      answer.is_attesting = lease.version == request.version;
+      answer.clock_offset = std::max(lease.time, WallTime()) - read_clocks().wall;
+    }
   }
   return answers;
 }

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/search.h"
+#include "ledger/departed_keys.h"
 #include "registry/consensus/archive.h"
 
 namespace zanmere {
@@ -102,7 +103,11 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
   Message& message = *decoded;
   if (client.role) {
     client.last_activity_time = now.boot;
-    if (std::holds_alternative<Watch>(message)) client.is_on_standby = false;
+    if (const auto* watch = std::get_if<Watch>(&message)) {
+      client.is_on_standby = false;
+      if (watch->certificate && !client.watch.release)
+        certifier_.handle_chain({.newest = *watch->certificate});
+    }
     transitions_.observe_message(client.key, connection, message, now.boot);
     if (std::holds_alternative<RouterReport>(message)) return;
     if (std::holds_alternative<Standby>(message)) {
@@ -259,7 +264,11 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
 std::optional<Revocation> Replica::find_revocation(const PublicKey& key) const {
   const AllianceState& state = context_.ledger.state;
   const RevokedKey* revoked = find_by(context_.ledger.revoked_keys, &RevokedKey::key, key);
-  if (!context_.is_ready || revoked == nullptr) return std::nullopt;
+  if (!context_.is_ready) return std::nullopt;
+  // `revoked_keys` is bounded, and a recovery restores it only from a backup.
+  if (has_departed(state, key))
+    return Revocation{.version = state.version, .is_participant_removed = true, .has_left = true};
+  if (revoked == nullptr) return std::nullopt;
   return Revocation{state.version,
                     find_by(state.participants, &Participant::id, revoked->participant) == nullptr,
                     revoked->has_left};
@@ -295,6 +304,11 @@ std::string Replica::get_unready_reason() const {
   if (certifier_.is_contradicted()) {
     return "the replica's state differs from the one that both other replicas have signed; restart "
            "it with an empty data directory";
+  }
+  if (context_.has_lost_history) {
+    return fmt::format("the registry has lost revisions {} to {}, and needs `registry recover`",
+                       context_.ledger.state.version.revision + 1,
+                       certifier_.get_chain().newest.version.revision);
   }
   if (status.is_gated) return "the restart gate waits for both other replicas";
   const bool has_leader = status.is_leader || status.leader_slot.value_or(slot_) != slot_;

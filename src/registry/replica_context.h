@@ -33,6 +33,10 @@ struct ReplicaContext {
   bool is_leader = false;
   /// Whether the replica leads or is in contact with a leader, and has verified its ledger.
   bool is_ready = false;
+  /// Whether this leader's ledger lacks a certified revision, although it has every committed
+  /// entry. More disks were then lost than the registry tolerates, and a new revision would fork
+  /// the history.
+  bool has_lost_history = false;
   /// The answer to a request that needs the leader, while `is_leader` is false.
   Redirect redirect;
   std::uint64_t completed_read_id = 0;
@@ -52,6 +56,7 @@ struct ReplicaContext {
   }
 
   void propose_command(const Proposal& proposal) const {
+    if (has_lost_history && !std::holds_alternative<CertificateProposal>(proposal)) return;
     consensus.propose_command(encode_proposal(proposal));
   }
 };

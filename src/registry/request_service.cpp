@@ -85,7 +85,7 @@ bool RequestService::handle_message(ConnectionId connection, const PublicKey& cl
   if (change == nullptr && read == nullptr) return false;
   if (!std::holds_alternative<std::monostate>(session.phase))
     throw InputError("a request is already in progress");
-  if (!context_.is_leader) {
+  if (!context_.is_leader || (change != nullptr && context_.has_lost_history)) {
     context_.send_message(connection, context_.redirect);
   } else if (change != nullptr) {
     start_change(connection, client_key, session, std::move(*change), now);

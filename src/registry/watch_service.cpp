@@ -16,7 +16,7 @@ void WatchService::handle_message(const PublicKey& client_key, WatchSession& ses
     session.release = watch->release;
     session.feed.record_position(watch->version, watch->digest);
     // A router that has the state from another server is sent no update that it would acknowledge.
-    record_acknowledgement(client_key, session, {watch->version});
+    record_acknowledgement(client_key, session, {watch->version, 0, watch->digest});
   } else if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
     session.feed.record_acknowledgement(acknowledgement->version, acknowledgement->digest);
     record_acknowledgement(client_key, session, *acknowledgement);
@@ -58,6 +58,13 @@ void WatchService::record_acknowledgement(const PublicKey& client_key, WatchSess
                                           const Acknowledgement& acknowledgement) {
   if (acknowledgement.version.incarnation != context_.ledger.state.version.incarnation) return;
   const Revision revision = acknowledgement.version.revision;
+  // Only a revision of this replica's own history confirms the earlier ones.
+  if (revision > context_.ledger.state.version.revision) {
+    session.deferred_acknowledgement = acknowledgement;
+    return;
+  }
+  if (context_.certifier.contradicts_ledger(acknowledgement.version, acknowledgement.digest))
+    return;
   witnesses_.record_acknowledgement(client_key, session.witness, revision);
   RouterPosition& position = context_.positions[client_key];
   position.applied_revision = std::max(position.applied_revision, revision);
@@ -80,6 +87,8 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
                                  ClientRole role, WatchSession& session, Instant now) {
   if (!session.feed.version) return;
   const Ledger& ledger = context_.ledger;
+  if (const auto acknowledgement = std::exchange(session.deferred_acknowledgement, {}))
+    record_acknowledgement(client_key, session, *acknowledgement);
   const bool is_confirmation_certified = context_.is_certified(ledger.confirmed_revision);
   // A child gets its first grant only once new blocks wait for it.
   if (role != ClientRole::kChildReplica ||
@@ -111,7 +120,10 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
   if (session.lease && session.lease->read_id.value_or(UINT64_MAX) <= context_.completed_read_id) {
     LeaseReply reply{session.lease->nonce, now.wall};
     if (session.lease->read_id != 0) {
-      reply.version = ledger.state.version;
+      const StateFeed& feed = session.feed;
+      if (!context_.has_lost_history && *feed.version <= ledger.state.version &&
+          !context_.certifier.contradicts_ledger(*feed.version, feed.digest))
+        reply.version = ledger.state.version;
     } else if (context_.is_ready) {
       reply.applied_version = ledger.state.version;
     }
@@ -121,8 +133,21 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
   }
 }
 
+void WatchService::detect_lost_history(std::uint64_t term) {
+  const Version own_version = context_.ledger.state.version;
+  const Version certified_version = context_.certifier.get_chain().newest.version;
+  if (history_check_ && (!context_.is_leader || history_check_->term != term ||
+                         history_check_->version <= own_version))
+    history_check_.reset();
+  if (!history_check_ && context_.is_leader && certified_version > own_version)
+    history_check_ = {term, context_.consensus.request_read(), certified_version};
+  context_.has_lost_history =
+      history_check_ && history_check_->read_id <= context_.completed_read_id;
+}
+
 BootTime WatchService::poll(std::uint64_t term, BootTime now) {
   publish_state();
+  detect_lost_history(term);
   round_read_id_.reset();
   if (now >= next_round_time_ && std::exchange(has_deferred_leases_, false) && context_.is_leader) {
     round_read_id_ = context_.consensus.request_read();

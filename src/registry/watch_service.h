@@ -20,6 +20,8 @@ struct WatchSession {
   std::optional<Release> release;
   StateFeed feed;
   std::optional<PendingLease> lease;
+  /// An acknowledgement of a revision that this replica has not applied yet.
+  std::optional<Acknowledgement> deferred_acknowledgement;
   std::optional<Revision> sent_confirmation;
   /// A router that has been granted a lease on this connection can wait for its renewals.
   bool can_defer_lease = false;
@@ -57,8 +59,17 @@ class WatchService {
                               const Acknowledgement& acknowledgement);
   BootTime propose_progress(std::uint64_t term, BootTime now);
   void publish_state();
+  void detect_lost_history(std::uint64_t term);
+
+  /// A linearizable read, after which the ledger must have the certified `version`.
+  struct HistoryCheck {
+    std::uint64_t term;
+    std::uint64_t read_id;
+    Version version;
+  };
 
   ReplicaContext& context_;
+  std::optional<HistoryCheck> history_check_;
   StatePublisher publisher_;
   WitnessService witnesses_;
   ProgressTracker tracker_;

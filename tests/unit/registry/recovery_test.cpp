@@ -45,7 +45,11 @@ class RecoveryTest : public testing::Test {
   void start_witness(std::uint8_t number, const AllianceState& state,
                      bool has_fresh_lease = false) {
     witness_states_[make_key(number).public_key] = {sign_state(state, make_group_keys(1)),
-                                                    has_fresh_lease};
+                                                    has_fresh_lease, /*is_attesting=*/true};
+  }
+
+  WitnessAnswer& get_answer(std::uint8_t number) {
+    return witness_states_.at(make_key(number).public_key);
   }
 
   RecoveredState recover_state() {
@@ -94,6 +98,42 @@ TEST_F(RecoveryTest, ReportsARiskUnlessMoreThanHalfOfTheWitnessesAnswer) {
   EXPECT_EQ(recover_state().risk, "2 of 4 witnesses sent no state (w12, w13)");
   start_witness(12, *sources.backup);
   EXPECT_EQ(recover_state().risk, "");
+}
+
+TEST_F(RecoveryTest, WitnessesThatCannotAttestAreNoEvidence) {
+  sources.backup = make_state(2, {10, 11, 12});
+  for (const std::uint8_t number : {10, 11, 12}) {
+    start_witness(number, *sources.backup);
+    get_answer(number).is_attesting = number == 10;
+  }
+  EXPECT_EQ(recover_state().risk, "2 of 3 witnesses sent no state that they can attest (w11, w12)");
+}
+
+TEST_F(RecoveryTest, UnverifiedBackupSuppliesNoState) {
+  sources.descriptor.state_digest.emplace();
+  sources.backup = make_state(5, {10});
+  sources.backup->name = "altered";
+  sources.is_backup_verified = false;
+  expect_refusal("the backup has the newest state");
+  add_state_file(make_state(4, {10}));
+  expect_refusal("the backup has the newest state");
+  add_state_file(make_state(5, {10}));
+  start_witness(10, make_state(5, {10}));
+  const RecoveredState newest = recover_state();
+  EXPECT_THAT(newest.risk, HasSubstr("signed the backup"));
+  const Ledger ledger = make_recovered_ledger({*sources.backup}, newest, sources.descriptor,
+                                              newest.state.replicas, {});
+  EXPECT_EQ(ledger.state.name, "north");
+}
+
+TEST_F(RecoveryTest, TakesTheMedianOfTheWitnessClocks) {
+  using std::chrono::hours;
+  sources.backup = make_state(2, {10, 11, 12});
+  for (const std::uint8_t number : {10, 11, 12}) {
+    start_witness(number, *sources.backup);
+    get_answer(number).clock_offset = hours(number == 10 ? 0 : -48);
+  }
+  EXPECT_EQ(recover_state().clock_offset, hours(-48));
 }
 
 TEST_F(RecoveryTest, BordersThatAreNoQuorumNeedAFreshLease) {
