@@ -77,7 +77,8 @@ void Subscription::send_watch(ConnectionId connection, bool has_fresh_lease) {
                                                    .version = current.version,
                                                    .digest = current.digest,
                                                    .has_fresh_lease = has_fresh_lease,
-                                                   .release = get_own_release()}));
+                                                   .release = get_own_release(),
+                                                   .certificate = current}));
 }
 
 void Subscription::send_acknowledgement(ConnectionId connection, Revision confirmed_revision) {

@@ -1,13 +1,13 @@
 #include "ledger/editor.h"
 
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
 
 #include "alliance/release.h"
 #include "alliance/state_limits.h"
 #include "base/error.h"
 #include "base/search.h"
 #include "ledger/additions.h"
+#include "ledger/departed_keys.h"
 #include "ledger/departures.h"
 #include "ledger/prefix_editor.h"
 #include "ledger/seed_lifecycle.h"
@@ -17,8 +17,6 @@ namespace zanmere {
 namespace {
 
 constexpr std::size_t kMaxParticipantCount = 10'000;
-
-std::uint64_t truncate_key(const PublicKey& key) { return boost::endian::load_big_u64(key.data()); }
 
 /// Makes one change of each type to the next revision.
 class Editor {
@@ -260,8 +258,7 @@ class Editor {
   /// With its stored departure, such a router passes spoofed packets until it has a lease.
   void refuse_departed_router(const RouterDescriptor& router) const {
     const RevokedKey* revoked = find_by(ledger_.revoked_keys, &RevokedKey::key, router.signing_key);
-    if ((revoked == nullptr || !revoked->has_left) &&
-        !std::ranges::binary_search(state_.departed_keys, truncate_key(router.signing_key)))
+    if ((revoked == nullptr || !revoked->has_left) && !has_departed(state_, router.signing_key))
       return;
     throw InputError(
         "router {} has left, and may still pass traffic natively; give it a new identity",
