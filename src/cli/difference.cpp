@@ -33,7 +33,9 @@ std::string find_wait_reason(const Ledger& ledger, Revision revision, RangeSet& 
   if (ledger.confirmed_revision < revision) {
     return fmt::format("waiting for the witnesses to confirm revision {}", revision);
   }
-  unsettled = unsettled & collect_unsettled_ranges(ledger.state);
+  const AllianceState& state = ledger.state;
+  unsettled = unsettled & (collect_unsettled_ranges(state) |
+                           merge_field(state.unfinished_requests, &UnfinishedRequest::unprotected));
   if (unsettled.empty()) return {};
   return fmt::format("waiting until the change of {} is in force everywhere",
                      describe_ranges(unsettled));
@@ -134,16 +136,26 @@ void preview_difference(const RegistrySession& session, const Difference& differ
   print_difference(difference, session.uses_json());
 }
 
+RangeSet collect_unsettled_withdrawals(const AllianceState& state, const std::string& name) {
+  RangeSet ranges;
+  for (const Quarantine& quarantine : state.quarantines) {
+    const Participant* owner =
+        quarantine.previous_owner ? state.find_participant(*quarantine.previous_owner) : nullptr;
+    if (owner != nullptr && owner->kind == ParticipantKind::kAlliance && owner->name == name)
+      ranges = ranges | quarantine.ranges;
+  }
+  return ranges;
+}
+
 void apply_difference(const RegistrySession& session, const Difference& difference,
-                      const AdditionOptions& options, const Ledger& ledger) {
+                      const AdditionOptions& options, const Ledger& ledger, RangeSet scope) {
   std::vector<Change> changes = make_changes(difference, options);
   refuse_excess(ledger, changes);
   if (!session.uses_json()) print_difference(difference, false);
   if (!difference.empty()) return session.submit_changes(std::move(changes));
   const Revision revision = ledger.state.version.revision;
-  RangeSet unsettled = collect_unsettled_ranges(ledger.state);
   session.wait_for_ledger(
-      [&](const Ledger& newest) { return find_wait_reason(newest, revision, unsettled); });
+      [&](const Ledger& newest) { return find_wait_reason(newest, revision, scope); });
   if (session.uses_json()) print_json({{"status", "unchanged"}, {"revision", revision}});
 }
 

@@ -44,9 +44,15 @@ using Difference = std::vector<MemberDifference>;
 void preview_difference(const RegistrySession& session, const Difference& difference,
                         const AdditionOptions& options, const Ledger& ledger);
 
+/// Returns the addresses whose withdrawal from participant `name` must still settle. For a member,
+/// the confirmation is enough.
+[[nodiscard]] RangeSet collect_unsettled_withdrawals(const AllianceState& state,
+                                                     const std::string& name);
+
 /// Submits `difference`. An empty one may be the retry of a saved change, so the call then waits
-/// until `ledger`, from which it was computed, is confirmed and its addresses are settled.
+/// until `ledger`, from which it was computed, is confirmed and in force for `scope`, the addresses
+/// that the file concerns.
 void apply_difference(const RegistrySession& session, const Difference& difference,
-                      const AdditionOptions& options, const Ledger& ledger);
+                      const AdditionOptions& options, const Ledger& ledger, RangeSet scope);
 
 }  // namespace zanmere

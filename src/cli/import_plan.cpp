@@ -124,6 +124,7 @@ ImportPlan plan_import(PrefixFile file, const Participant& participant,
   const std::vector<Prefix> kept = list_kept_prefixes(participant, prefixes, file.format, options);
   for (const Prefix& prefix : participant.exclusions) prefixes.erase(prefix);
   const RangeSet imported(std::vector(prefixes.begin(), prefixes.end()));
+  plan.ranges = imported;
   prefixes.insert(kept.begin(), kept.end());
   plan.difference = compare_prefixes(participant, {prefixes.begin(), prefixes.end()});
 

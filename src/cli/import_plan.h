@@ -27,6 +27,8 @@ struct ImportPlan {
   Difference difference;
   /// Lines that tell the operator which rows were skipped and why ranges are excluded.
   std::vector<std::string> notes;
+  /// The addresses that the file lists for the participant.
+  RangeSet ranges;
 };
 
 /// Returns what `prefix import` of `file` changes for `participant`. Throws `InputError` if the

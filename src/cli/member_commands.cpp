@@ -33,17 +33,33 @@ void define_add(const RegistryGroup& group) {
   add_addition_options(command, change.options);
 }
 
-std::array<PublicKey, kReplicaCount> read_replica_key_array(const Path& alliance_file) {
-  std::array<PublicKey, kReplicaCount> keys;
-  std::ranges::copy(read_replica_keys(alliance_file), keys.begin());
-  return keys;
+struct UpdateArguments {
+  std::string name;
+  AllianceDescriptor descriptor;
+};
+
+void update_child(const RegistrySession& session, const UpdateArguments& arguments) {
+  const auto& [name, descriptor] = arguments;
+  const std::vector<PublicKey> keys = list_replica_keys(descriptor.replicas);
+  const Ledger ledger = session.read_ledger({.address_scope = RangeSet()}).ledger;
+  const Participant* child = ledger.state.find_participant(name);
+  if (child != nullptr && keys != child->replica_keys &&
+      descriptor.version < get_or_default(ledger.children, child->id).child_version) {
+    throw InputError(
+        "the file of --child is older than the replicas that alliance {} has reported; export its "
+        "descriptor again",
+        name);
+  }
+  UpdateChild change{name};
+  std::ranges::copy(keys, change.replica_keys.begin());
+  session.submit_changes({change});
 }
 
 void define_update(const RegistryGroup& group) {
-  auto [command, change] = group.add_change<UpdateChild>(
-      "update", "Trust the new replicas of a recovered child alliance");
-  command.add_option("NAME", change.name, "Name of the child alliance")->required();
-  add_parsed_option(command, "--child", change.replica_keys, read_replica_key_array,
+  auto [command, arguments] = group.add_update<UpdateArguments>(
+      "update", "Trust the new replicas of a recovered child alliance", update_child);
+  command.add_option("NAME", arguments.name, "Name of the child alliance")->required();
+  add_parsed_option(command, "--child", arguments.descriptor, read_alliance_file,
                     "The child's new public file")
       ->type_name("FILE")
       ->required();
@@ -72,6 +88,7 @@ struct ApplyArguments {
   std::string alliance;
   bool is_dry_run = false;
   bool allows_withdrawals = false;
+  bool is_forced = false;
   AdditionOptions options{.refuses_short_prefix = true};
 };
 
@@ -97,6 +114,34 @@ void refuse_withdrawals(const Path& path, const Difference& difference) {
   }
 }
 
+/// A file that is truncated between two rows is valid, so only its size can reveal the damage.
+void check_remaining_counts(const ApplyArguments& arguments, const AllianceState& state,
+                            const std::vector<MemberRecord>& members) {
+  const auto check_count = [&](std::size_t listed_count, std::size_t registered_count,
+                               std::string_view subject) {
+    if (2 * listed_count >= registered_count) return;
+    const std::string message = fmt::format(
+        "--prune would reduce the {} from {} to {}, which is less than half; check that {} is "
+        "complete, and then pass --force",
+        subject, registered_count, listed_count, arguments.members_file.string());
+    if (!arguments.is_dry_run) throw InputError("{}", message);
+    report_progress(message);
+  };
+  std::size_t listed_prefix_count = 0;
+  for (const MemberRecord& member : members) listed_prefix_count += member.prefixes.size();
+  std::size_t member_count = 0;
+  std::size_t prefix_count = 0;
+  for (const Participant& participant : state.participants) {
+    if (participant.kind != ParticipantKind::kMember &&
+        find_by(members, &MemberRecord::name, participant.name) == nullptr)
+      continue;
+    ++member_count;
+    prefix_count += participant.prefixes.size();
+  }
+  check_count(members.size(), member_count, "members");
+  check_count(listed_prefix_count, prefix_count, "prefixes");
+}
+
 /// The file states who owns a nested prefix, so a takeover is reported and not refused.
 void report_takeovers(const AllianceState& state, const Difference& difference) {
   std::vector<Prefix> added;
@@ -120,10 +165,18 @@ void apply_members(const RegistrySession& session, const ApplyArguments& argumen
   const Ledger ledger = session.read_ledger().ledger;
   const Difference difference = compare_members(ledger.state, members);
   report_takeovers(ledger.state, difference);
+  if (arguments.allows_withdrawals && !arguments.is_forced)
+    check_remaining_counts(arguments, ledger.state, members);
   if (arguments.is_dry_run)
     return preview_difference(session, difference, arguments.options, ledger);
   if (!arguments.allows_withdrawals) refuse_withdrawals(arguments.members_file, difference);
-  apply_difference(session, difference, arguments.options, ledger);
+  std::vector<RangeSet> scopes;
+  for (const MemberRecord& member : members) {
+    scopes.emplace_back(member.prefixes);
+    if (arguments.allows_withdrawals)
+      scopes.push_back(collect_unsettled_withdrawals(ledger.state, member.name));
+  }
+  apply_difference(session, difference, arguments.options, ledger, merge_sets(scopes));
 }
 
 void define_apply(const RegistryGroup& group) {
@@ -138,6 +191,8 @@ void define_apply(const RegistryGroup& group) {
   command.add_flag("--dry-run", arguments.is_dry_run, "Print the difference and change nothing");
   command.add_flag("--prune", arguments.allows_withdrawals,
                    "Remove the members and prefixes that the file lacks");
+  command.add_flag("--force", arguments.is_forced,
+                   "Let --prune leave fewer than half as many members or prefixes");
   add_trial_option(command, arguments.options);
   add_disconnection_option(command, arguments.options);
 }

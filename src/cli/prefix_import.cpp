@@ -66,7 +66,9 @@ void import_prefixes(const RegistrySession& session, const ImportArguments& argu
   AdditionOptions addition = arguments.addition;
   addition.refuses_takeover = addition.refuses_short_prefix = !arguments.is_forced;
   if (arguments.is_dry_run) return preview_difference(session, plan.difference, addition, ledger);
-  apply_difference(session, plan.difference, addition, ledger);
+  if (options.allows_withdrawals)
+    plan.ranges = plan.ranges | collect_unsettled_withdrawals(ledger.state, participant.name);
+  apply_difference(session, plan.difference, addition, ledger, plan.ranges);
 }
 
 }  // namespace

@@ -80,22 +80,35 @@ std::string normalize_column_name(std::string_view name) {
   return result;
 }
 
+/// Returns the indexes of the `fields` that name the column `name`. One with punctuation, such as
+/// "Member #", counts only if there is none without.
+std::vector<std::size_t> find_column_indexes(const Fields& fields, std::string_view name) {
+  const auto is_punctuation = [](unsigned char byte) {
+    return std::ispunct(byte) && byte != '_' && byte != '-';
+  };
+  std::vector<std::size_t> plain_indexes;
+  std::vector<std::size_t> punctuated_indexes;
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    if (normalize_column_name(fields[index]) != normalize_column_name(name)) continue;
+    (std::ranges::any_of(fields[index], is_punctuation) ? punctuated_indexes : plain_indexes)
+        .push_back(index);
+  }
+  return plain_indexes.empty() ? punctuated_indexes : plain_indexes;
+}
+
 std::optional<Header> match_header(std::string_view line, char delimiter,
                                    const std::vector<CsvColumn>& columns) {
   RecordParser parser(delimiter);
   if (parser.parse_line(line) != RecordParser::Status::kComplete) return std::nullopt;
   Header header{delimiter, parser.get_fields()};
   for (const CsvColumn& column : columns) {
-    std::string name = normalize_column_name(column.name);
-    const auto count_matches = [&] {
-      return std::ranges::count(header.fields, name, normalize_column_name);
-    };
-    if (count_matches() == 0 && !column.alias.empty()) name = normalize_column_name(column.alias);
-    if (count_matches() == 0 && !column.is_optional) return std::nullopt;
-    if (count_matches() > 1)
+    std::vector<std::size_t> indexes = find_column_indexes(header.fields, column.name);
+    if (indexes.empty() && !column.alias.empty())
+      indexes = find_column_indexes(header.fields, column.alias);
+    if (indexes.empty() && !column.is_optional) return std::nullopt;
+    if (indexes.size() > 1)
       throw InputError("the header has more than one column \"{}\"", column.name);
-    header.indexes.push_back(std::ranges::find(header.fields, name, normalize_column_name) -
-                             header.fields.begin());
+    header.indexes.push_back(indexes.empty() ? header.fields.size() : indexes.front());
   }
   return header;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "alliance/state_limits.h"
 #include "base/error.h"
 #include "lab/topology.h"
 
@@ -176,6 +177,33 @@ bool is_delegated(const AllianceState& state, const std::vector<Prefix>& prefixe
            (state.delegation->ranges | merge_nested(prefix, foreign_prefixes)).contains(prefix) &&
            !merge_nested(prefix, registered).contains(prefix);
   });
+}
+
+void validate_new_name(const AllianceState& state, const std::string& name) {
+  AllianceState next = state;
+  next.participants.push_back({.name = name});
+  validate_new_names(state, next);
+}
+
+void validate_trial_prefixes(const AllianceStates& states, const std::string& alliance,
+                             const std::vector<Prefix>& prefixes) {
+  const AllianceState& root = states.at(std::string(kRootAlliance));
+  std::set<Prefix> other_prefixes;
+  for (const std::string& path : list_ancestor_paths(alliance)) {
+    for (const Participant& participant : states.at(path).participants) {
+      if (!is_within_alliance(alliance, (Path(path) / participant.name).string()))
+        other_prefixes.insert(participant.prefixes.begin(), participant.prefixes.end());
+    }
+  }
+  for (const Prefix& prefix : prefixes) {
+    const RangeSet gained = RangeSet(prefix) - merge_nested(prefix, other_prefixes);
+    if ((gained - root.stages.unenforced).overlaps(root.protected_ranges)) {
+      throw InputError(
+          "{} cannot be on trial, because addresses in it are already enforced; lower them first "
+          "with `prefix relax --announced`, or omit --trial",
+          to_string(prefix));
+    }
+  }
 }
 
 void delegate_prefixes(const Registries& registries, const DelegationPlan& plan,

@@ -43,6 +43,12 @@ using DelegationPlan = std::map<std::string, std::vector<Change>>;
 [[nodiscard]] bool is_delegated(const AllianceState& state, const std::vector<Prefix>& prefixes,
                                 const std::set<Prefix>& foreign_prefixes = {});
 
+/// These two throw the `InputError` with which an alliance would refuse a new participant, before
+/// its ancestors save any step of a plan.
+void validate_new_name(const AllianceState& state, const std::string& name);
+void validate_trial_prefixes(const AllianceStates& states, const std::string& alliance,
+                             const std::vector<Prefix>& prefixes);
+
 /// Submits `plan` from the root down, each step until it has `required_outcome`, and returns once
 /// `alliance` can assign `prefixes`.
 void delegate_prefixes(const Registries& registries, const DelegationPlan& plan,

@@ -44,8 +44,14 @@ class Join {
   }
 
   LabNode run() {
-    if (!adopt_trial()) save_member();
+    if (!adopt_trial() && !adopt_enforcement()) {
+      save_member();
+      const bool is_complete = !options_.is_trial && is_enforced();
+      install_node(/*keeps_reservation=*/!options_.is_trial && !is_complete);
+      if (is_complete) return node_;
+    }
     await_stage();
+    if (!options_.is_trial) cancel_reservation();
     return node_;
   }
 
@@ -67,7 +73,30 @@ class Join {
       if (!may_be_saved) cancel_reservation();
       throw;
     }
-    install_node();
+  }
+
+  /// Returns whether an earlier attempt has started the router, and then timed out while it waited
+  /// for the enforcement of the prefixes.
+  bool adopt_enforcement() {
+    const LabNode* existing = find_by(lab_.manifest.nodes, &LabNode::name, node_.name);
+    const LabNode* reserved = find_by(lab_.manifest.reserved_nodes, &LabNode::name, node_.name);
+    if (existing == nullptr || reserved == nullptr ||
+        exists(staging_.get_identity_directory(*reserved)))
+      return false;
+    if (registries_.read_state(reserved->alliance, RangeSet()).find_participant(node_.name)) {
+      if (options_.is_trial) require_free_name();
+      return adopt_reservation();
+    }
+    const FileDescriptor lock = lock_lab(lab_);
+    erase_node(lab_.manifest.reserved_nodes);
+    write_manifest(lab_);
+    return false;
+  }
+
+  [[nodiscard]] bool is_enforced() const {
+    const RangeSet scope(node_.prefixes);
+    const AllianceState state = registries_.read_state(node_.alliance, scope);
+    return state.protected_ranges == scope && state.stages.unenforced.empty();
   }
 
   /// Returns whether an earlier attempt has saved this join on trial, and started the router.
@@ -89,11 +118,6 @@ class Join {
 
   /// A trial starts only once the router runs, so this waits for what `add_member` has requested.
   void await_stage() const {
-    const RangeSet scope(node_.prefixes);
-    if (!options_.is_trial) {
-      const AllianceState state = registries_.read_state(node_.alliance, scope);
-      if (state.protected_ranges == scope && state.stages.unenforced.empty()) return;
-    }
     registries_.submit_changes(
         node_.alliance, {UpdatePrefixes{node_.name, PrefixAction::kAdd, node_.prefixes, options_}},
         ChangeOutcome::kComplete);
@@ -130,6 +154,7 @@ class Join {
     if (state.find_participant(node_.name) != nullptr) {
       throw InputError("alliance {} already has a participant {}", node_.alliance, node_.name);
     }
+    validate_new_name(state, node_.name);
     const FileDescriptor lock = lock_lab(lab_);
     if (node_.prefixes.empty())
       node_.prefixes = select_free_prefixes(lab_.manifest, node_.alliance, state);
@@ -163,6 +188,7 @@ class Join {
       throw InputError("alliance {} is not attached to the federation", node_.alliance);
     }
     const DelegationPlan plan = plan_delegation(states, node_.alliance, node_.prefixes, options_);
+    if (options_.is_trial) validate_trial_prefixes(states, node_.alliance, node_.prefixes);
     const auto submit_plan = [&] {
       delegate_prefixes(registries_, plan, node_.alliance, node_.prefixes,
                         options_.is_trial ? ChangeOutcome::kSaved : ChangeOutcome::kComplete);
@@ -197,13 +223,17 @@ class Join {
     if (!is_retry || !is_saved()) throw;
   }
 
-  void install_node() {
+  void install_node(bool keeps_reservation) {
     const FileDescriptor lock = lock_lab(lab_);
     stop_nodes(lab_, {&node_, 1});  // The router of a removed member with the same name.
     install_nodes(staging_, lab_, {&node_, 1});
     erase_node(lab_.manifest.nodes);
     lab_.manifest.nodes.push_back(node_);
-    release_reservation();
+    if (keeps_reservation) {
+      write_manifest(lab_);
+    } else {
+      release_reservation();
+    }
     restart_node(lab_, node_);
   }
 

@@ -4,9 +4,12 @@
 
 #include "base/error.h"
 #include "base/search.h"
+#include "config/prefix_file.h"
 #include "lab/delegation.h"
 #include "lab/topology.h"
 #include "ledger/departures.h"
+#include "ledger/prefix_editor.h"
+#include "ledger/transitions.h"
 
 namespace zanmere {
 namespace {
@@ -77,6 +80,31 @@ void submit_update(const Registries& registries, const Level& level, PrefixActio
   registries.submit_changes(level.alliance, std::move(earlier_changes), ChangeOutcome::kComplete);
 }
 
+Path get_prefix_record_file(const Lab& lab, const std::string& member) {
+  return lab.directory / "member_prefixes" / member;
+}
+
+/// Returns the prefixes that `member` has had according to the lab. A repeated leave needs them
+/// after the registry has removed the member.
+std::vector<Prefix> read_recorded_prefixes(const Lab& lab, const std::string& member) {
+  std::vector<Prefix> prefixes = find_by(lab.manifest.nodes, &LabNode::name, member)->prefixes;
+  if (const Path path = get_prefix_record_file(lab, member); exists(path)) {
+    for (const RouteOrigin& origin : read_prefix_file(path).origins)
+      prefixes.push_back(origin.prefix);
+  }
+  return sort_prefixes(std::move(prefixes)).to_vector();
+}
+
+void record_prefixes(const Lab& lab, const std::string& member,
+                     const std::vector<Prefix>& prefixes) {
+  if (prefixes.empty()) return;
+  std::string text;
+  for (const Prefix& prefix : prefixes) text += to_string(prefix) + "\n";
+  const Path path = get_prefix_record_file(lab, member);
+  create_directory(path.parent_path());
+  write_file(path, text);
+}
+
 /// Returns those `prefixes` that the root has delegated as such, and not in a larger block.
 std::vector<Prefix> select_portable_prefixes(const AllianceState& root,
                                              std::vector<Prefix> prefixes) {
@@ -138,9 +166,10 @@ void release_member(const Lab& lab, const Registries& registries, const std::str
   const std::vector<Level> levels = list_levels(lab, member);
   const std::string& alliance = levels.back().alliance;
   const AllianceState state = registries.read_state(alliance);
-  std::vector<Prefix> prefixes = find_by(lab.manifest.nodes, &LabNode::name, member)->prefixes;
+  std::vector<Prefix> prefixes = read_recorded_prefixes(lab, member);
   if (const Participant* participant = state.find_participant(member)) {
     prefixes = participant->prefixes.to_vector();
+    record_prefixes(lab, member, prefixes);
     for (const Change& change : plan_departure(state, member))
       registries.submit_changes(alliance, {change}, ChangeOutcome::kComplete);
   } else if ((state.orphaned - state.stages.untagged)
@@ -149,6 +178,7 @@ void release_member(const Lab& lab, const Registries& registries, const std::str
         "member {} has been removed; `prefix release` ends the protection of its prefixes", member);
   }
   release_portable_prefixes(registries, levels, prefixes);
+  remove(get_prefix_record_file(lab, member));
 }
 
 void share_prefix(const Lab& lab, const Registries& registries, const Prefix& prefix,
@@ -202,6 +232,13 @@ void transfer_prefix(const Lab& lab, const Registries& registries, const Prefix&
                      to_string(prefix), to_string(registration.prefix),
                      registration.level.participant);
   }
+  // The receiver's alliance would refuse this only after its ancestors have saved their steps.
+  const AllianceState& owner_state = states.at(registration.level.alliance);
+  validate_enforceable(member, owner_state.find_participant(registration.level.participant)->owned -
+                                   owner_state.stages.unenforced);
+  std::vector<Prefix> recorded_prefixes = read_recorded_prefixes(lab, receiver);
+  recorded_prefixes.push_back(prefix);
+  record_prefixes(lab, receiver, recorded_prefixes);
   keep_further_senders(
       registries, states,
       select_own_levels(list_levels(lab, registration.level.participant), levels.back().alliance));

@@ -93,8 +93,9 @@ MemberEndpoints read_member_endpoints(const TomlReader& table) {
   return endpoints;
 }
 
-/// Such a router would forward each packet to itself for ever.
+/// Such a router would confuse its two sides, or forward each packet to itself for ever.
 void reject_loops(const TomlReader& table, const MemberEndpoints& member, const Endpoint& outside) {
+  if (member.inside == outside) table.reject_value("inside", "must differ from outside");
   for (const auto& [keys, target] : list_targets(member)) {
     const auto* endpoint = std::get_if<Endpoint>(&target);
     if (endpoint != nullptr && (*endpoint == member.inside || *endpoint == outside))

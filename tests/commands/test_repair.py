@@ -67,6 +67,14 @@ def test_router_with_an_empty_disk_and_an_old_descriptor_follows_two_replacement
     lab.wait_until_ready(member)
 
 
+def test_outdated_descriptor_of_a_child_is_refused(region, root, tmp_path):
+    outdated_file = shutil.copy(region.get_descriptor_file(), tmp_path / "outdated.toml")
+    replace_replica(region, 0)
+    assert_delegation_works(root, region)
+
+    root.assert_refused("is older than", "member", "update", "north", "--child", outdated_file)
+
+
 def test_replacement_with_the_endpoint_of_another_slot_is_refused(region, tmp_path):
     endpoint = region.read_config(region.list_nodes("replica")[1])["control"]
     region.assert_refused("same endpoint", "replica", "replace", 0,

@@ -75,6 +75,13 @@ TEST_F(ConfigTest, RejectsInvalidTargets) {
   }
 }
 
+TEST_F(ConfigTest, RejectsInsideThatEqualsOutside) {
+  router.data_plane.member = {router.data_plane.outside, make_endpoint(4), make_endpoint(5)};
+  write_router_config(path, router);
+
+  EXPECT_INPUT_ERROR(read_router_config(path), "inside: must differ from outside");
+}
+
 TEST_F(ConfigTest, BorderSurvivesWriting) {
   router.border = {root / "parent.toml", make_endpoint(3)};
   write_router_config(path, router);
