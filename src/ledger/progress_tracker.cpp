@@ -8,10 +8,6 @@
 namespace zanmere {
 namespace {
 
-using namespace std::chrono_literals;
-
-/// A superseded seed must be rejected within two rotation periods, even while a router is down.
-constexpr Duration kMaxSeedOverlap = 2 * kRotationPeriod - 2s;
 /// Exceeds every timeout that is measured from a history.
 constexpr Duration kHistoryLength = 2 * kRotationPeriod;
 
@@ -37,16 +33,6 @@ void ProgressTracker::observe_ledger(const Ledger& ledger, BootTime now) {
   settlements_.record_revision(ledger.settled_revision, now);
 }
 
-BootTime ProgressTracker::get_expiry_time(const Seed& seed, const Seed& replacement) const {
-  const BootTime lossless_time = settlements_.get_deadline(seed.revision, kTimestampTolerance);
-  // A router that is down delays settlement twice. The second wait is cut short, after one renewal
-  // interval for the routers that learn of the activation from witnesses.
-  const BootTime latest_time =
-      std::max(confirmations_.get_deadline(replacement.creation_revision, kMaxSeedOverlap),
-               confirmations_.get_deadline(seed.revision, kLeaseRenewalInterval));
-  return std::min(lossless_time, latest_time);
-}
-
 ProgressTracker::Result ProgressTracker::compute_progress(const Ledger& ledger,
                                                           RecordProgress progress,
                                                           BootTime now) const {
@@ -65,7 +51,9 @@ ProgressTracker::Result ProgressTracker::compute_progress(const Ledger& ledger,
   visit_routers(ledger.state, [&](const Router& router) {
     const auto& seeds = router.seeds;
     for (std::size_t index = 0; seeds[index].phase == SeedPhase::kRetiring; ++index) {
-      const BootTime expiry_time = get_expiry_time(seeds[index], seeds[index + 1]);
+      // Until the activation is settled, a router with a lease may still send with this seed.
+      const BootTime expiry_time =
+          settlements_.get_deadline(seeds[index].revision, kTimestampTolerance);
       if (expiry_time <= now) {
         progress.expired_seeds.push_back({router.id, seeds[index].salt});
       } else {

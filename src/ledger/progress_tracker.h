@@ -42,8 +42,6 @@ class ProgressTracker {
                                         BootTime now) const;
 
  private:
-  [[nodiscard]] BootTime get_expiry_time(const Seed& seed, const Seed& replacement) const;
-
   RevisionHistory confirmations_;
   RevisionHistory settlements_;
 };

@@ -95,8 +95,28 @@ TEST_F(ProgressTest, SilentRouterDelaysNewSeedByOneLeaseAndOldSeedExpiresWithinT
   EXPECT_NE(get_member_router().get_sending_seed().salt, old_salt);
   acknowledge_revision({"w0", "w1", "a", "z"});
   record_progress(16s);
+  acknowledge_revision({"w0", "w1", "a", "z"});
+  // The reports of the other witnesses show that w2 has had no lease since the leader's start.
+  LeaseTracker leases{BootTime()};
+  leases.observe_ledger(ledger, BootTime(16s));
+  for (const char* name : {"w0", "w1", "a", "z"})
+    leases.record_report(get_key(name), ledger.confirmed_revision, {});
+  const auto settlement = leases.compute_settlement(ledger, positions, BootTime(16s));
+  apply_command(ledger, RecordProgress{.settled_revision = settlement.settled_revision});
+  record_progress(16s);
   EXPECT_EQ(get_member_router().seeds.size(), 2U);
-  record_progress(19s);
+  record_progress(18s);
+  EXPECT_EQ(get_member_router().seeds.size(), 1U);
+}
+
+TEST_F(ProgressTest, OldSeedOutlivesTheLeaseOfARouterThatMissesTheActivation) {
+  alliance.submit_change(RotateSeed{"a"});
+  for (const auto time : {0s, 16s, 16s, 31s}) {
+    acknowledge_revision({"w0", "w1", "a"});
+    record_progress(time);
+  }
+  EXPECT_EQ(get_member_router().seeds.size(), 2U);
+  for (const auto time : {32s, 34s}) record_progress(time);
   EXPECT_EQ(get_member_router().seeds.size(), 1U);
 }
 
