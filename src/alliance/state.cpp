@@ -71,8 +71,16 @@ std::optional<RouterLocation> AllianceState::find_router(const PublicKey& signin
   return std::nullopt;
 }
 
+bool AllianceState::is_unstarted(const Router& router) const {
+  return witness_selection &&
+         std::ranges::count(witness_selection->unstarted_routers, router.id) > 0;
+}
+
 ParticipantKind AllianceState::get_witness_server_kind() const {
-  const bool has_borders = !participants.empty() && !participants.front().routers.empty();
+  const bool has_borders =
+      !participants.empty() &&
+      std::ranges::any_of(participants.front().routers,
+                          [&](const Router& router) { return !is_unstarted(router); });
   return has_borders ? ParticipantKind::kEdge : ParticipantKind::kAlliance;
 }
 
@@ -82,7 +90,7 @@ std::vector<const Router*> AllianceState::list_witness_servers() const {
   for (const Participant& participant : participants) {
     if (participant.kind != kind) continue;
     for (const Router& router : participant.routers) {
-      if (!router.is_switched_off) servers.push_back(&router);
+      if (!router.is_switched_off && !is_unstarted(router)) servers.push_back(&router);
     }
   }
   return servers;

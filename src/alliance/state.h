@@ -283,13 +283,18 @@ struct WitnessSet {
   bool operator==(const WitnessSet&) const = default;
 };
 
-/// The leader's choice of witnesses, which follows the routers that run. Both lists are sorted.
+/// The leader's choice of witnesses, which follows the routers that run. All lists are sorted.
 struct WitnessSelection {
   /// Borders that would otherwise be primary witnesses.
   std::vector<RouterId> dropped_routers;
   std::vector<RouterId> auxiliary_routers;
   /// The signing key of a replica that would otherwise be a primary witness.
   std::optional<PublicKey> dropped_replica;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// The replicas stay witnesses although `auxiliary_routers` is empty.
+  bool keeps_replicas = false;
+  /// New borders that would be a quorum by themselves. They are no witnesses until they run.
+  std::vector<RouterId> unstarted_routers;
 
   bool operator==(const WitnessSelection&) const = default;
 };
@@ -353,10 +358,12 @@ struct AllianceState {
   [[nodiscard]] const Participant* find_child(const PublicKey& replica_key) const;
   [[nodiscard]] const Administrator* find_administrator(const PublicKey& key) const;
   [[nodiscard]] std::optional<RouterLocation> find_router(const PublicKey& signing_key) const;
-  /// Returns `kEdge` if the edge has routers, and `kAlliance` otherwise.
+  /// Returns whether `router` is among the `unstarted_routers` of `witness_selection`.
+  [[nodiscard]] bool is_unstarted(const Router& router) const;
+  /// Returns `kEdge` if the edge has a router that is not unstarted, and `kAlliance` otherwise.
   [[nodiscard]] ParticipantKind get_witness_server_kind() const;
-  /// Returns the routers of the participants of that kind, without any that is switched off. Those
-  /// that are not dropped are the primary witnesses (see witnesses.h).
+  /// Returns the routers of the participants of that kind, without any that is switched off or
+  /// unstarted. Those that are not dropped are the primary witnesses (see witnesses.h).
   [[nodiscard]] std::vector<const Router*> list_witness_servers() const;
 };
 

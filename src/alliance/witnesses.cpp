@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
+#include "alliance/witness_quorum.h"
 #include "base/search.h"
 
 namespace zanmere {
@@ -19,10 +21,12 @@ bool is_listed(const std::vector<RouterId>& identifiers, const Router& router) {
   return std::ranges::count(identifiers, router.id) > 0;
 }
 
-Routers list_candidates(const Participant& participant, const RouterPredicate& is_candidate) {
+Routers list_candidates(const AllianceState& state, const Participant& participant,
+                        const RouterPredicate& is_candidate) {
   Routers routers;
   for (const Router& router : participant.routers) {
-    if (!router.is_switched_off && is_candidate(router)) routers.push_back(&router);
+    if (!router.is_switched_off && !state.is_unstarted(router) && is_candidate(router))
+      routers.push_back(&router);
   }
   return routers;
 }
@@ -55,7 +59,7 @@ std::vector<RouterId> select_auxiliary_routers(const AllianceState& state,
   std::vector<Routers> voters;
   for (const Participant& participant : state.participants) {
     if (participant.kind == state.get_witness_server_kind()) continue;
-    Routers routers = list_candidates(participant, is_running);
+    Routers routers = list_candidates(state, participant, is_running);
     keep_preferred(routers, kMaxAuxiliaryWitnessesPerVote, is_current);
     if (!routers.empty()) voters.push_back(std::move(routers));
   }
@@ -74,7 +78,8 @@ WitnessKind get_witness_kind(const AllianceState& state, const Participant& part
 }
 
 bool are_replicas_selected(const AllianceState& state, const WitnessSelection& selection) {
-  return !selection.auxiliary_routers.empty() && state.list_witness_servers().empty();
+  return (selection.keeps_replicas || !selection.auxiliary_routers.empty()) &&
+         state.list_witness_servers().empty();
 }
 
 std::vector<Witness> list_replica_witnesses(const AllianceState& state,
@@ -89,6 +94,23 @@ std::vector<Witness> list_replica_witnesses(const AllianceState& state,
           {fmt::format("{}{}-{:.8}", kReplicaNamePrefix, slot, format_hex(key)), key});
   }
   return witnesses;
+}
+
+/// Returns the unstarted routers of the participants that still run too few routers. Promoting the
+/// first of several borders would let its failure alone block every change.
+std::vector<RouterId> select_unstarted_routers(const AllianceState& state,
+                                               const RouterPredicate& is_running) {
+  std::vector<RouterId> identifiers;
+  for (const Participant& participant : state.participants) {
+    for (const Router& router : participant.routers) {
+      if (state.is_unstarted(router) &&
+          std::cmp_less(std::ranges::count_if(participant.routers, is_running),
+                        std::min(participant.routers.size(), kMinPrimaryWitnessCount)))
+        identifiers.push_back(router.id);
+    }
+  }
+  std::ranges::sort(identifiers);
+  return identifiers;
 }
 
 }  // namespace
@@ -114,8 +136,37 @@ WitnessSelection limit_selection(const AllianceState& state, const WitnessSelect
                              [&](const Router& router) { return !is_listed(dropped, router); }),
       select_auxiliary_routers(state, auxiliary,
                                [&](const Router& router) { return is_listed(auxiliary, router); })};
+  limited.keeps_replicas = selection.keeps_replicas && state.list_witness_servers().empty();
+  if (state.witness_selection)
+    limited.unstarted_routers = state.witness_selection->unstarted_routers;
   if (are_replicas_selected(state, limited)) limited.dropped_replica = selection.dropped_replica;
   return limited;
+}
+
+void apply_selection(AllianceState& state, const WitnessSelection& selection) {
+  if (state.witness_selection) {
+    std::erase_if(state.witness_selection->unstarted_routers, [&](RouterId id) {
+      return std::ranges::count(selection.unstarted_routers, id) == 0;
+    });
+  }
+  state.witness_selection = limit_selection(state, selection);
+}
+
+void record_unstarted_borders(const AllianceState& previous, AllianceState& next) {
+  if (next.active_version < kCorrectedRulesVersion || !next.witness_selection ||
+      next.last_identifier == previous.last_identifier)
+    return;
+  const auto is_new = [&](const PublicKey& key) { return !previous.find_router(key); };
+  std::vector<RouterId>& identifiers = next.witness_selection->unstarted_routers;
+  // Without the edge's new borders, those of a new child can be the primary witnesses.
+  while (is_quorum(list_witnesses(next), [&](const Witness& witness) {
+    return !is_replica_witness(witness) && is_new(witness.key);
+  })) {
+    for (const Router* border : next.list_witness_servers()) {
+      if (is_new(border->descriptor.signing_key)) identifiers.push_back(border->id);
+    }
+  }
+  std::ranges::sort(identifiers);
 }
 
 std::vector<Witness> list_witnesses(const AllianceState& state,
@@ -128,7 +179,7 @@ std::vector<Witness> list_witnesses(const AllianceState& state,
       return kind == WitnessKind::kPrimary ? !is_listed(limited.dropped_routers, router)
                                            : is_listed(limited.auxiliary_routers, router);
     };
-    for (const Router* router : list_candidates(participant, is_selected)) {
+    for (const Router* router : list_candidates(state, participant, is_selected)) {
       witnesses.push_back(
           {.name = router->descriptor.name, .key = router->descriptor.signing_key, .kind = kind});
       if (selection && participant.kind != ParticipantKind::kEdge)
@@ -142,11 +193,22 @@ WitnessSelection select_witnesses(const AllianceState& state, const RouterPredic
   const WitnessSelection current =
       limit_selection(state, state.witness_selection.value_or(WitnessSelection{}));
   WitnessSelection selection{
-      select_dropped_routers(state, current.dropped_routers, is_running),
-      select_auxiliary_routers(state, current.auxiliary_routers, is_running)};
+      .dropped_routers = select_dropped_routers(state, current.dropped_routers, is_running),
+      .auxiliary_routers = select_auxiliary_routers(state, current.auxiliary_routers, is_running),
+      .unstarted_routers = select_unstarted_routers(state, is_running)};
+  if (selection.unstarted_routers != current.unstarted_routers) {
+    AllianceState promoted = state;
+    promoted.witness_selection->unstarted_routers = selection.unstarted_routers;
+    return select_witnesses(promoted, is_running);
+  }
+  if (!are_replicas_selected(state, current) || are_replicas_selected(state, selection))
+    return selection;
   // The replicas stay witnesses, because routers that are cut off from the leader depend on them.
-  if (are_replicas_selected(state, current) && !are_replicas_selected(state, selection))
+  if (state.active_version >= kCorrectedRulesVersion) {
+    selection.keeps_replicas = true;
+  } else {
     selection.auxiliary_routers = {current.auxiliary_routers.front()};
+  }
   return selection;
 }
 

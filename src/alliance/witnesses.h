@@ -15,8 +15,8 @@ constexpr std::size_t kMaxAuxiliaryWitnessesPerVote = 3;
 /// No more primary witnesses are dropped, because a single one would be a quorum by itself.
 constexpr std::size_t kMinPrimaryWitnessCount = 2;
 
-/// The replicas are the primary witnesses of a state that has auxiliary witnesses, but no border
-/// that is a witness server.
+/// The replicas are the primary witnesses of a state that has auxiliary witnesses or
+/// `keeps_replicas`, but no border that is a witness server.
 [[nodiscard]] bool is_replica_witness(const Witness& witness);
 
 /// Returns the addresses of the witness servers or, if there is none, `replicas`. `state` may be
@@ -24,9 +24,17 @@ constexpr std::size_t kMinPrimaryWitnessCount = 2;
 [[nodiscard]] std::vector<ServerAddress> list_witness_addresses(const AllianceState& state,
                                                                 const ReplicaSet& replicas);
 
-/// Returns `selection` without the nodes that do not exist or exceed a limit.
+/// Returns `selection` without the nodes that do not exist or exceed a limit, and with the
+/// unstarted routers of `state`.
 [[nodiscard]] WitnessSelection limit_selection(const AllianceState& state,
                                                const WitnessSelection& selection);
+
+/// Makes the limited `selection` that of `state`. It can remove unstarted routers, but add none.
+void apply_selection(AllianceState& state, const WitnessSelection& selection);
+
+/// Marks the borders that `next` adds as unstarted if they would be a quorum, whose silence would
+/// block every confirmation.
+void record_unstarted_borders(const AllianceState& previous, AllianceState& next);
 
 /// Returns the witnesses in the order of the participants. The result keeps the limits above,
 /// whatever `selection` is. Without a selection, each primary witness has a vote of its own.

@@ -165,8 +165,7 @@ void apply_progress(Ledger& ledger, const RecordProgress& progress) {
       progress.witness_selection && progress.witness_selection != ledger.state.witness_selection;
   if (progress.expired_seeds.empty() && !has_new_selection) return;
   AllianceState next = begin_revision(ledger.state);
-  if (has_new_selection)
-    next.witness_selection = limit_selection(next, *progress.witness_selection);
+  if (has_new_selection) apply_selection(next, *progress.witness_selection);
   std::size_t erased_count = 0;
   visit_routers(next, [&](Router& router) {
     erased_count += std::erase_if(router.seeds, [&](const Seed& seed) {

@@ -1,5 +1,6 @@
 #include "ledger/witness_sets.h"
 
+#include "alliance/witnesses.h"
 #include "base/search.h"
 
 namespace zanmere {
@@ -30,6 +31,7 @@ void record_withdrawals(const AllianceState& previous, AllianceState& next) {
 
 void record_witnesses(Ledger& ledger, AllianceState& next) {
   if (next.witness_selection) record_withdrawals(ledger.state, next);
+  record_unstarted_borders(ledger.state, next);
   WitnessSet set = make_witness_set(next);
   if (ledger.witness_sets.back().witnesses != set.witnesses)
     ledger.witness_sets.push_back(std::move(set));

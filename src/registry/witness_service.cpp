@@ -84,7 +84,10 @@ std::optional<WitnessSelection> WitnessService::find_better_selection(BootTime n
   selection.dropped_replica = select_dropped_replica(state, [&](const ServerAddress& replica) {
     return has_renewed(replica.key, /*is_border=*/false);
   });
-  if (state.witness_selection && list_witnesses(state, selection) == witnesses) return std::nullopt;
+  if (state.witness_selection &&
+      selection.unstarted_routers == state.witness_selection->unstarted_routers &&
+      list_witnesses(state, selection) == witnesses)
+    return std::nullopt;
   const auto is_silent = [&](const Witness& witness) {
     const std::optional<RouterLocation> location = state.find_router(witness.key);
     return location ? !is_running(*location->router)

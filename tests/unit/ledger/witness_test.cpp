@@ -59,8 +59,12 @@ TEST_F(WitnessSelectionTest, FaultyLeaderCannotExceedTheLimits) {
 /// A root without borders, whose witnesses are its replicas and the members a, b and c.
 class ReplicaWitnessTest : public testing::Test {
  protected:
-  ReplicaWitnessTest() {
-    const auto is_running = [](const Router& /*router*/) { return true; };
+  ReplicaWitnessTest() { select_running_routers({"a", "b", "c"}); }
+
+  void select_running_routers(Names names) {
+    const auto is_running = [&](const Router& router) {
+      return std::ranges::count(names, router.descriptor.name) > 0;
+    };
     apply_command(root.ledger, RecordProgress{.witness_selection =
                                                   select_witnesses(root.ledger.state, is_running)});
     root.settle_revision();
@@ -90,6 +94,25 @@ TEST_F(ReplicaWitnessTest, RecoveryAssumesThatOneReplacedReplicaStillAttests) {
                                TestAlliance("new", {}).ledger.state.replicas, {});
   EXPECT_FALSE(is_confirmed_by({"new-0", "new-1", "new-2"}));
   EXPECT_TRUE(is_confirmed_by({"a"}));
+}
+
+TEST_F(ReplicaWitnessTest, ReplicasStayWitnessesWithoutARunningRouterAndTwoOfThemConfirm) {
+  select_running_routers({});
+  root.submit_change(RemoveParticipant{"a"});
+  EXPECT_FALSE(is_confirmed_by({"root-0"}));
+  EXPECT_TRUE(is_confirmed_by({"root-0", "root-1"}));
+}
+
+TEST_F(ReplicaWitnessTest, FirstBordersReplaceTheReplicasOnceTwoOfThemRun) {
+  for (const char* name : {"w0", "w1", "w2"}) root.submit_change(add_border(name));
+  select_running_routers({"w0", "a", "b", "c"});
+  root.submit_change(RemoveParticipant{"a"});
+  EXPECT_TRUE(is_confirmed_by({"root-0", "root-1", "root-2"}));
+
+  select_running_routers({"w0", "w1", "b", "c"});
+  root.submit_change(RemoveParticipant{"b"});
+  EXPECT_FALSE(is_confirmed_by({"root-0", "root-1", "root-2", "c"}));
+  EXPECT_TRUE(is_confirmed_by({"w0", "w1"}));
 }
 
 class ConfirmationTrackerTest : public WitnessFixture {
