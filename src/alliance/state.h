@@ -196,6 +196,9 @@ struct Participant {
   std::vector<Revision> departure_requests;
   /// `kMember` only: the revision from which its routers pass all traffic natively, or 0.
   Revision departure_revision = 0;
+  /// `kAlliance` only: the revision that added it, or 0 once it has attached. Until then, routers
+  /// exchange no traffic with it, because its members may validate by an outdated grant.
+  Revision admission_revision = 0;
 
   bool operator==(const Participant&) const = default;
 
