@@ -159,9 +159,7 @@ bool DatagramDecoder::try_accept_single_packet(const BatchContext& context, cons
   const auto whole = reassembler_.add_fragment(claim.frame.get_bytes(), claim.frame.traffic_class);
   if (!whole) return DropReason::kMalformed;
   if (whole->bytes.empty()) return std::nullopt;
-  // Without memory the packet stays unacknowledged, so its sender resends it.
   const std::span copy = paths_.allocate_temporary(whole->bytes.size());
-  if (copy.empty()) return std::nullopt;
   std::ranges::copy(whole->bytes, copy.begin());
   TagHeader header = load_tag_header(claim.frame.get_bytes());
   header.sequence = whole->sequence;
@@ -179,9 +177,11 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
   // The group's later frames must still find space for one packet each.
   packets.reserve_packets(payload.size / (kStampSize + kIpv4HeaderSize) + kFrameGroupSize);
   ByteView acknowledgement;
+  std::size_t byte_count = 0;
   const bool is_well_formed =
       parse_payload(payload.get_bytes(), acknowledgement, [&](Stamp stamp, ByteView packet) {
         packets.add_packet(packet, {stamp, record.sender, kNoFrame, record.sender_owner});
+        byte_count += kStampSize + packet.size();
       });
   const std::size_t packet_count = packets.get_count() - first_index;
   // An acknowledgement would make the sender discard packets that this router could not read.
@@ -195,8 +195,7 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
   const bool is_poll = header.type == DatagramType::kAcknowledgement && payload.size == 0;
   if (!record.stream->accept_datagram(header, context.now.boot, is_poll)) [[unlikely]]
     return DropReason::kReplay;
-  if (packet_count > 0)
-    record.stream->count_packets(packet_count, payload.size - acknowledgement.size());
+  if (packet_count > 0) record.stream->count_packets(packet_count, byte_count);
   if (header.type != DatagramType::kAcknowledgement || is_poll)
     paths_.schedule_acknowledgement(*record.channel, *record.stream, header, context.now.boot);
 

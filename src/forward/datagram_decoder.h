@@ -23,8 +23,8 @@ class DatagramDecoder {
   void decode_frames(const BatchContext& context, const FrameBatch& batch,
                      std::span<const Frame> frames, PacketGroup& packets);
 
-  /// Call it every few seconds.
-  void release_idle_resources() { reassembler_.free_if_idle(); }
+  /// Call it every second.
+  void release_idle_resources() { reassembler_.expire_packets(); }
 
  private:
   /// A datagram whose header is valid.

@@ -4,11 +4,13 @@
 
 #include <atomic>
 #include <bitset>
+#include <map>
 
 #include "net/ip_packet.h"
 #include "packet_io/handoff_queues.h"
 #include "packet_io/udp/backlog_pacer.h"
 #include "packet_io/udp/bare_queue.h"
+#include "packet_io/udp/drop_counter.h"
 #include "packet_io/udp/steering.h"
 #include "packet_io/udp/tunnel_sender.h"
 #include "packet_io/udp/udp_receiver.h"
@@ -25,6 +27,8 @@ namespace {
 constexpr std::chrono::milliseconds kMaxBatchDuration{5};
 /// The batches that one pass discards. A worker that pauses after each pass must still catch up.
 constexpr std::size_t kMaxExpiredBatchCount = 64;
+/// A batch of this many datagrams may have emptied a full queue that is smaller than a batch.
+constexpr std::size_t kMinFullQueueDatagramCount = 64;
 
 /// What the ports of one router share.
 struct SharedSockets {
@@ -62,11 +66,11 @@ class SocketPort final : public PacketPort {
         worker_index_(worker_index),
         tunnel_sender_(config_.outside.address, config_.use_offload) {
     descriptors_.fill({-1, POLLIN});
-    descriptors_[kAcknowledgements].fd = shared.outside[config_.worker_count + worker_index].get();
+    attach_socket(kAcknowledgements, shared.outside[config_.worker_count + worker_index].get());
     descriptors_[kNotifier].fd = shared.notifiers[worker_index].get_descriptor();
-    descriptors_[kOutsideSocket].fd = shared.outside[worker_index].get();
+    attach_socket(kOutsideSocket, shared.outside[worker_index].get());
     if (!config_.member) return;
-    if (!shared.inside.empty()) descriptors_[kInsideSocket].fd = shared.inside[worker_index].get();
+    if (!shared.inside.empty()) attach_socket(kInsideSocket, shared.inside[worker_index].get());
     open_exit(Exit::kInside, config_.member->deliver, kInsideDevice);
     open_exit(Exit::kUpstream, config_.member->upstream, kUpstreamDevice);
   }
@@ -117,6 +121,13 @@ class SocketPort final : public PacketPort {
     return packets.size() - (bare_sender_->get_failure_count() - failure_count);
   }
 
+  /// It is thread-safe.
+  [[nodiscard]] std::uint64_t read_overflow_count() const {
+    std::uint64_t count = 0;
+    for (const auto& [source, counter] : drop_counters_) count += counter.read_count();
+    return count;
+  }
+
  private:
   /// In the order in which they are read.
   enum Source : std::uint8_t {
@@ -135,6 +146,11 @@ class SocketPort final : public PacketPort {
     BootTime start_time;
     std::uint64_t initial_path_count;
   };
+
+  void attach_socket(Source source, int socket) {
+    descriptors_[source].fd = socket;
+    drop_counters_.try_emplace(source, [socket] { return read_drop_count(socket); });
+  }
 
   void open_exit(Exit exit, const BareTarget& target, Source source) {
     auto& output = exits_[static_cast<std::size_t>(exit)];
@@ -163,6 +179,8 @@ class SocketPort final : public PacketPort {
   std::span<Frame> read_socket(Source source) {
     const std::span frames =
         receiver_.receive_datagrams(descriptors_[source].fd, path_counts_[source]);
+    if (receiver_.is_batch_full() || frames.size() >= kMinFullQueueDatagramCount)
+      drop_counters_.at(source).record_batch(frames.size(), receiver_.get_message_count());
     if (config_.use_offload && receiver_.is_batch_full())
       full_batch_ = {source, read_clocks().boot, tunnel_sender_.get_path_count()};
     return frames;
@@ -237,6 +255,7 @@ class SocketPort final : public PacketPort {
   std::size_t next_source_ = kSourceCount;
   std::optional<FullBatch> full_batch_;
   UdpReceiver receiver_;
+  std::map<Source, DropCounter> drop_counters_;
   BacklogPacer inside_pacer_;
   std::vector<Frame> device_frames_;
 
@@ -260,10 +279,7 @@ class SocketPortGroup final : public PortGroup {
   [[nodiscard]] PortStatistics read_statistics() const override {
     PortStatistics statistics{.overflow_count = shared_.handoff_drop_count,
                               .timeout_count = shared_.timeout_count};
-    for (const auto* group : {&shared_.outside, &shared_.inside}) {
-      for (const FileDescriptor& socket : *group)
-        statistics.overflow_count += read_drop_count(socket.get());
-    }
+    for (const SocketPort& port : ports_) statistics.overflow_count += port.read_overflow_count();
     return statistics;
   }
 

@@ -31,6 +31,13 @@ BlockPool::BlockPool(std::size_t max_size, std::size_t resident_size)
 
 BlockPool::~BlockPool() { munmap(memory_, max_block_count_ * kBlockSize); }
 
+PooledBytes BlockPool::allocate_long_lived_bytes(std::uint32_t size) noexcept {
+  std::swap(cursor_, long_lived_cursor_);
+  const PooledBytes bytes = allocate_bytes(size);
+  std::swap(cursor_, long_lived_cursor_);
+  return bytes;
+}
+
 bool BlockPool::open_block() noexcept {
   if (spare_indexes_.empty()) {
     if (allocation_counts_.size() == max_block_count_) return false;
@@ -39,15 +46,16 @@ bool BlockPool::open_block() noexcept {
     backed_count_ = std::max(backed_count_, allocation_counts_.size());
   }
   std::ranges::pop_heap(spare_indexes_, std::greater());
-  current_index_ = spare_indexes_.back();
+  const std::size_t index = spare_indexes_.back();
   spare_indexes_.pop_back();
-  block_end_ = memory_ + (current_index_ + 1) * kBlockSize;
-  free_size_ = kBlockSize;
+  cursor_ = {memory_ + (index + 1) * kBlockSize, kBlockSize, index};
   return true;
 }
 
 void BlockPool::recycle_block(std::size_t index) noexcept {
-  if (index == current_index_) free_size_ = 0;
+  for (Cursor* cursor : {&cursor_, &long_lived_cursor_}) {
+    if (index == cursor->block_index) cursor->free_size = 0;
+  }
   spare_indexes_.push_back(index);
   std::ranges::push_heap(spare_indexes_, std::greater());
 }
@@ -64,7 +72,10 @@ void BlockPool::free_idle_blocks() noexcept {
                 [&](std::size_t index) { return index >= allocation_counts_.size(); });
   std::ranges::make_heap(spare_indexes_, std::greater());
   // Sparse traffic would otherwise keep a high block, and thus all below it, for a long time.
-  if (!spare_indexes_.empty() && spare_indexes_.front() < current_index_) free_size_ = 0;
+  for (Cursor* cursor : {&cursor_, &long_lived_cursor_}) {
+    if (!spare_indexes_.empty() && spare_indexes_.front() < cursor->block_index)
+      cursor->free_size = 0;
+  }
 }
 
 }  // namespace zanmere

@@ -34,18 +34,21 @@ class BlockPool {
   [[nodiscard]] PooledBytes allocate_bytes(std::uint32_t size) noexcept {
     return reserve_bytes(size) ? PooledBytes{allocate_reserved_bytes(size), size} : PooledBytes{};
   }
+  /// Like `allocate_bytes`, but in separate blocks. Bytes that outlive their neighbors would
+  /// otherwise each pin a whole block.
+  [[nodiscard]] PooledBytes allocate_long_lived_bytes(std::uint32_t size) noexcept;
   /// These are the two halves of `allocate_bytes`.
   [[nodiscard]] bool reserve_bytes(std::uint32_t size) noexcept {
     return has_reserved_bytes(size) || open_block();
   }
   [[nodiscard]] std::uint8_t* allocate_reserved_bytes(std::size_t size) noexcept {
-    std::uint8_t* data = block_end_ - free_size_;
-    free_size_ = (free_size_ - size) & -kCacheLineSize;
-    ++allocation_counts_[current_index_];
+    std::uint8_t* data = cursor_.block_end - cursor_.free_size;
+    cursor_.free_size = (cursor_.free_size - size) & -kCacheLineSize;
+    ++allocation_counts_[cursor_.block_index];
     return data;
   }
   [[nodiscard]] bool has_reserved_bytes(std::size_t size) const noexcept {
-    return size <= free_size_;
+    return size <= cursor_.free_size;
   }
 
   /// `bytes` may be any part of an allocation, and releases all of it.
@@ -65,12 +68,17 @@ class BlockPool {
   }
 
  private:
+  /// The block that allocations are appended to.
+  struct Cursor {
+    std::uint8_t* block_end = nullptr;
+    std::size_t free_size = 0;
+    std::size_t block_index = SIZE_MAX;
+  };
+
   bool open_block() noexcept;
   void recycle_block(std::size_t index) noexcept;
 
-  std::uint8_t* block_end_ = nullptr;
-  std::size_t free_size_ = 0;
-  std::size_t current_index_ = SIZE_MAX;
+  Cursor cursor_;
   std::uint8_t* memory_;
   /// By block index, up to the highest block that was in use since the last `free_idle_blocks`.
   std::vector<std::uint16_t> allocation_counts_;
@@ -79,6 +87,7 @@ class BlockPool {
   std::size_t max_block_count_;
   std::size_t resident_count_;
   std::size_t backed_count_ = resident_count_;
+  Cursor long_lived_cursor_;
 };
 
 }  // namespace zanmere

@@ -37,12 +37,16 @@ struct StampedPacket {
   }
 };
 
+/// Writes `kStampSize + packet.bytes.size()` bytes to `output`.
+inline void write_stamped_packet(const StampedPacket& packet, std::uint8_t* output) noexcept {
+  boost::endian::store_big_u64(output, packet.stamp.bits);
+  std::memcpy(output + kStampSize, packet.bytes.data(), packet.bytes.size());
+}
+
 /// Returns the stamp and the bytes of `packet`, or no allocation if `pool` is exhausted.
 [[nodiscard]] inline PooledBytes copy_stamped_packet(const StampedPacket& packet, BlockPool& pool) {
   const PooledBytes copy = pool.allocate_bytes(kStampSize + packet.bytes.size());
-  if (copy.data == nullptr) return copy;
-  boost::endian::store_big_u64(copy.data, packet.stamp.bits);
-  std::memcpy(copy.data + kStampSize, packet.bytes.data(), packet.bytes.size());
+  if (copy.data != nullptr) write_stamped_packet(packet, copy.data);
   return copy;
 }
 

@@ -4,30 +4,45 @@ namespace zanmere {
 
 void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channel,
                                     unsigned path_index, const StampedPacket& packet) {
-  const PooledBytes whole = copy_stamped_packet(packet, writer_.get_pool());
-  if (whole.data == nullptr) return counters_.count_drops(DropReason::kSendFailed, 1);
   counters_.fragmented_count.add(1);
   writer_.prepare_channel(context, channel, packet.measure_datagram());
-  split_packet(context, channel, path_index, whole, /*is_redundant=*/false);
+  const std::size_t size = kStampSize + packet.bytes.size();
+  const PooledBytes copy = writer_.allocate_copy(channel, context.now.boot, size);
+  if (copy.data != nullptr) [[likely]] {
+    write_stamped_packet(packet, copy.data);
+    return split_packet(context, channel, path_index, copy, /*is_redundant=*/false);
+  }
+  Bytes& whole = unretained_packets_.emplace_back(size);
+  write_stamped_packet(packet, whole.data());
+  plan_fragments(channel, path_index, whole, channel.outgoing.get_mtu_search().get_limit())
+      .awaits_acknowledgement = true;
+  if (bundler_.is_full()) send_batch(context);
 }
 
 void DatagramEncoder::split_packet(const BatchContext& context, Channel& channel,
                                    unsigned path_index, const PooledBytes& whole,
                                    bool is_redundant) {
   const MtuSearch& search = channel.outgoing.get_mtu_search();
-  const std::size_t max_size = (is_redundant ? search.get_safe_limit() : search.get_limit()) -
-                               kTagHeaderSize - sizeof(FragmentHeader);
-  FragmentHeader fragment{static_cast<std::uint16_t>(whole.size), 0,
-                          static_cast<std::uint8_t>((whole.size + max_size - 1) / max_size)};
+  Plan& first = plan_fragments(channel, path_index, whole.get_bytes(),
+                               is_redundant ? search.get_safe_limit() : search.get_limit());
+  first.awaits_acknowledgement = first.is_retained = !is_redundant;
+  if (bundler_.is_full()) send_batch(context);
+}
+
+DatagramEncoder::Plan& DatagramEncoder::plan_fragments(Channel& channel, unsigned path_index,
+                                                       std::span<std::uint8_t> whole,
+                                                       std::size_t max_datagram_size) {
+  const std::size_t max_size = max_datagram_size - kTagHeaderSize - sizeof(FragmentHeader);
+  FragmentHeader fragment{static_cast<std::uint16_t>(whole.size()), 0,
+                          static_cast<std::uint8_t>((whole.size() + max_size - 1) / max_size)};
   for (; fragment.index < fragment.count; ++fragment.index) {
     Plan& plan = add_datagram(channel, DatagramType::kFragment, path_index,
                               sizeof fragment + fragment.get_size(),
-                              get_traffic_class(whole.get_bytes().subspan(kStampSize)));
-    plan.stamped_packet = whole.data;
-    plan.is_retained = !is_redundant && fragment.index == 0;
+                              get_traffic_class(whole.subspan(kStampSize)));
+    plan.stamped_packet = whole.data();
     plan.fragment = fragment;
   }
-  if (bundler_.is_full()) send_batch(context);
+  return plans_[plans_.size() - fragment.count];
 }
 
 void DatagramEncoder::add_probe(const BatchContext& context, Channel& channel, unsigned path_index,
@@ -56,9 +71,12 @@ void DatagramEncoder::add_acknowledgement(const BatchContext& context, Channel& 
   const unsigned path_index = path_rotation % 3 == 0
                                   ? 5 * path_rotation % kMaxPathCount
                                   : channel.outgoing.select_path(5 * path_rotation, kMaxPathCount);
-  add_datagram(channel, DatagramType::kAcknowledgement, path_index,
-               stream.measure_acknowledgement());
-  acknowledgements_.append_item({&stream, header});
+  std::size_t offset = acknowledgements_.size();
+  stream.write_acknowledgement(header, context.now.boot, acknowledgements_);
+  while (const std::size_t size = measure_record(ByteView(acknowledgements_).subspan(offset))) {
+    add_datagram(channel, DatagramType::kAcknowledgement, path_index, size);
+    offset += size;
+  }
   if (bundler_.is_full()) send_batch(context);
 }
 
@@ -83,7 +101,7 @@ DatagramEncoder::Plan& DatagramEncoder::add_datagram(Channel& channel, DatagramT
   port_.allocate_datagrams(datagrams);
   for (std::size_t first_index = 0; first_index < datagrams.size(); first_index += kPlanGroupSize) {
     const std::size_t count = std::min(kPlanGroupSize, datagrams.size() - first_index);
-    for (std::size_t index = 0; index < count; ++index) write_payload(context, first_index + index);
+    for (std::size_t index = 0; index < count; ++index) write_payload(first_index + index);
     const OutgoingDatagram* datagram = &datagrams[first_index];
     MacJob* job = jobs_.data();
     context.run_stage(plans_.get_items().subspan(first_index, count), [&](const Plan& plan) {
@@ -94,9 +112,12 @@ DatagramEncoder::Plan& DatagramEncoder::add_datagram(Channel& channel, DatagramT
   port_.send_datagrams(datagrams);
   bundler_.clear();
   plans_.clear();
+  acknowledgements_.clear();
+  acknowledgement_offset_ = 0;
+  unretained_packets_.clear();
 }
 
-void DatagramEncoder::write_payload(const BatchContext& context, std::size_t index) {
+void DatagramEncoder::write_payload(std::size_t index) {
   const OutgoingDatagram& datagram = bundler_.get_datagrams()[index];
   const Plan& plan = plans_[index];
   std::uint8_t* output = datagram.data + kTagHeaderSize;
@@ -108,12 +129,9 @@ void DatagramEncoder::write_payload(const BatchContext& context, std::size_t ind
     output = std::copy_n(plan.stamped_packet + fragment.get_offset(fragment.index),
                          fragment.get_size(), output + sizeof fragment);
   } else if (plan.type == DatagramType::kAcknowledgement && datagram.max_size > kTagHeaderSize) {
-    const auto& [stream, header] = acknowledgements_.front();
-    // A repeated acknowledgement can have fewer blocks than were planned, and is then padded.
-    const std::size_t size = stream->measure_acknowledgement();
-    stream->write_acknowledgement(header, context.now.boot, output);
-    output += size;
-    acknowledgements_.pop_front();
+    const std::size_t size = datagram.max_size - kTagHeaderSize;
+    output = std::copy_n(&acknowledgements_[acknowledgement_offset_], size, output);
+    acknowledgement_offset_ += size;
   }
   std::fill(output, datagram.data + datagram.size, std::uint8_t{0});
 }
@@ -126,18 +144,17 @@ void DatagramEncoder::finish_datagram(const BatchContext& context, const Plan& p
   if (plan.type == DatagramType::kAcknowledgement)
     return writer_.add_acknowledgement(context, channel, bytes, job);
   writer_.prepare_channel(context, channel, datagram.size);
-  SentDatagram& record =
-      StreamWriter::add_datagram(context, channel, plan.type, plan.path_index,
-                                 plan.is_retained ? 1 : datagram.packet_count, bytes, job);
+  SentDatagram& record = StreamWriter::add_datagram(
+      context, channel, plan.type, plan.path_index,
+      plan.awaits_acknowledgement ? 1 : datagram.packet_count, bytes, job);
   if (plan.type == DatagramType::kData) {
-    if (writer_.get_pool().reserve_bytes(datagram.size))
-      writer_.retain_payload(datagram.size, job, record);
+    writer_.retain_bundle(channel, context.now.boot, datagram, job, record);
   } else if (plan.type == DatagramType::kProbe) {
     record.is_size_probe = plan.is_size_probe;
   } else if (plan.is_retained) {
     record.packet_data = plan.stamped_packet;
     record.packet_data_size = plan.fragment.total_size;
-  } else {
+  } else if (!plan.awaits_acknowledgement) {
     // The receiver acknowledges only the first fragment, and a redundant copy has no timeout.
     record.is_acknowledged = true;
     record.size = 0;

@@ -59,7 +59,9 @@ class DatagramEncoder {
     DatagramType type{};
     std::uint8_t path_index = 0;
     bool is_size_probe = false;
-    /// This fragment's record owns `stamped_packet`.
+    /// This fragment's record stands for the whole packet.
+    bool awaits_acknowledgement = false;
+    /// That record also owns `stamped_packet`.
     bool is_retained = false;
     FragmentHeader fragment;
   };
@@ -75,8 +77,11 @@ class DatagramEncoder {
                      std::size_t payload_size, std::uint8_t traffic_class = 0);
   void add_fragments(const BatchContext& context, Channel& channel, unsigned path_index,
                      const StampedPacket& packet);
+  /// Returns the plan of the first fragment.
+  Plan& plan_fragments(Channel& channel, unsigned path_index, std::span<std::uint8_t> whole,
+                       std::size_t max_datagram_size);
 
-  void write_payload(const BatchContext& context, std::size_t index);
+  void write_payload(std::size_t index);
   /// Writes all of the header but the tag, records the datagram, and fills its `job`.
   void finish_datagram(const BatchContext& context, const Plan& plan,
                        const OutgoingDatagram& datagram, MacJob& job);
@@ -89,8 +94,11 @@ class DatagramEncoder {
   Bundler bundler_;
   /// By the bundler's datagram index.
   BatchArray<Plan> plans_;
-  /// The contents of the acknowledgements that are not written yet, in the order of their plans.
-  GrowingRing<std::pair<IncomingStream*, AcknowledgementHeader>> acknowledgements_;
+  /// The records of the acknowledgements in the order of their plans, and the next one to write.
+  Bytes acknowledgements_;
+  std::size_t acknowledgement_offset_ = 0;
+  /// The split packets of this batch for which the retention pool had no memory.
+  std::vector<Bytes> unretained_packets_;
   std::array<MacJob, kPlanGroupSize> jobs_;
 };
 

@@ -6,6 +6,9 @@ bool FrameEncoder::try_grant_quota(const BatchContext& context, Channel& channel
                                    const StampedPacket& packet) {
   FrameQuota& quota = channel.frame_quota;
   const std::size_t size = packet.measure_datagram();
+  // Only the `DatagramEncoder` retains the packets of a stalled channel in separate blocks.
+  if (writer_.get_pool().is_half_full() && StreamWriter::is_stalled(channel, context.now.boot))
+    return false;
   if (quota.is_blocked || !channel.can_carry_packet(packet) ||
       !writer_.get_pool().reserve_bytes(size))
     return false;

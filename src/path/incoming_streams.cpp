@@ -1,10 +1,19 @@
 #include "path/incoming_streams.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "tag/constants.h"
 
 namespace zanmere {
+namespace {
+
+/// The blocks that fit an outer IPv4 packet of 576 bytes. No MTU search covers acknowledgements.
+constexpr std::uint32_t kMaxRecordBlockCount =
+    (576 - kIpv4HeaderSize - kUdpHeaderSize - kTagHeaderSize - sizeof(AcknowledgementHeader)) /
+    sizeof(std::uint64_t);
+
+}  // namespace
 
 std::uint8_t IncomingStream::count_blocks() const noexcept {
   const std::uint32_t highest = window_.get_highest_sequence();
@@ -14,22 +23,33 @@ std::uint8_t IncomingStream::count_blocks() const noexcept {
       ReplayWindow::kBlockCount);
 }
 
-std::size_t IncomingStream::measure_acknowledgement() const noexcept {
-  return AcknowledgementHeader{.block_count = count_blocks()}.get_record_size();
+void IncomingStream::append_record(AcknowledgementHeader header, std::uint32_t first_age,
+                                   std::uint32_t end_age, Bytes& output) const {
+  constexpr std::uint32_t kBitCount = ReplayWindow::kBlockBitCount;
+  while (first_age < end_age && window_.get_block(first_age) == 0) ++first_age;
+  if (first_age == end_age) return;
+  header.block_count = end_age - first_age;
+  header.highest_sequence = (window_.get_highest_sequence() / kBitCount - first_age) * kBitCount +
+                            std::bit_width(window_.get_block(first_age)) - 1;
+  const std::size_t offset = output.size();
+  output.resize(offset + header.get_record_size());
+  std::memcpy(&output[offset], &header, sizeof header);
+  for (std::size_t index = 0; index < header.block_count; ++index) {
+    boost::endian::store_big_u64(&output[offset + sizeof header + index * sizeof(std::uint64_t)],
+                                 window_.get_block(first_age + index));
+  }
 }
 
 void IncomingStream::write_acknowledgement(AcknowledgementHeader header, BootTime now,
-                                           std::uint8_t* output) noexcept {
+                                           Bytes& output) {
   const WallTime echo = latest_timestamp_ + (now - arrival_time_);
-  header.block_count = count_blocks();
-  header.highest_sequence = window_.get_highest_sequence();
   header.stream_id = id_;
   header.echo_ns = echo.time_since_epoch().count();
-  std::memcpy(output, &header, sizeof header);
-  for (std::size_t age = 0; age < header.block_count; ++age) {
-    boost::endian::store_big_u64(output + sizeof header + age * sizeof(std::uint64_t),
-                                 window_.get_block(age));
-  }
+  // A change of `is_ready` takes effect with the first record, so that must cover the newest
+  // packets.
+  const std::uint32_t block_count = count_blocks();
+  for (std::uint32_t age = 0; age < block_count; age += kMaxRecordBlockCount)
+    append_record(header, age, std::min(age + kMaxRecordBlockCount, block_count), output);
   unacknowledged_count_ = 0;
   std::shift_right(lowest_sequences_.begin(), lowest_sequences_.end(), 1);
   lowest_sequences_[0] = UINT32_MAX;

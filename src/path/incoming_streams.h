@@ -75,11 +75,9 @@ class alignas(kCacheLineSize) IncomingStream {
   /// Returns when the latest datagram that needs an acknowledgement arrived, or `BootTime::min()`.
   [[nodiscard]] BootTime get_arrival_time() const noexcept { return arrival_time_; }
 
-  [[nodiscard]] std::size_t measure_acknowledgement() const noexcept;
-  /// Writes `measure_acknowledgement()` bytes to `output`. `header` has the fields about the
-  /// router.
-  void write_acknowledgement(AcknowledgementHeader header, BootTime now,
-                             std::uint8_t* output) noexcept;
+  /// Appends the acknowledgement to `output`, as up to three records that each fit the minimum path
+  /// MTU. The newest sequence numbers come first. `header` has the fields about the router.
+  void write_acknowledgement(AcknowledgementHeader header, BootTime now, Bytes& output);
 
  private:
   void record_timestamp(WallTime timestamp) noexcept {
@@ -92,6 +90,9 @@ class alignas(kCacheLineSize) IncomingStream {
     lowest_sequences_[0] = std::min(lowest_sequences_[0], sequence);
   }
   [[nodiscard]] std::uint8_t count_blocks() const noexcept;
+  /// Appends a record for the blocks with an age in [`first_age`, `end_age`), unless all are empty.
+  void append_record(AcknowledgementHeader header, std::uint32_t first_age, std::uint32_t end_age,
+                     Bytes& output) const;
 
   /// Its last field shares a cache line with the following ones.
   ReplayWindow window_;

@@ -70,9 +70,10 @@ class PathManager {
     monitor_.handle_acknowledgement(context, sender, timestamp, acknowledgement);
     if (sender.get_worker_count() != worker_count) writer_.invalidate_header_templates();
   }
-  /// Returns memory that is valid until `send_batch`, or an empty span.
+  /// Returns memory that is valid until `send_batch`, even if the retention pool is exhausted.
   [[nodiscard]] std::span<std::uint8_t> allocate_temporary(std::size_t size) {
-    return dispatcher_.allocate_temporary(size);
+    const std::span bytes = dispatcher_.allocate_temporary(size);
+    return bytes.empty() ? std::span(overflow_buffers_.emplace_back(size)) : bytes;
   }
 
   // Forwarding and delivering packets. `Dispatcher` and `SiblingRing` state the contracts.
@@ -133,7 +134,10 @@ class PathManager {
     }
     packets.clear();
   }
-  void send_batch(const BatchContext& context) { dispatcher_.send_batch(context); }
+  void send_batch(const BatchContext& context) {
+    dispatcher_.send_batch(context);
+    overflow_buffers_.clear();
+  }
 
   /// Adds the due acknowledgements, probes and resends to a new batch, which the caller then ends.
   void run_timers(const BatchContext& context);
@@ -156,6 +160,8 @@ class PathManager {
   Dispatcher dispatcher_;
   Resender resender_;
   SiblingRing ring_;
+  /// This batch's temporaries for which the retention pool had no memory.
+  std::vector<Bytes> overflow_buffers_;
   Epoch epoch_{};
   /// When the next lost or waiting packet is due.
   BootTime next_packet_time_ = BootTime::max();

@@ -40,10 +40,31 @@ class StreamWriter {
   }
   /// Makes `job` copy the payload for `record`. The pool must have reserved the datagram's `size`.
   void retain_payload(std::size_t size, MacJob& job, SentDatagram& record) noexcept {
-    std::uint8_t* copy = pool_.allocate_reserved_bytes(size - kTagHeaderSize + MacJob::kCopyOffset);
-    job.copy = copy;
-    record.packet_data = copy + MacJob::kCopyOffset;
-    record.packet_data_size = size - kTagHeaderSize;
+    assign_copy(pool_.allocate_reserved_bytes(size - kTagHeaderSize + MacJob::kCopyOffset),
+                size - kTagHeaderSize, job, record);
+  }
+  /// Like `retain_payload`, without a reservation. It retains nothing if the pool is exhausted.
+  void retain_bundle(const Channel& channel, BootTime now, const OutgoingDatagram& datagram,
+                     MacJob& job, SentDatagram& record) noexcept {
+    const PooledBytes copy =
+        allocate_copy(channel, now, datagram.size - kTagHeaderSize + MacJob::kCopyOffset);
+    // `job` also copies the padding, which the record omits.
+    if (copy.data != nullptr)
+      assign_copy(copy.data, datagram.packet_byte_count + datagram.packet_count * kStampSize, job,
+                  record);
+  }
+  /// Returns memory for packets that `channel` retains, or no allocation.
+  [[nodiscard]] PooledBytes allocate_copy(const Channel& channel, BootTime now,
+                                          std::uint32_t size) noexcept {
+    return is_stalled(channel, now) ? pool_.allocate_long_lived_bytes(size)
+                                    : pool_.allocate_bytes(size);
+  }
+  /// Returns whether the acknowledgements of `channel` are overdue. Its packets may then stay for
+  /// up to 1.5 s, far longer than those of other channels.
+  [[nodiscard]] static bool is_stalled(const Channel& channel, BootTime now) noexcept {
+    return channel.outgoing.is_silent() &&
+           now - channel.outgoing.get_oldest_send_time().value_or(now) >
+               channel.neighbor.quality.get_min_rtt() + 2 * kMaxAcknowledgementDelay;
   }
   [[nodiscard]] BlockPool& get_pool() const noexcept { return pool_; }
 
@@ -52,6 +73,12 @@ class StreamWriter {
                            std::span<std::uint8_t> datagram, MacJob& job) const;
 
  private:
+  static void assign_copy(std::uint8_t* copy, std::size_t packet_data_size, MacJob& job,
+                          SentDatagram& record) noexcept {
+    job.copy = copy;
+    record.packet_data = copy + MacJob::kCopyOffset;
+    record.packet_data_size = packet_data_size;
+  }
   [[nodiscard]] HeaderTemplate make_header_template(const BatchContext& context,
                                                     const Channel& channel,
                                                     std::uint64_t stream_number,

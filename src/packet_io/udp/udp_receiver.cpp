@@ -41,6 +41,7 @@ UdpReceiver::UdpReceiver() {
 
 std::span<Frame> UdpReceiver::receive_datagrams(int socket, std::size_t path_count) {
   datagrams_.clear();
+  message_count_ = 0;
   std::size_t buffer_count = 0;
   const auto take_buffer = [&] {
     return iovec{&buffers_[buffer_count++ * kBufferSize], kBufferSize};
@@ -66,6 +67,7 @@ std::span<Frame> UdpReceiver::receive_datagrams(int socket, std::size_t path_cou
       split_message(bytes, messages_[index].msg_hdr);
       batch_size += std::max(bytes.size(), kMinMessageSize);
     }
+    message_count_ += count;
     is_batch_full_ = count == messages_.size();
     if (!is_batch_full_) break;
   }

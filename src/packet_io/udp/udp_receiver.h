@@ -23,6 +23,8 @@ class UdpReceiver {
 
   /// Returns whether the last batch ended at its size limit, so that more datagrams may wait.
   [[nodiscard]] bool is_batch_full() const noexcept { return is_batch_full_; }
+  /// Returns how many messages the last batch had. With GRO, each can hold several datagrams.
+  [[nodiscard]] std::size_t get_message_count() const noexcept { return message_count_; }
 
  private:
   static constexpr std::size_t kMessagesPerCall = 16;
@@ -41,6 +43,7 @@ class UdpReceiver {
   std::array<Slot, kMessagesPerCall> slots_{};
   std::array<mmsghdr, kMessagesPerCall> messages_{};
   std::vector<Frame> datagrams_;
+  std::size_t message_count_ = 0;
   bool is_batch_full_ = false;
 };
 

@@ -36,5 +36,28 @@ TEST(SocketPortsTest, OnePassDiscardsSeveralExpiredBatches) {
   EXPECT_EQ(received_count + statistics.timeout_count + statistics.overflow_count, kPacketCount);
 }
 
+TEST(SocketPortsTest, OverflowCountCoversTheDatagramsOfDroppedGroMessages) {
+  constexpr std::size_t kPacketCount = 120'000;
+  constexpr std::size_t kSegmentCount = 40;
+  const LoopbackSocket outside;
+  const Endpoint& endpoint = outside.get_endpoint();
+  const std::unique_ptr ports = open_socket_ports({.outside = endpoint});
+  PacketPort& port = ports->bind_worker(0);
+  UdpSender sender(endpoint.address, /*use_gso=*/true);
+  for (std::size_t count = 1; count <= kPacketCount; ++count) {
+    std::ranges::fill(sender.append_datagram(endpoint, 1400), 0);
+    if (count % kSegmentCount == 0) sender.flush();
+  }
+
+  std::size_t received_count = 0;
+  for (std::size_t count = 1; count > 0; received_count += count) {
+    port.wait({}, BootTime(100ms));
+    count = port.receive_batch().frames.size();
+  }
+
+  ASSERT_LT(received_count, kPacketCount);
+  EXPECT_EQ(received_count + ports->read_statistics().overflow_count, kPacketCount);
+}
+
 }  // namespace
 }  // namespace zanmere
