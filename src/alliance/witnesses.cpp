@@ -82,16 +82,19 @@ bool are_replicas_selected(const AllianceState& state, const WitnessSelection& s
          state.list_witness_servers().empty();
 }
 
+std::string format_replica_name(const AllianceState& state, std::size_t slot) {
+  // The digits distinguish a replaced replica from its successor in `witness off`.
+  return fmt::format("{}{}-{:.8}", kReplicaNamePrefix, slot, format_hex(state.replicas[slot].key));
+}
+
 std::vector<Witness> list_replica_witnesses(const AllianceState& state,
                                             const WitnessSelection& selection) {
   std::vector<Witness> witnesses;
   if (!are_replicas_selected(state, selection)) return witnesses;
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
     const PublicKey& key = state.replicas[slot].key;
-    // The digits distinguish a replaced replica from its successor in `witness off`.
     if (key != selection.dropped_replica)
-      witnesses.push_back(
-          {fmt::format("{}{}-{:.8}", kReplicaNamePrefix, slot, format_hex(key)), key});
+      witnesses.push_back({format_replica_name(state, slot), key});
   }
   return witnesses;
 }
@@ -117,6 +120,13 @@ std::vector<RouterId> select_unstarted_routers(const AllianceState& state,
 
 bool is_replica_witness(const Witness& witness) {
   return witness.name.starts_with(kReplicaNamePrefix);
+}
+
+bool has_replica_witness_name(const AllianceState& state, std::string_view name) {
+  for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
+    if (name == format_replica_name(state, slot)) return true;
+  }
+  return false;
 }
 
 std::vector<ServerAddress> list_witness_addresses(const AllianceState& state,

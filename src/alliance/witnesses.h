@@ -18,6 +18,8 @@ constexpr std::size_t kMinPrimaryWitnessCount = 2;
 /// The replicas are the primary witnesses of a state that has auxiliary witnesses or
 /// `keeps_replicas`, but no border that is a witness server.
 [[nodiscard]] bool is_replica_witness(const Witness& witness);
+/// Returns whether a replica of `state` has `name` whenever it is a witness.
+[[nodiscard]] bool has_replica_witness_name(const AllianceState& state, std::string_view name);
 
 /// Returns the addresses of the witness servers or, if there is none, `replicas`. `state` may be
 /// older than their appointment.

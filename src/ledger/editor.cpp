@@ -4,6 +4,7 @@
 
 #include "alliance/release.h"
 #include "alliance/state_limits.h"
+#include "alliance/witnesses.h"
 #include "base/error.h"
 #include "base/search.h"
 #include "ledger/additions.h"
@@ -119,8 +120,14 @@ class Editor {
              find_by(set.witnesses, &Witness::name, change.name) != nullptr;
     });
     Router* router = find_router(change.name).second;
-    const bool is_server = std::ranges::count(state_.list_witness_servers(), router) > 0;
-    if (!is_listed && !is_server && (router == nullptr || !router->is_switched_off)) {
+    const bool is_server = std::ranges::count(state_.list_witness_servers(), router) > 0 ||
+                           (router != nullptr && state_.is_unstarted(*router));
+    // A replica's declaration ends with its witness set, so nothing is left to undo.
+    const bool restores_replica = !change.is_switched_off &&
+                                  state_.active_version >= kCorrectedRulesVersion &&
+                                  has_replica_witness_name(state_, change.name);
+    if (!is_listed && !is_server && !restores_replica &&
+        (router == nullptr || !router->is_switched_off)) {
       throw InputError("{} is not a witness for which alliance {} waits", quote_text(change.name),
                        state_.name);
     }
