@@ -191,8 +191,14 @@ void delegate_holdings(const AllianceState& state, const Participant& child,
   };
   delegation.withheld = child.withheld;
   delegation.shared = child.shared;
-  const RangeSet incoming =
-      collect_transferable_ranges(state, predict_claim(state, child.incoming_prefixes));
+  const RangeSet predicted = predict_claim(state, child.incoming_prefixes);
+  RangeSet incoming = collect_transferable_ranges(state, predicted);
+  // The receiver must exclude every unprotected address of an offered prefix.
+  if (!has_corrected_parent(state)) {
+    incoming =
+        incoming | ((predicted & RangeSet(incoming.select_overlapping(child.incoming_prefixes))) -
+                    state.protected_ranges);
+  }
   delegation.incoming = incoming - select_held(incoming);
   for (const Participant& other : state.participants) {
     if (other.id == child.id) continue;
@@ -201,7 +207,8 @@ void delegate_holdings(const AllianceState& state, const Participant& child,
     if (!other.shared_prefixes.empty()) add_edge_shares(other.shared, other.shared_prefixes);
   }
   if (const auto& own = state.delegation) {
-    add_outgoing(own->outgoing, own->outgoing_prefixes);
+    add_outgoing(has_corrected_parent(state) ? own->outgoing : own->receivable & own->ranges,
+                 own->outgoing_prefixes);
     add_edge_shares(RangeSet(own->edge_shared_prefixes), own->edge_shared_prefixes);
   }
 }

@@ -68,8 +68,10 @@ void share_prefixes(const AllianceState& next, Participant& sender, const Prefix
     sharable = find_sharable_ranges(next, prefixes);
     // A right from before the activation has no prefix, and must not count as part of this one.
     const RangeSet unlisted = (sender.shared & ranges) - RangeSet(sender.shared_prefixes);
-    sender.shared_prefixes = sender.shared_prefixes.add_elements(prefixes).add_elements(
-        PrefixList(unlisted.to_prefixes()));
+    // Nor may an earlier prefix count as naming an address that only this share adds.
+    sender.shared_prefixes = subtract_ranges(sender.shared_prefixes, sharable - sender.shared)
+                                 .add_elements(prefixes)
+                                 .add_elements(PrefixList(unlisted.to_prefixes()));
   }
   for (const Prefix& prefix : prefixes) {
     if (sharable.overlaps(RangeSet(prefix))) continue;

@@ -6,7 +6,8 @@
 namespace zanmere {
 namespace {
 
-/// A parent before `kCorrectedRulesVersion` names no prefixes, so they are inferred from `offered`.
+/// An ancestor before `kCorrectedRulesVersion` names no prefixes, so they are inferred from
+/// `offered`.
 RangeSet infer_obstacles(const AllianceState& state, const RangeSet& offered) {
   const PrefixList blocks(offered.to_prefixes());
   RangeSet obstacles;
@@ -56,13 +57,12 @@ RangeSet find_blocked_transfers(const AllianceState& state) {
 TransferRestrictions collect_transfer_restrictions(const AllianceState& state) {
   if (!state.delegation) return {};
   const Delegation& delegation = *state.delegation;
-  const bool has_prefixes = has_corrected_parent(state);
   const RangeSet offered =
-      has_prefixes ? delegation.outgoing : delegation.receivable & delegation.ranges;
+      has_corrected_parent(state) ? delegation.outgoing : delegation.receivable & delegation.ranges;
   if (offered.empty()) return {};
-  TransferRestrictions restrictions{.blocked = (find_blocked_transfers(state) & offered) |
-                                               (has_prefixes ? find_obstacles(state, delegation)
-                                                             : infer_obstacles(state, offered))};
+  TransferRestrictions restrictions{
+      .blocked = (find_blocked_transfers(state) & offered) | find_obstacles(state, delegation) |
+                 infer_obstacles(state, offered - RangeSet(delegation.outgoing_prefixes))};
   for (const Participant& sender : state.participants) {
     RangeSet shared = sender.shared & offered;
     if (shared.empty()) continue;

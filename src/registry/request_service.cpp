@@ -134,6 +134,10 @@ void RequestService::start_change(ConnectionId connection, const PublicKey& clie
 
 void RequestService::examine_request(const PublicKey& client_key, RequestSession& session,
                                      VerifiedRequest verified, Instant now) {
+  if (verified.signed_request && usage_.is_reserved(verified.request.changes)) {
+    session.phase = RequestSession::Deferred{std::move(verified)};
+    return;
+  }
   const auto question = find_question(context_.ledger.state, verified.request);
   const RangeSet losses = find_guarded_losses(context_.ledger, verified.request.changes);
   if (!question && losses.empty())
@@ -227,6 +231,8 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
       return true;
     context_.send_message(connection, make_ledger_reply(*reading, now.boot));
     session = {};
+  } else if (auto* deferred = std::get_if<RequestSession::Deferred>(&session.phase)) {
+    examine_request(client_key, session, std::move(deferred->request), now);
   } else if (auto* asking = std::get_if<RequestSession::Asking>(&session.phase)) {
     ChangeContext change_context{now.wall};
     const auto usage =

@@ -38,6 +38,10 @@ struct RequestSession {
     /// Do members own addresses that the request takes from a child alliance?
     std::optional<std::uint64_t> usage_query;
   };
+  /// The request is examined once `UsageProbe::is_reserved` is false for it.
+  struct Deferred {
+    VerifiedRequest request;
+  };
   struct Proposed {
     Digest request_digest;
   };
@@ -46,7 +50,7 @@ struct RequestSession {
     ChangeReply last_reply;
   };
 
-  std::variant<std::monostate, Reading, Asking, Proposed, Applied> phase;
+  std::variant<std::monostate, Reading, Deferred, Asking, Proposed, Applied> phase;
 };
 
 /// Serves changes and linearizable reads of the ledger.

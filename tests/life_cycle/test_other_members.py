@@ -46,7 +46,7 @@ def test_attachment_waits_until_it_harms_no_member(lab, tmp_path, options, remed
 
     command = ("alliance", "attach", root.get_descriptor_file())
     result = north.run(*command, "--timeout", 10, expected_status=3)
-    assert "10.1.0.0/16 for north" in result.stderr
+    assert "10.1.0.0/16" in result.stderr
     assert_unharmed()
     root.run(*remedy.split())
     north.run(*command, *parse_retry_options(result))

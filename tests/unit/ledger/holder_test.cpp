@@ -320,5 +320,31 @@ TEST_F(HolderUpgradeTest, ActivationKeepsSharesAndAPreparedTransfer) {
   EXPECT_EQ(federation.describe_address(parse_address("10.1.4.1")), "unprotected");
 }
 
+TEST(PartialActivationTest, TransferAtAnEarlierRootKeepsNestedMembersAndExclusions) {
+  TestFederation federation(
+      {{"europe", "root"}, {"asia", "root"}, {"north", "europe"}, {"east", "asia"}},
+      kRollingUpgradeVersion);
+  const auto update_prefix = [&](const char* alliance, const char* name, PrefixAction action,
+                                 const char* prefix) {
+    return federation.run_command(alliance, UpdatePrefixes{name, action, {parse_prefix(prefix)}});
+  };
+  for (const char* alliance : {"north", "east", "europe", "asia"})
+    federation.run_command(alliance, ActivateVersion{kCorrectedRulesVersion});
+  update_prefix("root", "europe", kAdd, kBlock);
+  update_prefix("europe", "north", kAdd, kBlock);
+  federation.run_command("north", AddParticipant{"a", {parse_prefix(kBlock)}});
+  federation.run_command("north", AddParticipant{"b", {parse_prefix(kPart)}});
+  federation.run_command("east", AddParticipant{"c"});
+  update_prefix("north", "a", kExclude, "10.1.4.0/24");
+
+  EXPECT_EQ(update_prefix("root", "asia", kTransfer, kBlock), 3);
+  EXPECT_EQ(update_prefix("root", "europe", kAdd, kPart), 0);
+  EXPECT_EQ(update_prefix("asia", "east", kTransfer, kBlock), 0);
+  EXPECT_EQ(update_prefix("east", "c", kTransfer, kBlock), 0);
+  EXPECT_EQ(federation.describe_address(parse_address("10.1.0.1")), "owner=c senders=c enforced");
+  EXPECT_EQ(federation.describe_address(parse_address("10.1.4.1")), "unprotected");
+  EXPECT_EQ(federation.describe_address(parse_address("10.1.5.1")), "owner=b senders=b enforced");
+}
+
 }  // namespace
 }  // namespace zanmere
