@@ -320,7 +320,10 @@ std::string Replica::get_unready_reason() const {
 
 ReplicaStatus Replica::get_status() const {
   ReplicaStatus status{consensus_.get_status(), get_unready_reason(), parent_.is_connected()};
-  if (!get_retirement_reason().empty()) status.consensus.is_leader = false;
+  if (!get_retirement_reason().empty()) {
+    status.consensus.is_leader = false;
+    status.consensus.leader_slot.reset();
+  }
   return status;
 }
 
