@@ -48,7 +48,10 @@ void StatusServer::serve_requests(const std::stop_token& stop_token) {
       if (!datagram) break;
       handle_message(*datagram);
     }
-    if (now >= heartbeat_deadline_) router_.request = RoutingRequest::kWithdrawFailed;
+    if (now >= heartbeat_deadline_) {
+      router_.request = RoutingRequest::kWithdrawFailed;
+      router_.has_heartbeat = false;
+    }
     const bool has_changed = router_ != previous;
     std::set<std::string> links;
     if (router_.request == RoutingRequest::kWithdrawFailed) links = blockable_links_;
@@ -65,6 +68,7 @@ void StatusServer::handle_message(const StatusSocket::Datagram& datagram) {
     const auto message = nlohmann::json::parse(datagram.text);
     if (message.is_number()) {
       router_.request = message;
+      router_.has_heartbeat = true;
       heartbeat_deadline_ = read_clocks().boot + kHeartbeatTimeout;
       return;
     }

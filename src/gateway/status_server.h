@@ -18,6 +18,7 @@ class StatusServer {
   struct RouterState {
     RoutingRequest request = RoutingRequest::kAnnounce;
     std::optional<RouterReport> report;
+    bool has_heartbeat = false;
 
     bool operator==(const RouterState&) const = default;
   };

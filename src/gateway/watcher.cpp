@@ -57,7 +57,7 @@ class Watcher {
     const StatusServer::RouterState router = server_.take_router_state();
     run_step([&] { host_.block_forwarding(); });
     run_step([&] { store_report(router.report); });
-    run_step([&] { update_withdrawal(router.request); });
+    run_step([&] { update_withdrawal(router); });
     run_step([&] {
       status_ = host_.apply_settings(withdrawal_.are_sessions_overdue(read_clocks().boot));
     });
@@ -87,10 +87,13 @@ class Watcher {
                       "cannot give the status socket to the router's user");
   }
 
-  void update_withdrawal(RoutingRequest request) {
+  void update_withdrawal(const StatusServer::RouterState& router) {
     const Settings previous = store_.load_settings();
+    // Only a running router needs the sessions that restore a lost route to its registry.
+    if (previous.routing_state == RoutingState::kWithdrawn && !router.has_heartbeat) return;
     Settings settings = previous;
-    withdrawal_.update_state(settings, request != RoutingRequest::kAnnounce, read_clocks().boot);
+    withdrawal_.update_state(settings, router.request != RoutingRequest::kAnnounce,
+                             read_clocks().boot);
     if (settings != previous) store_.save_or_retain_settings(settings);
     if (settings.routing_state == RoutingState::kWithdrawn &&
         previous.routing_state != RoutingState::kWithdrawn)

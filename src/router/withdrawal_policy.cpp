@@ -21,7 +21,8 @@ bool WithdrawalPolicy::update_state(const ForwardingSnapshot& snapshot, Faults f
   const bool has_ready_sibling =
       std::ranges::any_of(snapshot.table->get_peers(), [&](const Peer& peer) {
         const Reachability reachability = peer.state->reachability;
-        return peer.is_sibling() && peer.is_in_service &&
+        // A drained sibling returns to routing when this router starts to shut down.
+        return peer.is_sibling() && (peer.is_in_service || snapshot.is_shutting_down) &&
                (reachability == Reachability::kReady ||
                 (reachability == Reachability::kUnknown && is_starting));
       });

@@ -1,15 +1,16 @@
 """A router attracts traffic exactly while its host or its edge router can deliver it."""
 
+import signal
 import time
 
 import pytest
 
 from carrier.back_ends import DpdkGateway
 from carrier.deliveries import count_deliveries, wait_for_deliveries
-from carrier.gateways import TunGateway
+from carrier.gateways import SETUP_COMMAND, TunGateway
 from carrier.network import add_filter, parse_networks, remove_filters
 from carrier.routed_site import RoutedSite
-from carrier.routing_daemons import Bird
+from carrier.routing_daemons import Bird, Frr
 from carrier.test_withdrawal import COPY_METRIC, stop_thread
 from support.waiting import wait_until
 
@@ -30,6 +31,10 @@ def read_log(router):
 
 def wait_for_reason(router, reason):
     wait_until(lambda: reason in router.fetch_page("/readyz")[1], f"/readyz says {reason!r}")
+
+
+def is_withdrawn(gateway):
+    return "routing: withdrawn" in gateway.host.run(SETUP_COMMAND, "--status", check=False)
 
 
 def check_traffic(member):
@@ -119,6 +124,46 @@ def test_router_that_is_revoked_beside_a_drained_sibling_withdraws(testbed, memb
         wait_until(lambda: member.backup.uplink.peer.name in testbed.east.host.run(
             "ip", "route", "get", member.site.host.addresses[version], check=False),
             "the upstream uses the sibling")
+    check_traffic(member)
+
+
+def test_dead_gateway_stays_withdrawn_when_its_uplink_flaps(member):
+    gateway = member.primary
+    gateway.host.run("sysctl", f"net.ipv6.conf.{gateway.uplink.name}.keep_addr_on_down=1")
+    gateway.router.kill()
+    wait_until(lambda: is_withdrawn(gateway), "the gateway has withdrawn")
+    wait_until(lambda: not gateway.host.run("ip", "route", "show", "protocol", "bird"),
+               "the daemon has deleted its routes")
+
+    for state in "down", "up":
+        gateway.uplink.set_link(state)
+        time.sleep(0.5)
+        assert is_withdrawn(gateway)
+
+    gateway.router.start()
+    gateway.router.wait_until_ready()
+
+
+@pytest.mark.long
+@use_both_back_ends
+def test_stop_beside_a_drained_sibling_loses_nothing(member):
+    member.alliance.administer("router", "drain", member.backup.router.name)
+    member.wait_for_routing(gateway_count=1)
+
+    with member.create_traffic() as traffic:
+        member.primary.router.kill(signal.SIGTERM)
+        time.sleep(2)
+
+    traffic.assert_delivered()
+
+
+def test_set_up_under_running_frr_keeps_its_next_hops(testbed, tmp_path):
+    member = RoutedSite(testbed, tmp_path)
+    member.start_gateway_sessions(Frr)
+    member.wait_for_routing()
+
+    member.enrol()
+
     check_traffic(member)
 
 

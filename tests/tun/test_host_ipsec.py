@@ -1,5 +1,7 @@
 """The host's own IPsec (XFRM) policies apply to the traffic that passes its router."""
 
+import signal
+
 import pytest
 
 from carrier.host_traffic import (HostTraffic, check_flows, create_flows, create_forbidden_flows,
@@ -39,6 +41,18 @@ def test_cleartext_is_dropped_where_the_host_requires_esp(testbed, priority):
                  for flow in create_forbidden_flows(sender, receiver, sender.addresses)]
                 + [flow for host in senders for flow in create_flows(pair.beta.host, host)]
                 + pair.create_spoofed_flows())
+
+
+@pytest.mark.xfail(strict=True, reason="only the watcher ends the exemption of the router's output")
+def test_first_policy_applies_before_the_watcher_has_seen_it(pair):
+    gateway, sender = pair.beta.gateway, pair.non_member
+    gateway.signal_watcher(signal.SIGKILL)
+
+    require_esp(gateway, "fwd", pair.beta.host, PRIORITIES[1])
+
+    check_flows([flow for host in (sender, pair.alpha.host)
+                 for flow in create_forbidden_flows(host, pair.beta.host, host.addresses)]
+                + create_flows(pair.alpha.host, gateway.get_inside_host()))
 
 
 def test_policy_added_and_removed_later_costs_other_traffic_nothing(pair):

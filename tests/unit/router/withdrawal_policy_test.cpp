@@ -122,5 +122,16 @@ TEST_F(WithdrawalPolicyTest, ShutdownWaitsForTheSiblingsSessionsAndThenForTheNei
   EXPECT_TRUE(may_exit_at(18s));
 }
 
+TEST_F(WithdrawalPolicyTest, ShutdownWaitsForTheSessionsOfADrainedSibling) {
+  get_alice().routers[1].is_drained = true;
+  install_state();
+  EXPECT_FALSE(is_withdrawn_at(10s));
+  snapshot.is_shutting_down = true;
+  EXPECT_FALSE(is_withdrawn_at(11s));
+  EXPECT_FALSE(may_exit_at(14s));
+  EXPECT_TRUE(is_withdrawn_at(15s));
+  EXPECT_TRUE(may_exit_at(18s));
+}
+
 }  // namespace
 }  // namespace zanmere
