@@ -199,6 +199,8 @@ struct Participant {
   /// `kAlliance` only: the revision that added it, or 0 once it has attached. Until then, routers
   /// exchange no traffic with it, because its members may validate by an outdated grant.
   Revision admission_revision = 0;
+  /// `kMember` only: the enforced addresses that its own administrator has made announced.
+  RangeSet self_relaxed;
 
   bool operator==(const Participant&) const = default;
 
@@ -392,7 +394,7 @@ void visit_address_lists(auto& state, const auto& visit) {
                participant.shared, participant.incoming_prefixes, participant.accepted,
                participant.outgoing, participant.reported_unenforceable,
                participant.reported_restrictions.blocked, participant.reported_restrictions.shared,
-               participant.withheld, participant.shared_prefixes);
+               participant.withheld, participant.shared_prefixes, participant.self_relaxed);
   }
   visit_each(state.stages.unenforced, state.stages.untagged, state.target_stages.unenforced,
              state.target_stages.untagged);

@@ -98,6 +98,7 @@ AuditEntry save_request(Ledger& ledger, const SubmitRequest& command, const Dige
       authorize_request(ledger.state, command.actor_key, request, command.router_scope).name;
   AllianceState next = edit_state(ledger, request.changes, command.context);
   record_endpoint_approvals(ledger.state, next, command.actor_key, request.changes);
+  track_self_relaxation(ledger.state, next, command.actor_key, request.changes);
   const AllianceState previous = commit_revision(ledger, std::move(next));
 
   const bool is_unfinished = track_request(ledger.state, request.changes);

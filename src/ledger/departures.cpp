@@ -78,6 +78,32 @@ void record_departure(Ledger& ledger, const Participant* member) {
     entry.has_left |= member != nullptr && entry.participant == member->id;
 }
 
+void track_self_relaxation(const AllianceState& previous, AllianceState& next,
+                           const PublicKey& actor_key, const std::vector<Change>& changes) {
+  const Administrator* actor = previous.find_administrator(actor_key);
+  if (actor == nullptr || !has_corrected_rules(next)) return;
+  for (const Change& change : changes) {
+    if (const auto* removal = std::get_if<RemoveParticipant>(&change)) {
+      const Participant* member = previous.find_participant(removal->name);
+      if (member != nullptr && !removal->has_left && !member->has_left())
+        perform_action(next, AddressAction::kEnforce,
+                       member->self_relaxed & get_held_ranges(*member));
+    }
+    const auto* stage = std::get_if<SetStage>(&change);
+    if (stage == nullptr) continue;
+    const RangeSet ranges(stage->prefixes);
+    for (Participant& member : next.participants) {
+      if (stage->participant.value_or(member.name) != member.name) continue;
+      RangeSet& relaxed = member.self_relaxed;
+      if (actor->participant) {
+        relaxed = relaxed | (member.owned - previous.stages.unenforced);
+      } else {
+        relaxed = ranges.empty() ? RangeSet() : relaxed - ranges;
+      }
+    }
+  }
+}
+
 bool advance_departures(Ledger& ledger) {
   for (const Participant& member : ledger.state.participants) {
     if (member.departure_requests.empty()) continue;

@@ -24,6 +24,11 @@ void validate_departure(const AllianceState& state, const Participant& member);
 /// Marks the revoked keys of `member`, which may be null, as those of departed routers.
 void record_departure(Ledger& ledger, const Participant* member);
 
+/// Updates `Participant::self_relaxed` for the `changes` that have made `next`, and enforces those
+/// addresses of an expelled member. A member could otherwise keep its traffic accepted.
+void track_self_relaxation(const AllianceState& previous, AllianceState& next,
+                           const PublicKey& actor_key, const std::vector<Change>& changes);
+
 /// Commits one step of a departure as a new revision. Returns false if none is due.
 bool advance_departures(Ledger& ledger);
 

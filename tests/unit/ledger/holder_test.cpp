@@ -249,6 +249,18 @@ TEST_F(HolderTest, DepartureCompletesAlthoughTheRootEnforcesItsAddresses) {
   EXPECT_EQ(describe_part(), "owner= senders= announced");
 }
 
+TEST_F(HolderTest, ExpulsionUndoesOnlyTheMembersOwnRelaxation) {
+  complete_change("north", AddAdministrator{{"own", get_key("own"), "a"}});
+  complete_change("north", SetStage{"a", {parse_prefix(kPart)}, Stage::kTrial});
+  ASSERT_FALSE(federation.alliances.at("north")
+                   .submit_change(SetStage{"a", {}, Stage::kAnnounced}, "own")
+                   .refusal);
+  federation.settle_changes();
+  complete_change("north", RemoveParticipant{"a"});
+  EXPECT_EQ(federation.describe_address(parse_address("10.1.0.1")), "owner= senders= enforced");
+  EXPECT_EQ(describe_part(), "owner= senders= announced");
+}
+
 TEST_F(HolderTest, AdditionForAMemberWithARouterWaitsForTheSettlement) {
   update_prefix("north", kAdd, "10.2.0.0/16");
   complete_change("north", AddRouter{"b", make_router("b", /*is_border=*/false)});
