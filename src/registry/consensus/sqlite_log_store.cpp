@@ -1,8 +1,6 @@
 #include "registry/consensus/sqlite_log_store.h"
 
-#include <fcntl.h>
 #include <sqlite3.h>
-#include <unistd.h>
 
 #include "alliance/codec.h"
 #include "tag/keys.h"
@@ -179,20 +177,9 @@ void verify_adjacent_index_entries(sqlite3* database, const Digest& key) {
   }
 }
 
-/// After a failed sync, Linux keeps the unwritten pages in its cache and marks them clean, so no
-/// later sync writes them. Evicting them makes this process read what the device holds. Errors are
-/// left to the first update, because a replica must start on a disk that refuses writes.
-void evict_cached_pages(const Path& path) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  fdatasync(file.get());
-  posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
-}
-
 FileDescriptor lock_data_directory(const Path& data_directory) try {
   create_private_directory(data_directory);
-  FileDescriptor lock = lock_directory(data_directory, LockWait::kRefuse);
-  evict_cached_pages(data_directory / "log.sqlite-wal");
-  return lock;
+  return lock_directory(data_directory, LockWait::kRefuse);
 } catch (const std::system_error& error) {
   throw StorageError(fmt::format("{}: {}", data_directory.string(), error.code().message()));
 } catch (const InputError& error) {
@@ -254,8 +241,9 @@ void SqliteLogStore::save_update(const LogUpdate& update) {
   if (sqlite3_get_autocommit(database) == 0) execute_sql(database, "ROLLBACK");
   if (!has_schema_) {
     execute_sql(database, kSchemaSql);
-    // SQLite discards every frame that follows an unwritten one, and `evict_cached_pages` is only
-    // advice to the kernel. So no update is appended to the frames of an earlier process.
+    // After a failed sync, Linux keeps the unwritten pages cached and marks them clean, so the
+    // frames of an earlier process may not be on the disk. After a power loss, SQLite would discard
+    // every frame that follows them. The checkpoint writes them again.
     check_result(database, sqlite3_wal_checkpoint_v2(database, "main", SQLITE_CHECKPOINT_TRUNCATE,
                                                      nullptr, nullptr));
   }
