@@ -111,7 +111,7 @@ test-upgrade: package setup-test
 	$(MAKE) -C build/previous-release package
 ifneq ($(FROM),0.1.0)
 	ZANMERE_PREVIOUS_BINARY=build/previous-release/build/bin/zanmere \
-		$(PYTEST) -rP tests/upgrade/test_mixed_routers.py tests/upgrade/test_rolling_upgrade.py
+		$(PYTEST) -rP -m long tests/upgrade
 endif
 	tests/installation/run.sh build/installation upgrade build/previous-release/build/zanmere_*.deb \
 		build/previous-release/docs build/zanmere_*.deb

@@ -21,7 +21,11 @@ def extract_files(release, directory):
     """Extracts the archive into `directory` and returns the release's listings, by alliance."""
     with tarfile.open(DATA_DIRECTORY / release / ARCHIVE_NAME) as archive:
         archive.extractall(directory)
-    return json.loads((directory / "listings.json").read_text())
+    listings = json.loads((directory / "listings.json").read_text())
+    # Releases up to 0.3.0 list an alliance's own borders first.
+    for listing in listings.values():
+        listing["router list"]["routers"].sort(key=lambda router: router["participant"] == "@edge")
+    return listings
 
 
 def read_listings(lab, path):
