@@ -145,7 +145,7 @@ void DatagramEncoder::finish_datagram(const BatchContext& context, const Plan& p
     return writer_.add_acknowledgement(context, channel, bytes, job);
   writer_.prepare_channel(context, channel, datagram.size);
   SentDatagram& record = StreamWriter::add_datagram(
-      context, channel, plan.type, plan.path_index,
+      context, channel, plan.type, plan.path_index, datagram.traffic_class,
       plan.awaits_acknowledgement ? 1 : datagram.packet_count, bytes, job);
   if (plan.type == DatagramType::kData) {
     writer_.retain_bundle(channel, context.now.boot, datagram, job, record);

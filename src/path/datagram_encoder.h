@@ -21,6 +21,10 @@ class DatagramEncoder {
   /// Splits a packet that exceeds the channel's MTU. Its bytes must stay valid until `send_batch`.
   void add_packet(const BatchContext& context, Channel& channel, unsigned path_index,
                   const StampedPacket& packet) {
+    if (packet.stamp.get_resend_count() > 0) [[unlikely]] {
+      channel.neighbor.class_streams.record_resend(
+          channel.peer_worker_index, channel.outgoing.get_next_position(), context.now.boot);
+    }
     if (!channel.can_carry_packet(packet)) [[unlikely]]
       return add_fragments(context, channel, path_index, packet);
     const std::uint16_t max_size = channel.outgoing.get_mtu_search().get_limit();

@@ -50,7 +50,8 @@ class FrameEncoder {
     boost::endian::store_big_u64(&bytes[kTagHeaderSize], packet.stamp.bits);
     MacJob& job = *jobs_end_++;
     SentDatagram& record = StreamWriter::add_datagram(context, channel, DatagramType::kData,
-                                                      quota.path_indexes[path_slot], 1, bytes, job);
+                                                      quota.path_indexes[path_slot],
+                                                      datagram.traffic_class, 1, bytes, job);
     writer_.retain_payload(bytes.size(), job, record);
   }
 

@@ -72,6 +72,13 @@ class alignas(kCacheLineSize) IncomingStream {
   [[nodiscard]] std::uint32_t get_unacknowledged_count() const noexcept {
     return unacknowledged_count_;
   }
+  /// Returns whether the window could soon pass an unacknowledged datagram. The stream of one
+  /// traffic class skips the sequence numbers of the others, so the count alone does not show that.
+  [[nodiscard]] bool is_acknowledgement_urgent() const noexcept {
+    return unacknowledged_count_ >= kMaxUnacknowledgedCount ||
+           window_.get_highest_sequence() >
+               std::uint64_t{lowest_sequences_[0]} + ReplayWindow::kSize / 2;
+  }
   /// Returns when the latest datagram that needs an acknowledgement arrived, or `BootTime::min()`.
   [[nodiscard]] BootTime get_arrival_time() const noexcept { return arrival_time_; }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "path/channel.h"
+#include "path/class_streams.h"
 #include "path/detour.h"
 #include "path/next_hop_selector.h"
 #include "path/overload_limiter.h"
@@ -98,6 +99,7 @@ class Neighbor {
   PathQuality quality;
   OverloadLimiter limiter;
   SiblingReports sibling_reports;
+  ClassStreams class_streams;
   KeyCache keys;
 
  private:

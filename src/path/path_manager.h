@@ -60,12 +60,13 @@ class PathManager {
   /// after `IncomingStream::try_accept_next_datagram`.
   void schedule_acknowledgement(Channel& channel, const IncomingStream& stream,
                                 const TagHeader& header, BootTime now) {
-    if (stream.get_unacknowledged_count() >= kMaxUnacknowledgedCount)
-      channel.acknowledgement_timer.request_announcement();
+    if (stream.is_acknowledgement_urgent()) channel.acknowledgement_timer.request_announcement();
     monitor_.schedule_acknowledgement(channel, header, now);
   }
   void handle_acknowledgement(const BatchContext& context, Neighbor& sender, WallTime timestamp,
-                              const StreamAcknowledgement& acknowledgement) {
+                              StreamAcknowledgement acknowledgement) {
+    acknowledgement.header.stream_id = ClassStreams::remove_class(
+        acknowledgement.header.stream_id, sender.get_acknowledgement_stream_number());
     const std::uint8_t worker_count = sender.get_worker_count();
     monitor_.handle_acknowledgement(context, sender, timestamp, acknowledgement);
     if (sender.get_worker_count() != worker_count) writer_.invalidate_header_templates();

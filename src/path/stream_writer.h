@@ -27,10 +27,15 @@ class StreamWriter {
   /// Writes the header of `datagram`, and fills `job`. Returns the datagram's record.
   static SentDatagram& add_datagram(const BatchContext& context, Channel& channel,
                                     DatagramType type, std::uint8_t path_index,
-                                    std::uint16_t packet_count, std::span<std::uint8_t> datagram,
-                                    MacJob& job) noexcept {
+                                    std::uint8_t traffic_class, std::uint16_t packet_count,
+                                    std::span<std::uint8_t> datagram, MacJob& job) noexcept {
     write_header(context, channel.header_template, type, channel.outgoing.get_next_position(),
                  datagram, job);
+    if (traffic_class != 0) {
+      auto& header = *reinterpret_cast<TagHeader*>(datagram.data());
+      header.stream_id = channel.neighbor.class_streams.get_stream_id(
+          header.stream_id, traffic_class, context.now.boot);
+    }
     channel.header_template.budget->add_unacknowledged_packets(packet_count);
     channel.neighbor.limiter.record_transmissions(packet_count);
     SentDatagram& record =

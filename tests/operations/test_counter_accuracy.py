@@ -37,15 +37,18 @@ def test_peer_byte_count_omits_the_padding_of_a_batch(lab):
     sizes = (1400, 1200, 1300) * 4
     packets = [create_flow(sender, receiver, size=size).build_packet(0) for size in sizes]
 
-    os.kill(sender.pid, signal.SIGSTOP)
-    with socket.socket(type=socket.SOCK_DGRAM) as host:
-        for packet in packets:
-            host.sendto(packet, sender.inside)
-    os.kill(sender.pid, signal.SIGCONT)
+    # The first burst waits for a probe and the MTU search, so it does not leave in one batch.
+    for burst_count in range(1, 4):
+        os.kill(sender.pid, signal.SIGSTOP)
+        with socket.socket(type=socket.SOCK_DGRAM) as host:
+            for packet in packets:
+                host.sendto(packet, sender.inside)
+        os.kill(sender.pid, signal.SIGCONT)
 
-    wait_until(lambda: read_sent_counts(lab, sender, receiver)[0] >= len(sizes),
-               "all packets are acknowledged")
-    assert read_sent_counts(lab, sender, receiver)[1] == sum(sizes) + len(sizes) * STAMP_SIZE
+        wait_until(lambda: read_sent_counts(lab, sender, receiver)[0] >= burst_count * len(sizes),
+                   "all packets are acknowledged")
+        _, byte_count = read_sent_counts(lab, sender, receiver)
+        assert byte_count == burst_count * (sum(sizes) + len(sizes) * STAMP_SIZE)
 
 
 @pytest.mark.long

@@ -115,6 +115,32 @@ TEST_F(DatagramLimitsTest, StalledPeerPinsFewRetentionBlocks) {
   EXPECT_EQ(resent_count, 1);
 }
 
+struct DelayedClassTest : DatagramLimitsTest,
+                          testing::WithParamInterface<std::tuple<std::pair<int, int>, bool>> {};
+
+TEST_P(DelayedClassTest, LosesNoPacketThatIsDelayedByMoreThanAReplayWindow) {
+  constexpr std::size_t kRoundCount = 20;
+  constexpr std::size_t kBulkCount = ReplayWindow::kSize + 100;
+  const auto [delayed_dscp, bulk_dscp] = std::get<0>(GetParam());
+  alice.tags_in_place = std::get<1>(GetParam());
+  std::size_t delivered_count = 0;
+  std::vector<PortOutput> delayed;
+  for (std::size_t round = 0; round < kRoundCount; ++round) {
+    std::ranges::copy(send_packet(round % 2 == 0 ? 64 : 1500, delayed_dscp),
+                      std::back_inserter(delayed));
+    for (std::size_t index = 0; index < kBulkCount; ++index)
+      deliver_datagrams(send_packet(64, bulk_dscp));
+    delivered_count += deliver_datagrams(delayed);
+    delayed = exchange_acknowledgements();
+  }
+  EXPECT_EQ(delivered_count, kRoundCount);
+  EXPECT_EQ(alice.counters.forwarded_count.get_value(), 1 + kRoundCount * (1 + kBulkCount));
+}
+
+INSTANTIATE_TEST_SUITE_P(Classes, DelayedClassTest,
+                         testing::Combine(testing::Values(std::pair(8, 0), std::pair(0, 46)),
+                                          testing::Bool()));
+
 /// Adds one of the two fragments of a packet. Returns whether that completes it.
 bool add_fragment(Reassembler& reassembler, std::uint32_t sender_id, std::uint32_t packet_index,
                   std::uint8_t fragment_index) {
