@@ -7,6 +7,7 @@
 #include "lab/processes.h"
 #include "lab/provisioning.h"
 #include "lab/resources.h"
+#include "ledger/claims.h"
 #include "registry/enrolment.h"
 
 namespace zanmere {
@@ -26,7 +27,30 @@ AllianceStates read_other_states(const Lab& lab, const Registries& registries,
   if (existing != nullptr && existing->kind == ParticipantKind::kMember) {
     throw InputError("alliance {} has a member {}", parent, existing->name);
   }
+  if (existing == nullptr) validate_new_name(states.at(parent), get_participant_name(alliance));
   return states;
+}
+
+/// Puts the registrations of `plan` on trial that would otherwise enforce addresses of
+/// `unenforced`. A prefix whose protected addresses `root` already enforces cannot be registered on
+/// trial.
+void preserve_stages(DelegationPlan& plan, const RangeSet& unenforced, const AllianceState& root) {
+  const auto needs_trial = [&](const Prefix& prefix) {
+    const RangeSet ranges(prefix);
+    return ranges.overlaps(unenforced) &&
+           (ranges.overlaps(root.stages.unenforced) || !ranges.overlaps(root.protected_ranges));
+  };
+  for (auto& [path, changes] : plan) {
+    for (const Change& change : std::exchange(changes, {})) {
+      for (const bool is_trial : {false, true}) {
+        auto update = std::get<UpdatePrefixes>(change);
+        update.options.is_trial = is_trial;
+        std::erase_if(update.prefixes,
+                      [&](const Prefix& prefix) { return needs_trial(prefix) != is_trial; });
+        if (!update.prefixes.empty()) changes.emplace_back(std::move(update));
+      }
+    }
+  }
 }
 
 Topology read_subtree(const Path& members_file, const std::string& alliance) {
@@ -95,7 +119,11 @@ void attach_alliance(const Path& directory, const std::string& alliance, Duratio
     std::ranges::copy(participant.prefixes, std::back_inserter(prefixes));
   }
   const AllianceStates states = read_other_states(lab, registries, alliance, prefixes);
-  const DelegationPlan plan = plan_delegation(states, alliance, prefixes);
+  const AllianceState& root = states.at(std::string(kRootAlliance));
+  const RangeSet unenforced =
+      child.stages.unenforced & merge_field(child.participants, &Participant::owned);
+  DelegationPlan plan = plan_delegation(states, alliance, prefixes);
+  preserve_stages(plan, unenforced, root);
 
   const std::string parent = get_parent_alliance(alliance);
   const std::string name = get_participant_name(alliance);
@@ -103,13 +131,24 @@ void attach_alliance(const Path& directory, const std::string& alliance, Duratio
     std::vector<RouterDescriptor> borders;
     for (const Router& border : child.participants.front().routers)
       borders.push_back(border.descriptor);
-    registries.submit_changes(parent,
-                              {make_child_admission(name, child.get_descriptor(), borders, {})},
-                              ChangeOutcome::kComplete);
+    // A removed child applies its next grant at once, so that grant must have the prefixes.
+    std::vector<Change>& changes = plan[parent];
+    changes.insert(changes.begin(),
+                   make_child_admission(name, child.get_descriptor(), borders, {}));
   }
   delegate_prefixes(registries, plan, alliance, prefixes);
+  const RangeSet relaxed = (unenforced & root.protected_ranges) - root.stages.unenforced;
+  if (!child.delegation && !relaxed.empty()) {
+    registries.submit_changes(parent, {SetStage{name, relaxed.to_prefixes(), Stage::kTrial}},
+                              ChangeOutcome::kComplete);
+  }
   registries.submit_changes(alliance, {AttachParent{states.at(parent).get_descriptor()}},
                             ChangeOutcome::kComplete);
+  const auto has_attached = [&](const AllianceState& state) {
+    const Participant* participant = state.find_participant(name);
+    return participant != nullptr && participant->admission_revision == 0;
+  };
+  registries.wait_for_state(parent, {}, has_attached, "waits for the child to apply its grant");
 }
 
 }  // namespace zanmere

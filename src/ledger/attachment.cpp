@@ -2,8 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "ledger/claims.h"
 #include "ledger/ownership.h"
+#include "ledger/stages.h"
 #include "ledger/transitions.h"
 
 namespace zanmere {
@@ -13,6 +16,14 @@ std::optional<std::string> describe_attachment_conflict(const AllianceState& sta
                                                         const Participant& child) {
   const Delegation delegation = derive_delegation(parent, child);
   const RangeSet owned = merge_field(state.participants, &Participant::owned);
+  // The first grant replaces the target stages, and so would discard a saved request.
+  for (const auto set : {&StageMap::unenforced, &StageMap::untagged}) {
+    const auto [added, removed] = compute_delta(state.stages.*set, state.target_stages.*set);
+    if (const RangeSet changing = (added | removed) & owned; !changing.empty()) {
+      return fmt::format("the change of stage of {} in alliance {}", describe_ranges(changing),
+                         state.name);
+    }
+  }
   const RangeSet kept = owned & delegation.ranges;
   struct Conflict {
     RangeSet ranges;
@@ -35,6 +46,39 @@ std::optional<std::string> describe_attachment_conflict(const AllianceState& sta
         parent.name, remedy, describe_ranges(ranges), child.name, effect);
   }
   return std::nullopt;
+}
+
+void mark_unattached_child(const Ledger& ledger, const AllianceState& next, Participant& child) {
+  if (next.active_version >= kCorrectedRulesVersion && child.kind == ParticipantKind::kAlliance &&
+      child.admission_revision == 0 && !ledger.children.contains(child.id))
+    child.admission_revision = child.grant_revision = next.version.revision;
+}
+
+bool awaits_granted_stage(const AllianceState& state, const Transition& request) {
+  if (state.active_version < kCorrectedRulesVersion) return false;
+  StageMap requested = state.stages;
+  set_target_stage(requested, state.protected_ranges, request.action,
+                   request.ranges & state.delegation->unsettled);
+  return requested != state.stages;
+}
+
+bool awaits_removal_quarantine(const AllianceState& state, const AllianceState& parent,
+                               const Participant& child) {
+  if (!state.delegation || child.pending.empty()) return false;
+  const RangeSet used = child.pending & state.delegation->ranges;
+  return std::ranges::any_of(parent.quarantines, [&](const Quarantine& quarantine) {
+    return quarantine.previous_owner && quarantine.ranges.overlaps(used) &&
+           parent.find_participant(*quarantine.previous_owner) == nullptr;
+  });
+}
+
+StageMap compute_detached_target(const AllianceState& state) {
+  StageMap target = state.delegation ? state.stages : state.target_stages;
+  for (const Transition& transition : state.transitions) {
+    if (transition.end == TransitionEnd::kAcknowledgement)
+      set_target_stage(target, state.protected_ranges, transition.action, transition.ranges);
+  }
+  return target;
 }
 
 }  // namespace zanmere

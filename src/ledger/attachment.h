@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "alliance/state.h"
+#include "ledger/ledger.h"
 
 namespace zanmere {
 
@@ -13,5 +13,21 @@ namespace zanmere {
 [[nodiscard]] std::optional<std::string> describe_attachment_conflict(const AllianceState& state,
                                                                       const AllianceState& parent,
                                                                       const Participant& child);
+
+/// Sets the `admission_revision` of `child`, a participant of `next`, if it is an alliance that has
+/// not reported to `ledger`.
+void mark_unattached_child(const Ledger& ledger, const AllianceState& next, Participant& child);
+
+/// Returns whether the alliances above are still moving addresses to the stage that `request` asks
+/// for. The child keeps the request until then, because a detachment must not lose it.
+[[nodiscard]] bool awaits_granted_stage(const AllianceState& state, const Transition& request);
+
+/// Returns whether `parent` has removed the alliance of `state` and added it again as `child`, and
+/// the removal still quarantines addresses that it uses. That quarantine ends without the child.
+[[nodiscard]] bool awaits_removal_quarantine(const AllianceState& state,
+                                             const AllianceState& parent, const Participant& child);
+
+/// Returns the target stages of `state` as a root, including its requests to the parent.
+[[nodiscard]] StageMap compute_detached_target(const AllianceState& state);
 
 }  // namespace zanmere

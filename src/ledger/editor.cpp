@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/search.h"
 #include "ledger/additions.h"
+#include "ledger/attachment.h"
 #include "ledger/departed_keys.h"
 #include "ledger/departures.h"
 #include "ledger/prefix_editor.h"
@@ -50,6 +51,7 @@ class Editor {
       add_router(state_.participants.back(), router);
     }
     add_prefixes(ledger_.state, state_, state_.participants.back(), change.prefixes);
+    mark_unattached_child(ledger_, state_, state_.participants.back());
   }
 
   void operator()(const RemoveParticipant& change) {
@@ -170,6 +172,7 @@ class Editor {
     if (change.version > get_own_release().supported_version)
       throw UnsupportedVersionError(describe_unsupported_version(change.version));
     state_.active_version = change.version;
+    for (Participant& child : state_.participants) mark_unattached_child(ledger_, state_, child);
     for (const RevokedKey& revoked : ledger_.revoked_keys) {
       if (revoked.has_left) record_departed_key(revoked.key);
     }
@@ -184,6 +187,10 @@ class Editor {
       throw InputError("alliance {} is attached to {}; detach it first", state_.name,
                        state_.parent->name);
     }
+    // Grants update the descriptor, so the file may name replicas that have been replaced.
+    if (state_.active_version >= kCorrectedRulesVersion && state_.parent &&
+        change.parent.version < state_.parent->version)
+      return;
     state_.parent = change.parent;
   }
 
@@ -200,7 +207,9 @@ class Editor {
           "alliance {} does not answer, and may still list {}; if it is gone for good, add --force",
           state_.parent->name, state_.name);
     }
-    state_.target_stages = state_.stages;
+    state_.target_stages = state_.active_version >= kCorrectedRulesVersion
+                               ? compute_detached_target(state_)
+                               : state_.stages;
     state_.parent.reset();
     state_.delegation.reset();
   }

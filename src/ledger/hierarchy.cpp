@@ -145,9 +145,14 @@ void apply_report(Ledger& ledger, const RecordReport& command) {
   const ChildReport& report = accepted->report;
   const Participant* before = ledger.state.find_participant(command.child);
   ledger.children[command.child] = {report.child_version, report.settled_grant.revision};
-  if (!changes_state(*before, report)) return;
+  // A child that was removed and added again must first replace the grant that it still has.
+  const bool ends_admission = before->admission_revision != 0 &&
+                              (command.report.settled_grant == Version{} ||
+                               report.settled_grant.revision >= before->admission_revision);
+  if (!ends_admission && !changes_state(*before, report)) return;
   AllianceState next = begin_revision(ledger.state);
   Participant& child = next.participants[before - ledger.state.participants.data()];
+  if (ends_admission) child.admission_revision = 0;
   child.replica_keys = report.replica_keys;
   child.reported_exclusions = report.exclusions;
   child.reported_unenforceable = report.unenforceable;

@@ -87,6 +87,7 @@ Ledger create_ledger(const AllianceSpecification& specification) {
   for (Participant& participant : state.participants) {
     participant.owned = participant.owned | std::exchange(participant.pending, {});
     for (Router& router : participant.routers) activate_settled_seed(router, revision, revision);
+    participant.admission_revision = 0;
     if (participant.kind == ParticipantKind::kAlliance)
       ledger.children[participant.id].settled_grant = revision;
   }
@@ -118,12 +119,12 @@ Ledger recover_ledger(Ledger backup, const AllianceState& newest_state, const Re
   const WitnessSet recovered_set{0, list_witnesses(state)};
   state.replicas = replicas;
 
-  // Nothing is known to be confirmed or settled, here or below, and every child may be attached.
+  // Nothing is known to be confirmed or settled, here or in any child that has attached.
   ledger.revocation_revision = state.version.revision;
   for (Participant& participant : state.participants) {
     if (participant.kind != ParticipantKind::kAlliance) continue;
     participant.grant_revision = state.version.revision;
-    ledger.children[participant.id] = {};
+    if (participant.admission_revision == 0) ledger.children[participant.id] = {};
   }
   if (state.delegation)
     ledger.unsettled_grants.push_back({state.delegation->version, state.version.revision});

@@ -2,7 +2,9 @@
 
 #include "alliance/state_limits.h"
 #include "base/error.h"
+#include "ledger/attachment.h"
 #include "ledger/ownership.h"
+#include "ledger/prefix_editor.h"
 #include "ledger/upgrade_guard.h"
 
 namespace zanmere {
@@ -23,7 +25,13 @@ std::map<std::string, std::vector<Prefix>> collect_trial_prefixes(
 void refuse_enforced_trials(const AllianceState& previous, const AllianceState& next,
                             const std::vector<Change>& changes) {
   for (const auto& [name, prefixes] : collect_trial_prefixes(changes)) {
-    const RangeSet enforced = RangeSet(prefixes) - next.stages.unenforced;
+    RangeSet enforced = RangeSet(prefixes) - next.stages.unenforced;
+    // The block of a removed alliance can have members in several stages, each of which stays.
+    if (const Participant* child = next.find_participant(name);
+        child != nullptr && child->kind == ParticipantKind::kAlliance) {
+      const RangeSet kept = previous.orphaned & previous.stages.unenforced;
+      enforced = enforced - RangeSet(kept.select_overlapping(sort_prefixes(prefixes)));
+    }
     const auto select_held = [&](const Participant* holder) {
       return holder == nullptr ? RangeSet()
                                : (enforced & holder->owned) | (enforced & holder->pending);
@@ -38,16 +46,51 @@ void refuse_enforced_trials(const AllianceState& previous, const AllianceState& 
   }
 }
 
+/// Returns a prefix that `changes` register although no network can send from it to another.
+std::optional<Prefix> find_unroutable_prefix(const std::vector<Change>& changes) {
+  static const RangeSet unroutable(std::array{parse_prefix("169.254.0.0/16"),
+                                              parse_prefix("224.0.0.0/4"),
+                                              parse_prefix("fe80::/10"), parse_prefix("ff00::/8")});
+  for (const PrefixUpdateView& update : list_prefix_updates(changes)) {
+    if (update.action != PrefixAction::kAdd || !update.options.refuses_short_prefix) continue;
+    for (const Prefix& prefix : update.prefixes) {
+      if (unroutable.contains(prefix)) return prefix;
+    }
+  }
+  return std::nullopt;
+}
+
+/// Before `kCorrectedRulesVersion`, a detachment discards the requests to the parent.
+bool discards_stage_request(const AllianceState& state, const std::vector<Change>& changes) {
+  const auto is_detachment = [](const Change& change) {
+    return std::holds_alternative<DetachParent>(change);
+  };
+  return state.active_version < kCorrectedRulesVersion &&
+         std::ranges::any_of(changes, is_detachment) &&
+         compute_detached_target(state) != state.stages;
+}
+
 }  // namespace
 
 bool needs_preview(const AllianceState& state, const std::vector<Change>& changes) {
   return (state.active_version < kCorrectedRulesVersion && !list_prefix_updates(changes).empty()) ||
-         !collect_trial_prefixes(changes).empty();
+         !collect_trial_prefixes(changes).empty() || find_unroutable_prefix(changes) ||
+         discards_stage_request(state, changes);
 }
 
 void preview_changes(const Ledger& ledger, const std::vector<Change>& changes,
                      const ChangeContext& context) {
   AllianceState next = edit_state(ledger, changes, context);
+  if (const auto prefix = find_unroutable_prefix(changes)) {
+    throw InputError(
+        "prefix {} is multicast or link-local; if that is intended, register it with `prefix add "
+        "--force`",
+        to_string(*prefix));
+  }
+  if (discards_stage_request(ledger.state, changes)) {
+    throw InputError(
+        "a detachment would discard a saved change of stage; run `alliance activate` first");
+  }
   update_ownership(ledger.state, next);
   validate_growth(ledger.state, next);
   refuse_enforced_trials(ledger.state, next, changes);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/search.h"
+#include "ledger/attachment.h"
 #include "ledger/claims.h"
 #include "ledger/ownership.h"
 #include "ledger/progress.h"
@@ -88,7 +89,8 @@ bool has_quarantine_ended(const Ledger& ledger, const Quarantine& quarantine) {
 bool is_transition_due(const Ledger& ledger, const Transition& transition) {
   const AllianceState& state = ledger.state;
   if (transition.end == TransitionEnd::kAcknowledgement)
-    return !state.delegation || state.delegation->request_version >= transition.version;
+    return !state.delegation || (state.delegation->request_version >= transition.version &&
+                                 !awaits_granted_stage(state, transition));
   if (transition.end == TransitionEnd::kSwitchTime)
     return ledger.settled_revision >= transition.version.revision;
   if (!is_settled_below(ledger, transition.version.revision, transition.participant)) return false;

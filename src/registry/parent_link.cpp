@@ -35,8 +35,11 @@ bool ParentLink::is_connected() const {
 }
 
 bool ParentLink::can_apply_grants() const {
-  return is_connected() && subscription_->get_state() &&
-         subscription_->get_state()->state.active_version <= context_.ledger.state.active_version;
+  if (!is_connected() || !subscription_->get_state()) return false;
+  const AllianceState& parent = subscription_->get_state()->state;
+  const Participant* child = parent.find_child(key_.public_key);
+  return parent.active_version <= context_.ledger.state.active_version &&
+         (child == nullptr || child->admission_revision == 0);
 }
 
 bool ParentLink::has_grants_until(BootTime time) const {
@@ -141,6 +144,8 @@ BootTime ParentLink::propose_grant(BootTime now) {
   if (child == nullptr) return BootTime::max();
 
   const SignedState& parent = *subscription_->get_state();
+  // This grant would take the addresses from the members, and stop their traffic to each other.
+  if (awaits_removal_quarantine(state, parent.state, *child)) return BootTime::max();
   const auto derive_grant = [&] {
     return make_grant(
         state, parent.state,

@@ -31,7 +31,8 @@ class ParentLink {
   /// Returns what the parent's leader has said about this alliance since `time`.
   [[nodiscard]] ParentStatus get_status_since(BootTime time) const;
   [[nodiscard]] bool is_connected() const;
-  /// Returns whether the parent serves this alliance, and has no higher active version.
+  /// Returns whether the parent serves this alliance as an attached child, and has no higher active
+  /// version.
   [[nodiscard]] bool can_apply_grants() const;
   /// Returns why the first grant is not applied (see `describe_attachment_conflict`).
   [[nodiscard]] const std::optional<std::string>& get_attachment_conflict() const {

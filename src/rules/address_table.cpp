@@ -122,6 +122,7 @@ AddressTable::SetMeanings AddressTable::collect_sets(const PublicKey& signing_ke
       if (&participant != own) owners_.push_back({side, &participant});
       if (side == Side::kUpper && state.delegation && participant.kind == ParticipantKind::kEdge)
         edge = index;
+      if (participant.admission_revision != 0) continue;
       const SetKey key = static_cast<SetKey>(participant.id) << 1 | static_cast<SetKey>(side);
       add_set(kOwned, participant.owned, index, key);
       add_set(kSendable, participant.sendable, index, key);
