@@ -78,10 +78,10 @@ void export_descriptor(const RegistrySession& session, const Path& output_file) 
   const AllianceDescriptor& alliance = session.get_descriptor();
   require_replaceable(output_file, "the public file of alliance " + alliance.name,
                       [&] { return read_alliance_file(output_file).id == alliance.id; });
-  const Ledger ledger =
-      session.read_ledger({.address_scope = RangeSet(), .needs_certificate = true}).ledger;
-  write_alliance_file(output_file, verify_chain(ledger.proof.chain, alliance));
-  print_written_file(output_file, ledger.state, session.uses_json());
+  const AllianceDescriptor descriptor = session.read_descriptor();
+  write_alliance_file(output_file, descriptor);
+  print_written_file(output_file, {descriptor.id, descriptor.name, descriptor.version},
+                     session.uses_json());
 }
 
 void define_export(const RegistryGroup& group) {

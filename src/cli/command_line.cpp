@@ -17,7 +17,9 @@ const CLI::App* get_selected_command(const CLI::App* command) {
 
 ExitStatus get_exit_status(const std::exception& error) {
   const auto* command_error = dynamic_cast<const CommandError*>(&error);
-  return command_error != nullptr ? command_error->get_status() : ExitStatus::kRefused;
+  if (command_error != nullptr) return command_error->get_status();
+  // A failed write of the result throws after the command has made its change.
+  return std::ferror(stdout) != 0 ? ExitStatus::kIncomplete : ExitStatus::kRefused;
 }
 
 /// With `--json`, every outcome but a usage error prints one document.
@@ -90,7 +92,7 @@ ExitStatus run_command_line(const std::vector<std::string>& arguments) {
   } catch (const CLI::RuntimeError&) {
     return ExitStatus::kUsageError;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "zanmere: {}\n", error.what());
+    report_progress(fmt::format("zanmere: {}", error.what()));
     return get_exit_status(error);
   }
 }

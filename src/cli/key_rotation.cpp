@@ -13,6 +13,11 @@
 namespace zanmere {
 namespace {
 
+class KeyRefusedError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 /// The router could not read a private key that another user, such as root, had written.
 void require_ownership(const Path& directory) {
   struct stat status {};
@@ -50,6 +55,7 @@ void register_key(const RegistrySession& session, const PublicKey& key) {
   if (router.exchange_key == key) return;
   const ChangeResult result = session.submit_request(
       {format_hex(key), {UpdateRouter{.name = router.name, .exchange_key = key}}});
+  if (result.outcome == ChangeOutcome::kRefused) throw KeyRefusedError(describe_result(result));
   if (result.outcome != ChangeOutcome::kComplete) throw std::runtime_error(describe_result(result));
 }
 
@@ -73,6 +79,16 @@ void complete_rotation(const std::vector<RegistrySession>& sessions, const Path&
   fmt::print("the exchange key is {}; the old private key is deleted\n", format_hex(new_key));
 }
 
+/// A registry repeats its refusal of an idempotency key, so only another exchange key can succeed.
+void resume_rotation(const std::vector<RegistrySession>& sessions, const Path& directory) try {
+  report_progress("resuming an unfinished rotation");
+  complete_rotation(sessions, directory);
+} catch (const KeyRefusedError& error) {
+  report_progress(fmt::format("generating another key, because the last was {}", error.what()));
+  add_exchange_key(directory);
+  complete_rotation(sessions, directory);
+}
+
 }  // namespace
 
 void rotate_exchange_key(const Path& config_file, double timeout_seconds) {
@@ -83,13 +99,10 @@ void rotate_exchange_key(const Path& config_file, double timeout_seconds) {
   // A registry that is unavailable or does not list the router refuses before anything changes.
   for (const RegistrySession& session : sessions) read_own_descriptor(session);
 
-  if (read_identity(directory).exchange_keys.size() == 1) {
-    add_exchange_key(directory);
-  } else {
-    report_progress("resuming an unfinished rotation");
-  }
+  const bool is_unfinished = read_identity(directory).exchange_keys.size() > 1;
+  if (!is_unfinished) add_exchange_key(directory);
   try {
-    complete_rotation(sessions, directory);
+    is_unfinished ? resume_rotation(sessions, directory) : complete_rotation(sessions, directory);
   } catch (const CommandError&) {
     throw;
   } catch (const std::runtime_error& error) {

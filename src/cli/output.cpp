@@ -80,6 +80,9 @@ std::string format_time(std::chrono::sys_seconds time) {
   return fmt::format("{:%FT%TZ}", fmt::gmtime(time.time_since_epoch().count()));
 }
 
-void report_progress(std::string_view message) { fmt::print(stderr, "{}\n", message); }
+void report_progress(std::string_view message) {
+  const std::string line = fmt::format("{}\n", message);
+  std::fwrite(line.data(), 1, line.size(), stderr);
+}
 
 }  // namespace zanmere

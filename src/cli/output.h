@@ -41,7 +41,7 @@ void print_records(const std::string& name, Json records, std::uint64_t revision
 /// Returns `time` in the UTC form of ISO 8601.
 [[nodiscard]] std::string format_time(std::chrono::sys_seconds time);
 
-/// Prints one line to standard error.
+/// Prints one line to standard error. A failed write is ignored, so it changes no exit status.
 void report_progress(std::string_view message);
 
 }  // namespace zanmere

@@ -47,6 +47,9 @@ class RegistrySession {
   [[nodiscard]] Duration get_remaining_time() const;
 
   [[nodiscard]] LedgerReply read_ledger(const LedgerRequest& request = {}) const;
+  [[nodiscard]] AllianceDescriptor read_descriptor() const {
+    return client_.read_descriptor(get_remaining_time());
+  }
   /// Each page has the whole timeout. The session must outlive the result.
   [[nodiscard]] AuditReader open_audit_chain(const AuditHead& head,
                                              std::uint64_t first_index) const;

@@ -4,6 +4,7 @@
 
 #include "config/members_file.h"
 #include "config/toml.h"
+#include "tag/key_validation.h"
 
 namespace zanmere {
 namespace {
@@ -23,6 +24,13 @@ Array read_hex(const TomlReader& table, std::string_view key) {
   });
 }
 
+PublicKey read_public_signing_key(const TomlReader& table, std::string_view key = "signing_key") {
+  const auto signing_key = read_hex<PublicKey>(table, key);
+  if (has_small_order(signing_key))
+    table.reject_value(key, "the key is a point of small order, for which anyone can sign");
+  return signing_key;
+}
+
 /// An alliance's name can be a path, such as "/t0/r1".
 std::string parse_alliance_name(const std::string& text) {
   std::ignore = parse_alliance_path(text);
@@ -32,7 +40,7 @@ std::string parse_alliance_name(const std::string& text) {
 PublicKey read_key_file(const Path& path, std::string_view format) {
   PublicKey key{};
   read_toml_file(path, format,
-                 [&](const TomlReader& root) { key = read_hex<PublicKey>(root, "signing_key"); });
+                 [&](const TomlReader& root) { key = read_public_signing_key(root); });
   return key;
 }
 
@@ -44,8 +52,7 @@ void write_key_file(const Path& path, std::string_view format, const PublicKey& 
 }
 
 ServerAddress read_server(const TomlReader& table) {
-  return {read_hex<PublicKey>(table, "signing_key"),
-          table.parse_string("control", parse_public_endpoint)};
+  return {read_public_signing_key(table), table.parse_string("control", parse_public_endpoint)};
 }
 
 void write_server(TomlWriter& writer, const ServerAddress& server) {
@@ -90,7 +97,7 @@ AllianceDescriptor read_alliance_file(const Path& path) {
     alliance.version.incarnation = root.get_integer("incarnation", 0, UINT32_MAX);
     alliance.version.revision = root.get_integer("revision", 0, INT64_MAX);
     if (root.contains("recovery_key"))
-      alliance.recovery_key = read_hex<PublicKey>(root, "recovery_key");
+      alliance.recovery_key = read_public_signing_key(root, "recovery_key");
     if (root.contains("state_digest"))
       alliance.state_digest = read_hex<Digest>(root, "state_digest");
     alliance.replicas = read_replicas(root);
@@ -118,7 +125,7 @@ RouterDescriptor read_router_file(const Path& path) {
   RouterDescriptor router;
   read_toml_file(path, kRouterFormat, [&](const TomlReader& root) {
     router.name = root.parse_string("name", parse_name);
-    router.signing_key = read_hex<PublicKey>(root, "signing_key");
+    router.signing_key = read_public_signing_key(root);
     router.exchange_key = read_hex<PublicKey>(root, "exchange_key");
     router.outside = root.parse_string("outside", parse_public_endpoint);
     if (root.contains("control"))

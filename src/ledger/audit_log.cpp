@@ -36,6 +36,14 @@ Bytes extend_audit_chain(AuditHead& head, AuditEntry entry) {
   return record;
 }
 
+void verify_audit_record(ByteView record, const Digest& audit_key, const Digest& previous_digest) {
+  const auto decoded = decode_value<AuditRecord>(kAuditFormatVersion, record);
+  if (decoded.previous_digest != previous_digest ||
+      compute_audit_key(decoded.entry.actor_key, decoded.entry.idempotency_key) != audit_key)
+    throw InputError("the audit record of revision {} has a wrong key or predecessor",
+                     decoded.entry.revision);
+}
+
 std::uint64_t find_audit_start(const Ledger& ledger, Revision revision) {
   // Each entry has a revision of its own.
   const Revision end_revision = ledger.state.version.revision + 1;

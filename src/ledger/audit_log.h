@@ -35,6 +35,9 @@ using AuditLookup = std::function<std::optional<Bytes>(const Digest& audit_key)>
 /// Returns the encoded record that follows `head`, and advances `head` to it.
 [[nodiscard]] Bytes extend_audit_chain(AuditHead& head, AuditEntry entry);
 
+/// Throws `InputError` unless the encoded `record` has `audit_key` and follows `previous_digest`.
+void verify_audit_record(ByteView record, const Digest& audit_key, const Digest& previous_digest);
+
 /// Returns an index in the chain before which every entry has a revision below `revision`.
 [[nodiscard]] std::uint64_t find_audit_start(const Ledger& ledger, Revision revision);
 

@@ -18,8 +18,6 @@
 namespace zanmere {
 namespace {
 
-constexpr std::size_t kMaxParticipantCount = 10'000;
-
 /// Makes one change of each type to the next revision.
 class Editor {
  public:

@@ -1,6 +1,7 @@
 #include "platform/tls_context.h"
 
 #include "base/error.h"
+#include "tag/key_validation.h"
 
 namespace zanmere {
 namespace {
@@ -60,7 +61,7 @@ std::optional<PublicKey> get_peer_key(const SSL& session) {
   PublicKey raw_key{};
   std::size_t size = raw_key.size();
   if (key == nullptr || EVP_PKEY_get_id(key) != EVP_PKEY_ED25519 ||
-      EVP_PKEY_get_raw_public_key(key, raw_key.data(), &size) != 1) {
+      EVP_PKEY_get_raw_public_key(key, raw_key.data(), &size) != 1 || has_small_order(raw_key)) {
     return std::nullopt;
   }
   return raw_key;

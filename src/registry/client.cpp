@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(400);
+/// Exceeds the duration of an election.
+constexpr Duration kLeaderTimeout = std::chrono::seconds(5);
 
 struct Candidate {
   ServerAddress address;
@@ -20,21 +22,27 @@ struct Candidate {
   /// When to send the request again; `BootTime::max()` while the replica has it.
   BootTime retry_time = BootTime::min();
   Duration retry_delay = kMinRetryDelay;
-  bool has_accepted_key = false;
+  /// Whether the last message to the replica was the request, and not the probe.
+  bool has_request = false;
   std::string last_answer = "no answer";
 };
 
 enum class CallOutcome : std::uint8_t {
   kAnswered,
   kDenied,
-  /// The leader knew the key and no longer does, possibly because of the request itself.
-  kRevoked,
   kTimedOut,
 };
 
-/// Sends one request to every replica at once, and again to each that cannot serve it. Only a
-/// leader acts on a request, so a dead or paused replica costs no time and needs no failure
-/// detector.
+bool has_changes(const Message& request) {
+  const auto* read = std::get_if<LedgerRequest>(&request);
+  return read == nullptr || !read->previewed_changes.empty();
+}
+
+/// Asks every replica at once, and again each that cannot serve the request. Only a leader answers,
+/// so a dead or paused replica costs no time and needs no failure detector.
+///
+/// A request with changes goes only to a replica that has answered a probe as the leader. It can be
+/// large, and a denial proves that nothing has changed only if no copy of it has been sent.
 class Call final : private ControlNode {
  public:
   /// Takes a leader's reply and returns whether the call is finished.
@@ -45,6 +53,8 @@ class Call final : private ControlNode {
       : transport_(make_tls_transport(loop_, key)),
         request_(encode_message(request)),
         handle_reply_(std::move(handle_reply)) {
+    if (has_changes(request))
+      probe_ = encode_message(LedgerRequest{.address_scope = RangeSet(), .is_probe = true});
     if (request_.size() > kMaxMessageSize) {
       throw InputError("the request has {} bytes, and the limit is {}", request_.size(),
                        kMaxMessageSize);
@@ -58,6 +68,8 @@ class Call final : private ControlNode {
     loop_.run();
     return *outcome_;
   }
+
+  [[nodiscard]] std::size_t get_copy_count() const { return copy_count_; }
 
   [[nodiscard]] std::string describe_timeout() const {
     const auto answers = transform_elements(candidates_, [](const Candidate& candidate) {
@@ -76,20 +88,19 @@ class Call final : private ControlNode {
     if (const auto* denial = std::get_if<AccessDenied>(&*message)) {
       return handle_denial(candidate, *denial, now);
     }
-    candidate.has_accepted_key = true;
     if (const auto* redirect = std::get_if<Redirect>(&*message)) {
       schedule_retry(candidate, redirect->reason.empty() ? "not the leader" : redirect->reason,
                      now);
       if (redirect->leader) add_candidate(*redirect->leader);
+    } else if (!candidate.has_request) {
+      if (std::holds_alternative<LedgerReply>(*message)) send_request(candidate);
     } else if (handle_reply_(*message)) {
       finish(CallOutcome::kAnswered);
     }
   }
 
   void handle_denial(Candidate& candidate, const AccessDenied& denial, Instant now) {
-    if (denial.is_leader) {
-      return finish(candidate.has_accepted_key ? CallOutcome::kRevoked : CallOutcome::kDenied);
-    }
+    if (denial.is_leader) return finish(CallOutcome::kDenied);
     transport_->close(*std::exchange(candidate.connection, std::nullopt));
     schedule_retry(candidate, "access denied", now);
   }
@@ -104,10 +115,17 @@ class Call final : private ControlNode {
     for (Candidate& candidate : candidates_) {
       if (now.boot < candidate.retry_time) continue;
       if (!candidate.connection) candidate.connection = transport_->connect(candidate.address);
-      transport_->send(*candidate.connection, request_);
+      candidate.has_request = false;
+      probe_ ? transport_->send(*candidate.connection, *probe_) : send_request(candidate);
       candidate.retry_time = BootTime::max();
     }
     return std::ranges::min_element(candidates_, {}, &Candidate::retry_time)->retry_time;
+  }
+
+  void send_request(Candidate& candidate) {
+    transport_->send(*candidate.connection, request_);
+    candidate.has_request = true;
+    ++copy_count_;
   }
 
   void add_candidate(const ServerAddress& address) {
@@ -130,6 +148,8 @@ class Call final : private ControlNode {
   EventLoop loop_;
   std::unique_ptr<TlsTransport> transport_;
   Bytes request_;
+  std::optional<Bytes> probe_;
+  std::size_t copy_count_ = 0;
   ReplyHandler handle_reply_;
   std::vector<Candidate> candidates_;
   std::optional<CallOutcome> outcome_;
@@ -140,9 +160,16 @@ std::string describe_denial(const AllianceDescriptor& alliance, const SigningKey
                      format_hex(key.public_key));
 }
 
-/// Updates `result` and returns whether it is final.
-bool apply_reply(const ChangeReply& reply, const RegistryClient::ProgressHandler& report_progress,
-                 ChangeResult& result) {
+/// Throws unless a read has been answered.
+void require_answer(const Call& call, CallOutcome outcome, const AllianceDescriptor& alliance,
+                    const SigningKey& key) {
+  if (outcome == CallOutcome::kTimedOut) throw RegistryUnavailableError(call.describe_timeout());
+  if (outcome == CallOutcome::kDenied) throw InputError("{}", describe_denial(alliance, key));
+}
+
+/// Updates `result` and returns whether it is final. The request has been sent `copy_count` times.
+bool apply_reply(const ChangeReply& reply, std::size_t copy_count,
+                 const RegistryClient::ProgressHandler& report_progress, ChangeResult& result) {
   const bool was_saved = result.outcome == ChangeOutcome::kSaved;
   switch (reply.status) {
     case ChangeStatus::kComplete:
@@ -150,7 +177,9 @@ bool apply_reply(const ChangeReply& reply, const RegistryClient::ProgressHandler
       return true;
     case ChangeStatus::kRefused:
       // The refusal of a retry does not undo the request that was saved.
-      if (!was_saved) result = {ChangeOutcome::kRefused, 0, reply.detail};
+      if (was_saved) return true;
+      result.detail = reply.detail;
+      if (!reply.is_unrecorded || copy_count == 1) result.outcome = ChangeOutcome::kRefused;
       return true;
     case ChangeStatus::kThrottled:
       if (!was_saved) result.detail = reply.detail;
@@ -175,12 +204,12 @@ ChangeResult RegistryClient::submit_change(const ChangeRequest& request, Duratio
   const Message signed_request = sign_request(request, alliance_.id, read_clocks().wall, key_);
   Call call(alliance_.replicas, key_, signed_request, [&](const Message& message) {
     const auto* reply = std::get_if<ChangeReply>(&message);
-    return reply != nullptr && apply_reply(*reply, report_progress, result);
+    return reply != nullptr && apply_reply(*reply, call.get_copy_count(), report_progress, result);
   });
   const CallOutcome outcome = call.run(timeout);
   if (outcome == CallOutcome::kAnswered || result.outcome != ChangeOutcome::kUnknown) return result;
   if (outcome == CallOutcome::kTimedOut) return {.detail = call.describe_timeout()};
-  return {outcome == CallOutcome::kDenied ? ChangeOutcome::kRefused : ChangeOutcome::kUnknown, 0,
+  return {call.get_copy_count() == 0 ? ChangeOutcome::kRefused : ChangeOutcome::kUnknown, 0,
           describe_denial(alliance_, key_)};
 }
 
@@ -191,10 +220,27 @@ LedgerReply RegistryClient::read_ledger(const LedgerRequest& request, Duration t
     if (reply != nullptr) result = std::move(*reply);
     return reply != nullptr;
   });
-  const CallOutcome outcome = call.run(timeout);
-  if (outcome == CallOutcome::kAnswered) return result;
-  if (outcome == CallOutcome::kTimedOut) throw RegistryUnavailableError(call.describe_timeout());
-  throw InputError("{}", describe_denial(alliance_, key_));
+  require_answer(call, call.run(timeout), alliance_, key_);
+  return result;
+}
+
+AllianceDescriptor RegistryClient::read_descriptor(Duration timeout) const {
+  const BootTime leader_deadline = read_boot_clock() + std::min(kLeaderTimeout, timeout / 2);
+  AllianceDescriptor descriptor = alliance_;
+  std::optional<CertificateChain> leader_chain;
+  const LedgerRequest request{.address_scope = RangeSet(), .needs_certificate = true};
+  Call call(alliance_.replicas, key_, request, [&](const Message& message) {
+    if (const auto* hello = std::get_if<ReplicaHello>(&message)) {
+      validate_chain(hello->chain.successions, hello->chain.newest);
+      follow_successions(descriptor, hello->chain.successions);
+      return descriptor.replicas != alliance_.replicas && read_boot_clock() >= leader_deadline;
+    }
+    if (const auto* reply = std::get_if<LedgerReply>(&message))
+      leader_chain = reply->ledger.proof.chain;
+    return leader_chain.has_value();
+  });
+  require_answer(call, call.run(timeout), alliance_, key_);
+  return leader_chain ? verify_chain(*leader_chain, alliance_) : descriptor;
 }
 
 std::string generate_idempotency_key() {

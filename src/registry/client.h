@@ -39,13 +39,18 @@ class RegistryClient {
   RegistryClient(AllianceDescriptor alliance, const SigningKey& key);
 
   /// Every retry carries `request.idempotency_key`, so the change is applied at most once.
-  /// A key that the leader does not know gives `kRefused`.
+  /// A key that the leader does not know gives `kRefused`, unless the request has been sent.
   [[nodiscard]] ChangeResult submit_change(const ChangeRequest& request, Duration timeout,
                                            const ProgressHandler& report_progress = {}) const;
 
   /// Reads linearizably. Throws `InputError` if the leader does not know the key, and
   /// `RegistryUnavailableError` after `timeout`.
   [[nodiscard]] LedgerReply read_ledger(const LedgerRequest& request, Duration timeout) const;
+
+  /// Returns the newest certified descriptor, and throws like `read_ledger`. A registry can lack a
+  /// leader until a new replica starts with that descriptor. So after some seconds without one,
+  /// any replica's certificate of a replacement suffices.
+  [[nodiscard]] AllianceDescriptor read_descriptor(Duration timeout) const;
 
  private:
   AllianceDescriptor alliance_;

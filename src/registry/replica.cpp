@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/search.h"
 #include "ledger/departed_keys.h"
+#include "ledger/witness_sets.h"
 #include "registry/consensus/archive.h"
 
 namespace zanmere {
@@ -47,29 +48,33 @@ Replica::Replica(const AllianceDescriptor& descriptor, const SigningKey& key, Lo
       watches_(context_),
       reports_(context_),
       requests_(
-          context_, parent_, probe_, usage_, [this] { return list_watchers(); }, random_seed),
+          context_, parent_, probe_, usage_, mesh_, [this] { return list_watchers(); },
+          random_seed),
       transitions_(context_),
       clients_(transport) {
   context_.versions.releases[own_key_] = get_own_release();
 }
 
 void Replica::handle_accept(ConnectionId connection, const PublicKey& key, Instant now) {
-  if (!get_retirement_reason().empty()) return context_.transport.close(connection);
+  if (!get_retirement_reason().empty()) {
+    // A peer that has restarted may not have stored the replacement, and waits for this replica.
+    if (find_replica_slot(certifier_.get_trusted().replicas, key)) send_successions(connection);
+    return context_.transport.close(connection);
+  }
   if (!mesh_.handle_accept(connection, key)) accept_client(connection, key, now);
 }
 
 void Replica::accept_client(ConnectionId connection, const PublicKey& key, Instant now) {
   const auto role = context_.find_role(key);
-  if (!role && !find_revocation(key)) {
-    context_.send_message(connection, AccessDenied{context_.is_leader});
-    return context_.transport.close(connection);
-  }
   if (role) {
     context_.transport.admit(connection, role == ClientRole::kAdministrator
                                              ? kAdministratorKeyLimits
                                              : kClientKeyLimits);
   }
-  clients_.insert(connection, key, now.boot).role = role;
+  Client& client = clients_.insert(connection, key, now.boot);
+  client.role = role;
+  client.is_unknown = !role && !find_revocation(key);
+  if (client.is_unknown && !deny_access(connection, client)) clients_.close(connection);
 }
 
 void Replica::handle_message(ConnectionId connection, ByteView message, Instant now) {
@@ -78,7 +83,7 @@ void Replica::handle_message(ConnectionId connection, ByteView message, Instant 
       parent_.handle_message(connection, message, now.boot))
     return;
   Client* client = clients_.find(connection);
-  if (client == nullptr) return;
+  if (client == nullptr || client->is_unknown) return;
   try {
     dispatch_message(connection, *client, message, now);
   } catch (const InputError&) {
@@ -145,7 +150,7 @@ BootTime Replica::poll(Instant now) {
 }
 
 BootTime Replica::poll_services(Instant now) {
-  BootTime deadline = mesh_.poll(now.boot);
+  BootTime deadline = mesh_.poll(now);
   consensus_.poll(now.boot);
   update_certificates();
   update_roles();
@@ -230,8 +235,9 @@ void Replica::update_leadership() {
 }
 
 bool Replica::serve_client(ConnectionId connection, Client& client, Instant now) {
-  // An administrator that has revoked its own key still gets the outcome.
+  if (client.is_unknown || client.denial_read_id) return deny_access(connection, client);
   const bool has_request = requests_.serve_session(connection, client.key, client.request, now);
+  if (has_request) client.last_activity_time = now.boot;
   if (client.role) {
     // The router has been added again, and its messages in between were ignored.
     if (client.is_revocation_sent) return false;
@@ -240,7 +246,6 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
       context_.send_message(connection, VersionRefusal{.active_version = version});
       return false;
     }
-    if (has_request) client.last_activity_time = now.boot;
     if (client.is_on_standby) return true;
     watches_.serve_session(connection, client.key, *client.role, client.watch, now);
     if (client.role == ClientRole::kChildReplica) {
@@ -251,14 +256,33 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
   }
   if (const auto revocation =
           client.is_revocation_sent ? std::nullopt : find_revocation(client.key)) {
+    // A confirmation can need this witness, so it must find a leader that was appointed later.
+    if (is_listed_witness(context_.ledger, client.key)) send_successions(connection);
     context_.send_message(connection, *revocation);
     client.is_revocation_sent = true;
   }
   if (client.is_revocation_sent &&
       watches_.serve_revoked_session(connection, client.key, client.watch))
     return true;
-  context_.send_message(connection, AccessDenied{context_.is_leader});
+  // An administrator that has revoked its own key still gets the outcome.
+  return has_request || deny_access(connection, client);
+}
+
+bool Replica::deny_access(ConnectionId connection, Client& client) {
+  // A leader's denial is final, and a deposed leader may not know of the key's addition.
+  const bool is_final = context_.is_leader && !client.role;
+  if (is_final && !client.denial_read_id) client.denial_read_id = consensus_.request_read();
+  if (is_final && client.denial_read_id > context_.completed_read_id) return true;
+  context_.send_message(connection, AccessDenied{is_final});
   return false;
+}
+
+void Replica::send_successions(ConnectionId connection) {
+  const Successions& successions = certifier_.get_chain().successions;
+  if (successions.empty()) return;
+  context_.send_message(connection, ReplicaHello{.alliance = certifier_.get_trusted().id,
+                                                 .chain = {successions, successions.back()},
+                                                 .release = get_own_release()});
 }
 
 std::optional<Revocation> Replica::find_revocation(const PublicKey& key) const {
@@ -369,8 +393,14 @@ bool Replica::is_snapshot_usable() const {
   return context_.is_certified(context_.ledger.state.version.revision);
 }
 
-Bytes Replica::import_snapshot(ByteView snapshot) {
+void Replica::verify_record(const ArchiveRecord& record, const ArchiveEnd& end) const {
+  verify_audit_record(record.value, record.key, end.digest);
+}
+
+Bytes Replica::import_snapshot(ByteView snapshot, const ArchiveEnd& end) {
   Ledger ledger = decode_ledger(snapshot);
+  if (ledger.audit_head.record_count != end.record_count || ledger.audit_head.digest != end.digest)
+    throw InputError("the snapshot's audit head does not match audit record {}", end.record_count);
   validate_chain(ledger.proof.chain.successions, ledger.proof.chain.newest);
   ledger.proof.trusted = certifier_.get_trusted();
   ledger.proof.is_unverified = true;

@@ -50,7 +50,11 @@ class Replica final : public ControlNode, private ConsensusHost {
   struct Session {
     /// Absent once the key is no longer registered.
     std::optional<ClientRole> role;
+    /// The key was neither registered nor revoked when it connected, so its messages are ignored.
+    bool is_unknown = false;
     bool is_revocation_sent = false;
+    /// The read that precedes a leader's `AccessDenied`.
+    std::optional<std::uint64_t> denial_read_id;
     WatchSession watch;
     RequestSession request;
     ReachabilityProbe::Session probe = 0;
@@ -69,11 +73,15 @@ class Replica final : public ControlNode, private ConsensusHost {
   };
 
   void send_to_replica(std::size_t slot, Bytes message) override;
+  [[nodiscard]] bool is_sending_to_replica(std::size_t slot) const override {
+    return mesh_.is_sending_to_replica(slot);
+  }
   void apply_command(ByteView command, Archive& archive) override;
   [[nodiscard]] bool may_lead() const override { return !certifier_.is_contradicted(); }
   Bytes save_snapshot() override;
   [[nodiscard]] bool is_snapshot_usable() const override;
-  Bytes import_snapshot(ByteView snapshot) override;
+  void verify_record(const ArchiveRecord& record, const ArchiveEnd& end) const override;
+  Bytes import_snapshot(ByteView snapshot, const ArchiveEnd& end) override;
   void restore_snapshot(ByteView snapshot) override;
   void complete_reads(std::uint64_t read_id) override;
 
@@ -88,8 +96,11 @@ class Replica final : public ControlNode, private ConsensusHost {
   BootTime propose_certificates(BootTime now);
   void update_roles();
   void update_leadership();
-  /// Returns false if the connection is to be closed.
+  /// These return false if the connection is to be closed.
   bool serve_client(ConnectionId connection, Client& client, Instant now);
+  bool deny_access(ConnectionId connection, Client& client);
+  /// Tells a node that gets no state which replicas have been replaced, if any.
+  void send_successions(ConnectionId connection);
 
   PublicKey own_key_;
   std::size_t slot_;

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kHelloInterval = 2s;
+constexpr std::size_t kLargeMessageSize = std::size_t{64} << 10;
 
 }  // namespace
 
@@ -66,6 +67,7 @@ bool ReplicaMesh::handle_message(ConnectionId connection, ByteView bytes, BootTi
       handle_hello(*peer, connection, *hello, now);
     } else if (const auto* endorsement = std::get_if<Endorsement>(&message)) {
       certifier_.handle_endorsement(peer - peers_.data(), endorsement->certificate);
+      peer->endorsement_time = now;
     } else if (!std::holds_alternative<ConsensusMessage>(message)) {
       handle_close(connection, now);
     } else if (peer->incarnation == descriptor_.version.incarnation &&
@@ -88,6 +90,7 @@ void ReplicaMesh::handle_hello(Peer& peer, ConnectionId connection, const Replic
     peer.incarnation = hello.incarnation;
     peer.supported_version = hello.release.supported_version;
     context_.versions.releases[descriptor_.replicas[&peer - peers_.data()].key] = hello.release;
+    if (hello.time) clocks_.record_time(&peer - peers_.data(), {now, *hello.time});
     send_hello(connection);
   } else {
     peer.last_reply_time = now;
@@ -109,24 +112,55 @@ void ReplicaMesh::send_to_replica(std::size_t slot, Bytes payload) {
   if (connection) context_.send_message(*connection, ConsensusMessage{std::move(payload)});
 }
 
-BootTime ReplicaMesh::poll(BootTime now) {
+bool ReplicaMesh::is_sending_to_replica(std::size_t slot) const {
+  const auto& connection = peers_[slot].outgoing;
+  return connection && context_.transport.get_pending_output_size(*connection) > kLargeMessageSize;
+}
+
+std::optional<std::size_t> ReplicaMesh::find_missing_signer(const std::vector<Change>& changes,
+                                                            BootTime now) const {
+  for (const Change& change : changes) {
+    const auto* replacement = std::get_if<ReplaceReplica>(&change);
+    if (replacement == nullptr || find_replica_slot(descriptor_.replicas, replacement->address.key))
+      continue;
+    for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
+      const bool is_signing =
+          peers_[slot].incoming && peers_[slot].endorsement_time > now - 2 * kHelloInterval;
+      if (slot != own_slot_ && slot != replacement->slot && !is_signing) return slot;
+    }
+  }
+  return std::nullopt;
+}
+
+BootTime ReplicaMesh::poll(Instant now) {
   BootTime deadline = BootTime::max();
   for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
     if (slot == own_slot_) continue;
+    report_partial_message(slot, now.boot);
     Peer& peer = peers_[slot];
-    if (now >= peer.next_hello_time) {
-      if (!peer.outgoing || now >= peer.last_reply_time + kUnresponsiveTimeout) {
+    if (now.boot >= peer.next_hello_time) {
+      // The last hellos wait behind that message. The transport fails a connection that stalls.
+      if (is_sending_to_replica(slot)) peer.last_reply_time = now.boot;
+      if (!peer.outgoing || now.boot >= peer.last_reply_time + kUnresponsiveTimeout) {
         close_connection(peer.outgoing);
         peer.outgoing = context_.transport.connect(descriptor_.replicas[slot]);
-        peer.last_reply_time = now;
+        peer.last_reply_time = now.boot;
       }
-      send_hello(*peer.outgoing);
+      send_hello(*peer.outgoing, now.wall);
       send_endorsement(peer);
-      peer.next_hello_time = now + kHelloInterval;
+      peer.next_hello_time = now.boot + kHelloInterval;
     }
     deadline = std::min(deadline, peer.next_hello_time);
   }
   return deadline;
+}
+
+void ReplicaMesh::report_partial_message(std::size_t slot, BootTime now) {
+  Peer& peer = peers_[slot];
+  const std::size_t size =
+      peer.incoming ? context_.transport.get_pending_input_size(*peer.incoming) : 0;
+  if (std::exchange(peer.pending_input_size, size) != size && size > 0)
+    context_.consensus.handle_partial_message(slot, now);
 }
 
 void ReplicaMesh::close_connections() {
@@ -141,11 +175,12 @@ ReplicaMesh::Peer* ReplicaMesh::find_peer(ConnectionId connection) {
   return peer != nullptr ? peer : find_by(peers_, &Peer::incoming, connection);
 }
 
-void ReplicaMesh::send_hello(ConnectionId connection) {
+void ReplicaMesh::send_hello(ConnectionId connection, std::optional<WallTime> time) {
   context_.send_message(connection, ReplicaHello{.alliance = descriptor_.id,
                                                  .incarnation = descriptor_.version.incarnation,
                                                  .chain = certifier_.get_chain(),
-                                                 .release = get_own_release()});
+                                                 .release = get_own_release(),
+                                                 .time = time});
 }
 
 void ReplicaMesh::send_endorsement(const Peer& peer) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "registry/replica_clocks.h"
 #include "registry/replica_context.h"
 
 namespace zanmere {
@@ -15,6 +16,7 @@ class ReplicaMesh {
   ReplicaMesh(Certifier& certifier, std::size_t own_slot, ReplicaContext& context);
 
   [[nodiscard]] const AllianceDescriptor& get_descriptor() const { return descriptor_; }
+  [[nodiscard]] const ReplicaClocks& get_clocks() const { return clocks_; }
   /// Sends the certifier's newest signature, and then switches to the replicas that it trusts.
   void follow_certifier();
 
@@ -25,7 +27,13 @@ class ReplicaMesh {
 
   /// Drops `payload` while there is no connection.
   void send_to_replica(std::size_t slot, Bytes payload);
-  BootTime poll(BootTime now);
+  /// Returns whether a large message to `slot` is still in transit.
+  [[nodiscard]] bool is_sending_to_replica(std::size_t slot) const;
+  /// No state is certified after a replacement until both remaining replicas sign. Returns the slot
+  /// of one that a replacement among `changes` needs, and that has sent no signature recently.
+  [[nodiscard]] std::optional<std::size_t> find_missing_signer(const std::vector<Change>& changes,
+                                                               BootTime now) const;
+  BootTime poll(Instant now);
   void close_connections();
 
  private:
@@ -40,17 +48,22 @@ class ReplicaMesh {
     /// When to connect or, if connected, to send the next hello.
     BootTime next_hello_time = BootTime::min();
     BootTime last_reply_time;
+    BootTime endorsement_time = BootTime::min();
+    /// The bytes of an incomplete message on `incoming`, as of the last poll.
+    std::size_t pending_input_size = 0;
   };
 
   [[nodiscard]] Peer* find_peer(ConnectionId connection);
   void handle_hello(Peer& peer, ConnectionId connection, const ReplicaHello& hello, BootTime now);
-  void send_hello(ConnectionId connection);
+  void report_partial_message(std::size_t slot, BootTime now);
+  void send_hello(ConnectionId connection, std::optional<WallTime> time = std::nullopt);
   void send_endorsement(const Peer& peer);
   void close_connection(std::optional<ConnectionId>& connection);
 
   Certifier& certifier_;
   AllianceDescriptor descriptor_;
   Version endorsed_version_;
+  ReplicaClocks clocks_;
   std::size_t own_slot_;
   ReplicaContext& context_;
   std::array<Peer, kReplicaCount> peers_;

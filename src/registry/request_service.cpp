@@ -1,12 +1,14 @@
 #include "registry/request_service.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/error.h"
 #include "base/search.h"
 #include "ledger/additions.h"
 #include "ledger/ownership.h"
 #include "ledger/preview.h"
+#include "ledger/removal_limits.h"
 #include "registry/consensus/archive.h"
 
 namespace zanmere {
@@ -65,6 +67,30 @@ bool has_change(const ChangeRequest& request) {
   });
 }
 
+/// Returns the siblings of each router that `request` drains and, for a witness server, the others.
+std::vector<const Router*> list_drain_dependencies(const AllianceState& state,
+                                                   const ChangeRequest& request) {
+  std::set<std::string_view> names;
+  for (const Change& change : request.changes) {
+    const auto* update = std::get_if<UpdateRouter>(&change);
+    if (update != nullptr && update->is_drained.value_or(false)) names.insert(update->name);
+  }
+  if (names.empty()) return {};
+  const auto is_drained = [&](const Router* router) {
+    return names.contains(router->descriptor.name);
+  };
+  std::vector<const Router*> dependencies;
+  const auto add_group = [&](const std::vector<const Router*>& routers) {
+    if (std::ranges::any_of(routers, is_drained))
+      std::ranges::remove_copy_if(routers, std::back_inserter(dependencies), is_drained);
+  };
+  add_group(state.list_witness_servers());
+  for (const Participant& participant : state.participants)
+    add_group(
+        transform_elements(participant.routers, [](const Router& router) { return &router; }));
+  return dependencies;
+}
+
 std::optional<RequestSession::Question> find_question(const AllianceState& state,
                                                       const ChangeRequest& request) {
   using enum RequestSession::Question;
@@ -85,7 +111,13 @@ bool RequestService::handle_message(ConnectionId connection, const PublicKey& cl
   if (change == nullptr && read == nullptr) return false;
   if (!std::holds_alternative<std::monostate>(session.phase))
     throw InputError("a request is already in progress");
-  if (!context_.is_leader || (change != nullptr && context_.has_lost_history)) {
+  if (!context_.is_leader || (change != nullptr && context_.has_lost_history) ||
+      (read != nullptr && !context_.certifier.is_verified())) {
+    // See `RegistryClient::read_descriptor`.
+    if (read != nullptr && read->needs_certificate) {
+      context_.send_message(connection, ReplicaHello{.chain = context_.certifier.get_chain(),
+                                                     .release = get_own_release()});
+    }
     context_.send_message(connection, context_.redirect);
   } else if (change != nullptr) {
     start_change(connection, client_key, session, std::move(*change), now);
@@ -98,7 +130,8 @@ bool RequestService::handle_message(ConnectionId connection, const PublicKey& cl
 void RequestService::start_read(ConnectionId connection, const PublicKey& client_key,
                                 RequestSession& session, LedgerRequest request, Instant now) {
   const bool is_administrator = context_.find_role(client_key) == ClientRole::kAdministrator;
-  if (!is_administrator && !reads_.take_token(client_key, kReadRate, now.boot)) {
+  if (!is_administrator && !request.is_probe &&
+      !reads_.take_token(client_key, kReadRate, now.boot)) {
     return context_.send_message(connection,
                                  Redirect{.reason = describe_excess("the key", "reads", kReadRate),
                                           .release = get_own_release()});
@@ -106,10 +139,11 @@ void RequestService::start_read(ConnectionId connection, const PublicKey& client
   if (is_administrator && !request.previewed_changes.empty())
     return examine_request(client_key, session, {{.changes = std::move(request.previewed_changes)}},
                            now);
-  session.phase = RequestSession::Reading{
-      context_.consensus.request_read(),
-      {request.include_audit_log && is_administrator, request.address_scope,
-       request.needs_certificate, is_administrator ? request.audit_index : std::nullopt}};
+  if (!is_administrator) {
+    request.include_audit_log = false;
+    request.audit_index.reset();
+  }
+  session.phase = RequestSession::Reading{context_.consensus.request_read(), std::move(request)};
 }
 
 void RequestService::start_change(ConnectionId connection, const PublicKey& client_key,
@@ -119,11 +153,12 @@ void RequestService::start_change(ConnectionId connection, const PublicKey& clie
   Actor actor;
   try {
     // These checks keep unauthorized requests out of the log. The binding ones are made on commit.
-    request = verify_own_request(signed_request, client_key, context_.ledger.state, now.wall);
+    request = verify_own_request(signed_request, client_key, context_.ledger.state,
+                                 mesh_.get_clocks().get_median_time(now));
     actor = authorize_request(context_.ledger.state, client_key, request);
   } catch (const InputError& error) {
-    session.phase = RequestSession::Applied{{.refusal = error.what()}};
-    return;
+    return context_.send_message(connection,
+                                 ChangeReply{.detail = error.what(), .is_unrecorded = true});
   }
   if (actor.participant && !changes_.take_token(*actor.participant, kChangeRate, now.boot)) {
     const std::string cause = describe_excess("the participant", "changes", kChangeRate);
@@ -138,10 +173,15 @@ void RequestService::examine_request(const PublicKey& client_key, RequestSession
     session.phase = RequestSession::Deferred{std::move(verified)};
     return;
   }
-  const auto question = find_question(context_.ledger.state, verified.request);
+  auto question = find_question(context_.ledger.state, verified.request);
+  // After an election, running routers need a moment to find the leader.
+  if (!question && (!list_offline_routers(verified.request, now.boot).empty() ||
+                    mesh_.find_missing_signer(verified.request.changes, now.boot)))
+    question = RequestSession::Question::kPresence;
   const RangeSet losses = find_guarded_losses(context_.ledger, verified.request.changes);
   if (!question && losses.empty())
-    return conclude_request(client_key, session, std::move(verified), {now.wall});
+    return conclude_request(client_key, session, std::move(verified),
+                            {mesh_.get_clocks().get_corrected_time(now)}, now.boot);
   RequestSession::Asking asking{std::move(verified), now.boot, question};
   if (!losses.empty()) asking.usage_query = usage_.start_query(losses, now.boot);
   if (question == RequestSession::Question::kReachability) {
@@ -153,8 +193,12 @@ void RequestService::examine_request(const PublicKey& client_key, RequestSession
 }
 
 bool RequestService::collect_answers(const RequestSession::Asking& asking,
-                                     ChangeContext& change_context) const {
+                                     ChangeContext& change_context, BootTime now) const {
+  change_context.absent_witnesses = list_offline_routers(asking.request.request, now);
   if (!asking.question) return true;
+  if (asking.question == RequestSession::Question::kPresence)
+    return change_context.absent_witnesses.empty() &&
+           !mesh_.find_missing_signer(asking.request.request.changes, now);
   if (asking.question == RequestSession::Question::kSupport)
     return find_activation_error(context_.ledger, context_.versions, list_watchers_(),
                                  asking.request.request.changes)
@@ -169,22 +213,39 @@ bool RequestService::collect_answers(const RequestSession::Asking& asking,
   return change_context.unreachable_children.empty();
 }
 
+bool RequestService::is_silent(const PublicKey& key, BootTime now) const {
+  return get_or_default(context_.request_times, key, BootTime::min()) <
+         now - kLeaseRenewalInterval - kMaxRequestDelay;
+}
+
+std::vector<RouterId> RequestService::list_offline_routers(const ChangeRequest& request,
+                                                           BootTime now) const {
+  std::vector<const Router*> routers = list_drain_dependencies(context_.ledger.state, request);
+  if (routers.empty()) return {};
+  const auto watchers = list_watchers_();
+  std::erase_if(routers, [&](const Router* router) {
+    const PublicKey& key = router->descriptor.signing_key;
+    return watchers.contains(key) && !is_silent(key, now);
+  });
+  return transform_elements(routers, &Router::id);
+}
+
 void RequestService::conclude_request(const PublicKey& client_key, RequestSession& session,
                                       VerifiedRequest verified, ChangeContext change_context,
-                                      const AddressUsage& usage) {
+                                      BootTime now, const AddressUsage& usage) {
   const ChangeRequest& request = verified.request;
   change_context.entropy = entropy_ = compute_digest(entropy_);
   change_context.checks_name_case = true;
   const auto watchers = list_watchers_();
-  for (const Router* witness : context_.ledger.state.list_witness_servers()) {
-    if (!watchers.contains(witness->descriptor.signing_key))
-      change_context.absent_witnesses.push_back(witness->id);
-  }
   std::optional<std::string> refusal;
   try {
     const std::string cause =
         find_activation_error(context_.ledger, context_.versions, watchers, request.changes);
     if (!cause.empty()) throw InputError("{}", cause);
+    if (const auto slot = mesh_.find_missing_signer(request.changes, now))
+      throw InputError(
+          "a replacement needs both other replicas, but the one in slot {} does not sign", *slot);
+    validate_removal_backlog(context_.ledger, request.changes);
     // Any other cause of refusal takes precedence.
     if (!verified.signed_request || usage.may_be_used() ||
         needs_preview(context_.ledger.state, request.changes) ||
@@ -200,7 +261,10 @@ void RequestService::conclude_request(const PublicKey& client_key, RequestSessio
     return;
   }
   const Digest digest = compute_request_digest(client_key, request);
-  session.phase = RequestSession::Proposed{digest};
+  // A recovery asks only the witnesses, and must not restore a revoked administrator.
+  session.phase = RequestSession::Proposed{digest, has_change<RevokeAdministrator>(request)
+                                                       ? Completion::kConfirmed
+                                                       : Completion::kSaved};
   if (refusal) {
     return context_.propose_command(
         RecordRefusal{{digest, *refusal}, client_key, request.idempotency_key});
@@ -211,8 +275,10 @@ void RequestService::conclude_request(const PublicKey& client_key, RequestSessio
 
 void RequestService::handle_outcome(RequestSession& session, const RequestOutcome& outcome) {
   const auto* proposed = std::get_if<RequestSession::Proposed>(&session.phase);
-  if (proposed != nullptr && proposed->request_digest == outcome.request_digest)
-    session.phase = RequestSession::Applied{outcome};
+  if (proposed == nullptr || proposed->request_digest != outcome.request_digest) return;
+  RequestSession::Applied applied{outcome};
+  applied.outcome.completion = std::max(outcome.completion, proposed->min_completion);
+  session.phase = std::move(applied);
 }
 
 void RequestService::handle_leadership_loss(ConnectionId connection, RequestSession& session) {
@@ -234,16 +300,17 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
   } else if (auto* deferred = std::get_if<RequestSession::Deferred>(&session.phase)) {
     examine_request(client_key, session, std::move(deferred->request), now);
   } else if (auto* asking = std::get_if<RequestSession::Asking>(&session.phase)) {
-    ChangeContext change_context{now.wall};
+    ChangeContext change_context{mesh_.get_clocks().get_corrected_time(now)};
     const auto usage =
         asking->usage_query ? usage_.find_usage(*asking->usage_query) : AddressUsage{};
     // This process has been paused. The client repeats its request on a new connection.
     if (!usage) {
       handle_leadership_loss(connection, session);
-    } else if ((collect_answers(*asking, change_context) && usage->unanswered_children.empty()) ||
+    } else if ((collect_answers(*asking, change_context, now.boot) &&
+                usage->unanswered_children.empty()) ||
                now.boot >= asking->arrival_time + kQuestionTimeout) {
       conclude_request(client_key, session, std::move(asking->request), std::move(change_context),
-                       *usage);
+                       now.boot, *usage);
     }
   } else if (auto* applied = std::get_if<RequestSession::Applied>(&session.phase)) {
     // Routers get a change only with a second replica's signature.
@@ -273,6 +340,7 @@ ChangeReply RequestService::make_change_reply(const RequestOutcome& outcome) con
 LedgerReply RequestService::make_ledger_reply(const RequestSession::Reading& reading,
                                               BootTime now) const {
   const LedgerRequest& request = reading.request;
+  if (request.is_probe) return {};
   const Ledger& ledger = context_.ledger;
   LedgerReply reply{request.include_audit_log ? ledger : copy_without_requests(ledger)};
   reply.refusal = reading.refusal;
@@ -289,10 +357,9 @@ LedgerReply RequestService::make_ledger_reply(const RequestSession::Reading& rea
   visit_routers(ledger.state, [&](const Router& router) {
     const auto watcher = watchers.find(router.descriptor.signing_key);
     if (watcher == watchers.end()) return;
-    const bool is_silent = get_or_default(context_.request_times, watcher->first, BootTime::min()) <
-                           now - kLeaseRenewalInterval - kMaxRequestDelay;
-    reply.routers.push_back(
-        {.name = router.descriptor.name, .version = watcher->second, .is_silent = is_silent});
+    reply.routers.push_back({.name = router.descriptor.name,
+                             .version = watcher->second,
+                             .is_silent = is_silent(watcher->first, now)});
   });
   reply.release = get_own_release();
   reply.node_releases = context_.versions.releases;

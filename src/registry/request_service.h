@@ -4,7 +4,7 @@
 #include <variant>
 
 #include "registry/parent_link.h"
-#include "registry/replica_context.h"
+#include "registry/replica_mesh.h"
 
 namespace zanmere {
 
@@ -25,6 +25,7 @@ struct RequestSession {
     kGrant,         ///< Has the parent delegated the address space a moment ago?
     kListing,       ///< Does the parent still list this alliance?
     kReachability,  ///< Can every registry below apply new address space?
+    kPresence,      ///< Are the nodes online that a drain or a replacement leaves?
     kSupport,       ///< Do all nodes and children support the version to activate?
   };
   /// The request is proposed once other registries have answered `question` and `usage_query`, or
@@ -44,6 +45,8 @@ struct RequestSession {
   };
   struct Proposed {
     Digest request_digest;
+    /// The reply waits for this even if the outcome requires less.
+    Completion min_completion = Completion::kSaved;
   };
   struct Applied {
     RequestOutcome outcome;
@@ -60,11 +63,13 @@ class RequestService {
   using WatcherLister = std::function<std::map<PublicKey, Version>()>;
 
   RequestService(ReplicaContext& context, ParentLink& parent, ReachabilityProbe& probe,
-                 UsageProbe& usage, WatcherLister list_watchers, const Secret& random_seed)
+                 UsageProbe& usage, const ReplicaMesh& mesh, WatcherLister list_watchers,
+                 const Secret& random_seed)
       : context_(context),
         parent_(parent),
         probe_(probe),
         usage_(usage),
+        mesh_(mesh),
         list_watchers_(std::move(list_watchers)),
         entropy_(random_seed) {}
 
@@ -89,10 +94,16 @@ class RequestService {
   /// Proposes the request or its refusal. For a preview, it starts the read that reports the
   /// result.
   void conclude_request(const PublicKey& client_key, RequestSession& session,
-                        VerifiedRequest verified, ChangeContext change_context,
+                        VerifiedRequest verified, ChangeContext change_context, BootTime now,
                         const AddressUsage& usage = {});
   /// Writes the answers so far to `change_context`, and returns whether they are complete.
-  bool collect_answers(const RequestSession::Asking& asking, ChangeContext& change_context) const;
+  bool collect_answers(const RequestSession::Asking& asking, ChangeContext& change_context,
+                       BootTime now) const;
+  /// Returns whether the lease request of the router with `key` is overdue.
+  [[nodiscard]] bool is_silent(const PublicKey& key, BootTime now) const;
+  /// Returns the offline routers on which the validity of a drain in `request` depends.
+  [[nodiscard]] std::vector<RouterId> list_offline_routers(const ChangeRequest& request,
+                                                           BootTime now) const;
   [[nodiscard]] ChangeReply make_change_reply(const RequestOutcome& outcome) const;
   [[nodiscard]] LedgerReply make_ledger_reply(const RequestSession::Reading& reading,
                                               BootTime now) const;
@@ -101,6 +112,7 @@ class RequestService {
   ParentLink& parent_;
   ReachabilityProbe& probe_;
   UsageProbe& usage_;
+  const ReplicaMesh& mesh_;
   WatcherLister list_watchers_;
   /// A hash chain. Salts must be unique, but are public.
   Secret entropy_;

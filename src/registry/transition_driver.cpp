@@ -13,6 +13,9 @@ namespace {
 /// A trial is suspended when its routers have missed three lease renewals.
 constexpr std::chrono::seconds kTrialTimeout{10};
 constexpr std::chrono::seconds kTrialCheckInterval{2};
+/// Limits how often a participant's routers clear `passes_until_enrolled`. Setting it is never
+/// delayed, because it must block an enforcement. So each token admits two revisions.
+constexpr RateLimit kSettingRate{.burst_count = 32, .interval = std::chrono::minutes(2)};
 
 /// The time from the choice of a switch time until that time. A border that misses the revision is
 /// unready before the first packet with a later stamp arrives, even from a clock that is ahead.
@@ -54,14 +57,26 @@ bool TransitionDriver::has_started_router(const Transition& transition) const {
          });
 }
 
-std::vector<RouterSetting> TransitionDriver::list_changed_settings() const {
-  std::vector<RouterSetting> settings;
-  visit_routers(context_.ledger.state, [&](const Router& router) {
-    const auto report = get_observation(router).report;
-    if (report && report->passes_until_enrolled != router.passes_until_enrolled)
-      settings.push_back({router.id, report->passes_until_enrolled});
-  });
-  return settings;
+void TransitionDriver::update_changed_settings(BootTime now) {
+  changed_settings_.clear();
+  setting_retry_time_ = BootTime::max();
+  for (const Participant& participant : context_.ledger.state.participants) {
+    for (const Router& router : participant.routers) {
+      const auto entry = routers_.find(router.descriptor.signing_key);
+      if (entry == routers_.end() || !entry->second.report) continue;
+      const bool passes = entry->second.report->passes_until_enrolled;
+      bool& has_token = entry->second.has_setting_token;
+      if (passes) has_token = false;
+      if (passes == router.passes_until_enrolled) continue;
+      if (!passes && !has_token)
+        has_token = setting_limiter_.take_token(participant.id, kSettingRate, now);
+      if (passes || has_token) {
+        changed_settings_.push_back({router.id, passes});
+      } else {
+        setting_retry_time_ = now + kTrialCheckInterval;
+      }
+    }
+  }
 }
 
 TransitionDriver::RouterObservation TransitionDriver::get_observation(const Router& router) const {
@@ -104,8 +119,9 @@ BootTime TransitionDriver::poll(std::uint64_t term, Instant now) {
     context_.propose_command(UpgradeRules{});
 
   RecordObservations observations;
-  if (std::exchange(compared_version_, ledger.state.version) != ledger.state.version)
-    changed_settings_ = list_changed_settings();
+  if (std::exchange(compared_version_, ledger.state.version) != ledger.state.version ||
+      now.boot >= setting_retry_time_)
+    update_changed_settings(now.boot);
   observations.router_settings = changed_settings_;
 
   // The leader's heartbeats cause enough polls, so this check needs no deadline.

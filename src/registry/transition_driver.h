@@ -23,6 +23,8 @@ class TransitionDriver {
   struct RouterObservation {
     std::optional<RouterReport> report;
     ConnectionId report_connection{};
+    /// Whether the rate limit has admitted the present report that the router does not pass.
+    bool has_setting_token = false;
     /// The last message of a process that accepts tags.
     BootTime activity_time = BootTime::min();
     /// The router's wall clock minus this replica's boot clock.
@@ -31,7 +33,8 @@ class TransitionDriver {
 
   [[nodiscard]] RouterObservation get_observation(const Router& router) const;
   [[nodiscard]] bool has_started_router(const Transition& transition) const;
-  [[nodiscard]] std::vector<RouterSetting> list_changed_settings() const;
+  /// Sets `changed_settings_` to the changes that the rate limit admits.
+  void update_changed_settings(BootTime now);
   [[nodiscard]] std::vector<ParticipantId> list_stopped_members(BootTime now) const;
   /// Returns the median of the routers' clocks and this replica's, any one of which may be wrong.
   [[nodiscard]] WallTime estimate_router_time(Instant now) const;
@@ -44,6 +47,9 @@ class TransitionDriver {
   /// The state with which `routers_` has been compared, and the result.
   Version compared_version_;
   std::vector<RouterSetting> changed_settings_;
+  RateLimiter<ParticipantId> setting_limiter_;
+  /// When to compare again, because `setting_limiter_` has delayed a change.
+  BootTime setting_retry_time_ = BootTime::max();
   std::map<TransitionKey, BootTime> grace_deadlines_;
   /// The last proposal and its term, in which it cannot be lost.
   std::pair<std::uint64_t, RecordObservations> proposal_;

@@ -54,14 +54,6 @@ void Administration::check_read(Alliance& alliance) {
 }
 
 void Administration::switch_off_removed_witnesses() {
-  for (RouterHost& router : federation_.routers) {
-    if (!router.is_border() ||
-        (!router.is_revoked && !router.get_sides().back().alliance->is_removed))
-      continue;
-    router.set_enabled(false);
-    for (const RouterSide& side : router.get_sides())
-      submit_change(*side.alliance, DeclareWitness{router.name});
-  }
   for (Alliance& alliance : federation_.alliances) switch_off_replaced_replicas(alliance);
 }
 
@@ -291,11 +283,29 @@ void Administration::replace_replica(Alliance& alliance) {
   host.descriptor.replicas = alliance.get_state().replicas;
   host.descriptor.replicas[slot] = host.get_address();
   scheduler_.call_after(scheduler_.draw_duration(0s, 3s), [&host] { host.set_enabled(true); });
-  submit_change(alliance, ReplaceReplica{slot, host.get_address()});
+  request_replacement(alliance, {slot, host.get_address()}, *alliance.replicas[slot]);
   finish_replacement(alliance, slot, host);
 }
 
+void Administration::request_replacement(Alliance& alliance, const ReplaceReplica& change,
+                                         ReplicaHost& old_host) {
+  const auto handle_first_reply = [this, &alliance, change, &old_host] {
+    // The leader refuses while one of the other replicas is down.
+    if (alliance.get_state().replicas[change.slot] == old_host.get_address())
+      return request_replacement(alliance, change, old_host);
+    // Once a later change is complete, so is the replacement. The new replica need not have joined.
+    if (scheduler_.draw_boolean(50))
+      submit_change(alliance, RotateSeed{std::string(kEdgeName)},
+                    [&old_host] { old_host.set_enabled(false); });
+  };
+  submit_change(alliance, change, handle_first_reply, ChangeStatus::kRefused);
+}
+
 void Administration::finish_replacement(Alliance& alliance, std::size_t slot, ReplicaHost& host) {
+  if (!host.is_running() || !host.get_replica().get_status().unready_reason.empty()) {
+    return scheduler_.call_after(
+        100ms, [this, &alliance, slot, &host] { finish_replacement(alliance, slot, host); });
+  }
   // Operators update the configuration of the other replicas, which one with an empty disk needs.
   // `alliance export` gives them only a descriptor that is certified.
   AllianceDescriptor descriptor = alliance.descriptor;
@@ -308,10 +318,6 @@ void Administration::finish_replacement(Alliance& alliance, std::size_t slot, Re
     const bool is_listed =
         find_by(descriptor.replicas, &ServerAddress::key, replica->key.public_key) != nullptr;
     if (is_listed && replica != alliance.replicas[slot]) replica->descriptor = descriptor;
-  }
-  if (!host.is_running() || !host.get_replica().get_status().unready_reason.empty()) {
-    return scheduler_.call_after(
-        100ms, [this, &alliance, slot, &host] { finish_replacement(alliance, slot, host); });
   }
   if (scheduler_.draw_boolean(50)) alliance.replicas[slot]->set_enabled(false);
   alliance.replicas[slot] = &host;

@@ -17,7 +17,7 @@ class Administration {
   void check_finality() const { commands_.check_finality(); }
   /// Checks that a linearizable read has every saved request exactly once, and no refused one.
   void check_read(Alliance& alliance);
-  /// Stops removed borders and replaced replicas, and declares them switched off, in case a
+  /// Stops replaced replicas, and declares them switched off, in case a
   /// confirmation waits for them.
   void switch_off_removed_witnesses();
   /// Returns whether an operation is between two of its requests.
@@ -57,6 +57,7 @@ class Administration {
   void withdraw_rights();
   void cancel_transfers(Alliance& alliance, const Participant& receiver);
   /// Waits until the replacement `host` is ready, and then updates `alliance`.
+  void request_replacement(Alliance& alliance, const ReplaceReplica& change, ReplicaHost& old_host);
   void finish_replacement(Alliance& alliance, std::size_t slot, ReplicaHost& host);
 
   [[nodiscard]] Prefix draw_prefix();

@@ -36,6 +36,23 @@ bool Archive::add_page(ArchivePage page) {
   return true;
 }
 
+void Archive::truncate_records(std::uint64_t count) {
+  stored_count_ = std::min(stored_count_, count);
+  unsaved_.resize(count - stored_count_);
+}
+
+ArchiveEnd Archive::read_end(std::uint64_t count) const {
+  if (count > stored_count_)
+    return {count, compute_digest(unsaved_[count - 1 - stored_count_].value)};
+  ArchiveEnd end{count};
+  if (count == 0) return end;
+  store_.read_records(count - 1, count, [&](const ArchiveRecord& record) {
+    end.digest = compute_digest(record.value);
+    return true;
+  });
+  return end;
+}
+
 ArchivePage Archive::copy_unsaved_records() const {
   return {stored_count_, {unsaved_.begin(), unsaved_.end()}};
 }

@@ -6,6 +6,13 @@
 
 namespace zanmere {
 
+/// The end of the first `record_count` records of an archive.
+struct ArchiveEnd {
+  std::uint64_t record_count = 0;
+  /// Of the last record's value. Zero without records.
+  Digest digest{};
+};
+
 /// The append-only part of the replicated state machine. It stays on disk, so a snapshot does not
 /// grow with it. Records are derived from committed commands, and are therefore the same on every
 /// replica. Methods that read throw `StorageError`.
@@ -31,7 +38,10 @@ class Archive {
   }
   /// Adds records from the leader. Returns false, and adds none, if they would leave a gap.
   bool add_page(ArchivePage page);
-  /// Requires that `count` records are available.
+  /// Discards the records from `count` on, which must not belong to the state machine.
+  void truncate_records(std::uint64_t count);
+  /// Both require that `count` records are available.
+  [[nodiscard]] ArchiveEnd read_end(std::uint64_t count) const;
   void restore_record_count(std::uint64_t count) { record_count_ = count; }
   [[nodiscard]] ArchivePage copy_unsaved_records() const;
   /// The store now holds `stored_count` records.

@@ -63,6 +63,14 @@ bool BufferedLog::add_records(ArchivePage page) {
   return true;
 }
 
+void BufferedLog::discard_unconfirmed_records() {
+  const std::uint64_t count = std::max(archive_.get_record_count(), log_.snapshot_record_count);
+  archive_.truncate_records(count);
+  for (std::uint64_t* value :
+       {&received_record_count_, &durable_.record_count, &started_.record_count})
+    *value = std::min(*value, count);
+}
+
 bool BufferedLog::start_write() {
   if (is_writing() || !std::exchange(is_dirty_, false)) return false;
   const std::uint64_t clean_index = std::max(durable_.matching_index, log_.snapshot_position.index);

@@ -43,6 +43,8 @@ class BufferedLog {
   void install_snapshot(LogPosition position, Bytes snapshot, std::uint64_t record_count);
   /// Like `Archive::add_page`, but the next write includes the records.
   bool add_records(ArchivePage page);
+  /// Discards the added records that belong neither to the snapshot nor to the state machine.
+  void discard_unconfirmed_records();
 
   [[nodiscard]] bool is_writing() const { return result_.valid(); }
   /// Starts a write and returns true, unless one is in progress or nothing has changed.

@@ -37,6 +37,12 @@ class Consensus::Implementation {
                message.body);
   }
 
+  void handle_partial_message(std::size_t sender_slot, BootTime now) {
+    timing_.set_time(now);
+    update_engine();
+    if (accepts_messages(sender_slot)) engine_->handle_partial_message(sender_slot);
+  }
+
   void forget_replica(std::size_t slot) {
     gate_.expire_reports();
     is_replaced_.set(slot);
@@ -61,8 +67,7 @@ class Consensus::Implementation {
     timing_.set_time(now);
     update_engine();
     BootTime deadline = std::min(query_peers(now), now + ElectionTiming::kTickInterval);
-    auto proposals = std::exchange(proposals_, {});
-    if (!proposals.empty() && is_ready_leader()) engine_->submit_entries(std::move(proposals));
+    deadline = std::min(deadline, submit_proposals(now));
     if (is_active() && host_.may_lead()) {
       const Duration offset = timing_.get_stalled_time();
       deadline = std::min(deadline - offset, engine_->handle_timeout()) + offset;
@@ -77,6 +82,7 @@ class Consensus::Implementation {
     announce_commit(commit_index);
     applier_.apply_log(commit_index);
     for (const std::size_t slot : lagging_slots) {
+      if (host_.is_sending_to_replica(slot)) postpone_transfer(slot);
       if (now >= followers_[slot].next_transfer_time) transfer_state(slot);
     }
     const bool is_applied = applier_.get_position().index >= commit_index;
@@ -156,9 +162,16 @@ class Consensus::Implementation {
   }
 
   void handle_body(std::size_t sender_slot, std::uint64_t term, ArchiveRequest request) {
-    if (accepts_messages(sender_slot) && term == get_term() &&
-        engine_->get_leader_slot() == sender_slot && log_.add_records(std::move(request.page)))
-      outbox_.send_when_durable(sender_slot, {term, ArchiveReply{}});
+    if (!accepts_messages(sender_slot) || term != get_term() ||
+        engine_->get_leader_slot() != sender_slot || leaves_gap(request.page))
+      return;
+    try {
+      verify_page(request.page);
+    } catch (const InputError&) {
+      return log_.discard_unconfirmed_records();
+    }
+    log_.add_records(std::move(request.page));
+    outbox_.send_when_durable(sender_slot, {term, ArchiveReply{}});
   }
 
   void handle_body(std::size_t sender_slot, std::uint64_t term, ArchiveReply /*reply*/) {
@@ -172,9 +185,12 @@ class Consensus::Implementation {
     if (!accepts_messages(sender_slot)) return;
     announce_work(request.snapshot.size());
     try {
-      request.snapshot = host_.import_snapshot(request.snapshot);
+      // The engine installs no snapshot whose records leave a gap.
+      if (!leaves_gap(request.archive_page))
+        request.snapshot =
+            host_.import_snapshot(request.snapshot, verify_page(request.archive_page));
     } catch (const InputError&) {
-      return;
+      return log_.discard_unconfirmed_records();
     }
     engine_->handle_message(sender_slot, term, std::move(request));
   }
@@ -185,6 +201,38 @@ class Consensus::Implementation {
   void handle_body(std::size_t sender_slot, std::uint64_t term, RaftMessage message) {
     if (accepts_messages(sender_slot))
       engine_->handle_message(sender_slot, term, std::move(message));
+  }
+
+  [[nodiscard]] bool leaves_gap(const ArchivePage& page) {
+    return page.first_index > log_.get_archive().get_available_count();
+  }
+
+  /// Returns the end of `page` as the archive will have it, which keeps the records that it has.
+  /// Throws `InputError` if the host refuses a new record.
+  ArchiveEnd verify_page(const ArchivePage& page) {
+    const Archive& archive = log_.get_archive();
+    ArchiveEnd end =
+        archive.read_end(std::min(archive.get_available_count(), page.get_end_index()));
+    for (const ArchiveRecord& record :
+         std::span(page.records).subspan(end.record_count - page.first_index)) {
+      host_.verify_record(record, end);
+      end = {end.record_count + 1, compute_digest(record.value)};
+    }
+    return end;
+  }
+
+  /// Under constant load, the newest state may never be usable for a snapshot. So while that blocks
+  /// a compaction, the leader pauses after each batch. Returns the end of the pause.
+  BootTime submit_proposals(BootTime now) {
+    std::erase_if(proposals_, [&](const LogEntry& entry) {
+      return entry.term != get_term() || !is_ready_leader();
+    });
+    if (proposals_.empty()) return BootTime::max();
+    const BootTime pause_end_time = last_submission_time_ + kElectionTimeout;
+    if (now < pause_end_time && applier_.is_compaction_blocked()) return pause_end_time;
+    last_submission_time_ = now;
+    engine_->submit_entries(std::exchange(proposals_, {}));
+    return BootTime::max();
   }
 
   /// Starts the engine as a follower whenever the gate opens or the leader must resign, and passes
@@ -238,11 +286,15 @@ class Consensus::Implementation {
     const auto* request = std::get_if<ArchiveRequest>(&message.body);
     follower.expected_record_count =
         request != nullptr ? std::optional(request->page.get_end_index()) : std::nullopt;
-    // libraft asks again after each timeout, also while the first copy is in transit or being
-    // written.
-    follower.next_transfer_time =
-        timing_.get_time() + timing_.compute_timeouts().candidate + kHeartbeatInterval;
+    postpone_transfer(slot);
     outbox_.send_immediately(slot, std::move(message));
+  }
+
+  /// libraft asks again after each timeout, also while the first copy is in transit or being
+  /// written.
+  void postpone_transfer(std::size_t slot) {
+    followers_[slot].next_transfer_time =
+        timing_.get_time() + timing_.compute_timeouts().candidate + kHeartbeatInterval;
   }
 
   /// Sends an extra heartbeat to each follower that can now apply more of its log.
@@ -300,6 +352,7 @@ class Consensus::Implementation {
   std::bitset<kReplicaCount> is_replaced_;
 
   std::vector<LogEntry> proposals_;
+  BootTime last_submission_time_;
   Reads reads_;
   std::array<Follower, kReplicaCount> followers_;
   BootTime next_query_time_;
@@ -313,6 +366,10 @@ Consensus::~Consensus() = default;
 
 void Consensus::handle_message(std::size_t sender_slot, ByteView message, BootTime now) {
   implementation_->handle_message(sender_slot, message, now);
+}
+
+void Consensus::handle_partial_message(std::size_t sender_slot, BootTime now) {
+  implementation_->handle_partial_message(sender_slot, now);
 }
 
 void Consensus::forget_replica(std::size_t slot) { implementation_->forget_replica(slot); }

@@ -12,6 +12,8 @@ namespace zanmere {
 
 class Archive;
 class LogStore;
+struct ArchiveEnd;
+struct ArchiveRecord;
 
 /// The replicated state machine and the network, as consensus sees them. No method may call back
 /// into `Consensus`.
@@ -21,17 +23,23 @@ class ConsensusHost {
 
   /// The message may be lost, delayed, duplicated or reordered.
   virtual void send_to_replica(std::size_t slot, Bytes message) = 0;
+  /// Returns whether a large message to `slot` is still in transit.
+  [[nodiscard]] virtual bool is_sending_to_replica(std::size_t /*slot*/) const { return false; }
   /// Applies a committed command. Commands arrive once each, in log order. What the host appends
   /// to `archive` is replicated with the snapshots, but is no part of them.
   virtual void apply_command(ByteView command, Archive& archive) = 0;
   /// While this is false, the replica resigns and does not campaign. It still votes.
   [[nodiscard]] virtual bool may_lead() const { return true; }
   virtual Bytes save_snapshot() = 0;
-  /// While this is false, a follower could not use a snapshot, so the log is kept for longer.
+  /// While this is false, a follower could not use a snapshot, so the log is kept.
   [[nodiscard]] virtual bool is_snapshot_usable() const { return true; }
-  /// Returns what is to be stored and restored for a snapshot from a peer. Throws `InputError` to
-  /// refuse it.
-  virtual Bytes import_snapshot(ByteView snapshot) { return {snapshot.begin(), snapshot.end()}; }
+  /// Throws `InputError` unless `record`, which is from a peer, can follow `end`.
+  virtual void verify_record(const ArchiveRecord& /*record*/, const ArchiveEnd& /*end*/) const {}
+  /// Returns what is to be stored and restored for a snapshot from a peer, whose records would stop
+  /// at `end`. Throws `InputError` to refuse it.
+  virtual Bytes import_snapshot(ByteView snapshot, const ArchiveEnd& /*end*/) {
+    return {snapshot.begin(), snapshot.end()};
+  }
   /// Replaces the state machine. It is called before the first command, because a group starts
   /// from a snapshot; with a snapshot on disk, during the first `poll`, inside the restart gate.
   virtual void restore_snapshot(ByteView snapshot) = 0;
@@ -65,6 +73,9 @@ class Consensus {
 
   /// Throws `InputError` if `message` is malformed.
   void handle_message(std::size_t sender_slot, ByteView message, BootTime now);
+  /// More of an incomplete message has arrived. The sender's heartbeats wait behind that message,
+  /// so this counts as one.
+  void handle_partial_message(std::size_t sender_slot, BootTime now);
   /// The replica in `slot` has been replaced. Its votes and acknowledgements count again once this
   /// replica has passed the restart gate anew, so that a slot never acts twice in one term. The
   /// host must have told the third replica of the replacement before it sends it any further

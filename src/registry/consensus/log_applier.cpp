@@ -28,6 +28,8 @@ void LogApplier::apply_log(std::uint64_t commit_index) {
   }
   log_.release_snapshot();
   const std::uint64_t last_index = std::min(commit_index, position_.index + kMaxBatchEntryCount);
+  // No snapshot has verified the records of an unfinished transfer, so the commands derive them.
+  if (position_.index < last_index) log_.discard_unconfirmed_records();
   while (position_.index < last_index) {
     const LogEntry& entry = log_.get_entries_after(position_.index).front();
     if (entry.command) host_.apply_command(*entry.command, log_.get_archive());
@@ -36,14 +38,20 @@ void LogApplier::apply_log(std::uint64_t commit_index) {
   }
 }
 
-bool LogApplier::is_compaction_due(bool is_follower_behind) const {
+bool LogApplier::needs_compaction(std::size_t limit_factor) const {
   const std::uint64_t entry_count = position_.index - log_.get_snapshot_position().index;
-  const bool is_usable = host_.is_snapshot_usable();
-  const std::size_t factor = is_follower_behind || !is_usable ? kCatchUpFactor : 1;
-  return (is_snapshot_requested_ && is_usable && entry_count > 0) ||
-         entry_count >=
-             std::max(factor * kCompactionEntryCount, snapshot_size_ / kSnapshotSizePerEntry) ||
-         applied_size_ >= std::max(factor * kCompactionSize, snapshot_size_);
+  return (is_snapshot_requested_ && entry_count > 0) ||
+         entry_count >= std::max(limit_factor * kCompactionEntryCount,
+                                 snapshot_size_ / kSnapshotSizePerEntry) ||
+         applied_size_ >= std::max(limit_factor * kCompactionSize, snapshot_size_);
+}
+
+bool LogApplier::is_compaction_due(bool is_follower_behind) const {
+  return host_.is_snapshot_usable() && needs_compaction(is_follower_behind ? kCatchUpFactor : 1);
+}
+
+bool LogApplier::is_compaction_blocked() const {
+  return !host_.is_snapshot_usable() && needs_compaction(kCatchUpFactor);
 }
 
 Bytes LogApplier::start_compaction() {

@@ -17,6 +17,8 @@ class LogApplier {
 
   void request_snapshot() { is_snapshot_requested_ = true; }
   [[nodiscard]] bool is_compaction_due(bool is_follower_behind) const;
+  /// Returns whether a compaction waits only for a usable snapshot.
+  [[nodiscard]] bool is_compaction_blocked() const;
   /// Returns the snapshot with which the caller replaces the applied entries.
   [[nodiscard]] Bytes start_compaction();
 
@@ -25,6 +27,8 @@ class LogApplier {
   [[nodiscard]] PeerMessage make_transfer_message(std::uint64_t record_count);
 
  private:
+  [[nodiscard]] bool needs_compaction(std::size_t limit_factor) const;
+
   BufferedLog& log_;
   ConsensusHost& host_;
   LogPosition position_;

@@ -204,6 +204,14 @@ void RaftEngine::handle_message(std::size_t sender_slot, std::uint64_t term, App
   continue_truncated_request(sender_slot);
 }
 
+void RaftEngine::handle_partial_message(std::size_t sender_slot) {
+  if (get_leader_slot() != sender_slot ||
+      now_ < raft_.election_timer_start + kHeartbeatInterval.count() / 2)
+    return;
+  raft_.election_timer_start = now_;
+  outbox_.push_back({sender_slot, {get_term(), AppendReply{}}});
+}
+
 void RaftEngine::submit_entries(std::vector<LogEntry> entries) {
   auto headers = make_headers(entries, entries.data());
   // libraft often leaves an idle follower in its probe state, where entries wait for a heartbeat.

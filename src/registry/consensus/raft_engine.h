@@ -38,6 +38,10 @@ class RaftEngine {
   void handle_message(std::size_t sender_slot, std::uint64_t term, SnapshotRequest request);
   void handle_message(std::size_t sender_slot, std::uint64_t term, AppendReply reply);
 
+  /// If this replica follows `sender_slot`, restarts its election timer and tells that leader that
+  /// it runs.
+  void handle_partial_message(std::size_t sender_slot);
+
   /// Requires `is_leader()` and at least one entry, all of the current term.
   void submit_entries(std::vector<LogEntry> entries);
   /// Replaces the entries up to the committed `index` by `snapshot`.

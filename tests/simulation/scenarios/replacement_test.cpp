@@ -1,60 +1,11 @@
 // Interleavings around a replica's replacement that random schedules reach only rarely.
 
-#include <gtest/gtest.h>
-
-#include "simulation/federation.h"
+#include "simulation/scenarios/registry_fixture.h"
 
 namespace zanmere::simulation {
 namespace {
 
-class ReplacementTest : public testing::Test {
- protected:
-  ReplacementTest() { start_hosts(); }
-
-  void start_hosts() {
-    for (Host* host : federation.network.get_hosts()) host->set_enabled(true);
-  }
-
-  /// Returns whether the change completes within 20 s.
-  bool complete_change(Alliance& alliance, const Change& change) {
-    alliance.administrator.send_request(
-        ChangeRequest{federation.generate_name("request"), {change}}, [](const Message& reply) {
-          return std::get<ChangeReply>(reply).status == ChangeStatus::kComplete;
-        });
-    scheduler.run_for(20s);
-    return alliance.administrator.is_idle();
-  }
-
-  /// Appoints and starts a replica of the root, with the first descriptor's version and with `log`.
-  const Replica& replace_replica(std::uint32_t slot, const DiskImage& log = {}) {
-    ReplicaHost& host = root.replica_hosts.emplace_back(
-        federation.network, federation.generate_name("spare"), root.history);
-    host.store.log = log;
-    host.descriptor = root.descriptor;
-    EXPECT_TRUE(complete_change(root, ReplaceReplica{slot, host.get_address()}));
-    host.descriptor.replicas = root.descriptor.replicas = root.get_state().replicas;
-    root.replicas[slot] = &host;
-    host.set_enabled(true);
-    scheduler.run_for(5s);
-    return host.get_replica();
-  }
-
-  void force_election() {
-    for (ReplicaHost* host : root.replicas) {
-      if (!host->get_replica().get_status().consensus.is_leader) continue;
-      for (const Host* peer : root.replicas)
-        federation.network.cut_links.insert({{host, peer}, {peer, host}});
-    }
-    scheduler.run_for(3s);
-    federation.network.cut_links.clear();
-    scheduler.run_for(1s);
-  }
-
-  EventCounts event_counts;
-  Scheduler scheduler{0, false, event_counts};
-  Federation federation{scheduler};
-  Alliance& root = federation.alliances[0];
-};
+using ReplacementTest = RegistryFixture;
 
 TEST_F(ReplacementTest, SnapshotFromBeforeItsAppointmentDoesNotRetireANewReplica) {
   // This makes the others write a snapshot that is newer than the first descriptor.
@@ -67,10 +18,7 @@ TEST_F(ReplacementTest, SnapshotFromBeforeItsAppointmentDoesNotRetireANewReplica
 TEST_F(ReplacementTest, ChildAttachesToALeaderThatItsDescriptorLacks) {
   const AllianceDescriptor old_descriptor = root.descriptor;
   const Replica& replacement = replace_replica(0);
-  for (int count = 0; !replacement.get_status().consensus.is_leader; ++count) {
-    ASSERT_LT(count, 50);
-    force_election();
-  }
+  elect_replica(replacement);
 
   Alliance& child = federation.alliances.emplace_back(federation.network, "child", &root);
   child.is_attaching = true;
@@ -79,6 +27,63 @@ TEST_F(ReplacementTest, ChildAttachesToALeaderThatItsDescriptorLacks) {
   start_hosts();
   EXPECT_TRUE(complete_change(child, AttachParent{old_descriptor}));
   EXPECT_TRUE(replacement.get_status().consensus.is_leader);
+}
+
+TEST_F(ReplacementTest, ReplacedReplicaInformsPeersThatHaveNotStoredTheReplacement) {
+  scheduler.run_for(5s);
+  elect_replica(root.replicas[1]->get_replica());
+  const std::array remaining_hosts{root.replicas[1], root.replicas[2]};
+  // Each host's backup becomes its last disk image before the snapshot with the replacement.
+  for (ReplicaHost* host : remaining_hosts) {
+    host->backup = host->store.log;
+    host->store.defer_write = [host](WriteTask write) {
+      write();
+      if (host->store.log.snapshot_position == host->backup.snapshot_position)
+        host->backup = host->store.log;
+    };
+  }
+  ReplicaHost& spare = root.replica_hosts.emplace_back(federation.network, "spare", root.history);
+  root.administrator.send_request(
+      ChangeRequest{"replacement", {ReplaceReplica{0, spare.get_address()}}},
+      [](const Message&) { return true; });
+  while (root.replicas[0]->get_replica().get_retirement_reason().empty()) scheduler.run_for(10us);
+  for (ReplicaHost* host : remaining_hosts) {
+    host->stop_process();
+    host->store.log = host->backup;
+    host->start_process();
+  }
+
+  root.descriptor.replicas[0] = spare.get_address();
+  spare.descriptor = root.descriptor;
+  spare.set_enabled(true);
+
+  EXPECT_TRUE(complete_change(root, RotateSeed{}));
+  EXPECT_TRUE(spare.get_replica().is_ready());
+}
+
+TEST_F(ReplacementTest, RemovedWitnessesFindALeaderThatWasAppointedLater) {
+  scheduler.run_for(5s);
+  for (RouterHost& router : federation.routers) router.set_enabled(false);
+  const auto save_change = [&](const Change& change) {
+    root.administrator.send_request(ChangeRequest{federation.generate_name("request"), {change}},
+                                    [](const Message&) { return true; });
+    scheduler.run_for(5s);
+  };
+  for (const Alliance& alliance : federation.alliances) {
+    if (alliance.parent == &root) save_change(RemoveParticipant{alliance.descriptor.name});
+  }
+  ReplicaHost& spare = root.replica_hosts.emplace_back(federation.network, "spare", root.history);
+  save_change(ReplaceReplica{0, spare.get_address()});
+  root.descriptor.replicas[0] = spare.get_address();
+  spare.descriptor = root.descriptor;
+  root.replicas[0] = &spare;
+  spare.set_enabled(true);
+  scheduler.run_for(5s);
+  elect_replica(spare.get_replica());
+
+  for (RouterHost& router : federation.routers) router.set_enabled(true);
+
+  EXPECT_TRUE(complete_change(root, RotateSeed{}));
 }
 
 }  // namespace

@@ -19,14 +19,25 @@ const Message kRedirect = Redirect{};
 const Message kSaved = ChangeReply{ChangeStatus::kSaved, 7, "waiting for b0"};
 const Message kComplete = ChangeReply{ChangeStatus::kComplete, 7};
 const Message kRefused = ChangeReply{ChangeStatus::kRefused, 0, "no such member"};
+const Message kUnrecordedRefusal = ChangeReply{.is_unrecorded = true};
 const Message kLeaderDenial = AccessDenied{.is_leader = true};
 const Replies kSilent(1);
 
+bool is_probe(const Bytes& bytes) {
+  const Message message = decode_message(bytes);
+  const auto* request = std::get_if<LedgerRequest>(&message);
+  return request != nullptr && request->is_probe;
+}
+
 class RegistryClientTest : public testing::Test {
  protected:
-  ServerAddress start_replica(const Replies& replies) {
-    const auto reply = [replies, index = std::size_t{0}](
-                           Transport& transport, ConnectionId connection, const Bytes&) mutable {
+  /// A replica that `knows_key` answers each probe as a leader. Another takes it for a request.
+  ServerAddress start_replica(const Replies& replies, bool knows_key = true) {
+    const auto reply = [replies, knows_key, index = std::size_t{0}](Transport& transport,
+                                                                    ConnectionId connection,
+                                                                    const Bytes& request) mutable {
+      if (knows_key && is_probe(request))
+        return transport.send(connection, encode_message(LedgerReply{}));
       for (const Message& message : replies[std::min(index++, replies.size() - 1)]) {
         transport.send(connection, encode_message(message));
       }
@@ -35,9 +46,10 @@ class RegistryClientTest : public testing::Test {
   }
 
   /// Returns a client of a group with one dead and one silent replica.
-  RegistryClient start_group(const Replies& replies) {
+  RegistryClient start_group(const Replies& replies, bool knows_key = true) {
     const ServerAddress dead{{}, closed_port.get_endpoint()};
-    return {{.name = "test", .replicas = {dead, start_replica(kSilent), start_replica(replies)}},
+    return {{.name = "test",
+             .replicas = {dead, start_replica(kSilent, false), start_replica(replies, knows_key)}},
             make_signing_key({1})};
   }
 
@@ -52,7 +64,8 @@ TEST_F(RegistryClientTest, RepeatsTheSameRequestThroughAnElection) {
 
   EXPECT_EQ(result.outcome, ChangeOutcome::kComplete);
   EXPECT_EQ(result.revision, 7);
-  const std::vector<Bytes> messages = replicas.back().get_events().messages;
+  std::vector<Bytes> messages = replicas.back().get_events().messages;
+  std::erase_if(messages, is_probe);
   EXPECT_EQ(messages, std::vector(3, messages.at(0)));
   const auto request = std::get<SignedRequest>(decode_message(messages.at(0)));
   EXPECT_EQ(verify_request(request, {}).request.idempotency_key, kRequest.idempotency_key);
@@ -91,7 +104,10 @@ TEST_F(RegistryClientTest, ReportsARefusalOnlyIfNothingCanHaveChanged) {
   const std::pair<Replies, ChangeOutcome> test_cases[] = {
       {{{kRefused}}, ChangeOutcome::kRefused},
       {{{ChangeReply{ChangeStatus::kThrottled}}}, ChangeOutcome::kUnknown},
-      {{{kLeaderDenial}}, ChangeOutcome::kRefused},
+      {{{kLeaderDenial}}, ChangeOutcome::kUnknown},
+      {{{kUnrecordedRefusal}}, ChangeOutcome::kRefused},
+      {{{kRedirect}, {kUnrecordedRefusal}}, ChangeOutcome::kUnknown},
+      {{{kRedirect}, {kRefused}}, ChangeOutcome::kRefused},
       {{{kRedirect}, {kLeaderDenial}}, ChangeOutcome::kUnknown},
       {{{kSaved, kRedirect}, {kLeaderDenial}}, ChangeOutcome::kSaved},
       {{{kSaved, kRedirect}, {kRefused}}, ChangeOutcome::kSaved},
@@ -99,6 +115,14 @@ TEST_F(RegistryClientTest, ReportsARefusalOnlyIfNothingCanHaveChanged) {
   for (const auto& [replies, expected_outcome] : test_cases) {
     EXPECT_EQ(start_group(replies).submit_change(kRequest, kTestTimeout).outcome, expected_outcome);
   }
+}
+
+TEST_F(RegistryClientTest, DenialIsARefusalIfNoReplicaHasReceivedTheRequest) {
+  const RegistryClient client = start_group({{kRedirect}, {kLeaderDenial}}, /*knows_key=*/false);
+
+  EXPECT_EQ(client.submit_change(kRequest, kTestTimeout).outcome, ChangeOutcome::kRefused);
+  for (ScriptedNode& replica : replicas)
+    EXPECT_THAT(replica.get_events().messages, testing::Each(testing::Truly(is_probe)));
 }
 
 TEST_F(RegistryClientTest, TimeoutLeavesTheOutcomeUnknownAndNamesTheReplicas) {

@@ -36,12 +36,14 @@ class TestGroup {
     /// The replica is busy with a command until this time.
     BootTime stall_end_time;
     std::string state;
+    bool has_usable_state = true;
     /// For each pending read, the size of the longest state when it was requested.
     std::map<std::uint64_t, std::size_t> pending_reads;
 
     void send_to_replica(std::size_t receiver, Bytes message) override;
     void apply_command(ByteView command, Archive& archive) override;
     Bytes save_snapshot() override;
+    [[nodiscard]] bool is_snapshot_usable() const override { return has_usable_state; }
     void restore_snapshot(ByteView snapshot) override;
     void complete_reads(std::uint64_t read_id) override;
   };

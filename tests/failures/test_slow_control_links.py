@@ -1,0 +1,61 @@
+"""Large requests and replies complete on slow links, and cause no election."""
+
+import subprocess
+
+import pytest
+
+from support.administration import Alliance
+
+pytestmark = pytest.mark.long
+
+
+@pytest.fixture
+def root(lab, require_namespaces, tmp_path):
+    members_file = tmp_path / "initial.csv"
+    members_file.write_text("alliance,member,prefix\n/,a,10.0.0.0/24\n/,b,10.0.1.0/24\n")
+    lab.up("--members", members_file)
+    yield Alliance(lab, "/")
+    subprocess.run("tc qdisc del dev lo root".split(), check=False)
+
+
+def limit_rate(replicas, direction, rate_mbps):
+    """Limits the traffic to ("dst") or from ("src") each replica's control endpoint."""
+    commands = ["qdisc add dev lo root handle 1: htb"]
+    for index, replica in enumerate(replicas, 1):
+        address, port = replica.find_control_endpoint()
+        commands += [
+            f"class add dev lo parent 1: classid 1:{index} htb rate {rate_mbps}mbit quantum 16384",
+            f"qdisc add dev lo parent 1:{index} bfifo limit 128k",
+            f"filter add dev lo parent 1: protocol ip u32 match ip {direction} {address} "
+            f"match ip {direction[0]}port {port} 0xffff flowid 1:{index}"]
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def write_members_file(path, prefix_count):
+    def format_prefix(index):
+        if index % 4:
+            return f"{40 + (index >> 15)}.{index >> 7 & 255}.{(index & 127) * 2}.0/24"
+        return f"2a00:{index >> 12:x}:{(index & 4095) * 2:x}::/48"
+
+    path.write_text("alliance,member,prefix\n" + "".join(
+        f"/,large{index % 50},{format_prefix(index)}\n" for index in range(prefix_count)))
+    return path
+
+
+def test_large_request_causes_no_election(root, tmp_path):
+    replicas = root.list_nodes("replica")
+    limit_rate(replicas, "dst", 10)
+    term = replicas[0].fetch_metrics()['zanmere_replica_term{alliance="/"}']
+
+    root.run("member", "apply", write_members_file(tmp_path / "members.csv", 650_000),
+             "--timeout", 80)
+
+    assert replicas[0].fetch_metrics()['zanmere_replica_term{alliance="/"}'] == term
+
+
+def test_reply_may_take_longer_than_the_idle_timeout(root, tmp_path):
+    root.run("member", "apply", write_members_file(tmp_path / "members.csv", 600_000),
+             "--timeout", 80)
+    limit_rate(root.list_nodes("replica"), "src", 8)
+
+    assert "large49" in root.run("member", "list", "--timeout", 70).stdout

@@ -1,0 +1,36 @@
+#include "unit/registry/consensus_fixture.h"
+
+namespace zanmere::consensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST_F(ConsensusTest, LogIsCompactedOnlyAtAUsableState) {
+  const LogPosition initial_position = nodes[leader].store.log.snapshot_position;
+  nodes[leader].has_usable_state = false;
+  for (int count = 0; count < 3'000; ++count) propose_command(leader, "x");
+  ASSERT_TRUE(wait_for_state(std::string(3'000, 'x')));
+  commit_command("y");
+  EXPECT_EQ(nodes[leader].store.log.snapshot_position, initial_position);
+
+  nodes[leader].has_usable_state = true;
+  EXPECT_TRUE(run_until([&] { return nodes[leader].store.log.entries.empty(); }));
+}
+
+TEST_F(ConsensusTest, LongMessageFromTheLeaderCausesNoElection) {
+  const std::uint64_t term = get_status(leader).term;
+  is_deliverable = [&](const Envelope& envelope) { return envelope.sender != leader; };
+  for (int count = 0; count < 100; ++count) {
+    for (const std::size_t slot : get_peer_slots(leader))
+      nodes[slot].consensus->handle_partial_message(leader, now);
+    run_for(100ms);
+  }
+  EXPECT_TRUE(get_status(leader).is_leader);
+
+  restore_network();
+  commit_command("x");
+  EXPECT_EQ(get_status(leader).term, term);
+}
+
+}  // namespace
+}  // namespace zanmere::consensus
