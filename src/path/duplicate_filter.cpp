@@ -1,21 +1,63 @@
 #include "path/duplicate_filter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace zanmere {
 
-StampStatus DuplicateFilter::add_indexed_entry(Slot& slot, std::uint64_t entry) {
-  index_slot(slot);
-  if (!slot.index.insert(entry).second) return StampStatus::kDuplicate;
+/// Covers the clock skew and the delay of a packet that has needed no recovery.
+constexpr std::chrono::seconds kMaxOrdinaryAge{1};
+
+StampStatus DuplicateFilter::record_entry(TimeSlot number, std::uint64_t entry, bool is_resent,
+                                          WallTime now) {
+  if (entry_count_ >= max_entry_count_) evict_slots(now);
+  if ((is_resent ? incomplete_slots_ : incomplete_slots_with_copies_).may_contain(number))
+    return StampStatus::kExpired;
+  const std::unique_ptr<Slot>& slot = slots_[number % kSlotCount];
+  if (!slot || slot->number != number) open_slot(number, now);
+  if (is_resent) index_slot(*slot);
+  if (slot->index.contains(entry)) return StampStatus::kDuplicate;
+
+  if (entry_count_ >= max_entry_count_) {
+    if (is_resent) return StampStatus::kExpired;
+    incomplete_slots_.insert_slot(number);
+    return StampStatus::kNew;
+  }
+  if (is_resent || !slot->index.empty()) {
+    slot->index.insert(entry);
+  } else {
+    slot->entries.push_back(entry);
+  }
+  slot->has_copies |= is_resent;
   ++entry_count_;
   return StampStatus::kNew;
+}
+
+// A sender chooses its stamps, so no eviction may cost another sender a punctual original.
+void DuplicateFilter::evict_slots(WallTime now) {
+  const auto get_rank = [&](const std::unique_ptr<Slot>& slot) {
+    const bool is_kept =
+        !slot || (slot->has_copies && slot->number >= compute_time_slot(now - kMaxOrdinaryAge));
+    return is_kept ? INT64_MAX : slot->number;
+  };
+  // The margin and `failed_eviction_slot_` keep the search from running for each packet.
+  while (entry_count_ >= max_entry_count_ - max_entry_count_ / 64 &&
+         failed_eviction_slot_ != compute_time_slot(now)) {
+    std::unique_ptr<Slot>& slot = *std::ranges::min_element(slots_, {}, get_rank);
+    if (get_rank(slot) == INT64_MAX) {
+      failed_eviction_slot_ = compute_time_slot(now);
+    } else {
+      expire_slot(slot);
+    }
+  }
 }
 
 // The mark is a second entry, with all bits inverted.
 void DuplicateFilter::mark_passed_packet(Stamp stamp, ByteView packet, WallTime now) {
   Slot& slot = *slots_[stamp.get_slot(compute_time_slot(now)) % kSlotCount];
   index_slot(slot);
-  entry_count_ += slot.index.insert(~make_entry(stamp, packet)).second;
+  const std::uint64_t entry = make_entry(stamp, packet);
+  if (slot.index.contains(entry)) entry_count_ += slot.index.insert(~entry).second;
 }
 
 void DuplicateFilter::erase_passed_packet(Stamp stamp, ByteView packet, WallTime now) {
@@ -35,6 +77,10 @@ void DuplicateFilter::index_slot(Slot& slot) {
 
 void DuplicateFilter::free_idle_slots(WallTime now) {
   expire_slots(compute_time_slot(now - kMaxAge));
+  // Only a clock that has stepped back leaves such slots.
+  for (std::unique_ptr<Slot>& slot : slots_) {
+    if (slot && slot->number > compute_time_slot(now + kMaxAge)) expire_slot(slot);
+  }
   // Steady traffic reuses a slot as soon as it expires.
   spare_slots_.resize(entry_count_ == 0 ? 0 : (spare_slots_.size() + 1) / 2);
 }
@@ -67,7 +113,9 @@ void DuplicateFilter::expire_slots(TimeSlot end) {
 }
 
 void DuplicateFilter::expire_slot(std::unique_ptr<Slot>& slot) {
-  newest_expired_slot_ = std::max(newest_expired_slot_, slot->number);
+  incomplete_slots_.insert_slot(slot->number);
+  if (std::exchange(slot->has_copies, false))
+    incomplete_slots_with_copies_.insert_slot(slot->number);
   entry_count_ -= slot->entries.size() + slot->index.size();
   // A sender chooses its slots, and could otherwise make each recycled one large successively.
   if (slot->get_capacity() > entry_count_ / 16 + 1024) return slot.reset();

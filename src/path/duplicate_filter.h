@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "net/ip_packet.h"
+#include "path/slot_history.h"
 #include "tag/constants.h"
 #include "tag/stamp.h"
 
@@ -27,19 +28,18 @@ class DuplicateFilter {
   /// Returns `kNew` at most once for each stamp and source address, if all copies of `packet` but
   /// one have the flag `Stamp::kResent`.
   [[nodiscard]] StampStatus record_packet(Stamp stamp, ByteView packet, WallTime now) {
-    while (entry_count_ >= max_entry_count_) [[unlikely]] expire_slots(oldest_slot_ + 1);
     const TimeSlot number = stamp.get_slot(compute_time_slot(now));
     if (number > compute_time_slot(now + kTimestampTolerance)) [[unlikely]]
       return StampStatus::kFuture;
-    if (number < compute_time_slot(now - kMaxAge) || number <= newest_expired_slot_) [[unlikely]]
+    if (number < compute_time_slot(now - kMaxAge)) [[unlikely]]
       return StampStatus::kExpired;
     const std::unique_ptr<Slot>& slot = slots_[number % kSlotCount];
-    if (!slot || slot->number != number) [[unlikely]]
-      open_slot(number, now);
-
     const std::uint64_t entry = make_entry(stamp, packet);
-    if (stamp.has_flag(Stamp::kResent) || !slot->index.empty()) [[unlikely]]
-      return add_indexed_entry(*slot, entry);
+    const bool is_resent = stamp.has_flag(Stamp::kResent);
+    if (is_resent || !slot || slot->number != number || !slot->index.empty() ||
+        entry_count_ >= max_entry_count_ || incomplete_slots_with_copies_.may_contain(number))
+        [[unlikely]]
+      return record_entry(number, entry, is_resent, now);
     slot->entries.push_back(entry);
     ++entry_count_;
     return StampStatus::kNew;
@@ -64,6 +64,8 @@ class DuplicateFilter {
     }
 
     TimeSlot number = 0;
+    /// A resent packet has been new, so its original may still arrive.
+    bool has_copies = false;
     /// One of the two is empty.
     std::vector<std::uint64_t> entries;
     boost::unordered_flat_set<std::uint64_t> index;
@@ -79,7 +81,11 @@ class DuplicateFilter {
         load_little_u64(&packet[12 + (4 & ipv6_mask)]) & (ipv6_mask | UINT32_MAX);
     return mix_bits((mix_bits(high ^ secret_) + low) ^ secret_) + stamp.get_identity();
   }
-  [[nodiscard]] StampStatus add_indexed_entry(Slot& slot, std::uint64_t entry);
+  /// Handles all cases of `record_packet` for a stamp of a valid age.
+  [[nodiscard]] StampStatus record_entry(TimeSlot number, std::uint64_t entry, bool is_resent,
+                                         WallTime now);
+  /// Expires slots early, to get below `max_entry_count_` if that is possible.
+  void evict_slots(WallTime now);
   /// Moves the entries of `slot` to its index.
   void index_slot(Slot& slot);
   void open_slot(TimeSlot number, WallTime now);
@@ -95,8 +101,13 @@ class DuplicateFilter {
   std::vector<std::unique_ptr<Slot>> spare_slots_;
   /// No slot before this one is open.
   TimeSlot oldest_slot_ = 0;
-  /// Keeps the packets of expired slots from passing again after the clock steps back.
-  TimeSlot newest_expired_slot_ = 0;
+  /// When `evict_slots` last ran out of slots.
+  TimeSlot failed_eviction_slot_ = 0;
+  /// The slots that have lost entries. Their resent packets could be duplicates, at the memory
+  /// limit or after the clock steps back.
+  SlotHistory incomplete_slots_;
+  /// Those with `Slot::has_copies`, whose originals could be duplicates too.
+  SlotHistory incomplete_slots_with_copies_;
 };
 
 }  // namespace zanmere

@@ -70,5 +70,36 @@ TEST_F(DuplicateFilterTest, FreesTheLargeSlotsOfASenderThatFillsEachSlotSuccessi
   EXPECT_LT(filter.get_memory_size(), 4 * kBurstCount * sizeof(std::uint64_t));
 }
 
+TEST_F(DuplicateFilterTest, AcceptsCurrentStampsAfterAClockThatWasAheadIsCorrected) {
+  const auto record_current_packet = [&](Duration time, std::uint32_t counter,
+                                         std::uint64_t flags) {
+    now = kStart + time;
+    return record_packet(counter, flags, time);
+  };
+  for (const Duration start_time : {0s, 3660s, 120s}) {
+    for (Duration time = start_time; time < start_time + 60s; time += 100ms)
+      ASSERT_EQ(record_current_packet(time, 1, time == 3670s ? Stamp::kResent : 0), kNew);
+    EXPECT_EQ(record_current_packet(start_time + 60s, 2, Stamp::kResent), kNew);
+  }
+
+  // The clock repeats the time in which it was ahead.
+  EXPECT_EQ(record_current_packet(3670s, 1, 0), kExpired);
+  EXPECT_EQ(record_current_packet(3680s, 1, Stamp::kResent), kExpired);
+  EXPECT_EQ(record_current_packet(3680s, 2, 0), kNew);
+}
+
+TEST_F(DuplicateFilterTest, FutureStampsAtTheMemoryLimitExpireNoPunctualOriginal) {
+  for (const std::uint64_t flags : {std::uint64_t{0}, Stamp::kResent}) {
+    filter = DuplicateFilter(1, /*max_entry_count=*/100);
+    for (Duration time{}; time < 5s; time += 20ms) {
+      now = kStart + time;
+      for (std::uint32_t counter = 1; counter <= 30; ++counter)
+        std::ignore = record_packet(counter, flags, time + 1400ms);
+      ASSERT_EQ(record_packet(0, 0, time - 500ms), kNew);
+      ASSERT_NE(record_packet(0, Stamp::kResent, time - 500ms), kNew);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace zanmere
