@@ -17,9 +17,10 @@ namespace asio = boost::asio;
 using SocketEndpoint = StreamSocket::endpoint_type;
 
 constexpr std::chrono::milliseconds kAcceptRetryDelay{100};
-/// Fits into the smallest IPv6 MTU, so that no connection depends on ICMP to cross a narrow path. A
-/// listener announces its value to each client, so it limits both directions.
-constexpr int kMaxSegmentSize = 1220;
+/// They fit into packets of 576 and 1,280 bytes, so that no connection depends on ICMP to cross a
+/// narrow path. A listener announces its value to each client, so it limits both directions.
+constexpr int kMaxIpv4SegmentSize = 536;
+constexpr int kMaxIpv6SegmentSize = 1220;
 constexpr unsigned kPortAttemptCount = 16;
 
 /// Calls `use` with a socket address that is valid during the call. A Unix socket is named through
@@ -106,8 +107,10 @@ StreamListener::StreamListener(EventLoop& loop, const StreamAddress& address)
     using std::filesystem::perms;
     if (path != nullptr) permissions(*path, perms::owner_read | perms::owner_write);
     if (path == nullptr) {
+      const bool is_ipv4 = get<Endpoint>(address).address.family == Family::kIpv4;
+      const int segment_size = is_ipv4 ? kMaxIpv4SegmentSize : kMaxIpv6SegmentSize;
       check_system_call(setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_MAXSEG,
-                                   &kMaxSegmentSize, sizeof kMaxSegmentSize),
+                                   &segment_size, sizeof segment_size),
                         "TCP_MAXSEG");
     }
     acceptor_.listen();

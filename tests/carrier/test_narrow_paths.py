@@ -1,5 +1,6 @@
 """Paths whose MTU is below that of the gateways' own links."""
 
+import random
 import re
 import time
 
@@ -46,6 +47,22 @@ def test_bursts_of_small_packets_cross_a_narrow_path(testbed, mtu, is_icmp_dropp
 
     check_flows(create_flows(pair.alpha.host, pair.beta.host, size=200), duration_s=3,
                 **BURST_OPTIONS)
+
+
+@pytest.mark.parametrize("outer_version, mtu", [(4, 1200), (4, 576)])
+def test_large_state_crosses_an_ipv4_path_below_the_ipv6_minimum(testbed, mtu):
+    pair = testbed.build_pair()
+    narrow_core_link(testbed, mtu)
+    addresses = random.Random(1).sample(range(1 << 16), 1000)
+    prefixes = [f"10.1.{address >> 8}.{address % 256}/32" for address in addresses]
+    pair.alliance.administer("prefix", "add", pair.alpha, *prefixes)
+
+    # A new process gets a lease only with the current state.
+    pair.beta.gateway.router.kill()
+    pair.beta.gateway.router.start()
+    pair.beta.wait_until_ready()
+
+    check_tcp(pair.alpha.host, pair.beta.host, [4])
 
 
 @pytest.mark.parametrize("outer_version", [6])
