@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <optional>
@@ -32,6 +33,10 @@ enum class Side : std::uint8_t { kLower, kUpper };
   return std::chrono::abs(offset - other_offset) <= kTimestampTolerance;
 }
 
+/// How far the time in a router's tags can be from its reference. The rest of `kTimestampTolerance`
+/// is for the errors of the reference and of the peer, and for the delay.
+constexpr Duration kMaxTagClockError = std::chrono::milliseconds(600);
+
 /// The conditions under which workers may use the installed states. They check them per batch.
 struct Authorization {
   /// The earliest lease deadline among the router's alliances.
@@ -42,6 +47,9 @@ struct Authorization {
   bool is_removed = false;
   /// That registry has also said that the participant has left, so its traffic is native.
   bool has_left = false;
+  /// How far the reference has stepped back since the process started. The previous process may
+  /// have accepted timestamps that are later by this much.
+  Duration reference_step{};
 
   bool operator==(const Authorization&) const = default;
 
@@ -57,10 +65,14 @@ struct Authorization {
     return reference_wall_offset && are_clocks_close(now.get_wall_offset(), *reference_wall_offset);
   }
 
-  /// Returns `now`, with the reference's wall time if the local one is known to be invalid.
+  /// Returns `now`, with the reference's wall time if the local one is known to be invalid. A valid
+  /// one is limited to `kMaxTagClockError`.
   [[nodiscard]] Instant correct_clock(Instant now) const noexcept {
-    if (!reference_wall_offset || is_clock_valid(now)) return now;
-    return {now.boot, WallTime(now.boot.time_since_epoch() + *reference_wall_offset)};
+    if (!reference_wall_offset) return now;
+    const Duration limit = is_clock_valid(now) ? kMaxTagClockError : Duration::zero();
+    const Duration offset = std::clamp(now.get_wall_offset(), *reference_wall_offset - limit,
+                                       *reference_wall_offset + limit);
+    return {now.boot, WallTime(now.boot.time_since_epoch() + offset)};
   }
 };
 

@@ -10,6 +10,8 @@ namespace {
 
 /// Two correct clocks can each be 400 ms off.
 constexpr std::chrono::milliseconds kMaxOrdinarySkew{800};
+/// Smaller changes are ignored, because tag times can follow the offset and measure round trips.
+constexpr std::chrono::milliseconds kMaxMeasurementError{50};
 
 std::size_t count_close_clocks(const ClockGroup& clocks, Duration offset,
                                Duration tolerance = kTimestampTolerance) {
@@ -18,11 +20,13 @@ std::size_t count_close_clocks(const ClockGroup& clocks, Duration offset,
   });
 }
 
-/// Of two middle values, returns the one nearer to `own_offset`. `clocks` must not be empty.
-Duration find_median_offset(const ClockGroup& clocks, Duration own_offset) {
+/// Of two middle values, returns the one nearer to `expected_offset`. `clocks` must not be empty.
+Duration find_median_offset(const ClockGroup& clocks, Duration expected_offset) {
   std::vector<Duration> offsets = transform_elements(clocks, &ClockGroup::value_type::second);
   std::ranges::sort(offsets);
-  const auto get_distance = [&](Duration offset) { return std::chrono::abs(offset - own_offset); };
+  const auto get_distance = [&](Duration offset) {
+    return std::chrono::abs(offset - expected_offset);
+  };
   return std::ranges::min(offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2], {},
                           get_distance);
 }
@@ -37,17 +41,19 @@ bool has_clock_mismatch(std::span<const ClockGroup> groups, Duration own_offset)
 
 BootTime ClockReference::update_offset(std::span<const ClockGroup> groups, bool has_lease,
                                        Instant now) {
+  if (!start_time_) start_time_ = now.boot;
   // A server that is in several groups has one vote.
   ClockGroup clocks;
   for (const ClockGroup& group : groups) clocks.insert(group.begin(), group.end());
   if (clocks.empty()) return BootTime::max();
-  const Duration median = find_median_offset(clocks, now.get_wall_offset());
+  // A server that steps together with the own clock must not win a tie.
+  const Duration median = find_median_offset(clocks, offset_.value_or(now.get_wall_offset()));
   const auto confirms_median = [&](const ClockGroup& group) {
     return count_close_clocks(group, median) >= 2;
   };
   if (2 * count_close_clocks(clocks, median) > clocks.size() &&
       std::ranges::any_of(groups, confirms_median)) {
-    offset_ = median;
+    set_offset(median, now.boot);
     is_confirmed_ = true;
   }
   // The boot clock does not step, so a confirmed offset stays right without a majority.
@@ -62,8 +68,22 @@ BootTime ClockReference::update_offset(std::span<const ClockGroup> groups, bool 
   const BootTime deadline =
       agreement_time_.emplace(agreement_time_.value_or(now.boot)) + kContradictionTimeout;
   if (now.boot < deadline) return deadline;
-  offset_ = median;
+  set_offset(median, now.boot);
   return BootTime::max();
+}
+
+void ClockReference::set_offset(Duration offset, BootTime now) {
+  if (offset_ && std::chrono::abs(offset - *offset_) <= kMaxMeasurementError) return;
+  offset_ = offset;
+  if (!start_offset_ ||
+      *start_time_ + kRouterStartDelay + get_backward_step() > now + kRotationPeriod)
+    start_offset_ = offset;
+}
+
+Duration ClockReference::get_backward_step() const {
+  const Duration step = offset_ ? *start_offset_ - *offset_ : Duration::zero();
+  // The offset also changes when another correct server becomes the median.
+  return step > kMaxOrdinarySkew ? step : Duration::zero();
 }
 
 }  // namespace zanmere

@@ -32,8 +32,16 @@ class ClockReference {
   [[nodiscard]] std::optional<Duration> get_offset() const { return offset_; }
   /// Returns whether two hosts have agreed on the offset.
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
+  /// Returns `Authorization::reference_step`. It omits a step after which the router would refuse
+  /// all tags for more than a rotation period.
+  [[nodiscard]] Duration get_backward_step() const;
 
  private:
+  void set_offset(Duration offset, BootTime now);
+
+  std::optional<BootTime> start_time_;
+  /// The offset that applied at `start_time_`.
+  std::optional<Duration> start_offset_;
   std::optional<Duration> offset_;
   bool is_confirmed_ = false;
   std::optional<BootTime> agreement_time_;

@@ -9,9 +9,10 @@ constexpr Duration kStartDelay = 2 * kTimestampTolerance;
 // Converting the start time with present offsets keeps it right if the clock was wrong at the
 // start. The reference keeps a clock that steps back, within the tolerance, from lowering it.
 WallTime compute_restart_timestamp(const ForwardingSnapshot& snapshot, Instant now) {
-  const Duration offset =
-      std::max(now.get_wall_offset(),
-               snapshot.authorization.reference_wall_offset.value_or(Duration::min()));
+  const Authorization& authorization = snapshot.authorization;
+  const Duration offset = std::max(
+      now.get_wall_offset(),
+      authorization.reference_wall_offset.value_or(Duration::min()) + authorization.reference_step);
   return WallTime(snapshot.process_start_time.time_since_epoch() + offset + kTimestampTolerance);
 }
 
@@ -40,7 +41,8 @@ std::string_view ForwardingSnapshot::get_unready_reason(Instant now) const {
   if (tag_drop_reason == DropReason::kNoLease) return "no lease";
   if (tag_drop_reason) return "the clock disagrees with the replicas and witnesses";
   if (!table->get_unready_reason().empty()) return table->get_unready_reason();
-  if (now.boot <= process_start_time + kStartDelay) return "started too recently";
+  if (now.boot <= process_start_time + kStartDelay + authorization.reference_step)
+    return "started too recently";
   if (is_shutting_down) return "shutting down";
   if (!table->is_border()) return has_reachable_peer(*table, Side::kUpper) ? "" : "no peer answers";
   if (authorization.is_renewal_overdue(now)) return "the lease renewal is overdue";

@@ -63,5 +63,19 @@ TEST_F(ClockReferenceTest, OnlyServerCountsOnceTheOthersHadTimeToContradictIt) {
   EXPECT_EQ(update_offset({{800ms, 30s}}), std::nullopt);
 }
 
+TEST_F(ClockReferenceTest, ToleratedStepOfTheOwnHostDoesNotMoveTheOffset) {
+  EXPECT_EQ(update_offset({{0s, 0s}}), 0s);
+  own_offset = 1200ms;
+  EXPECT_EQ(update_offset({{1200ms, 0s}}), 0s);
+}
+
+TEST_F(ClockReferenceTest, BackwardStepDelaysTheStartByAtMostOnePeriod) {
+  update_offset({{0s, 0s}});
+  update_offset({{-8s, -8s}}, 5s);
+  EXPECT_EQ(reference.get_backward_step(), 8s);
+  update_offset({{-1h, -1h}});
+  EXPECT_EQ(reference.get_backward_step(), 0s);
+}
+
 }  // namespace
 }  // namespace zanmere
