@@ -18,6 +18,8 @@ class Enforcer {
   /// Returns once no worker uses an older state of that side. Versions only increase.
   virtual void install_state(Side side, const SignedStatePointer& state) = 0;
   virtual void set_authorization(const Authorization& authorization) = 0;
+  /// Returns whether the datagrams of peers arrive, which a firewall can prevent.
+  [[nodiscard]] virtual bool is_reachable() const { return true; }
 };
 
 struct AllianceAgentConfig {

@@ -53,13 +53,13 @@ BootTime RouterAgent::poll(Instant now) {
 BootTime RouterAgent::send_report(BootTime now) {
   const BootTime acceptance_time =
       tag_acceptance_time_.emplace(tag_acceptance_time_.value_or(now + kRouterStartDelay));
-  report_.accepts_tags = now >= acceptance_time;
+  report_.accepts_tags = now >= acceptance_time && enforcer_.is_reachable();
   const Subscription& subscription = agents_.front().get_subscription();
   const auto leader = subscription.get_leader_connection();
   const std::pair current(subscription.get_leader_change_count(), report_);
   if (leader && std::exchange(sent_report_, current) != current)
     transport_.send(*leader, encode_message(report_));
-  return report_.accepts_tags ? BootTime::max() : acceptance_time;
+  return now >= acceptance_time ? BootTime::max() : acceptance_time;
 }
 
 std::vector<ClockGroup> RouterAgent::list_clock_groups() {
@@ -91,6 +91,7 @@ BootTime RouterAgent::update_authorization(Instant now) {
   const BootTime deadline =
       clock_reference_.update_offset(list_clock_groups(), authorization.has_lease(now), now);
   authorization.reference_wall_offset = clock_reference_.get_offset();
+  authorization.reference_step = clock_reference_.get_backward_step();
   if (std::exchange(authorization_, authorization) != authorization)
     enforcer_.set_authorization(authorization);
   return deadline;

@@ -25,6 +25,7 @@ class StateInstaller final : public Enforcer {
 
   void install_state(Side side, const SignedStatePointer& state) override;
   void set_authorization(const Authorization& authorization) override;
+  [[nodiscard]] bool is_reachable() const override { return data_plane_.is_reachable(); }
 
   /// Installs the states again if an exchange key that was missing has appeared on disk.
   void retry_missing_keys();

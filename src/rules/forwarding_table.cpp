@@ -23,6 +23,13 @@ ForwardingTable::ForwardingTable(const TableInputs& inputs, const ForwardingTabl
   if (is_border()) add_alliance(Side::kLower, inputs, previous);
 }
 
+bool ForwardingTable::is_reachable() const noexcept {
+  return std::ranges::all_of(peers_, &Peer::is_sibling) ||
+         std::ranges::any_of(peers_, [](const Peer& peer) {
+           return !peer.is_sibling() && peer.state->reachability >= Reachability::kUnready;
+         });
+}
+
 void ForwardingTable::add_alliance(Side side, const TableInputs& inputs,
                                    const ForwardingTable* previous) {
   const AllianceState& state = get_states().at(side)->state;

@@ -75,6 +75,8 @@ class ForwardingTable {
   [[nodiscard]] bool has_states() const noexcept { return addresses_.has_states(); }
   /// Returns why the router cannot use its seeds with every peer yet, or an empty string.
   [[nodiscard]] std::string_view get_unready_reason() const noexcept { return unready_reason_; }
+  /// Returns whether a router of another participant answers, or there is no such router.
+  [[nodiscard]] bool is_reachable() const noexcept;
   [[nodiscard]] bool is_drained() const noexcept { return is_drained_; }
   [[nodiscard]] const AddressTable& get_addresses() const noexcept { return addresses_; }
   [[nodiscard]] const StatesBySide& get_states() const noexcept { return addresses_.get_states(); }

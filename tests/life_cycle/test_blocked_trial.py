@@ -1,0 +1,41 @@
+"""A trial runs only while tagged datagrams reach the member's router."""
+
+import contextlib
+
+from support.firewall import run_nft
+from support.verdicts import assert_passed, build_udp_packets
+from support.waiting import DEFAULT_TIMEOUT_S, wait_until
+
+REGION = "/t0/r0"
+
+
+@contextlib.contextmanager
+def block_datagrams(router):
+    run_nft(f"""table inet blocked_trial {{ chain input {{
+        type filter hook input priority filter; udp dport {router.outside[1]} drop; }}; }}""")
+    try:
+        yield
+    finally:
+        run_nft("delete table inet blocked_trial")
+
+
+def test_trial_falls_back_and_does_not_start_behind_a_firewall(lab, require_namespaces):
+    def read_stage():
+        return lab.read_members(REGION)[member.name]["stage"]
+
+    lab.up("--shape", "1x1x2")
+    member, sender = lab.list_nodes("member")
+    packets = build_udp_packets(sender.get_address(), member.get_address())
+    trial_command = ("prefix", "add", member, *member.prefixes, "--trial", "--timeout")
+    lab.administer(REGION, "prefix", "relax", member, "--timeout", DEFAULT_TIMEOUT_S)
+
+    with block_datagrams(member):
+        wait_until(lambda: read_stage() == "announced", "the trial is suspended")
+        lab.administer(REGION, "prefix", "relax", member, "--announced",
+                       "--timeout", DEFAULT_TIMEOUT_S)
+        lab.administer(REGION, *trial_command, 5, expected_status=3)
+        assert_passed(sender.inside, sender.upstream, packets)
+
+    wait_until(lambda: read_stage() == "trial", "the trial has started")
+    lab.administer(REGION, *trial_command, DEFAULT_TIMEOUT_S)
+    assert_passed(sender.inside, member.deliver, packets)
