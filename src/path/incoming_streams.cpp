@@ -62,11 +62,28 @@ IncomingStream* IncomingStreams::open_stream(const TagHeader& header, WallTime n
     if (stream.get_newest_timestamp() < now - kTimestampTolerance) expired = &stream;
   }
   if (may_be_evicted(header)) return nullptr;
-  const IncomingStream stream(header.stream_id, newest_evicted_timestamp_);
+  const IncomingStream stream(header.stream_id, find_evicted_timestamp(header.stream_id));
   if (expired == nullptr)
     return streams_.size() == kMaxStreamCount ? nullptr : &streams_.emplace_back(stream);
-  newest_evicted_timestamp_ = std::max(newest_evicted_timestamp_, expired->get_newest_timestamp());
+  record_eviction(*expired);
   return &(*expired = stream);
+}
+
+WallTime IncomingStreams::find_evicted_timestamp(std::uint64_t id) const noexcept {
+  WallTime timestamp = newest_evicted_timestamp_;
+  for (const EvictedStream& stream : evicted_streams_) {
+    if (stream.id == id) timestamp = std::max(timestamp, stream.newest_timestamp);
+  }
+  return timestamp;
+}
+
+void IncomingStreams::record_eviction(const IncomingStream& stream) {
+  evicted_streams_.push_back({stream.get_id(), stream.get_newest_timestamp()});
+  if (evicted_streams_.size() <= kMaxStreamCount) return;
+  const auto oldest =
+      std::ranges::min_element(evicted_streams_, {}, &EvictedStream::newest_timestamp);
+  newest_evicted_timestamp_ = std::max(newest_evicted_timestamp_, oldest->newest_timestamp);
+  evicted_streams_.erase(oldest);
 }
 
 }  // namespace zanmere

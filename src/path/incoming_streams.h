@@ -66,6 +66,7 @@ class alignas(kCacheLineSize) IncomingStream {
   /// Returns what was counted since the previous call.
   [[nodiscard]] TrafficCounts take_counts() noexcept { return std::exchange(counts_, {}); }
 
+  [[nodiscard]] std::uint64_t get_id() const noexcept { return id_; }
   [[nodiscard]] WallTime get_newest_timestamp() const noexcept {
     return WallTime(Duration(newest_timestamp_ns_));
   }
@@ -128,12 +129,23 @@ class IncomingStreams {
   /// each later use requires `matches_header`.
   [[nodiscard]] IncomingStream* open_stream(const TagHeader& header, WallTime now);
   [[nodiscard]] bool may_be_evicted(const TagHeader& header) const noexcept {
-    return header.get_timestamp() <= newest_evicted_timestamp_;
+    return header.get_timestamp() <= find_evicted_timestamp(header.stream_id);
   }
   [[nodiscard]] std::list<IncomingStream>& get_streams() noexcept { return streams_; }
 
  private:
-  /// Keeps evicted streams from passing again after the clock steps back.
+  struct EvictedStream {
+    std::uint64_t id;
+    WallTime newest_timestamp;
+  };
+
+  [[nodiscard]] WallTime find_evicted_timestamp(std::uint64_t id) const noexcept;
+  void record_eviction(const IncomingStream& stream);
+
+  /// Keeps evicted streams from passing again after the clock steps back. Those with the newest
+  /// timestamps are listed, so that a clock that was ahead blocks no other stream.
+  std::vector<EvictedStream> evicted_streams_;
+  /// Covers the evicted streams that are not listed.
   WallTime newest_evicted_timestamp_;
   std::list<IncomingStream> streams_;
 };
