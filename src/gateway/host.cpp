@@ -1,6 +1,7 @@
 #include "gateway/host.h"
 
 #include <fmt/format.h>
+#include <linux/rtnetlink.h>
 
 #include <thread>
 
@@ -52,6 +53,18 @@ std::string find_link_fault(const Settings& settings, const Links& links) {
   return {};
 }
 
+/// Release 0.2.0 gave the inside device copies of addresses, which `disable_policy` can exempt from
+/// their XFRM blocks. FRR clears a session's next hop when any link loses that address, so the
+/// deletion waits until the host has no session.
+void delete_address_copies(NetlinkSocket& socket, const Settings& settings, const Links& links) {
+  const auto entries = list_link_addresses(socket, links.at(kInsideDevice).index);
+  if (entries.empty() ||
+      (settings.routing_state != RoutingState::kWithdrawn && count_bgp_connections() > 0))
+    return;
+  for (const NetlinkMessage& entry : entries)
+    socket.delete_entry(entry, RTM_DELADDR, "the addresses of the inside device");
+}
+
 }  // namespace
 
 HostStatus Host::apply_settings(bool ignores_route_copies) {
@@ -60,6 +73,7 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
 
   Links links = list_links(route_socket_);
   configure_devices(route_socket_, links, settings.user_id, choose_device_mtu(settings, links));
+  delete_address_copies(route_socket_, settings, links);
   SysctlEditor sysctls(links, settings, store_, changes_);
   sysctls.distribute_reverse_path_filter();
   sysctls.keep_router_advertisements();

@@ -174,12 +174,14 @@ void configure_devices(NetlinkSocket& socket, Links& links, std::uint32_t user_i
     configure_device(socket, name, mtu);
     links = list_links(socket);
   }
-  // Release 0.2.0 gave the inside device addresses. `disable_policy` would exempt them from the
-  // XFRM blocks.
+}
+
+std::vector<NetlinkMessage> list_link_addresses(NetlinkSocket& socket, int link_index) {
+  std::vector<NetlinkMessage> messages;
   for (const AddressEntry& entry : list_global_addresses(socket)) {
-    if (entry.link_index == links.at(kInsideDevice).index)
-      socket.delete_entry(entry.message, RTM_DELADDR, "the addresses of the inside device");
+    if (entry.link_index == link_index) messages.push_back(entry.message);
   }
+  return messages;
 }
 
 void delete_devices(NetlinkSocket& socket, Links& links, std::optional<std::uint32_t> kept_owner) {

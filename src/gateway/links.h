@@ -52,10 +52,14 @@ struct HostAddresses {
 [[nodiscard]] HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
                                                const Settings& settings);
 
+/// Returns the entries of the global addresses of one link.
+[[nodiscard]] std::vector<NetlinkMessage> list_link_addresses(NetlinkSocket& socket,
+                                                              int link_index);
+
 /// Returns a descriptor through which packets enter the kernel from `device`. It receives none.
 [[nodiscard]] FileDescriptor open_detached_queue(const std::string& device);
 
-/// Makes both TUN devices exist for `user_id`, with `mtu` and no address, and be up. Updates
+/// Makes both TUN devices exist for `user_id`, with `mtu`, and be up. Updates
 /// `links`.
 void configure_devices(NetlinkSocket& socket, Links& links, std::uint32_t user_id,
                        std::uint32_t mtu);

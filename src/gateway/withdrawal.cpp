@@ -26,22 +26,6 @@ constexpr Duration kConvergenceTime = 3s;
 constexpr Duration kSnapshotInterval = 1s;
 constexpr Duration kPruningInterval = 500ms;
 
-std::size_t count_bgp_connections() {
-  NetlinkSocket socket(NETLINK_SOCK_DIAG);
-  std::size_t count = 0;
-  for (const Family family : list_kernel_families()) {
-    const inet_diag_req_v2 query{.sdiag_family = to_socket_family(family),
-                                 .sdiag_protocol = IPPROTO_TCP,
-                                 .idiag_states = 1 << TCP_ESTABLISHED};
-    for (const auto& entry :
-         socket.list_entries({SOCK_DIAG_BY_FAMILY, query}, "the TCP connections")) {
-      const inet_diag_sockid ends = entry.parse_payload<inet_diag_msg>().first.id;
-      count += ntohs(ends.idiag_sport) == kBgpPort || ntohs(ends.idiag_dport) == kBgpPort;
-    }
-  }
-  return count;
-}
-
 std::vector<NetlinkMessage> find_default_routes(NetlinkSocket& socket) {
   // Only a default route matches a dummy address.
   return find_routes(socket, {get_dummy_address(Family::kIpv4), get_dummy_address(Family::kIpv6)});
@@ -137,6 +121,22 @@ void copy_routes(NetlinkSocket& socket, const std::vector<NetlinkMessage>& route
 }
 
 }  // namespace
+
+std::size_t count_bgp_connections() {
+  NetlinkSocket socket(NETLINK_SOCK_DIAG);
+  std::size_t count = 0;
+  for (const Family family : list_kernel_families()) {
+    const inet_diag_req_v2 query{.sdiag_family = to_socket_family(family),
+                                 .sdiag_protocol = IPPROTO_TCP,
+                                 .idiag_states = 1 << TCP_ESTABLISHED};
+    for (const auto& entry :
+         socket.list_entries({SOCK_DIAG_BY_FAMILY, query}, "the TCP connections")) {
+      const inet_diag_sockid ends = entry.parse_payload<inet_diag_msg>().first.id;
+      count += ntohs(ends.idiag_sport) == kBgpPort || ntohs(ends.idiag_dport) == kBgpPort;
+    }
+  }
+  return count;
+}
 
 std::optional<Withdrawal::Snapshot> Withdrawal::take_snapshot(const Settings& settings,
                                                               BootTime now) {

@@ -42,6 +42,9 @@ class Withdrawal {
   BootTime next_pruning_time_;
 };
 
+/// Returns the number of the host's established BGP connections.
+[[nodiscard]] std::size_t count_bgp_connections();
+
 /// Deletes the routes that a withdrawal has copied.
 void remove_route_copies(NetlinkSocket& socket);
 

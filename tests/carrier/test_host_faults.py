@@ -5,24 +5,18 @@ import time
 
 import pytest
 
+from carrier import test_withdrawal
 from carrier.back_ends import DpdkGateway
 from carrier.deliveries import count_deliveries, wait_for_deliveries
 from carrier.gateways import SETUP_COMMAND, TunGateway
 from carrier.network import add_filter, parse_networks, remove_filters
 from carrier.routed_site import RoutedSite
-from carrier.routing_daemons import Bird, Frr
+from carrier.routing_daemons import Frr
 from carrier.test_withdrawal import COPY_METRIC, stop_thread
 from support.waiting import wait_until
 
 use_both_back_ends = pytest.mark.parametrize("gateway_class", [TunGateway, DpdkGateway])
-
-
-@pytest.fixture
-def member(testbed, tmp_path):
-    member = RoutedSite(testbed, tmp_path)
-    member.start_gateway_sessions(Bird)
-    member.enrol()
-    return member
+member = test_withdrawal.member
 
 
 def read_log(router):
@@ -165,6 +159,20 @@ def test_set_up_under_running_frr_keeps_its_next_hops(testbed, tmp_path):
     member.enrol()
 
     check_traffic(member)
+
+
+def test_address_of_an_earlier_release_stays_until_the_sessions_end(member):
+    gateway = member.primary
+
+    def has_address():
+        return "inet" in gateway.host.run("ip", "address", "show", "zm-inside")
+
+    gateway.host.run("ip", "address", "add", gateway.downlink.addresses[6], "dev", "zm-inside")
+    time.sleep(1)
+    assert has_address()
+
+    member.alliance.administer("router", "drain", gateway.router.name)
+    wait_until(lambda: not has_address(), "the watcher has deleted the address")
 
 
 def test_large_set_of_another_program_does_not_delay_a_withdrawal(member, tmp_path):
