@@ -108,6 +108,7 @@ void end_obsolete_rights(const AllianceState& previous, AllianceState& next,
     return other == nullptr ? held : held - get_held_ranges(*other);
   };
   std::vector<RangeSet> changes;
+  changes.reserve(previous.participants.size() + next.participants.size());
   for (const Participant& before : previous.participants)
     changes.push_back(subtract_held(before, next));
   const Delegation delegation = previous.delegation.value_or(Delegation{});

@@ -2,6 +2,8 @@
 
 import concurrent.futures
 import ipaddress
+import os
+import signal
 import time
 
 import pytest
@@ -89,5 +91,7 @@ def test_addition_during_a_withdrawal_is_refused_or_kept(lab):
         addition = executor.submit(region.run, "prefix", "add", "t0-r0-m0", blocks[0],
                                    expected_status=None)
         time.sleep(0.7)
-        lab.resume(*replicas)
+        # `lab.resume` first queries the paused nodes, which exceeds the root's timeout of 3 s.
+        for replica in replicas:
+            os.kill(replica.pid, signal.SIGCONT)
     assert sorted([withdrawal.result().returncode, addition.result().returncode]) == [0, 1]

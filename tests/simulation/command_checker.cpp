@@ -49,6 +49,8 @@ RangeSet get_named_ranges(const AllianceState& state, const Change& change) {
   if (const auto* release = std::get_if<ReleasePrefix>(&change)) return RangeSet(release->prefix);
   if (const auto* removal = std::get_if<RemoveParticipant>(&change))
     return get_prefixes(removal->name);
+  if (const auto* departure = std::get_if<StartDeparture>(&change))
+    return get_prefixes(departure->name);
   if (const auto* setting = std::get_if<SetStage>(&change))
     return setting->prefixes.empty() ? get_prefixes(setting->participant.value_or(""))
                                      : RangeSet(setting->prefixes);

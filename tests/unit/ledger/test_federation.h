@@ -79,6 +79,7 @@ struct TestFederation {
  private:
   [[nodiscard]] std::vector<std::pair<Version, Version>> list_progress() const {
     std::vector<std::pair<Version, Version>> progress;
+    progress.reserve(alliances.size());
     for (const auto& [name, alliance] : alliances) {
       progress.emplace_back(alliance.ledger.state.version, alliance.ledger.settled_grant);
     }
