@@ -11,6 +11,7 @@
 #include "registry/activation.h"
 #include "registry/certifier.h"
 #include "registry/consensus/consensus.h"
+#include "registry/witness_probe.h"
 
 namespace zanmere {
 
@@ -30,6 +31,7 @@ struct ReplicaContext {
   NodeVersions versions;
   /// When each watcher last asked this replica for a lease, by signing key.
   std::map<PublicKey, BootTime> request_times;
+  WitnessProbe witness_probe;
   bool is_leader = false;
   /// Whether the replica leads or is in contact with a leader, and has verified its ledger.
   bool is_ready = false;

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/search.h"
 #include "ledger/additions.h"
+#include "ledger/endpoint_approval.h"
 #include "ledger/ownership.h"
 #include "ledger/preview.h"
 #include "ledger/removal_limits.h"
@@ -179,7 +180,10 @@ void RequestService::examine_request(const PublicKey& client_key, RequestSession
                     mesh_.find_missing_signer(verified.request.changes, now.boot)))
     question = RequestSession::Question::kPresence;
   const RangeSet losses = find_guarded_losses(context_.ledger, verified.request.changes);
-  if (!question && losses.empty())
+  const bool probes_witnesses =
+      WitnessProbe::is_required(context_.ledger, verified.request.changes);
+  if (probes_witnesses) context_.witness_probe.start_probe(context_.ledger, now.boot);
+  if (!question && losses.empty() && !probes_witnesses)
     return conclude_request(client_key, session, std::move(verified),
                             {mesh_.get_clocks().get_corrected_time(now)}, now.boot);
   RequestSession::Asking asking{std::move(verified), now.boot, question};
@@ -246,6 +250,7 @@ void RequestService::conclude_request(const PublicKey& client_key, RequestSessio
       throw InputError(
           "a replacement needs both other replicas, but the one in slot {} does not sign", *slot);
     validate_removal_backlog(context_.ledger, request.changes);
+    refuse_foreign_endpoints(context_.ledger.state, client_key, request.changes);
     // Any other cause of refusal takes precedence.
     if (!verified.signed_request || usage.may_be_used() ||
         needs_preview(context_.ledger.state, request.changes) ||
@@ -303,11 +308,19 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
     ChangeContext change_context{mesh_.get_clocks().get_corrected_time(now)};
     const auto usage =
         asking->usage_query ? usage_.find_usage(*asking->usage_query) : AddressUsage{};
+    const bool awaits_witnesses =
+        WitnessProbe::is_required(context_.ledger, asking->request.request.changes) &&
+        context_.witness_probe.delays_change(
+            context_.ledger, asking->arrival_time,
+            [&, watchers = list_watchers_()](const PublicKey& key) {
+              return !watchers.contains(key) || is_silent(key, now.boot);
+            },
+            now.boot);
     // This process has been paused. The client repeats its request on a new connection.
     if (!usage) {
       handle_leadership_loss(connection, session);
     } else if ((collect_answers(*asking, change_context, now.boot) &&
-                usage->unanswered_children.empty()) ||
+                usage->unanswered_children.empty() && !awaits_witnesses) ||
                now.boot >= asking->arrival_time + kQuestionTimeout) {
       conclude_request(client_key, session, std::move(asking->request), std::move(change_context),
                        now.boot, *usage);

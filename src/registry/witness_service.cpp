@@ -27,6 +27,7 @@ void WitnessService::handle_report(const PublicKey& key, WitnessSession& session
                                    const WitnessReport& report, BootTime now) {
   if (!std::exchange(session.is_awaiting_report, false))
     throw InputError("a witness report answers no query");
+  context_.witness_probe.record_answer(key);
   confirmations_.record_answer(key, session.last_query.round, session.history);
   if (leases_)
     leases_->record_report(key, session.last_query.revision, read_witness_report(report, now));
@@ -41,7 +42,9 @@ void WitnessService::serve_session(ConnectionId connection, const PublicKey& key
   const bool helps_confirmation = query.round > session.last_query.round &&
                                   session.history.get_revision(query.round) > confirmed_revision;
   const bool helps_settlement = needs_reports_ && query.revision > session.last_query.revision;
-  if ((!helps_confirmation && !helps_settlement) || !leases_->is_recent_witness(key)) return;
+  const bool is_due =
+      helps_confirmation || helps_settlement || context_.witness_probe.is_awaited(key);
+  if (!is_due || !leases_->is_recent_witness(key)) return;
   context_.send_message(connection, WitnessQuery{});
   session.last_query = query;
   session.is_awaiting_report = true;
@@ -49,6 +52,7 @@ void WitnessService::serve_session(ConnectionId connection, const PublicKey& key
 
 WitnessService::Result WitnessService::poll(std::uint64_t term, BootTime now) {
   if (!context_.is_leader || std::exchange(term_, term) != term) leases_.reset();
+  context_.witness_probe.expire_probes(now);
   if (!context_.is_leader) return {};
   if (!leases_) leases_.emplace(now);
   const Ledger& ledger = context_.ledger;
@@ -72,6 +76,7 @@ std::optional<WitnessSelection> WitnessService::find_better_selection(BootTime n
   const std::vector<Witness>& witnesses = context_.ledger.witness_sets.back().witnesses;
   const GrantTimes& requests = leases_->get_requests();
   const auto has_renewed = [&](const PublicKey& key, bool is_border) {
+    if (context_.witness_probe.has_timed_out(key, now)) return false;
     // At the start of a term, only the current witnesses are presumed to run.
     if (!requests.times.contains(key) && find_by(witnesses, &Witness::key, key) == nullptr)
       return false;
