@@ -14,3 +14,6 @@
   edge router that discards the packets instead of returning them.
 - **Test:** `test_sibling_delivers_while_the_interior_sessions_are_down`,
   `test_sibling_delivers_the_family_whose_interior_session_is_down` in `tests/carrier/test_host_faults.py`.
+- **Still open:** `test_sibling_delivers_the_addresses_of_one_lost_route` and the DPDK case of
+  `test_sibling_delivers_while_a_discard_route_replaces_the_interior_route` show those two limits, and are expected to
+  fail. A TUN gateway could report its exact unrouted ranges. A DPDK router could expect Time Exceeded for its probes.

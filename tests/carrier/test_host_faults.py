@@ -76,6 +76,27 @@ def test_sibling_delivers_the_family_whose_interior_session_is_down(member):
     check_traffic(member)
 
 
+@pytest.mark.long
+@pytest.mark.xfail(reason="8 sample addresses do not reveal the loss of a small part of the routes")
+@use_both_back_ends
+def test_sibling_delivers_the_addresses_of_one_lost_route(member):
+    member.backup.uplink.add_route(member.site.get_subnets(0)[0])
+    time.sleep(2)
+
+    assert count_deliveries(member._alpha.host, member.site.host) == 50
+
+
+@pytest.mark.parametrize("gateway_class", [TunGateway, pytest.param(DpdkGateway, marks=[
+    pytest.mark.xfail(reason="a probe that the edge router discards looks like a routed one")])])
+def test_sibling_delivers_while_a_discard_route_replaces_the_interior_route(member):
+    check_traffic(member)
+
+    member.backup.host.run("ip", "route", "add", "blackhole", member.site.prefixes[0])
+
+    wait_until(lambda: count_deliveries(member._alpha.host, member.site.host) == 50,
+               "all flows arrive", timeout_s=15)
+
+
 def test_packets_to_a_filtered_port_withdraw_no_gateway(testbed, member):
     scanner, router = testbed.add_host("scanner", testbed.west), member.primary.router
     add_filter(member.primary.host, "forward", "udp dport 23 drop")
