@@ -39,7 +39,7 @@ struct ReloadArguments {
 };
 
 void reload_config(const ReloadArguments& arguments) {
-  reload_node(arguments.process_id, read_checked_config(arguments.file).metrics);
+  reload_node(arguments.process_id, read_checked_config(arguments.file).metrics, arguments.file);
   fmt::print("{}: reloaded\n", arguments.file.string());
 }
 

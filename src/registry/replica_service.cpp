@@ -114,7 +114,7 @@ class ReplicaService final : public Service {
 
 void run_replica(const Path& config_file) {
   const ReplicaConfig config = read_replica_config(config_file);
-  run_service(config.node, [&](const ServiceContext& context) {
+  run_service(config_file, config.node, [&](const ServiceContext& context) {
     return std::make_unique<ReplicaService>(context, config_file, config);
   });
 }

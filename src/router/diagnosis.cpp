@@ -75,7 +75,7 @@ std::string format_capture(std::span<const ForwardingCounters> threads) {
 }  // namespace
 
 HttpResponse answer_diagnosis_request(std::string_view target, const RouterStatus& status,
-                                      const DataPlane& data_plane) {
+                                      const DataPlane& data_plane, TopReport& top_report) {
   if (target == kStatusTarget) {
     return {HttpStatus::kOk, format_status_json(status), "application/json"};
   }
@@ -85,8 +85,8 @@ HttpResponse answer_diagnosis_request(std::string_view target, const RouterStatu
   if (target.starts_with(kTopTarget)) {
     const auto row_limit = parse_decimal<std::size_t>(target.substr(target.rfind('/') + 1));
     if (!row_limit) throw InputError("target {} does not end with a row limit", quote_text(target));
-    std::string document = format_top_json(status.data_plane.counters, *row_limit);
-    if (target.starts_with(kTopResetTarget)) reset_drop_summaries(status.data_plane.counters);
+    std::string document = top_report.format_json(status.data_plane, *row_limit);
+    if (target.starts_with(kTopResetTarget)) top_report.reset_counts(status.data_plane);
     return {HttpStatus::kOk, std::move(document), "application/json"};
   }
   if (target.starts_with(kExplainTarget)) {

@@ -4,6 +4,7 @@
 
 #include "platform/files.h"
 #include "platform/http.h"
+#include "router/drop_report.h"
 #include "router/router_status.h"
 
 // A router answers diagnostic HTTP requests on a Unix socket that only its own user can open.
@@ -28,6 +29,7 @@ constexpr std::string_view kExplainTarget = "/v1/explain/";
 /// Throws `InputError` for an invalid address in `target`.
 [[nodiscard]] HttpResponse answer_diagnosis_request(std::string_view target,
                                                     const RouterStatus& status,
-                                                    const DataPlane& data_plane);
+                                                    const DataPlane& data_plane,
+                                                    TopReport& top_report);
 
 }  // namespace zanmere

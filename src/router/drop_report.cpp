@@ -2,10 +2,13 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/search.h"
+
 namespace zanmere {
 namespace {
 
 using Json = nlohmann::ordered_json;
+using DropCounts = std::map<std::string, std::uint64_t>;
 using Summaries = std::vector<const DropSummary*>;
 
 constexpr std::pair<const char*, DropGrouping> kGroupings[] = {
@@ -14,13 +17,11 @@ constexpr std::pair<const char*, DropGrouping> kGroupings[] = {
     {"destinations", DropGrouping::kDestination},
     {"destination_blocks", DropGrouping::kDestinationBlock}};
 
-Json list_reasons(const Summaries& summaries) {
+Json list_reasons(const DropCounts& counts, const DropCounts& baseline) {
   std::multimap<std::uint64_t, std::string_view, std::greater<>> labels_by_count;
-  for (std::size_t index = 0; index < kDropLabels.size(); ++index) {
-    std::uint64_t count = 0;
-    for (const auto* summary : summaries)
-      count += summary->get_count(static_cast<DropReason>(index));
-    if (count > 0) labels_by_count.emplace(count, kDropLabels[index]);
+  for (const auto& [label, total_count] : counts) {
+    const std::uint64_t base_count = get_or_default(baseline, label);
+    if (total_count > base_count) labels_by_count.emplace(total_count - base_count, label);
   }
   Json rows = Json::array();
   for (const auto& [count, label] : labels_by_count)
@@ -29,10 +30,10 @@ Json list_reasons(const Summaries& summaries) {
 }
 
 Json describe_summaries(std::span<const ForwardingCounters> threads,
-                        DropSummary DropRecorder::*field, std::size_t row_limit) {
+                        DropSummary DropRecorder::*field, Json reasons, std::size_t row_limit) {
   Summaries summaries;
   for (const ForwardingCounters& counters : threads) summaries.push_back(&(counters.*field));
-  Json lists{{"reasons", list_reasons(summaries)}};
+  Json lists{{"reasons", std::move(reasons)}};
   for (const auto& [name, grouping] : kGroupings) {
     Json& rows = lists[name] = Json::array();
     for (const DropGroup& group :
@@ -49,15 +50,22 @@ Json describe_summaries(std::span<const ForwardingCounters> threads,
 
 }  // namespace
 
-std::string format_top_json(std::span<const ForwardingCounters> threads, std::size_t row_limit) {
+std::string TopReport::format_json(const DataPlaneStatus& status, std::size_t row_limit) const {
+  const auto& threads = status.counters;
   return Json{
-      {"dropped", describe_summaries(threads, &DropRecorder::drop_summary, row_limit)},
-      {"would_drop", describe_summaries(threads, &DropRecorder::would_drop_summary, row_limit)}}
+      {"dropped", describe_summaries(threads, &DropRecorder::drop_summary,
+                                     list_reasons(status.drop_counts, drop_baseline_), row_limit)},
+      {"would_drop",
+       describe_summaries(threads, &DropRecorder::would_drop_summary,
+                          list_reasons(sum_would_drop_counts(threads), would_drop_baseline_),
+                          row_limit)}}
       .dump();
 }
 
-void reset_drop_summaries(std::span<const ForwardingCounters> threads) {
-  for (const ForwardingCounters& counters : threads) {
+void TopReport::reset_counts(const DataPlaneStatus& status) {
+  drop_baseline_ = status.drop_counts;
+  would_drop_baseline_ = sum_would_drop_counts(status.counters);
+  for (const ForwardingCounters& counters : status.counters) {
     counters.drop_summary.request_reset();
     counters.would_drop_summary.request_reset();
   }

@@ -18,6 +18,7 @@ void read_sample(const nlohmann::json& sample, NodeStatus& status) {
   if (name == kReadyMetric) status.is_ready = value != 0;
   if (name == kReloadCountMetric) status.reload_count = value;
   if (name == kReloadFailedMetric) status.has_reload_failed = value != 0;
+  if (name == kConfigChecksumMetric) status.config_checksum = value;
   if (name == kLeaderMetric) status.is_leader = value != 0;
   if (name == kPeerMetric) status.peer_count = value;
   if (name == kForwardedMetric) status.forwarded_count = value;

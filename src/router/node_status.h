@@ -22,6 +22,8 @@ struct NodeStatus {
   bool is_ready = false;
   std::uint64_t reload_count = 0;
   bool has_reload_failed = false;
+  /// Absent before release 0.4.0.
+  std::optional<std::uint32_t> config_checksum;
   bool is_leader = false;
   std::uint64_t peer_count = 0;
   std::uint64_t forwarded_count = 0;

@@ -164,7 +164,7 @@ class RouterService final : public Service {
   /// The router forwards without its data directory, so a failure is only logged and retried.
   void start_diagnosis_server(EventLoop& loop) {
     const auto answer_request = [this](std::string_view target) {
-      return answer_diagnosis_request(target, get_status(), data_plane_);
+      return answer_diagnosis_request(target, get_status(), data_plane_, top_report_);
     };
     try {
       if (data_lock_.get() < 0) data_lock_ = lock_data_directory(config_.node.data_directory);
@@ -182,6 +182,7 @@ class RouterService final : public Service {
   PublicKey signing_key_;
   AllianceDescriptor alliance_;
   DataPlane data_plane_;
+  TopReport top_report_;
   std::unique_ptr<HostMonitor> host_monitor_;
   std::vector<TunStatistics> device_statistics_;
   StateInstaller installer_;
@@ -205,7 +206,7 @@ void run_router(const Path& config_file, const PortFactory& open_ports) {
   // Small free blocks that stay unmerged would spread each revision over more pages.
   mallopt(M_MXFAST, 0);
   const RouterConfig config = read_router_config(config_file);
-  run_service(config.node, [&](const ServiceContext& context) {
+  run_service(config_file, config.node, [&](const ServiceContext& context) {
     return std::make_unique<RouterService>(context, config_file, config, open_ports);
   });
 }

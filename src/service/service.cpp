@@ -3,6 +3,7 @@
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
+#include <cstring>
 
 #include "alliance/node_ports.h"
 #include "alliance/release.h"
@@ -18,8 +19,11 @@ constexpr std::chrono::milliseconds kShutdownPollInterval{10};
 
 class Process {
  public:
-  Process(EventLoop& loop, const NodeConfig& config, const ServiceFactory& make_service)
+  Process(EventLoop& loop, Path config_file, const NodeConfig& config,
+          const ServiceFactory& make_service)
       : loop_(loop),
+        config_file_(std::move(config_file)),
+        config_checksum_(compute_config_checksum(config_file_)),
         identity_(read_identity(config.identity_directory)),
         transport_(
             make_tls_transport(loop, identity_.signing_key, {.first_source_port = kFirstNodePort})),
@@ -33,7 +37,9 @@ class Process {
   void reload_config() {
     ++reload_count_;
     try {
+      const std::uint32_t checksum = compute_config_checksum(config_file_);
       service_->reload_config();
+      config_checksum_ = checksum;
       has_reload_failed_ = false;
       log_info("reloaded the configuration");
     } catch (const std::runtime_error& error) {
@@ -90,12 +96,16 @@ class Process {
     metrics.add_sample(kReloadCountMetric, "Reloads, applied or refused.", reload_count_);
     metrics.add_sample(kReloadFailedMetric, "Whether the last reload was refused.",
                        has_reload_failed_);
+    metrics.add_sample(kConfigChecksumMetric, "A checksum of the configuration file in force.",
+                       config_checksum_);
     add_transport_metrics(metrics, transport_->get_statistics());
     service_->collect_metrics(metrics);
     return metrics;
   }
 
   EventLoop& loop_;
+  Path config_file_;
+  std::uint32_t config_checksum_;
   Identity identity_;
   std::unique_ptr<TlsTransport> transport_;
   /// Precedes `service_`, so that a second process with this configuration fails to listen before
@@ -109,7 +119,14 @@ class Process {
 
 }  // namespace
 
-void run_service(const NodeConfig& config, const ServiceFactory& make_service) {
+std::uint32_t compute_config_checksum(const Path& config_file) {
+  std::uint32_t checksum = 0;
+  std::memcpy(&checksum, compute_digest(as_bytes(read_file(config_file))).data(), sizeof checksum);
+  return checksum;
+}
+
+void run_service(const Path& config_file, const NodeConfig& config,
+                 const ServiceFactory& make_service) {
   EventLoop loop;
   std::optional<Process> process;
   // A signal that arrives during the start is handled once the loop runs.
@@ -124,7 +141,7 @@ void run_service(const NodeConfig& config, const ServiceFactory& make_service) {
   std::signal(SIGXFSZ, SIG_IGN);
   raise_open_file_limit();
   set_clock_offset(config.clock_offset);
-  process.emplace(loop, config, make_service);
+  process.emplace(loop, config_file, config, make_service);
   loop.run();
 }
 

@@ -15,6 +15,10 @@ constexpr std::string_view kJsonMetricsPath = "/metrics.json";
 constexpr std::string_view kReadyMetric = "zanmere_ready";
 constexpr std::string_view kReloadCountMetric = "zanmere_config_reloads_total";
 constexpr std::string_view kReloadFailedMetric = "zanmere_config_reload_failed";
+constexpr std::string_view kConfigChecksumMetric = "zanmere_config_checksum";
+
+/// Returns the value of `kConfigChecksumMetric` for a node that has applied `config_file`.
+[[nodiscard]] std::uint32_t compute_config_checksum(const Path& config_file);
 
 /// The part of a process that is particular to a router or to a replica.
 class Service {
@@ -47,6 +51,7 @@ using ServiceFactory = std::function<std::unique_ptr<Service>(const ServiceConte
 
 /// Runs a service on the calling thread, with /metrics and /readyz. SIGHUP reloads it. SIGTERM or
 /// SIGINT shuts it down, and then the function returns. Throws if the service cannot start.
-void run_service(const NodeConfig& config, const ServiceFactory& make_service);
+void run_service(const Path& config_file, const NodeConfig& config,
+                 const ServiceFactory& make_service);
 
 }  // namespace zanmere
