@@ -12,6 +12,7 @@ namespace {
 constexpr std::chrono::milliseconds kMaxOrdinarySkew{800};
 /// Smaller changes are ignored, because tag times can follow the offset and measure round trips.
 constexpr std::chrono::milliseconds kMaxMeasurementError{50};
+constexpr std::chrono::milliseconds kReachabilityCheckInterval{500};
 
 std::size_t count_close_clocks(const ClockGroup& clocks, Duration offset,
                                Duration tolerance = kTimestampTolerance) {
@@ -40,7 +41,7 @@ bool has_clock_mismatch(std::span<const ClockGroup> groups, Duration own_offset)
 }
 
 BootTime ClockReference::update_offset(std::span<const ClockGroup> groups, bool has_lease,
-                                       Instant now) {
+                                       bool is_reachable, Instant now) {
   if (!start_time_) start_time_ = now.boot;
   // A server that is in several groups has one vote.
   ClockGroup clocks;
@@ -68,6 +69,10 @@ BootTime ClockReference::update_offset(std::span<const ClockGroup> groups, bool 
   const BootTime deadline =
       agreement_time_.emplace(agreement_time_.value_or(now.boot)) + kContradictionTimeout;
   if (now.boot < deadline) return deadline;
+  if (!is_reachable) {
+    offset_.reset();
+    return now.boot + kReachabilityCheckInterval;
+  }
   set_offset(median, now.boot);
   return BootTime::max();
 }

@@ -23,12 +23,14 @@ class ClockReference {
   /// How long the other servers have to contradict the router's clock, once it has a lease.
   static constexpr std::chrono::seconds kContradictionTimeout{3};
 
-  /// Returns when the result can change without a new reply.
-  BootTime update_offset(std::span<const ClockGroup> groups, bool has_lease, Instant now);
+  /// Returns when the result can change without a new reply. `is_reachable` is that of `Enforcer`.
+  BootTime update_offset(std::span<const ClockGroup> groups, bool has_lease, bool is_reachable,
+                         Instant now);
 
   /// Returns the last offset on which most servers have agreed, two of one group among them. A
   /// router that has only reached one host gets that host's offset, if it agrees with the own clock
-  /// and no server has contradicted it for `kContradictionTimeout`.
+  /// and no server has contradicted it for `kContradictionTimeout`. A peer must answer too, which
+  /// shows that it accepts the router's timestamps.
   [[nodiscard]] std::optional<Duration> get_offset() const { return offset_; }
   /// Returns whether two hosts have agreed on the offset.
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }

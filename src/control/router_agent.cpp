@@ -88,8 +88,8 @@ BootTime RouterAgent::update_authorization(Instant now) {
     authorization.is_removed |= status.side == Side::kUpper && revocation.is_participant_removed;
     authorization.has_left |= revocation.has_left || is_listed_as_departed(status.state.get());
   }
-  const BootTime deadline =
-      clock_reference_.update_offset(list_clock_groups(), authorization.has_lease(now), now);
+  const BootTime deadline = clock_reference_.update_offset(
+      list_clock_groups(), authorization.has_lease(now), enforcer_.is_reachable(), now);
   authorization.reference_wall_offset = clock_reference_.get_offset();
   authorization.reference_step = clock_reference_.get_backward_step();
   if (std::exchange(authorization_, authorization) != authorization)

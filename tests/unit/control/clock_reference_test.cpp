@@ -20,7 +20,7 @@ struct ClockReferenceTest : testing::Test {
       for (const Duration offset : offsets) groups.back()[{++server_count}] = offset;
     }
     boot_time += elapsed;
-    reference.update_offset(groups, has_lease,
+    reference.update_offset(groups, has_lease, is_reachable,
                             {boot_time, WallTime(boot_time.time_since_epoch() + own_offset)});
     return reference.get_offset();
   }
@@ -29,6 +29,7 @@ struct ClockReferenceTest : testing::Test {
   BootTime boot_time;
   Duration own_offset{};
   bool has_lease = true;
+  bool is_reachable = true;
 };
 
 TEST_F(ClockReferenceTest, OneWrongClockIsNeverTheReference) {
@@ -75,6 +76,12 @@ TEST_F(ClockReferenceTest, BackwardStepDelaysTheStartByAtMostOnePeriod) {
   EXPECT_EQ(reference.get_backward_step(), 8s);
   update_offset({{-1h, -1h}});
   EXPECT_EQ(reference.get_backward_step(), 0s);
+}
+
+TEST_F(ClockReferenceTest, OnlyServerDoesNotCountWhileNoPeerAnswers) {
+  is_reachable = false;
+  update_offset({{0s}});
+  EXPECT_EQ(update_offset({{0s}}, kTimeout), std::nullopt);
 }
 
 }  // namespace
