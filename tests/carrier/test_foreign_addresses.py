@@ -1,0 +1,43 @@
+"""Another member's enforced addresses on a gateway's link, or among its customers."""
+
+import pytest
+
+from carrier.back_ends import DpdkGateway
+from carrier.host_traffic import check_flows, create_flows, create_forbidden_flows
+from carrier.test_infrastructure import build_pair_behind_transit_of_alpha
+from support.packets import build_udp_packet
+from support.sockets import MAX_DATAGRAM_SIZE, bind_receiver, send_datagrams
+from support.verdicts import reload_member_settings
+
+BFD_PORT = 3784
+
+
+@pytest.mark.parametrize("gateway_class", [DpdkGateway])
+@pytest.mark.parametrize("outer_version", [4, pytest.param(6, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="the edge router's address is known only in the subnet of the next hop"))])
+def test_inside_host_cannot_send_with_an_unused_address_of_the_link(testbed):
+    alpha, beta, alliance = build_pair_behind_transit_of_alpha(testbed)
+    non_member = testbed.add_host("non-member", testbed.west)
+    alliance.enrol(alpha, beta)
+
+    check_flows(create_flows(beta.host, non_member) + create_forbidden_flows(
+        beta.host, non_member, {4: str(beta.gateway.uplink.networks[4][5])}))
+
+
+@pytest.mark.parametrize("owner_alliance", ["/t0/r0", pytest.param(
+    "/t0/r1", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError,
+        reason="a provider does not know the routers of another alliance"))])
+def test_provider_validates_for_a_members_subnet_without_a_router(lab, owner_alliance):
+    lab.up("--shape", "1x2x3", "--borders", 1)
+    provider, spoofed_member, _ = lab.list_nodes("member", "/t0/r0")
+    owner = lab.list_nodes("member", owner_alliance)[-1]
+    reload_member_settings(lab, provider, customer_prefixes=owner.prefixes)
+    spoofed_packet, native_packet = (
+        build_udp_packet(source, owner.get_address(), destination_port=BFD_PORT)
+        for source in (spoofed_member.get_address(), "198.18.0.1"))
+
+    with bind_receiver(provider.deliver) as receiver:
+        send_datagrams(provider.outside, spoofed_packet, native_packet)
+        assert receiver.recv(MAX_DATAGRAM_SIZE) == native_packet
