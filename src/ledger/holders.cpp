@@ -1,5 +1,7 @@
 #include "ledger/holders.h"
 
+#include <algorithm>
+
 #include "ledger/nesting.h"
 #include "ledger/transitions.h"
 
@@ -62,6 +64,21 @@ void enforce_released_ranges(const Delegation& before, const Delegation& after,
     const PrefixList enforced = (member.owned - next.stages.unenforced)
                                     .select_overlapping(gained.select_overlapping(member.prefixes));
     perform_action(next, AddressAction::kEnforce, gained & RangeSet(enforced));
+  }
+}
+
+/// One enforced address would end the effect of `pass_until_enrolled`. Such addresses therefore
+/// stay withdrawn here, where `prefix release` checks that setting.
+void withdraw_unenforceable_ranges(const Delegation& before, const Delegation& after,
+                                   AllianceState& next) {
+  for (const Participant& member : next.participants) {
+    if (std::ranges::none_of(member.routers, &Router::passes_until_enrolled)) continue;
+    const RangeSet enforced =
+        (RangeSet(member.owned.select_overlapping(member.prefixes)) & after.ranges) -
+        next.stages.unenforced;
+    next.orphaned = next.orphaned | find_claim(next, member.id,
+                                               enforced - select_held_ranges(before, enforced) -
+                                                   before.incoming - member.owned);
   }
 }
 
@@ -142,6 +159,7 @@ void respond_to_grant(const AllianceState& previous, AllianceState& next) {
       previous.delegation->version == next.delegation->version)
     return;
   limit_edge_shares(*previous.delegation, *next.delegation, next);
+  withdraw_unenforceable_ranges(*previous.delegation, *next.delegation, next);
   enforce_released_ranges(*previous.delegation, *next.delegation, next);
 }
 

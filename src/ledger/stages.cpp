@@ -68,9 +68,12 @@ void update_protection(AllianceState& root, const std::vector<Claim>& claims) {
   const RangeSet required = merge_field(root.participants, &Participant::owned);
   const RangeSet previous = root.protected_ranges;
   protect_new_ranges(root, required - previous, merge_field(claims, &Claim::changed_ranges));
-  root.orphaned = root.orphaned & previous;
-  root.protected_ranges =
-      required | root.orphaned | merge_field(root.quarantines, &Quarantine::ranges);
+  const RangeSet withdrawn = root.orphaned & previous;
+  // An excluded address must not fall back to a covering prefix either.
+  root.orphaned = has_corrected_rules(root)
+                      ? withdrawn | (root.orphaned & merge_field(claims, &Claim::ranges))
+                      : withdrawn;
+  root.protected_ranges = required | withdrawn | merge_field(root.quarantines, &Quarantine::ranges);
   start_transition(root, {.ranges = previous - root.protected_ranges});
 
   restrict_stages(root.stages, root.protected_ranges);

@@ -204,6 +204,29 @@ TEST_F(HolderTest, AddressesThatTheRootReleasesAreEnforcedOnlyForAnEnforcedMembe
   EXPECT_EQ(describe_part(), "owner=a senders=a announced");
 }
 
+TEST_F(HolderTest, ReleaseAboveEnforcesNoMemberThatPassesUntilEnrolled) {
+  for (const char* holder : {"east", "c"}) update_prefix(holder, kAdd, kPart);
+  for (const char* holder : {"c", "east"}) update_prefix(holder, kRemove, kPart);
+  complete_change("north", SetStage{"a", {}, Stage::kTrial});
+  complete_change("north", AddRouter{"a", make_router("a", /*is_border=*/false)});
+  Ledger& north = federation.get_ledger("north");
+  apply_command(north,
+                RecordObservations{{{north.state.find_participant("a")->routers[0].id, true}}});
+  complete_change("root", ReleasePrefix{parse_prefix(kPart)});
+  EXPECT_EQ(describe_part(), "owner= senders= enforced");
+  EXPECT_EQ(federation.run_command("north", ReleasePrefix{parse_prefix(kPart)}), 1);
+}
+
+TEST_F(HolderTest, ExcludedAddressesOfARemovedMemberOfTheRootStayWithdrawn) {
+  complete_change("root", AddParticipant{"customer", {parse_prefix("10.1.4.0/23")}});
+  update_prefix("customer", kExclude, kPart);
+  complete_change("root", RemoveParticipant{"customer"});
+  update_prefix("east", kShare, kBlock);
+  EXPECT_EQ(describe_part(), "unprotected");
+  complete_change("root", ReleasePrefix{parse_prefix(kPart)});
+  EXPECT_EQ(describe_part(), "owner=a senders=a enforced");
+}
+
 TEST_F(HolderTest, SiblingsCannotUseUpTheLimitOnExclusions) {
   Ledger& root = federation.get_ledger("root");
   const RangeSet exclusions(list_isolated_addresses("11.0.0.0/8", kMaxReportedExclusionCount));
