@@ -53,6 +53,22 @@ ParentStatus ParentLink::get_status_since(BootTime time) const {
                                                   : ParentStatus::kUnreachable;
 }
 
+void ParentLink::validate_replacements(const std::vector<Change>& changes) const {
+  if (!subscription_ || !subscription_->get_state()) return;
+  const AllianceState& parent = subscription_->get_state()->state;
+  const Participant* child = parent.find_child(key_.public_key);
+  for (const Change& change : changes) {
+    const auto* replacement = std::get_if<ReplaceReplica>(&change);
+    if (child == nullptr || replacement == nullptr) continue;
+    const PublicKey& key = replacement->address.key;
+    if (parent.find_child(key) != child &&
+        (list_client_roles(parent).contains(key) || key == parent.recovery_key))
+      throw InputError(
+          "the key {} already has a role in alliance {}; give the replica an identity of its own",
+          format_hex(key), parent.name);
+  }
+}
+
 const Participant* ParentLink::find_new_grant() const {
   if (!subscription_->get_state()) return nullptr;
   const AllianceState& parent = subscription_->get_state()->state;

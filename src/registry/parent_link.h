@@ -34,6 +34,9 @@ class ParentLink {
   /// Returns whether the parent serves this alliance as an attached child, and has no higher active
   /// version.
   [[nodiscard]] bool can_apply_grants() const;
+  /// Throws `InputError` if `changes` give a replica a key that has another role in the parent,
+  /// which would then ignore every report of this alliance.
+  void validate_replacements(const std::vector<Change>& changes) const;
   /// Returns why the first grant is not applied (see `describe_attachment_conflict`).
   [[nodiscard]] const std::optional<std::string>& get_attachment_conflict() const {
     return attachment_conflict_;

@@ -32,6 +32,12 @@ class ReplicaWitness final : private Transport, private Enforcer {
   void send(ConnectionId connection, Bytes message) override;
   void admit(ConnectionId /*connection*/, const KeyLimits& /*limits*/) override {}
   void close(ConnectionId connection) override;
+  [[nodiscard]] std::size_t get_pending_output_size(ConnectionId connection) const override {
+    return transport_.get_pending_output_size(connection);
+  }
+  [[nodiscard]] std::size_t get_pending_input_size(ConnectionId connection) const override {
+    return transport_.get_pending_input_size(connection);
+  }
 
   void install_state(Side /*side*/, const SignedStatePointer& state) override { state_ = state; }
   void set_authorization(const Authorization& /*authorization*/) override {}

@@ -249,6 +249,7 @@ void RequestService::conclude_request(const PublicKey& client_key, RequestSessio
     if (const auto slot = mesh_.find_missing_signer(request.changes, now))
       throw InputError(
           "a replacement needs both other replicas, but the one in slot {} does not sign", *slot);
+    parent_.validate_replacements(request.changes);
     validate_removal_backlog(context_.ledger, request.changes);
     refuse_foreign_endpoints(context_.ledger.state, client_key, request.changes);
     // Any other cause of refusal takes precedence.

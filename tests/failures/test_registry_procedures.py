@@ -123,3 +123,15 @@ def test_running_replica_is_not_replaced_while_another_is_down(lab, region, tmp_
     region.assert_refused("slot 0 does not sign", "replica", "replace", 1, public_file)
 
     region.run("member", "remove", region.list_nodes("member")[0])
+
+
+def test_replacement_with_the_key_of_a_parent_replica_is_refused(lab, region, tmp_path):
+    public_file = tmp_path / "replica.toml"
+    run_zanmere("identity", "export", "replica", region.get_identity_directory("t0-replica0"),
+                public_file, "--control", "127.0.0.1:20002")
+    metric = f'zanmere_replica_parent_connected{{alliance="{REGION}"}}'
+    wait_until(lambda: lab.wait_for_leader(REGION).fetch_metrics().get(metric),
+               "the leader follows the parent")
+
+    region.assert_refused("already has a role in alliance /t0", "replica", "replace", 0,
+                          public_file)

@@ -31,12 +31,12 @@ std::vector<Bytes> make_corpus() {
                                                             Endpoint{endpoint.address, 3}}},
                    .options = {{parse_prefix("192.0.2.0/24")}}});
   ReplicaSet replicas;
-  for (std::uint8_t number = 1; ServerAddress & replica : replicas)
+  for (std::uint8_t number = 2; ServerAddress & replica : replicas)
     replica = {{number}, {endpoint.address, number++}};
   add_corpus_file(write_alliance_file, AllianceDescriptor{{1}, "alliance", {1, 1}, replicas});
-  add_corpus_file(write_router_file, RouterDescriptor{"router", {1}, {2}, endpoint, endpoint});
+  add_corpus_file(write_router_file, RouterDescriptor{"router", {3}, {2}, endpoint, endpoint});
   add_corpus_file(write_replica_file, replicas[0]);
-  add_corpus_file(write_administrator_file, PublicKey{1});
+  add_corpus_file(write_administrator_file, PublicKey{3});
   return corpus;
 }
 

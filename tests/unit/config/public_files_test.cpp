@@ -11,7 +11,7 @@ class PublicFilesTest : public testing::Test {
   TemporaryDirectory directory;
   Path path = directory.get_path() / "public.toml";
   Endpoint endpoint = parse_endpoint("[2001:db8::1]:7400");
-  ReplicaSet replicas{{{{1}, endpoint},
+  ReplicaSet replicas{{{{7}, endpoint},
                        {{2}, parse_endpoint("[2001:db8::2]:7400")},
                        {{3}, parse_endpoint("[2001:db8::3]:7400")}}};
   AllianceDescriptor alliance{{9}, "/t0/r1", {2, 77}, replicas};
