@@ -6,13 +6,15 @@ import pytest
 
 from support.administration import Alliance
 
+INITIAL_MEMBERS = "alliance,member,prefix\n/,a,10.0.0.0/24\n/,b,10.0.1.0/24\n"
+
 pytestmark = pytest.mark.long
 
 
 @pytest.fixture
 def root(lab, require_namespaces, tmp_path):
     members_file = tmp_path / "initial.csv"
-    members_file.write_text("alliance,member,prefix\n/,a,10.0.0.0/24\n/,b,10.0.1.0/24\n")
+    members_file.write_text(INITIAL_MEMBERS)
     lab.up("--members", members_file)
     yield Alliance(lab, "/")
     subprocess.run("tc qdisc del dev lo root".split(), check=False)
@@ -37,7 +39,7 @@ def write_members_file(path, prefix_count):
             return f"{40 + (index >> 15)}.{index >> 7 & 255}.{(index & 127) * 2}.0/24"
         return f"2a00:{index >> 12:x}:{(index & 4095) * 2:x}::/48"
 
-    path.write_text("alliance,member,prefix\n" + "".join(
+    path.write_text(INITIAL_MEMBERS + "".join(
         f"/,large{index % 50},{format_prefix(index)}\n" for index in range(prefix_count)))
     return path
 

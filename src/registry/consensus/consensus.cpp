@@ -39,6 +39,7 @@ class Consensus::Implementation {
 
   void handle_partial_message(std::size_t sender_slot, BootTime now) {
     timing_.set_time(now);
+    timing_.renew_report(sender_slot);
     update_engine();
     if (accepts_messages(sender_slot)) engine_->handle_partial_message(sender_slot);
   }

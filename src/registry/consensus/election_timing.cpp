@@ -55,10 +55,15 @@ bool ElectionTiming::expect_work(std::size_t size) {
 
 void ElectionTiming::record_report(std::size_t slot, const DelayReport& report) {
   Delays& delays = delays_[slot] = {};
-  delays.stall.record_duration(std::min<Duration>(milliseconds(report.stall_ms), kMaxStall),
-                               get_time());
+  delays.reported_stall = std::min<Duration>(milliseconds(report.stall_ms), kMaxStall);
+  delays.stall.record_duration(delays.reported_stall, get_time());
   delays.write.record_duration(std::min<Duration>(milliseconds(report.write_ms), kWriteTimeout),
                                get_time());
+}
+
+void ElectionTiming::renew_report(std::size_t slot) {
+  for (const std::size_t target_slot : {slot, slot_})
+    delays_[target_slot].stall.record_duration(delays_[slot].reported_stall, get_time());
 }
 
 DelayReport ElectionTiming::make_report() const {

@@ -49,6 +49,9 @@ class ElectionTiming {
   /// timeouts.
   bool expect_work(std::size_t size);
   void record_report(std::size_t slot, const DelayReport& report);
+  /// A message from `slot` is still arriving. The work that `slot` has announced before it has not
+  /// begun, there or here, so that stall must not decay.
+  void renew_report(std::size_t slot);
 
   [[nodiscard]] DelayReport make_report() const;
   [[nodiscard]] ElectionTimeouts compute_timeouts() const;
@@ -57,6 +60,8 @@ class ElectionTiming {
   struct Delays {
     DecayingMaximum stall;
     DecayingMaximum write;
+    /// Of a peer: the stall in its last report.
+    Duration reported_stall{};
   };
 
   std::size_t slot_;

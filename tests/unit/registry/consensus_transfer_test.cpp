@@ -19,11 +19,14 @@ TEST_F(ConsensusTest, LogIsCompactedOnlyAtAUsableState) {
 
 TEST_F(ConsensusTest, LongMessageFromTheLeaderCausesNoElection) {
   const std::uint64_t term = get_status(leader).term;
+  nodes[leader].consensus->announce_work(std::size_t{6} << 20);
+  run_for(10ms);
   is_deliverable = [&](const Envelope& envelope) { return envelope.sender != leader; };
-  for (int count = 0; count < 100; ++count) {
+  for (int count = 0; count < 30; ++count) {
     for (const std::size_t slot : get_peer_slots(leader))
       nodes[slot].consensus->handle_partial_message(leader, now);
-    run_for(100ms);
+    // TCP delivers nothing while it repairs a loss.
+    run_for(2s);
   }
   EXPECT_TRUE(get_status(leader).is_leader);
 
