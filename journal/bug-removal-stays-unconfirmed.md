@@ -1,0 +1,23 @@
+# A removal stayed unconfirmed after one border's failure
+
+**Found by.** The developers (models) had recorded it as a limit. Independent testers (models) of the registry and of
+recorded histories reproduced it.
+
+**Symptom.** A border died, and the region's only member was removed within 3 s. The command exited 3, and the root
+refused new address space, until the border returned.
+
+**Cause.** One border and the member are a quorum, so that the region survives the loss of two borders. After its
+removal the member counts as lacking every revision, including the one that would drop the dead border.
+
+**Fix.** Before it saves a change that takes something from a witness's member, the leader queries the witnesses
+(`WitnessProbe`). While the unanswered ones and one member are a quorum, the change waits. A witness that is silent for
+1.5 s is dropped, and the member still helps to confirm that. The quorum rule is unchanged.
+
+**Cost.** Such a change waits one round trip, and at most 3 s after a witness's failure.
+
+**Still open.** The removal stays unconfirmed if the border fails between its answer and the confirmation, or if it and
+the member fail together. The leader cannot tell that from a cut after which the two renew each other's leases. Without
+the member's vote, the loss of two borders would stop traffic. What is left to try is the parent as a fence: its state
+would make the region's revision a condition of each border's lease.
+
+**Tests.** `tests/failures/test_removal_after_witness_failure.py`. Its case with a failed member is expected to fail.
