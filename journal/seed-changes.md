@@ -16,7 +16,8 @@ rejected within 20 s.
 
 **Cost of option 3.** A change is three revisions instead of one. If one router is down and a second
 is cut off from the registry and all witnesses just before the activation, the second loses its
-traffic with the rotated participant up to 12 s before its lease would have stopped it.
+traffic with the rotated participant up to 12 s before its lease would have stopped it. The second wait is therefore
+[no longer cut short](bug-seed-expires-within-lease.md).
 
 **Bounds.** Back-to-back changes could accumulate seeds, and a pair accepts every combination. A
 router keeps at most 4 pending and 3 retiring seeds. A fifth pending seed replaces the newest, not the
