@@ -349,6 +349,10 @@ struct AllianceState {
   /// The first 8 bytes of the signing key of every router that has left, sorted. Such a key is
   /// refused for ever, so the list is part of the state, which every recovery has.
   std::vector<std::uint64_t> departed_keys;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// At the root: the addresses that a request has made announced. No earlier trial may start or
+  /// resume for them, because the request cannot cancel one that waits in an alliance below.
+  RangeSet stopped_ranges;
 
   bool operator==(const AllianceState&) const = default;
 

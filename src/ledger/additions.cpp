@@ -85,10 +85,14 @@ RangeSet find_weakened_ranges(const AllianceState& state) {
 
 void start_trial(AllianceState& next, const Participant& participant, const RangeSet& ranges) {
   const RangeSet unprotected = ranges - next.protected_ranges;
-  perform_action(next, AddressAction::kAnnounce, unprotected);
-  if (participant.kind != ParticipantKind::kMember) return;
+  const RangeSet announced = unprotected | (ranges & next.stages.untagged);
+  const bool is_member = participant.kind == ParticipantKind::kMember;
+  // The announcement also removes the addresses from the root's `stopped_ranges`.
+  perform_action(next, AddressAction::kAnnounce,
+                 is_member && has_corrected_rules(next) ? announced : unprotected);
+  if (!is_member) return;
   start_transition(next, {.end = TransitionEnd::kRouterStart,
-                          .ranges = unprotected | (ranges & next.stages.untagged),
+                          .ranges = announced,
                           .participant = participant.id,
                           .action = AddressAction::kStartTrial});
 }

@@ -204,6 +204,7 @@ AllianceState make_granted_state(const AllianceState& state, const ApplyGrant& g
   next.stages = {apply_delta(stages.unenforced, grant.unenforced),
                  apply_delta(stages.untagged, grant.untagged)};
   next.target_stages = {};
+  next.stopped_ranges = {};
   next.delegation = std::move(delegation);
   return next;
 }

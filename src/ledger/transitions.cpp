@@ -117,7 +117,13 @@ void perform_action(AllianceState& next, AddressAction action, const RangeSet& r
   if (action == AddressAction::kStopTagging || action == AddressAction::kEnforce)
     cancel_trial_start(next, ranges);
   if (next.delegation) return request_from_parent(next, action, ranges);
-  set_target_stage(next.target_stages, next.protected_ranges, action, ranges);
+  RangeSet& stopped = next.stopped_ranges;
+  set_target_stage(next.target_stages, next.protected_ranges, action,
+                   action == AddressAction::kStartTrial ? ranges - stopped : ranges);
+  if (!has_corrected_rules(next)) return;
+  if (action == AddressAction::kStopTagging) stopped = stopped | ranges;
+  if (action == AddressAction::kAnnounce) stopped = stopped - ranges;
+  stopped = stopped & next.target_stages.untagged;
 }
 
 void apply_child_request(AllianceState& next, const Participant& child, AddressAction action,
