@@ -78,7 +78,7 @@ def test_router_that_restarts_after_a_tolerated_step_loses_no_packet(lab):
     assert_delivered(sender, receiver)
 
 
-@pytest.mark.parametrize("step_s", [3600, 12])
+@pytest.mark.parametrize("step_s", [3600, 20])
 def test_delivery_resumes_after_the_clocks_of_a_region_are_corrected(lab, step_s):
     lab.up("--shape", "1x2x2")
     receiver, near_sender, far_sender, _ = lab.list_nodes("member")
