@@ -37,7 +37,7 @@ Options that were rejected:
 | libraft, order | The vote is stored after every step, whatever the flags; nothing is sent or applied before the flush; time never decreases |
 | SQLite | With `synchronous=FULL` a commit synchronizes the write-ahead log, and its directory when the log is new; a failed automatic checkpoint does not fail the commit; a failed statement can leave the transaction open |
 | OpenSSL, TLS | The verify callback replaces chain validation only, and the state machine still requires CertificateVerify; `SSL_get_error` needs an empty error queue; a missing certificate gives a null key |
-| OpenSSL, keys | X25519 fails on an all-zero result (`keys_test.cpp`). Ed25519 accepts public keys of small order, for which anyone can sign; registering one equals publishing a private key, and no default key is ever authorized. |
+| OpenSSL, keys | X25519 fails on an all-zero result (`keys_test.cpp`). Ed25519 accepts public keys of small order, for which anyone can sign; connections and public files [refuse them](bug-small-order-keys.md). |
 | GMAC | The kernels equal OpenSSL at every payload size to 2,100 bytes and at 65,535. The nonce has the form of RFC 5116, section 3.2, but its fixed field is random: n streams under one 10 s key collide with probability n² / 2⁶⁵. The text of SP 800-38D was not available. |
 | Zstandard | A prefix applies to one frame; single-pass decoding has no window limit, and the declared size is bounded before allocation |
 | MessagePack | `unpack` allocates an array by its declared size, hence the counting pass |

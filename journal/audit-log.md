@@ -44,8 +44,7 @@ match one random index page per change, written to the write-ahead log and to th
   ignore them, or the replica takes a request for its own repetition.
 - A read on the writer's connection would wait for a slow sync. A second connection needs SQLite's shared
   index, which is normally a file that a full disk refuses. The `unix-excl` VFS keeps it in memory.
-- Readers verify the chain, but followers do not verify the pages that they receive. A faulty leader can
-  thus damage the copy of a replica that it fills. That is detected on the next read, not prevented.
+- At first only readers verified the chain. [Followers must verify it too](bug-unverified-audit-pages.md).
 
 ## Upgrade
 

@@ -17,8 +17,8 @@ heavily shared machine, in ms:
 | One handshake step per iteration of the event loop (chosen) | 1.5, 1.1, 1.1 | 18, 2.0, 2.1 | 29, 10, 13 |
 
 Refusing new clients at the limit would let 1,024 idle sockets lock out every router, so the oldest
-connection of the source address with the most is evicted. A flood that fills the kernel's accept
-queue still delays *new* connections of known peers.
+connection of the source address with the most is evicted. One step per iteration later proved too
+little, [beside a busy client](bug-member-delays-own-removal.md) and [in a flood](bug-accept-queue-flood.md).
 
 OpenSSL works directly on the socket, with `SSL_MODE_RELEASE_BUFFERS`. Six idle connection ends added
 119 KiB of heap, one-time initialization included. `asio::ssl::stream` was not built: by its source it
@@ -30,7 +30,8 @@ Trying replicas in turn needs a timeout to get past a paused one. The client ins
 to all three, which the idempotency key makes safe. In single runs a change took 15 ms with every
 replica up, 14 ms with a follower paused, and 2.0 s (an election) with the leader paused. The cost is
 three handshakes and three copies of the request. Connections end with a reset, so the kernel
-retransmits no request after the client has reported an outcome.
+retransmits no request after the client has reported an outcome. Since [a later fix](bug-deposed-leader-refuses-saved-change.md), only a
+probe goes to all three.
 
 ## Checks of the tests
 

@@ -40,8 +40,7 @@ other's signature for ever:
 
 The first two counts include other causes. The simulated operator changed with the second and third steps: it
 distributes only certified descriptors, as `alliance export` does, and a recovery keeps the successions.
-The deadlock remains possible if 1,024 entries pass without a certificate and two replicas then need a
-snapshot. It ends with a recovery.
+The log was still compacted after 1,024 entries, which [kept the deadlock possible](bug-uncertified-snapshot.md).
 
 Once the certificate covered the audit log, an upgraded registry stopped. A request's digest depends on the
 release that encodes it, so a replica that replayed an entry and one that had it in its snapshot derived

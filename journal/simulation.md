@@ -68,7 +68,7 @@ The `replica` fuzzer started a registry for every input, although most mutations
 Refusing those first raised a 10-minute run from 36,000 to 1,047,000 inputs, and the edges that its
 corpus covers from 9,688 to 10,199.
 
-Three deadlocks were limits of the design, and the simulated operator now avoids them:
+Three deadlocks were limits of the design, which the simulated operator avoided [until their fix](bug-restart-during-replacement.md):
 
 - The old replica is stopped and another restarts before the replacement has joined.
 - Only the new replica knows of its appointment, because the others have lost or not applied it and

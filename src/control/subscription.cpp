@@ -301,7 +301,9 @@ BootTime Subscription::poll_server(Server& server, bool has_leader, BootTime now
   Request& request = *session.request;
   if (now < request.time + kSlowReplyTime) return request.time + kSlowReplyTime;
   if (now < request.keep_alive_time) return request.keep_alive_time;
-  if (now >= request.time + kUnresponsiveTimeout) {
+  // On a slow link, the reply can wait longer than the timeout behind a large state.
+  if (now >= request.time + kUnresponsiveTimeout &&
+      transport_.get_pending_input_size(session.connection) == 0) {
     fail_session(server, "a lease request timed out", now);
     return now;
   }

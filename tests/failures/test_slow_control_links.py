@@ -1,10 +1,13 @@
 """Large requests and replies complete on slow links, and cause no election."""
 
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.administration import Alliance
+from support.firewall import TABLE, run_nft
 
 INITIAL_MEMBERS = "alliance,member,prefix\n/,a,10.0.0.0/24\n/,b,10.0.1.0/24\n"
 
@@ -61,3 +64,23 @@ def test_reply_may_take_longer_than_the_idle_timeout(root, tmp_path):
     limit_rate(root.list_nodes("replica"), "src", 8)
 
     assert "large49" in root.run("member", "list", "--timeout", 70).stdout
+
+
+@pytest.mark.xfail(reason="each replica's witness receives the large state from several nodes")
+def test_small_change_completes_beside_a_large_one_without_borders(lab, root, firewall, tmp_path):
+    firewall.track(*root.list_nodes("replica"))
+    replicas = root.list_nodes("replica")
+    limit_rate(replicas, "dst", 10)
+    # The limit also covers what a replica receives on the connections that it opens.
+    run_nft(f"add chain {TABLE} classify {{ type filter hook postrouting priority mangle; }}")
+    for index, replica in enumerate(replicas, 1):
+        run_nft(f"add rule {TABLE} classify ct mark {lab.group_ids[replica.name]} "
+                f'ct direction reply meta priority set "1:{index}"')
+    members_file = write_members_file(tmp_path / "members.csv", 650_000)
+
+    with ThreadPoolExecutor() as executor:
+        large_change = executor.submit(root.run, "member", "apply", members_file, "--timeout", 80)
+        while not large_change.done():
+            time.sleep(3)
+            root.run("seed", "rotate", "a")
+        large_change.result()
