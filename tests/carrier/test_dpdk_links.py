@@ -1,5 +1,7 @@
 """Numberings, next hops, queues and MTUs of the links of a DPDK member router."""
 
+import os
+import signal
 import time
 
 import pytest
@@ -72,14 +74,32 @@ def test_link_with_other_routes_replaces_a_silent_next_hop(testbed, side):
     check_flows(flows)
 
 
-def test_af_xdp_interface_with_unread_queues_is_refused(testbed):
+def test_af_xdp_reads_every_receive_queue(testbed):
+    pair = testbed.prepare_pair()
+    gateway = pair.beta.gateway
+    for host, name in (gateway.router.host, "inside"), (gateway.host, gateway.uplink.name):
+        host.run("ethtool", "--set-channels", name, "rx", 3, "tx", 3)
+    flows = create_two_way_flows(pair.beta.host, pair.alpha.host, count=8)
+    pair.enrol()
+    check_flows(flows, rate_per_flow=20)
+
+    gateway.router.kill(signal.SIGTERM)
+    gateway.router.start()
+
+    for site in pair.beta, pair.alpha:
+        site.wait_until_ready()
+    check_flows(flows, rate_per_flow=20)
+
+
+@pytest.mark.skipif(os.cpu_count() < 9, reason="a veth link has at most one queue per CPU")
+def test_af_xdp_interface_with_too_many_queues_is_refused(testbed):
     site = testbed.add_site("alpha", testbed.east)
     router = site.gateway.router
-    router.host.run("ethtool", "--set-channels", "inside", "rx", 2, "tx", 2)
+    router.host.run("ethtool", "--set-channels", "inside", "rx", 9)
 
     site.start_routers(testbed.create_alliance("federation", testbed.west))
 
-    wait_for_log(router, "the interface inside has 2 receive queues")
+    wait_for_log(router, "the interface inside has 9 receive queues")
     router.kill()
 
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 namespace zanmere {
 
@@ -8,8 +9,10 @@ namespace zanmere {
   return device.starts_with("net_af_xdp");
 }
 
-/// Returns the AF_XDP `device` with the argument that binds all receive queues of its interface.
-/// Throws `InputError` if a router that polls at most `max_queue_count` queues would miss frames.
-[[nodiscard]] std::string bind_all_queues(const std::string& device, unsigned max_queue_count);
+/// Returns devices that together bind all receive queues of the interface of `device`. The first is
+/// `device` itself, with at most `max_queue_count` queues. Each of the others has one queue, and
+/// only AF_XDP needs them. Throws `InputError` if that would take too many of DPDK's devices.
+[[nodiscard]] std::vector<std::string> bind_all_queues(const std::string& device,
+                                                       unsigned max_queue_count);
 
 }  // namespace zanmere

@@ -36,7 +36,16 @@ std::uint16_t get_max_queue_count(const DeviceConfig& config) {
   return std::min<std::uint16_t>(config.queue_count, RTE_ETHDEV_QUEUE_STAT_CNTRS);
 }
 
+std::vector<std::string> list_specifications(const DeviceConfig& config) {
+  return bind_all_queues(config.specification, get_max_queue_count(config));
+}
+
 }  // namespace
+
+std::size_t Device::count_buffers(const DeviceConfig& config) {
+  const std::size_t queue_count = config.queue_count + list_specifications(config).size() - 1;
+  return (2 * queue_count + 1) * config.descriptor_count;
+}
 
 Device::Device(const DeviceConfig& config, const BufferPool& pool)
     : name_(get_device_name(config.specification)),
@@ -44,12 +53,10 @@ Device::Device(const DeviceConfig& config, const BufferPool& pool)
       deferred_frames_(config.descriptor_count),
       is_memif_client_(is_memif_client(config.specification)),
       ioctl_socket_(check_system_call(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket")) {
+  const std::vector specifications = list_specifications(config);
   if (!is_card_) {
     remove_stale_socket(config.specification);
-    const std::string specification =
-        is_af_xdp_device(name_) ? bind_all_queues(config.specification, get_max_queue_count(config))
-                                : config.specification;
-    check_call(rte_dev_probe(specification.c_str()) < 0 ? -ENODEV : 0, "create");
+    check_call(rte_dev_probe(specifications.front().c_str()) < 0 ? -ENODEV : 0, "create");
   }
   check_call(rte_eth_dev_get_port_by_name(name_.c_str(), &port_id_), "find");
   configure_queues(config, pool);
@@ -67,6 +74,13 @@ Device::Device(const DeviceConfig& config, const BufferPool& pool)
   // The callbacks follow the start, because iavf can reset its device during the configuration.
   for (const auto event : kResetEvents) {
     check_call(rte_eth_dev_callback_register(port_id_, event, record_reset, &is_reset_), "monitor");
+  }
+  for (const std::string& specification : std::span(specifications).subspan(1)) {
+    extra_queues_.push_back(
+        std::make_unique<Device>(DeviceConfig{.specification = specification,
+                                              .descriptor_count = config.descriptor_count,
+                                              .mtu = config.mtu},
+                                 pool));
   }
 }
 
@@ -130,6 +144,12 @@ std::span<rte_mbuf*> Device::receive_frames(std::size_t queue_index,
                                             std::span<rte_mbuf*> buffers) noexcept {
   if (queue_index >= queue_count_ || !is_started_.load(std::memory_order_acquire)) return {};
   std::size_t total_count = 0;
+  // Each queue gets an equal share, so that a flood on one cannot starve the others.
+  for (std::size_t index = queue_index; index < extra_queues_.size(); index += queue_count_) {
+    const std::span share =
+        buffers.subspan(total_count, buffers.size() / (extra_queues_.size() + 1));
+    total_count += rte_eth_rx_burst(extra_queues_[index]->port_id_, 0, share.data(), share.size());
+  }
   std::size_t count = 0;
   const std::size_t max_count = is_card_ ? kDriverBurstSize : buffers.size();
   do {
@@ -223,7 +243,9 @@ bool Device::set_link_enabled(bool is_enabled) {
 std::uint64_t Device::read_overflow_count() const {
   rte_eth_stats statistics{};
   rte_eth_stats_get(port_id_, &statistics);
-  return statistics.imissed + statistics.ierrors + drop_count_;
+  std::uint64_t count = statistics.imissed + statistics.ierrors + drop_count_;
+  for (const auto& queue : extra_queues_) count += queue->read_overflow_count();
+  return count;
 }
 
 }  // namespace zanmere

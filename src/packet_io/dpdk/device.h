@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <optional>
+#include <vector>
 
 #include "base/time.h"
 #include "packet_io/dpdk/buffers.h"
@@ -31,9 +32,7 @@ class Device {
   static constexpr std::size_t kNoQueue = SIZE_MAX;
 
   /// Returns the most buffers that a device with `config` holds.
-  [[nodiscard]] static std::size_t count_buffers(const DeviceConfig& config) {
-    return (2 * config.queue_count + 1) * config.descriptor_count;
-  }
+  [[nodiscard]] static std::size_t count_buffers(const DeviceConfig& config);
 
   /// Throws `std::runtime_error`, naming the device.
   Device(const DeviceConfig& config, const BufferPool& pool);
@@ -101,6 +100,8 @@ class Device {
   unsigned kernel_index_ = 0;
   std::array<char, IF_NAMESIZE> kernel_name_{};
   FileDescriptor ioctl_socket_;
+  /// Each only receives, from one queue of the same interface that this device does not bind.
+  std::vector<std::unique_ptr<Device>> extra_queues_;
 };
 
 }  // namespace zanmere
