@@ -45,13 +45,14 @@ StateCandidate read_stored_state(const Path& path) {
 }
 
 RecoveredState select_state(const RegistrySession& session, const RecoverArguments& arguments,
-                            const Ledger& backup) {
+                            const Backup& backup) {
   RecoverySources sources{.descriptor = session.get_descriptor(),
-                          .backup_chain = backup.proof.chain,
+                          .backup_chain = backup.ledger.proof.chain,
+                          .find_earlier_digest = backup.find_earlier_digest,
                           .signed_states = arguments.states};
   if (!arguments.backup_paths.empty()) {
-    sources.backup = backup.state;
-    sources.is_backup_verified = verify_backup(backup, sources.descriptor);
+    sources.backup = backup.ledger.state;
+    sources.is_backup_verified = verify_backup(backup.ledger, sources.descriptor);
   }
   RecoveredState newest =
       find_newest_state(std::move(sources), [&](const auto& witnesses, const auto& trusted) {
@@ -87,17 +88,18 @@ Backup open_newest_backup(const std::vector<Path>& paths) {
 }
 
 void recover_registry(const RegistrySession& session, const RecoverArguments& arguments) {
-  auto [backup, audit_reader] = open_newest_backup(arguments.backup_paths);
+  Backup backup = open_newest_backup(arguments.backup_paths);
   const RecoveredState newest = select_state(session, arguments, backup);
   const AllianceState& state = newest.state;
   const ReplicaSet replicas =
       arguments.replica_files.empty() ? state.replicas : read_replica_set(arguments.replica_files);
-  Ledger ledger = make_recovered_ledger(std::move(backup), newest, session.get_descriptor(),
+  Ledger ledger = make_recovered_ledger(std::move(backup.ledger), newest, session.get_descriptor(),
                                         replicas, read_clocks().wall);
   if (const auto& [name, public_file] = arguments.administrator; !public_file.empty())
     appoint_administrator(ledger, {name, read_administrator_file(public_file)});
   const bool is_followed = certify_recovery(ledger, state.get_descriptor(), arguments.signing_keys);
-  create_registry(ledger, arguments.data_directory, arguments.output_file, std::move(audit_reader));
+  create_registry(ledger, arguments.data_directory, arguments.output_file,
+                  std::move(backup.audit_reader));
   print_written_file(arguments.output_file, ledger.state, session.uses_json());
   if (is_followed) return;
   report_progress(fmt::format(

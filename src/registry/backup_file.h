@@ -14,6 +14,8 @@ struct Backup {
   Ledger ledger;
   /// Reads the whole chain of `ledger`.
   AuditReader audit_reader;
+  /// Returns the digest that an earlier state of `ledger` had, if it is known. Empty for a file.
+  std::function<std::optional<Digest>(Version)> find_earlier_digest;
 };
 
 /// Replaces `path` atomically and durably, with mode 0600: only participants may read a registry.

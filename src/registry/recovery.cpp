@@ -31,6 +31,15 @@ bool predates_certificates(const RecoverySources& sources) {
          });
 }
 
+/// Replicas that have lost revisions can certify others with the same versions.
+bool contradicts_backup(const RecoverySources& sources, const StateCertificate& certificate) {
+  const StateCertificate& newest = sources.backup_chain.newest;
+  if (certificate.version == newest.version) return certificate.digest != newest.digest;
+  return certificate.version < newest.version && sources.find_earlier_digest &&
+         sources.find_earlier_digest(certificate.version).value_or(certificate.digest) !=
+             certificate.digest;
+}
+
 RecoveredState select_newest_state(const RecoverySources& sources) {
   RecoveredState newest;
   AllianceDescriptor trusted = sources.descriptor;
@@ -58,6 +67,12 @@ RecoveredState select_newest_state(const RecoverySources& sources) {
     follow_successions(successor, state->successions);
     const bool has_certificate = is_certified(state->certificate, successor);
     accepts_sole_signer &= !has_certificate;
+    if (has_certificate && contradicts_backup(sources, state->certificate)) {
+      throw InputError(
+          "{} has another revision {} than the backup, whose registry had lost revisions: leave "
+          "the backup out, or use an earlier one",
+          origin, state->state.version.revision);
+    }
     consider_state(origin, state->state, state->successions,
                    has_certificate || (accepts_sole_signer && state->sole_signer &&
                                        find_replica_slot(trusted.replicas, *state->sole_signer)));

@@ -39,6 +39,8 @@ struct RecoverySources {
   /// The result of `verify_backup`.
   bool is_backup_verified = true;
   CertificateChain backup_chain;
+  /// As in `Backup`.
+  std::function<std::optional<Digest>(Version)> find_earlier_digest;
   /// States from routers' disks.
   std::vector<StateCandidate> signed_states;
 };
@@ -61,7 +63,7 @@ struct RecoveredState {
 ///
 /// A state is trusted if it is certified under the newest of the descriptor, the backup and the
 /// older trusted states. Throws `InputError` if there is no state, if one is of another alliance,
-/// or if the newest is not trusted.
+/// or if the newest is not trusted. It also throws if a certified state contradicts the backup.
 [[nodiscard]] RecoveredState find_newest_state(RecoverySources sources,
                                                const WitnessFetcher& query_witnesses);
 

@@ -329,11 +329,8 @@ std::string Replica::get_unready_reason() const {
     return "the replica's state differs from the one that both other replicas have signed; restart "
            "it with an empty data directory";
   }
-  if (context_.has_lost_history) {
-    return fmt::format("the registry has lost revisions {} to {}, and needs `registry recover`",
-                       context_.ledger.state.version.revision + 1,
-                       certifier_.get_chain().newest.version.revision);
-  }
+  if (context_.has_lost_history)
+    return "the registry has lost revisions that a router has, and needs `registry recover`";
   if (status.is_gated) return "the restart gate waits for both other replicas";
   const bool has_leader = status.is_leader || status.leader_slot.value_or(slot_) != slot_;
   if (!has_leader) return "no leader is elected";

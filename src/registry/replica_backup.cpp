@@ -1,5 +1,6 @@
 #include "registry/replica_backup.h"
 
+#include "ledger/ledger_encoder.h"
 #include "ledger/proposal.h"
 #include "registry/consensus/sqlite_log_store.h"
 
@@ -45,7 +46,9 @@ Backup open_replica_backup(const Path& data_directory) {
   const StoredLog log = store ? store->load_log() : StoredLog{};
   if (log.snapshot.empty()) throw InputError("{} has no log of a replica", data_directory.string());
   const std::uint64_t record_count = log.snapshot_record_count;
-  const auto find_record = [&](const Digest& key) { return store->find_record(key, record_count); };
+  const auto find_record = [store, record_count](const Digest& key) {
+    return store->find_record(key, record_count);
+  };
   const CertificateChain chain = replay_log(log, find_record, std::nullopt).proof.chain;
   const bool has_certificate = !chain.newest.signatures.empty();
   Ledger ledger = replay_log(log, find_record,
@@ -62,7 +65,12 @@ Backup open_replica_backup(const Path& data_directory) {
     });
     return records;
   });
-  return {std::move(ledger), std::move(reader)};
+  const auto find_earlier_digest = [log, find_record](Version version) {
+    const Ledger earlier = replay_log(log, find_record, version);
+    return earlier.state.version == version ? describe_first_ledger(earlier).state_digest
+                                            : std::nullopt;
+  };
+  return {std::move(ledger), std::move(reader), find_earlier_digest};
 }
 
 }  // namespace zanmere

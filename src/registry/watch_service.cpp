@@ -13,6 +13,12 @@ void WatchService::handle_message(const PublicKey& client_key, WatchSession& ses
   if (const auto* watch = std::get_if<Watch>(&message)) {
     if (watch->alliance != context_.ledger.state.id)
       throw InputError("the client watches another alliance");
+    if (const auto& certificate = watch->certificate; certificate && !session.release) {
+      const Certifier& certifier = context_.certifier;
+      has_forked_ |= context_.is_certified(certificate->version.revision) &&
+                     certifier.contradicts_ledger(certificate->version, certificate->digest) &&
+                     is_certified(*certificate, certifier.get_trusted());
+    }
     session.release = watch->release;
     session.feed.record_position(watch->version, watch->digest);
     // A router that has the state from another server is sent no update that it would acknowledge.
@@ -94,7 +100,10 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
   if (role != ClientRole::kChildReplica ||
       (is_confirmation_certified &&
        ledger.children.contains(ledger.state.find_child(client_key)->id))) {
-    if (context_.is_leader || !session.has_leader) publisher_.send_update(connection, session.feed);
+    const bool may_undo_revision = has_forked_ || context_.certifier.contradicts_ledger(
+                                                      *session.feed.version, session.feed.digest);
+    if ((context_.is_leader || !session.has_leader) && !may_undo_revision)
+      publisher_.send_update(connection, session.feed);
   } else if (session.lease && !context_.is_leader) {
     // The child must report to the leader first, which may be a replacement that it does not know.
     context_.send_message(connection, ReplicaHello{.chain = context_.certifier.get_chain(),
@@ -142,7 +151,7 @@ void WatchService::detect_lost_history(std::uint64_t term) {
   if (!history_check_ && context_.is_leader && certified_version > own_version)
     history_check_ = {term, context_.consensus.request_read(), certified_version};
   context_.has_lost_history =
-      history_check_ && history_check_->read_id <= context_.completed_read_id;
+      has_forked_ || (history_check_ && history_check_->read_id <= context_.completed_read_id);
 }
 
 BootTime WatchService::poll(std::uint64_t term, BootTime now) {
