@@ -146,6 +146,12 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
                                                                       std::size_t index) {
   const ByteView bytes = packets_.bytes[index];
   const PacketGroup::Details& details = packets_.details[index];
+  // If the source is valid in both directions, the rules would forward the packet the wrong way.
+  if (details.stamp.is_returning() &&
+      paths_.accept_returned_packet(context, *details.sender,
+                                    make_stamped_packet(bytes, details.stamp))) {
+    return kNoOwner;
+  }
   const Rules& rules = context.rules;
   const Verdict verdict =
       details.is_tagged()
@@ -203,6 +209,8 @@ void Forwarder::add_departure(const BatchContext& context, ByteView bytes,
   Departure& departure = packets_to_dispatch_.append_reserved_item();
   departure.packet = make_stamped_packet(bytes, stamp, details);
   departure.route = &paths_.get_route(next_owner);
+  if (details.is_from_sibling() && stamp.get_relay_count() > 0) [[unlikely]]
+    departure.route->record_sibling_relay(*details.sender, context.now.boot);
 }
 
 [[gnu::flatten, gnu::noinline]] void Forwarder::dispatch_packets(const BatchContext& context) {

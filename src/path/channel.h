@@ -114,6 +114,7 @@ class alignas(2 * kCacheLineSize) Channel {
   OutgoingStream outgoing;
   const std::uint8_t peer_worker_index;
   AcknowledgementTimer acknowledgement_timer;
+  BootTime tail_probe_time;
   IncomingStreams incoming;
   std::array<BundlePath, kMaxPathCount> paths;
 

@@ -7,46 +7,50 @@ namespace {
 
 /// A border that uses a detour gets one report per second, so this allows for the loss of one.
 constexpr Duration kReportLifetimePerRouter = std::chrono::seconds(2);
+/// A report omits older samples. The receiver's own min_rtt takes longer than this to rise, so an
+/// equal rise of all round trips makes no sibling look nearer.
+constexpr Duration kMaxSampleAge = std::chrono::milliseconds(1500);
 
-/// Returns whether a detour from `receiver` through `sibling` to this router can be shorter.
-bool is_detour_candidate(const Neighbor& sibling, const Neighbor& receiver, BootTime now) {
-  return sibling.quality.get_round_trip() && receiver.quality.get_round_trip() &&
+}  // namespace
+
+bool is_detour_candidate(const Neighbor& sibling, const Neighbor& receiver, BootTime now) noexcept {
+  return &sibling != &receiver && !receiver.get_route().is_member() &&
+         sibling.quality.get_round_trip() && receiver.quality.get_round_trip() &&
          receiver.quality.is_farther_than(sibling.quality.get_min_rtt(), /*was_farther=*/true) &&
          sibling.get_health() == Health::kReady && sibling.quality.get_weight(now) == kFullWeight;
 }
 
-}  // namespace
-
 void SiblingReports::record_report(const SiblingReport& report, std::span<Neighbor* const> siblings,
-                                   BootTime now) {
+                                   Duration own_min_rtt, BootTime now) {
   const auto is_named = [&](const Neighbor* sibling) {
     return sibling->get_peer().get_key_prefix() == report.key_prefix;
   };
   if (report.min_rtt == 0 || std::ranges::none_of(siblings, is_named)) return;
   std::erase_if(entries_,
                 [&](const Entry& entry) { return entry.key_prefix == report.key_prefix; });
-  entries_.push_back({report.key_prefix, report.min_rtt.value() * SiblingReport::kMinRttUnit, now});
+  entries_.push_back(
+      {report.key_prefix, report.min_rtt.value() * SiblingReport::kMinRttUnit, own_min_rtt, now});
 }
 
-std::optional<Duration> SiblingReports::find_min_rtt(const Neighbor& sibling,
+std::optional<Duration> SiblingReports::find_min_rtt(const Neighbor& sibling, Duration own_min_rtt,
                                                      BootTime now) const noexcept {
   const Peer& peer = sibling.get_peer();
   const auto entry = std::ranges::find(entries_, peer.get_key_prefix(), &Entry::key_prefix);
   const Duration lifetime =
       kReportLifetimePerRouter * std::ssize(peer.location.participant->routers);
   if (entry == entries_.end() || now >= entry->report_time + lifetime) return std::nullopt;
-  return entry->min_rtt;
+  return entry->min_rtt + std::max(own_min_rtt - entry->own_min_rtt, Duration());
 }
 
 SiblingReport make_sibling_report(const Neighbor& receiver, unsigned acknowledgement_count,
                                   BootTime now) noexcept {
-  if (receiver.get_route().is_member()) return {};
   const std::span routers = receiver.get_route().get_routers();
   for (std::size_t offset = 0; offset < routers.size(); ++offset) {
     const Neighbor& sibling = *routers[(acknowledgement_count + offset) % routers.size()];
-    if (&sibling == &receiver || !is_detour_candidate(sibling, receiver, now)) continue;
-    const std::uint16_t min_rtt = std::clamp<std::int64_t>(
-        sibling.quality.get_min_rtt() / SiblingReport::kMinRttUnit, 1, UINT16_MAX);
+    const std::optional round_trip = sibling.quality.find_recent_round_trip(now - kMaxSampleAge);
+    if (!round_trip || !is_detour_candidate(sibling, receiver, now)) continue;
+    const std::uint16_t min_rtt =
+        std::clamp<std::int64_t>(*round_trip / SiblingReport::kMinRttUnit, 1, UINT16_MAX);
     return {sibling.get_peer().get_key_prefix(), min_rtt};
   }
   return {};
@@ -56,9 +60,10 @@ std::optional<Duration> find_reported_min_rtt(const Route& route, const Neighbor
                                               BootTime now) noexcept {
   std::optional<Duration> shortest;
   for (const Neighbor* router : route.get_routers()) {
-    const std::optional min_rtt = router->sibling_reports.find_min_rtt(sibling, now);
-    if (min_rtt && router->get_health() == Health::kReady)
-      shortest = std::min(*min_rtt, shortest.value_or(*min_rtt));
+    if (router->get_health() != Health::kReady || !router->quality.get_round_trip()) continue;
+    const std::optional min_rtt =
+        router->sibling_reports.find_min_rtt(sibling, router->quality.get_min_rtt(), now);
+    if (min_rtt) shortest = std::min(*min_rtt, shortest.value_or(*min_rtt));
   }
   return shortest;
 }

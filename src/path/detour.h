@@ -18,20 +18,27 @@ class SiblingReports {
  public:
   /// Ignores a report that names none of `siblings`, which bounds the memory.
   void record_report(const SiblingReport& report, std::span<Neighbor* const> siblings,
-                     BootTime now);
-  /// Returns nothing unless the peer has reported on `sibling` recently.
-  [[nodiscard]] std::optional<Duration> find_min_rtt(const Neighbor& sibling,
+                     Duration own_min_rtt, BootTime now);
+  /// Returns nothing unless the peer has reported on `sibling` recently. `own_min_rtt` is this
+  /// border's to the peer. Its rise since the report is added, because that may affect `sibling`
+  /// too.
+  [[nodiscard]] std::optional<Duration> find_min_rtt(const Neighbor& sibling, Duration own_min_rtt,
                                                      BootTime now) const noexcept;
 
  private:
   struct Entry {
     std::uint32_t key_prefix = 0;
     Duration min_rtt{};
+    Duration own_min_rtt{};
     BootTime report_time;
   };
 
   std::vector<Entry> entries_;
 };
+
+/// Returns whether a detour from `receiver` through `sibling` to this router can be shorter.
+[[nodiscard]] bool is_detour_candidate(const Neighbor& sibling, const Neighbor& receiver,
+                                       BootTime now) noexcept;
 
 /// Returns the report for an acknowledgement to `receiver`. Successive values of
 /// `acknowledgement_count` take its siblings round-robin.

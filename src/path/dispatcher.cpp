@@ -2,7 +2,7 @@
 
 #include "base/rate_limiter.h"
 #include "net/packet_too_big.h"
-#include "path/duplicate_filter.h"
+#include "path/relay_ring.h"
 
 namespace zanmere {
 namespace {
@@ -10,12 +10,18 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReleaseInterval = 1ms;
+/// The spare capacity is unknown, so a backlog leaves just faster than it came at first. Its speed
+/// rises by `kReleaseSpeedStep` for each resend timeout without a loss.
+constexpr double kMinReleaseSpeed = 1.2;
+constexpr double kMaxReleaseSpeed = 4;
+constexpr double kReleaseSpeedStep = 0.15;
+/// The other borders have just taken over more flows, so they have little spare capacity.
+constexpr double kFailoverReleaseSpeed = 1.5;
 constexpr Duration kMaxSpeculationTime = 1s;
 /// Once half of the memory for waiting packets is in use, a route gets no more than this.
 constexpr std::size_t kGuaranteedWaitSize = std::size_t{4} << 20;
-/// The last router still accepts a packet that is resent at this age.
-constexpr Duration kMaxStampAge = DuplicateFilter::kMaxAge - 400ms;
 constexpr RateLimit kRepeatedReturnLimit{.burst_count = 64, .interval = 4ms};
+constexpr RateLimit kIdleResendLimit{.burst_count = 4, .interval = kReleaseInterval};
 constexpr RateLimit kMtuReportLimit{.burst_count = 100, .interval = 1ms};
 
 StampedPacket load_stamped_packet(const PooledBytes& bytes) {
@@ -24,8 +30,13 @@ StampedPacket load_stamped_packet(const PooledBytes& bytes) {
   return {packet, stamp, hash_lane(packet, stamp.get_lane())};
 }
 
+WaitQueue& get_deferral_queue(Route& route, ResendPriority priority) {
+  return priority == ResendPriority::kLow ? route.rewind_queue : route.resend_queue;
+}
+
 /// During a transfer, a border that retries a packet may send it towards the other owner. Taking
-/// such a packet for a returned one would put it in a loop.
+/// such a packet for a returned one would put it in a loop. Only borders of release 0.3.0 return
+/// packets without `Stamp::mark_returning`.
 bool may_be_reversed(const BatchContext& context, ByteView packet, Side side) {
   const AddressTable& addresses = context.table.get_addresses();
   const PacketLabels labels = addresses.find_labels(packet);
@@ -43,12 +54,6 @@ OwnerIndex find_previous_owner(const BatchContext& context, Side next_side, Byte
 
 }  // namespace
 
-bool is_recent(Stamp stamp, WallTime now) noexcept {
-  const TimeSlot slot = stamp.get_slot(compute_time_slot(now));
-  return slot > compute_time_slot(now - kMaxStampAge) &&
-         slot <= compute_time_slot(now + kTimestampTolerance);
-}
-
 void Dispatcher::dispatch_packet(const BatchContext& context, Route& route,
                                  const StampedPacket& packet) {
   if (!route.has_routers()) return drop_packet(context, DropReason::kNoRoute, packet);
@@ -57,6 +62,10 @@ void Dispatcher::dispatch_packet(const BatchContext& context, Route& route,
   Neighbor& router = route.select_router(packet.flow_hash);
   if (!admit_packet(context, router, packet, /*is_resend=*/false)) return;
   route.budget.record_first_transmission();
+  if (route.has_heavy_loss() && packet.stamp.get_relay_count() == 0 &&
+      try_offload_packet(context, router, packet)) {
+    return;
+  }
   if (route.is_flow_in_failover(packet.flow_hash) &&
       try_queue_packet(*route.find_failover_queue(), packet, context.now.boot)) {
     return;
@@ -85,7 +94,7 @@ bool Dispatcher::admit_packet(const BatchContext& context, Neighbor& router,
   const BootTime now = context.now.boot;
   if (!router.limiter.is_active(now) ||
       router.limiter.admit_packet(find_origin(context, router, packet), packet.bytes.size(),
-                                  is_resend, now)) {
+                                  is_resend, now, get_traffic_class(packet.bytes))) {
     return true;
   }
   // Until a limit starts, the flows of one slow router can still move to the others.
@@ -96,7 +105,11 @@ bool Dispatcher::admit_packet(const BatchContext& context, Neighbor& router,
       std::ranges::any_of(router.get_route().get_routers(), has_capacity)) {
     return true;
   }
-  drop_packet(context, DropReason::kOverload, packet);
+  // A relayed packet is offloaded again only after a timeout, so that it cannot loop.
+  const bool may_offload =
+      !router.limiter.is_limiting() && (is_resend || packet.stamp.get_relay_count() == 0);
+  if (!may_offload || !try_offload_packet(context, router, packet))
+    drop_packet(context, DropReason::kOverload, packet);
   return false;
 }
 
@@ -122,12 +135,52 @@ bool Dispatcher::try_detour_packet(const BatchContext& context, const Route& rou
       (packet.flow_hash >> 16) % kFullWeight >= sibling->quality.get_weight(context.now.boot)) {
     return false;
   }
-  prober_.check_route(context, sibling->get_route());
-  sibling->get_route().budget.record_first_transmission();
-  return try_send_packet(context, *sibling, packet);
+  return try_redirect_packet(context, *sibling, packet);
 }
 
-// The siblings form a ring, so a packet visits each at most once before it is back.
+bool Dispatcher::try_send_packet(const BatchContext& context, const Neighbor& router,
+                                 const StampedPacket& packet, unsigned path_offset) {
+  // The next hop must not take a packet that has completed the ring for a return.
+  StampedPacket onward_packet = packet;
+  if (packet.stamp.is_returning() && !router.get_route().is_sibling())
+    onward_packet.stamp.set_relay_count(Stamp::kMaxRelayCount - 1);
+  return try_transmit_packet(context, router, onward_packet, path_offset) ||
+         try_relay_packet(context, router, packet, path_offset);
+}
+
+bool Dispatcher::try_transmit_packet(const BatchContext& context, const Neighbor& router,
+                                     const StampedPacket& packet, unsigned path_offset) {
+  Channel* channel = router.find_usable_channel(packet.stamp.get_lane());
+  if (channel == nullptr) return false;
+  if (packet.measure_datagram() > channel->outgoing.get_mtu_search().get_upper_bound())
+    report_mtu(context, *channel, packet);
+  const unsigned usual_index =
+      channel->outgoing.select_path(packet.get_path_slot(), router.get_path_count());
+  const unsigned path_index =
+      channel->outgoing.select_path(usual_index + path_offset, kMaxPathCount);
+  encoder_.add_packet(context, *channel, path_index, packet);
+  return true;
+}
+
+bool Dispatcher::try_redirect_packet(const BatchContext& context, const Neighbor& router,
+                                     const StampedPacket& packet, unsigned path_offset) {
+  prober_.check_route(context, router.get_route());
+  router.get_route().budget.record_first_transmission();
+  return try_transmit_packet(context, router, packet, path_offset);
+}
+
+bool Dispatcher::try_offload_packet(const BatchContext& context, const Neighbor& router,
+                                    StampedPacket packet) {
+  if (!context.table.is_border() || !is_recent(packet.stamp, context.now.wall) ||
+      !context.rules.may_relay_packet(router.get_peer().side, packet.bytes, packet.stamp)) {
+    return false;
+  }
+  const Neighbor* sibling =
+      select_offload_sibling(neighbors_, router.get_route(), packet.flow_hash, context.now.boot);
+  packet.stamp.set_relay_count(1);
+  return sibling != nullptr && try_redirect_packet(context, *sibling, packet);
+}
+
 bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& router,
                                   StampedPacket packet, unsigned path_offset) {
   if (!context.table.is_border()) return false;
@@ -135,46 +188,34 @@ bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& r
     monitor_.raise_retention_time(router, context.now.boot);
     return false;
   }
-  const std::span siblings = neighbors_.get_siblings();
-  const unsigned relay_count = packet.stamp.get_relay_count();
-  const unsigned ring_size = std::min<std::size_t>(siblings.size() + 1, Stamp::kMaxRelayCount);
-  if (!context.rules.may_relay_packet(router.get_peer().side, packet.bytes, packet.stamp) ||
-      !router.get_route().relay_limiter.admit_relay(relay_count, ring_size, context.now.boot)) {
-    return false;
+  const Side next_side = router.get_peer().side;
+  if (!context.rules.may_relay_packet(next_side, packet.bytes, packet.stamp)) return false;
+  const auto hop = select_relay_hop(neighbors_, router.get_route(), packet.stamp, context.now);
+  const auto has_failed = [](const Neighbor* sibling) {
+    return sibling->get_health() == Health::kDown && !sibling->is_unprobed();
+  };
+  if ((!hop || hop->is_indirect) && std::ranges::any_of(neighbors_.get_siblings(), has_failed) &&
+      try_return_packet(context, next_side, packet)) {
+    return true;
   }
-  packet.stamp.set_relay_count(relay_count + 1);
-  bool is_any_sibling_down = false;
-  const std::size_t first_index = neighbors_.count_preceding_siblings();
-  for (std::size_t offset = 0; offset < siblings.size(); ++offset) {
-    const Neighbor& sibling = *siblings[(first_index + offset) % siblings.size()];
-    prober_.check_route(context, sibling.get_route());
-    if (sibling.is_unprobed()) return false;
-    const Health health = sibling.get_health();
-    is_any_sibling_down |= health == Health::kDown;
-    if (health != Health::kReady) continue;
-    sibling.get_route().budget.record_first_transmission();
-    return try_send_packet(context, sibling, packet, path_offset);
-  }
-  return is_any_sibling_down && try_return_packet(context, router.get_peer().side, packet);
+  if (!hop) return false;
+  packet.stamp.set_relay_count(hop->relay_count);
+  return try_redirect_packet(context, *hop->sibling, packet, path_offset);
 }
 
 // One link can lead to both the next hops and the siblings. The previous hop then acts as the
 // relay.
 bool Dispatcher::try_return_packet(const BatchContext& context, Side next_side,
                                    StampedPacket packet) {
-  if (packet.stamp.has_flag(Stamp::kReturned) ||
-      !context.rules.may_return_packet(packet.bytes, packet.stamp))
-    return false;
+  if (packet.stamp.has_flag(Stamp::kReturned)) return false;
   const OwnerIndex sender = find_previous_owner(context, next_side, packet.bytes);
   if (sender == kNoOwner) return false;
   Route& route = neighbors_.get_route(sender);
   if (!route.has_routers()) return false;
   prober_.check_route(context, route);
   const Neighbor& router = route.select_router(packet.flow_hash);
-  if (router.get_health() == Health::kDown) return false;
-  route.budget.record_first_transmission();
-  packet.stamp.bits |= Stamp::kReturned;
-  return try_send_packet(context, router, packet);
+  packet.stamp.mark_returning();
+  return try_redirect_packet(context, router, packet);
 }
 
 // The border gains nothing by this that it could not do by relaying the packet itself.
@@ -184,20 +225,35 @@ bool Dispatcher::accept_returned_packet(const BatchContext& context, const Neigh
   const Verdict verdict = context.rules.classify_retained_packet(
       sender.get_peer().owner, context.table.is_border(), packet.bytes, packet.stamp);
   if (verdict.action != Action::kTag || verdict.next_owner != sender.get_peer().owner ||
-      route.is_member() || !route.has_routers() ||
-      may_be_reversed(context, packet.bytes, sender.get_peer().side)) {
+      route.is_member() || route.is_sibling() || !route.has_routers() ||
+      (!packet.stamp.is_returning() &&
+       may_be_reversed(context, packet.bytes, sender.get_peer().side))) {
     return false;
   }
   packet.stamp.set_relay_count(0);
   packet.stamp.set_resend_count(0);
   route.budget.record_first_transmission();
   prober_.check_route(context, route);
-  // `sender` has no path, so even a lossy router is better.
+  const std::span routers = route.get_routers();
+  ReturnHistory::RouterSet& visited_routers =
+      return_history_.get_visited_routers(mix_bits(packet.flow_hash) + packet.stamp.get_identity());
+  visited_routers[route.find_index(&sender)] = true;
+  // The visited routers have no path, so even a lossy router is better.
   const Neighbor* router = &route.select_other_router(packet.flow_hash, &sender);
-  for (const Neighbor* other : route.get_routers()) {
-    if (router == &sender && other->find_usable_channel(packet.stamp.get_lane()) != nullptr)
-      router = other;
+  std::size_t candidate_count = 0;
+  for (std::size_t offset = 0; offset < routers.size(); ++offset) {
+    const std::size_t index = (packet.flow_hash + offset) % routers.size();
+    if (visited_routers[index] || !routers[index]->is_ready() ||
+        routers[index]->find_usable_channel(packet.stamp.get_lane()) == nullptr) {
+      continue;
+    }
+    ++candidate_count;
+    if (visited_routers[route.find_index(router)]) router = routers[index];
   }
+  visited_routers[route.find_index(router)] = true;
+  // Only the last candidate must keep the packet.
+  if (candidate_count > 1 && is_recent(packet.stamp, context.now.wall))
+    packet.stamp.bits &= ~Stamp::kReturned;
   send_packet(context, *router, packet);
   return true;
 }
@@ -236,10 +292,51 @@ bool Dispatcher::try_queue_packet(WaitQueue& queue, const StampedPacket& packet,
 
 BootTime Dispatcher::release_waiting_packets(const BatchContext& context) {
   return neighbors_.poll_waiting_routes([&](Route& route) {
-    // A packet that leaves the failover queue may enter the wait queue.
+    // A packet that leaves another queue may enter the wait queue.
     const BootTime failover_deadline = release_failover_packets(context, route);
-    return std::min(failover_deadline, release_held_packets(context, route));
+    const BootTime resend_deadline =
+        release_deferred_resends(context, route, ResendPriority::kNormal);
+    const BootTime rewind_deadline = release_deferred_resends(context, route, ResendPriority::kLow);
+    return std::min({failover_deadline, resend_deadline, rewind_deadline,
+                     release_held_packets(context, route)});
   });
+}
+
+void Dispatcher::defer_resend(const BatchContext& context, Route& route, StampedPacket packet,
+                              ResendPriority priority) {
+  packet.stamp.bits |= Stamp::kResent | Stamp::kDiverted;
+  if (!route.is_waiting()) neighbors_.add_waiting_route(route, context.now.boot);
+  if (!try_queue_packet(get_deferral_queue(route, priority), packet, context.now.boot))
+    drop_packet(context, DropReason::kUnacknowledged, packet);
+}
+
+BootTime Dispatcher::release_deferred_resends(const BatchContext& context, Route& route,
+                                              ResendPriority priority) {
+  const BootTime now = context.now.boot;
+  WaitQueue& queue = get_deferral_queue(route, priority);
+  if (queue.is_empty()) return BootTime::max();
+  // Without a loss, one packet may leave in each interval even if no traffic refills the budget.
+  if (route.count_lossless_timeouts(now) >= 1 &&
+      kIdleResendLimit.take_token(idle_resend_refill_time_, now))
+    route.budget.grant_resend();
+  while (const auto bytes = queue.find_packet(now)) {
+    const StampedPacket packet = load_stamped_packet(*bytes);
+    prober_.check_route(context, route);
+    Neighbor& router = route.select_router(packet.flow_hash);
+    // Under a limit, a heavy origin's resend would only displace one of its new packets.
+    if (queue.find_packet(now - WaitQueue::kMaxWaitTime) ||
+        (router.limiter.has_limit(now) &&
+         router.limiter.is_heavy(find_origin(context, router, packet)))) {
+      drop_packet(context, DropReason::kUnacknowledged, packet);
+    } else if (!route.budget.take_resend(priority)) {
+      break;
+    } else if (admit_packet(context, router, packet, /*is_resend=*/true)) {
+      counters_.resent_count.add(1);
+      if (!try_release_packet(context, route, packet)) hold_packet(context, route, packet);
+    }
+    release_after_batch(neighbors_.get_wait_pool(), queue.take_packet());
+  }
+  return queue.is_empty() ? BootTime::max() : now + kReleaseInterval;
 }
 
 BootTime Dispatcher::release_failover_packets(const BatchContext& context, Route& route) {
@@ -247,7 +344,8 @@ BootTime Dispatcher::release_failover_packets(const BatchContext& context, Route
   WaitQueue* queue = route.find_failover_queue();
   if (queue == nullptr) return BootTime::max();
   if (route.has_pending_resends(now)) return now + kReleaseInterval;
-  const BootTime release_time = queue->is_empty() ? now : queue->advance_release_time(now);
+  const BootTime release_time =
+      queue->is_empty() ? now : queue->advance_release_time(kFailoverReleaseSpeed, now);
   while (const auto bytes = queue->find_packet(release_time)) {
     const StampedPacket packet = load_stamped_packet(*bytes);
     if (!try_release_packet(context, route, packet)) hold_packet(context, route, packet);
@@ -261,28 +359,31 @@ BootTime Dispatcher::release_failover_packets(const BatchContext& context, Route
 BootTime Dispatcher::release_held_packets(const BatchContext& context, Route& route) {
   const BootTime now = context.now.boot;
   WaitQueue& queue = route.wait_queue;
-  // A packet behind a blocked one may have had a path all along, so it gets one attempt.
-  const bool was_blocked = queue.is_blocked();
+  // A packet behind a blocked one may have had a path all along, so each gets one attempt.
   while (const auto bytes = queue.find_packet(now - WaitQueue::kMaxWaitTime)) {
     const StampedPacket packet = load_stamped_packet(*bytes);
-    if (!was_blocked || !try_release_packet(context, route, packet))
+    if (!try_release_packet(context, route, packet))
       drop_packet(context, DropReason::kPeerUnreachable, packet);
     release_after_batch(neighbors_.get_wait_pool(), queue.take_packet());
   }
   if (queue.is_empty()) return BootTime::max();
 
-  const BootTime release_time = queue.advance_release_time(now);
+  const double speed = kMinReleaseSpeed + kReleaseSpeedStep * route.count_lossless_timeouts(now);
+  const BootTime release_time = queue.advance_release_time(std::min(speed, kMaxReleaseSpeed), now);
   while (const auto bytes = queue.find_packet(release_time)) {
     StampedPacket packet = load_stamped_packet(*bytes);
-    // A returned packet comes back while the previous hop has no other router. That may have
-    // changed after a wait, so a few packets may then be returned again.
-    if (packet.stamp.has_flag(Stamp::kReturned) && queue.find_packet(now - kRouteCheckInterval) &&
-        is_recent(packet.stamp, context.now.wall) &&
-        kRepeatedReturnLimit.take_token(return_refill_time_, now)) {
-      packet.stamp.bits &= ~Stamp::kReturned;
+    // Another border may have a path after a wait. The packet may then enter the ring again, and a
+    // few packets may be returned again.
+    if (context.table.is_border() && queue.find_packet(now - kRouteCheckInterval) &&
+        is_recent(packet.stamp, context.now.wall)) {
+      packet.stamp.set_relay_count(0);
+      if (packet.stamp.has_flag(Stamp::kReturned) &&
+          kRepeatedReturnLimit.take_token(return_refill_time_, now))
+        packet.stamp.bits &= ~Stamp::kReturned;
     }
     if (!try_release_packet(context, route, packet)) {
       queue.mark_blocked();
+      route.record_loss(now);
       return route.get_next_check_time();
     }
     release_after_batch(neighbors_.get_wait_pool(), queue.take_packet());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "path/path_monitor.h"
+#include "path/return_history.h"
 
 namespace zanmere {
 
@@ -11,14 +12,11 @@ struct SkippedPacket {
   const Neighbor* sibling;
 };
 
-/// Returns whether the last router will still accept a packet with `stamp` that is sent `now`.
-[[nodiscard]] bool is_recent(Stamp stamp, WallTime now) noexcept;
-
 /// Gets each packet to a router of its next participant. It tries, in this order:
 ///
 /// 1. the router and the path that the packet's flow selects;
 /// 2. on a border, a relay through a sibling;
-/// 3. on a border whose siblings are down too, a return to the previous hop;
+/// 3. on a border that cannot reach all its siblings, a return to the previous hop;
 /// 4. the route's wait queue, until one of the above works or the packet has waited too long.
 ///
 /// The bytes of each packet must stay valid until `send_batch`.
@@ -53,7 +51,11 @@ class Dispatcher {
   bool try_relay_packet(const BatchContext& context, const Neighbor& router, StampedPacket packet,
                         unsigned path_offset);
 
-  /// Returns false after dropping `packet` as excess traffic for an overloaded router.
+  /// Relays a packet that a border could also send itself, if a sibling may have a better link.
+  bool try_offload_packet(const BatchContext& context, const Neighbor& router,
+                          StampedPacket packet);
+  /// Returns false after dropping or offloading `packet` as excess traffic for an overloaded
+  /// router.
   [[nodiscard]] bool admit_packet(const BatchContext& context, Neighbor& router,
                                   const StampedPacket& packet, bool is_resend);
   /// Returns the key under which the limiter of `router` counts `packet`.
@@ -69,6 +71,9 @@ class Dispatcher {
   /// be null. Returns its checked route, or null after dropping or skipping it.
   [[nodiscard]] Route* reroute_packet(const BatchContext& context, Route* previous,
                                       bool was_for_sibling, const StampedPacket& packet);
+  /// Queues a lost packet until the budget of `route` covers it, or the loss has ended.
+  void defer_resend(const BatchContext& context, Route& route, StampedPacket packet,
+                    ResendPriority priority);
   /// Sends or drops the waiting packets that are due. Returns when to call it again.
   BootTime release_waiting_packets(const BatchContext& context);
   void drop_packet(const BatchContext& context, DropReason reason, const StampedPacket& packet);
@@ -87,25 +92,19 @@ class Dispatcher {
   }
 
   void send_batch(const BatchContext& context);
+  /// Call it every second.
+  void release_idle_resources() { return_history_.expire_entries(); }
 
  private:
   /// Returns false if the packet must wait.
   bool try_send_packet(const BatchContext& context, const Neighbor& router,
-                       const StampedPacket& packet, unsigned path_offset = 0) {
-    Channel* channel = router.find_usable_channel(packet.stamp.get_lane());
-    if (channel == nullptr) [[unlikely]]
-      return try_relay_packet(context, router, packet, path_offset);
-    if (packet.measure_datagram() > channel->outgoing.get_mtu_search().get_upper_bound())
-        [[unlikely]] {
-      report_mtu(context, *channel, packet);
-    }
-    const unsigned usual_index =
-        channel->outgoing.select_path(packet.get_path_slot(), router.get_path_count());
-    const unsigned path_index =
-        channel->outgoing.select_path(usual_index + path_offset, kMaxPathCount);
-    encoder_.add_packet(context, *channel, path_index, packet);
-    return true;
-  }
+                       const StampedPacket& packet, unsigned path_offset = 0);
+  /// Tries only step 1.
+  bool try_transmit_packet(const BatchContext& context, const Neighbor& router,
+                           const StampedPacket& packet, unsigned path_offset = 0);
+  /// Like `try_transmit_packet`, for a `router` outside the packet's route.
+  bool try_redirect_packet(const BatchContext& context, const Neighbor& router,
+                           const StampedPacket& packet, unsigned path_offset = 0);
 
   bool try_detour_packet(const BatchContext& context, const Route& route,
                          const StampedPacket& packet);
@@ -116,7 +115,9 @@ class Dispatcher {
   void hold_packet(const BatchContext& context, Route& route, const StampedPacket& packet);
   /// Returns false if there is no memory for a copy of `packet`.
   bool try_queue_packet(WaitQueue& queue, const StampedPacket& packet, BootTime now);
-  /// Both return when to call them again.
+  /// These return when to call them again.
+  BootTime release_deferred_resends(const BatchContext& context, Route& route,
+                                    ResendPriority priority);
   BootTime release_held_packets(const BatchContext& context, Route& route);
   BootTime release_failover_packets(const BatchContext& context, Route& route);
   /// Sends or drops a waiting packet. Returns false if it has no working path.
@@ -131,10 +132,13 @@ class Dispatcher {
   /// Memory to which the pending batch refers.
   std::vector<std::pair<BlockPool*, PooledBytes>> temporaries_;
   std::vector<SkippedPacket> skipped_packets_;
+  ReturnHistory return_history_;
   std::vector<ByteView> mtu_reports_;
   /// When the token buckets of those messages and of repeated returns are full again.
   BootTime report_refill_time_;
   BootTime return_refill_time_;
+  /// The same for the deferred resends that no budget covers.
+  BootTime idle_resend_refill_time_;
 };
 
 }  // namespace zanmere

@@ -26,6 +26,9 @@ constexpr float kMinTargetLoad = 0.8;
 constexpr float kShedMargin = 0.05;
 constexpr float kRestoreMargin = 0.1;
 
+/// The loss of a full link lowers the peer's weight for this time. Applying that weight as soon as
+/// the queue is empty would move all flows, and overload the other routers.
+constexpr Duration kActiveHoldTime = 4s;
 constexpr int kHashCount = 1 << 16;
 /// The remaining flows keep the samples coming.
 constexpr int kMaxShedThreshold = kHashCount / 32 * 31;
@@ -52,6 +55,7 @@ void LoadShedder::record_sample(float utilization, Duration round_trip, Duration
   loads_ = {std::max(utilization_, queue_load_), loads_[0]};
   average_load_ += (loads_[0] - average_load_) / kAveragedWindowCount;
   window_start_time_ = now;
+  if (get_load(now) > kMinTargetLoad + kShedMargin) active_end_time_ = now + kActiveHoldTime;
   sample_count_ = 0;
 }
 
@@ -61,7 +65,8 @@ float LoadShedder::get_load(BootTime now) const noexcept {
 }
 
 bool LoadShedder::is_active(BootTime now) const noexcept {
-  return shed_threshold_ > 0 || get_load(now) > kMinTargetLoad + kShedMargin;
+  return shed_threshold_ > 0 || now < active_end_time_ ||
+         get_load(now) > kMinTargetLoad + kShedMargin;
 }
 
 void LoadShedder::update_shed_flows(float mean_load, bool has_new_loss, Duration round_trip,

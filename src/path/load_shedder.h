@@ -43,6 +43,7 @@ class LoadShedder {
   BootTime window_start_time_;
   BootTime update_time_;
   BootTime next_shed_time_;
+  BootTime active_end_time_;
 };
 
 }  // namespace zanmere

@@ -33,10 +33,11 @@ MtuSearch::MtuSearch(Family family, std::size_t path_mtu) noexcept
 void MtuSearch::restart_search(BootTime now) noexcept {
   // A search in progress continues with its next size.
   if (confirmed_size_ == upper_bound_) probed_size_ = upper_bound_;
+  // It keeps its completed attempts, because data that is too large restarts it after each one.
+  if (pending_paths_ != 0) --attempt_count_;
   unconfirmed_size_ = std::max(unconfirmed_size_, confirmed_size_);
   confirmed_size_ = min_size_ - 1;
   paths_ = {};
-  attempt_count_ = 0;
   pending_paths_ = 0;
   if (now > random_loss_time_ + kRandomLossLifetime) random_loss_count_ = 0;
   limit_ = compute_limit();

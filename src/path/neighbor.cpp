@@ -16,12 +16,15 @@ constexpr Duration kStarvationMargin = std::chrono::milliseconds(30);
 Health Neighbor::get_health() const noexcept {
   const auto is_down = [](const auto& channel) { return channel->outgoing.is_down(); };
   if (worker_count_ == 0 || std::ranges::any_of(get_channels(), is_down)) return Health::kDown;
-  return is_ready_ && peer_->is_in_service ? Health::kReady : Health::kUnready;
+  if (!is_ready_) return Health::kUnready;
+  return peer_->is_in_service ? Health::kReady : Health::kDrained;
 }
 
 bool Neighbor::is_in_ring() const noexcept {
-  const auto is_confirmed_down = [](const auto& channel) {
-    return channel->outgoing.is_confirmed_down();
+  // A sibling that has sent something since its failure is alive, and its link may only be lossy.
+  const unsigned round_count = !failure_time_ || last_reception_time_ > *failure_time_ ? 2 : 1;
+  const auto is_confirmed_down = [=](const auto& channel) {
+    return channel->outgoing.is_confirmed_down(round_count);
   };
   if (worker_count_ == 0) return is_unprobed();
   return is_ready_ && std::ranges::none_of(get_channels(), is_confirmed_down);

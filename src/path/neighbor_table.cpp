@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "path/duplicate_filter.h"
+
 namespace zanmere {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr std::uint64_t kStreamNumberSpacing = std::uint64_t{1} << 24;
 /// Memory stays for at least this long after its last use. A pool grows whenever a peer stalls, and
 /// the page faults can then stall this worker in turn (journal/starved-hosts.md).
 constexpr Duration kFreeInterval = std::chrono::seconds(4);
+/// The last router still accepts a packet that is resent at this age.
+constexpr Duration kMaxStampAge = DuplicateFilter::kMaxAge - std::chrono::milliseconds(400);
 
 /// No source port serves two workers of the peer, so receive offload never joins their datagrams.
 void assign_source_ports(Channel& channel) {
@@ -21,6 +25,12 @@ void assign_source_ports(Channel& channel) {
 }
 
 }  // namespace
+
+bool is_recent(Stamp stamp, WallTime now) noexcept {
+  const TimeSlot slot = stamp.get_slot(compute_time_slot(now));
+  return slot > compute_time_slot(now - kMaxStampAge) &&
+         slot <= compute_time_slot(now + kTimestampTolerance);
+}
 
 void NeighborTable::update_table(const ForwardingTable& table, BootTime now) {
   table_serial_number_ = table.get_serial_number();
@@ -104,7 +114,8 @@ void NeighborTable::add_neighbor(const Peer& peer) {
 void NeighborTable::remove_empty_routes(BootTime now) {
   std::erase_if(waiting_routes_, [&](Route* route) {
     if (route->has_routers()) return false;
-    for (WaitQueue* queue : {&route->wait_queue, route->find_failover_queue()}) {
+    for (WaitQueue* queue : {&route->wait_queue, &route->resend_queue, &route->rewind_queue,
+                             route->find_failover_queue()}) {
       while (queue != nullptr && !queue->is_empty()) {
         lost_packets_.push_back({.packets = queue->take_packet(),
                                  .pool = &wait_pool_,
@@ -158,6 +169,15 @@ void NeighborTable::update_path_count(Neighbor& neighbor) const noexcept {
   neighbor.delivered_size_ = 0;
 }
 
+BootTime NeighborTable::find_oldest_send_time(BootTime now) const noexcept {
+  BootTime oldest_time = now;
+  for (const Channel* channel : active_channels_) {
+    if (!channel->outgoing.is_down() && channel->neighbor.get_worker_count() > 0)
+      oldest_time = std::min(oldest_time, channel->outgoing.get_oldest_send_time().value_or(now));
+  }
+  return oldest_time;
+}
+
 void NeighborTable::add_waiting_route(Route& route, BootTime now) {
   route.bypass_end_time_ = {};
   if (std::ranges::find(waiting_routes_, &route) == waiting_routes_.end())
@@ -172,6 +192,7 @@ OutgoingStream::Loss NeighborTable::expire_datagram(Channel& channel, BootTime n
   route.budget.remove_unacknowledged_packets(datagram.packet_count);
   channel.neighbor.limiter.record_timeouts(datagram.packet_count, loss.is_reported);
   if (datagram.packet_count > 0) {
+    route.record_loss(now);
     lost_packets_.push_back({datagram.get_packets(), &retention_pool_, datagram.packet_count,
                              datagram.time, channel.neighbor.get_key(), route.is_sibling()});
   }
@@ -180,7 +201,7 @@ OutgoingStream::Loss NeighborTable::expire_datagram(Channel& channel, BootTime n
 
 void NeighborTable::rewind_neighbor(const Neighbor& neighbor, BootTime now) {
   const auto declare_lost = [&](const PooledBytes& packets, BootTime time) {
-    if (time < now - kMaxResendAge) return retention_pool_.release_bytes(packets);
+    if (time < now - kMaxStampAge) return retention_pool_.release_bytes(packets);
     lost_packets_.push_back({.packets = packets,
                              .pool = &retention_pool_,
                              .time = time,
@@ -205,7 +226,7 @@ void NeighborTable::release_idle_resources(BootTime now) {
     update_path_count(*neighbor);
     for (const auto& channel : neighbor->channels_) {
       if (!channel) continue;
-      channel->outgoing.release_acknowledged_packets(now - kMaxResendAge, retention_pool_);
+      channel->outgoing.release_acknowledged_packets(now - kMaxStampAge, retention_pool_);
       channel->outgoing.shrink_if_sparse();
     }
   }

@@ -11,6 +11,9 @@ namespace zanmere {
 /// A retained packet is not sent again after this time.
 constexpr Duration kMaxResendAge = kTimestampTolerance + std::chrono::milliseconds(500);
 
+/// Returns whether the last router will still accept a packet with `stamp` that is sent `now`.
+[[nodiscard]] bool is_recent(Stamp stamp, WallTime now) noexcept;
+
 /// Stamped packets that must be routed again.
 struct LostPackets {
   PooledBytes packets;
@@ -97,6 +100,8 @@ class NeighborTable {
     }
   }
 
+  /// Returns when the oldest unacknowledged datagram to a working peer was sent, or else `now`.
+  [[nodiscard]] BootTime find_oldest_send_time(BootTime now) const noexcept;
   /// Only an active channel has a quota.
   void revoke_frame_quotas() noexcept {
     for (Channel* channel : active_channels_) channel->frame_quota.datagram_count = 0;

@@ -10,7 +10,8 @@ namespace zanmere {
 
 enum class Health : std::uint8_t {
   kDown,     ///< Does not acknowledge, or has never done so.
-  kUnready,  ///< Acknowledges, but is drained or asks for no traffic.
+  kUnready,  ///< Acknowledges, but asks for no traffic, and may refuse packets.
+  kDrained,  ///< Forwards, but is drained or has a key that is not settled.
   kReady,
 };
 

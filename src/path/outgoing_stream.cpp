@@ -14,7 +14,8 @@ std::optional<StreamPosition> find_highest_position(const AcknowledgementHeader&
 }
 
 std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
-    const StreamAcknowledgement& acknowledgement, BootTime now, BlockPool& pool) {
+    const StreamAcknowledgement& acknowledgement, BootTime now, BlockPool& pool,
+    Duration lateness) {
   const AcknowledgementHeader& header = acknowledgement.header;
   const auto highest_position = find_highest_position(header, stream_number_, get_next_position());
   if (!highest_position) return std::nullopt;
@@ -26,6 +27,7 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
   if (lowest > acknowledged_end_) reported_start_ = lowest;
 
   Progress progress{.is_current = highest >= std::max(acknowledged_end_, state_position_)};
+  progress.has_round_trip = progress.is_current || (!is_down_ && highest >= acknowledged_end_);
   acknowledged_end_ = std::max(acknowledged_end_, highest + 1);
   if (progress.is_current && std::exchange(is_down_, false)) state_position_ = get_next_position();
   if (timeout_position_ && *timeout_position_ <= highest) {
@@ -35,8 +37,7 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
   }
   // An acknowledgement that was overtaken states a `retention_time` that may have risen since.
   if (progress.is_current) {
-    release_acknowledged_packets(
-        now - std::min(header.retention_time, kMaxRetentionTimeUnits) * kRetentionTimeUnit, pool);
+    release_acknowledged_packets(now - lateness - header.retention_time * kRetentionTimeUnit, pool);
   }
 
   if (highest >= oldest_position_ && !datagrams_.get_item(highest).is_acknowledged)
@@ -67,6 +68,8 @@ void OutgoingStream::acknowledge_datagrams(const StreamAcknowledgement& acknowle
       ++progress.datagram_count;
       progress.packet_count += datagram.packet_count;
       progress.byte_count += datagram.packet_data_size;
+      if (datagram.packet_data_size > datagram.size) [[unlikely]]
+        progress.further_fragment_count += datagram.packet_data_size / datagram.size;
       if (!are_paths_settled || datagram.is_size_probe) [[unlikely]]
         record_delivery(current, now);
       if (!keeps_packets) pool.release_bytes({std::exchange(datagram.packet_data, nullptr)});

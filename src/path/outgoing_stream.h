@@ -66,19 +66,25 @@ class OutgoingStream {
   struct Progress {
     /// The acknowledgement covers a new datagram, sent since the stream last went down.
     bool is_current = false;
+    /// It covers a new datagram of a working stream, so its round trip is valid.
+    bool has_round_trip = false;
     /// When the oldest newly acknowledged datagram was sent. That may be the one whose timeout took
     /// the stream down.
     std::optional<BootTime> oldest_send_time;
     std::uint32_t datagram_count = 0;
     std::uint32_t packet_count = 0;
+    /// The fragments of split packets, apart from the first of each.
+    std::uint32_t further_fragment_count = 0;
     /// The size of the packets with their stamps. It omits those that were not retained.
     std::uint64_t byte_count = 0;
   };
 
   /// Releases the acknowledged datagrams to `pool`. Returns nothing if `acknowledgement` is about
-  /// another stream.
+  /// another stream. `lateness` is the most that it can have waited in queues. Its `retention_time`
+  /// counts from before that wait.
   [[nodiscard]] std::optional<Progress> apply_acknowledgement(
-      const StreamAcknowledgement& acknowledgement, BootTime now, BlockPool& pool);
+      const StreamAcknowledgement& acknowledgement, BootTime now, BlockPool& pool,
+      Duration lateness = {});
 
   /// Returns when the oldest unacknowledged datagram was sent.
   [[nodiscard]] std::optional<BootTime> get_oldest_send_time() const noexcept {
@@ -132,10 +138,10 @@ class OutgoingStream {
 
   /// Returns whether the peer's worker has stopped answering on all paths that were tried.
   [[nodiscard]] bool is_down() const noexcept { return is_down_; }
-  /// One lost datagram can take a sparse stream down. Returns whether a whole round of probes has
-  /// been lost since, which random loss does not explain.
-  [[nodiscard]] bool is_confirmed_down() const noexcept {
-    return is_down_ && lost_probe_count_ >= kMaxPathCount - 1;
+  /// One lost datagram can take a sparse stream down. Returns whether `round_count` whole rounds of
+  /// probes have been lost since, which random loss does not explain.
+  [[nodiscard]] bool is_confirmed_down(unsigned round_count) const noexcept {
+    return is_down_ && lost_probe_count_ >= round_count * (kMaxPathCount - 1);
   }
   [[nodiscard]] PathMask get_failed_paths() const noexcept { return failed_paths_; }
   /// Returns those of the first `path_count` paths that have not failed. If each has, it returns

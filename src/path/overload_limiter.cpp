@@ -22,6 +22,8 @@ constexpr Duration kMaxTargetQueueDelay = 5ms;
 /// `kFullWindowRatio` of the limit applies, which is left for the light origins.
 constexpr Duration kWindowDelay = 50ms;
 constexpr double kFullWindowRatio = 0.25;
+/// The window drains any longer queue within this time. A delay that outlasts it is distance.
+constexpr Duration kMaxDrainTime = 2s;
 /// A longer queue or a higher loss means congestion.
 constexpr Duration kMaxQueueDelay = 2 * kWindowDelay;
 /// Between clocks that differ by 800 ms, datagrams expire in a slightly longer queue.
@@ -57,10 +59,23 @@ constexpr Duration kMaxCongestionTime = 8s;
 constexpr double kMaxLightExcess = 1.5;
 
 constexpr double kCongestionDecreaseFactor = 0.95;
+/// Each further interval with a queue applies this factor once more.
 constexpr double kQueueDecreaseFactor = 0.99;
+/// A queue of this sender cannot last for this many intervals and down to this part of the
+/// unlimited rate.
+constexpr int kMinDelayedCount = 4;
+constexpr double kUnsaturatedRatio = 0.83;
+/// A delay or a loss counts only beyond these multiples of its usual variation.
+constexpr int kJitterFactor = 3;
+constexpr double kLossDeviationCount = 4;
 /// An increase is this part of the unlimited rate at first, and grows in each following interval.
 constexpr double kMinIncreaseRatio = 0.005;
 constexpr double kIncreaseFactor = 1.2;
+/// A long round trip means few intervals. The limit therefore takes larger steps there, except near
+/// the known capacity. Above that, each further `kInterval` multiplies the step by the factor.
+constexpr double kNewCapacityRatio = 1.01;
+constexpr double kFastIncreaseFactor = 1.6;
+constexpr double kMaxIncreaseIntervalCount = 5;
 
 double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -70,17 +85,21 @@ void OverloadLimiter::activate(BootTime now) {
   if (!is_active(now)) {
     enter_phase(Phase::kMeasuring, now);
     origins_ = {};
+    has_dropped_ = false;
+    classes_ = {};
     counts_ = smoothed_rates_ = {};
-    peak_rate_ = 0;
     interval_start_time_ = now;
   }
   idle_time_ = now + kIdleTimeout;
 }
 
-bool OverloadLimiter::admit_packet(OriginKey origin, std::size_t size, bool is_resend,
-                                   BootTime now) {
+bool OverloadLimiter::admit_packet(OriginKey origin, std::size_t size, bool is_resend, BootTime now,
+                                   std::uint8_t traffic_class) {
   if (now != refill_time_) refill_tokens(now);
-  const bool is_admitted = origins_.admit_packet(origin, size, token_count_ > 0);
+  // A queue may be that of any class.
+  const bool is_exempt = classes_.is_unaffected(traffic_class) && queue_delay_ < kWindowDelay;
+  const bool is_admitted = is_exempt || origins_.admit_packet(origin, size, token_count_ > 0);
+  if (is_admitted) classes_.record_transmission(traffic_class);
   token_count_ -= is_admitted;
   counts_.offered += !is_resend;
   has_dropped_ |= !is_admitted;
@@ -102,45 +121,64 @@ void OverloadLimiter::refill_tokens(BootTime now) noexcept {
     const bool is_too_long = queue_delay_ > 2 * kMaxQueueDelay &&
                              unacknowledged_count_ > kMinBoundedCount &&
                              has_queue(peak_rate_, kMaxUnlimitedQueueDelay);
-    token_count_ = is_regular && is_too_long ? 0 : HUGE_VAL;
+    // A longer path or a draining queue delivers all that is offered.
+    token_count_ = is_regular && is_too_long && has_deficit() ? 0 : HUGE_VAL;
   }
   refill_time_ = now;
 }
 
 bool OverloadLimiter::has_queue(double rate, Duration delay) const noexcept {
-  return unacknowledged_count_ > rate * to_seconds(min_rtt_ + delay);
+  return unacknowledged_count_ > rate * to_seconds(min_rtt_ + tolerated_delay_ + delay);
+}
+
+bool OverloadLimiter::has_deficit() const noexcept {
+  return smoothed_rates_.delivered < kCongestionDecreaseFactor * smoothed_rates_.offered;
 }
 
 bool OverloadLimiter::record_deliveries(std::uint32_t packet_count, const PathQuality& quality,
                                         BootTime now) {
   unacknowledged_count_ -= packet_count;
   counts_.delivered += packet_count;
-  const bool has_limit = is_active(now) && is_limiting();
+  const std::optional<Duration> round_trip = quality.find_recent_round_trip();
+  if (!round_trip) return false;
+  min_rtt_ = std::min(min_rtt_, *round_trip);
+  if (!is_active(now) && quality.get_round_trip() > quality.get_min_rtt() + kMaxQueueDelay)
+    activate(now);
   // Most of an interval must show the effect of the previous adjustment.
   const Duration elapsed = now - interval_start_time_;
-  const std::optional<Duration> round_trip = quality.get_round_trip();
-  if (!round_trip || elapsed < kInterval + (has_limit ? min_rtt_ + *round_trip : 0s)) return false;
+  if (elapsed < kInterval + (has_limit(now) ? min_rtt_ + *round_trip : 0s)) return false;
   interval_start_time_ = now;
-  if (quality.is_own_worker_starved() || elapsed > 2 * kInterval) stall_time_ = now;
-  min_rtt_ = std::min(quality.get_min_rtt(), min_rtt_ + (has_limit ? 0s : kMaxMinRttIncrease));
-  queue_delay_ = *round_trip - min_rtt_;
+  // The packets of a false timeout have arrived, but count as no deliveries.
+  if (std::exchange(has_unreported_timeout_, false)) timeout_time_ = now;
+  const bool is_distorted = now < timeout_time_ + *round_trip + kInterval;
+  if (quality.is_own_worker_starved() || elapsed > 2 * kInterval || is_distorted) stall_time_ = now;
+  // In an overload, the min_rtt of `quality` can include a standing queue.
+  const Duration max_increase = !is_active(now) ? Duration(kTimestampTolerance)
+                                : is_limiting() ? Duration()
+                                                : kMaxMinRttIncrease;
+  min_rtt_ = std::clamp(quality.get_min_rtt(), min_rtt_, min_rtt_ + max_increase);
+  previous_queue_delay_ = std::exchange(queue_delay_, *round_trip - min_rtt_);
+  jitter_ = quality.get_sample_variation();
+  peak_rate_ = std::max(kPeakDecayFactor * peak_rate_,
+                        (counts_.delivered + counts_.lost) / to_seconds(elapsed));
   if (!is_active(now)) {
+    counts_ = {};
     has_dropped_ = false;
-    if (*round_trip > quality.get_min_rtt() + kMaxQueueDelay) activate(now);
     return false;
   }
 
   Counts rates;
-  const double weight = smoothed_rates_.offered == 0 ? 1 : 1.0 / kSmoothedIntervalCount;
+  const double weight =
+      smoothed_rates_.offered == 0 || is_distorted ? 1 : 1.0 / kSmoothedIntervalCount;
   for (const auto count : {&Counts::offered, &Counts::delivered, &Counts::lost}) {
     rates.*count = counts_.*count / to_seconds(elapsed);
     smoothed_rates_.*count = std::lerp(smoothed_rates_.*count, rates.*count, weight);
   }
   counts_ = {};
-  peak_rate_ = std::max(kPeakDecayFactor * peak_rate_, rates.delivered + rates.lost);
+  classes_.compare_classes();
   const double origin_cost_rate = origins_.finish_interval() / to_seconds(elapsed);
   if (is_limiting()) {
-    adjust_limit(rates, now);
+    adjust_limit(rates, elapsed, now);
   } else {
     measure_overload(rates, origin_cost_rate, elapsed, now);
   }
@@ -157,10 +195,8 @@ void OverloadLimiter::measure_overload(const Counts& rates, double origin_cost_r
   const bool is_congested = is_lossy || has_queue(smoothed_rates_.delivered, kMaxQueueDelay);
   // Congestion is no overload while the resends or the queue keep up with the offered packets. A
   // lasting overload ends only with its loss, because the limits of other senders can reduce it.
-  const bool has_deficit =
-      smoothed_rates_.delivered < kCongestionDecreaseFactor * smoothed_rates_.offered;
   const bool has_lasting_loss = is_lossy && now > congestion_start_time_ + kLastingOverloadTime;
-  if (!is_congested || (!has_deficit && !has_lasting_loss)) {
+  if (!is_congested || (!has_deficit() && !has_lasting_loss)) {
     congestion_start_time_ = now;
     return;
   }
@@ -174,13 +210,64 @@ void OverloadLimiter::measure_overload(const Counts& rates, double origin_cost_r
     return enter_phase(Phase::kMeasuring, now);
   enter_phase(Phase::kReducing, now);
   full_queue_delay_ = queue_delay_;
+  saturated_rate_ = unlimited_rate_;
+  delayed_count_ = 0;
+  random_loss_ratio_ = 0;
+  long_delay_start_time_ = now;
   limit_ = kReducedRatio * unlimited_rate_;
   limit_increase_ = 0;
 }
 
-void OverloadLimiter::adjust_limit(const Counts& rates, BootTime now) noexcept {
-  const bool is_congested = rates.lost > kMaxLossRatio * rates.delivered ||
-                            has_queue(smoothed_rates_.delivered, kMaxQueueDelay);
+bool OverloadLimiter::check_queue_delay(const Counts& rates) noexcept {
+  // A light sender can start a limit too. It must outgrow that beside the queue of a heavy one.
+  const bool is_light = smoothed_rates_.offered < kMaxLightExcess * limit_;
+  const Duration target_delay = std::clamp(full_queue_delay_ / 2, kMinTargetQueueDelay,
+                                           is_light ? kWindowDelay : kMaxTargetQueueDelay);
+  tolerated_delay_ = std::min(tolerated_delay_, queue_delay_ + jitter_);
+  if (queue_delay_ <= tolerated_delay_ + std::max(target_delay, kJitterFactor * jitter_)) {
+    delayed_count_ = 0;
+    return false;
+  }
+  delayed_count_ += queue_delay_ > previous_queue_delay_ - kMinTargetQueueDelay;
+  if (delayed_count_ > 1) tolerated_delay_ = {};
+  // A delay that a far lower rate does not change is no queue of this sender.
+  if (delayed_count_ < kMinDelayedCount || rates.lost > kSlightLossRatio * rates.delivered ||
+      rates.delivered > kUnsaturatedRatio * unlimited_rate_ ||
+      std::chrono::abs(queue_delay_ - previous_queue_delay_) > kMinTargetQueueDelay / 2 + jitter_) {
+    return true;
+  }
+  tolerated_delay_ = queue_delay_;
+  delayed_count_ = 0;
+  limit_increase_ = (1 - kReducedRatio) * limit_;
+  return false;
+}
+
+bool OverloadLimiter::check_loss(const Counts& rates, Duration elapsed, bool is_delayed) noexcept {
+  const double delivered_count = rates.delivered * to_seconds(elapsed);
+  const double expected_count = random_loss_ratio_ * delivered_count;
+  const double tolerated_count =
+      is_delayed ? 0 : expected_count + kLossDeviationCount * std::sqrt(expected_count);
+  const bool is_lossy =
+      rates.lost * to_seconds(elapsed) > kMaxLossRatio * delivered_count + tolerated_count;
+  const bool is_below_capacity =
+      rates.delivered < kUnsaturatedRatio * unlimited_rate_ ||
+      (!is_lossy && kUnsaturatedRatio * rates.delivered > saturated_rate_);
+  if (!is_delayed && is_below_capacity && rates.lost < kSlightLossRatio * rates.delivered)
+    random_loss_ratio_ =
+        std::lerp(random_loss_ratio_, rates.lost / rates.delivered, 1.0 / kSmoothedIntervalCount);
+  return is_lossy;
+}
+
+void OverloadLimiter::adjust_limit(const Counts& rates, Duration elapsed, BootTime now) noexcept {
+  const bool is_delayed = check_queue_delay(rates);
+  const bool is_lossy = check_loss(rates, elapsed, is_delayed);
+  const bool is_congested = is_lossy || (queue_delay_ > tolerated_delay_ + kWindowDelay &&
+                                         has_queue(smoothed_rates_.delivered, kMaxQueueDelay));
+  if (is_lossy || !is_congested) long_delay_start_time_ = now;
+  if (now > long_delay_start_time_ + kMaxDrainTime) {
+    min_rtt_ += std::exchange(queue_delay_, {});
+    return enter_phase(Phase::kMeasuring, now);
+  }
   if (has_dropped_ || is_congested) idle_time_ = now + kIdleTimeout;
   if (!is_congested) enter_phase(Phase::kTracking, now);
 
@@ -189,27 +276,26 @@ void OverloadLimiter::adjust_limit(const Counts& rates, BootTime now) noexcept {
       (has_slight_loss ? kSlightLossReducedRatio : kReducedRatio) * unlimited_rate_;
   const bool has_yielded = smoothed_rates_.delivered <
                            kMinTrackedRatio * std::min(unlimited_rate_, smoothed_rates_.offered);
-  // A light sender can start a limit too. It must outgrow that beside the queue of a heavy one.
-  const bool is_light = smoothed_rates_.offered < kMaxLightExcess * limit_;
-  const Duration target_delay = std::clamp(full_queue_delay_ / 2, kMinTargetQueueDelay,
-                                           is_light ? kWindowDelay : kMaxTargetQueueDelay);
+  if (is_congested || is_delayed) saturated_rate_ = rates.delivered;
   if (phase_ == Phase::kReducing || has_yielded) {
     // Beside a flood, deliveries fall in proportion to the limit, which therefore rises again.
     // Senders that share a bottleneck all fall by only `kReducedRatio`, so a decrease counts twice.
     const double ratio = reduced_rate / (1 + rates.delivered);
     limit_ *= std::min({ratio, ratio * std::max(ratio, kReducedRatio), has_dropped_ ? 2.0 : 1.0});
     limit_ = std::max(limit_, reduced_rate);
-  } else if (is_congested || (queue_delay_ > target_delay && rates.delivered < limit_)) {
+  } else if (is_congested || (is_delayed && kCongestionDecreaseFactor * rates.delivered < limit_)) {
+    // A large increase can exceed the capacity by more than one decrease.
+    limit_ =
+        std::clamp(rates.delivered / kCongestionDecreaseFactor, limit_ - limit_increase_, limit_);
     // Among the senders that share a bottleneck, those above their reduced rate yield first.
-    if (limit_ > reduced_rate || now > congestion_start_time_ + kSmoothingTime)
-      limit_ = std::max(kCongestionDecreaseFactor * limit_,
-                        is_congested ? 0 : kQueueDecreaseFactor * rates.delivered);
+    if (limit_ > reduced_rate || delayed_count_ > 2 ||
+        now > congestion_start_time_ + kSmoothingTime)
+      limit_ = std::max(
+          kCongestionDecreaseFactor * limit_,
+          is_congested ? 0 : std::pow(kQueueDecreaseFactor, delayed_count_) * rates.delivered);
     limit_increase_ = 0;
   } else if (has_dropped_) {
-    // However low the limit is, it reaches the offered rate within seconds.
-    const double base_rate = std::max(unlimited_rate_, rates.offered / kMaxOverloadFactor);
-    limit_increase_ = std::max(kIncreaseFactor * limit_increase_, kMinIncreaseRatio * base_rate);
-    limit_ += limit_increase_;
+    raise_limit(rates, elapsed);
   }
 
   // A deep queue hides for a while that a heavier sender has already ended the overload.
@@ -219,8 +305,26 @@ void OverloadLimiter::adjust_limit(const Counts& rates, BootTime now) noexcept {
     enter_phase(Phase::kMeasuring, now);
 }
 
+void OverloadLimiter::raise_limit(const Counts& rates, Duration elapsed) noexcept {
+  const double interval_count =
+      std::min(to_seconds(elapsed) / to_seconds(kInterval), kMaxIncreaseIntervalCount);
+  const bool has_new_capacity = rates.delivered > kNewCapacityRatio * saturated_rate_;
+  const double factor =
+      has_new_capacity
+          ? kIncreaseFactor * std::pow(kFastIncreaseFactor, std::max(interval_count - 1.5, 0.0))
+          : kIncreaseFactor;
+  // However low the limit is, it reaches the offered rate within seconds.
+  const double base_rate = std::max(unlimited_rate_, rates.offered / kMaxOverloadFactor);
+  limit_increase_ =
+      std::max(std::min(factor * limit_increase_, limit_), kMinIncreaseRatio * base_rate);
+  const double unused_rate = kQueueDecreaseFactor * saturated_rate_ - limit_;
+  limit_ += std::max(limit_increase_,
+                     unused_rate * (interval_count - 1) / (kMaxIncreaseIntervalCount - 1));
+}
+
 void OverloadLimiter::enter_phase(Phase phase, BootTime now) noexcept {
   phase_ = phase;
+  if (phase == Phase::kMeasuring) tolerated_delay_ = {};
   congestion_start_time_ = now;
 }
 

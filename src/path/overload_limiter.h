@@ -1,5 +1,6 @@
 #pragma once
 
+#include "path/class_losses.h"
 #include "path/origin_scheduler.h"
 #include "path/path_quality.h"
 #include "tag/constants.h"
@@ -14,6 +15,9 @@ class OverloadLimiter {
   /// Returns whether each packet for the peer must pass `admit_packet`.
   [[nodiscard]] bool is_active(BootTime now) const noexcept { return now < idle_time_; }
   [[nodiscard]] bool is_limiting() const noexcept { return phase_ != Phase::kMeasuring; }
+  [[nodiscard]] bool has_limit(BootTime now) const noexcept {
+    return is_active(now) && is_limiting();
+  }
   /// Returns whether the peer can take no further traffic.
   [[nodiscard]] bool is_full(BootTime now) const noexcept {
     return is_active(now) && (is_limiting() || token_count_ <= 0);
@@ -30,7 +34,12 @@ class OverloadLimiter {
   /// Ends the limit, and discards the measurements.
   void deactivate() noexcept { idle_time_ = {}; }
   /// Returns false if the packet must be dropped.
-  [[nodiscard]] bool admit_packet(OriginKey origin, std::size_t size, bool is_resend, BootTime now);
+  [[nodiscard]] bool admit_packet(OriginKey origin, std::size_t size, bool is_resend, BootTime now,
+                                  std::uint8_t traffic_class = 0);
+  /// Follows each lost packet.
+  void record_class_loss(std::uint8_t traffic_class, BootTime now) {
+    if (is_active(now)) classes_.record_loss(traffic_class);
+  }
 
   void record_transmissions(std::uint32_t packet_count) noexcept {
     unacknowledged_count_ += packet_count;
@@ -39,6 +48,7 @@ class OverloadLimiter {
   void record_timeouts(std::uint32_t packet_count, bool is_reported) noexcept {
     unacknowledged_count_ -= packet_count;
     if (is_reported) counts_.lost += packet_count;
+    has_unreported_timeout_ |= !is_reported && packet_count > 0;
   }
   /// Returns true once for each interval in which the peer was overloaded.
   bool record_deliveries(std::uint32_t packet_count, const PathQuality& quality, BootTime now);
@@ -61,22 +71,31 @@ class OverloadLimiter {
   void activate(BootTime now);
   /// Returns whether the unacknowledged packets would take `delay` beyond `min_rtt_` at `rate`.
   [[nodiscard]] bool has_queue(double rate, Duration delay) const noexcept;
+  /// Returns whether the deliveries fall short of the offered packets.
+  [[nodiscard]] bool has_deficit() const noexcept;
   void refill_tokens(BootTime now) noexcept;
   /// `rates` are those of the latest interval.
   void measure_overload(const Counts& rates, double origin_cost_rate, Duration elapsed,
                         BootTime now) noexcept;
-  void adjust_limit(const Counts& rates, BootTime now) noexcept;
+  void adjust_limit(const Counts& rates, Duration elapsed, BootTime now) noexcept;
+  /// Returns whether the round trip shows a queue, and updates `tolerated_delay_`.
+  [[nodiscard]] bool check_queue_delay(const Counts& rates) noexcept;
+  /// Returns whether the loss exceeds the path's random loss, and updates the estimate of that.
+  [[nodiscard]] bool check_loss(const Counts& rates, Duration elapsed, bool is_delayed) noexcept;
+  void raise_limit(const Counts& rates, Duration elapsed) noexcept;
   void enter_phase(Phase phase, BootTime now) noexcept;
 
   std::int64_t unacknowledged_count_ = 0;
   BootTime idle_time_;
   Phase phase_ = Phase::kMeasuring;
   bool has_dropped_ = false;
+  bool has_unreported_timeout_ = false;
   /// Rates are in packets per second.
   double limit_ = 0;
   double token_count_ = 0;
   BootTime refill_time_;
   OriginScheduler origins_;
+  ClassLosses classes_;
   Counts counts_;
 
   Counts smoothed_rates_;
@@ -86,13 +105,28 @@ class OverloadLimiter {
   /// The mean delivery rate of the overload before the limit started.
   double unlimited_rate_ = 0;
   double limit_increase_ = 0;
+  /// The delivery rate of the latest interval with a queue or a loss.
+  double saturated_rate_ = 0;
   /// Unlike that of `PathQuality`, it excludes a queue that has lasted for seconds.
   Duration min_rtt_ = kTimestampTolerance;
   Duration queue_delay_{};
   /// Its value when the limit started.
   Duration full_queue_delay_{};
+  /// The part of `queue_delay_` that a lower limit does not remove, because the path is longer.
+  Duration tolerated_delay_{};
+  Duration previous_queue_delay_{};
+  /// That of `PathQuality::get_sample_variation`.
+  Duration jitter_{};
+  /// The consecutive intervals in which the limit has fallen for a delay.
+  int delayed_count_ = 0;
+  /// The mean loss ratio that a lower limit does not remove.
+  double random_loss_ratio_ = 0;
+  /// Since this time, a long round trip has been the only sign of congestion.
+  BootTime long_delay_start_time_;
   BootTime interval_start_time_;
   BootTime exhaustion_time_;
+  /// The end of the latest interval with a timeout that may have been false.
+  BootTime timeout_time_;
   /// When either end last lacked CPU time.
   BootTime stall_time_;
   /// Every interval of the current phase since this time has been congested.

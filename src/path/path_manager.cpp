@@ -27,6 +27,7 @@ void PathManager::run_timers(const BatchContext& context) {
 
 void PathManager::release_idle_resources(const BatchContext& context) {
   neighbors_.release_idle_resources(context.now.boot);
+  dispatcher_.release_idle_resources();
   resender_.release_idle_resources();
   ring_.release_idle_resources(context.now.wall);
   if (context.table.is_border()) monitor_.recompute_retention_times();

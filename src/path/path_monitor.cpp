@@ -36,13 +36,17 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
   const AcknowledgementHeader& header = acknowledgement.header;
   neighbor.record_reception(now.boot);
   const Health previous_health = neighbor.get_health();
+  const Duration round_trip =
+      now.wall - std::clamp(WallTime(Duration(header.echo_ns)),
+                            WallTime(now.wall - kTimestampTolerance), now.wall);
+  const Duration lateness = round_trip - std::min(round_trip, neighbor.quality.get_min_rtt());
   // After the peer's worker count has changed, another of its workers answers for the channel.
   for (const auto& channel : neighbor.get_all_channels()) {
     if (!channel) continue;
     OutgoingStream& stream = channel->outgoing;
     const PathMask previous_failed_paths = stream.get_failed_paths();
-    const std::optional progress =
-        stream.apply_acknowledgement(acknowledgement, now.boot, neighbors_.get_retention_pool());
+    const std::optional progress = stream.apply_acknowledgement(
+        acknowledgement, now.boot, neighbors_.get_retention_pool(), lateness);
     if (!progress) continue;
     // The channel's deadline has changed, and the MTU search may continue.
     neighbors_.activate_channel(*channel, now.boot);
@@ -68,7 +72,7 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
   const auto rewound_count = std::min<std::uint64_t>(rewound_packet_count_, progress.packet_count);
   rewound_packet_count_ -= rewound_count;
   counters_.forwarded_count.add(progress.packet_count - rewound_count);
-  route.budget.remove_unacknowledged_packets(progress.packet_count);
+  route.record_deliveries(progress, now.boot);
   neighbor.quality.record_deliveries(progress.datagram_count, now.boot);
   neighbor.quality.set_own_worker_starved(stalls_.is_starved(now.boot));
   // A long queue or a limit hides the loss that would have moved flows to the other routers.
@@ -92,7 +96,7 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
     neighbor.limiter.deactivate();
   }
   neighbor.record_acknowledgement(header, progress.is_current);
-  if (!progress.is_current) return;
+  if (!progress.has_round_trip) return;
 
   if (header.worker_count != neighbor.get_worker_count()) {
     // The pending packets were divided by the previous count.
@@ -109,7 +113,7 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
   if (!context.table.is_border()) return;
   retention_times_.cover_next_hop(neighbor);
   neighbor.sibling_reports.record_report(header.sibling_report, neighbors_.get_siblings(),
-                                         now.boot);
+                                         neighbor.quality.get_min_rtt(), now.boot);
 }
 
 void PathMonitor::recompute_retention_times() noexcept {
@@ -122,7 +126,10 @@ void PathMonitor::poll_channels(const BatchContext& context) {
   const BootTime now = context.now.boot;
   stalls_.set_scheduling_delay(counters_.scheduling_delay);
   stalls_.record_expiry(next_poll_time_, now);
-  if (is_border_) retention_times_.cover_own_timeout(stalls_.get_min_failure_timeout(now), now);
+  if (is_border_) {
+    retention_times_.cover_own_timeout(stalls_.get_min_failure_timeout(now), now);
+    retention_times_.cover_unacknowledged_packets(now - neighbors_.find_oldest_send_time(now));
+  }
   neighbors_.poll_active_channels([&](Channel& channel) {
     if (now >= channel.acknowledgement_timer.get_deadline())
       send_acknowledgements(context, channel);
@@ -148,9 +155,11 @@ void PathMonitor::send_acknowledgements(const BatchContext& context, Channel& ch
     const auto [packet_count, byte_count] = stream.take_counts();
     state.received_packet_count.fetch_add(packet_count, std::memory_order_relaxed);
     state.received_byte_count.fetch_add(byte_count, std::memory_order_relaxed);
+    if (packet_count > 0) sender.get_route().last_packet_time = now;
   }
   if (!sender.get_peer().link.sending_seed_index) return;
 
+  prober_.probe_detour_candidates(context, sender);
   const AcknowledgementHeader header{
       .retention_time = retention_times_.get_time(sender, now),
       .sibling_report = make_sibling_report(sender, timer.get_acknowledgement_count(), now),
@@ -199,6 +208,7 @@ void PathMonitor::expire_datagram(Channel& channel, BootTime now) {
 
   const auto [datagram, is_unexpected, is_reported] = neighbors_.expire_datagram(channel, now);
   if (datagram.packet_count > 0) neighbor.quality.record_loss(is_unexpected, now);
+  if (datagram.packet_count > 0 && is_reported) neighbor.quality.record_reported_loss();
   // A silent or unready peer has probably failed, which says nothing about the own link.
   if (neighbor.is_ready() && now < neighbor.get_last_reception_time() + kRecentReceptionTime)
     congestion_detector_.record_loss(neighbor.get_peer().owner, now);

@@ -44,6 +44,10 @@ class PathMonitor {
   void raise_retention_time(const Neighbor& next_hop, BootTime now) noexcept {
     retention_times_.cover_packet(next_hop, now);
   }
+  /// Must be called for each lost packet. See `RetentionTimes::cover_resend`.
+  void record_lost_packet(Duration recovery_time, BootTime now) noexcept {
+    if (is_border_) retention_times_.cover_resend(recovery_time, now);
+  }
   /// Must be called when a packet that was acknowledged is routed again.
   void record_rewound_packet() noexcept { ++rewound_packet_count_; }
 

@@ -26,6 +26,7 @@ constexpr std::uint32_t kJitterSampleCount = 16;
 
 constexpr Duration kLossHalfLife = 500ms;
 constexpr float kMaxLossRatio = 0.004;
+constexpr float kHeavyLossRatio = 0.15;
 /// Single losses move no flows.
 constexpr float kMinLostCount = 2.5;
 constexpr float kPriorDeliveredCount = 10;
@@ -37,6 +38,11 @@ constexpr Duration kWeightStepInterval = 375ms;
 void PathQuality::record_round_trip(Duration sample, float utilization, BootTime now) noexcept {
   if (!round_trip_) window_start_time_ = now;
   round_trip_ = (round_trip_.value_or(sample) + sample) / 2;
+  const Duration difference = std::chrono::abs(sample - recent_samples_[0].round_trip);
+  // One step of the round trip must not pass for jitter.
+  sample_variation_ +=
+      (std::min(difference, 4 * sample_variation_ + 1ms) - sample_variation_) / kJitterSampleCount;
+  recent_samples_ = {Sample{sample, now}, recent_samples_[0], recent_samples_[1]};
   // The queue of an overloaded peer would otherwise pass for distance, and cause futile detours.
   if (window_sample_count_ >= kMinRttSampleCount && now >= window_start_time_ + kMinRttWindow &&
       get_weight(now) > 0) {
@@ -83,6 +89,14 @@ bool PathQuality::clear_weight(BootTime now) noexcept {
 
 Duration PathQuality::get_min_rtt() const noexcept { return std::ranges::min(min_round_trips_); }
 
+std::optional<Duration> PathQuality::find_recent_round_trip(BootTime start_time) const noexcept {
+  std::optional<Duration> lowest;
+  for (const auto& [round_trip, time] : recent_samples_) {
+    if (time >= start_time) lowest = std::min(round_trip, lowest.value_or(round_trip));
+  }
+  return lowest;
+}
+
 bool PathQuality::is_min_rtt_known() const noexcept {
   return previous_sample_count_ + window_sample_count_ >= kMinRttSampleCount;
 }
@@ -108,6 +122,10 @@ float PathQuality::get_loss_ratio(BootTime now) const noexcept {
   return factor * lost_count_ / (factor * (lost_count_ + delivered_count_) + kPriorDeliveredCount);
 }
 
+bool PathQuality::has_heavy_loss(BootTime now) const noexcept {
+  return get_loss_ratio(now) * reported_loss_count_ > kHeavyLossRatio * lost_count_;
+}
+
 float PathQuality::get_decay_factor(BootTime now) const noexcept {
   return std::exp2(-std::chrono::duration<float>(now - decay_time_) / kLossHalfLife);
 }
@@ -118,6 +136,7 @@ void PathQuality::decay_counts(BootTime now) noexcept {
   unexpected_loss_count_ *= factor;
   delivered_count_ *= factor;
   lost_count_ *= factor;
+  reported_loss_count_ *= factor;
 }
 
 }  // namespace zanmere

@@ -24,6 +24,8 @@ class PathQuality {
   void record_deliveries(std::uint32_t datagram_count, BootTime now) noexcept;
   /// A loss that a known failure explains does not reduce the weight.
   void record_loss(bool is_unexpected, BootTime now) noexcept;
+  /// Follows `record_loss` if an acknowledgement has shown that the datagram is missing.
+  void record_reported_loss() noexcept { ++reported_loss_count_; }
   /// While the own worker lacks CPU time, round trips measure the scheduler and not the distance.
   void set_own_worker_starved(bool is_starved) noexcept { is_own_worker_starved_ = is_starved; }
   [[nodiscard]] bool is_own_worker_starved() const noexcept { return is_own_worker_starved_; }
@@ -39,6 +41,13 @@ class PathQuality {
   [[nodiscard]] std::optional<Duration> get_round_trip() const noexcept { return round_trip_; }
   /// Returns the lowest recent round trip, which omits jitter, or `Duration::max()`.
   [[nodiscard]] Duration get_min_rtt() const noexcept;
+  /// Returns the lowest of the last three samples that are not older than `start_time`. Unlike the
+  /// min_rtt, it follows a rise at once.
+  [[nodiscard]] std::optional<Duration> find_recent_round_trip(
+      BootTime start_time = {}) const noexcept;
+  /// Returns the mean difference between successive samples, to which a standing queue adds
+  /// nothing.
+  [[nodiscard]] Duration get_sample_variation() const noexcept { return sample_variation_; }
   /// Returns whether there are enough samples to conclude that the peer is distant.
   [[nodiscard]] bool is_min_rtt_known() const noexcept;
   /// Returns whether the min_rtt clearly exceeds `other_min_rtt`. The margin is smaller if it
@@ -48,13 +57,22 @@ class PathQuality {
   [[nodiscard]] unsigned get_weight(BootTime now) const noexcept;
   /// Returns the part of the recent datagrams that was lost. It tends to 0 without traffic.
   [[nodiscard]] float get_loss_ratio(BootTime now) const noexcept;
+  /// Returns whether the reported loss nears the most that the resend budget covers.
+  [[nodiscard]] bool has_heavy_loss(BootTime now) const noexcept;
   [[nodiscard]] const LoadShedder& get_shedder() const noexcept { return shedder_; }
 
  private:
+  struct Sample {
+    Duration round_trip{};
+    BootTime time = BootTime::min();
+  };
+
   [[nodiscard]] float get_decay_factor(BootTime now) const noexcept;
   void decay_counts(BootTime now) noexcept;
 
   std::optional<Duration> round_trip_;
+  /// The newest is first.
+  std::array<Sample, 3> recent_samples_;
   /// The lowest samples of the current and of the previous window.
   std::array<Duration, 2> min_round_trips_{Duration::max(), Duration::max()};
   BootTime window_start_time_;
@@ -62,11 +80,13 @@ class PathQuality {
   std::uint32_t previous_sample_count_ = 0;
   /// The mean excess of the samples over min_rtt.
   Duration jitter_{};
+  Duration sample_variation_{};
 
   /// These counts decay exponentially.
   float delivered_count_ = 0;
   float lost_count_ = 0;
   float unexpected_loss_count_ = 0;
+  float reported_loss_count_ = 0;
   BootTime decay_time_;
   unsigned reduced_weight_ = kFullWeight;
   BootTime reduction_time_;

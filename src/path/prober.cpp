@@ -7,6 +7,7 @@ using namespace std::chrono_literals;
 
 /// While a route has traffic, its working routers that get none are probed at this interval.
 constexpr Duration kUnusedProbeInterval = 1s;
+constexpr Duration kDetourProbeInterval = 333ms;
 /// This interval applies while a peer has just failed, or none answers.
 constexpr Duration kFailurePollInterval = 600ms;
 /// Members are many, and one wake-up per second would be most of their idle cost.
@@ -16,8 +17,6 @@ constexpr Duration kMaxIdleProbeInterval = 8s;
 /// A shorter delay would add a probe to most packets of a sparse channel. This one still recovers a
 /// packet within 1 s at a round trip of 200 ms.
 constexpr Duration kTailProbeDelay = 500ms;
-static_assert(kTailProbeDelay > kMaxRetentionTimeUnits * kRetentionTimeUnit,
-              "the answer to a tail probe must release all acknowledged packets");
 
 /// Returns whether the neighbor has just failed, and no other router of its participant answers.
 bool may_have_waiting_packets(const Neighbor& neighbor, BootTime now) {
@@ -55,7 +54,7 @@ void Prober::update_route(const BatchContext& context, Route& route) {
     const bool may_be_unused = route.get_selector().is_distant(index) ||
                                route.get_detour() != nullptr || route.is_sibling();
     if (probes_all || health == Health::kDown ||
-        (is_compared && (health == Health::kUnready || !router.quality.is_min_rtt_known())) ||
+        (is_compared && (health != Health::kReady || !router.quality.is_min_rtt_known())) ||
         (may_be_unused && idle_time >= kUnusedProbeInterval)) {
       probe_neighbor(context, router);
     }
@@ -82,6 +81,16 @@ void Prober::probe_siblings(const BatchContext& context, const Route& route, boo
   }
 }
 
+void Prober::probe_detour_candidates(const BatchContext& context, const Neighbor& sender) {
+  const BootTime now = context.now.boot;
+  if (now > sender.get_route().last_packet_time + kUnusedProbeInterval) return;
+  for (Neighbor* sibling : sender.get_route().get_routers()) {
+    if (now >= sibling->get_last_probe_time() + kDetourProbeInterval &&
+        is_detour_candidate(*sibling, sender, now))
+      probe_neighbor(context, *sibling);
+  }
+}
+
 BootTime Prober::probe_channel(const BatchContext& context, Channel& channel) {
   OutgoingStream& stream = channel.outgoing;
   // The own data shows which paths work, but a router that only receives must probe them.
@@ -102,8 +111,10 @@ BootTime Prober::probe_channel(const BatchContext& context, Channel& channel) {
   // reveals that, so a channel that has no further datagram to send follows them with a probe.
   const std::optional<BootTime> acknowledgement_time = stream.get_newest_retention_start();
   if (!acknowledgement_time || stream.get_oldest_send_time()) return BootTime::max();
-  const BootTime probe_time = *acknowledgement_time + kTailProbeDelay;
+  const BootTime probe_time =
+      std::max(*acknowledgement_time, channel.tail_probe_time) + kTailProbeDelay;
   if (context.now.boot < probe_time) return probe_time;
+  channel.tail_probe_time = context.now.boot;
   encoder_.add_probe(context, channel, stream.select_path(0, path_count));
   return BootTime::max();
 }

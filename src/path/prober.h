@@ -27,6 +27,8 @@ class Prober {
   /// Sends the channel's due path probes, MTU probes and tail probe. Returns when the next is due.
   BootTime probe_channel(const BatchContext& context, Channel& channel);
 
+  /// Keeps the round trips current that the acknowledgements to `sender` report.
+  void probe_detour_candidates(const BatchContext& context, const Neighbor& sender);
   /// Probes some peers whatever the traffic, for readiness and status.
   void poll_peers(const BatchContext& context);
   [[nodiscard]] BootTime get_next_poll_time() const noexcept { return next_poll_time_; }

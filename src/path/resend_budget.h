@@ -1,9 +1,17 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
 namespace zanmere {
+
+enum class ResendPriority : std::uint8_t {
+  kLow,  ///< A rewound packet, which has probably arrived.
+  kNormal,
+  kHigh,  ///< A light origin's packet. Its reserve lasts until an overload is limited at its
+          ///< source.
+};
 
 /// Limits the resends to one participant to a quarter of the first transmissions, so that they
 /// cannot sustain an overload. Its reserve lets everything that is unacknowledged be resent once.
@@ -11,6 +19,8 @@ class ResendBudget {
  public:
   void record_first_transmission() noexcept { --deficit_; }
 
+  /// Counts as `count` first transmissions.
+  void add_credit(std::int64_t count) noexcept { deficit_ -= count; }
   void add_unacknowledged_packets(std::int64_t count) noexcept { unacknowledged_count_ += count; }
   void remove_unacknowledged_packets(std::int64_t count) noexcept {
     apply_bounds();
@@ -22,16 +32,16 @@ class ResendBudget {
 
   /// Adds one resend, for a packet that is sent to a silent peer instead of waiting at no charge.
   void grant_resend() noexcept { ++granted_count_; }
-  /// `has_priority` grants a larger reserve, which lasts until an overload is limited at its
-  /// source.
-  [[nodiscard]] bool take_resend(bool has_priority = false) noexcept {
+  /// A higher `priority` has a larger reserve.
+  [[nodiscard]] bool take_resend(ResendPriority priority) noexcept {
     apply_bounds();
     is_idle_ = false;
     if (granted_count_ > 0) {
       --granted_count_;
       return true;
     }
-    const std::int64_t reserve = (has_priority ? kMinPriorityReserve : kMinReserve) + peak_count_;
+    const std::int64_t reserve = kMinReserves[static_cast<std::size_t>(priority)] +
+                                 (priority == ResendPriority::kLow ? 0 : peak_count_);
     if (deficit_ >= kTransmissionsPerResend * reserve) return false;
     deficit_ += kTransmissionsPerResend;
     return true;
@@ -50,8 +60,8 @@ class ResendBudget {
 
  private:
   static constexpr std::int64_t kTransmissionsPerResend = 4;
-  static constexpr std::int64_t kMinReserve = 1024;
-  static constexpr std::int64_t kMinPriorityReserve = 4 * kMinReserve;
+  /// By `ResendPriority`.
+  static constexpr std::array<std::int64_t, 3> kMinReserves{1024, 1024, 4096};
 
   /// The two methods that run for each packet leave this to the others.
   void apply_bounds() noexcept {

@@ -6,11 +6,16 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr unsigned kMaxResendCount = 6;
-/// Marks a rewound packet. Rewinding it again would let a flapping path multiply its copies.
+/// Marks a rewound packet. Only its age limits its further resends and rewinds.
 constexpr unsigned kRewoundResendCount = 7;
 /// Later resends wait for `kResendBackoff`, which gives the traffic time to leave a congested link.
 constexpr unsigned kMaxPromptResendCount = 2;
 constexpr Duration kResendBackoff = 200ms;
+/// They also leave at a fraction of the traffic's rate, or a burst would overflow the same queue on
+/// every attempt.
+constexpr int kPacketsPerLateResend = 8;
+constexpr Duration kMaxResendSpacing = 2ms;
+constexpr Duration kMaxSpacingDelay = 100ms;
 /// Most acknowledged packets have arrived, so their copies must not overload the other borders.
 /// They leave at up to `kRewindSpeed` times their original rate, and this far apart.
 constexpr Duration kMinRewindInterval = 8us;
@@ -20,10 +25,30 @@ constexpr int kRewindSpeed = 4;
 /// path can pass probes and refuse packets, and a sibling may have a better one.
 bool needs_relay(const Neighbor& router, unsigned resend_count, BootTime now) {
   const auto is_down = [](const Neighbor* other) { return other->get_health() == Health::kDown; };
-  if (router.limiter.is_active(now) && router.limiter.is_limiting()) return false;
+  if (router.limiter.has_limit(now)) return false;
   return (resend_count > kMaxPromptResendCount && resend_count % 2 == 1) ||
          (router.get_health() == Health::kUnready &&
           std::ranges::any_of(router.get_route().get_routers(), is_down));
+}
+
+Duration compute_spacing(const Neighbor* receiver) {
+  if (receiver == nullptr) return {};
+  const Duration packet_interval =
+      (receiver->quality.get_round_trip().value_or(0s) + kMaxAcknowledgementDelay) /
+      std::max<std::int64_t>(receiver->get_route().budget.get_unacknowledged_count(), 1);
+  return std::min(kPacketsPerLateResend * packet_interval, kMaxResendSpacing);
+}
+
+ResendPriority get_priority(Stamp stamp) {
+  return stamp.get_resend_count() == kRewoundResendCount ? ResendPriority::kLow
+                                                         : ResendPriority::kNormal;
+}
+
+/// Returns the time from the first transmission of a lost packet to the timeout of its next resend.
+Duration compute_recovery_time(Stamp stamp, Duration timeout) {
+  const int count = stamp.get_resend_count() == kRewoundResendCount ? 1 : stamp.get_resend_count();
+  const int backoff_count = std::max(count + 1 - int{kMaxPromptResendCount}, 0);
+  return (count + 2 - backoff_count) * timeout + backoff_count * std::max(timeout, kResendBackoff);
 }
 
 }  // namespace
@@ -60,22 +85,31 @@ void Resender::resend_packets(const BatchContext& context, const LostPackets& lo
   Neighbor* receiver = lost.receiver ? neighbors_.find_neighbor(*lost.receiver) : nullptr;
   visit_stamped_packets(lost.packets.get_bytes(), [&](Stamp stamp, ByteView bytes) {
     const StampedPacket packet{bytes, stamp, hash_lane(bytes, stamp.get_lane())};
-    if (!try_postpone_packet(lost, packet, context.now.boot))
+    if (!lost.was_acknowledged && receiver != nullptr && receiver->is_ready()) {
+      const Duration timeout = lost.pool == &neighbors_.get_wait_pool()
+                                   ? receiver->quality.get_timeout()
+                                   : context.now.boot - lost.time;
+      monitor_.record_lost_packet(compute_recovery_time(stamp, timeout), context.now.boot);
+    }
+    if (!try_postpone_packet(lost, receiver, packet, context.now.boot))
       resend_packet(context, lost, receiver, packet);
   });
   dispatcher_.release_after_batch(*lost.pool, lost.packets);
 }
 
-bool Resender::try_postpone_packet(LostPackets lost, const StampedPacket& packet, BootTime now) {
-  const BootTime due_time = lost.time + kResendBackoff;
+bool Resender::try_postpone_packet(LostPackets lost, const Neighbor* receiver,
+                                   const StampedPacket& packet, BootTime now) {
+  BlockPool& wait_pool = neighbors_.get_wait_pool();
   if (lost.was_acknowledged || packet.stamp.get_resend_count() < kMaxPromptResendCount ||
-      now >= due_time) {
+      lost.pool == &wait_pool)
     return false;
-  }
-  lost.pool = &neighbors_.get_wait_pool();
+  const BootTime backoff_end_time = std::max(now, lost.time + kResendBackoff);
+  last_postponed_time_ = std::clamp(last_postponed_time_ + compute_spacing(receiver),
+                                    backoff_end_time, backoff_end_time + kMaxSpacingDelay);
+  lost.pool = &wait_pool;
   lost.packets = copy_stamped_packet(packet, *lost.pool);
   if (lost.packets.data == nullptr) return false;
-  postponed_packets_.append_item({due_time, lost});
+  postponed_packets_.append_item({last_postponed_time_, lost});
   return true;
 }
 
@@ -83,16 +117,27 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
                              Neighbor* receiver, StampedPacket packet) {
   Stamp& stamp = packet.stamp;
   if (lost.was_acknowledged) {
-    if (stamp.get_resend_count() == kRewoundResendCount) return;
+    if (stamp.get_resend_count() == kRewoundResendCount && !is_recent(stamp, context.now.wall))
+      return dispatcher_.drop_packet(context, DropReason::kUnacknowledged, packet);
     stamp.set_resend_count(kRewoundResendCount);
     monitor_.record_rewound_packet();
+  } else if (receiver != nullptr) {
+    receiver->limiter.record_class_loss(get_traffic_class(packet.bytes), context.now.boot);
   }
   Route* previous_route = receiver != nullptr ? &receiver->get_route() : nullptr;
-  Route* route = dispatcher_.reroute_packet(context, previous_route, lost.was_for_sibling, packet);
+  // The route of a return leads away from the destination.
+  const bool was_returning = !lost.was_for_sibling && stamp.is_returning();
+  Route* route = dispatcher_.reroute_packet(context, was_returning ? nullptr : previous_route,
+                                            lost.was_for_sibling, packet);
   if (route == nullptr) return;
 
   // A rewind is paced instead of charged, so it displaces no packet that is known to be lost.
-  if (!lost.was_acknowledged && !try_charge_resend(context, lost.time, *route, receiver, packet)) {
+  const bool has_attempt = lost.was_acknowledged || try_count_resend(context, lost.time, stamp);
+  const bool has_budget = lost.was_acknowledged ||
+                          (has_attempt && try_charge_resend(context, *route, receiver, packet));
+  // A backlog for a participant that refuses packets would exhaust the budget after its repair.
+  const bool is_refused = route->select_router(packet.flow_hash).get_health() == Health::kUnready;
+  if (!has_attempt || (!has_budget && (route->is_sibling() || is_refused))) {
     if (!route->is_sibling())
       return dispatcher_.drop_packet(context, DropReason::kUnacknowledged, packet);
     // The sibling has acknowledged this packet before, so it has the packet unless it has just
@@ -110,6 +155,7 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
     stamp.set_relay_count(std::max(stamp.get_relay_count(), 1U) - 1);
     if (!lost.was_for_sibling) stamp.bits &= ~Stamp::kReturned;
   }
+  if (!has_budget) return dispatcher_.defer_resend(context, *route, packet, get_priority(stamp));
   // A copy for another router of a member must pass all of them, so an equally healthy one keeps
   // it. A border keeps a returned packet, because the other may be the one that has returned it.
   Neighbor& other_router = route->select_other_router(packet.flow_hash, receiver);
@@ -119,9 +165,10 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
       (route->is_member() ? receiver->get_health() >= other_router.get_health()
                           : stamp.has_flag(Stamp::kReturned) && receiver->is_ready());
   Neighbor& router = keeps_router ? *receiver : other_router;
-  if (!dispatcher_.admit_packet(context, router, packet, /*is_resend=*/true)) return;
   stamp.bits |= keeps_router ? Stamp::kResent : Stamp::kResent | Stamp::kDiverted;
+  if (!dispatcher_.admit_packet(context, router, packet, /*is_resend=*/true)) return;
   counters_.resent_count.add(1);
+  if (route->has_heavy_loss() && dispatcher_.try_offload_packet(context, router, packet)) return;
   // Each attempt takes another path. The first attempt with another router takes the flow's usual
   // path, because the flow's next packets will follow it there.
   const bool follows_flow =
@@ -135,14 +182,13 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
   dispatcher_.send_packet(context, router, packet, path_offset);
   // Few packets are lost twice, so this costs little, and it shortens the longest delays.
   if (stamp.get_resend_count() > 1 && !lost.was_acknowledged && !router.limiter.is_active(now) &&
-      !congestion_detector_.is_congested(now)) {
+      !route->is_waiting() && !congestion_detector_.is_congested(now)) {
     dispatcher_.send_redundant_copy(context, router, packet, path_offset);
   }
 }
 
-bool Resender::try_charge_resend(const BatchContext& context, BootTime send_time, Route& route,
-                                 Neighbor* receiver, StampedPacket& packet) const {
-  Stamp& stamp = packet.stamp;
+bool Resender::try_count_resend(const BatchContext& context, BootTime send_time,
+                                Stamp& stamp) const {
   const unsigned count = stamp.get_resend_count();
   // Congestion of a border ends when its flows have moved, so further attempts can succeed. The
   // age of the stamp limits those, and the attempts of a rewound packet, which has no count.
@@ -152,10 +198,18 @@ bool Resender::try_charge_resend(const BatchContext& context, BootTime send_time
       count < kMaxResendCount || (is_limited_by_age && is_recent(stamp, context.now.wall));
   if (!has_attempts || context.now.boot > send_time + kMaxResendAge) return false;
   if (count < kMaxResendCount) stamp.set_resend_count(count + 1);
+  return true;
+}
+
+bool Resender::try_charge_resend(const BatchContext& context, Route& route, Neighbor* receiver,
+                                 const StampedPacket& packet) const {
   // After a relay or a detour, the packets of other participants may have used the first budget.
   Neighbor& router = receiver != nullptr ? *receiver : route.select_router(packet.flow_hash);
   ResendBudget& budget = router.get_route().budget;
-  if (budget.take_resend() || route.budget.take_resend()) return true;
+  const ResendPriority priority = get_priority(packet.stamp);
+  if (budget.take_resend(priority) || route.budget.take_resend(priority)) return true;
+  // A rewind ends by itself, so it starts no limit.
+  if (priority == ResendPriority::kLow && !route.is_sibling()) return false;
 
   // A member's router cannot compare its traffic with that of others, so it counts as light until
   // its own limit starts.
@@ -164,7 +218,7 @@ bool Resender::try_charge_resend(const BatchContext& context, BootTime send_time
   const bool is_heavy = context.table.is_border()
                             ? limiter.is_heavy(dispatcher_.find_origin(context, router, packet))
                             : limiter.is_limiting();
-  return !is_heavy && budget.take_resend(/*has_priority=*/true);
+  return !is_heavy && budget.take_resend(ResendPriority::kHigh);
 }
 
 void Resender::release_idle_resources() {

@@ -30,14 +30,16 @@ class Resender {
   void schedule_rewind(const LostPackets& lost, BootTime earliest_time, BootTime now);
   void resend_packets(const BatchContext& context, const LostPackets& lost);
   /// Returns false if `packet` must be resent at once.
-  bool try_postpone_packet(LostPackets lost, const StampedPacket& packet, BootTime now);
+  bool try_postpone_packet(LostPackets lost, const Neighbor* receiver, const StampedPacket& packet,
+                           BootTime now);
   /// `receiver` is the router that lost `packet`, or null.
   void resend_packet(const BatchContext& context, const LostPackets& lost, Neighbor* receiver,
                      StampedPacket packet);
-  /// Charges a resend along `route` to a budget and to the stamp of `packet`. Returns false at a
-  /// limit.
-  bool try_charge_resend(const BatchContext& context, BootTime send_time, Route& route,
-                         Neighbor* receiver, StampedPacket& packet) const;
+  /// Counts a resend in `stamp`. Returns false if the packet has no attempt left.
+  bool try_count_resend(const BatchContext& context, BootTime send_time, Stamp& stamp) const;
+  /// Charges a resend along `route` to a budget. Returns false if none covers it.
+  bool try_charge_resend(const BatchContext& context, Route& route, Neighbor* receiver,
+                         const StampedPacket& packet) const;
 
   NeighborTable& neighbors_;
   PathMonitor& monitor_;
@@ -46,6 +48,7 @@ class Resender {
   ForwardingCounters& counters_;
   /// Packets that were lost repeatedly, during their backoff.
   GrowingRing<ScheduledPackets> postponed_packets_;
+  BootTime last_postponed_time_;
   /// Packets that a router acknowledged before it failed. Sending them can take 1.5 s, so they have
   /// their own queue.
   GrowingRing<ScheduledPackets> rewound_packets_;

@@ -37,7 +37,7 @@ class RetentionTimes {
   void cover_loss(const Neighbor& next_hop, bool is_down, BootTime now) noexcept {
     if (is_down) return cover_packet(next_hop, now);
     if (next_hop.quality.get_loss_ratio(now) > kHeavyLossRatio)
-      raise_time(kMaxRetentionTimeUnits, now);
+      raise_time(kHeavyLossTime / kRetentionTimeUnit, now);
   }
 
   /// Follows each poll of a border. A starved one resends nothing before `min_failure_timeout`.
@@ -46,9 +46,22 @@ class RetentionTimes {
     if (time > 0) raise_time(time + std::ranges::max(times_), now);
   }
 
+  /// Follows each poll of a border. A late timer leaves datagrams unacknowledged beyond their
+  /// timeout.
+  void cover_unacknowledged_packets(Duration max_age) noexcept {
+    unacknowledged_time_ =
+        std::min<std::int64_t>(max_age / kRetentionTimeUnit, kMaxRetentionTimeUnits);
+  }
+  /// Follows a border's loss of a packet, whose resend can be lost too. `recovery_time` lasts from
+  /// its first transmission to the timeout of that resend.
+  void cover_resend(Duration recovery_time, BootTime now) noexcept {
+    raise_time(recovery_time / kRetentionTimeUnit + 1, now);
+  }
+
   /// Returns the time for the packets from `sender`, in `kRetentionTimeUnit`.
   [[nodiscard]] std::uint8_t get_time(const Neighbor& sender, BootTime now) const noexcept {
-    return std::max(times_[sender.get_peer().get_group_index()], get_raised_time(now));
+    return std::max(
+        {times_[sender.get_peer().get_group_index()], unacknowledged_time_, get_raised_time(now)});
   }
 
  private:
@@ -56,6 +69,12 @@ class RetentionTimes {
   /// then retains the packets for both.
   static constexpr Duration kSameSiteMinRtt = std::chrono::milliseconds(8);
   static constexpr float kHeavyLossRatio = 0.05;
+  static constexpr Duration kHeavyLossTime = std::chrono::milliseconds(480);
+
+  struct Raise {
+    std::uint8_t time = 0;
+    BootTime end_time;
+  };
 
   [[nodiscard]] static std::uint8_t compute_time(const Neighbor& next_hop,
                                                  Duration transit_time = {}) noexcept {
@@ -65,17 +84,24 @@ class RetentionTimes {
   }
 
   void raise_time(int time, BootTime now) noexcept {
-    raised_time_ = std::clamp<int>(time, get_raised_time(now), kMaxRetentionTimeUnits);
-    raise_end_time_ = std::max(raise_end_time_, now + time * kRetentionTimeUnit);
+    const std::uint8_t bounded_time = std::min<int>(time, kMaxRetentionTimeUnits);
+    Raise& raise = raises_[bounded_time * raises_.size() / (kMaxRetentionTimeUnits + 1)];
+    raise.time = now < raise.end_time ? std::max(raise.time, bounded_time) : bounded_time;
+    raise.end_time = std::max(raise.end_time, now + bounded_time * kRetentionTimeUnit);
   }
   [[nodiscard]] std::uint8_t get_raised_time(BootTime now) const noexcept {
-    return now < raise_end_time_ ? raised_time_ : 0;
+    std::uint8_t time = 0;
+    for (const Raise& raise : raises_) {
+      if (now < raise.end_time) time = raise.time;
+    }
+    return time;
   }
 
   /// By `Peer::get_group_index` of the sender.
   std::array<std::uint8_t, kPeerGroupCount> times_{};
-  std::uint8_t raised_time_ = 0;
-  BootTime raise_end_time_;
+  std::uint8_t unacknowledged_time_ = 0;
+  /// By ascending time, so that frequent small raises do not prolong a large one.
+  std::array<Raise, 8> raises_;
 };
 
 }  // namespace zanmere

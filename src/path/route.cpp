@@ -9,6 +9,10 @@ namespace {
 constexpr std::int64_t kMaxOrderedPacketCount = 16'384;
 /// Covers the resend timeout of a round trip of 250 ms.
 constexpr Duration kMaxFailoverWaitTime = std::chrono::milliseconds(350);
+/// A detour that has failed or overflowed is not tried again for this time.
+constexpr Duration kDetourRetryInterval = std::chrono::seconds(20);
+/// In first transmissions per acknowledged packet. It allows one resend for each.
+constexpr double kMaxLosslessCredit = 4;
 /// Routers whose first answers are this close together are about equally near.
 constexpr Duration kFirstAnswerWindow = std::chrono::milliseconds(4);
 
@@ -16,7 +20,7 @@ constexpr Duration kFirstAnswerWindow = std::chrono::milliseconds(4);
 
 bool Route::update_selection(const Neighbor* detour, BootTime now) {
   next_check_time_ = now + kRouteCheckInterval;
-  detour_ = detour;
+  detour_ = now >= next_detour_time_ ? detour : nullptr;
   // The first router to answer would get all flows for a moment, and moving them would reorder
   // them. A new route therefore selects its unprobed routers, which makes the packets wait.
   start_time_ = std::min(start_time_, now);
@@ -36,8 +40,23 @@ bool Route::update_selection(const Neighbor* detour, BootTime now) {
   selector_.update_candidates({candidates.data(), candidates.size()}, now);
   has_active_limiter_ = std::ranges::any_of(
       routers_, [&](const Neighbor* router) { return router->limiter.is_active(now); });
+  const auto is_ready = [](const Neighbor* router) {
+    return router->get_health() == Health::kReady;
+  };
+  has_heavy_loss_ = std::ranges::any_of(routers_, is_ready) &&
+                    std::ranges::all_of(routers_, [&](const Neighbor* router) {
+                      return !is_ready(router) || (router->quality.has_heavy_loss(now) &&
+                                                   !router->limiter.has_limit(now));
+                    });
   update_bypass();
   return std::exchange(has_new_failure_, false);
+}
+
+void Route::record_sibling_relay(const Neighbor& sibling, BootTime now) {
+  relay_limiter.record_sibling_relay(sibling.get_peer().link.peer_id, now);
+  if (detour_ != &sibling) return;
+  next_detour_time_ = now + kDetourRetryInterval;
+  request_check();
 }
 
 void Route::record_failure(const Neighbor& router, BootTime now) {
@@ -50,6 +69,25 @@ void Route::record_failure(const Neighbor& router, BootTime now) {
     failover_ = std::make_unique<Failover>(Failover{.selector = selector_, .start_time = now});
   }
   if (failover_) failover_->failed_routers[find_index(&router)] = true;
+}
+
+void Route::record_deliveries(const OutgoingStream::Progress& progress, BootTime now) noexcept {
+  budget.remove_unacknowledged_packets(progress.packet_count);
+  // A split packet is lost with any of its fragments. With this credit, the budget covers the same
+  // loss of datagrams as for whole packets.
+  budget.add_credit(2 * std::int64_t{progress.further_fragment_count});
+  // The budget keeps resends from sustaining a loss. Once that has ended, the acknowledgements
+  // release the deferred resends at a rising rate.
+  if (resend_queue.is_empty() && rewind_queue.is_empty()) return;
+  const double credit = std::clamp(count_lossless_timeouts(now) - 1, 0.0, kMaxLosslessCredit);
+  budget.add_credit(std::lround(credit * progress.packet_count));
+}
+
+double Route::count_lossless_timeouts(BootTime now) const noexcept {
+  Duration timeout = kTimestampTolerance;
+  for (const Neighbor* router : routers_)
+    timeout = std::min(timeout, router->quality.get_timeout());
+  return std::chrono::duration<double>(now - loss_time_) / timeout;
 }
 
 bool Route::has_pending_resends(BootTime now) const noexcept {

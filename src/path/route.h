@@ -19,6 +19,10 @@ class Route {
   /// Returns the routers for which this one has a sending key.
   [[nodiscard]] std::span<Neighbor* const> get_routers() const noexcept { return routers_; }
   [[nodiscard]] bool has_routers() const noexcept { return !routers_.empty(); }
+  /// Returns the number of routers if `router` is none of them.
+  [[nodiscard]] std::size_t find_index(const Neighbor* router) const noexcept {
+    return std::ranges::find(routers_, router) - routers_.begin();
+  }
   [[nodiscard]] bool is_sibling() const noexcept { return is_sibling_; }
   [[nodiscard]] bool is_member() const noexcept { return is_member_; }
 
@@ -34,6 +38,9 @@ class Route {
   }
   /// Returns the sibling border through which the participant is clearly nearer, or null.
   [[nodiscard]] const Neighbor* get_detour() const noexcept { return detour_; }
+  /// Returns whether the links to all ready routers had heavy loss, and no limit, at the last
+  /// check.
+  [[nodiscard]] bool has_heavy_loss() const noexcept { return has_heavy_loss_; }
 
   [[nodiscard]] BootTime get_next_check_time() const noexcept { return next_check_time_; }
   /// Returns whether a first transmission needs no more than `select_router` and a usable channel.
@@ -45,6 +52,8 @@ class Route {
   /// Divides the flows among the routers as they are now. Returns whether one has gone down since
   /// the previous call.
   bool update_selection(const Neighbor* detour, BootTime now);
+  /// Follows each packet that `sibling` relays to this border. A detour through it then ends.
+  void record_sibling_relay(const Neighbor& sibling, BootTime now);
   /// Returns true at most once per `kRouteCheckInterval`, however often checks are requested.
   [[nodiscard]] bool try_start_probe_round(BootTime now) noexcept {
     if (now < next_probe_round_time_) return false;
@@ -71,12 +80,26 @@ class Route {
   /// Requires that the failover queue is empty.
   void end_failover() noexcept { failover_.reset(); }
 
-  /// Returns whether packets are in `wait_queue`, or a failover is in progress.
-  [[nodiscard]] bool is_waiting() const noexcept { return !wait_queue.is_empty() || failover_; }
+  /// Returns whether packets are in one of the queues, or a failover is in progress.
+  [[nodiscard]] bool is_waiting() const noexcept {
+    return !wait_queue.is_empty() || !resend_queue.is_empty() || !rewind_queue.is_empty() ||
+           failover_;
+  }
+  /// Follows each acknowledgement of one of the routers, and refills `budget`.
+  void record_deliveries(const OutgoingStream::Progress& progress, BootTime now) noexcept;
+  /// Follows each packet that is lost, or finds no path.
+  void record_loss(BootTime now) noexcept { loss_time_ = now; }
+  /// Returns how many resend timeouts have passed since. Backlogs leave faster as this grows.
+  [[nodiscard]] double count_lossless_timeouts(BootTime now) const noexcept;
 
   /// The packets that have no working path.
-  WaitQueue wait_queue{/*release_speed=*/4};
+  WaitQueue wait_queue;
+  /// The lost packets that `budget` does not cover yet. The second queue has the rewound ones.
+  WaitQueue resend_queue;
+  WaitQueue rewind_queue;
   RelayLimiter relay_limiter;
+  /// When this worker last acknowledged packets from the participant.
+  BootTime last_packet_time = BootTime::min();
   /// An ordinary packet needs only this and the next three fields.
   alignas(kCacheLineSize) ResendBudget budget;
 
@@ -88,17 +111,13 @@ class Route {
     NextHopSelector selector;
     BootTime start_time;
     std::bitset<kMaxRoutersPerParticipant> failed_routers;
-    /// The other borders have just taken over more flows, so they have little spare capacity.
-    WaitQueue queue{/*release_speed=*/1.5};
+    WaitQueue queue;
   };
-
-  [[nodiscard]] std::size_t find_index(const Neighbor* router) const noexcept {
-    return std::ranges::find(routers_, router) - routers_.begin();
-  }
 
   /// Must follow each change of one of its inputs.
   void update_bypass() noexcept {
-    const bool needs_dispatcher = is_waiting() || detour_ != nullptr || has_active_limiter_;
+    const bool needs_dispatcher =
+        is_waiting() || detour_ != nullptr || has_active_limiter_ || has_heavy_loss_;
     bypass_end_time_ = needs_dispatcher ? BootTime() : next_check_time_;
   }
 
@@ -109,9 +128,12 @@ class Route {
   const Neighbor* detour_ = nullptr;
   std::unique_ptr<Failover> failover_;
   BootTime next_probe_round_time_;
+  BootTime next_detour_time_;
+  BootTime loss_time_;
   /// The time of the first check, which probes all routers.
   BootTime start_time_ = BootTime::max();
   bool has_active_limiter_ = false;
+  bool has_heavy_loss_ = false;
   bool has_new_failure_ = false;
   bool is_sibling_ = false;
   bool is_member_ = false;

@@ -15,10 +15,6 @@ class WaitQueue {
  public:
   static constexpr Duration kMaxWaitTime = kTimestampTolerance;
 
-  /// The queue empties at `release_speed` times the rate at which it was filled. One burst would
-  /// overflow the next router's queue.
-  explicit WaitQueue(double release_speed) : release_speed_(release_speed) {}
-
   [[nodiscard]] bool is_empty() const noexcept { return size_ == 0; }
   /// Returns the total size of the packets.
   [[nodiscard]] std::size_t get_size() const noexcept { return size_; }
@@ -46,14 +42,19 @@ class WaitQueue {
   }
 
   /// Returns the argument of `find_packet` that selects the due packets. Requires a packet.
-  [[nodiscard]] BootTime advance_release_time(BootTime now) noexcept {
+  /// The queue empties at `release_speed` times the rate at which it was filled. One burst would
+  /// overflow the next router's queue.
+  [[nodiscard]] BootTime advance_release_time(double release_speed, BootTime now) noexcept {
     const Duration elapsed =
         std::min(now - std::exchange(last_release_time_, now), kMaxReleaseInterval);
     // An overloaded worker would otherwise not read its input for longer than its last batch.
     const std::size_t max_count = kMinReleaseLimit + 2 * std::exchange(added_count_, 0);
-    const auto step = std::chrono::duration_cast<Duration>(release_speed_ * elapsed);
-    released_time_ = std::min(std::max(released_time_ + step, entries_.front().time),
-                              entries_.size() > max_count ? entries_[max_count].time : now);
+    const auto step = std::chrono::duration_cast<Duration>(release_speed * elapsed);
+    released_time_ += step;
+    // Skipping every gap would release a packet in each call, however frequent the calls are.
+    if (entries_.front().time > released_time_ + kMaxGap) released_time_ = entries_.front().time;
+    released_time_ =
+        std::min(released_time_, entries_.size() > max_count ? entries_[max_count].time : now);
     return released_time_;
   }
   /// Notes that the oldest packet has no working path, so new packets may overtake it.
@@ -65,6 +66,7 @@ class WaitQueue {
 
  private:
   static constexpr Duration kMaxReleaseInterval = std::chrono::milliseconds(100);
+  static constexpr Duration kMaxGap = std::chrono::milliseconds(3);
   static constexpr std::size_t kMinReleaseLimit = 1024;
 
   struct Entry {
@@ -72,7 +74,6 @@ class WaitQueue {
     BootTime time;
   };
 
-  double release_speed_;
   bool is_blocked_ = false;
   std::size_t size_ = 0;
   /// Packets added since the last call of `advance_release_time`.

@@ -31,8 +31,8 @@ std::span<Byte> visit_stamped_packets(std::span<Byte> payload, const Visitor& vi
 }
 
 constexpr Duration kRetentionTimeUnit = std::chrono::milliseconds(4);
-/// Keeps one slow peer from making all senders retain and resend a second of traffic.
-constexpr std::uint8_t kMaxRetentionTimeUnits = 120;
+/// Covers the timeout of a border that lacks CPU time.
+constexpr std::uint8_t kMaxRetentionTimeUnits = UINT8_MAX;
 
 /// What the sender of an acknowledgement tells its receiver about one of the receiver's siblings.
 struct SiblingReport {

@@ -59,6 +59,17 @@ struct Stamp {
     bits ^= (get_relay_count() ^ count) << kRelayCountShift;
   }
 
+  /// Marks the packet for the hop back from a border. On the following hops, it keeps `kReturned`
+  /// with a lower relay count.
+  constexpr void mark_returning() noexcept {
+    bits |= kReturned;
+    set_relay_count(kMaxRelayCount);
+  }
+  /// Has no meaning between siblings.
+  [[nodiscard]] constexpr bool is_returning() const noexcept {
+    return has_flag(kReturned) && get_relay_count() == kMaxRelayCount;
+  }
+
   /// The number of times that the sender of this hop has resent the packet.
   [[nodiscard]] constexpr unsigned get_resend_count() const noexcept {
     return bits >> kResendCountShift & kResendCountMask;

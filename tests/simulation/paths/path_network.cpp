@@ -288,6 +288,7 @@ Bytes PathNetwork::make_numbered_packet(std::uint32_t number) const {
   const PacketRecord& record = packets[number];
   Bytes packet =
       make_packet(record.sender->address, record.receiver->address, record.flow_index, record.size);
+  packet[1] = record.sender->traffic_class;
   packet[6] = 0x40;  // Don't Fragment
   boost::endian::store_big_u32(&packet[kNumberOffset], number);
   packet.back() = number;

@@ -49,6 +49,8 @@ struct PathRouter {
   std::size_t index = 0;
   /// That of the member's host. It is empty for a border.
   std::string address;
+  /// That of the packets that the host sends.
+  std::uint8_t traffic_class = 0;
   TableInputs inputs;
   ForwardingSnapshot snapshot;
   /// Empty while the process is dead.

@@ -35,7 +35,7 @@ TEST(OutgoingStreamTest, KeepsAcknowledgedPacketsForThePeersRetentionTime) {
 }
 
 TEST(OutgoingStreamTest, LimitsTheRetentionTimeThatAPeerCanRequest) {
-  EXPECT_EQ(count_kept_datagrams(UINT8_MAX), 480);
+  EXPECT_EQ(count_kept_datagrams(UINT8_MAX), 1020);
 }
 
 }  // namespace

@@ -1,0 +1,209 @@
+// Round trips, capacities and loss change within a run. No outdated estimate may cost a packet.
+#include <gtest/gtest.h>
+
+#include "simulation/paths/congested_network.h"
+#include "simulation/paths/linked_network.h"
+#include "simulation/paths/path_faults.h"
+#include "simulation/paths/test_seed.h"
+
+namespace zanmere::simulation {
+namespace {
+
+constexpr PathTopology kSingleRouters{.router_counts = {1, 1, 1, 1, 1, 1}};
+
+/// The parameters are the round trips before and after a change, in milliseconds.
+class RoundTripChangeTest : public testing::TestWithParam<std::pair<int, int>> {
+ protected:
+  const Duration old_delay_ = GetParam().first * 500us;
+  const Duration new_delay_ = GetParam().second * 500us;
+  LinkedNetwork network_{take_random_seed(), kSingleRouters};
+};
+
+TEST_P(RoundTripChangeTest, LimitEndsWithinSixSecondsOfARepair) {
+  network_.set_hop(2, {.delay = old_delay_});
+  network_.send_load(3s, 3000);
+  network_.set_hop(2, {.delay = old_delay_, .capacity = 750});
+  network_.send_load(network_.scheduler.draw_duration(7s, 9s), 3000);
+  network_.set_hop(2, {.delay = new_delay_});
+  const Duration repair_time = network_.scheduler.get_time();
+  network_.send_load(12s, 3000);
+  EXPECT_EQ(network_.describe_losses(repair_time + 6s), "") << "repair_ms=" << repair_time / 1ms;
+}
+
+TEST_P(RoundTripChangeTest, ChangeAloneLosesNothing) {
+  for (const Duration delay : {old_delay_, new_delay_}) {
+    network_.set_hop(2, {.delay = delay});
+    network_.send_load(6s, 5000);
+  }
+  EXPECT_EQ(network_.describe_losses(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(LinkChanges, RoundTripChangeTest,
+                         testing::Values(std::pair(20, 20), std::pair(20, 30), std::pair(20, 90),
+                                         std::pair(20, 200), std::pair(80, 20), std::pair(80, 100),
+                                         std::pair(200, 200), std::pair(200, 220),
+                                         std::pair(100, 500), std::pair(20, 800)));
+
+class NoisyLinkTest : public testing::TestWithParam<LinkProperties> {};
+
+TEST_P(NoisyLinkTest, LimitEndsDespiteRandomLossAndJitter) {
+  LinkedNetwork network(take_random_seed(), kSingleRouters);
+  LinkProperties congested_link = GetParam();
+  congested_link.delay = 1ms;
+  network.set_hop(2, congested_link);
+  network.send_load(2s, 4000);
+  congested_link.capacity = 1200;
+  network.set_hop(2, congested_link);
+  network.send_load(6s, 4000);
+  network.set_hop(2, GetParam());
+  const Duration repair_time = network.scheduler.get_time();
+  network.send_load(16s, 4000);
+  EXPECT_EQ(network.describe_losses(repair_time + 10s), "") << "repair_ms=" << repair_time / 1ms;
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    LinkChanges, NoisyLinkTest,
+    testing::Values(LinkProperties{.loss_percent = 1}, LinkProperties{.loss_percent = 3},
+                    LinkProperties{.loss_percent = 10}, LinkProperties{.jitter = 5ms},
+                    LinkProperties{.jitter = 20ms},
+                    LinkProperties{.jitter = 10ms, .loss_percent = 1},
+                    LinkProperties{.delay = 15ms, .jitter = 5ms, .loss_percent = 1}));
+
+TEST(LinkChangeTest, DrainingQueueLosesNothing) {
+  LinkedNetwork network(take_random_seed(), kSingleRouters);
+  network.set_hop(2, {.delay = 10ms, .capacity = 4200, .max_queue_delay = 2s});
+  network.send_load(3s, 4000);
+  network.send_load(200ms, 12'400);
+  network.send_load(10s, 4000);
+  EXPECT_EQ(network.describe_losses(), "");
+}
+
+TEST(LinkChangeTest, LightSenderLosesNothingInALastingOverloadOfALongLink) {
+  CongestedNetwork congested(
+      take_random_seed(),
+      {.name = "VeryLongLink", .capacity = 1800, .hop_delay = 100ms, .light_load = 0.15});
+  congested.send_load(8s);
+  const CongestedNetwork::Result result = congested.measure_load(40s);
+  EXPECT_EQ(result.light_lost_count, 0) << congested.network.describe_drops();
+  EXPECT_GT(result.goodput, 0.9);
+}
+
+/// The parameter is the number of seconds of traffic before the round trips rise.
+class EqualRiseTest : public testing::TestWithParam<int> {};
+
+TEST_P(EqualRiseTest, CausesNoDetourAndNoLoss) {
+  LinkedNetwork network(take_random_seed(), {.router_counts = {1, 1, 3, 3, 1, 1}});
+  network.set_hop(2, {.delay = 10ms, .capacity = 500});
+  network.scheduler.run_for(10s);
+  network.send_load(GetParam() * 1s, 2700);
+  std::size_t detour_count = 0;
+  network.faults.emplace_back([&](const Transmission& sent) {
+    if (sent.sender.stage != sent.receiver.stage) return;
+    visit_stamped_packets(
+        ByteView(sent.datagram.bytes).subspan(kTagHeaderSize),
+        [&](Stamp stamp, ByteView) { detour_count += stamp.get_relay_count() == 0; });
+  });
+  network.set_hop(2, {.delay = 20ms, .capacity = 500});
+  if (GetParam() == 0) network.send_load(2s, 270);
+  network.send_load(20s, 2700);
+  EXPECT_EQ(network.describe_losses(), "");
+  EXPECT_EQ(detour_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(LinkChanges, EqualRiseTest, testing::Values(0, 3, 20));
+
+TEST(LinkChangeTest, ShorterDetourWithoutTheCapacityLosesNothing) {
+  LinkedNetwork network(take_random_seed(), {.router_counts = {1, 1, 3, 1, 1, 1}});
+  network.set_hop(2, {.delay = 20ms, .capacity = 1500});
+  network.set_link(network.get_router(2, 0), network.get_router(3, 0),
+                   {.delay = 10ms, .capacity = 1500});
+  network.send_load(2s, 270);
+  network.send_load(30s, 2700);
+  EXPECT_EQ(network.describe_losses(), "");
+}
+
+struct OutageScenario {
+  Duration duration;
+  Duration round_trip;
+  double utilization;
+};
+
+class OutageTest : public testing::TestWithParam<OutageScenario> {};
+
+TEST_P(OutageTest, BacklogFitsTheSpareCapacity) {
+  const auto [duration, round_trip, utilization] = GetParam();
+  LinkedNetwork network(take_random_seed(), kSingleRouters);
+  const LinkProperties link{.delay = round_trip / 2, .capacity = 5000 / utilization};
+  network.set_hop(2, link);
+  network.send_load(3s, 5000);
+  for (int count = 0; count < 2; ++count) {
+    network.set_hop(2, {.loss_percent = 100});
+    network.send_load(duration, 5000);
+    network.set_hop(2, link);
+    network.send_load(7s, 5000);
+  }
+  EXPECT_EQ(network.describe_losses(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(LinkChanges, OutageTest,
+                         testing::Values(OutageScenario{900ms, 20ms, 0.5},
+                                         OutageScenario{300ms, 20ms, 0.8},
+                                         OutageScenario{600ms, 20ms, 0.8},
+                                         OutageScenario{200ms, 100ms, 0.7},
+                                         OutageScenario{600ms, 200ms, 0.6}));
+
+/// The parameter is the loss of datagrams in one direction, in percent.
+class SplitPacketLossTest : public testing::TestWithParam<unsigned> {};
+
+TEST_P(SplitPacketLossTest, LosesUnderOneInTenThousand) {
+  LinkedNetwork network(take_random_seed(), kSingleRouters);
+  network.packet_sizes = {1500};
+  network.set_hop(2, {.delay = 10ms});
+  network.send_load(1s, 2000);
+  drop_datagrams(network, [&](const Transmission& sent) {
+    return sent.sender.stage == 2 && sent.receiver.stage == 3 &&
+           network.scheduler.draw_boolean(GetParam());
+  });
+  network.send_load(19s, 2000);
+  EXPECT_LT(network.count_lost_packets(), network.packets.size() / 10'000)
+      << network.describe_drops();
+}
+
+INSTANTIATE_TEST_SUITE_P(LinkChanges, SplitPacketLossTest, testing::Values(15, 20));
+
+class SmallMtuTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(SmallMtuTest, SearchEndsAlthoughEveryPacketIsTooLarge) {
+  LinkedNetwork network(take_random_seed(), kSingleRouters);
+  network.packet_sizes = {1200};
+  network.set_hop(2, {.delay = 5ms, .mtu = GetParam()});
+  network.send_load(15s, 500);
+  EXPECT_EQ(network.describe_losses(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(LinkChanges, SmallMtuTest, testing::Values(576, 1000, 1240));
+
+TEST(LinkChangeTest, PolicedTrafficClassCostsOtherClassesNothing) {
+  constexpr std::uint8_t kExpeditedForwarding = 46 << 2;
+  LinkedNetwork network(take_random_seed(),
+                        {.router_counts = {1, 1, 1, 1, 1, 1}, .other_member_count = 1});
+  PathRouter& marking_router = network.get_router(0, 1);
+  marking_router.traffic_class = kExpeditedForwarding;
+  drop_datagrams(network, [&](const Transmission& sent) {
+    return sent.receiver.stage == 3 && sent.datagram.traffic_class == kExpeditedForwarding &&
+           network.scheduler.draw_boolean(90);
+  });
+  for (int count = 0; count < 12'000; ++count) {
+    network.send_packet(marking_router, LinkedNetwork::kPacketSize);
+    network.send_load(1ms, 6000);
+  }
+  network.scheduler.run_for(5s);
+  const auto is_unmarked_loss = [&](const auto& packet) {
+    return !packet.delay && packet.sender != &marking_router;
+  };
+  EXPECT_EQ(std::ranges::count_if(network.packets, is_unmarked_loss), 0)
+      << network.describe_drops();
+}
+
+}  // namespace
+}  // namespace zanmere::simulation
