@@ -96,8 +96,14 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
                            std::chrono::abs(*wall_offset_ - reference) + kMaxIgnoredStep) {
     wall_offset_ = offset;
   }
+  // If all clocks have stepped, each peer follows at its next lease renewal. So this router stays
+  // near both those that have followed and those that have not.
+  constexpr Duration kMaxLag = kTimestampTolerance / 2;
+  const Duration tag_offset = authorization.is_clock_valid(now)
+                                  ? std::clamp(*wall_offset_, offset - kMaxLag, offset + kMaxLag)
+                                  : *wall_offset_;
   return authorization.correct_clock(
-      {now.boot, WallTime(now.boot.time_since_epoch() + *wall_offset_)});
+      {now.boot, WallTime(now.boot.time_since_epoch() + tag_offset)});
 }
 
 [[gnu::noinline]] void Forwarder::start_prefetch(const BatchContext& context, Origin origin,

@@ -105,6 +105,25 @@ def test_tolerated_step_of_a_host_with_a_router_and_the_leader_loses_no_packet(l
     traffic.report.assert_delivered()
 
 
+@pytest.mark.parametrize("step_ms, skew_ms", [(-1000, 500), (1200, 400)])
+def test_equal_step_of_all_clocks_loses_no_packet(lab, step_ms, skew_ms):
+    # Each router learns of the step in one of three random renewal slots.
+    lab.run("create", "--shape", "1x1x16", "--borders", 1)
+    offsets_ms = {member: skew_ms // 2 * (-1) ** index
+                  for index, member in enumerate(lab.list_nodes("member"))}
+    for member, offset_ms in offsets_ms.items():
+        write_clock_offset(lab, member, offset_ms)
+    lab.up()
+    members = lab.list_nodes("member")
+
+    with Traffic(members, create_mesh_flows(members), 2000) as traffic:
+        time.sleep(RENEWAL_INTERVAL_S)
+        step_clocks(lab, {node: offsets_ms.get(node, 0) + step_ms for node in lab.list_nodes()})
+        time.sleep(2 * RENEWAL_INTERVAL_S)
+
+    traffic.report.assert_delivered()
+
+
 @pytest.mark.parametrize("replay_delay_s", [5, pytest.param(15, marks=[
     pytest.mark.long,
     pytest.mark.xfail(strict=True, reason="a restarted router waits for at most one period")])])
