@@ -19,7 +19,8 @@ def read_revision(region):
 def fork_history(region, removed_member, revision_difference):
     """Loses a confirmed removal, and makes revisions while the routers are paused.
 
-    The registry's revision then exceeds that of the routers by `revision_difference`.
+    The registry's revision then exceeds that of the routers, which is the result, by
+    `revision_difference`.
     """
     lab, replicas = region.lab, region.list_nodes("replica")
     lab.kill(replicas[0])
@@ -39,6 +40,7 @@ def fork_history(region, removed_member, revision_difference):
     time.sleep(1)
     lab.resume(*routers)
     time.sleep(RECONNECTION_TIME_S)
+    return router_revision
 
 
 @pytest.mark.parametrize("revision_difference", [-1, 0, 1], ids=["behind", "equal", "ahead"])
@@ -72,5 +74,6 @@ def test_routers_without_borders_do_not_follow_a_fork(lab, tmp_path):
     path.write_text("alliance,member,prefix\n/,a,10.1.0.0/16\n/,b,10.2.0.0/16\n/,c,10.3.0.0/16\n")
     lab.up("--members", path)
     destination, _, member = lab.list_nodes("member")
-    fork_history(Alliance(lab, "/"), member, 1)
-    assert not is_delivered(lab, member.inside, member.get_address(), destination)
+    expected_revision = fork_history(Alliance(lab, "/"), member, 1)
+    assert [value for series, value in destination.fetch_metrics().items()
+            if series.startswith("zanmere_state_revision")] == [expected_revision]
