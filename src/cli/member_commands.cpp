@@ -9,6 +9,7 @@
 #include "config/public_files.h"
 #include "ledger/claims.h"
 #include "ledger/prefix_editor.h"
+#include "ledger/preview.h"
 
 namespace zanmere {
 namespace {
@@ -115,8 +116,9 @@ void refuse_withdrawals(const Path& path, const Difference& difference) {
 }
 
 /// A file that is truncated between two rows is valid, so only its size can reveal the damage.
-void check_remaining_counts(const ApplyArguments& arguments, const AllianceState& state,
-                            const std::vector<MemberRecord>& members) {
+void check_remaining_counts(const ApplyArguments& arguments, const Ledger& ledger,
+                            const std::vector<MemberRecord>& members,
+                            const Difference& difference) {
   const auto check_count = [&](std::size_t listed_count, std::size_t registered_count,
                                std::string_view subject) {
     if (2 * listed_count >= registered_count) return;
@@ -124,14 +126,16 @@ void check_remaining_counts(const ApplyArguments& arguments, const AllianceState
         "--prune would reduce the {} from {} to {}, which is less than half; check that {} is "
         "complete, and then pass --force",
         subject, registered_count, listed_count, arguments.members_file.string());
-    if (!arguments.is_dry_run) throw InputError("{}", message);
-    report_progress(message);
+    if (arguments.is_dry_run) return report_progress(message);
+    // A refusal that --force cannot override takes precedence.
+    preview_changes(ledger, make_changes(difference, arguments.options));
+    throw InputError("{}", message);
   };
   std::size_t listed_prefix_count = 0;
   for (const MemberRecord& member : members) listed_prefix_count += member.prefixes.size();
   std::size_t member_count = 0;
   std::size_t prefix_count = 0;
-  for (const Participant& participant : state.participants) {
+  for (const Participant& participant : ledger.state.participants) {
     if (participant.kind != ParticipantKind::kMember &&
         find_by(members, &MemberRecord::name, participant.name) == nullptr)
       continue;
@@ -166,7 +170,7 @@ void apply_members(const RegistrySession& session, const ApplyArguments& argumen
   const Difference difference = compare_members(ledger.state, members);
   report_takeovers(ledger.state, difference);
   if (arguments.allows_withdrawals && !arguments.is_forced)
-    check_remaining_counts(arguments, ledger.state, members);
+    check_remaining_counts(arguments, ledger, members, difference);
   if (arguments.is_dry_run)
     return preview_difference(session, difference, arguments.options, ledger);
   if (!arguments.allows_withdrawals) refuse_withdrawals(arguments.members_file, difference);
