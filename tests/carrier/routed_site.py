@@ -62,6 +62,9 @@ class RoutedSite:
         for neighbor in self._neighbors:
             wait_until(lambda: neighbor.count_negotiated_sessions() == expected,
                        "both ends have confirmed each BFD session")
+            # A session can outlast the routers' start. TCP then resends its routes seconds late.
+            wait_until(lambda: neighbor.count_sessions_with_routes() == expected,
+                       "each session has delivered its routes")
         self.wait_for_routing()
 
     def wait_for_routing(self, gateway_count=2):

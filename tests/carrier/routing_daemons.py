@@ -55,6 +55,9 @@ class Bird(RoutingDaemon):
         timeouts = re.findall(r"(?m) Up .* (\S+)$", self._run_command("show bfd sessions"))
         return list(map(float, timeouts)).count(BFD_DETECTION_TIME_S)
 
+    def count_sessions_with_routes(self):
+        return len(set(re.findall(r"unicast \[(bgp\d+)", self._run_command("show route"))))
+
     def _run_command(self, command):
         # The absolute path of the control socket can exceed the limit of a Unix address.
         return self._host.run("env", "-C", self._directory, TOOLS_DIRECTORY / "sbin/birdc",
