@@ -52,6 +52,8 @@ class Transport {
   virtual void send(ConnectionId connection, Bytes message) = 0;
   /// Replaces the limits on count, lifetime and message size that apply to unknown clients.
   virtual void admit(ConnectionId connection, const KeyLimits& limits) = 0;
+  /// Discards further input, so that no message fails the connection by its size.
+  virtual void discard_input(ConnectionId /*connection*/) {}
   /// Closes after a bounded attempt to send what is queued. No further event follows.
   virtual void close(ConnectionId connection) = 0;
   /// Returns the bytes that `send` has taken and the peer's host has not acknowledged.

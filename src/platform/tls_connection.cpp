@@ -79,6 +79,7 @@ void TlsConnection::send(ByteView message) {
 
 void TlsConnection::shut_down() {
   is_shutting_down_ = true;
+  discard_input();
   if (is_writable_) {
     write_output();
   } else if (output_.empty()) {
@@ -170,7 +171,7 @@ void TlsConnection::read_records() {
     const int error = SSL_get_error(session_.get(), size);
     if (error == SSL_ERROR_WANT_READ) break;
     if (error != SSL_ERROR_NONE) return abort();
-    if (is_shutting_down_) continue;
+    if (is_discarding_input_) continue;
     input_.insert(input_.end(), record.begin(), record.begin() + size);
     has_time = deliver_messages(start_time);
   }
@@ -183,7 +184,7 @@ void TlsConnection::read_records() {
 bool TlsConnection::deliver_messages(BootTime start_time) {
   ByteView unread = input_;
   bool has_time = true;
-  while (has_time && is_open() && !is_shutting_down_ && unread.size() >= kHeaderSize) {
+  while (has_time && is_open() && !is_discarding_input_ && unread.size() >= kHeaderSize) {
     const std::size_t size = boost::endian::load_big_u32(unread.data());
     if (!observer_.may_receive(id_, size)) abort();
     if (!is_open() || unread.size() < kHeaderSize + size) break;

@@ -44,6 +44,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
 
   /// Writes what the socket takes at once, and queues the rest.
   void send(ByteView message);
+  void discard_input() { is_discarding_input_ = true; }
   /// Sends what is queued, and then discards input until the peer closes: closing with unread input
   /// would reset the connection, and the peer could lose the last messages.
   void shut_down();
@@ -83,6 +84,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   std::size_t written_size_ = 0;
   /// False during the handshake and while the socket's send buffer is full.
   bool is_writable_ = false;
+  bool is_discarding_input_ = false;
   bool is_shutting_down_ = false;
   bool has_ended_ = false;
   std::string abort_cause_;

@@ -97,6 +97,10 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
     entry->connection->cancel_timeout();
   }
 
+  void discard_input(ConnectionId id) override {
+    if (const Entry* entry = find_active_entry(id)) entry->connection->discard_input();
+  }
+
   void close(ConnectionId id) override {
     Entry* entry = find_active_entry(id);
     if (entry == nullptr) return;

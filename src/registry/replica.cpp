@@ -269,6 +269,7 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
 }
 
 bool Replica::deny_access(ConnectionId connection, Client& client) {
+  context_.transport.discard_input(connection);
   // A leader's denial is final, and a deposed leader may not know of the key's addition.
   const bool is_final = context_.is_leader && !client.role;
   if (is_final && !client.denial_read_id) client.denial_read_id = consensus_.request_read();

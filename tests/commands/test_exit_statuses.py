@@ -4,8 +4,10 @@ import os
 import subprocess
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from support.administration import Alliance, create_identity
+from support.control import ControlConnection, Message
 from support.program import BINARY, SANITIZER_ENVIRONMENT
 
 REGION = "/t0/r0"
@@ -30,6 +32,15 @@ def test_administrator_revokes_its_own_key(alliance, tmp_path):
 
         alliance.assert_refused("access denied", "member", "add", "new",
                                 "--identity", tmp_path / name)
+
+
+def test_unknown_key_is_denied_even_after_a_large_request(alliance):
+    endpoint = alliance.lab.wait_for_leader(REGION).find_control_endpoint()
+    for _ in range(10):
+        with ControlConnection(endpoint, Ed25519PrivateKey.generate()) as link:
+            link.send(Message.CHANGE_REQUEST, bytes(8 << 10))
+
+            assert [kind for kind, _ in link.receive_messages()] == [Message.ACCESS_DENIED]
 
 
 def test_unwritable_output_does_not_report_a_saved_change_as_refused(alliance):

@@ -33,6 +33,7 @@ class Host : public Transport {
   void admit(ConnectionId connection, const KeyLimits&) final {
     network_.admit_connection(connection);
   }
+  void discard_input(ConnectionId connection) final { network_.discard_input(connection); }
   void close(ConnectionId connection) final { network_.close_connection(connection); }
 
   Scheduler& scheduler;

@@ -95,6 +95,7 @@ void Network::deliver_segment(ConnectionId receiver, const Segment& segment) {
     const PublicKey& client_key = get_socket(get_peer(receiver)).host->key.public_key;
     host.wake_node().handle_accept(receiver, client_key, host.read_clock());
   } else if (socket.is_open) {
+    if (socket.is_discarding_input) return;
     require_that(socket.is_admitted || segment.message.size() <= kMaxUnadmittedMessageSize,
                  "{} has not admitted a client that sends large messages", host.name);
     host.wake_node().handle_message(receiver, segment.message, host.read_clock());

@@ -27,6 +27,7 @@ class Network {
   ConnectionId open_connection(Host& client, const ServerAddress& server);
   void send_message(ConnectionId connection, Bytes message);
   void admit_connection(ConnectionId connection) { get_socket(connection).is_admitted = true; }
+  void discard_input(ConnectionId connection) { get_socket(connection).is_discarding_input = true; }
   void close_connection(ConnectionId connection);
   /// After a silent failure, such as a power loss, a peer notices only when it next sends.
   void close_connections(const Host& host, bool is_silent);
@@ -55,6 +56,7 @@ class Network {
     Host* host = nullptr;
     bool is_open = false;
     bool is_admitted = false;
+    bool is_discarding_input = false;
     std::list<Segment> incoming_segments;
   };
 
