@@ -127,7 +127,8 @@ struct UnfinishedRequest {
 struct TransferRestrictions {
   /// They have several owners, or a further sender that an alliance in between would cut off.
   RangeSet blocked;
-  /// They have a further sender, so the parent must share them with the child.
+  /// They have a further sender, so the parent must share them with the child. Those that are also
+  /// in `blocked` have only one holder, so the receiver may use them while the transfer waits.
   RangeSet shared;
 
   bool operator==(const TransferRestrictions&) const = default;

@@ -190,8 +190,12 @@ struct Participant {
   /// Addresses that it holds (see claims.h) but does not own, because of an exclusion at any level.
   /// After an exclusion that has ended within its quarantine, they are also in `pending`.
   RangeSet withheld;
-  /// The prefixes for which `shared` was given.
+  /// The prefixes of shares that the alliances of their holders have yet to check for nested
+  /// members, and what those shares have added to `shared`.
   PrefixList shared_prefixes;
+  RangeSet unchecked_shares;
+  /// The addresses of other holders inside the prefixes that were shared with it.
+  RangeSet nested_shares;
   /// `kMember` only: the revisions that a `StartDeparture` for it has made.
   std::vector<Revision> departure_requests;
   /// `kMember` only: the revision from which its routers pass all traffic natively, or 0.
@@ -248,18 +252,20 @@ struct Delegation {
   /// and out of it.
   RangeSet incoming;
   RangeSet outgoing;
-  /// The prefixes that the administrators above have named for `outgoing` and `edge_sendable`.
+  /// The prefixes that the administrators above have named for `outgoing` and for unchecked shares.
   PrefixList outgoing_prefixes;
   PrefixList edge_shared_prefixes;
+  /// The part of `shared` that a share of a covering prefix does not include.
+  RangeSet nested_shares;
 
   bool operator==(const Delegation&) const = default;
 };
 
-constexpr std::array kDelegatedSets{&Delegation::ranges,        &Delegation::assignable,
-                                    &Delegation::sendable,      &Delegation::receivable,
-                                    &Delegation::edge_sendable, &Delegation::unsettled,
-                                    &Delegation::withheld,      &Delegation::shared,
-                                    &Delegation::incoming,      &Delegation::outgoing};
+constexpr std::array kDelegatedSets{
+    &Delegation::ranges,     &Delegation::assignable,    &Delegation::sendable,
+    &Delegation::receivable, &Delegation::edge_sendable, &Delegation::unsettled,
+    &Delegation::withheld,   &Delegation::shared,        &Delegation::incoming,
+    &Delegation::outgoing,   &Delegation::nested_shares};
 constexpr std::array kDelegatedPrefixLists{&Delegation::outgoing_prefixes,
                                            &Delegation::edge_shared_prefixes};
 
@@ -398,7 +404,8 @@ void visit_address_lists(auto& state, const auto& visit) {
                participant.shared, participant.incoming_prefixes, participant.accepted,
                participant.outgoing, participant.reported_unenforceable,
                participant.reported_restrictions.blocked, participant.reported_restrictions.shared,
-               participant.withheld, participant.shared_prefixes, participant.self_relaxed);
+               participant.withheld, participant.shared_prefixes, participant.unchecked_shares,
+               participant.nested_shares, participant.self_relaxed);
   }
   visit_each(state.stages.unenforced, state.stages.untagged, state.target_stages.unenforced,
              state.target_stages.untagged);

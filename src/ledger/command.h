@@ -103,6 +103,7 @@ struct ApplyGrant {
   RangeSetDelta outgoing;
   PrefixListDelta outgoing_prefixes;
   PrefixListDelta edge_shared_prefixes;
+  RangeSetDelta nested_shares;
 };
 
 /// Stands for a large request that the leader has found invalid, so that no follower receives it.

@@ -52,6 +52,13 @@ void validate_departure_start(const Participant& member) {
 
 void start_departure(AllianceState& next, Participant& member) {
   validate_departure_start(member);
+  for (const Participant& receiver : next.participants) {
+    const RangeSet moving =
+        member.owned & predict_claim(next, select_committed_transfers(next, receiver));
+    if (moving.empty()) continue;
+    throw InputError("{} cannot leave until {} has moved to {}; `prefix remove {}` cancels that",
+                     member.name, describe_ranges(moving), receiver.name, receiver.name);
+  }
   member.departure_requests.push_back(next.version.revision);
   withdraw_prefixes(member, PrefixList(member.incoming_prefixes));
   const RangeSet held = get_held_ranges(member);
@@ -88,6 +95,15 @@ void track_self_relaxation(const AllianceState& previous, AllianceState& next,
       if (member != nullptr && !removal->has_left && !member->has_left())
         perform_action(next, AddressAction::kEnforce,
                        member->self_relaxed & get_held_ranges(*member));
+    }
+    if (const auto* update = std::get_if<UpdatePrefixes>(&change);
+        update != nullptr && update->action == PrefixAction::kRemove) {
+      const Participant* member = previous.find_participant(update->participant);
+      if (member == nullptr || !member->departure_requests.empty()) continue;
+      const RangeSet relaxed =
+          member->self_relaxed & get_held_ranges(*member) & RangeSet(update->prefixes);
+      perform_action(next, AddressAction::kEnforce,
+                     relaxed - find_claim(next, member->id, relaxed));
     }
     const auto* stage = std::get_if<SetStage>(&change);
     if (stage == nullptr) continue;

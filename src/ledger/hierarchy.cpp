@@ -13,11 +13,11 @@ namespace zanmere {
 namespace {
 
 /// Corresponds to `kDelegatedSets`.
-constexpr std::array kDelegatedDeltas{&ApplyGrant::ranges,        &ApplyGrant::assignable,
-                                      &ApplyGrant::sendable,      &ApplyGrant::receivable,
-                                      &ApplyGrant::edge_sendable, &ApplyGrant::unsettled,
-                                      &ApplyGrant::withheld,      &ApplyGrant::shared,
-                                      &ApplyGrant::incoming,      &ApplyGrant::outgoing};
+constexpr std::array kDelegatedDeltas{
+    &ApplyGrant::ranges,     &ApplyGrant::assignable,    &ApplyGrant::sendable,
+    &ApplyGrant::receivable, &ApplyGrant::edge_sendable, &ApplyGrant::unsettled,
+    &ApplyGrant::withheld,   &ApplyGrant::shared,        &ApplyGrant::incoming,
+    &ApplyGrant::outgoing,   &ApplyGrant::nested_shares};
 /// Corresponds to `kDelegatedPrefixLists`.
 constexpr std::array kPrefixListDeltas{&ApplyGrant::outgoing_prefixes,
                                        &ApplyGrant::edge_shared_prefixes};

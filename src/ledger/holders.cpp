@@ -37,10 +37,8 @@ void end_unfounded_shares(AllianceState& next) {
 }
 
 void limit_edge_shares(const Delegation& before, const Delegation& after, AllianceState& next) {
-  const PrefixList& listed = after.edge_shared_prefixes;
   const PrefixList prefixes =
-      listed.subtract_elements(before.edge_shared_prefixes)
-          .add_elements((after.edge_sendable - before.edge_sendable).select_overlapping(listed));
+      after.edge_shared_prefixes.subtract_elements(before.edge_shared_prefixes);
   if (prefixes.empty()) return;
   request_from_parent(next, AddressAction::kLimitShares,
                       resolve_nesting(next, prefixes, RangeSet(prefixes)).nested);
@@ -152,6 +150,20 @@ void end_obsolete_rights(const AllianceState& previous, AllianceState& next,
     cancel_abandoned_transfers(previous, next);
   }
   end_unfounded_shares(next);
+}
+
+void conclude_share_checks(AllianceState& next) {
+  for (Participant& sender : next.participants) {
+    if (sender.shared.empty()) sender.nested_shares = {};
+    if (sender.shared_prefixes.empty()) continue;
+    RangeSet unsettled;
+    for (const Transition& transition : next.transitions) {
+      if (transition.participant && transition.end == TransitionEnd::kSettlement)
+        unsettled = unsettled | transition.ranges;
+    }
+    sender.shared_prefixes = unsettled.select_overlapping(sender.shared_prefixes);
+    sender.unchecked_shares = sender.unchecked_shares & RangeSet(sender.shared_prefixes);
+  }
 }
 
 void respond_to_grant(const AllianceState& previous, AllianceState& next) {

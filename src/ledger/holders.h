@@ -29,6 +29,9 @@ namespace zanmere {
 void end_obsolete_rights(const AllianceState& previous, AllianceState& next,
                          const std::vector<Claim>& claims, const RangeSet& moved);
 
+/// Forgets the prefixes of the shares that are settled below their holders, and so are checked.
+void conclude_share_checks(AllianceState& next);
+
 /// Requests what the parent cannot know about the grant that has made `next`: that a new right to
 /// send includes another holder's addresses, and the stage of addresses that it has released.
 void respond_to_grant(const AllianceState& previous, AllianceState& next);

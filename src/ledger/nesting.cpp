@@ -60,4 +60,11 @@ Nesting resolve_nesting(const AllianceState& state, const PrefixList& prefixes, 
           RangeSet(aggregates) & merge_field(claims, &Claim::ranges)};
 }
 
+RangeSet select_unnamed_ranges(const RangeSet& nested, const PrefixList& prefixes,
+                               const RangeSet& ranges) {
+  const PrefixList concerned = nested.select_overlapping(prefixes);
+  const PrefixList covering = (ranges - nested).select_overlapping(concerned);
+  return (nested & RangeSet(covering)) - RangeSet(concerned.subtract_elements(covering));
+}
+
 }  // namespace zanmere

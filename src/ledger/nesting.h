@@ -20,4 +20,9 @@ struct Nesting {
 [[nodiscard]] Nesting resolve_nesting(const AllianceState& state, const PrefixList& prefixes,
                                       RangeSet scope);
 
+/// Returns the part of `nested` that `prefixes` only cover. A prefix names the nested addresses if
+/// it has no other address of `ranges`.
+[[nodiscard]] RangeSet select_unnamed_ranges(const RangeSet& nested, const PrefixList& prefixes,
+                                             const RangeSet& ranges);
+
 }  // namespace zanmere

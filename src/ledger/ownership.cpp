@@ -124,8 +124,9 @@ RangeSet find_changed_addresses(const AllianceState& previous, const AllianceSta
                             &Participant::incoming_prefixes, &Participant::shared_prefixes}) {
       compare_prefixes(before.*list, after.*list);
     }
-    for (const auto set : {&Participant::reported_exclusions, &Participant::shared,
-                           &Participant::accepted, &Participant::outgoing})
+    for (const auto set :
+         {&Participant::reported_exclusions, &Participant::shared, &Participant::accepted,
+          &Participant::outgoing, &Participant::nested_shares})
       compare_sets(before.*set, after.*set);
     if (has_corrected_rules(next))
       compare_sets(before.reported_restrictions.blocked, after.reported_restrictions.blocked);
@@ -191,6 +192,7 @@ void delegate_holdings(const AllianceState& state, const Participant& child,
   };
   delegation.withheld = child.withheld;
   delegation.shared = child.shared;
+  delegation.nested_shares = child.shared & child.nested_shares;
   const RangeSet predicted = predict_claim(state, child.incoming_prefixes);
   RangeSet incoming = collect_transferable_ranges(state, predicted);
   // The receiver must exclude every unprotected address of an offered prefix.
@@ -209,6 +211,7 @@ void delegate_holdings(const AllianceState& state, const Participant& child,
   if (const auto& own = state.delegation) {
     add_outgoing(has_corrected_parent(state) ? own->outgoing : own->receivable & own->ranges,
                  own->outgoing_prefixes);
+    delegation.nested_shares = delegation.nested_shares | (child.shared & own->nested_shares);
     add_edge_shares(RangeSet(own->edge_shared_prefixes), own->edge_shared_prefixes);
   }
 }
@@ -227,6 +230,7 @@ AllianceState restrict_state(AllianceState state, const RangeSet& scope) {
 }
 
 void update_ownership(const AllianceState& previous, AllianceState& next) {
+  conclude_share_checks(next);
   respond_to_grant(previous, next);
   const RangeSet moved = advance_transfers(previous, next);
   update_ownership_within(previous, next, find_changed_addresses(previous, next), moved);
@@ -262,9 +266,6 @@ void update_ownership_within(const AllianceState& previous, AllianceState& next,
     const PrefixList cancelled = scope.select_overlapping(participant.incoming_prefixes)
                                      .subtract_elements(derived->incoming_prefixes);
     if (!cancelled.empty()) cancel_incoming_prefixes(participant, cancelled);
-    const PrefixList& shared = derived->shared_prefixes;
-    participant.shared_prefixes = participant.shared_prefixes.subtract_elements(
-        shared.subtract_elements(participant.shared.select_overlapping(shared)));
     participant.grant_revision = derived->grant_revision;
     ++derived;
     // An endpoint can change outside `scope`.

@@ -60,18 +60,28 @@ void remove_prefixes(const AllianceState& previous, AllianceState& next, Partici
                                find_claim(next, member.id, in_transition));
 }
 
-void share_prefixes(const AllianceState& next, Participant& sender, const PrefixList& prefixes) {
+/// Only the alliance of a holder knows the members that are nested in its prefix.
+void request_share_check(AllianceState& next, Participant& sender, const PrefixList& prefixes,
+                         const RangeSet& sharable) {
+  sender.shared_prefixes = sender.shared_prefixes.add_elements(prefixes);
+  sender.unchecked_shares = sender.unchecked_shares | (sharable - sender.shared);
+  sender.nested_shares =
+      (sender.nested_shares - select_unnamed_ranges(sender.nested_shares, prefixes, sharable)) |
+      (RangeSet(prefixes) - sharable);
+  for (const Participant& child : next.participants) {
+    if (child.kind == ParticipantKind::kAlliance)
+      start_transition(next,
+                       {.ranges = sharable & get_held_ranges(child), .participant = child.id});
+  }
+}
+
+void share_prefixes(AllianceState& next, Participant& sender, const PrefixList& prefixes) {
   const RangeSet ranges(prefixes);
   RangeSet sharable = find_owned_ranges(next, ranges);
   if (next.delegation) sharable = sharable | (next.delegation->sendable & ranges);
   if (has_corrected_rules(next)) {
     sharable = find_sharable_ranges(next, prefixes);
-    // A right from before the activation has no prefix, and must not count as part of this one.
-    const RangeSet unlisted = (sender.shared & ranges) - RangeSet(sender.shared_prefixes);
-    // Nor may an earlier prefix count as naming an address that only this share adds.
-    sender.shared_prefixes = subtract_ranges(sender.shared_prefixes, sharable - sender.shared)
-                                 .add_elements(prefixes)
-                                 .add_elements(PrefixList(unlisted.to_prefixes()));
+    request_share_check(next, sender, prefixes, sharable);
   }
   for (const Prefix& prefix : prefixes) {
     if (sharable.overlaps(RangeSet(prefix))) continue;
@@ -170,8 +180,16 @@ RangeSet find_sharable_ranges(const AllianceState& state, const PrefixList& pref
   const RangeSet external = find_external_rights(state, ranges);
   // A prefix with another alliance's addresses is no aggregate of the participants nested in it.
   const PrefixList local = prefixes.subtract_elements(external.select_overlapping(prefixes));
-  return external | resolve_nesting(state, prefixes, ranges).named |
-         resolve_nesting(state, local, ranges).aggregated;
+  const RangeSet named = resolve_nesting(state, prefixes, ranges).named;
+  RangeSet sharable = named | resolve_nesting(state, local, ranges).aggregated;
+  if (!state.delegation || external.empty()) return sharable;
+  RangeSet unnamed = select_unnamed_ranges(state.delegation->nested_shares, prefixes, external);
+  for (const Participant& member : state.participants) {
+    if (member.kind == ParticipantKind::kMember && !named.empty())
+      unnamed =
+          unnamed | select_unnamed_ranges(external, prefixes, named & get_held_ranges(member));
+  }
+  return sharable | (external - unnamed);
 }
 
 void add_prefixes(const AllianceState& previous, const AllianceState& next,

@@ -68,6 +68,30 @@ RangeSet move_accepted_prefixes(const AllianceState& previous, AllianceState& ne
   return predict_claim(next, moved);
 }
 
+/// A transfer whose last step is saved completes although its holder is gone. No router can use the
+/// addresses any more, so they get a quarantine like any other addition.
+void assign_abandoned_prefixes(const AllianceState& previous, AllianceState& next,
+                               Participant& receiver) {
+  PrefixList prefixes = select_committed_transfers(next, receiver);
+  if (prefixes.empty()) return;
+  RangeSet lost;
+  for (const Participant& before : previous.participants) {
+    const Participant* after = next.find_participant(before.id);
+    if (after != nullptr && after->prefixes == before.prefixes) continue;
+    const RangeSet owned =
+        before.owned & predict_claim(previous, prefixes) & predict_claim(next, prefixes);
+    lost = lost | (owned - find_claim(next, before.id, owned));
+  }
+  prefixes = lost.select_overlapping(prefixes).subtract_elements(
+      previous.orphaned.select_overlapping(prefixes));
+  if (prefixes.empty()) return;
+  for (const Participant& other : next.participants)
+    prefixes = prefixes.subtract_elements(other.prefixes);
+  replace_exclusions(previous, receiver, predict_claim(next, prefixes));
+  receiver.prefixes = receiver.prefixes.add_elements(prefixes);
+  cancel_incoming_prefixes(receiver, prefixes);
+}
+
 void withdraw_departed_prefixes(AllianceState& next, const Delegation& delegation,
                                 const RangeSet& departed) {
   PrefixList candidates;
@@ -83,6 +107,21 @@ void withdraw_departed_prefixes(AllianceState& next, const Delegation& delegatio
   }
   const PrefixList withdrawn = candidates.subtract_elements(kept.finish_list());
   for (Participant& participant : next.participants) withdraw_prefixes(participant, withdrawn);
+}
+
+/// A trial that has waited for a router of the previous owner starts, because the new owner has
+/// accepted the transfer with a running one.
+void start_moved_trials(const AllianceState& previous, AllianceState& next, const RangeSet& moved) {
+  RangeSet waiting;
+  for (const Participant& before : previous.participants)
+    waiting =
+        waiting | (moved & collect_awaited_ranges(previous, before, AddressAction::kStartTrial));
+  const auto claims = resolve_claims(next, next, waiting);
+  for (auto claim = claims.begin(); const Participant& owner : next.participants) {
+    const RangeSet& ranges = claim++->ranges;
+    if (owner.kind == ParticipantKind::kMember)
+      perform_action(next, AddressAction::kStartTrial, ranges);
+  }
 }
 
 /// The predecessor of `end_obsolete_rights`: a right to send ends with the ownership or the
@@ -198,7 +237,10 @@ RangeSet advance_transfers(const AllianceState& previous, AllianceState& next) {
   }
   RangeSet moved;
   for (Participant& participant : next.participants) {
-    if (has_corrected_rules(next)) copy_external_exclusions(next, participant);
+    if (has_corrected_rules(next)) {
+      assign_abandoned_prefixes(previous, next, participant);
+      copy_external_exclusions(next, participant);
+    }
     if (!participant.accepted.empty())
       moved = moved | move_accepted_prefixes(previous, next, participant);
   }
@@ -209,6 +251,7 @@ RangeSet advance_transfers(const AllianceState& previous, AllianceState& next) {
   // The transfer would otherwise stay unsettled until a router of the previous owner starts.
   if (next.active_version >= kRollingUpgradeVersion && !(moved.empty() && departed.empty()))
     cancel_trial_start(next, moved | departed);
+  if (has_corrected_rules(next) && !moved.empty()) start_moved_trials(previous, next, moved);
   return moved;
 }
 

@@ -2,6 +2,7 @@
 
 #include "ledger/nesting.h"
 #include "ledger/senders.h"
+#include "ledger/transitions.h"
 
 namespace zanmere {
 namespace {
@@ -25,12 +26,11 @@ RangeSet infer_obstacles(const AllianceState& state, const RangeSet& offered) {
   return obstacles;
 }
 
-/// Returns the outgoing addresses that are not those of the holder of an outgoing prefix, and the
-/// prefixes of which a member would keep a part because of a longer prefix above this alliance.
-RangeSet find_obstacles(const AllianceState& state, const Delegation& delegation) {
+/// Returns the outgoing prefixes of which a member would keep a part, because of a longer prefix
+/// above this alliance.
+RangeSet find_partial_transfers(const AllianceState& state, const Delegation& delegation) {
   const PrefixList& prefixes = delegation.outgoing_prefixes;
-  const Nesting nesting = resolve_nesting(state, prefixes, delegation.outgoing);
-  RangeSet obstacles = nesting.nested | nesting.aggregated;
+  RangeSet obstacles;
   const RangeSet remaining = predict_claim(state, prefixes) - delegation.outgoing;
   for (const Participant& member : state.participants) {
     if (member.kind == ParticipantKind::kMember && !remaining.empty())
@@ -60,15 +60,20 @@ TransferRestrictions collect_transfer_restrictions(const AllianceState& state) {
   const RangeSet offered =
       has_corrected_parent(state) ? delegation.outgoing : delegation.receivable & delegation.ranges;
   if (offered.empty()) return {};
-  TransferRestrictions restrictions{
-      .blocked = (find_blocked_transfers(state) & offered) | find_obstacles(state, delegation) |
-                 infer_obstacles(state, offered - RangeSet(delegation.outgoing_prefixes))};
+  const Nesting nesting = resolve_nesting(state, delegation.outgoing_prefixes, delegation.outgoing);
+  const RangeSet foreign = nesting.nested | nesting.aggregated |
+                           (collect_reported_obstacles(state) & offered) |
+                           infer_obstacles(state, offered - RangeSet(delegation.outgoing_prefixes));
+  TransferRestrictions restrictions{.blocked = foreign | (find_blocked_transfers(state) & offered) |
+                                               find_partial_transfers(state, delegation)};
   for (const Participant& sender : state.participants) {
     RangeSet shared = sender.shared & offered;
     if (shared.empty()) continue;
     if (sender.kind == ParticipantKind::kMember) shared = shared - get_held_ranges(sender);
     restrictions.shared = restrictions.shared | shared;
   }
+  if (has_corrected_parent(state))
+    restrictions.shared = (restrictions.shared | restrictions.blocked) - foreign;
   return restrictions;
 }
 

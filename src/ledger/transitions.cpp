@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/search.h"
 #include "ledger/claims.h"
+#include "ledger/nesting.h"
 #include "ledger/stages.h"
 
 namespace zanmere {
@@ -35,13 +36,13 @@ void end_shares(AllianceState& next, const RangeSet& ranges) {
   request_from_parent(next, AddressAction::kEndShares, shared);
 }
 
-/// A share whose prefix has no other shared address than `ranges` names those, and so stays.
 void limit_shares(AllianceState& next, const RangeSet& ranges) {
   for (Participant& sender : next.participants) {
-    const PrefixList prefixes = ranges.select_overlapping(sender.shared_prefixes);
-    const PrefixList covering = (sender.shared - ranges).select_overlapping(prefixes);
-    sender.shared = sender.shared - ((ranges & RangeSet(covering)) -
-                                     RangeSet(prefixes.subtract_elements(covering)));
+    if (sender.shared_prefixes.empty()) continue;
+    const RangeSet unnamed =
+        select_unnamed_ranges(ranges, sender.shared_prefixes, sender.shared - sender.nested_shares);
+    sender.shared = sender.shared - (unnamed & sender.unchecked_shares);
+    sender.nested_shares = sender.nested_shares | unnamed;
   }
   if (next.delegation && !ranges.select_overlapping(next.delegation->edge_shared_prefixes).empty())
     request_from_parent(next, AddressAction::kLimitShares, ranges);
@@ -82,13 +83,31 @@ void conclude_transition(AllianceState& next, const Transition& transition) {
     accept_transfer(next, transition.ranges & RangeSet(receiver->incoming_prefixes), receiver->id);
 }
 
+RangeSet collect_awaited_ranges(const AllianceState& state, const Participant& participant,
+                                AddressAction action) {
+  RangeSet ranges;
+  for (const Transition& transition : state.transitions) {
+    if (transition.participant == participant.id && transition.action == action)
+      ranges = ranges | transition.ranges;
+  }
+  return ranges;
+}
+
 RangeSet collect_reported_obstacles(const AllianceState& state) {
   RangeSet ranges;
   for (const Participant& child : state.participants) {
-    const RangeSet& blocked = child.reported_restrictions.blocked;
-    if (!blocked.empty()) ranges = ranges | (blocked & get_held_ranges(child));
+    const auto& [blocked, shared] = child.reported_restrictions;
+    if (!blocked.empty()) ranges = ranges | ((blocked - shared) & get_held_ranges(child));
   }
   return ranges;
+}
+
+PrefixList select_committed_transfers(const AllianceState& state, const Participant& receiver) {
+  const PrefixList& incoming = receiver.incoming_prefixes;
+  if (incoming.empty() || receiver.kind != ParticipantKind::kMember) return {};
+  const RangeSet prepared = RangeSet(incoming) - receiver.accepted -
+                            collect_awaited_ranges(state, receiver, AddressAction::kAcceptTransfer);
+  return incoming.subtract_elements(prepared.select_overlapping(incoming));
 }
 
 void cancel_transfers(const AllianceState& previous, AllianceState& next, const RangeSet& ranges) {
@@ -187,10 +206,7 @@ RangeSet find_unenforceable_ranges(const AllianceState& state, const Participant
   RangeSet ranges = std::ranges::any_of(participant.routers, &Router::passes_until_enrolled)
                         ? state.stages.unenforced
                         : state.stages.unenforced & participant.reported_unenforceable;
-  for (const Transition& transition : state.transitions) {
-    if (transition.participant == participant.id && transition.action == AddressAction::kStartTrial)
-      ranges = ranges | transition.ranges;
-  }
+  ranges = ranges | collect_awaited_ranges(state, participant, AddressAction::kStartTrial);
   return (ranges & participant.owned) | (ranges & participant.pending);
 }
 

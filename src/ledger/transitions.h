@@ -20,6 +20,14 @@ void conclude_transition(AllianceState& next, const Transition& transition);
 /// Returns the addresses in a transfer that, as a child reports, are not its holder's to give away.
 [[nodiscard]] RangeSet collect_reported_obstacles(const AllianceState& state);
 
+/// Returns the addresses for which a transition of `participant` will perform `action`.
+[[nodiscard]] RangeSet collect_awaited_ranges(const AllianceState& state,
+                                              const Participant& participant, AddressAction action);
+
+/// Returns the incoming prefixes of the member `receiver` for which the last step is saved.
+[[nodiscard]] PrefixList select_committed_transfers(const AllianceState& state,
+                                                    const Participant& receiver);
+
 /// Performs `kCancelTransfer` for `ranges`, whose holder differs between the states.
 void cancel_transfers(const AllianceState& previous, AllianceState& next, const RangeSet& ranges);
 

@@ -227,6 +227,43 @@ TEST_F(HolderTest, ExcludedAddressesOfARemovedMemberOfTheRootStayWithdrawn) {
   EXPECT_EQ(describe_part(), "owner=a senders=a enforced");
 }
 
+TEST_F(HolderTest, ReceiverKeepsItsRightWhileTheTransferWaits) {
+  for (const char* receiver : {"east", "c"}) update_prefix(receiver, kPrepareTransfer, kBlock);
+  update_prefix("north", kAdd, "10.1.200.0/24");
+  EXPECT_EQ(describe_part(), "owner=a senders=a,c enforced");
+  complete_change("north", RemoveParticipant{"a"});
+  EXPECT_EQ(describe_part(), "owner= senders= enforced");
+}
+
+TEST_F(HolderTest, ShareCoversNoNestedMemberThatHasAShareOfItsOwn) {
+  update_prefix("b", kAdd, kPart);
+  for (const char* sender : {"east", "c"}) update_prefix(sender, kShare, kPart);
+  for (const char* sender : {"east", "d"}) update_prefix(sender, kShare, kBlock);
+  EXPECT_EQ(describe_part(), "owner=b senders=b,c enforced");
+}
+
+TEST_F(HolderTest, InclusionEndsNoShareOfATransferredPart) {
+  for (const char* sender : {"east", "c"}) update_prefix(sender, kShare, kBlock);
+  update_prefix("b", kTransfer, kPart);
+  for (const PrefixAction action : {kExclude, kInclude}) update_prefix("a", action, "10.1.9.0/24");
+  EXPECT_EQ(describe_part(), "owner=b senders=b,c enforced");
+}
+
+TEST_F(HolderTest, SavedTransferCompletesAfterTheRemovalOfItsHolder) {
+  TestAlliance& north = federation.alliances.at("north");
+  north.submit_change(UpdatePrefixes{"b", kTransfer, {parse_prefix(kBlock)}});
+  EXPECT_TRUE(north.submit_change(StartDeparture{.name = "a"}).refusal);
+  complete_change("north", RemoveParticipant{"a"});
+  EXPECT_EQ(describe_part(), "owner=b senders=b enforced");
+}
+
+TEST_F(HolderTest, WithdrawalUndoesTheMembersOwnRelaxation) {
+  complete_change("north", AddAdministrator{{"own", get_key("own"), "a"}});
+  federation.alliances.at("north").submit_change(SetStage{"a", {}, Stage::kAnnounced}, "own");
+  update_prefix("a", kRemove, kBlock);
+  EXPECT_EQ(describe_part(), "owner= senders= enforced");
+}
+
 TEST_F(HolderTest, SiblingsCannotUseUpTheLimitOnExclusions) {
   Ledger& root = federation.get_ledger("root");
   const RangeSet exclusions(list_isolated_addresses("11.0.0.0/8", kMaxReportedExclusionCount));
