@@ -140,6 +140,7 @@ table {ip} zanmere {{
     iifname . oifname {bridge_pairs} accept
     counter name passed
     udp sport {probe_port} @th,64,32 {probe_payload} drop
+    tcp sport {probe_port} tcp sequence {probe_payload} drop
   }}
   # Spares TCP between members a Packet Too Big, which a subscriber's firewall may drop. A delivered
   # SYN came with a tag unless it has just arrived natively. A wrong guess loses no packet.

@@ -1,5 +1,7 @@
 #include "gateway/firewall_probe.h"
 
+#include <netinet/tcp.h>
+
 #include <boost/endian/conversion.hpp>
 
 #include "gateway/constants.h"
@@ -12,21 +14,29 @@ namespace zanmere::gateway {
 namespace {
 
 constexpr std::uint64_t kMinDropCount = 10;
-/// DNS and QUIC, of which even a restrictive firewall passes one in some direction.
+/// DNS and HTTPS, of which even a restrictive firewall passes one in some direction.
 constexpr std::array<std::uint16_t, 2> kDestinationPorts{53, 443};
 constexpr std::size_t kVirtioHeaderSize = 10;
 
 void write_probes(const FileDescriptor& queue, const Address& source, const Address& destination) {
   using boost::endian::store_big_u16, boost::endian::store_big_u32;
+  const auto write_probe = [&](std::uint8_t protocol, ByteView message) {
+    Bytes frame = make_probe_packet(source, destination, protocol, message);
+    frame.insert(frame.begin(), kVirtioHeaderSize, 0);
+    check_system_call(write(queue.get(), frame.data(), frame.size()), "cannot probe the firewall");
+  };
   for (const std::uint16_t port : kDestinationPorts) {
     std::array<std::uint8_t, kUdpHeaderSize + sizeof kProbePayload> datagram{};
     store_big_u16(datagram.data(), kProbePort);
     store_big_u16(&datagram[2], port);
     store_big_u16(&datagram[4], datagram.size());
     store_big_u32(&datagram[kUdpHeaderSize], kProbePayload);
-    Bytes frame = make_probe_packet(source, destination, IPPROTO_UDP, datagram);
-    frame.insert(frame.begin(), kVirtioHeaderSize, 0);
-    check_system_call(write(queue.get(), frame.data(), frame.size()), "cannot probe the firewall");
+    write_probe(IPPROTO_UDP, datagram);
+    std::array<std::uint8_t, sizeof(tcphdr)> segment{};
+    std::copy_n(datagram.begin(), 4, segment.begin());
+    store_big_u32(&segment[4], kProbePayload);
+    store_big_u16(&segment[12], segment.size() / 4 << 12 | TH_SYN);
+    write_probe(IPPROTO_TCP, segment);
   }
 }
 

@@ -4,7 +4,8 @@
 
 namespace zanmere::gateway {
 
-/// The UDP source port and the payload of a probe. The gateway's last chain counts and drops it.
+/// The source port of a probe, and its UDP payload or TCP sequence number. The gateway's last chain
+/// counts and drops it.
 constexpr std::uint16_t kProbePort = 7301;
 constexpr std::uint32_t kProbePayload = 0x7a6d'7062;
 

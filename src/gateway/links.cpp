@@ -43,7 +43,7 @@ struct AddressEntry {
   NetlinkMessage message;
 };
 
-/// Selects addresses by value, because the scope of an IPv4 address does not limit who reaches it.
+/// The scope alone omits no address, because in IPv4 it does not limit who reaches it.
 std::vector<AddressEntry> list_global_addresses(NetlinkSocket& socket) {
   static const RangeSet local_ranges(
       std::vector{parse_prefix("127.0.0.0/8"), parse_prefix("169.254.0.0/16"),
@@ -56,7 +56,7 @@ std::vector<AddressEntry> list_global_addresses(NetlinkSocket& socket) {
     const Address address =
         attributes.get_address(attributes.contains(IFA_LOCAL) ? IFA_LOCAL : IFA_ADDRESS,
                                from_socket_family(header.ifa_family));
-    if (!local_ranges.contains(address))
+    if (header.ifa_scope < RT_SCOPE_LINK || !local_ranges.contains(address))
       entries.push_back({static_cast<int>(header.ifa_index), address, entry});
   }
   return entries;

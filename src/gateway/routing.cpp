@@ -85,9 +85,18 @@ std::string describe_input_link_rule(const std::vector<NetlinkMessage>& entries,
   std::vector<Rule> rules;
   std::ranges::transform(entries, std::back_inserter(rules), parse_rule);
   const std::uint32_t priority = choose_priority(entries);
+  // A packet reaches the main table anyway, unless a rule for another table intervenes.
+  const auto is_main = [](const Rule& rule) { return rule.table == RT_TABLE_MAIN; };
+  std::erase_if(rules, [](const Rule& rule) {
+    return rule.is_own() || (rule.priority > kMainRulePriority && rule.input_link.empty());
+  });
+  if (!rules.empty() && rules.back().priority == kMainRulePriority) {
+    while (!rules.empty() && is_main(rules.back()) && !is_device_name(rules.back().input_link))
+      rules.pop_back();
+  }
   for (const Rule& rule : rules) {
     const bool is_upstream = settings.upstream_links.contains(rule.input_link);
-    if (rule.is_own() || rule.table == RT_TABLE_LOCAL || rule.priority < priority ||
+    if (rule.table == RT_TABLE_LOCAL || rule.priority < priority ||
         (!is_upstream && !settings.inside_links.contains(rule.input_link)))
       continue;
     const char* device = is_upstream ? kInsideDevice : kUpstreamDevice;

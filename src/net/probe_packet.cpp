@@ -25,8 +25,8 @@ Bytes make_probe_packet(const Address& source, const Address& destination, std::
     sum += sum_words(ByteView(packet).subspan(is_ipv4 ? 12 : 8)) + protocol + message.size();
   packet.insert(packet.end(), message.begin(), message.end());
   const std::uint16_t checksum = ~fold_sum(sum);
-  store_big_u16(&packet[header_size + (protocol == IPPROTO_UDP ? 6 : 2)],
-                checksum == 0 ? UINT16_MAX : checksum);
+  const std::size_t offset = protocol == IPPROTO_TCP ? 16 : protocol == IPPROTO_UDP ? 6 : 2;
+  store_big_u16(&packet[header_size + offset], checksum == 0 ? UINT16_MAX : checksum);
   return packet;
 }
 

@@ -5,8 +5,9 @@
 
 namespace zanmere {
 
-/// Returns an IP packet that only one router forwards. `message` is a UDP datagram or an ICMP or
-/// ICMPv6 message, as `protocol` says, with the checksum 0. The result has valid checksums.
+/// Returns an IP packet that only one router forwards. `message` is a TCP segment, a UDP datagram
+/// or an ICMP or ICMPv6 message, as `protocol` says, with the checksum 0. The result has valid
+/// checksums.
 [[nodiscard]] Bytes make_probe_packet(const Address& source, const Address& destination,
                                       std::uint8_t protocol, ByteView message);
 

@@ -169,8 +169,13 @@ void DataPlane::poll_links() {
 }
 
 void DataPlane::set_route_survey(const RouteSurvey& survey) {
+  const bool has_ready_sibling =
+      std::ranges::any_of(get_snapshot().table->get_peers(), [](const Peer& peer) {
+        return peer.is_sibling() && peer.state->reachability == Reachability::kReady;
+      });
   const InsideRoutes routes =
-      has_siblings() ? route_tracker_.evaluate_survey(survey) : InsideRoutes();
+      has_siblings() ? route_tracker_.evaluate_survey(survey, has_ready_sibling, read_clocks().boot)
+                     : InsideRoutes();
   if (routes == get_snapshot().inside_routes) return;
   ForwardingSnapshot snapshot = get_snapshot();
   for (const auto& [index, name] : {std::pair(0, "IPv4"), {1, "IPv6"}}) {

@@ -6,6 +6,8 @@ namespace {
 constexpr std::size_t kSampleCountPerFamily = 8;
 /// The subnet of an inside link keeps its route, and may contain a sample.
 constexpr std::uint32_t kMaxConnectedCount = 1;
+/// Lets a sibling that has lost the same routes earlier see that this router is unready too.
+constexpr std::chrono::seconds kMinUnreadyDuration{2};
 
 }  // namespace
 
@@ -31,7 +33,8 @@ void InsideRouteTracker::set_own_addresses(const RangeSet& addresses) {
   samples_ = std::move(samples);
 }
 
-InsideRoutes InsideRouteTracker::evaluate_survey(const RouteSurvey& survey) {
+InsideRoutes InsideRouteTracker::evaluate_survey(const RouteSurvey& survey, bool has_ready_sibling,
+                                                 BootTime now) {
   InsideRoutes routes;
   bool has_routes = false;
   for (std::size_t index = 0; index < survey.size(); ++index) {
@@ -45,8 +48,11 @@ InsideRoutes InsideRouteTracker::evaluate_survey(const RouteSurvey& survey) {
         is_discarded || counts.unrouted_count + kMaxConnectedCount >= counts.sample_count;
     has_routes |= !routes.is_missing[index];
   }
-  has_had_routes_ |= has_routes;
-  routes.are_all_lost = has_had_routes_ && !has_routes && routes.is_any_missing();
+  if (has_routes) last_routed_time_ = now;
+  has_lacked_ready_sibling_ = !has_routes && (has_lacked_ready_sibling_ || !has_ready_sibling);
+  if (has_lacked_ready_sibling_ && last_routed_time_ <= now - kMinUnreadyDuration)
+    last_routed_time_.reset();
+  routes.are_all_lost = last_routed_time_ && !has_routes && routes.is_any_missing();
   return routes;
 }
 

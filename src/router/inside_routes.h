@@ -12,19 +12,24 @@ namespace zanmere {
 ///
 /// Unused prefixes look like lost routes. A family without routes therefore only goes to a sibling,
 /// which is harmless. The router is unready only if it has had routes, and has lost all of them.
+/// That ends as soon as no sibling is ready, because the operator may have changed the routes of
+/// all.
 class InsideRouteTracker {
  public:
   /// Forgets the earlier surveys if that changes the samples.
   void set_own_addresses(const RangeSet& addresses);
   [[nodiscard]] const std::vector<Address>& get_samples() const { return samples_; }
 
-  [[nodiscard]] InsideRoutes evaluate_survey(const RouteSurvey& survey);
+  [[nodiscard]] InsideRoutes evaluate_survey(const RouteSurvey& survey,
+                                             bool has_ready_sibling = true, BootTime now = {});
 
  private:
   std::vector<Address> samples_;
   /// By `Family`.
   std::array<std::uint32_t, 2> max_inside_counts_{};
-  bool has_had_routes_ = false;
+  /// Absent if the router has had no routes, or if their loss no longer makes it unready.
+  std::optional<BootTime> last_routed_time_;
+  bool has_lacked_ready_sibling_ = false;
 };
 
 }  // namespace zanmere

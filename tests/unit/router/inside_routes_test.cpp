@@ -34,5 +34,15 @@ TEST(InsideRoutesTest, DiscardRouteIsAFaultOnlyInPlaceOfEarlierRoutes) {
   EXPECT_TRUE(tracker.evaluate_survey({kDiscarded}).are_all_lost);
 }
 
+TEST(InsideRoutesTest, RouterIsReadyAgainOnceNoSiblingIs) {
+  InsideRouteTracker tracker;
+  EXPECT_EQ(tracker.evaluate_survey({kRouted}), InsideRoutes());
+  EXPECT_TRUE(tracker.evaluate_survey({kOnlyConnected}).are_all_lost);
+  EXPECT_TRUE(tracker.evaluate_survey({kOnlyConnected}, /*has_ready_sibling=*/false).are_all_lost);
+  EXPECT_EQ(tracker.evaluate_survey({kOnlyConnected}, /*has_ready_sibling=*/true,
+                                    BootTime(std::chrono::seconds(2))),
+            (InsideRoutes{{true, false}}));
+}
+
 }  // namespace
 }  // namespace zanmere

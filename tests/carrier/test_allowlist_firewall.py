@@ -1,0 +1,31 @@
+"""A firewall that passes all permitted traffic must not keep a gateway out of routing."""
+
+import time
+
+from carrier import test_withdrawal
+from carrier.deliveries import PORT, count_deliveries, wait_for_deliveries
+from carrier.host_traffic import open_sender
+from carrier.network import add_filter
+
+member = test_withdrawal.member
+RECOVERY_TIME_S = 5
+
+
+def test_filtered_packets_do_not_withdraw_a_gateway_permanently(member):
+    sender, receiver = member._alpha.host, member.site.host
+    for gateway in member.site.gateways:
+        # As in docs/tun.md: accept packets into both devices, and filter those that come out.
+        add_filter(gateway.host, "forward", 'oifname { "zm-inside", "zm-upstream" } accept',
+                   "ct state established,related accept",
+                   "meta l4proto { tcp, icmp, icmpv6 } accept", f"udp dport {PORT} accept", "drop")
+    wait_for_deliveries(sender, receiver)
+
+    # One flow reaches only one gateway.
+    with open_sender(sender, 4, sender.addresses[4]) as sending_socket:
+        for _ in range(12):
+            sending_socket.sendto(b"scan", (receiver.addresses[4], 23))
+    time.sleep(RECOVERY_TIME_S)
+
+    delivered_count = count_deliveries(sender, receiver, count=200)
+    pages = [gateway.router.fetch_page("/readyz") for gateway in member.site.gateways]
+    assert (delivered_count, [status for status, _ in pages]) == (200, [200, 200])

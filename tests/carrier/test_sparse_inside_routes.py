@@ -1,0 +1,62 @@
+"""A gateway that routes every used subnet must stay ready, whatever routes it had earlier."""
+
+import time
+
+import pytest
+
+from carrier.back_ends import DpdkGateway
+from carrier.deliveries import count_deliveries, wait_for_deliveries
+from carrier.gateways import TunGateway
+
+SURVEY_TIME_S = 3
+
+
+def check_failover(alpha, beta):
+    """Asserts that both routers are ready, and that the loss of one inside link loses nothing."""
+    time.sleep(SURVEY_TIME_S)
+    wait_for_deliveries(alpha.host, beta.host)
+    beta.wait_until_ready()
+    if isinstance(beta.gateway, TunGateway):
+        beta.gateway.downlink.peer.set_link("down")
+    else:
+        beta.gateway.uplink.set_link("down")
+    time.sleep(SURVEY_TIME_S)
+    delivered_count = count_deliveries(alpha.host, beta.host, count=200)
+    assert delivered_count == 200
+
+
+def replace_aggregates(site, *command):
+    """Routes the only used subnet to the inside, and applies `ip route COMMAND` to each prefix."""
+    for gateway in site.gateways:
+        for prefix, subnet in zip(site.prefixes, site.get_subnets(0)):
+            gateway.downlink.add_route(subnet)
+            gateway.host.run("ip", "route", *command, prefix)
+
+
+@pytest.fixture
+def sites(testbed):
+    return (testbed.add_site("alpha", testbed.west),
+            testbed.add_site("beta", testbed.east, testbed.east))
+
+
+def test_discard_route_for_unused_space_keeps_failover(testbed, sites):
+    alpha, beta = sites
+    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
+
+    replace_aggregates(beta, "replace", "blackhole")
+
+    check_failover(alpha, beta)
+
+
+@pytest.mark.parametrize("gateway_class", [DpdkGateway])
+def test_default_route_flap_keeps_failover(testbed, sites):
+    alpha, beta = sites
+    replace_aggregates(beta, "delete")
+    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
+
+    for gateway in beta.gateways:
+        gateway.host.run("ip", "route", "delete", "default")
+        time.sleep(1)
+        gateway.uplink.add_default_routes()
+
+    check_failover(alpha, beta)
