@@ -36,21 +36,21 @@ class RetentionTimes {
   /// rewind.
   void cover_loss(const Neighbor& next_hop, bool is_down, BootTime now) noexcept {
     if (is_down) return cover_packet(next_hop, now);
-    if (next_hop.quality.get_loss_ratio(now) > kHeavyLossRatio)
-      raise_time(kHeavyLossTime / kRetentionTimeUnit, now);
+    if (next_hop.quality.get_loss_ratio(now) > kHeavyLossRatio) raise_time(kMaxPrecautionTime, now);
   }
 
   /// Follows each poll of a border. A starved one resends nothing before `min_failure_timeout`.
   void cover_own_timeout(Duration min_failure_timeout, BootTime now) noexcept {
     const int time = min_failure_timeout / kRetentionTimeUnit;
-    if (time > 0) raise_time(time + std::ranges::max(times_), now);
+    if (time > 0)
+      raise_time(std::min<int>(time + std::ranges::max(times_), kMaxPrecautionTime), now);
   }
 
   /// Follows each poll of a border. A late timer leaves datagrams unacknowledged beyond their
   /// timeout.
   void cover_unacknowledged_packets(Duration max_age) noexcept {
-    unacknowledged_time_ =
-        std::min<std::int64_t>(max_age / kRetentionTimeUnit, kMaxRetentionTimeUnits);
+    unacknowledged_time_ = std::min<std::int64_t>(
+        (max_age + kMaxAcknowledgementDelay) / kRetentionTimeUnit, kMaxRetentionTimeUnits);
   }
   /// Follows a border's loss of a packet, whose resend can be lost too. `recovery_time` lasts from
   /// its first transmission to the timeout of that resend.
@@ -69,7 +69,9 @@ class RetentionTimes {
   /// then retains the packets for both.
   static constexpr Duration kSameSiteMinRtt = std::chrono::milliseconds(8);
   static constexpr float kHeavyLossRatio = 0.05;
-  static constexpr Duration kHeavyLossTime = std::chrono::milliseconds(480);
+  /// In `kRetentionTimeUnit`. Only packets that are unacknowledged for longer raise the time beyond
+  /// this, because a failure makes all senders rewind the traffic of that time.
+  static constexpr std::uint8_t kMaxPrecautionTime = 120;
 
   struct Raise {
     std::uint8_t time = 0;
@@ -80,7 +82,7 @@ class RetentionTimes {
                                                  Duration transit_time = {}) noexcept {
     return std::min<std::int64_t>(
         next_hop.get_failure_timeout() / kRetentionTimeUnit + 1 + transit_time / kRetentionTimeUnit,
-        kMaxRetentionTimeUnits);
+        kMaxPrecautionTime);
   }
 
   void raise_time(int time, BootTime now) noexcept {
