@@ -18,6 +18,8 @@ constexpr double kReleaseSpeedStep = 0.15;
 /// The other borders have just taken over more flows, so they have little spare capacity.
 constexpr double kFailoverReleaseSpeed = 1.5;
 constexpr Duration kMaxSpeculationTime = 1s;
+/// After this silence of its siblings, a border risks a second copy rather than a loss.
+constexpr Duration kMaxDecisionWaitTime = 750ms;
 /// Once half of the memory for waiting packets is in use, a route gets no more than this.
 constexpr std::size_t kGuaranteedWaitSize = std::size_t{4} << 20;
 constexpr RateLimit kRepeatedReturnLimit{.burst_count = 64, .interval = 4ms};
@@ -42,6 +44,26 @@ bool may_be_reversed(const BatchContext& context, ByteView packet, Side side) {
   const PacketLabels labels = addresses.find_labels(packet);
   return addresses.get_class(labels.destination).is_in_transfer &&
          context.rules.resolve_source(packet, labels).get_users(side).sender != kNoOwner;
+}
+
+/// Returns whether a border may have missed the switch time of a transfer of the packet's
+/// destination. Its siblings may then send another copy to the other owner, so one of them must
+/// select the owner of this copy too. A sibling that knows the time has renewed its lease, and is
+/// ready.
+bool needs_sibling_decision(const BatchContext& context, std::span<Neighbor* const> siblings,
+                            const StampedPacket& packet) {
+  if (context.is_ready || !context.table.is_border()) return false;
+  const AddressTable& addresses = context.table.get_addresses();
+  const AddressClass& destination =
+      addresses.get_class(addresses.find_labels(packet.bytes).destination);
+  const auto may_decide = [&](const Neighbor* sibling) {
+    const BootTime now = context.now.boot;
+    return sibling->get_peer().state->reachability == Reachability::kReady &&
+           now < sibling->get_failure_time().value_or(now) + kMaxDecisionWaitTime;
+  };
+  return std::ranges::count(destination.previous_owners, compute_time_slot(WallTime::max()),
+                            &AddressClass::PreviousOwner::switch_slot) > 0 &&
+         std::ranges::any_of(siblings, may_decide);
 }
 
 /// Returns the participant from which a border gets a packet that leaves on `next_side`, or
@@ -78,7 +100,8 @@ void Dispatcher::dispatch_packet(const BatchContext& context, Route& route,
 void Dispatcher::send_redundant_copy(const BatchContext& context, const Neighbor& router,
                                      const StampedPacket& packet, unsigned path_offset) {
   Channel* channel = router.find_usable_channel(packet.stamp.get_lane());
-  if (channel == nullptr) return;
+  if (channel == nullptr || needs_sibling_decision(context, neighbors_.get_siblings(), packet))
+    return;
   const PooledBytes copy = copy_stamped_packet(packet, neighbors_.get_retention_pool());
   if (copy.data == nullptr) return;
   release_after_batch(neighbors_.get_retention_pool(), copy);
@@ -140,6 +163,8 @@ bool Dispatcher::try_detour_packet(const BatchContext& context, const Route& rou
 
 bool Dispatcher::try_send_packet(const BatchContext& context, const Neighbor& router,
                                  const StampedPacket& packet, unsigned path_offset) {
+  if (needs_sibling_decision(context, neighbors_.get_siblings(), packet))
+    return try_relay_packet(context, router, packet, path_offset);
   // The next hop must not take a packet that has completed the ring for a return.
   StampedPacket onward_packet = packet;
   if (packet.stamp.is_returning() && !router.get_route().is_sibling())
@@ -265,7 +290,8 @@ void Dispatcher::handle_missing_path(const BatchContext& context, const Neighbor
   const std::optional<BootTime> failure_time = router.get_failure_time();
   if (!failure_time || context.now.boot > *failure_time + kMaxSpeculationTime ||
       router.get_worker_count() == 0 || router.are_both_starved() ||
-      router.get_route().is_sibling() || packet.stamp.get_resend_count() > 0) {
+      router.get_route().is_sibling() || packet.stamp.get_resend_count() > 0 ||
+      needs_sibling_decision(context, neighbors_.get_siblings(), packet)) {
     return hold_packet(context, router.get_route(), packet);
   }
   router.get_route().budget.grant_resend();

@@ -48,6 +48,7 @@ bool Route::update_selection(const Neighbor* detour, BootTime now) {
                       return !is_ready(router) || (router->quality.has_heavy_loss(now) &&
                                                    !router->limiter.has_limit(now));
                     });
+  is_bypass_disabled_ = false;
   update_bypass();
   return std::exchange(has_new_failure_, false);
 }

@@ -49,6 +49,11 @@ class Route {
   }
   /// Must follow each change of a router's health, weight, worker count or usable paths.
   void request_check() noexcept { next_check_time_ = bypass_end_time_ = {}; }
+  /// Makes each packet pass the dispatcher until the next `update_selection`.
+  void disable_bypass() noexcept {
+    is_bypass_disabled_ = true;
+    update_bypass();
+  }
   /// Divides the flows among the routers as they are now. Returns whether one has gone down since
   /// the previous call.
   bool update_selection(const Neighbor* detour, BootTime now);
@@ -116,8 +121,8 @@ class Route {
 
   /// Must follow each change of one of its inputs.
   void update_bypass() noexcept {
-    const bool needs_dispatcher =
-        is_waiting() || detour_ != nullptr || has_active_limiter_ || has_heavy_loss_;
+    const bool needs_dispatcher = is_bypass_disabled_ || is_waiting() || detour_ != nullptr ||
+                                  has_active_limiter_ || has_heavy_loss_;
     bypass_end_time_ = needs_dispatcher ? BootTime() : next_check_time_;
   }
 
@@ -135,6 +140,7 @@ class Route {
   bool has_active_limiter_ = false;
   bool has_heavy_loss_ = false;
   bool has_new_failure_ = false;
+  bool is_bypass_disabled_ = false;
   bool is_sibling_ = false;
   bool is_member_ = false;
 };
