@@ -3,8 +3,8 @@
 - **Found by:** Two independent testers (models), of the gateways and of host faults.
 - **Symptom:** Ten packets to a filtered port of an idle gateway ended its BGP sessions.
 - **Cause:** Ten consecutive drops counted as a firewall that drops everything.
-- **Fix:** Such drops only make the watcher write UDP probes into both devices. The fault exists if the firewall drops
-  those too. The gateway's last chain counts and drops the probes.
-- **Cost and limits:** A firewall that passes UDP ports 53 and 443 in neither direction still counts as dropping
+- **Fix:** Such drops only make the watcher write TCP and UDP probes into both devices. The fault exists if the firewall
+  drops those too. The gateway's last chain counts and drops the probes.
+- **Cost and limits:** A firewall that passes the ports 53 and 443 in neither direction still counts as dropping
   everything once ten packets in a row are dropped.
 - **Test:** `test_packets_to_a_filtered_port_withdraw_no_gateway` in `tests/carrier/test_host_faults.py`.

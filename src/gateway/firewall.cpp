@@ -63,7 +63,6 @@ table {ip} zanmere {{
     {is_fragment} iif != {{ "lo", {inside_device}, {upstream_device} }} goto separate_fragments
   }}
   chain separate_fragments {{
-    iifname {inside_links} fib saddr oifname {inside_links} accept
     iifname {upstream_links} {ip} daddr {validated} notrack accept
     iifname != {inside_links} {ip} daddr {guarded} counter drop
     fib daddr type != {{ local, broadcast, multicast }} notrack

@@ -125,6 +125,17 @@ def test_gateway_stays_withdrawn_while_its_firewall_drops_everything(member):
     member.wait_for_routing()
 
 
+@pytest.mark.xfail(reason="packets into the devices count as having passed the firewall")
+def test_sibling_takes_over_while_the_firewall_drops_only_the_routers_output(member):
+    with member.create_traffic():
+        add_filter(member.primary.host, "forward", 'iifname { "zm-inside", "zm-upstream" } drop')
+        time.sleep(5)
+        counts = [count_deliveries(sender, member.site.host)
+                  for sender in (member._alpha.host, member._non_member)]
+
+    assert counts == [50, 50]
+
+
 @use_both_back_ends
 def test_router_that_is_revoked_beside_a_drained_sibling_withdraws(testbed, member):
     member.alliance.administer("router", "drain", member.backup.router.name)

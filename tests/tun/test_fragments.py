@@ -63,6 +63,9 @@ def test_connection_tracking_joins_no_spoofed_fragment(testbed, pair, link):
         attacker = interface.host
         if link == "inside":
             gateway.run_setup_command(interface.peer.name, gateway.uplink.name)
+            # iBGP installs such routes if a sibling has the better path to alpha.
+            for prefix in pair.alpha.prefixes:
+                gateway.downlink.add_route(prefix)
 
     check_reassembly(attacker, pair.alpha.host, pair.beta.host)
     # An inside host reaches the gateway's own addresses without validation.
