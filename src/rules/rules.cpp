@@ -122,9 +122,14 @@ bool Rules::must_cross_link(ByteView packet) const noexcept {
 
 bool Rules::may_be_from_edge_router(ByteView packet, const AddressClass& source) const noexcept {
   if (!source.is_on_link || source.protection != kEnforced) return source.is_on_link;
-  const Address address = parse_packet_fields(packet).source.address;
-  return !table_.get_options().unused_link_addresses.contains(address) ||
-         table_.get_node_filter().is_configured(address);
+  const PacketFields fields = parse_packet_fields(packet);
+  const RuleOptions& options = table_.get_options();
+  // The next hop can be a virtual address, while the edge router uses its own on the link and for
+  // ICMP errors. No host replies to such an error.
+  return !options.unused_link_addresses.contains(fields.source.address) ||
+         table_.get_node_filter().is_configured(fields.source.address) ||
+         options.link_subnets.contains(fields.destination.address) ||
+         is_error_about_own_packet(fields);
 }
 
 Verdict Rules::classify_interior_packet(ByteView packet, PacketLabels labels) const noexcept {

@@ -124,6 +124,15 @@ TEST_F(NodeTrafficTest, ProviderValidatesForAMemberWhoseRouterIsElsewhere) {
   EXPECT_EQ(classify_bare(packet), "deliver");
 }
 
+TEST_F(NodeTrafficTest, EdgeRouterBehindAVirtualNextHopKeepsItsErrorsAndItsLinkTraffic) {
+  options.link_subnets = make_ranges({"10.1.2.0/29"});
+  options.link_addresses = options.unused_link_addresses = make_ranges({"10.1.2.4/30"});
+  const Bytes original = make_packet("192.0.2.1", "10.1.1.1");
+  EXPECT_EQ(classify_inside(make_icmp_error("10.1.2.5", "192.0.2.1", original)), "upstream");
+  EXPECT_EQ(classify_inside(make_packet("10.1.2.5", "10.1.2.1")), "upstream");
+  EXPECT_EQ(classify_inside(make_packet("10.1.2.5", "192.0.2.1")), "source_not_owned");
+}
+
 TEST_F(NodeTrafficTest, RoutingSessionsPassBetweenListedAddressesOnly) {
   options.routing_peers = {parse_address("10.2.0.1"), parse_address("10.1.1.1")};
   EXPECT_EQ(classify_bare(make_segment("10.2.0.2:40000", "10.1.1.1:179")), "missing_tag");
