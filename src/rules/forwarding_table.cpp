@@ -24,10 +24,17 @@ ForwardingTable::ForwardingTable(const TableInputs& inputs, const ForwardingTabl
 }
 
 bool ForwardingTable::is_reachable() const noexcept {
-  return std::ranges::all_of(peers_, &Peer::is_sibling) ||
-         std::ranges::any_of(peers_, [](const Peer& peer) {
-           return !peer.is_sibling() && peer.state->reachability >= Reachability::kUnready;
-         });
+  const auto is_answering = [](const Peer& peer) {
+    return !peer.is_sibling() && peer.state->reachability >= Reachability::kUnready;
+  };
+  // The leader selects auxiliary witnesses among the member routers that run.
+  const auto should_answer = [&](const Peer& peer) {
+    const auto& selection = get_states().at(peer.side)->state.witness_selection;
+    return !peer.is_sibling() &&
+           (peer.location.participant->kind != ParticipantKind::kMember || !selection ||
+            std::ranges::count(selection->auxiliary_routers, peer.link.peer_id) > 0);
+  };
+  return std::ranges::any_of(peers_, is_answering) || std::ranges::none_of(peers_, should_answer);
 }
 
 void ForwardingTable::add_alliance(Side side, const TableInputs& inputs,

@@ -75,7 +75,7 @@ class ForwardingTable {
   [[nodiscard]] bool has_states() const noexcept { return addresses_.has_states(); }
   /// Returns why the router cannot use its seeds with every peer yet, or an empty string.
   [[nodiscard]] std::string_view get_unready_reason() const noexcept { return unready_reason_; }
-  /// Returns whether a router of another participant answers, or there is no such router.
+  /// Returns whether a router of another participant answers, or none is expected to run.
   [[nodiscard]] bool is_reachable() const noexcept;
   [[nodiscard]] bool is_drained() const noexcept { return is_drained_; }
   [[nodiscard]] const AddressTable& get_addresses() const noexcept { return addresses_; }

@@ -39,3 +39,16 @@ def test_trial_falls_back_and_does_not_start_behind_a_firewall(lab, require_name
     wait_until(lambda: read_stage() == "trial", "the trial has started")
     lab.administer(REGION, *trial_command, DEFAULT_TIMEOUT_S)
     assert_passed(sender.inside, member.deliver, packets)
+
+
+def test_trial_starts_while_no_other_router_runs(lab, tmp_path):
+    members_file = tmp_path / "members.csv"
+    members_file.write_text("alliance,member,prefix\n/,a,10.1.0.0/24\n/,b,10.2.0.0/24\n")
+    lab.up("--members", members_file)
+    lab.kill("b")
+
+    lab.administer("/", "prefix", "relax", "a", "--announced", "--timeout", DEFAULT_TIMEOUT_S)
+    wait_until(lambda: not lab.get_node("a").is_ready(), "no peer answers a")
+    lab.administer("/", "prefix", "add", "a", "10.1.0.0/24", "--trial", "--timeout", 40)
+
+    assert lab.read_members("/")["a"]["stage"] == "trial"
