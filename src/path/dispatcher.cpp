@@ -219,7 +219,9 @@ bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& r
   const auto has_failed = [](const Neighbor* sibling) {
     return sibling->get_health() == Health::kDown && !sibling->is_unprobed();
   };
-  if ((!hop || hop->is_indirect) && std::ranges::any_of(neighbors_.get_siblings(), has_failed) &&
+  // The previous hop tries each border, so a packet need not pass the whole ring for each of them.
+  const bool prefers_return = !hop || hop->is_indirect || packet.stamp.get_relay_count() > 0;
+  if (prefers_return && std::ranges::any_of(neighbors_.get_siblings(), has_failed) &&
       try_return_packet(context, next_side, packet)) {
     return true;
   }
