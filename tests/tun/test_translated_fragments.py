@@ -6,8 +6,6 @@ from carrier.deliveries import count_deliveries, wait_for_deliveries
 from support.hosts import Host
 
 PUBLIC_ADDRESS = "10.2.9.9"
-use_both_sizes = pytest.mark.parametrize("size", [100, pytest.param(3000, marks=pytest.mark.xfail(
-    strict=True, reason="NAT skips the untracked fragments on their way into the router"))])
 
 
 def add_nat_rule(host, hook, priority, rule):
@@ -15,7 +13,7 @@ def add_nat_rule(host, hook, priority, rule):
              f"{{ type nat hook {hook} priority {priority}; }}; add rule ip operator {hook} {rule}")
 
 
-@use_both_sizes
+@pytest.mark.parametrize("size", [100, 3000])
 def test_source_nat_translates_fragmented_replies(pair, size):
     client, server = pair.beta.host, pair.non_member
     wait_for_deliveries(client, server, count=5)
@@ -28,7 +26,8 @@ def test_source_nat_translates_fragmented_replies(pair, size):
     assert " 20 received" in output
 
 
-@use_both_sizes
+@pytest.mark.parametrize("size", [100, pytest.param(3000, marks=pytest.mark.xfail(
+    strict=True, reason="NAT skips the untracked fragments on their way into the router"))])
 def test_destination_nat_translates_fragmented_requests(pair, size):
     gateway, server = pair.beta.gateway, pair.beta.host
     wait_for_deliveries(pair.non_member, server, count=5)
