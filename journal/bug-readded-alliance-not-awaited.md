@@ -1,4 +1,4 @@
-# A child that was added again took part with an outdated grant
+# A child that was added again took part with an outdated grant (partly open)
 
 - **Found by:** Two independent testers (models), testing the operator's tools and the federation under faults.
 - **Symptom:** A parent removed a child, and added it again while the child's registry was down. Traffic flowed at once,
@@ -10,5 +10,8 @@
   space.
 - **Cost:** A child that is added while its registry is down stays outside the federation, as after its removal, until
   the registry returns. An attachment takes one more revision.
+- **Open:** Meanwhile the child's members validate by the old grant, as they did while it was removed, although `member add`
+  has exited 0. That command could wait for the admission. `test_child_with_an_outdated_grant_delivers_no_spoofed_packet` is
+  expected to fail.
 - **Test:** `test_child_with_an_outdated_grant_gets_no_traffic`;
   `AdmissionTest.ReaddedChildIsAttachedOnceItHasSettledANewGrant`.

@@ -13,8 +13,8 @@ from support.lab import Lab
 from support.namespaces import enter_private_namespaces
 from support.report import AvailabilityError
 
-# The timestamp tolerance less the largest skew of a lab.
-MAX_CLOCK_STEP_S = 0.7
+# The timestamp tolerance. A smaller step must lose no packet.
+MAX_CLOCK_STEP_S = 1.5
 
 
 def pytest_collection_modifyitems(items):

@@ -15,7 +15,7 @@ from carrier.host_traffic import (HostSender, HostTraffic, Route, TcpConnection,
                                   create_forbidden_flows, create_two_way_flows)
 from carrier.network import VERSIONS, enable_forwarding
 from support.program import run_zanmere
-from support.promises import LEASE_S, MAX_LOSS_RATIO
+from support.promises import LEASE_S
 
 # How long the traffic runs after each procedure.
 OBSERVATION_S = 1
@@ -57,7 +57,7 @@ def run_live_traffic(federation):
                 stack.enter_context(TcpConnection(host, partner, version))
         yield traffic
         time.sleep(OBSERVATION_S)
-    traffic.assert_delivered(max_loss_ratio=MAX_LOSS_RATIO)
+    traffic.assert_delivered()
 
 
 def send_spoofed_packets(federation, traffic):

@@ -60,6 +60,26 @@ def test_child_with_an_outdated_grant_gets_no_traffic(lab, tmp_path, change):
     assert is_delivered(lab, lab.get_node("new").inside, ADDRESS, receiver)
 
 
+@pytest.mark.xfail(reason="the child's members keep their leases on the outdated grant")
+@pytest.mark.parametrize("fault", ["outage", "partition"])
+def test_child_with_an_outdated_grant_delivers_no_spoofed_packet(lab, tmp_path, firewall, fault):
+    lab.up("--shape", "1x2x1")
+    region = Alliance(lab, "/t0/r1")
+    replicas, parent_replicas = region.list_nodes("replica"), lab.list_nodes("replica", "/t0")
+    firewall.track(*replicas, *parent_replicas)
+    lab.administer("/t0", "member", "remove", "r1")
+    lab.join("new", "/t0/r0", PREFIX)
+    time.sleep(6)  # The parent's leader discards the region's cached reports meanwhile.
+    if fault == "outage":
+        lab.kill(*replicas[:2])
+    else:
+        firewall.partition(replicas, parent_replicas)
+    add_child_alliance(region, tmp_path)
+    time.sleep(JOIN_DEADLINE_S)
+
+    assert not accepts_untagged(lab, ADDRESS, lab.get_node("t0-r1-m0"))
+
+
 @pytest.mark.parametrize("command", ["lab_attach", "member_add"])
 def test_quarantine_in_the_parent_stops_no_internal_packet(lab, tmp_path, command):
     lab.up("--shape", "1x2x2")
