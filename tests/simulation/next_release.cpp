@@ -1,5 +1,6 @@
 #include "simulation/next_release.h"
 
+#include "alliance/codec.h"
 #include "ledger/ownership.h"
 
 namespace zanmere {
@@ -21,10 +22,14 @@ bool is_next_version_active() {
          selected_replica->get_replica().get_ledger().state.active_version >= kNextVersion;
 }
 
-bool is_decoded_as(const Bytes& message, const Bytes& expected_message) try {
-  return encode_message(decode_message(message)) == expected_message;
-} catch (const InputError&) {
-  return false;
+/// Returns the number of fields that the present release knows in the type of `message`.
+std::size_t count_known_fields(const Message& message) {
+  std::size_t count = 0;
+  const auto count_field = [&]<typename Field>(const Field& /*field*/) {
+    count += !codec::IsMarker<Field>::value;
+  };
+  std::visit([&](const auto& body) { boost::pfr::for_each_field(body, count_field); }, message);
+  return count;
 }
 
 }  // namespace
@@ -89,11 +94,11 @@ std::vector<Bytes> extend_message(const Host& host, Bytes message) {
     report->signature = sign_report(report->report, state.parent->id, host.key);
     message = encode_message(decoded);
   }
-  Bytes extended = message;
-  ++extended[kFieldCountOffset];
-  extended.push_back(kNewField);
   // If the encoding omits trailing defaults, the new field would take the position of the first.
-  if (is_decoded_as(extended, message)) message = std::move(extended);
+  if (message[kFieldCountOffset] >= kEmptyArray + count_known_fields(decoded)) {
+    ++message[kFieldCountOffset];
+    message.push_back(kNewField);
+  }
   if (host.scheduler.draw_boolean(95)) return {message};
   return {message, {message[0], kNewAlternative[0], kNewAlternative[1], kEmptyArray}};
 }
