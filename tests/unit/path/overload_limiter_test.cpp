@@ -114,6 +114,21 @@ TEST(OverloadLimiterTest, LossEndsAfterALightSenderHasRegainedItsPart) {
   EXPECT_LT(late_loss_count, 300);
 }
 
+// The limiter becomes idle every 2 s, and the queue of 400 ms activates it again.
+TEST(OverloadLimiterTest, StandingQueueWithoutADeficitDropsNothing) {
+  OverloadLimiter limiter;
+  PathQuality quality;
+  quality.record_round_trip(1ms, 0, BootTime(10s));
+  limiter.record_transmissions(4000);
+  for (int index = 0; index < 60'000; ++index) {
+    const BootTime now = BootTime(10s) + index * 100us;
+    ASSERT_TRUE(!limiter.is_active(now) || limiter.admit_packet({}, 500, false, now)) << index;
+    limiter.record_transmissions(1);
+    quality.record_round_trip(400ms, 0, now);
+    limiter.record_deliveries(1, quality, now);
+  }
+}
+
 // The peer alternates between this sender's packets and those of others, in a queue of 500 ms.
 TEST(OverloadLimiterTest, UnevenDeliveriesDoNotMakeAQueueLookTooLong) {
   OverloadLimiter limiter;
