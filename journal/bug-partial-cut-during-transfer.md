@@ -9,6 +9,7 @@ owner.
 
 **Fix.** A returning packet has the highest relay count, which release 0.3.0 ignores on that hop.
 
-**Cost.** A previous hop of release 0.3.0 can still forward such a packet to the other owner.
+**Cost.** A previous hop of release 0.3.0 would forward such a packet to the other owner. Until protocol version 4 is
+active, a border therefore still holds the resent ones.
 
 **Tests.** `ReturnTest.TakesBackAPacketWhoseSourceIsValidInBothDirections`.

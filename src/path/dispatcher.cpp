@@ -66,12 +66,16 @@ bool needs_sibling_decision(const BatchContext& context, std::span<Neighbor* con
          std::ranges::any_of(siblings, may_decide);
 }
 
+Side get_previous_side(Side next_side) {
+  return next_side == Side::kUpper ? Side::kLower : Side::kUpper;
+}
+
 /// Returns the participant from which a border gets a packet that leaves on `next_side`, or
 /// `kNoOwner`.
 OwnerIndex find_previous_owner(const BatchContext& context, Side next_side, ByteView packet) {
   const AddressClass& source =
       context.rules.resolve_source(packet, context.table.get_addresses().find_labels(packet));
-  return source.get_users(next_side == Side::kUpper ? Side::kLower : Side::kUpper).sender;
+  return source.get_users(get_previous_side(next_side)).sender;
 }
 
 }  // namespace
@@ -235,6 +239,12 @@ bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& r
 bool Dispatcher::try_return_packet(const BatchContext& context, Side next_side,
                                    StampedPacket packet) {
   if (packet.stamp.has_flag(Stamp::kReturned)) return false;
+  // Before activation, the previous hop may not know `Stamp::is_returning`.
+  const AllianceState& state = context.table.get_states().at(get_previous_side(next_side))->state;
+  if (state.active_version < kCorrectedRulesVersion &&
+      !context.rules.may_return_packet(packet.bytes, packet.stamp)) {
+    return false;
+  }
   const OwnerIndex sender = find_previous_owner(context, next_side, packet.bytes);
   if (sender == kNoOwner) return false;
   Route& route = neighbors_.get_route(sender);

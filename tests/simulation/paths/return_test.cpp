@@ -16,9 +16,12 @@ TEST(ReturnTest, TakesBackAPacketWhoseSourceIsValidInBothDirections) {
   AllianceState lower = inputs.states[Side::kLower]->state;
   upper.participants[2].sendable = lower.participants[1].sendable = upper.participants[1].owned;
   upper.participants[1].receivable = lower.participants[1].owned;
+  lower.active_version = kCorrectedRulesVersion;
   inputs.states[Side::kUpper] = std::make_shared<SignedState>(SignedState{.state = upper});
   inputs.states[Side::kLower] = std::make_shared<SignedState>(SignedState{.state = lower});
   inputs.first_epoch = {};
+  network.get_router(4, 0).inputs.states[Side::kUpper] = inputs.states[Side::kLower];
+  network.get_router(4, 0).inputs.first_epoch = {};
 
   network.send_load(1s, 1000);
   for (const PathRouter* peer : {&network.get_router(4, 1), &network.routers.back()})
