@@ -173,6 +173,10 @@ LoadStatistics send_traffic(const Lab& lab, const TrafficSelection& selection,
   };
   // The routers need a moment to notice their new links.
   std::this_thread::sleep_for(1s);
+  // A memif client gives the router its buffers only when it first polls. The sink's thread can
+  // start after the first delivery.
+  std::array<rte_mbuf*, kBurstSize> storage;
+  for (Device& device : devices) free_buffers(device.receive_frames(0, storage));
   if (options.rate_pps > kWarmUpRatePps) {
     LoadOptions warm_up = options;
     warm_up.rate_pps = kWarmUpRatePps;
