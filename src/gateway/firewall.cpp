@@ -6,6 +6,8 @@
 #include <linux/netfilter/nfnetlink.h>
 #include <nftables/libnftables.h>
 
+#include <thread>
+
 #include "alliance/node_ports.h"
 #include "gateway/constants.h"
 #include "gateway/firewall_probe.h"
@@ -14,6 +16,15 @@
 #include "net/packet_fields.h"
 #include "tag/header.h"
 #include "tag/stamp.h"
+
+/// Overrides the function of libmnl, because libnftables ends the process if it fails. This one
+/// waits for a free descriptor, without which no repair could succeed.
+extern "C" [[gnu::visibility("default")]] mnl_socket* mnl_socket_open(int bus) {
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
+    mnl_socket* socket = mnl_socket_open2(bus, 0);
+    if (socket != nullptr || (errno != EMFILE && errno != ENFILE)) return socket;
+  }
+}
 
 namespace zanmere::gateway {
 namespace {
@@ -28,6 +39,8 @@ constexpr const char* kTableFormat = R"(
 table {ip} zanmere {{
   counter entered {{}}
   counter passed {{}}
+  counter input_entered {{}}
+  counter input_passed {{}}
   set control_connections {{
     type {address_type} . inet_service . inet_service; flags dynamic, timeout; timeout 5m
   }}
@@ -129,14 +142,16 @@ table {ip} zanmere {{
     tcp flags syn jump clamp_segment_size
     iif {inside_device} meta mark set meta mark & {other_marks} counter name entered accept
     iif {upstream_device} counter name entered accept
-    oif {upstream_device} counter name entered accept
-    oif {inside_device} iifname {inside_links} counter name entered accept
-    oif {inside_device} iifname {interior_links} {ip} saddr {interior} counter name entered accept
+    oif {upstream_device} counter name input_entered accept
+    oif {inside_device} iifname {inside_links} counter name input_entered accept
+    oif {inside_device} iifname {interior_links} {ip} saddr {interior} \
+      counter name input_entered accept
     counter drop
   }}
   chain after_forward {{
     type filter hook forward priority 2147483647
     iifname . oifname {bridge_pairs} accept
+    iif != {{ {inside_device}, {upstream_device} }} counter name input_passed accept
     counter name passed
     udp sport {probe_port} @th,64,32 {probe_payload} drop
     tcp sport {probe_port} tcp sequence {probe_payload} drop
@@ -233,15 +248,8 @@ struct CommandResult {
   std::string text;
 };
 
-/// Throws `std::system_error` if libnftables could not open its sockets. It would end the process.
-void require_free_descriptors() {
-  const std::array sockets{NetlinkSocket(NETLINK_NETFILTER), NetlinkSocket(NETLINK_ROUTE),
-                           NetlinkSocket(NETLINK_ROUTE)};
-}
-
 /// Each call has a new context, because a context caches the kernel's tables and link names.
 CommandResult run_commands(const std::string& commands) {
-  require_free_descriptors();
   const std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> context(nft_ctx_new(NFT_CTX_DEFAULT),
                                                              nft_ctx_free);
   nft_ctx_output_set_flags(context.get(), NFT_CTX_OUTPUT_STATELESS | NFT_CTX_OUTPUT_TERSE);
@@ -338,7 +346,7 @@ void Firewall::load_tables(const std::string& tables) {
     return;
   }
   replace_tables(tables);
-  counts_ = {};
+  counts_.clear();
   changes_.insert("the nftables tables");
   listing_ = list_tables();
   verified_generation_ = read_generation();
@@ -347,14 +355,16 @@ void Firewall::load_tables(const std::string& tables) {
 }
 
 ForwardCounts Firewall::take_new_counts() {
-  const ForwardCounts previous =
-      std::exchange(counts_, {read_counter("entered"), read_counter("passed")});
-  // Another program may have reset the counters.
-  if (counts_.entered_count < previous.entered_count ||
-      counts_.passed_count < previous.passed_count)
-    return counts_;
-  return {counts_.entered_count - previous.entered_count,
-          counts_.passed_count - previous.passed_count};
+  const auto take_count = [&](const std::string& name) {
+    const std::uint64_t count = read_counter(name);
+    const std::uint64_t previous = std::exchange(counts_[name], count);
+    // Another program may have reset the counter.
+    return count < previous ? count : count - previous;
+  };
+  ForwardCounts counts{take_count("entered"), take_count("passed")};
+  const std::uint64_t input_count = take_count("input_entered");
+  if (take_count("input_passed") == 0) counts.entered_count += input_count;
+  return counts;
 }
 
 std::uint64_t Firewall::read_counter(const std::string& name) {

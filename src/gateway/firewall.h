@@ -13,7 +13,8 @@ namespace zanmere::gateway {
                                                 const Links& links, const HostAddresses& addresses,
                                                 bool marks_router_output);
 
-/// The forwarded packets before and after the chains of other programs.
+/// The router's output before and after the chains of other programs. Its input never counts as
+/// passed, and counts as entered only while those chains drop all of it.
 struct ForwardCounts {
   std::uint64_t entered_count = 0;
   std::uint64_t passed_count = 0;
@@ -44,7 +45,7 @@ class Firewall {
   std::string listing_;
   std::uint32_t verified_generation_ = 0;
   /// The values of the counters at the last `take_new_counts`.
-  ForwardCounts counts_;
+  std::map<std::string, std::uint64_t> counts_;
 };
 
 }  // namespace zanmere::gateway
