@@ -261,3 +261,20 @@ def test_restarts_in_the_printed_order_lose_no_packet(lab, tmp_path):
             lab.start(name)
             lab.wait_until_ready(name)
     traffic.report.assert_delivered()
+
+
+def test_revocation_of_an_administrator_completes_only_once_a_recovery_keeps_it(region, tmp_path):
+    region.run("admin", "add", "second", create_identity(tmp_path / "second", "admin"))
+    recovery = Recovery(region, tmp_path)
+    routers = region.list_nodes("member") + region.list_nodes("border")
+    revocation = ["admin", "revoke", "second", "--idempotency-key", "revocation"]
+    region.lab.pause(*routers)
+    try:
+        region.run(*revocation, "--timeout", 2, expected_status=3)
+    finally:
+        region.lab.resume(*routers)
+    region.run(*revocation)
+    recovery.destroy_replicas()
+    recovery.run_command()
+    recovery.start_replicas()
+    region.run("member", "remove", "as64501", "--identity", tmp_path / "second", expected_status=1)
