@@ -40,6 +40,7 @@ constexpr Duration kBurstTime = 10ms;
 constexpr double kMaxOriginCostRate = 16e9;
 constexpr Duration kHalvingTime = 200ms;
 constexpr Duration kLastingOverloadTime = 1500ms;
+constexpr Duration kMaxRecoveryTime = 3s;
 constexpr double kMaxOverloadFactor = 32;
 /// A sender that delivers fewer packets per second cannot be the cause of an overload.
 constexpr double kMinLimitedRate = 200;
@@ -85,6 +86,7 @@ void OverloadLimiter::activate(BootTime now) {
   if (!is_active(now)) {
     enter_phase(Phase::kMeasuring, now);
     origins_ = {};
+    activation_time_ = now;
     has_dropped_ = false;
     classes_ = {};
     counts_ = smoothed_rates_ = {};
@@ -129,6 +131,10 @@ void OverloadLimiter::refill_tokens(BootTime now) noexcept {
 
 bool OverloadLimiter::has_queue(double rate, Duration delay) const noexcept {
   return unacknowledged_count_ > rate * to_seconds(min_rtt_ + tolerated_delay_ + delay);
+}
+
+bool OverloadLimiter::has_lasting_overload(BootTime now) const noexcept {
+  return is_active(now) && now > activation_time_ + kMaxRecoveryTime;
 }
 
 bool OverloadLimiter::has_deficit() const noexcept {
@@ -223,8 +229,11 @@ bool OverloadLimiter::check_queue_delay(const Counts& rates) noexcept {
   const bool is_light = smoothed_rates_.offered < kMaxLightExcess * limit_;
   const Duration target_delay = std::clamp(full_queue_delay_ / 2, kMinTargetQueueDelay,
                                            is_light ? kWindowDelay : kMaxTargetQueueDelay);
+  // Jitter does not explain deliveries that fall short of the limit.
+  const Duration jitter_margin =
+      rates.delivered < kSlightLossReducedRatio * limit_ ? Duration() : kJitterFactor * jitter_;
   tolerated_delay_ = std::min(tolerated_delay_, queue_delay_ + jitter_);
-  if (queue_delay_ <= tolerated_delay_ + std::max(target_delay, kJitterFactor * jitter_)) {
+  if (queue_delay_ <= tolerated_delay_ + std::max(target_delay, jitter_margin)) {
     delayed_count_ = 0;
     return false;
   }

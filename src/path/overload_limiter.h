@@ -18,6 +18,8 @@ class OverloadLimiter {
   [[nodiscard]] bool has_limit(BootTime now) const noexcept {
     return is_active(now) && is_limiting();
   }
+  /// Returns whether an overload has outlasted the recovery from any failure.
+  [[nodiscard]] bool has_lasting_overload(BootTime now) const noexcept;
   /// Returns whether the peer can take no further traffic.
   [[nodiscard]] bool is_full(BootTime now) const noexcept {
     return is_active(now) && (is_limiting() || token_count_ <= 0);
@@ -87,6 +89,7 @@ class OverloadLimiter {
 
   std::int64_t unacknowledged_count_ = 0;
   BootTime idle_time_;
+  BootTime activation_time_;
   Phase phase_ = Phase::kMeasuring;
   bool has_dropped_ = false;
   bool has_unreported_timeout_ = false;

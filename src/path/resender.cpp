@@ -135,9 +135,15 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
   const bool has_attempt = lost.was_acknowledged || try_count_resend(context, lost.time, stamp);
   const bool has_budget = lost.was_acknowledged ||
                           (has_attempt && try_charge_resend(context, *route, receiver, packet));
-  // A backlog for a participant that refuses packets would exhaust the budget after its repair.
-  const bool is_refused = route->select_router(packet.flow_hash).get_health() == Health::kUnready;
-  if (!has_attempt || (!has_budget && (route->is_sibling() || is_refused))) {
+  // A backlog would prolong a lasting overload or a lack of CPU time. For a participant that
+  // refuses packets, it would exhaust the budget after the repair.
+  const Neighbor& next_router = route->select_router(packet.flow_hash);
+  const bool may_defer = !route->is_sibling() && next_router.get_health() != Health::kUnready &&
+                         !next_router.are_both_starved() &&
+                         std::ranges::none_of(route->get_routers(), [&](const Neighbor* router) {
+                           return router->limiter.has_lasting_overload(context.now.boot);
+                         });
+  if (!has_attempt || (!has_budget && !may_defer)) {
     if (!route->is_sibling())
       return dispatcher_.drop_packet(context, DropReason::kUnacknowledged, packet);
     // The sibling has acknowledged this packet before, so it has the packet unless it has just
