@@ -6,9 +6,9 @@
 
 **Cause.** The limiter measured the loss of all classes together, and dropped from the heaviest origin.
 
-**Fix.** A DSCP value with less than a fifth of the mean loss is exempt from the limit, unless the path has a queue of
-50 ms.
+**Fix.** Best-effort packets are exempt from the limit while they have less than a fifth of the mean loss, unless the path
+has a queue of 50 ms.
 
-**Cost.** A heavy member in a class that a link prefers is not limited until that class loses packets too.
+**Cost.** A third DSCP value is still limited together with the policed one.
 
 **Tests.** `LinkChangeTest.PolicedTrafficClassCostsOtherClassesNothing`.

@@ -1,34 +1,33 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
+#include <array>
 #include <cstdint>
 
 namespace zanmere {
 
-/// Finds the DSCP values that a loss does not affect. A link can police one of them, and dropping
-/// the packets of the others would not end that loss.
+/// Recognizes a loss that spares best-effort packets. A link can police another DSCP value, and
+/// dropping best-effort packets would not end that loss. No other value counts as unaffected,
+/// because a link may prefer it, and its packets then cause the loss of the others.
 class ClassLosses {
  public:
-  void record_transmission(std::uint8_t traffic_class) { ++counts_[traffic_class >> 2].sent; }
-  void record_loss(std::uint8_t traffic_class) { ++counts_[traffic_class >> 2].lost; }
+  void record_transmission(std::uint8_t traffic_class) noexcept {
+    ++counts_[is_marked(traffic_class)].sent;
+  }
+  void record_loss(std::uint8_t traffic_class) noexcept {
+    ++counts_[is_marked(traffic_class)].lost;
+  }
   [[nodiscard]] bool is_unaffected(std::uint8_t traffic_class) const noexcept {
-    return (unaffected_mask_ >> (traffic_class >> 2) & 1) != 0;
+    return is_best_effort_unaffected_ && !is_marked(traffic_class);
   }
 
   /// Compares the classes, unless there have been too few losses since the previous comparison.
   void compare_classes() noexcept {
-    Counts total;
-    for (const auto& [dscp, counts] : counts_) {
-      total.sent += counts.sent;
-      total.lost += counts.lost;
-    }
-    if (total.lost < kMinLostCount) return;
-    unaffected_mask_ = 0;
-    for (auto& [dscp, counts] : counts_) {
-      if (counts.lost * total.sent < kMaxRelativeLoss * counts.sent * total.lost)
-        unaffected_mask_ |= std::uint64_t{1} << dscp;
-      counts = {counts.sent / 2, counts.lost / 2};
-    }
+    const auto [best_effort, marked] = counts_;
+    if (best_effort.lost + marked.lost < kMinLostCount) return;
+    is_best_effort_unaffected_ =
+        best_effort.lost * (best_effort.sent + marked.sent) <
+        kMaxRelativeLoss * best_effort.sent * (best_effort.lost + marked.lost);
+    for (Counts& counts : counts_) counts = {counts.sent / 2, counts.lost / 2};
   }
 
  private:
@@ -41,9 +40,13 @@ class ClassLosses {
     double lost = 0;
   };
 
-  /// Both are by DSCP.
-  boost::container::flat_map<std::uint8_t, Counts> counts_;
-  std::uint64_t unaffected_mask_ = 0;
+  [[nodiscard]] static bool is_marked(std::uint8_t traffic_class) noexcept {
+    return traffic_class >> 2 != 0;
+  }
+
+  /// By `is_marked`.
+  std::array<Counts, 2> counts_;
+  bool is_best_effort_unaffected_ = false;
 };
 
 }  // namespace zanmere
