@@ -32,6 +32,25 @@ Duration find_median_offset(const ClockGroup& clocks, Duration expected_offset) 
                           get_distance);
 }
 
+/// Returns the median of the largest group for which two of its clocks, and most of `all_clocks`,
+/// are close to it. The median of `all_clocks` could be that of one host with several servers.
+std::optional<Duration> find_confirmed_offset(std::span<const ClockGroup> groups,
+                                              const ClockGroup& all_clocks,
+                                              Duration expected_offset) {
+  std::optional<Duration> offset;
+  std::size_t server_count = 0;
+  for (const ClockGroup& group : groups) {
+    if (group.size() <= server_count) continue;
+    const Duration median = find_median_offset(group, expected_offset);
+    if (count_close_clocks(group, median) < 2 ||
+        2 * count_close_clocks(all_clocks, median) <= all_clocks.size())
+      continue;
+    offset = median;
+    server_count = group.size();
+  }
+  return offset;
+}
+
 }  // namespace
 
 bool has_clock_mismatch(std::span<const ClockGroup> groups, Duration own_offset) {
@@ -48,13 +67,9 @@ BootTime ClockReference::update_offset(std::span<const ClockGroup> groups, bool 
   for (const ClockGroup& group : groups) clocks.insert(group.begin(), group.end());
   if (clocks.empty()) return BootTime::max();
   // A server that steps together with the own clock must not win a tie.
-  const Duration median = find_median_offset(clocks, offset_.value_or(now.get_wall_offset()));
-  const auto confirms_median = [&](const ClockGroup& group) {
-    return count_close_clocks(group, median) >= 2;
-  };
-  if (2 * count_close_clocks(clocks, median) > clocks.size() &&
-      std::ranges::any_of(groups, confirms_median)) {
-    set_offset(median, now.boot);
+  const Duration expected_offset = offset_.value_or(now.get_wall_offset());
+  if (const auto offset = find_confirmed_offset(groups, clocks, expected_offset)) {
+    set_offset(*offset, now.boot);
     is_confirmed_ = true;
   }
   // The boot clock does not step, so a confirmed offset stays right without a majority.
@@ -73,7 +88,7 @@ BootTime ClockReference::update_offset(std::span<const ClockGroup> groups, bool 
     offset_.reset();
     return now.boot + kReachabilityCheckInterval;
   }
-  set_offset(median, now.boot);
+  set_offset(find_median_offset(clocks, expected_offset), now.boot);
   return BootTime::max();
 }
 

@@ -84,5 +84,17 @@ TEST_F(ClockReferenceTest, OnlyServerDoesNotCountWhileNoPeerAnswers) {
   EXPECT_EQ(update_offset({{0s}}, kTimeout), std::nullopt);
 }
 
+TEST_F(ClockReferenceTest, HostWithTwoServersDoesNotMoveTheOffset) {
+  EXPECT_EQ(update_offset({{0s, 0s}}), 0s);
+  EXPECT_EQ(update_offset({{1400ms, 0s}, {1400ms}}), 0s);
+  EXPECT_EQ(update_offset({{1400ms, 0s, 0s}, {1400ms}}), 0s);
+}
+
+TEST_F(ClockReferenceTest, TwoHostsCorrectARouterThatStartsOnAHostWithTwoServers) {
+  own_offset = 1400ms;
+  update_offset({{1400ms, 0s}, {1400ms}});
+  EXPECT_EQ(update_offset({{1400ms, 0s, 0s}, {1400ms}}), 0s);
+}
+
 }  // namespace
 }  // namespace zanmere
