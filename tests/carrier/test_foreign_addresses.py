@@ -5,6 +5,7 @@ import pytest
 from carrier.back_ends import DpdkGateway
 from carrier.host_traffic import check_flows, create_flows, create_forbidden_flows
 from carrier.test_infrastructure import build_pair_behind_transit_of_alpha
+from support.hosts import Host
 from support.packets import build_udp_packet
 from support.sockets import MAX_DATAGRAM_SIZE, bind_receiver, send_datagrams
 from support.verdicts import reload_member_settings
@@ -23,6 +24,19 @@ def test_inside_host_cannot_send_with_an_unused_address_of_the_link(testbed):
 
     check_flows(create_flows(beta.host, non_member) + create_forbidden_flows(
         beta.host, non_member, {4: str(beta.gateway.uplink.networks[4][5])}))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the edge router's own address can differ from a virtual next hop")
+@pytest.mark.parametrize("gateway_class, outer_version", [(DpdkGateway, 4)])
+def test_inside_host_cannot_send_to_the_upstream_router_with_an_address_of_the_link(testbed):
+    alpha, beta, alliance = build_pair_behind_transit_of_alpha(testbed)
+    uplink = beta.gateway.uplink
+    upstream_router = Host(testbed.east.host.namespace, uplink.peer.addresses.values())
+    alliance.enrol(alpha, beta)
+
+    check_flows(create_flows(beta.host, alpha.host) + create_forbidden_flows(
+        beta.host, upstream_router, {4: str(uplink.networks[4][5])}))
 
 
 @pytest.mark.parametrize("owner_alliance", ["/t0/r0", pytest.param(

@@ -2,6 +2,8 @@
 
 import contextlib
 
+import pytest
+
 from support.firewall import run_nft
 from support.verdicts import assert_passed, build_udp_packets
 from support.waiting import DEFAULT_TIMEOUT_S, wait_until
@@ -10,9 +12,10 @@ REGION = "/t0/r0"
 
 
 @contextlib.contextmanager
-def block_datagrams(router):
-    run_nft(f"""table inet blocked_trial {{ chain input {{
-        type filter hook input priority filter; udp dport {router.outside[1]} drop; }}; }}""")
+def block_datagrams(router, sender_match=""):
+    run_nft(f"""table inet blocked_trial {{ chain output {{
+        type filter hook output priority filter
+        {sender_match} udp dport {router.outside[1]} drop; }}; }}""")
     try:
         yield
     finally:
@@ -52,3 +55,16 @@ def test_trial_starts_while_no_other_router_runs(lab, tmp_path):
     lab.administer("/", "prefix", "add", "a", "10.1.0.0/24", "--trial", "--timeout", 40)
 
     assert lab.read_members("/")["a"]["stage"] == "trial"
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one answering peer keeps a trial")
+def test_trial_falls_back_if_a_firewall_blocks_one_peer(lab, firewall):
+    lab.up("--shape", "1x1x2")
+    member, sender = lab.list_nodes("member")
+    firewall.track(sender)
+    lab.administer(REGION, "prefix", "relax", member, "--timeout", DEFAULT_TIMEOUT_S)
+
+    with block_datagrams(member, f"meta skgid {lab.group_ids[sender.name]}"):
+        wait_until(lambda: lab.read_members(REGION)[member.name]["stage"] == "announced",
+                   "the trial is suspended", timeout_s=35)
