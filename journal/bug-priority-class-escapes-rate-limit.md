@@ -8,8 +8,8 @@
 class loses nothing because it displaces the others.
 
 **Fix.** Only best-effort packets can be exempt. If the preferred traffic alone exceeds the link, the light member can
-still lose 75% (three runs), where release 0.3.0 lost under 1%. That remains open, and its cause is not traced. Left to try:
-the two queues may pass for jitter in `OverloadLimiter::check_queue_delay`.
+still lose 75% (three runs), where release 0.3.0 lost under 1%. That remains open, and its cause is not traced.
+Disabling the limiter's margins for jitter and random loss changed nothing.
 
 **Cost.** None measured.
 
