@@ -7,15 +7,13 @@ long as it was cut off.
 
 **Cause.** The notice of removal replaced the lease for bare packets, and never expired.
 
-**Fix.** The notice lasts 10 s, and the router renews it. A request that adds the router again completes once the router
-has the new state, or after 10 s. The first fix dropped every bare packet, which cut an expelled network off from the
-Internet.
+**Fix.** A removed router has no lease, like any other. A lease on the notice would not suffice: the member's addresses
+stay enforced, it can return with another router, and a removed router may read no newer state.
 
-This remains open for a member that returns with another key while its old router still gets its traffic. A request that
-is repeated at a new leader also skips the wait.
+**Cost.** An expelled member's router drops packets from non-members, unless `deliver_bare_without_lease` is set.
 
-**Cost.** A removed router that is cut off from the registry drops non-members' packets. Adding a stopped router again
-takes 10 s.
+**Test.** `federation/test_stale_states.py::test_removed_router_does_not_take_a_later_member_for_a_non_member`,
+`RuleEnumerationTest`.
 
-**Test.** `federation/test_stale_states.py::test_readded_members_router_validates_a_later_member`, with an expected
-failure for another key.
+**Rejected.** Commit a7cf69a kept an expelled network's traffic with non-members, under a notice that lasted 10 s. Spoofed
+packets still passed if the member returned with another key, or if its addition was repeated at a new leader.

@@ -13,8 +13,6 @@ namespace zanmere {
 /// How long a router may forward after it sent a lease request that succeeded.
 constexpr std::chrono::seconds kLeaseDuration{15};
 constexpr std::chrono::seconds kLeaseRenewalInterval{3};
-/// How long a removed member's router delivers non-members' packets after it asked for its notice.
-constexpr std::chrono::seconds kRemovalNoticeDuration{10};
 /// A border renews more often, because others' traffic depends on how soon it notices that it is
 /// cut off: by a stale state it would drop the packets of a new member.
 constexpr std::chrono::seconds kBorderRenewalInterval{1};
@@ -52,8 +50,6 @@ struct Authorization {
   /// How far the reference has stepped back since the process started. The previous process may
   /// have accepted timestamps that are later by this much.
   Duration reference_step{};
-  /// For `is_removed`: until this time, a request that adds the router again waits for it.
-  BootTime removal_notice_deadline = BootTime::min();
 
   bool operator==(const Authorization&) const = default;
 

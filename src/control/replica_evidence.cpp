@@ -22,15 +22,11 @@ void ReplicaEvidence::record_reply(const PublicKey& replica, BootTime request_ti
   if (read_time_) revocation_.reset();
 }
 
-void ReplicaEvidence::record_revocation(const PublicKey& replica, const Revocation& revocation,
-                                        BootTime request_time) {
-  statements_[replica] = {.revocation = revocation, .revocation_time = request_time};
-  std::vector<BootTime> times;
+void ReplicaEvidence::record_revocation(const PublicKey& replica, const Revocation& revocation) {
+  statements_[replica] = {.revocation = revocation};
   std::vector<Revocation> revocations;
   for (const auto& [key, statements] : statements_) {
-    if (!statements.revocation) continue;
-    revocations.push_back(*statements.revocation);
-    times.push_back(statements.revocation_time);
+    if (statements.revocation) revocations.push_back(*statements.revocation);
   }
   if (revocations.size() < kRequiredSignatureCount) return;
   std::ranges::sort(revocations, std::greater<>(), &Revocation::version);
@@ -40,12 +36,8 @@ void ReplicaEvidence::record_revocation(const PublicKey& replica, const Revocati
   };
   revocation_ = {revocations[kRequiredSignatureCount - 1].version,
                  is_agreed(&Revocation::is_participant_removed), is_agreed(&Revocation::has_left)};
-  std::ranges::sort(times, std::greater<>());
-  revocation_time_ = std::max(
-      {revocation_time_, times[kRequiredSignatureCount - 1], read_time_.value_or(BootTime::min())});
   read_time_.reset();
-  for (auto& [key, statements] : statements_)
-    statements.reply_time = statements.read_time = std::nullopt;
+  for (auto& [key, statements] : statements_) statements = {.revocation = statements.revocation};
 }
 
 void ReplicaEvidence::discard_revocations_before(Version version) {

@@ -13,9 +13,7 @@ class ReplicaEvidence {
   /// At some moment after `request_time`, `replica` had nothing newer than the node's state.
   /// `is_read` if it has answered as the leader, from a linearizable read.
   void record_reply(const PublicKey& replica, BootTime request_time, bool is_read);
-  /// `replica` has sent `revocation` at some moment after `request_time`.
-  void record_revocation(const PublicKey& replica, const Revocation& revocation,
-                         BootTime request_time = BootTime::min());
+  void record_revocation(const PublicKey& replica, const Revocation& revocation);
   /// Forgets the replicas' revocations that are older than `version`, that of the node's state.
   void discard_revocations_before(Version version);
   /// Forgets the statements of all but `replicas`.
@@ -25,21 +23,17 @@ class ReplicaEvidence {
   [[nodiscard]] std::optional<BootTime> get_read_time() const { return read_time_; }
   /// Returns the revocation on which two replicas agree, unless two have renewed the lease since.
   [[nodiscard]] const std::optional<Revocation>& get_revocation() const { return revocation_; }
-  /// Returns the latest time since which two replicas have not known of an end of that revocation.
-  [[nodiscard]] BootTime get_revocation_time() const { return revocation_time_; }
 
  private:
   struct Statements {
     std::optional<BootTime> reply_time;
     std::optional<BootTime> read_time;
     std::optional<Revocation> revocation;
-    BootTime revocation_time = BootTime::min();
   };
 
   std::map<PublicKey, Statements> statements_;
   std::optional<BootTime> read_time_;
   std::optional<Revocation> revocation_;
-  BootTime revocation_time_ = BootTime::min();
 };
 
 }  // namespace zanmere

@@ -86,9 +86,6 @@ BootTime RouterAgent::update_authorization(Instant now) {
     const Subscription& subscription = agent.get_subscription();
     const Revocation revocation = subscription.get_revocation().value_or(Revocation{});
     authorization.is_removed |= status.side == Side::kUpper && revocation.is_participant_removed;
-    if (revocation.is_participant_removed)
-      authorization.removal_notice_deadline =
-          subscription.get_revocation_time() + kRemovalNoticeDuration;
     authorization.has_left |= revocation.has_left || is_listed_as_departed(status.state.get());
   }
   const BootTime deadline = clock_reference_.update_offset(

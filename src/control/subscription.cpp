@@ -168,7 +168,7 @@ void Subscription::handle_revocation(Server& sender, const Revocation& revocatio
   const Version state_version = publisher_.get_certificate().version;
   if (revocation.version < state_version) return;
   replica_evidence_.discard_revocations_before(state_version);
-  replica_evidence_.record_revocation(sender.address.key, revocation, sender.session->open_time);
+  replica_evidence_.record_revocation(sender.address.key, revocation);
   sender.session->revocation_version = revocation.version;
   if (!is_revoked()) return;
   for (Server& server : servers_) {
@@ -255,7 +255,7 @@ void Subscription::send_lease_request(Session& session, bool has_leader, BootTim
 
 bool Subscription::open_session(Server& server, BootTime now) {
   if (server.session || now < server.retry_time) return server.session.has_value();
-  server.session = Session{transport_.connect(server.address), now};
+  server.session = Session{transport_.connect(server.address)};
   if (is_replica_key(server.is_witness ? server.address.key : own_key_)) {
     using enum ReplicaServiceKind;
     transport_.send(server.session->connection,

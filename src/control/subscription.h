@@ -68,9 +68,6 @@ class Subscription {
   [[nodiscard]] const std::optional<Revocation>& get_revocation() const {
     return replica_evidence_.get_revocation();
   }
-  [[nodiscard]] BootTime get_revocation_time() const {
-    return replica_evidence_.get_revocation_time();
-  }
   [[nodiscard]] bool is_revoked() const { return get_revocation().has_value(); }
 
   /// Returns when a leader last said that it does not know this node's key.
@@ -105,7 +102,6 @@ class Subscription {
 
   struct Session {
     ConnectionId connection;
-    BootTime open_time;
     StateFeed feed;
     std::optional<Request> request;
     BootTime next_request_time = BootTime::min();

@@ -267,7 +267,6 @@ void RequestService::conclude_request(const PublicKey& client_key, RequestSessio
     return;
   }
   const Digest digest = compute_request_digest(client_key, request);
-  readditions_.record_request(context_.ledger, digest, request.changes, now);
   // A recovery asks only the witnesses, and must not restore a revoked administrator.
   session.phase = RequestSession::Proposed{digest, has_change<RevokeAdministrator>(request)
                                                        ? Completion::kConfirmed
@@ -330,10 +329,7 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
   } else if (auto* applied = std::get_if<RequestSession::Applied>(&session.phase)) {
     // Routers get a change only with a second replica's signature.
     if (!applied->outcome.refusal && !context_.is_certified(applied->outcome.revision)) return true;
-    ChangeReply reply = make_change_reply(applied->outcome);
-    if (const auto wait = readditions_.find_wait(applied->outcome, context_.positions, now.boot);
-        wait && reply.status == ChangeStatus::kComplete)
-      reply = {ChangeStatus::kSaved, reply.revision, *wait};
+    const ChangeReply reply = make_change_reply(applied->outcome);
     if (std::exchange(applied->last_reply, reply) != reply)
       context_.send_message(connection, reply);
     if (reply.status != ChangeStatus::kSaved) session = {};

@@ -4,7 +4,6 @@
 #include <variant>
 
 #include "registry/parent_link.h"
-#include "registry/readdition_tracker.h"
 #include "registry/replica_mesh.h"
 
 namespace zanmere {
@@ -119,7 +118,6 @@ class RequestService {
   Secret entropy_;
   RateLimiter<PublicKey> reads_;
   RateLimiter<ParticipantId> changes_;
-  ReadditionTracker readditions_;
 };
 
 }  // namespace zanmere

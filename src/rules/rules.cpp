@@ -52,8 +52,7 @@ Rules::Rules(const AddressTable& table, const Authorization& authorization, Inst
       tag_drop_reason_(find_tag_drop_reason(authorization, now)),
       has_states_(table.has_states()),
       has_lease_(tag_drop_reason_ != DropReason::kNoLease),
-      may_deliver_non_members_(has_lease_ || now.boot < authorization.removal_notice_deadline ||
-                               table.get_options().deliver_bare_without_lease),
+      may_deliver_non_members_(has_lease_ || table.get_options().deliver_bare_without_lease),
       is_withdrawn_(is_withdrawn) {
   if (!table.is_border()) {
     const Protection own = table.get_own_protection();

@@ -8,6 +8,7 @@ import pytest
 from support.flows import Flow, build_template
 from support.promises import PERIOD_S
 from support.traffic import Traffic
+from support.verdicts import reload_member_settings
 from support.waiting import wait_until
 
 NON_MEMBER_ADDRESSES = [ipaddress.ip_address("192.0.2.1"), ipaddress.ip_address("3fff::1")]
@@ -47,11 +48,12 @@ def test_members_exchange_bare_packets_with_non_members(lab):
     traffic.report.assert_delivered()
 
 
-@pytest.mark.parametrize("command, is_delivered",
-                         [("member remove", True), ("router revoke", False)])
-def test_only_a_removed_members_router_delivers_bare_without_a_lease(lab, command, is_delivered):
+@pytest.mark.parametrize("command, is_delivered", [
+    ("member remove", True), ("member remove", False), ("router revoke", False)])
+def test_unregistered_router_delivers_bare_only_if_configured(lab, command, is_delivered):
     lab.up("--shape", "1x1x2")
     member, _ = lab.list_nodes("member")
+    reload_member_settings(lab, member, deliver_bare_without_lease=is_delivered)
     lab.administer(member.alliance, *command.split(), member.name)
     wait_until(lambda: not member.is_ready(), "the router learns that it is not registered")
     template = build_template(NON_MEMBER_ADDRESSES[0], member.get_address())
