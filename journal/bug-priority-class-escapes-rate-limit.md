@@ -9,7 +9,7 @@ class loses nothing because it displaces the others.
 
 **Fix.** Only best-effort packets can be exempt. If the preferred traffic alone exceeds the link, the light member can
 still lose 75% (three runs), where release 0.3.0 lost under 1%. That remains open, and its cause is not traced.
-Disabling the limiter's margins for jitter and random loss changed nothing.
+Disabling the limiter's margins for jitter and random loss changed nothing. Neither did removing the exemption (two runs).
 
 **Cost.** None measured.
 
