@@ -62,5 +62,10 @@ def test_resumed_member_sends_its_backlog_gradually(lab, require_namespaces):
 def test_resumed_member_drops_and_counts_its_oldest_packets(lab, require_namespaces):
     sender, report, end_time = stall_sending_member(lab, 2 * TIMESTAMP_TOLERANCE_S)
 
-    assert sender.drop_counts["queue_timeout"] == report.count_lost() > 0
+    timeout_count = sender.drop_counts["queue_timeout"]
+    assert timeout_count > 0
+    # If the stall interrupts a batch, its datagrams expire, each with up to two packets.
+    expired_count = lab.list_nodes("member")[1].drop_counts.get("expired_timestamp", 0)
+    assert 0 <= report.count_lost() - timeout_count <= min(
+        2 * expired_count, sender.drop_counts.get("unacknowledged", 0))
     report.assert_delivered(start_time=end_time)
