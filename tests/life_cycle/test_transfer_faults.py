@@ -31,8 +31,12 @@ class RepeatedPause(BackgroundTask):
 
 
 def is_preparation_duplicate(violation, source, transfer_times):
-    match = re.match(rf"duplicate of {re.escape(str(source))}>.*?start_time=([\d.]+)", violation)
-    return match and any(abs(float(match[1]) - start) < PREPARATION_S for start in transfer_times)
+    receivers = re.findall("receiver='(.*?)'", violation)
+    if not violation.startswith(f"duplicate of {source}>") or len(receivers) != 2:
+        return False
+    copy_time = max(map(float, re.findall(r"start_time=([\d.]+)", violation)))
+    return receivers[0] != receivers[1] and any(
+        0 <= copy_time - start_time < PREPARATION_S for start_time in transfer_times)
 
 
 def test_transfer_delivers_once_while_the_old_owner_pauses(lab):
@@ -49,7 +53,8 @@ def test_transfer_delivers_once_while_the_old_owner_pauses(lab):
     transfer_times = []
     with Traffic(members, flows) as traffic:
         for old_owner, new_owner in zip(owners, owners[1:]):
-            transfer_times.append(time.time())
+            if old_owner.alliance != new_owner.alliance:
+                transfer_times.append(time.time())
             with RepeatedPause(old_owner):
                 lab.run("transfer", PREFIX, "--to", new_owner)
         traffic.wait_for_delivery()
