@@ -1,6 +1,12 @@
 #include "path/datagram_encoder.h"
 
 namespace zanmere {
+namespace {
+
+/// Keeps the copies of the largest packet within the spare half of a batch.
+constexpr unsigned kMaxRepeatedFragmentCount = PacketPort::kMaxDatagramCount / 2;
+
+}  // namespace
 
 void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channel,
                                     unsigned path_index, const StampedPacket& packet) {
@@ -8,41 +14,55 @@ void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channe
   writer_.prepare_channel(context, channel, packet.measure_datagram());
   const std::size_t size = kStampSize + packet.bytes.size();
   const PooledBytes copy = writer_.allocate_copy(channel, context.now.boot, size);
+  const std::size_t limit = channel.outgoing.get_mtu_search().get_limit();
   if (copy.data != nullptr) [[likely]] {
     write_stamped_packet(packet, copy.data);
-    return split_packet(context, channel, path_index, copy, /*is_redundant=*/false);
+    // Repetitions would prolong an overload.
+    const unsigned max_copy_count = channel.neighbor.limiter.is_active(context.now.boot)
+                                        ? 1
+                                        : packet.stamp.get_resend_count() % kRewoundResendCount;
+    Plan& first = plan_fragments(channel, path_index, copy.get_bytes(), limit, max_copy_count);
+    first.awaits_acknowledgement = first.is_retained = true;
+  } else {
+    Bytes& whole = unretained_packets_.emplace_back(size);
+    write_stamped_packet(packet, whole.data());
+    plan_fragments(channel, path_index, whole, limit).awaits_acknowledgement = true;
   }
-  Bytes& whole = unretained_packets_.emplace_back(size);
-  write_stamped_packet(packet, whole.data());
-  plan_fragments(channel, path_index, whole, channel.outgoing.get_mtu_search().get_limit())
-      .awaits_acknowledgement = true;
   if (bundler_.is_full()) send_batch(context);
 }
 
-void DatagramEncoder::split_packet(const BatchContext& context, Channel& channel,
-                                   unsigned path_index, const PooledBytes& whole,
-                                   bool is_redundant) {
-  const MtuSearch& search = channel.outgoing.get_mtu_search();
-  Plan& first = plan_fragments(channel, path_index, whole.get_bytes(),
-                               is_redundant ? search.get_safe_limit() : search.get_limit());
-  first.awaits_acknowledgement = first.is_retained = !is_redundant;
+void DatagramEncoder::add_redundant_copy(const BatchContext& context, Channel& channel,
+                                         unsigned path_index, const PooledBytes& whole) {
+  plan_fragments(channel, path_index, whole.get_bytes(),
+                 channel.outgoing.get_mtu_search().get_safe_limit());
   if (bundler_.is_full()) send_batch(context);
 }
 
 DatagramEncoder::Plan& DatagramEncoder::plan_fragments(Channel& channel, unsigned path_index,
                                                        std::span<std::uint8_t> whole,
-                                                       std::size_t max_datagram_size) {
+                                                       std::size_t max_datagram_size,
+                                                       unsigned max_copy_count) {
   const std::size_t max_size = max_datagram_size - kTagHeaderSize - sizeof(FragmentHeader);
   FragmentHeader fragment{static_cast<std::uint16_t>(whole.size()), 0,
                           static_cast<std::uint8_t>((whole.size() + max_size - 1) / max_size)};
+  // A packet is lost with any of its fragments. One more copy for each doubling of their count
+  // makes it at least as likely to arrive as a packet of two fragments.
+  const unsigned copy_count =
+      std::max(std::min<unsigned>({max_copy_count, std::bit_width(fragment.count - 1U),
+                                   kMaxRepeatedFragmentCount / fragment.count}),
+               1U);
+  const std::size_t first_index = plans_.size();
   for (; fragment.index < fragment.count; ++fragment.index) {
-    Plan& plan = add_datagram(channel, DatagramType::kFragment, path_index,
-                              sizeof fragment + fragment.get_size(),
-                              get_traffic_class(whole.subspan(kStampSize)));
-    plan.stamped_packet = whole.data();
-    plan.fragment = fragment;
+    for (unsigned copy_index = 0; copy_index < copy_count; ++copy_index) {
+      Plan& plan = add_datagram(channel, DatagramType::kFragment, path_index,
+                                sizeof fragment + fragment.get_size(),
+                                get_traffic_class(whole.subspan(kStampSize)));
+      plan.stamped_packet = whole.data();
+      plan.fragment = fragment;
+      plan.is_repetition = copy_index > 0;
+    }
   }
-  return plans_[plans_.size() - fragment.count];
+  return plans_[first_index];
 }
 
 void DatagramEncoder::add_probe(const BatchContext& context, Channel& channel, unsigned path_index,
@@ -143,6 +163,8 @@ void DatagramEncoder::finish_datagram(const BatchContext& context, const Plan& p
   channel.frame_quota.is_blocked = false;
   if (plan.type == DatagramType::kAcknowledgement)
     return writer_.add_acknowledgement(context, channel, bytes, job);
+  if (plan.is_repetition) [[unlikely]]
+    return StreamWriter::repeat_fragment(context, channel, datagram.traffic_class, bytes, job);
   writer_.prepare_channel(context, channel, datagram.size);
   SentDatagram& record = StreamWriter::add_datagram(
       context, channel, plan.type, plan.path_index, datagram.traffic_class,

@@ -33,10 +33,10 @@ class DatagramEncoder {
     if (bundler_.is_full()) [[unlikely]]
       send_batch(context);
   }
-  /// Adds the stamped packet `whole` in fragments. A redundant copy uses
-  /// `MtuSearch::get_safe_limit`, is not retained, and must follow a packet of the same channel.
-  void split_packet(const BatchContext& context, Channel& channel, unsigned path_index,
-                    const PooledBytes& whole, bool is_redundant);
+  /// Adds the stamped packet `whole` in fragments of `MtuSearch::get_safe_limit`. It is not
+  /// retained, and must follow a packet of the same channel.
+  void add_redundant_copy(const BatchContext& context, Channel& channel, unsigned path_index,
+                          const PooledBytes& whole);
 
   /// Adds an empty probe or, with a `size`, one of the MTU search.
   void add_probe(const BatchContext& context, Channel& channel, unsigned path_index,
@@ -67,6 +67,8 @@ class DatagramEncoder {
     bool awaits_acknowledgement = false;
     /// That record also owns `stamped_packet`.
     bool is_retained = false;
+    /// The datagram is identical to the previous one, and has no record.
+    bool is_repetition = false;
     FragmentHeader fragment;
   };
 
@@ -81,9 +83,9 @@ class DatagramEncoder {
                      std::size_t payload_size, std::uint8_t traffic_class = 0);
   void add_fragments(const BatchContext& context, Channel& channel, unsigned path_index,
                      const StampedPacket& packet);
-  /// Returns the plan of the first fragment.
+  /// Returns the plan of the first fragment. Each fragment is sent up to `max_copy_count` times.
   Plan& plan_fragments(Channel& channel, unsigned path_index, std::span<std::uint8_t> whole,
-                       std::size_t max_datagram_size);
+                       std::size_t max_datagram_size, unsigned max_copy_count = 1);
 
   void write_payload(std::size_t index);
   /// Writes all of the header but the tag, records the datagram, and fills its `job`.

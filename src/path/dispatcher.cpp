@@ -113,7 +113,7 @@ void Dispatcher::send_redundant_copy(const BatchContext& context, const Neighbor
   const unsigned path_index = channel->outgoing.select_path(
       packet.get_path_slot() % router.get_path_count() + path_offset + kMaxPathCount / 2,
       kMaxPathCount);
-  encoder_.split_packet(context, *channel, path_index, copy, /*is_redundant=*/true);
+  encoder_.add_redundant_copy(context, *channel, path_index, copy);
 }
 
 bool Dispatcher::admit_packet(const BatchContext& context, Neighbor& router,

@@ -10,6 +10,8 @@ namespace zanmere {
 
 /// A retained packet is not sent again after this time.
 constexpr Duration kMaxResendAge = kTimestampTolerance + std::chrono::milliseconds(500);
+/// Marks a rewound packet. Only its age limits its further resends and rewinds.
+constexpr unsigned kRewoundResendCount = 7;
 
 /// Returns whether the last router will still accept a packet with `stamp` that is sent `now`.
 [[nodiscard]] bool is_recent(Stamp stamp, WallTime now) noexcept;

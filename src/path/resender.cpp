@@ -6,8 +6,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr unsigned kMaxResendCount = 6;
-/// Marks a rewound packet. Only its age limits its further resends and rewinds.
-constexpr unsigned kRewoundResendCount = 7;
 /// Later resends wait for `kResendBackoff`, which gives the traffic time to leave a congested link.
 constexpr unsigned kMaxPromptResendCount = 2;
 constexpr Duration kResendBackoff = 200ms;

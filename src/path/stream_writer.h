@@ -29,19 +29,22 @@ class StreamWriter {
                                     DatagramType type, std::uint8_t path_index,
                                     std::uint8_t traffic_class, std::uint16_t packet_count,
                                     std::span<std::uint8_t> datagram, MacJob& job) noexcept {
-    write_header(context, channel.header_template, type, channel.outgoing.get_next_position(),
-                 datagram, job);
-    if (traffic_class != 0) {
-      auto& header = *reinterpret_cast<TagHeader*>(datagram.data());
-      header.stream_id = channel.neighbor.class_streams.get_stream_id(
-          header.stream_id, traffic_class, context.now.boot);
-    }
+    write_channel_header(context, channel, type, channel.outgoing.get_next_position(),
+                         traffic_class, datagram, job);
     channel.header_template.budget->add_unacknowledged_packets(packet_count);
     channel.neighbor.limiter.record_transmissions(packet_count);
     SentDatagram& record =
         channel.outgoing.add_datagram(context.now.boot, datagram.size(), path_index);
     record.packet_count = packet_count;
     return record;
+  }
+  /// Gives `datagram` the header of the channel's previous fragment, which must be in the same
+  /// batch. Both have one nonce, so their payloads and `traffic_class` must be equal.
+  static void repeat_fragment(const BatchContext& context, const Channel& channel,
+                              std::uint8_t traffic_class, std::span<std::uint8_t> datagram,
+                              MacJob& job) noexcept {
+    write_channel_header(context, channel, DatagramType::kFragment,
+                         channel.outgoing.get_next_position() - 1, traffic_class, datagram, job);
   }
   /// Makes `job` copy the payload for `record`. The pool must have reserved the datagram's `size`.
   void retain_payload(std::size_t size, MacJob& job, SentDatagram& record) noexcept {
@@ -88,6 +91,17 @@ class StreamWriter {
                                                     const Channel& channel,
                                                     std::uint64_t stream_number,
                                                     StreamPosition position) const;
+  static void write_channel_header(const BatchContext& context, const Channel& channel,
+                                   DatagramType type, StreamPosition position,
+                                   std::uint8_t traffic_class, std::span<std::uint8_t> datagram,
+                                   MacJob& job) noexcept {
+    write_header(context, channel.header_template, type, position, datagram, job);
+    if (traffic_class != 0) {
+      auto& header = *reinterpret_cast<TagHeader*>(datagram.data());
+      header.stream_id = channel.neighbor.class_streams.get_stream_id(
+          header.stream_id, traffic_class, context.now.boot);
+    }
+  }
   static void write_header(const BatchContext& context, const HeaderTemplate& source,
                            DatagramType type, StreamPosition position,
                            std::span<std::uint8_t> datagram, MacJob& job) noexcept {

@@ -12,7 +12,6 @@ SEED_COUNT = 8
 @pytest.mark.long
 @pytest.mark.xfail(reason="some packets use up their resends", raises=AssertionError)
 @pytest.mark.parametrize("name", ["BorderFailureLosesNothingAtNinetyPercentUtilization",
-                                  "JumboPacketsSurviveRandomLoss",
                                   "LightMemberWithSmallerPacketsLosesNothingOnALongLink"])
 def test_simulated_path_loses_nothing(name):
     result = subprocess.run([REPOSITORY_ROOT / "build/bin/path_simulation",

@@ -18,15 +18,6 @@ TEST(KnownIssueTest, DISABLED_BorderFailureLosesNothingAtNinetyPercentUtilizatio
   EXPECT_EQ(network.describe_losses(), "");
 }
 
-TEST(KnownIssueTest, DISABLED_JumboPacketsSurviveRandomLoss) {
-  LinkedNetwork network(take_random_seed(), {.router_counts = {1, 1, 1, 1, 1, 1}});
-  network.packet_sizes = {9000};
-  network.send_load(1s, 200);
-  network.set_hop(2, {.loss_percent = 15});
-  network.send_load(10s, 200);
-  EXPECT_EQ(network.describe_losses(), "");
-}
-
 TEST(KnownIssueTest, DISABLED_LightMemberWithSmallerPacketsLosesNothingOnALongLink) {
   LinkedNetwork network(take_random_seed(),
                         {.router_counts = {1, 1, 1, 1, 1, 1}, .other_member_count = 1});

@@ -171,6 +171,33 @@ TEST_P(SplitPacketLossTest, LosesUnderOneInTenThousand) {
 
 INSTANTIATE_TEST_SUITE_P(LinkChanges, SplitPacketLossTest, testing::Values(15, 20));
 
+/// The parameters are the packet size, and the loss of datagrams in percent.
+class JumboPacketTest : public testing::TestWithParam<std::pair<std::uint16_t, unsigned>> {};
+
+TEST_P(JumboPacketTest, SurvivesRandomLoss) {
+  LinkedNetwork network(take_random_seed(), kSingleRouters);
+  network.packet_sizes = {GetParam().first};
+  // Two different datagrams with one nonce would break the MAC.
+  std::map<std::pair<std::uint64_t, std::uint32_t>, Bytes> datagrams_by_nonce;
+  std::size_t reused_nonce_count = 0;
+  network.faults.emplace_back([&](const Transmission& sent) {
+    if (sent.sender.stage != 2 || sent.receiver.stage != 3) return;
+    const Bytes& bytes = sent.datagram.bytes;
+    const TagHeader& header = load_tag_header(bytes);
+    const auto entry = datagrams_by_nonce.try_emplace({header.stream_id, header.sequence}, bytes);
+    reused_nonce_count += entry.first->second != bytes;
+  });
+  network.send_load(1s, 200);
+  network.set_hop(2, {.loss_percent = GetParam().second});
+  network.send_load(10s, 200);
+  EXPECT_EQ(network.describe_losses(), "");
+  EXPECT_EQ(reused_nonce_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(LinkChanges, JumboPacketTest,
+                         testing::Values(std::pair(4000, 15), std::pair(9000, 15),
+                                         std::pair(9000, 20), std::pair(30'000, 15)));
+
 class SmallMtuTest : public testing::TestWithParam<std::size_t> {};
 
 TEST_P(SmallMtuTest, SearchEndsAlthoughEveryPacketIsTooLarge) {
