@@ -7,6 +7,7 @@
 #include "cli/output.h"
 #include "lab/load/lab_scenario.h"
 #include "lab/load/run.h"
+#include "path/duplicate_filter.h"
 #include "platform/random.h"
 
 namespace zanmere {
@@ -51,6 +52,8 @@ LoadOptions make_load_options(const LoadCommandOptions& options, std::size_t mem
   LoadOptions load = options.load;
   load.duration = std::chrono::round<Duration>(options.duration_seconds * 1s);
   if (options.start_unix_time) load.start_time = WallTime(*options.start_unix_time * 1s);
+  // A packet can wait in the first router's socket. Routers then resend it until its stamp expires.
+  load.max_delivery_delay = kTimestampTolerance + DuplicateFilter::kMaxAge;
   load.sizes = kSizeMixes.at(options.sizes);
   load.use_gso = load.use_gro = options.use_offload;
   load.is_sink_polling = load.rate_pps >= kMinPollingRatePps;

@@ -1,7 +1,9 @@
 """Overload, large updates and slow peers must not disturb traffic that they do not concern."""
 
+import contextlib
 import ipaddress
 import json
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,7 +11,7 @@ import pytest
 
 from support.flows import create_flows
 from support.promises import LEASE_S
-from support.traffic import Traffic
+from support.traffic import Recorder, Traffic
 from support.waiting import wait_until
 
 REGION = "/t0/r0"
@@ -53,6 +55,31 @@ def test_overload_costs_no_lease_and_ends_with_the_load(lab):
         start_time = time.time()
         time.sleep(1)
     traffic.report.assert_delivered(start_time=start_time)
+
+
+@pytest.mark.tsan
+def test_no_packet_is_lost_one_second_after_an_overload(lab):
+    lab.up("--shape", "1x2x1", "--workers", 2)
+    members = lab.list_nodes("member")
+    # The timeout kills the command, which would otherwise wait for its missing packets.
+    with pytest.raises(subprocess.TimeoutExpired):
+        lab.run("load", "--rate", 1_000_000, "--flood", 1_000_000, "--threads", 1,
+                "--duration", 60, timeout=LEASE_S + 5)
+
+    def create_recorder():
+        with contextlib.suppress(OSError):
+            return Recorder(members)
+
+    with wait_until(create_recorder, "the sink of the load has ended") as recorder:
+        template_count = None
+        while template_count != len(recorder.deliveries):
+            template_count = len(recorder.deliveries)
+            time.sleep(1)
+    with Traffic(members) as traffic:
+        start_time = time.time()
+        time.sleep(1)
+    assert traffic.report.count_sent(start_time=start_time) > 0
+    assert traffic.report.count_lost(start_time=start_time) == 0
 
 
 @pytest.mark.long

@@ -1,7 +1,10 @@
 """`zanmere lab load` and the benchmark's testbeds, at rates that any machine carries."""
 
 import json
+import os
+import signal
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -10,6 +13,7 @@ import pytest
 
 from support.lab import Lab
 from support.program import BINARY, run_zanmere
+from support.traffic import Recorder
 from support.waiting import wait_until
 
 PATH_OPTIONS = ["--from", "/t0", "--to", "/t1", "--rate", 1000, "--duration", 2, "--json"]
@@ -62,6 +66,25 @@ def test_reports_the_loss_of_a_dead_member(lab):
     assert report["received_count"] == members[live.name]["sent_count"] > 0
     assert "nobody" in lab.run("load", "--to", "nobody", expected_status=1).stderr
     assert "later --start-at" in lab.run("load", "--start-at", 1, expected_status=1).stderr
+
+
+def test_waits_for_packets_that_routers_still_hold(lab):
+    lab.up("--shape", "2x1x1", "--borders", 1)
+    [receiver] = lab.list_nodes("member", "/t1/r0")
+    with ThreadPoolExecutor() as executor:
+        end_time = int(time.time()) + 5
+        load = executor.submit(lab.run, "load", *PATH_OPTIONS, "--start-at", end_time - 2,
+                               expected_status=None)
+        time.sleep(end_time - 0.05 - time.time())
+        os.kill(receiver.pid, signal.SIGSTOP)
+        resumption = threading.Timer(1.3, os.kill, [receiver.pid, signal.SIGCONT])
+        resumption.start()
+        load.result()
+
+    with Recorder([receiver]) as recorder:
+        resumption.join()
+        time.sleep(1)
+    assert not recorder.deliveries
 
 
 def test_scores_a_lab_whose_borders_have_their_own_hosts(tmp_path, require_namespaces):

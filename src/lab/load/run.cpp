@@ -62,12 +62,12 @@ void wait_for_arrivals(const LoadContext& context) {
   const bool has_all_counts = std::ranges::all_of(scenario.flows, [&](const TrafficFlow& flow) {
     return context.scenario.ports[flow.source_index].entry.has_value();
   });
-  BootTime deadline;
+  BootTime deadline = read_clocks().boot + options.max_delivery_delay;
   std::optional<std::uint64_t> received_count;
   do {
     if (received_count != progress.received_count.load()) {
       received_count = progress.received_count;
-      deadline = read_clocks().boot + options.arrival_timeout;
+      deadline = std::max(deadline, read_clocks().boot + options.arrival_timeout);
     }
     std::this_thread::sleep_for(kObservationInterval);
   } while (read_clocks().boot < deadline &&

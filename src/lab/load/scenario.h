@@ -34,6 +34,8 @@ struct LoadOptions {
   Duration duration = std::chrono::seconds(10);
   /// After the end, the missing packets are lost once none has arrived for this long.
   Duration arrival_timeout = std::chrono::seconds(1);
+  /// They are not lost before this time has passed since the end, either.
+  Duration max_delivery_delay{};
   /// The sink then runs for this long, so that its encapsulator can acknowledge the last packets.
   Duration linger_duration{};
   /// The default is at once.
