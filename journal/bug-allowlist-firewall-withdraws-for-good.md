@@ -4,6 +4,8 @@
 - **Symptom:** Twelve packets to a filtered port withdrew an idle gateway whose firewall passed all TCP and one UDP
   port.
 - **Cause:** The probes were only UDP, and nothing else reaches a withdrawn gateway.
-- **Fix:** The watcher also sends TCP SYNs.
-- **Cost and limits:** A firewall must pass one of the probes.
+- **Fix:** The watcher also sends TCP SYNs. That still misjudged a firewall that blocks the ports 53 and 443, so the probes
+  also imitate the last 32 flows that the watcher has sampled behind the firewall.
+- **Cost and limits:** One set lookup for each UDP packet and SYN. A watcher that has seen no flow pass has only the probes
+  to those two ports.
 - **Test:** `tests/carrier/test_allowlist_firewall.py`.

@@ -5,9 +5,8 @@
   source.
 - **Cause:** The kernel reassembles at priority -400, before a packet reaches the router, and its queues ignore the
   input link. Local delivery did the same for fragments from unlisted links, even without connection tracking.
-- **Fix:** A chain at priority -450 marks fragments as untracked until they return from the router. It drops those from
-  unlisted links to guarded addresses. Conntrack zones would have turned tracking on for every gateway, and `dup` sets
-  Don't Fragment.
-- **Cost and limits:** One more hook for each packet, not measured. A stateful firewall sees such fragments as untracked
-  on their way into the router. [NAT misses them](bug-fragments-bypass-nat.md). Flowtables were not examined.
+- **Fix:** Fragments that the router has not seen have [reassembly queues of their own](bug-fragments-bypass-nat.md). The
+  first fix left them untracked, which broke NAT. Those from unlisted links to guarded addresses are dropped. Conntrack
+  zones would have turned tracking on for every gateway.
+- **Cost and limits:** Two more hooks for each packet, not measured. Flowtables were not examined.
 - **Test:** `tests/tun/test_fragments.py`.

@@ -5,6 +5,5 @@
 - **Cause:** Ten consecutive drops counted as a firewall that drops everything.
 - **Fix:** Such drops only make the watcher write TCP and UDP probes into both devices. The fault exists if the firewall
   drops those too. The gateway's last chain counts and drops the probes.
-- **Cost and limits:** A firewall that passes the ports 53 and 443 in neither direction still counts as dropping
-  everything once ten packets in a row are dropped.
+- **Cost and limits:** The firewall must pass [one of the probes](bug-allowlist-firewall-withdraws-for-good.md).
 - **Test:** `test_packets_to_a_filtered_port_withdraw_no_gateway` in `tests/carrier/test_host_faults.py`.

@@ -70,7 +70,9 @@ last priority. The router's output needs another way past the default block, and
 |---|---|
 | Always a mark from nftables | `flush ruleset` would stop traffic on every host, and the mark breaks rules that match a whole `fwmark`. |
 | A mark from tc | It needs `act_skbedit` or `CAP_BPF`. |
-| The nftables mark only while the host has policies (chosen) | The first policy applies only once the watcher has seen it. |
+| The nftables mark only while the host has policies (release 0.3.0) | The first policy applies only once the watcher has seen it. |
+
+Release 0.4.0 [combines the first two](bug-first-ipsec-policy-applies-late.md), and no longer uses `disable_policy`.
 
 ### Tunnels
 

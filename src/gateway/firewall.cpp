@@ -33,8 +33,8 @@ namespace {
 constexpr std::uint32_t kMaxTagOverhead =
     kIpv6HeaderSize + kUdpHeaderSize + kTagHeaderSize + kStampSize;
 
-// Forwarded packets need none of these rules to pass, except `mark_for_policies`. On a host without
-// IPsec policies, `nft flush ruleset` therefore loses none of them.
+// Forwarded packets need none of these rules to pass, except `after_prerouting`, which
+// `IngressMark` repeats. `nft flush ruleset` therefore does not stop them.
 constexpr const char* kTableFormat = R"(
 table {ip} zanmere {{
   counter entered {{}}
@@ -49,6 +49,10 @@ table {ip} zanmere {{
   }}
   set native_tcp_peers {{
     type {address_type}; flags dynamic, timeout; timeout 2s; size 262144
+  }}
+  set passed_flow {{
+    type iface_index . inet_proto . inet_service . {address_type} . {address_type}
+    flags dynamic, timeout; timeout 1s; size 1
   }}
 
   # The router's own sockets must work without a lease, so their packets do not pass the router.
@@ -69,22 +73,40 @@ table {ip} zanmere {{
     meta mark set meta mark | {admit_mark} accept
   }}
 
-  # Reassembly ignores the input link, so it would join a fragment that the router has not seen with
-  # validated ones. Connection tracking reassembles at priority -400, except untracked fragments.
+  # Connection tracking reassembles at priority -400 and ignores the input link, so it would join a
+  # fragment that the router has not seen with validated ones. For that step, such a fragment has an
+  # alias as its source: a multicast address, whose leading bits depend on the side of its link.
   chain before_reassembly {{
-    type filter hook prerouting priority -450
-    {is_fragment} iif != {{ "lo", {inside_device}, {upstream_device} }} goto separate_fragments
+    type filter hook prerouting priority -401
+    iif {{ {inside_device}, {upstream_device} }} meta mark set meta mark & {other_marks} accept
+    {is_fragment} iif != "lo" goto separate_fragments
   }}
   chain separate_fragments {{
-    iifname {upstream_links} {ip} daddr {validated} notrack accept
-    iifname != {inside_links} {ip} daddr {guarded} counter drop
-    fib daddr type != {{ local, broadcast, multicast }} notrack
+    # Local delivery reassembles too, after the alias has been removed.
+    iifname != {inside_links} iifname != {upstream_links} {ip} daddr {guarded} counter drop
+    meta priority set 7301:0
+    {save_source_bits}
+    iifname {inside_links} {ip} saddr set {ip} saddr & {alias_host_mask} | {inside_alias} accept
+    iifname {interior_links} {ip} saddr {interior} \
+      {ip} saddr set {ip} saddr & {alias_host_mask} | {inside_alias} accept
+    {ip} saddr set {ip} saddr & {alias_host_mask} | {outside_alias} accept
+    # The address cannot be set if the transport header is truncated.
+    meta priority set none notrack
+  }}
+  chain after_reassembly {{
+    type filter hook prerouting priority -399
+    meta priority & ffff:0 == 7301:0 {ip} saddr {aliases} goto restore_source
+  }}
+  chain restore_source {{
+    {ip} saddr set {ip} saddr & {alias_host_mask}
+    {restore_source_bits}
+    meta priority set none
   }}
 
   chain prerouting {{
     type filter hook prerouting priority filter + 10
-    iif {inside_device} {mark_for_answers} {mark_for_policies} accept
-    iif {upstream_device} {mark_for_policies} accept
+    iif {inside_device} {mark_for_answers} accept
+    iif {upstream_device} accept
     {ip} daddr {validated} iifname {upstream_links} goto redirect_input
     iifname {interior_links} {ip} saddr {interior} meta mark set meta mark | {redirect_mark}
   }}
@@ -93,6 +115,11 @@ table {ip} zanmere {{
     jump to_router_sockets
     dup to {unused_address} device {upstream_device}
     drop
+  }}
+  # No chain of another program sees or overwrites this mark.
+  chain after_prerouting {{
+    type filter hook prerouting priority 2147483647
+    iif {{ {inside_device}, {upstream_device} }} goto admit
   }}
 
   chain input {{
@@ -134,14 +161,15 @@ table {ip} zanmere {{
 
   # Repeats the default XFRM policy, so that either one can be lost.
   chain forward {{
-    type filter hook forward priority mangle
+    type filter hook forward priority mangle - 1
     # The router has validated only the outer header of a packet that the host has decrypted since.
     iif {inside_device} meta ipsec exists counter drop
     # With br_netfilter, frames between the ports of one bridge pass this hook too.
-    iifname . oifname {bridge_pairs} accept
+    meta mark & {admit_mark} != 0 iifname . oifname {bridge_pairs} \
+      meta mark set meta mark & {other_marks} accept
     tcp flags syn jump clamp_segment_size
-    iif {inside_device} meta mark set meta mark & {other_marks} counter name entered accept
-    iif {upstream_device} counter name entered accept
+    iif {{ {inside_device}, {upstream_device} }} meta mark set meta mark & {other_marks} \
+      counter name entered accept
     oif {upstream_device} counter name input_entered accept
     oif {inside_device} iifname {inside_links} counter name input_entered accept
     oif {inside_device} iifname {interior_links} {ip} saddr {interior} \
@@ -155,6 +183,11 @@ table {ip} zanmere {{
     counter name passed
     udp sport {probe_port} @th,64,32 {probe_payload} drop
     tcp sport {probe_port} tcp sequence {probe_payload} drop
+    meta l4proto udp goto record_flow
+    tcp flags & (syn | ack) == syn goto record_flow
+  }}
+  chain record_flow {{
+    add @passed_flow {{ iif . meta l4proto . th dport . {ip} saddr . {ip} daddr }}
   }}
   # Spares TCP between members a Packet Too Big, which a subscriber's firewall may drop. A delivered
   # SYN came with a tag unless it has just arrived natively. A wrong guess loses no packet.
@@ -166,6 +199,21 @@ table {ip} zanmere {{
   }}
 }}
 )";
+
+// In the IP forward hook, a bridged frame looks like a packet that is routed back into its bridge.
+constexpr const char* kBridgeTableFormat = R"(
+table bridge zanmere {{
+  chain before_ip_hooks {{
+    type filter hook forward priority -2
+    meta mark set meta mark | {0}
+  }}
+  chain after_ip_hooks {{
+    type filter hook forward priority 1
+    meta mark set meta mark & {1}
+  }}
+}}
+)";
+constexpr const char* kListBridgeTableCommand = "list table bridge zanmere";
 
 struct FamilySyntax {
   const char* name;
@@ -216,6 +264,33 @@ std::string format_set(Family family, const Elements& elements) {
 /// No link has the name "/".
 std::string format_set(const std::set<std::string>& links) {
   return links.empty() ? R"({ "/" })" : fmt::format(R"({{ "{}" }})", fmt::join(links, R"(", ")"));
+}
+
+/// The source addresses of fragments during reassembly. An alias replaces the leading bits of the
+/// real source, which `meta priority` holds meanwhile.
+struct SourceAliases {
+  Prefix prefix;
+  /// The lower half of `prefix` is for upstream and unlisted links.
+  Address inside_address;
+  Address host_mask;
+  std::string save_rules;
+  std::string restore_rules;
+};
+
+SourceAliases make_source_aliases(Family family) {
+  const Prefix prefix = parse_prefix(family == Family::kIpv4 ? "224.0.0.0/4" : "ff00::/8");
+  const Uint128 side_bit = Uint128{1} << (get_bit_count(family) - prefix.length - 1);
+  SourceAliases aliases{prefix, {family, prefix.address.value | side_bit}, {family, side_bit - 1}};
+  const char* name = get_syntax(family).name;
+  for (unsigned index = 0; index <= prefix.length; ++index) {
+    const std::string bit = to_string(Address{family, side_bit << index});
+    aliases.save_rules +=
+        fmt::format("{0} saddr & {1} == {1} meta priority set meta priority | 0:{2:x}\n", name, bit,
+                    1U << index);
+    aliases.restore_rules += fmt::format(
+        "meta priority & 0:{2:x} != none {0} saddr set {0} saddr | {1}\n", name, bit, 1U << index);
+  }
+  return aliases;
 }
 
 /// Omits a bridge that has a listed link as a port, because its frames would bypass the router.
@@ -271,8 +346,10 @@ std::string format_for_families(std::string_view format, std::string_view argume
 
 void replace_tables(const std::string& tables) {
   // Deleting an absent table would fail.
-  const std::string commands =
-      format_for_families("add table {0} zanmere\ndelete table {0} zanmere\n");
+  std::string commands = format_for_families("add table {0} zanmere\ndelete table {0} zanmere\n");
+  // A kernel without bridges can lack this family.
+  if (!run_commands(kListBridgeTableCommand).has_failed)
+    commands += "add table bridge zanmere\ndelete table bridge zanmere\n";
   if (const auto [has_failed, text] = run_commands(commands + tables); has_failed) {
     throw std::runtime_error("cannot load the nftables tables: " + text.substr(0, text.find('\n')));
   }
@@ -280,7 +357,7 @@ void replace_tables(const std::string& tables) {
 
 /// Omits counters and the elements that packets have added to sets.
 std::string list_tables() {
-  std::string listing;
+  std::string listing = run_commands(kListBridgeTableCommand).text;
   for (const Family family : list_kernel_families()) {
     listing += run_commands(fmt::format("list table {} zanmere", get_syntax(family).name)).text;
   }
@@ -295,8 +372,14 @@ bool is_supported_link_name(const std::string& name) {
   });
 }
 
+std::string format_bridge_table(const Links& links) {
+  if (std::ranges::none_of(links, [](const auto& entry) { return entry.second.is_bridge; }))
+    return {};
+  return fmt::format(kBridgeTableFormat, kAdmitMark, ~kAdmitMark);
+}
+
 std::string format_firewall_table(Family family, const Settings& settings, const Links& links,
-                                  const HostAddresses& addresses, bool marks_router_output) {
+                                  const HostAddresses& addresses) {
   using namespace fmt::literals;
   const FamilySyntax syntax = get_syntax(family);
   std::uint32_t min_mtu = links.at(kUpstreamDevice).mtu;
@@ -307,6 +390,7 @@ std::string format_firewall_table(Family family, const Settings& settings, const
   const std::uint32_t inner_mtu = std::max(min_mtu, kMinMtu + kMaxTagOverhead) - kMaxTagOverhead;
   const auto error_source = std::ranges::find(addresses.guarded, family, &Address::family);
   const bool has_error_source = error_source != addresses.guarded.end();
+  const SourceAliases aliases = make_source_aliases(family);
   std::set<std::string> withdrawn_links;
   if (settings.routing_state == RoutingState::kWithdrawn)
     withdrawn_links = list_transit_links(settings);
@@ -326,10 +410,14 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "interior"_a = format_set(family, settings.router.interior_prefixes),
       "router_user"_a = settings.router.user_id, "ephemeral_ports"_a = read_ephemeral_ports(),
       "admit_mark"_a = kAdmitMark, "redirect_mark"_a = kRedirectMark,
-      "other_marks"_a = ~kRedirectMark, "icmp_errors"_a = syntax.icmp_errors,
+      "other_marks"_a = ~(kRedirectMark | kAdmitMark), "aliases"_a = to_string(aliases.prefix),
+      "outside_alias"_a = to_string(aliases.prefix.address),
+      "inside_alias"_a = to_string(aliases.inside_address),
+      "alias_host_mask"_a = to_string(aliases.host_mask), "save_source_bits"_a = aliases.save_rules,
+      "restore_source_bits"_a = aliases.restore_rules, "icmp_errors"_a = syntax.icmp_errors,
       "error_source"_a = has_error_source ? to_string(*error_source) : syntax.unused_address,
       "mark_for_answers"_a = format_mark_statement(has_error_source, kRedirectMark),
-      "mark_for_policies"_a = format_mark_statement(marks_router_output, kAdmitMark),
+
       "withdrawn_links"_a = format_set(withdrawn_links), "bgp_port"_a = kBgpPort,
       "routing_ports"_a = fmt::format("{}", fmt::join(kRoutingUdpPorts, ", ")),
       "is_fragment"_a = syntax.is_fragment, "bridge_pairs"_a = format_bridge_pairs(settings, links),
@@ -380,6 +468,32 @@ std::uint64_t Firewall::read_counter(const std::string& name) {
     packet_count += be64toh(counter.get_value<std::uint64_t>(NFTA_COUNTER_PACKETS));
   }
   return packet_count;
+}
+
+std::optional<PassedFlow> Firewall::read_passed_flow(Family family) {
+  NetlinkMessage request(NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETSETELEM,
+                         nfgenmsg{.nfgen_family = to_socket_family(family)});
+  request.add_string(NFTA_SET_ELEM_LIST_TABLE, "zanmere");
+  request.add_string(NFTA_SET_ELEM_LIST_SET, "passed_flow");
+  for (const NetlinkMessage& reply : socket_.list_entries(request, "an nftables set")) {
+    const NetlinkAttributes key = reply.parse_payload<nfgenmsg>()
+                                      .second.get_nested(NFTA_SET_ELEM_LIST_ELEMENTS)
+                                      .get_nested(NFTA_LIST_ELEM)
+                                      .get_nested(NFTA_SET_ELEM_KEY);
+    if (!key.contains(NFTA_DATA_VALUE)) continue;
+    // Each field of a concatenation is padded to a multiple of 4 bytes.
+    struct Fields {
+      int device_index;
+      std::uint8_t protocol;
+      alignas(4) std::uint16_t port;
+      alignas(4) std::array<std::uint8_t, 2 * sizeof(Uint128)> addresses;
+    };
+    const auto fields = key.get_value<Fields>(NFTA_DATA_VALUE);
+    return PassedFlow{fields.device_index, fields.protocol, be16toh(fields.port),
+                      load_address(family, fields.addresses.data()),
+                      load_address(family, &fields.addresses[get_bit_count(family) / 8])};
+  }
+  return std::nullopt;
 }
 
 void Firewall::delete_tables() {

@@ -7,11 +7,23 @@ namespace zanmere::gateway {
 /// Returns whether nftables can name the link. It has no escapes in strings.
 [[nodiscard]] bool is_supported_link_name(const std::string& name);
 
-/// Returns the nftables table "zanmere" of `family`. Requires both devices in `links`. With
-/// `marks_router_output`, every packet from the devices gets `kAdmitMark`.
+/// Returns the nftables table "zanmere" of `family`. Requires both devices in `links`.
 [[nodiscard]] std::string format_firewall_table(Family family, const Settings& settings,
-                                                const Links& links, const HostAddresses& addresses,
-                                                bool marks_router_output);
+                                                const Links& links, const HostAddresses& addresses);
+
+/// Returns the table that marks bridged frames, or an empty string if `links` has no bridge.
+[[nodiscard]] std::string format_bridge_table(const Links& links);
+
+/// A UDP datagram or TCP SYN from a device that the chains of other programs have accepted.
+struct PassedFlow {
+  int device_index = 0;
+  std::uint8_t protocol = 0;
+  std::uint16_t destination_port = 0;
+  Address source;
+  Address destination;
+
+  bool operator==(const PassedFlow&) const = default;
+};
 
 /// The router's output before and after the chains of other programs. Its input never counts as
 /// passed, and counts as entered only while those chains drop all of it.
@@ -32,6 +44,8 @@ class Firewall {
 
   /// Returns the counts since the previous call. Requires that `load_tables` has just succeeded.
   [[nodiscard]] ForwardCounts take_new_counts();
+  /// Returns one flow of the last second. Requires that `load_tables` has just succeeded.
+  [[nodiscard]] std::optional<PassedFlow> read_passed_flow(Family family);
 
  private:
   std::uint64_t read_counter(const std::string& name);

@@ -19,11 +19,14 @@ class FirewallProbe {
                                         const Links& links);
 
  private:
+  void record_passed_flows(Firewall& firewall, const Links& links);
   void send_probes(const RouterReport& router, const Links& links);
 
   /// The packets that have been dropped since the last one passed.
   std::uint64_t dropped_count_ = 0;
   bool is_blocked_ = false;
+  /// The latest flows and the names of their devices. Probes imitate them.
+  std::vector<std::pair<std::string, PassedFlow>> passed_flows_;
   /// By device index. They stay open, because opening one can take a packet from the router.
   std::map<int, FileDescriptor> queues_;
 };

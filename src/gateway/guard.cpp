@@ -96,16 +96,6 @@ bool is_forwarding_blocked(NetlinkSocket& socket) {
   return read_default_policy(socket).fwd == XFRM_USERPOLICY_BLOCK;
 }
 
-bool has_host_policies(NetlinkSocket& socket) {
-  const auto is_host_policy = [](const NetlinkMessage& entry) {
-    const int direction = entry.parse_payload<xfrm_userpolicy_info>().first.dir;
-    return (direction == XFRM_POLICY_IN || direction == XFRM_POLICY_FWD) &&
-           !parse_own_policy(entry);
-  };
-  return read_default_policy(socket).in == XFRM_USERPOLICY_BLOCK ||
-         std::ranges::any_of(list_policies(socket), is_host_policy);
-}
-
 std::string find_policy_conflict(NetlinkSocket& socket, const HostAddresses& addresses) {
   for (const NetlinkMessage& entry : list_policies(socket)) {
     const auto [header, attributes] = entry.parse_payload<xfrm_userpolicy_info>();
@@ -134,12 +124,11 @@ void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked) {
                       "the default XFRM policy");
 }
 
-void configure_policies(NetlinkSocket& socket, const Links& links, const HostAddresses& addresses,
-                        bool marks_router_output) {
+void configure_policies(NetlinkSocket& socket, const Links& links, const HostAddresses& addresses) {
   std::set<Policy> policies;
   for (const Address& address : addresses.guarded) policies.insert({address, 0, kBlockPriority});
   for (const Family family : list_kernel_families()) {
-    if (marks_router_output) policies.insert({Address{family}});
+    policies.insert({Address{family}});
     for (const char* device : {kInsideDevice, kUpstreamDevice}) {
       policies.insert({Address{family}, links.at(device).index});
     }

@@ -13,21 +13,15 @@ namespace zanmere::gateway {
 void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked);
 [[nodiscard]] bool is_forwarding_blocked(NetlinkSocket& socket);
 
-/// Returns whether another program, such as an IPsec daemon, has a policy for received packets.
-/// `disable_policy` would exempt the router's output from that policy too, so the output must then
-/// pass the default policy by `kAdmitMark`.
-[[nodiscard]] bool has_host_policies(NetlinkSocket& socket);
-
 /// Returns why a policy of the host can override the block of a guarded address, or an empty
 /// string.
 [[nodiscard]] std::string find_policy_conflict(NetlinkSocket& socket,
                                                const HostAddresses& addresses);
 
 /// Lets packets be forwarded into the devices, and blocks those to a guarded address unless they
-/// have `kAdmitMark`. With `marks_router_output`, that mark also lets a packet be forwarded.
+/// have `kAdmitMark`. That mark also lets a packet be forwarded.
 /// Requires both devices in `links`.
-void configure_policies(NetlinkSocket& socket, const Links& links, const HostAddresses& addresses,
-                        bool marks_router_output);
+void configure_policies(NetlinkSocket& socket, const Links& links, const HostAddresses& addresses);
 void remove_policies(NetlinkSocket& socket);
 
 }  // namespace zanmere::gateway

@@ -53,8 +53,8 @@ std::string find_link_fault(const Settings& settings, const Links& links) {
   return {};
 }
 
-/// Release 0.2.0 gave the inside device copies of addresses, which `disable_policy` can exempt from
-/// their XFRM blocks. FRR clears a session's next hop when any link loses that address, so the
+/// Release 0.2.0 gave the inside device copies of addresses.
+/// FRR clears a session's next hop when any link loses that address, so the
 /// deletion waits until the host has no session.
 void delete_address_copies(NetlinkSocket& socket, const Settings& settings, const Links& links) {
   const auto entries = list_link_addresses(socket, links.at(kInsideDevice).index);
@@ -78,9 +78,7 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
   sysctls.distribute_reverse_path_filter();
   sysctls.keep_router_advertisements();
   sysctls.configure_devices();
-  // The exemption and the mark replace each other, and the new one must be in force first.
-  const bool needs_mark = has_host_policies(xfrm_socket_);
-  if (!needs_mark) sysctls.configure_policy_exemptions(true);
+  ingress_mark_.configure_filters(route_socket_, links);
   // A host that forwards natively keeps doing so until the rules lead into open queues.
   if (is_forwarding_enabled() && !is_forwarding_blocked(xfrm_socket_)) wait_for_router(links);
 
@@ -88,16 +86,16 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
   HostStatus status{
       find_link_fault(settings, links), addresses.non_upstream,
       settings.routing_state == RoutingState::kRestoring && settings.bgp_connection_count > 0};
-  std::string tables;
+  std::string tables = format_bridge_table(links);
   for (const Family family : list_kernel_families()) {
     const auto fault = configure_routing(route_socket_, family, settings, links);
     if (!fault.empty()) status.fault = fault;
-    tables += format_firewall_table(family, settings, links, addresses, needs_mark);
+    tables += format_firewall_table(family, settings, links, addresses);
   }
   // The tables precede the policies, since they admit the genuine packets to a guarded address.
   firewall_.load_tables(tables);
-  configure_policies(xfrm_socket_, links, addresses, needs_mark);
-  if (needs_mark) sysctls.configure_policy_exemptions(false);
+  configure_policies(xfrm_socket_, links, addresses);
+  sysctls.remove_policy_exemptions();
   block_forwarding();
   sysctls.enable_forwarding();
   if (auto fault = find_policy_conflict(xfrm_socket_, addresses); !fault.empty())

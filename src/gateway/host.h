@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/firewall_probe.h"
+#include "gateway/ingress_mark.h"
 
 namespace zanmere::gateway {
 
@@ -37,6 +38,7 @@ class Host {
   NetlinkSocket xfrm_socket_{NETLINK_XFRM, &changes_};
   Firewall firewall_{changes_};
   FirewallProbe firewall_probe_;
+  IngressMark ingress_mark_;
 };
 
 }  // namespace zanmere::gateway

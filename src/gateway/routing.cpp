@@ -26,6 +26,10 @@ struct Rule {
   std::uint8_t protocol = kProtocol;
 
   [[nodiscard]] bool is_own() const { return table == kInsideTable || table == kUpstreamTable; }
+  /// Returns whether `make_marked_copy` has made it.
+  [[nodiscard]] bool is_marked_copy() const {
+    return protocol == kProtocol && (mark & kAdmitMark) != 0;
+  }
   /// Returns whether a packet that matches it could be forwarded without reaching later rules.
   /// The rule of the VRFs has no table, and matches no listed link.
   [[nodiscard]] bool can_bypass_devices() const {
@@ -45,6 +49,39 @@ Rule parse_rule(const NetlinkMessage& entry) {
           .mark_mask = attributes.get_value(FRA_FWMASK),
           .action = header.action,
           .protocol = attributes.get_value<std::uint8_t>(FRA_PROTOCOL)};
+}
+
+/// A rule with the selectors that the gateway's own rules never have.
+struct HostRule : Rule {
+  Prefix source;
+  Prefix destination;
+  std::uint8_t tos = 0;
+  bool is_inverted = false;
+  /// The types and payloads of all other attributes that restrict the rule.
+  std::set<std::pair<int, std::string>> selectors;
+
+  /// Returns whether this rule matches every packet that `other` does, apart from the input link.
+  [[nodiscard]] bool covers_rule(const HostRule& other) const {
+    return is_inverted == other.is_inverted && source.contains(other.source) &&
+           destination.contains(other.destination) && (tos == 0 || tos == other.tos) &&
+           std::ranges::includes(other.selectors, selectors);
+  }
+  bool operator==(const HostRule&) const = default;
+};
+
+HostRule parse_host_rule(const NetlinkMessage& entry) {
+  const auto [header, attributes] = entry.parse_payload<fib_rule_hdr>();
+  const Family family = from_socket_family(header.family);
+  HostRule rule{parse_rule(entry),
+                {attributes.get_address(FRA_SRC, family), header.src_len},
+                {attributes.get_address(FRA_DST, family), header.dst_len},
+                header.tos,
+                (header.flags & FIB_RULE_INVERT) != 0};
+  for (const int type : {FRA_FWMARK, FRA_FWMASK, FRA_OIFNAME, FRA_TUN_ID, FRA_UID_RANGE,
+                         FRA_IP_PROTO, FRA_SPORT_RANGE, FRA_DPORT_RANGE, FRA_GOTO}) {
+    if (attributes.contains(type)) rule.selectors.emplace(type, attributes.get_payload(type));
+  }
+  return rule;
 }
 
 /// Returns the rules in the order in which the kernel tries them.
@@ -82,26 +119,28 @@ std::uint32_t choose_priority(const std::vector<NetlinkMessage>& entries) {
 /// A packet returns from the router on a device, where a rule for its input link no longer matches.
 std::string describe_input_link_rule(const std::vector<NetlinkMessage>& entries,
                                      const Settings& settings) {
-  std::vector<Rule> rules;
-  std::ranges::transform(entries, std::back_inserter(rules), parse_rule);
+  std::vector<HostRule> rules;
+  std::ranges::transform(entries, std::back_inserter(rules), parse_host_rule);
   const std::uint32_t priority = choose_priority(entries);
   // A packet reaches the main table anyway, unless a rule for another table intervenes.
   const auto is_main = [](const Rule& rule) { return rule.table == RT_TABLE_MAIN; };
   std::erase_if(rules, [](const Rule& rule) {
-    return rule.is_own() || (rule.priority > kMainRulePriority && rule.input_link.empty());
+    return rule.is_own() || rule.is_marked_copy() ||
+           (rule.priority > kMainRulePriority && rule.input_link.empty());
   });
   if (!rules.empty() && rules.back().priority == kMainRulePriority) {
     while (!rules.empty() && is_main(rules.back()) && !is_device_name(rules.back().input_link))
       rules.pop_back();
   }
-  for (const Rule& rule : rules) {
+  for (const HostRule& rule : rules) {
     const bool is_upstream = settings.upstream_links.contains(rule.input_link);
     if (rule.table == RT_TABLE_LOCAL || rule.priority < priority ||
         (!is_upstream && !settings.inside_links.contains(rule.input_link)))
       continue;
     const char* device = is_upstream ? kInsideDevice : kUpstreamDevice;
-    const auto is_counterpart = [&](const Rule& other) {
-      return other.input_link == device && other.action == rule.action && other.table == rule.table;
+    const auto is_counterpart = [&](const HostRule& other) {
+      return other.input_link == device && other.action == rule.action &&
+             other.table == rule.table && other.covers_rule(rule);
     };
     if (std::ranges::none_of(rules, is_counterpart)) {
       return fmt::format(
@@ -123,6 +162,66 @@ void set_rules(NetlinkSocket& socket, Family family, const std::vector<NetlinkMe
   }
   for (const Rule& rule : expected) add_rule(socket, family, rule);
   for (const auto& entry : obsolete_entries) socket.delete_entry(entry, RTM_DELRULE, kRulesSubject);
+}
+
+/// The router's output has the gateway's mark bits while it is routed. If the `fwmark` mask of
+/// `entry` includes them, this returns a rule that gives the output the result of `entry`.
+std::optional<NetlinkMessage> make_marked_copy(const NetlinkMessage& entry,
+                                               const std::set<std::uint32_t>& priorities) {
+  constexpr std::uint32_t kOwnMarks = kAdmitMark | kRedirectMark;
+  /// Exceeds `FRA_MAX`, because a newer kernel has more selectors.
+  constexpr int kMaxAttributeType = 63;
+  const HostRule rule = parse_host_rule(entry);
+  if (rule.is_own() || (rule.mark_mask & kOwnMarks) == 0 || (rule.mark & kOwnMarks) != 0 ||
+      (!rule.input_link.empty() && !is_device_name(rule.input_link)))
+    return std::nullopt;
+  auto [header, attributes] = entry.parse_payload<fib_rule_hdr>();
+  header.flags = 0;
+  std::map<int, std::uint32_t> values{{FRA_FWMARK, rule.mark | kAdmitMark},
+                                      {FRA_FWMASK, (rule.mark_mask & ~kOwnMarks) | kAdmitMark}};
+  if (rule.is_inverted) {
+    // The copy precedes the rule, and skips it.
+    const auto next_priority = priorities.upper_bound(rule.priority);
+    if (rule.priority <= 2 || next_priority == priorities.end()) return std::nullopt;
+    header.action = FR_ACT_GOTO;
+    values.insert({{FRA_PRIORITY, rule.priority - 1}, {FRA_GOTO, *next_priority}, {FRA_TABLE, 0}});
+  }
+  NetlinkMessage copy(RTM_NEWRULE, header);
+  for (int type = 1; type <= kMaxAttributeType; ++type) {
+    if (type == FRA_PROTOCOL) {
+      copy.add_value(type, kProtocol);
+    } else if (values.contains(type)) {
+      copy.add_value(type, values.at(type));
+    } else if (attributes.contains(type)) {
+      copy.add_payload(type, attributes.get_payload(type));
+    }
+  }
+  return copy;
+}
+
+/// Leaves exactly the marked copies that the host's rules need, or none unless `are_needed`.
+void set_marked_copies(NetlinkSocket& socket, Family family, bool are_needed) {
+  std::vector<NetlinkMessage> entries = list_rules(socket, family);
+  std::set<std::uint32_t> priorities;
+  std::vector<NetlinkMessage> obsolete_copies;
+  for (const NetlinkMessage& entry : entries) {
+    const Rule rule = parse_rule(entry);
+    priorities.insert(rule.priority);
+    if (rule.is_marked_copy()) obsolete_copies.push_back(entry);
+  }
+  if (!are_needed) entries.clear();
+  for (const NetlinkMessage& entry : entries) {
+    const std::optional<NetlinkMessage> copy = make_marked_copy(entry, priorities);
+    if (!copy) continue;
+    const auto existing =
+        std::ranges::find(obsolete_copies, parse_host_rule(*copy), parse_host_rule);
+    if (existing != obsolete_copies.end()) {
+      obsolete_copies.erase(existing);
+    } else {
+      socket.apply_change(*copy, kRulesSubject, NLM_F_CREATE);
+    }
+  }
+  for (const auto& entry : obsolete_copies) socket.delete_entry(entry, RTM_DELRULE, kRulesSubject);
 }
 
 /// Leaves only a default route through the device with `device_index`, or nothing if that is 0.
@@ -158,6 +257,7 @@ std::string configure_routing(NetlinkSocket& socket, Family family, const Settin
   set_table(socket, family, kInsideTable, links.at(kInsideDevice).index);
   set_table(socket, family, kUpstreamTable, links.at(kUpstreamDevice).index);
 
+  set_marked_copies(socket, family, /*are_needed=*/true);
   const std::vector<NetlinkMessage> entries = list_rules(socket, family);
   const std::uint32_t priority = choose_priority(entries);
   // The first two rules serve the host's own traffic, which the firewall selects.
@@ -201,6 +301,7 @@ std::string find_rule_conflict(NetlinkSocket& socket, Family family, const Setti
 
 void remove_routing(NetlinkSocket& socket, Family family) {
   set_rules(socket, family, list_rules(socket, family), {});
+  set_marked_copies(socket, family, /*are_needed=*/false);
   for (const std::uint32_t table : {kInsideTable, kUpstreamTable}) {
     set_table(socket, family, table, /*device_index=*/0);
   }

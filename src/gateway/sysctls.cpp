@@ -104,12 +104,11 @@ void SysctlEditor::keep_router_advertisements() {
   set_values(std::move(values));
 }
 
-void SysctlEditor::configure_policy_exemptions(bool are_devices_exempt) {
+void SysctlEditor::remove_policy_exemptions() {
   for (const int version : {4, 6}) {
     set_value(make_name(version, "all", "disable_policy"), 0);
     for (const std::string& link : list_transit_links(settings_)) {
-      set_value(make_name(version, link, "disable_policy"),
-                are_devices_exempt && is_device_name(link));
+      set_value(make_name(version, link, "disable_policy"), 0);
     }
   }
 }

@@ -26,8 +26,8 @@ class SysctlEditor {
   /// if accept_ra is 2. A host that was already forwarding ignored them, and still does.
   void keep_router_advertisements();
   void configure_devices();
-  /// Sets `disable_policy`, which no listed link may have.
-  void configure_policy_exemptions(bool are_devices_exempt);
+  /// Clears `disable_policy`, which releases up to 0.3.0 set on the devices.
+  void remove_policy_exemptions();
   void enable_forwarding();
 
  private:

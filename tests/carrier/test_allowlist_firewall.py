@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from carrier import test_withdrawal
 from carrier.deliveries import PORT, count_deliveries, wait_for_deliveries
 from carrier.host_traffic import open_sender
@@ -11,13 +13,14 @@ member = test_withdrawal.member
 RECOVERY_TIME_S = 5
 
 
-def test_filtered_packets_do_not_withdraw_a_gateway_permanently(member):
+@pytest.mark.parametrize("protocols", ["tcp, icmp, icmpv6", "icmp, icmpv6"])
+def test_filtered_packets_do_not_withdraw_a_gateway_permanently(member, protocols):
     sender, receiver = member._alpha.host, member.site.host
     for gateway in member.site.gateways:
         # As in docs/tun.md: accept packets into both devices, and filter those that come out.
         add_filter(gateway.host, "forward", 'oifname { "zm-inside", "zm-upstream" } accept',
                    "ct state established,related accept",
-                   "meta l4proto { tcp, icmp, icmpv6 } accept", f"udp dport {PORT} accept", "drop")
+                   f"meta l4proto {{ {protocols} }} accept", f"udp dport {PORT} accept", "drop")
     wait_for_deliveries(sender, receiver)
 
     # One flow reaches only one gateway.

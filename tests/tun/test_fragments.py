@@ -76,6 +76,16 @@ def test_connection_tracking_joins_no_spoofed_fragment(testbed, pair, link):
         wait_for_deliveries(pair.beta.host, pair.non_member, version, count=5, size=3000)
 
 
+def test_outsiders_fragment_joins_no_datagram_that_gets_a_tag(pair):
+    gateway = pair.beta.gateway
+    add_filter(gateway.host, "input", "ct state established,related accept")
+    attacker = gateway.uplink.peer.host
+    for prefix in pair.alpha.prefixes:
+        gateway.uplink.peer.add_route(prefix)
+
+    check_reassembly(attacker, pair.beta.host, pair.alpha.host)
+
+
 def test_local_delivery_joins_no_fragment_from_an_unlisted_link(testbed, pair):
     gateway = pair.beta.gateway
 

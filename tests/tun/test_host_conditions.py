@@ -14,12 +14,11 @@ from carrier.deliveries import connect_neighbor, wait_for_deliveries
 from carrier.gateways import SETUP_COMMAND
 from carrier.host_traffic import (HostTraffic, check_flows, create_forbidden_flows,
                                   create_two_way_flows)
-from carrier.network import VERSIONS, enable_forwarding, parse_networks
+from carrier.network import VERSIONS, add_filter, enable_forwarding, parse_networks
 from support.gateways import wait_until_in_force
 from support.hosts import Host
 from support.tools import run_tool
 from support.waiting import wait_until
-from tun.test_host_ipsec import wait_for_exemption
 
 
 def assert_nothing_arrives(flows):
@@ -92,7 +91,6 @@ def test_allowing_ipsec_policy_leaves_two_filters(pair):
     gateway = pair.beta.gateway
     for prefix in pair.beta.prefixes:
         gateway.host.run("ip", "xfrm", "policy", "add", "dst", prefix, "dir", "in", "priority", 1)
-    wait_for_exemption(gateway, 0)
     wait_for_deliveries(pair.non_member, gateway.get_inside_host())
 
     gateway.signal_watcher(signal.SIGKILL)
@@ -146,7 +144,9 @@ def test_new_links_cost_the_watcher_few_writes(pair):
     assert read_written_size() - start_size < 500 * link_count
 
 
-def test_hosts_of_an_inside_bridge_reach_each_other(testbed, pair):
+@pytest.fixture
+def bridged_hosts(testbed, pair):
+    """Two hosts on the bridge "lan" of beta's gateway."""
     gateway, subnets, hosts = pair.beta.gateway, pair.beta.get_subnets(9), []
     gateway.host.run("ip", "link", "add", "lan", "up", "type", "bridge", "nf_call_iptables", 1,
                      "nf_call_ip6tables", 1)
@@ -158,11 +158,35 @@ def test_hosts_of_an_inside_bridge_reach_each_other(testbed, pair):
         host.run("ip", "link", "set", "uplink", "up")
         for subnet in subnets:
             host.run("ip", "address", "add", f"{subnet[index]}/{subnet.prefixlen}", "dev", "uplink")
+    return hosts
+
+
+@pytest.mark.parametrize("tracks_connections", [False, True])
+def test_hosts_of_an_inside_bridge_reach_each_other(pair, bridged_hosts, tracks_connections):
+    gateway = pair.beta.gateway
+    if tracks_connections:
+        add_filter(gateway.host, "input", "ct state established,related accept")
 
     gateway.run_setup_command("lan", gateway.uplink.name)
 
-    check_flows(create_two_way_flows(*hosts) + create_two_way_flows(*hosts, size=3000)
-                + pair.create_flows())
+    check_flows(create_two_way_flows(*bridged_hosts)
+                + create_two_way_flows(*bridged_hosts, size=3000) + pair.create_flows())
+
+
+def test_nftables_alone_drops_a_packet_that_is_routed_back_into_its_bridge(pair, bridged_hosts):
+    gateway, (sender, receiver) = pair.beta.gateway, bridged_hosts
+    for subnet in pair.beta.get_subnets(9):
+        gateway.host.run("ip", "address", "add", f"{subnet[1]}/{subnet.prefixlen}", "dev", "lan")
+        sender.run("ip", "route", "add", receiver.addresses[subnet.version], "via", subnet[1])
+    wait_until(lambda: '"lan" . "lan"' in gateway.host.run("nft", "list", "ruleset"),
+               "the watcher has seen the bridge")
+    gateway.signal_watcher(signal.SIGKILL)
+
+    gateway.host.run("ip", "xfrm", "policy", "setdefault", "fwd", "accept")
+
+    assert_nothing_arrives(create_forbidden_flows(sender, receiver, pair.alpha.host.addresses))
+    gateway.host.run("nft", "flush", "ruleset")
+    wait_for_deliveries(sender, receiver, count=5)
 
 
 def test_rule_for_an_input_link_needs_a_counterpart(testbed):
@@ -172,6 +196,8 @@ def test_rule_for_an_input_link_needs_a_counterpart(testbed):
     gateway.host.run("ip", "route", "delete", prefix)
     gateway.downlink.add_route(prefix, "table", 100)
     gateway.host.run("ip", "rule", "add", "iif", gateway.uplink.name, "table", 100)
+    gateway.host.run("ip", "rule", "add", "iif", "zm-inside", "to", "10.9.0.0/16", "table", 100)
+    gateway.host.run("ip", "rule", "add", "iif", "zm-inside", "ipproto", 6, "table", 100)
     remedy = "add the same rule with iif zm-inside"
 
     with pytest.raises(AssertionError, match=remedy):
@@ -184,6 +210,30 @@ def test_rule_for_an_input_link_needs_a_counterpart(testbed):
 
     gateway.host.run("ip", "rule", "delete", "iif", "zm-inside", "table", 100)
     wait_until(lambda: remedy in gateway.router.fetch_page("/readyz")[1], "the rule is named")
+
+
+@pytest.mark.parametrize("is_inverted, priority", [(False, -150), (True, -150), (False, 100)])
+def test_rule_for_a_whole_mark_applies_to_the_routers_output(pair, is_inverted, priority):
+    gateway = pair.beta.gateway
+    gateway.host.run("nft", "add table inet operator; add chain inet operator late { type filter "
+                     f"hook prerouting priority {priority}; meta mark set 1; }}")
+    add_filter(gateway.host, "forward", "meta mark != 1 drop")
+    marked_table, unmarked_table = ("main", 100) if is_inverted else (100, "main")
+    rule = ["not"] * is_inverted + ["fwmark", 1, "table", 100, "priority", 20000]
+
+    for version in VERSIONS:
+        for link, host in (gateway.uplink, pair.non_member), (gateway.downlink, pair.beta.host):
+            (prefix,) = parse_networks(host.addresses[version])
+            link.add_route(prefix, "table", marked_table)
+            gateway.host.run("ip", "route", "add", "blackhole", prefix, "table", unmarked_table)
+        gateway.host.run("ip", f"-{version}", "rule", "add", *rule)
+        wait_for_deliveries(pair.beta.host, pair.non_member, version, count=5)
+    check_flows(pair.create_flows())
+
+    with gateway.host.start("timeout", 1, "ip", "monitor", "rule") as monitor:
+        assert "from all" not in monitor.communicate()[0]
+    gateway.host.run("ip", "rule", "delete", *rule)
+    wait_until(lambda: "0x20000001" not in gateway.host.run("ip", "rule"), "the copy is deleted")
 
 
 def test_udp_of_the_routers_user_gets_a_tag(pair):

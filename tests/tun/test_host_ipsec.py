@@ -7,7 +7,6 @@ import pytest
 from carrier.host_traffic import (HostTraffic, check_flows, create_flows, create_forbidden_flows,
                                   create_two_way_flows)
 from carrier.network import VERSIONS
-from support.waiting import wait_until
 
 # They are the defaults of `ip xfrm` and strongSwan, and the value of the gateway's own blocks.
 PRIORITIES = (0, 375_423, 7301)
@@ -20,11 +19,6 @@ def require_esp(gateway, direction, destination, priority):
                          "proto", "udp", "dir", direction, "priority", priority,
                          "tmpl", "src", gateway.uplink.peer.addresses[version],
                          "dst", gateway.uplink.addresses[version], "proto", "esp", "mode", "tunnel")
-
-
-def wait_for_exemption(gateway, expected):
-    wait_until(lambda: gateway.host.run("sysctl", "-n", "net.ipv6.conf.zm-upstream.disable_policy")
-               == f"{expected}\n", f"disable_policy is {expected}")
 
 
 @pytest.mark.parametrize("priority", PRIORITIES)
@@ -43,7 +37,6 @@ def test_cleartext_is_dropped_where_the_host_requires_esp(testbed, priority):
                 + pair.create_spoofed_flows())
 
 
-@pytest.mark.xfail(strict=True, reason="only the watcher ends the exemption of the router's output")
 def test_first_policy_applies_before_the_watcher_has_seen_it(pair):
     gateway, sender = pair.beta.gateway, pair.non_member
     gateway.signal_watcher(signal.SIGKILL)
@@ -55,17 +48,24 @@ def test_first_policy_applies_before_the_watcher_has_seen_it(pair):
                 + create_flows(pair.alpha.host, gateway.get_inside_host()))
 
 
+def test_transit_traffic_passes_without_nftables_and_the_watcher(pair):
+    pair.beta.gateway.signal_watcher(signal.SIGKILL)
+
+    pair.beta.gateway.host.run("nft", "flush", "ruleset")
+
+    check_flows(create_two_way_flows(pair.alpha.host, pair.beta.host)
+                + create_two_way_flows(pair.non_member, pair.beta.host))
+
+
 def test_policy_added_and_removed_later_costs_other_traffic_nothing(pair):
     gateway, sender = pair.beta.gateway, pair.alpha.host
     receiver = gateway.get_inside_host()
 
     with HostTraffic(create_two_way_flows(sender, pair.beta.host), rate_per_flow=250) as traffic:
         require_esp(gateway, "in", receiver, PRIORITIES[1])
-        wait_for_exemption(gateway, 0)
         check_flows(create_forbidden_flows(sender, receiver, sender.addresses)
                     + create_flows(pair.beta.host, pair.non_member))
         gateway.host.run("ip", "xfrm", "policy", "deleteall", "priority", PRIORITIES[1])
-        wait_for_exemption(gateway, 1)
         check_flows(create_flows(sender, receiver))
 
     traffic.assert_delivered()

@@ -31,7 +31,7 @@ DAMAGE_COMMANDS = {
     "sysctls": [
         "sysctl net.ipv4.conf.all.rp_filter=1 net.ipv4.conf.zm-upstream.rp_filter=2",
         "sysctl net.ipv4.conf.uplink.forwarding=0 net.ipv6.conf.all.forwarding=0",
-        "sysctl net.ipv6.conf.zm-inside.disable_ipv6=1 net.ipv4.conf.zm-inside.disable_policy=0",
+        "sysctl net.ipv6.conf.zm-inside.disable_ipv6=1 net.ipv4.conf.zm-inside.disable_policy=1",
     ],
 }
 

@@ -3,14 +3,17 @@
 import pytest
 
 from carrier.deliveries import count_deliveries, wait_for_deliveries
+from carrier.network import VERSIONS
 from support.hosts import Host
 
-PUBLIC_ADDRESS = "10.2.9.9"
+PUBLIC_ADDRESSES = {4: "10.2.9.9", 6: "2001:db8:2:9::9"}
+FAMILY_NAMES = {4: "ip", 6: "ip6"}
 
 
-def add_nat_rule(host, hook, priority, rule):
-    host.run("nft", f"add table ip operator; add chain ip operator {hook} "
-             f"{{ type nat hook {hook} priority {priority}; }}; add rule ip operator {hook} {rule}")
+def add_nat_rule(host, hook, priority, rule, family="ip"):
+    chain = f"{family} operator {hook}"
+    host.run("nft", f"add table {family} operator; add chain {chain} "
+             f"{{ type nat hook {hook} priority {priority}; }}; add rule {chain} {rule}")
 
 
 @pytest.mark.parametrize("size", [100, 3000])
@@ -18,7 +21,7 @@ def test_source_nat_translates_fragmented_replies(pair, size):
     client, server = pair.beta.host, pair.non_member
     wait_for_deliveries(client, server, count=5)
     add_nat_rule(pair.beta.gateway.host, "postrouting", "srcnat",
-                 f"ip saddr {client.addresses[4]} snat to {PUBLIC_ADDRESS}")
+                 f"ip saddr {client.addresses[4]} snat to {PUBLIC_ADDRESSES[4]}")
 
     output = client.run("ping", "-nq", "-c", 20, "-i", 0.05, "-W", 1, "-s", size,
                         server.addresses[4], check=False)
@@ -26,13 +29,18 @@ def test_source_nat_translates_fragmented_replies(pair, size):
     assert " 20 received" in output
 
 
-@pytest.mark.parametrize("size", [100, pytest.param(3000, marks=pytest.mark.xfail(
-    strict=True, reason="NAT skips the untracked fragments on their way into the router"))])
-def test_destination_nat_translates_fragmented_requests(pair, size):
-    gateway, server = pair.beta.gateway, pair.beta.host
-    wait_for_deliveries(pair.non_member, server, count=5)
-    add_nat_rule(gateway.host, "prerouting", "dstnat", f"iifname {gateway.uplink.name} "
-                 f"ip daddr {PUBLIC_ADDRESS} dnat to {server.addresses[4]}")
+@pytest.mark.parametrize("version", VERSIONS)
+def test_destination_nat_translates_fragmented_requests(pair, version):
+    gateway, inner, outer = pair.beta.gateway, pair.beta.host, pair.non_member
+    wait_for_deliveries(outer, inner, version, count=5)
+    family = FAMILY_NAMES[version]
 
-    public_server = Host(server.namespace, [PUBLIC_ADDRESS])
-    assert count_deliveries(pair.non_member, public_server, size=size) == 50
+    for link, client, address, server in (
+            (gateway.uplink, outer, PUBLIC_ADDRESSES[version], inner),
+            (gateway.uplink, outer, gateway.downlink.addresses[version], inner),
+            (gateway.downlink, inner, pair.alpha.host.addresses[version], outer)):
+        add_nat_rule(gateway.host, "prerouting", "dstnat", f"iifname {link.name} {family} daddr "
+                     f"{address} dnat to {server.addresses[version]}", family)
+        for size in 100, 3000:
+            assert count_deliveries(client, Host(server.namespace, [address] * 2), version,
+                                    size=size) == 50, (address, size)
