@@ -36,6 +36,9 @@ struct StateCertificate {
   std::optional<PublicKey> recovery_key;
   /// Each covers all other fields. A relay may have added invalid ones.
   std::vector<KeySignature> signatures;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// That of the state.
+  BranchId branch{};
   UnknownFields unknown_fields;
 
   bool operator==(const StateCertificate&) const = default;

@@ -19,4 +19,16 @@ struct Version {
   auto operator<=>(const Version&) const = default;
 };
 
+/// A random number that a leader gives to the revisions of its term (see ancestry.h). It is 0 for
+/// the revisions before the first such leader.
+enum class BranchId : std::uint64_t {};
+
+/// Identifies one revision, even among forked histories.
+struct HistoryPosition {
+  Version version;
+  BranchId branch{};
+
+  bool operator==(const HistoryPosition&) const = default;
+};
+
 }  // namespace zanmere

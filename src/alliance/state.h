@@ -310,6 +310,14 @@ struct WitnessSelection {
   bool operator==(const WitnessSelection&) const = default;
 };
 
+/// The revisions from `first_revision` until the next branch begins.
+struct Branch {
+  Revision first_revision = 0;
+  BranchId id{};
+
+  bool operator==(const Branch&) const = default;
+};
+
 /// A router and its participant. Both point into one `AllianceState`.
 struct RouterLocation {
   const Participant* participant;
@@ -359,6 +367,8 @@ struct AllianceState {
   /// At the root: the addresses that a request has made announced. No earlier trial may start or
   /// resume for them, because the request cannot cancel one that waits in an alliance below.
   RangeSet stopped_ranges;
+  /// Oldest first. This revision belongs to the last.
+  std::vector<Branch> branches;
 
   bool operator==(const AllianceState&) const = default;
 

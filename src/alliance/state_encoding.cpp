@@ -1,5 +1,6 @@
 #include "alliance/state_encoding.h"
 
+#include "alliance/ancestry.h"
 #include "alliance/codec.h"
 #include "alliance/list_delta.h"
 
@@ -37,7 +38,8 @@ SignedState encode_state(AllianceState state, StateAnnex annex) {
                                .encoding_size = encoding.size(),
                                .grants_digest = compute_grants_digest(annex.grant_digests),
                                .replicas = state.replicas,
-                               .recovery_key = state.recovery_key};
+                               .recovery_key = state.recovery_key,
+                               .branch = get_position(state).branch};
   return {std::move(certificate), std::move(encoding), std::move(lists), std::move(state),
           std::move(annex)};
 }

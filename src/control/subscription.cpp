@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "alliance/ancestry.h"
 #include "alliance/lease.h"
 #include "alliance/state_encoding.h"
 #include "alliance/witnesses.h"
@@ -44,6 +45,16 @@ void Subscription::adopt_state(const SignedStatePointer& state) {
   if (certificate.alliance != descriptor_.id ||
       certificate.version <= publisher_.get_certificate().version)
     return;
+  // A replica's witness may have its state from the registry that has lost history.
+  if (!is_replica_key(own_key_) &&
+      diverges_from(state->state, get_position(publisher_.get_certificate()))) {
+    fork_error_ = fmt::format(
+        "revision {} does not descend from this node's revision {}, so the registry needs "
+        "`registry recover`",
+        certificate.version.revision, publisher_.get_certificate().version.revision);
+    return;
+  }
+  fork_error_.clear();
   state_handler_(state);
   const std::optional<RouterLocation> own = state->state.find_router(own_key_);
   publisher_.set_state(state, own && own->router->descriptor.control ? kBorderHistoryLength : 0);
@@ -116,7 +127,11 @@ void Subscription::dispatch_message(Server& server, Session& session, const Mess
   }
   if (const auto* refusal = std::get_if<VersionRefusal>(&message))
     throw InputError("{}", describe_unsupported_version(refusal->active_version));
-  if (server.is_witness) return exchange_state(session.connection, session.feed, message);
+  if (server.is_witness) {
+    if (const auto* watch = std::get_if<Watch>(&message); watch != nullptr && watch->certificate)
+      session.witness_position = get_position(*watch->certificate);
+    return exchange_state(session.connection, session.feed, message);
+  }
 
   if (const auto* confirmation = std::get_if<Confirmation>(&message)) {
     send_acknowledgement(session.connection, confirmation->revision);
@@ -188,7 +203,9 @@ void Subscription::apply_evidence() {
     if (evidence.version > version) continue;
     server.session->pending_evidence.reset();
     if (server.is_witness) {
-      server.session->attestation_time = evidence.time;
+      const AllianceState& state = get_state_or_empty(get_state().get()).state;
+      if (!diverges_from(state, server.session->witness_position))
+        server.session->attestation_time = evidence.time;
     } else if (evidence.version.incarnation == descriptor_.version.incarnation) {
       const auto previous_time = get_read_time();
       replica_evidence_.record_reply(server.address.key, evidence.time, evidence.is_read);

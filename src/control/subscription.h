@@ -43,6 +43,7 @@ class Subscription {
   void set_message_handler(MessageHandler handler) { message_handler_ = std::move(handler); }
 
   /// Adopts an authentic state if it belongs to this alliance and is newer than the current one.
+  /// It ignores a state of another history, unless this node is a replica's witness.
   void adopt_state(const SignedStatePointer& state);
   /// Handles `Watch`, `StateUpdate` or `Acknowledgement` from a peer on any connection.
   /// Throws `InputError` for another message or an invalid one.
@@ -64,7 +65,9 @@ class Subscription {
   [[nodiscard]] std::optional<ConnectionId> get_leader_connection() const;
   /// Also counts a leader that is elected again.
   [[nodiscard]] std::uint64_t get_leader_change_count() const { return leader_change_count_; }
-  [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
+  [[nodiscard]] const std::string& get_last_error() const {
+    return fork_error_.empty() ? last_error_ : fork_error_;
+  }
   [[nodiscard]] const std::optional<Revocation>& get_revocation() const {
     return replica_evidence_.get_revocation();
   }
@@ -112,6 +115,8 @@ class Subscription {
     bool is_leader = false;
     /// Whether the server is a replica whose last reply had a version.
     bool is_verified_replica = false;
+    /// A witness server's state, according to its last `Watch`.
+    HistoryPosition witness_position;
     /// The node's version in its last `Watch`.
     Version announced_version;
     /// Whether `Watch` has been sent, and no `Standby` after it.
@@ -169,6 +174,8 @@ class Subscription {
   ReplicaEvidence replica_evidence_;
   std::optional<BootTime> denial_time_;
   std::string last_error_;
+  /// Why the last newer state was ignored; empty if it was adopted.
+  std::string fork_error_;
 };
 
 }  // namespace zanmere

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "alliance/ancestry.h"
 #include "alliance/state_limits.h"
 #include "alliance/witnesses.h"
 #include "base/error.h"
@@ -230,6 +231,7 @@ AllianceState commit_revision(Ledger& ledger, AllianceState next) {
   validate_growth(ledger.state, next);
   record_removals(ledger, next);
   record_witnesses(ledger, next);
+  record_branch(next, ledger.next_branch);
   return std::exchange(ledger.state, std::move(next));
 }
 

@@ -2,6 +2,7 @@
 
 #include <boost/pfr/tuple_size.hpp>
 
+#include "alliance/ancestry.h"
 #include "alliance/witnesses.h"
 #include "base/error.h"
 #include "ledger/editor.h"
@@ -60,7 +61,7 @@ WitnessSet make_witness_set(const AllianceState& state) {
 }
 
 Ledger copy_without_requests(const Ledger& ledger) {
-  static_assert(boost::pfr::tuple_size_v<Ledger> == 16, "copy each new field of Ledger here");
+  static_assert(boost::pfr::tuple_size_v<Ledger> == 18, "copy each new field of Ledger here");
   return {.state = ledger.state,
           .confirmed_revision = ledger.confirmed_revision,
           .settled_revision = ledger.settled_revision,
@@ -71,7 +72,8 @@ Ledger copy_without_requests(const Ledger& ledger) {
           .unsettled_grants = ledger.unsettled_grants,
           .settled_grant = ledger.settled_grant,
           .revocation_revision = ledger.revocation_revision,
-          .oldest_leased_revision = ledger.oldest_leased_revision};
+          .oldest_leased_revision = ledger.oldest_leased_revision,
+          .next_branch = ledger.next_branch};
 }
 
 Ledger create_ledger(const AllianceSpecification& specification) {
@@ -115,6 +117,12 @@ Ledger recover_ledger(Ledger backup, const AllianceState& newest_state, const Re
                 .audit_log = std::move(backup.audit_log)};
   AllianceState& state = ledger.state;
   ++state.version.incarnation;
+  if (state.active_version >= kCorrectedRulesVersion) {
+    // Two recoveries from one state have the same incarnation, but not the same time.
+    ledger.next_branch = static_cast<BranchId>(time.time_since_epoch().count());
+    state.branches.clear();
+    record_branch(state, ledger.next_branch);
+  }
   // The recovered set may have served any earlier revision, so every confirmation needs it.
   const WitnessSet recovered_set{0, list_witnesses(state)};
   state.replicas = replicas;

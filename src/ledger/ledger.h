@@ -116,6 +116,9 @@ struct Ledger {
   /// Up to date only in a snapshot, a backup or a `LedgerReply`.
   LedgerProof proof;
   AuditHead audit_head;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// The branch of the next revision.
+  BranchId next_branch{};
 };
 
 /// Returns `ledger` without its audit log, `refusals` and `guard`, which can be far larger than the

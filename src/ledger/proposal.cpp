@@ -80,6 +80,11 @@ class ProposalApplier {
 
   Result operator()(const CertificateProposal& /*proposal*/) const { return std::nullopt; }
 
+  Result operator()(const BranchProposal& proposal) const {
+    ledger_.next_branch = proposal.branch;
+    return std::nullopt;
+  }
+
  private:
   [[nodiscard]] bool has_new_revision() const { return ledger_.state.version != initial_version_; }
 

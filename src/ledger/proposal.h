@@ -44,9 +44,15 @@ struct CertificateProposal {
   CertificateChain chain;
 };
 
+/// Sets `Ledger::next_branch`. It precedes all other proposals of a leader's term.
+struct BranchProposal {
+  Since<kCorrectedRulesVersion> since_version_4;
+  BranchId branch{};
+};
+
 /// A bare `Command` is what the leader itself has observed, and never a request, report or grant.
 using Proposal = std::variant<Command, RequestProposal, ReportProposal, ChildSuccessionProposal,
-                              GrantProposal, CertificateProposal>;
+                              GrantProposal, CertificateProposal, BranchProposal>;
 
 /// Returns whether a parent that knows a child by `keys` means the registry of `replicas`.
 [[nodiscard]] bool are_keys_of_registry(const std::vector<PublicKey>& keys,

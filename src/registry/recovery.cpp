@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "alliance/ancestry.h"
 #include "alliance/witness_quorum.h"
 #include "alliance/witnesses.h"
 #include "base/error.h"
@@ -32,7 +33,14 @@ bool predates_certificates(const RecoverySources& sources) {
 }
 
 /// Replicas that have lost revisions can certify others with the same versions.
-bool contradicts_backup(const RecoverySources& sources, const StateCertificate& certificate) {
+bool are_forked(const AllianceState& state, const AllianceState& other) {
+  return diverges_from(state, get_position(other)) || diverges_from(other, get_position(state));
+}
+
+/// The digests reveal a fork of states that have no branches yet.
+bool contradicts_backup(const RecoverySources& sources, const SignedState& state) {
+  if (sources.backup && are_forked(*sources.backup, state.state)) return true;
+  const StateCertificate& certificate = state.certificate;
   const StateCertificate& newest = sources.backup_chain.newest;
   if (certificate.version == newest.version) return certificate.digest != newest.digest;
   return certificate.version < newest.version && sources.find_earlier_digest &&
@@ -49,6 +57,12 @@ RecoveredState select_newest_state(const RecoverySources& sources) {
       throw InputError("{} is of another alliance, {}", origin, quote_text(state.name));
     }
     if (!is_trusted) return;
+    if (are_forked(state, newest.state)) {
+      throw InputError(
+          "{} and {} have different histories, because the registry had lost revisions: pass only "
+          "state files of the history to keep",
+          newest.origin, origin);
+    }
     if (state.version > trusted.version) trusted = state.get_descriptor();
     if (state.version > newest.state.version) newest = {origin, state, successions};
   };
@@ -67,7 +81,7 @@ RecoveredState select_newest_state(const RecoverySources& sources) {
     follow_successions(successor, state->successions);
     const bool has_certificate = is_certified(state->certificate, successor);
     accepts_sole_signer &= !has_certificate;
-    if (has_certificate && contradicts_backup(sources, state->certificate)) {
+    if (has_certificate && contradicts_backup(sources, *state)) {
       throw InputError(
           "{} has another revision {} than the backup, whose registry had lost revisions: leave "
           "the backup out, or use an earlier one",
@@ -93,9 +107,11 @@ RecoveredState select_newest_state(const RecoverySources& sources) {
   return newest;
 }
 
-/// Asks the witnesses of `state` that are not in `answers`. Returns the states that they send.
+/// Asks the witnesses of `state` that are not in `answers`. Returns the states that they send. A
+/// witness whose history differs from that of one of `state_files` counts as silent.
 std::vector<StateCandidate> ask_new_witnesses(const AllianceState& state,
                                               const AllianceDescriptor& descriptor,
+                                              const std::vector<StateCandidate>& state_files,
                                               const WitnessFetcher& query_witnesses,
                                               WitnessAnswers& answers) {
   std::vector<std::string> names;
@@ -110,7 +126,11 @@ std::vector<StateCandidate> ask_new_witnesses(const AllianceState& state,
       addresses, state.version > descriptor.version ? state.get_descriptor() : descriptor);
   std::vector<StateCandidate> candidates;
   for (std::size_t index = 0; index < new_answers.size(); ++index) {
-    const WitnessAnswer& answer = answers[addresses[index].key] = new_answers[index];
+    WitnessAnswer& answer = answers[addresses[index].key] = new_answers[index];
+    const auto is_contradicted = [&](const StateCandidate& file) {
+      return are_forked(file.state->state, answer.state->state);
+    };
+    if (answer.state && std::ranges::any_of(state_files, is_contradicted)) answer = {};
     if (answer.state) candidates.push_back({"witness " + names[index], answer.state});
   }
   return candidates;
@@ -175,11 +195,12 @@ bool verify_backup(const Ledger& backup, const AllianceDescriptor& trusted) {
 }
 
 RecoveredState find_newest_state(RecoverySources sources, const WitnessFetcher& query_witnesses) {
+  const std::vector<StateCandidate> state_files = sources.signed_states;
   WitnessAnswers answers;
   while (true) {
     RecoveredState newest = select_newest_state(sources);
     const auto candidates =
-        ask_new_witnesses(newest.state, sources.descriptor, query_witnesses, answers);
+        ask_new_witnesses(newest.state, sources.descriptor, state_files, query_witnesses, answers);
     if (candidates.empty()) {
       newest.risk = assess_risk(newest.state, sources.descriptor, answers);
       if (newest.risk.empty() && !sources.is_backup_verified)

@@ -63,7 +63,7 @@ struct RecoveredState {
 ///
 /// A state is trusted if it is certified under the newest of the descriptor, the backup and the
 /// older trusted states. Throws `InputError` if there is no state, if one is of another alliance,
-/// or if the newest is not trusted. It also throws if a certified state contradicts the backup.
+/// or if the newest is not trusted. It also throws if two states are of different histories.
 [[nodiscard]] RecoveredState find_newest_state(RecoverySources sources,
                                                const WitnessFetcher& query_witnesses);
 

@@ -51,7 +51,8 @@ Replica::Replica(const AllianceDescriptor& descriptor, const SigningKey& key, Lo
           context_, parent_, probe_, usage_, mesh_, [this] { return list_watchers(); },
           random_seed),
       transitions_(context_),
-      clients_(transport) {
+      clients_(transport),
+      branch_offset_(boost::endian::load_big_u64(&random_seed[24])) {
   context_.versions.releases[own_key_] = get_own_release();
 }
 
@@ -229,6 +230,8 @@ void Replica::update_leadership() {
       requests_.handle_leadership_loss(connection, client.request);
     }
   }
+  if (status.is_leader && (!context_.is_leader || status.term != term_))
+    context_.unproposed_branch = BranchId{branch_offset_ + status.term};
   context_.is_leader = status.is_leader;
   context_.is_ready = context_.redirect.reason.empty();
   term_ = status.term;

@@ -37,6 +37,7 @@ class Replica final : public ControlNode, private ConsensusHost {
 
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] bool is_ready() const { return context_.is_ready; }
+  [[nodiscard]] bool has_forked() const { return context_.has_forked; }
   /// Returns why this replica must take no further part in its group, or an empty string.
   [[nodiscard]] std::string get_retirement_reason() const;
   /// Returns the version that each watching client has acknowledged, by signing key.
@@ -116,6 +117,8 @@ class Replica final : public ControlNode, private ConsensusHost {
   RequestService requests_;
   TransitionDriver transitions_;
   ClientTable<Session> clients_;
+  /// A random number. A term can recur after the loss of disks, but not its sum with this.
+  std::uint64_t branch_offset_;
   Version roles_version_;
   std::optional<SnapshotEssentials> snapshot_essentials_;
   /// The version of the newest certificate in the log.

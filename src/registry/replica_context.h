@@ -39,6 +39,11 @@ struct ReplicaContext {
   /// entry. More disks were then lost than the registry tolerates, and a new revision would fork
   /// the history.
   bool has_lost_history = false;
+  /// Whether a client has shown a certified state that is not in this replica's history, although
+  /// the replica has certified that revision.
+  bool has_forked = false;
+  /// The branch of this leader's term, until it has been proposed.
+  std::optional<BranchId> unproposed_branch;
   /// The answer to a request that needs the leader, while `is_leader` is false.
   Redirect redirect;
   std::uint64_t completed_read_id = 0;
@@ -57,8 +62,12 @@ struct ReplicaContext {
     return certifier.get_state() && certifier.get_state()->state.version.revision >= revision;
   }
 
-  void propose_command(const Proposal& proposal) const {
+  void propose_command(const Proposal& proposal) {
     if (has_lost_history && !std::holds_alternative<CertificateProposal>(proposal)) return;
+    if (unproposed_branch && ledger.state.active_version >= kCorrectedRulesVersion) {
+      consensus.propose_command(encode_proposal(BranchProposal{.branch = *unproposed_branch}));
+      unproposed_branch.reset();
+    }
     consensus.propose_command(encode_proposal(proposal));
   }
 };

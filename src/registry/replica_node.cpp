@@ -61,6 +61,7 @@ void ReplicaNode::dispatch_connection(ConnectionId connection, const PublicKey& 
                                       ByteView first_message, Instant now) {
   const std::optional<ReplicaServiceKind> service = find_selected_service(first_message);
   if (service == ReplicaServiceKind::kWitness) {
+    if (replica_.has_forked()) return transport_.close(connection);
     // Inside the restart gate, the ledger can be older than every router.
     start_witness();
     witness_->handle_accept(connection, key, now);
@@ -81,7 +82,9 @@ void ReplicaNode::handle_close(ConnectionId connection, Instant now) {
 BootTime ReplicaNode::poll(Instant now) {
   const BootTime deadline = replica_.poll(now);
   const bool is_appointed = has_replica_witnesses(replica_.get_ledger());
-  if (!replica_.get_retirement_reason().empty() || (replica_.is_ready() && !is_appointed)) {
+  // After a fork, the witness would relay and attest a state that can undo a confirmed removal.
+  if (!replica_.get_retirement_reason().empty() || replica_.has_forked() ||
+      (replica_.is_ready() && !is_appointed)) {
     if (witness_) witness_->close_connections();
     witness_.reset();
   } else if (is_appointed || can_have_replica_witnesses(replica_.get_ledger().state)) {

@@ -1,5 +1,6 @@
 #include "registry/watch_service.h"
 
+#include "alliance/ancestry.h"
 #include "base/error.h"
 #include "ledger/witness_sets.h"
 
@@ -15,9 +16,11 @@ void WatchService::handle_message(const PublicKey& client_key, WatchSession& ses
       throw InputError("the client watches another alliance");
     if (const auto& certificate = watch->certificate; certificate && !session.release) {
       const Certifier& certifier = context_.certifier;
-      has_forked_ |= context_.is_certified(certificate->version.revision) &&
-                     certifier.contradicts_ledger(certificate->version, certificate->digest) &&
-                     is_certified(*certificate, certifier.get_trusted());
+      context_.has_forked |=
+          context_.is_certified(certificate->version.revision) &&
+          (certifier.contradicts_ledger(certificate->version, certificate->digest) ||
+           diverges_from(certifier.get_state()->state, get_position(*certificate))) &&
+          is_certified(*certificate, certifier.get_trusted());
     }
     session.release = watch->release;
     session.feed.record_position(watch->version, watch->digest);
@@ -100,8 +103,9 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
   if (role != ClientRole::kChildReplica ||
       (is_confirmation_certified &&
        ledger.children.contains(ledger.state.find_child(client_key)->id))) {
-    const bool may_undo_revision = has_forked_ || context_.certifier.contradicts_ledger(
-                                                      *session.feed.version, session.feed.digest);
+    const bool may_undo_revision =
+        context_.has_forked ||
+        context_.certifier.contradicts_ledger(*session.feed.version, session.feed.digest);
     if ((context_.is_leader || !session.has_leader) && !may_undo_revision)
       publisher_.send_update(connection, session.feed);
   } else if (session.lease && !context_.is_leader) {
@@ -151,7 +155,8 @@ void WatchService::detect_lost_history(std::uint64_t term) {
   if (!history_check_ && context_.is_leader && certified_version > own_version)
     history_check_ = {term, context_.consensus.request_read(), certified_version};
   context_.has_lost_history =
-      has_forked_ || (history_check_ && history_check_->read_id <= context_.completed_read_id);
+      context_.has_forked ||
+      (history_check_ && history_check_->read_id <= context_.completed_read_id);
 }
 
 BootTime WatchService::poll(std::uint64_t term, BootTime now) {

@@ -70,9 +70,6 @@ class WatchService {
 
   ReplicaContext& context_;
   std::optional<HistoryCheck> history_check_;
-  /// Whether a client has shown another certified state for a version that this replica has
-  /// certified.
-  bool has_forked_ = false;
   StatePublisher publisher_;
   WitnessService witnesses_;
   ProgressTracker tracker_;

@@ -58,7 +58,8 @@ def test_confirmed_removal_survives_a_fork_and_its_recovery(lab, tmp_path, revis
     result = region.run("registry", "recover", *(f"--backup={path}" for path in directories),
                         "--data-directory", replicas[0].data_directory,
                         "--output", tmp_path / "recovered.toml", expected_status=None)
-    if revision_difference >= 0:
+    # A registry that is behind its routers has forked only if it has made a revision.
+    if revision_difference >= 0 or result.returncode != 0:
         assert result.returncode == 1 and "leave the backup out" in result.stderr
         region.run("registry", "recover", "--state", destination.data_directory / "upper.state",
                    "--data-directory", replicas[0].data_directory,
@@ -68,7 +69,6 @@ def test_confirmed_removal_survives_a_fork_and_its_recovery(lab, tmp_path, revis
     assert member.name not in region.read_members(), "the recovery has undone the removal"
 
 
-@pytest.mark.xfail(reason="the replicas' own witness services relay the forked state")
 def test_routers_without_borders_do_not_follow_a_fork(lab, tmp_path):
     path = tmp_path / "members.csv"
     path.write_text("alliance,member,prefix\n/,a,10.1.0.0/16\n/,b,10.2.0.0/16\n/,c,10.3.0.0/16\n")
@@ -77,3 +77,4 @@ def test_routers_without_borders_do_not_follow_a_fork(lab, tmp_path):
     expected_revision = fork_history(Alliance(lab, "/"), member, 1)
     assert [value for series, value in destination.fetch_metrics().items()
             if series.startswith("zanmere_state_revision")] == [expected_revision]
+    assert not is_delivered(lab, member.inside, member.get_address(), destination)

@@ -109,6 +109,23 @@ TEST_F(RecoveryTest, WitnessesThatCannotAttestAreNoEvidence) {
   EXPECT_EQ(recover_state().risk, "2 of 3 witnesses sent no state that they can attest (w11, w12)");
 }
 
+TEST_F(RecoveryTest, StateFileSelectsOneOfTwoHistories) {
+  AllianceState kept = make_state(3, {10, 11, 12});
+  AllianceState fork = make_state(4, {10, 11, 12});
+  kept.branches = {{3, BranchId{1}}};
+  fork.branches = {{3, BranchId{2}}};
+  sources.backup = make_state(2, {10, 11, 12});
+  start_witness(10, kept);
+  start_witness(11, kept);
+  start_witness(12, fork);
+  expect_refusal("witness w10 and witness w12 have different histories");
+  add_state_file(kept);
+  EXPECT_EQ(recover_state().state, kept);
+  EXPECT_EQ(recover_state().risk, "");
+  sources.backup = fork;
+  expect_refusal("leave the backup out");
+}
+
 TEST_F(RecoveryTest, UnverifiedBackupSuppliesNoState) {
   sources.descriptor.state_digest.emplace();
   sources.backup = make_state(5, {10});
