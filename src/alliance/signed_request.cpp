@@ -8,10 +8,10 @@ constexpr std::uint8_t kRequestFormatVersion = 1;
 constexpr std::string_view kRequestContext = "zanmere request";
 
 SignedRequest sign_request(const ChangeRequest& request, const AllianceId& alliance, WallTime time,
-                           const SigningKey& key) {
-  Bytes statement =
-      encode_value(kRequestFormatVersion,
-                   RequestStatement{std::string(kRequestContext), alliance, time, request});
+                           const SigningKey& key, std::optional<HistoryPosition> known_position) {
+  Bytes statement = encode_value(
+      kRequestFormatVersion,
+      RequestStatement{std::string(kRequestContext), alliance, time, request, {}, known_position});
   const KeySignature signature{key.public_key, sign_message(key, statement)};
   return {std::move(statement), signature};
 }

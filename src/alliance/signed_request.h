@@ -23,10 +23,14 @@ struct RequestStatement {
   /// By the requester's clock (see `ReplayGuard`).
   WallTime time;
   ChangeRequest request;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// A revision that was certified before the request was signed. It dates it without a clock.
+  std::optional<HistoryPosition> known_position;
 };
 
 [[nodiscard]] SignedRequest sign_request(const ChangeRequest& request, const AllianceId& alliance,
-                                         WallTime time, const SigningKey& key);
+                                         WallTime time, const SigningKey& key,
+                                         std::optional<HistoryPosition> known_position = {});
 
 /// Throws `InputError` unless the signature is valid and the request is addressed to `alliance`.
 /// Does not decide whether the signer may make the request. Decodes it as a node of `version` does.

@@ -35,14 +35,15 @@ class ProposalApplier {
         verify_request(proposal.request, ledger_.state.id, ledger_.state.active_version);
     const RequestIdentity identity{proposal.request.signature.signer,
                                    statement.request.idempotency_key, statement.time};
-    Result outcome =
-        apply_command(ledger_,
-                      SubmitRequest{.actor_key = identity.key,
-                                    .request = std::move(statement.request),
-                                    .context = proposal.context,
-                                    .signed_request = proposal.request,
-                                    .may_be_replay = ledger_.guard.may_be_replay(identity)},
-                      find_record_);
+    const bool may_be_replay =
+        ledger_.guard.may_be_replay(identity, statement.known_position, ledger_.state);
+    Result outcome = apply_command(ledger_,
+                                   SubmitRequest{.actor_key = identity.key,
+                                                 .request = std::move(statement.request),
+                                                 .context = proposal.context,
+                                                 .signed_request = proposal.request,
+                                                 .may_be_replay = may_be_replay},
+                                   find_record_);
     if (!outcome->refusal && outcome->revision > initial_version_.revision)
       ledger_.guard.record_request(identity);
     return outcome;

@@ -34,6 +34,11 @@ struct ReplayGuard {
   /// Returns false only if no request of that key and idempotency key, signed at that time or
   /// later, has been recorded.
   [[nodiscard]] bool may_be_replay(const RequestIdentity& request) const;
+  /// The same for a request that was signed after `known_position`. If that is a recent revision of
+  /// `state`, the signing time does not matter.
+  [[nodiscard]] bool may_be_replay(const RequestIdentity& request,
+                                   const std::optional<HistoryPosition>& known_position,
+                                   const AllianceState& state) const;
   void record_request(RequestIdentity request);
 };
 

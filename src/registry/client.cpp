@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "alliance/access.h"
+#include "alliance/ancestry.h"
 #include "base/search.h"
 #include "platform/clock.h"
 #include "platform/random.h"
@@ -47,6 +48,8 @@ class Call final : private ControlNode {
  public:
   /// Takes a leader's reply and returns whether the call is finished.
   using ReplyHandler = std::function<bool(Message&)>;
+  /// Takes the certificates in the reply to a probe, and may return a substitute for the request.
+  using RequestFactory = std::function<std::optional<Message>(const CertificateChain&)>;
 
   Call(const ReplicaSet& replicas, const SigningKey& key, const Message& request,
        ReplyHandler handle_reply)
@@ -61,6 +64,8 @@ class Call final : private ControlNode {
     }
     for (const ServerAddress& replica : replicas) add_candidate(replica);
   }
+
+  void set_request_factory(RequestFactory factory) { make_request_ = std::move(factory); }
 
   CallOutcome run(Duration timeout) {
     transport_->start(*this);
@@ -93,10 +98,19 @@ class Call final : private ControlNode {
                      now);
       if (redirect->leader) add_candidate(*redirect->leader);
     } else if (!candidate.has_request) {
-      if (std::holds_alternative<LedgerReply>(*message)) send_request(candidate);
+      if (const auto* reply = std::get_if<LedgerReply>(&*message))
+        handle_probe_reply(candidate, *reply);
     } else if (handle_reply_(*message)) {
       finish(CallOutcome::kAnswered);
     }
+  }
+
+  void handle_probe_reply(Candidate& candidate, const LedgerReply& reply) {
+    if (make_request_) {
+      if (const auto request = make_request_(reply.ledger.proof.chain))
+        request_ = encode_message(*request);
+    }
+    send_request(candidate);
   }
 
   void handle_denial(Candidate& candidate, const AccessDenied& denial, Instant now) {
@@ -151,6 +165,7 @@ class Call final : private ControlNode {
   std::optional<Bytes> probe_;
   std::size_t copy_count_ = 0;
   ReplyHandler handle_reply_;
+  RequestFactory make_request_;
   std::vector<Candidate> candidates_;
   std::optional<CallOutcome> outcome_;
 };
@@ -201,10 +216,20 @@ ChangeResult RegistryClient::submit_change(const ChangeRequest& request, Duratio
                                            const ProgressHandler& report_progress) const {
   validate_request(request);
   ChangeResult result;
-  const Message signed_request = sign_request(request, alliance_.id, read_clocks().wall, key_);
+  const WallTime signing_time = read_clocks().wall;
+  const Message signed_request = sign_request(request, alliance_.id, signing_time, key_);
   Call call(alliance_.replicas, key_, signed_request, [&](const Message& message) {
     const auto* reply = std::get_if<ChangeReply>(&message);
     return reply != nullptr && apply_reply(*reply, call.get_copy_count(), report_progress, result);
+  });
+  call.set_request_factory([&](const CertificateChain& chain) -> std::optional<Message> {
+    try {
+      // A faulty leader could otherwise name a future revision, and replay the request after it.
+      verify_chain(chain, alliance_);
+    } catch (const InputError&) {
+      return std::nullopt;
+    }
+    return sign_request(request, alliance_.id, signing_time, key_, get_position(chain.newest));
   });
   const CallOutcome outcome = call.run(timeout);
   if (outcome == CallOutcome::kAnswered || result.outcome != ChangeOutcome::kUnknown) return result;

@@ -26,6 +26,9 @@ constexpr RateLimit kChangeRate{.burst_count = 64, .interval = std::chrono::minu
 constexpr RateLimit kReadRate{.burst_count = 64, .interval = std::chrono::milliseconds(500)};
 /// A request from the future would later make `ReplayGuard` refuse its key's genuine requests.
 constexpr std::chrono::hours kMaxSigningTimeLead{24};
+/// A probe is answered with a certificate if `ReplayGuard` would refuse a clock that lags this
+/// much.
+constexpr std::chrono::hours kToleratedSigningTimeLag{1};
 
 std::string describe_excess(std::string_view subject, std::string_view events,
                             const RateLimit& limit) {
@@ -143,6 +146,12 @@ void RequestService::start_read(ConnectionId connection, const PublicKey& client
   if (!is_administrator) {
     request.include_audit_log = false;
     request.audit_index.reset();
+  }
+  if (request.is_probe) {
+    const WallTime signing_time =
+        mesh_.get_clocks().get_corrected_time(now) - kToleratedSigningTimeLag;
+    request.needs_certificate = context_.ledger.state.active_version >= kCorrectedRulesVersion &&
+                                context_.ledger.guard.may_be_replay({client_key, "", signing_time});
   }
   session.phase = RequestSession::Reading{context_.consensus.request_read(), std::move(request)};
 }
@@ -297,9 +306,10 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
                                    RequestSession& session, Instant now) {
   if (const auto* reading = std::get_if<RequestSession::Reading>(&session.phase)) {
     if (!context_.find_role(client_key)) return false;
+    const Revision min_revision =
+        reading->request.is_probe ? 0 : context_.ledger.state.version.revision;
     if (reading->read_id > context_.completed_read_id ||
-        (reading->request.needs_certificate &&
-         !context_.is_certified(context_.ledger.state.version.revision)))
+        (reading->request.needs_certificate && !context_.is_certified(min_revision)))
       return true;
     context_.send_message(connection, make_ledger_reply(*reading, now.boot));
     session = {};
@@ -354,7 +364,11 @@ ChangeReply RequestService::make_change_reply(const RequestOutcome& outcome) con
 LedgerReply RequestService::make_ledger_reply(const RequestSession::Reading& reading,
                                               BootTime now) const {
   const LedgerRequest& request = reading.request;
-  if (request.is_probe) return {};
+  if (request.is_probe) {
+    if (!request.needs_certificate) return {};
+    const SignedState& certified = *context_.certifier.get_state();
+    return {{.proof = {{certified.successions, certified.certificate}}}};
+  }
   const Ledger& ledger = context_.ledger;
   LedgerReply reply{request.include_audit_log ? ledger : copy_without_requests(ledger)};
   reply.refusal = reading.refusal;

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -18,6 +19,7 @@ from support.traffic import Traffic
 from support.waiting import wait_until
 
 BACKUP_FORMAT_LINE = b"zanmere backup 2\n"
+RECENT_REQUEST_COUNT = 1024
 
 
 class Recovery:
@@ -71,6 +73,23 @@ def start_lab(lab, directory, **alliance_paths):
     (directory / "members.csv").write_text("alliance,member,prefix\n" + "".join(rows))
     lab.up("--members", directory / "members.csv")
     return Alliance(lab, next(iter(alliance_paths.values())))
+
+
+def create_program_with_clock_offset(directory, offset_s):
+    wrapper = directory / "zanmere"
+    subprocess.run(["cc", "-shared", "-fPIC", f"-DOFFSET_S={offset_s}", "-x", "c",
+                    "-o", directory / "clock.so", "-"], text=True, check=True, input="""
+        #include <sys/syscall.h>
+        #include <time.h>
+        #include <unistd.h>
+        int clock_gettime(clockid_t clock, struct timespec* time) {
+          const int result = syscall(SYS_clock_gettime, clock, time);
+          if (clock == CLOCK_REALTIME) time->tv_sec += OFFSET_S;
+          return result;
+        }""")
+    wrapper.write_text(f'#!/bin/sh\nLD_PRELOAD="{directory}/clock.so" exec "{BINARY}" "$@"\n')
+    wrapper.chmod(0o700)
+    return wrapper
 
 
 def test_borders_of_a_removed_child_are_no_evidence(lab, tmp_path):
@@ -188,27 +207,27 @@ def test_registry_that_has_lost_history_confirms_nothing_until_its_recovery(lab,
 
 @pytest.mark.parametrize("path, options", [
     pytest.param("/north", [], id="borders"),
-    pytest.param("/", ["--force"], id="borderless",
-                 marks=pytest.mark.xfail(reason="no witness corrects the host's clock"))])
+    pytest.param("/", ["--force"], id="borderless")])
 def test_recovery_on_a_host_whose_clock_is_ahead_blocks_no_change(lab, tmp_path, path, options):
     region = start_lab(lab, tmp_path, a=path, b=path, c=path)
-    recovery, wrapper = Recovery(region, tmp_path), tmp_path / "zanmere"
-    subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-o", tmp_path / "clock.so", "-"],
-                   text=True, check=True, input="""
-        #include <sys/syscall.h>
-        #include <time.h>
-        #include <unistd.h>
-        int clock_gettime(clockid_t clock, struct timespec* time) {
-          const int result = syscall(SYS_clock_gettime, clock, time);
-          if (clock == CLOCK_REALTIME) time->tv_sec += 2 * 86400;
-          return result;
-        }""")
-    wrapper.write_text(f'#!/bin/sh\nLD_PRELOAD="{tmp_path}/clock.so" exec "{BINARY}" "$@"\n')
-    wrapper.chmod(0o700)
+    recovery, wrapper = Recovery(region, tmp_path), create_program_with_clock_offset(
+        tmp_path, 48 * 3600)
     recovery.destroy_replicas()
     recovery.run_command(*options, program=wrapper)
     recovery.start_replicas()
     region.run("member", "remove", "c")
+
+
+def test_request_from_a_clock_that_was_ahead_does_not_lock_its_key_out(lab, tmp_path):
+    root = start_lab(lab, tmp_path, a="/", b="/")
+    root.run("admin", "add", "second", create_identity(tmp_path / "second", "admin"))
+    options = ["--descriptor", root.get_descriptor_file(), "--identity", tmp_path / "second"]
+    run_zanmere("member", "add", "early", *options,
+                program=create_program_with_clock_offset(tmp_path, 20 * 3600))
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda index: root.run("member", "add", f"member{index}"),
+                      range(RECENT_REQUEST_COUNT)))
+    run_zanmere("member", "remove", "b", *options)
 
 
 def test_old_descriptor_follows_a_recovery_onto_one_new_replica(region, tmp_path):

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "alliance/ancestry.h"
 #include "ledger/audit_verifier.h"
 #include "ledger/ledger_encoder.h"
 #include "unit/ledger/ledger_fixture.h"
@@ -24,9 +25,11 @@ bool has_effect(TestAlliance& alliance, const Proposal& proposal) {
 
 class ProposalTest : public testing::Test {
  protected:
-  [[nodiscard]] RequestProposal make_request(const Change& change, WallTime time = {}) {
+  [[nodiscard]] RequestProposal make_request(const Change& change, WallTime time = {},
+                                             std::optional<HistoryPosition> known_position = {}) {
     const ChangeRequest request{fmt::format("signed-{}", ++root.request_count), {change}};
-    return {sign_request(request, root.ledger.state.id, time, make_named_key("admin"))};
+    return {
+        sign_request(request, root.ledger.state.id, time, make_named_key("admin"), known_position)};
   }
 
   [[nodiscard]] const Participant& get_child(std::string_view name = "east") const {
@@ -109,6 +112,35 @@ TEST_F(ProposalTest, RequestIsNotSavedAgainByASnapshotWithoutItsAuditEntry) {
     ASSERT_TRUE(has_effect(root, make_request(RotateSeed{}, time)));
   forget_audit_log();
   EXPECT_FALSE(has_effect(root, request));
+}
+
+TEST_F(ProposalTest, RevisionOfTheRecoveredRegistryDatesARequestWithoutAClock) {
+  const AllianceState lost = root.ledger.state;
+  const Ledger other = recover_ledger({}, lost, lost.replicas, WallTime(47h));
+  root.ledger = recover_ledger({}, lost, lost.replicas, WallTime(48h));
+  const auto is_saved = [&](const HistoryPosition& known_position) {
+    return has_effect(root, make_request(RotateSeed{}, WallTime(1h), known_position));
+  };
+  HistoryPosition future = get_position(root.ledger.state);
+  ++future.version.revision;
+  EXPECT_FALSE(is_saved(get_position(lost)));
+  EXPECT_FALSE(is_saved(get_position(other.state)));
+  EXPECT_FALSE(is_saved(future));
+  EXPECT_TRUE(is_saved(get_position(root.ledger.state)));
+}
+
+TEST_F(ProposalTest, RequestThatNamesARevisionIsNeverSavedAgain) {
+  const RequestProposal request =
+      make_request(RotateSeed{}, WallTime(20h), get_position(root.ledger.state));
+  ASSERT_TRUE(has_effect(root, request));
+  for (WallTime time(1s); root.ledger.guard.expired_times.empty(); time += 1s) {
+    ASSERT_TRUE(has_effect(root, make_request(RotateSeed{}, time)));
+    root.ledger.audit_log.clear();
+    root.ledger.refusals.clear();
+    ASSERT_FALSE(has_effect(root, request));
+  }
+  EXPECT_TRUE(
+      has_effect(root, make_request(RotateSeed{}, WallTime(1h), get_position(root.ledger.state))));
 }
 
 TEST_F(ProposalTest, GrantNeedsTheParentsCertificateForThisChild) {
