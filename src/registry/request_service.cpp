@@ -134,8 +134,8 @@ bool RequestService::handle_message(ConnectionId connection, const PublicKey& cl
 void RequestService::start_read(ConnectionId connection, const PublicKey& client_key,
                                 RequestSession& session, LedgerRequest request, Instant now) {
   const bool is_administrator = context_.find_role(client_key) == ClientRole::kAdministrator;
-  if (!is_administrator && !request.is_probe &&
-      !reads_.take_token(client_key, kReadRate, now.boot)) {
+  RateLimiter<PublicKey>& limiter = request.is_probe ? probes_ : reads_;
+  if (!is_administrator && !limiter.take_token(client_key, kReadRate, now.boot)) {
     return context_.send_message(connection,
                                  Redirect{.reason = describe_excess("the key", "reads", kReadRate),
                                           .release = get_own_release()});

@@ -117,6 +117,8 @@ class RequestService {
   /// A hash chain. Salts must be unique, but are public.
   Secret entropy_;
   RateLimiter<PublicKey> reads_;
+  /// Separate from `reads_`, so that listings delay no change.
+  RateLimiter<PublicKey> probes_;
   RateLimiter<ParticipantId> changes_;
 };
 

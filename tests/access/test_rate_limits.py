@@ -81,6 +81,16 @@ def test_reads_and_connections_are_limited_per_key(lab, members):
         assert fetch_state(endpoint, lab.read_key(members[1]))
 
 
+def test_probes_for_the_leader_are_limited_per_key(lab, members):
+    def send_probe():
+        link.send(Message.LEDGER_REQUEST, False, None, False, None, [], True)
+        return link.receive_reply(Message.LEDGER_REPLY, Message.REDIRECT)[0] == Message.LEDGER_REPLY
+
+    endpoint = lab.wait_for_leader(REGION).find_control_endpoint()
+    with ControlConnection(endpoint, lab.read_key(members[0])) as link:
+        assert_rate_limit(send_probe, READS_PER_SECOND)
+
+
 def test_reports_of_a_child_are_limited_and_the_last_is_recorded(lab, members):
     leader = lab.wait_for_leader("/t0")
     endpoint = leader.find_control_endpoint()
