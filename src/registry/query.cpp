@@ -10,7 +10,7 @@ namespace {
 class Query final : private ControlNode {
  public:
   Query(const SigningKey& key, MessagePredicate is_answer)
-      : transport_(make_tls_transport(loop_, key)), is_answer_(is_answer) {}
+      : transport_(make_tls_transport(loop_, key)), is_answer_(std::move(is_answer)) {}
 
   std::vector<std::optional<Message>> collect_answers(std::span<const ServerAddress> servers,
                                                       std::span<const Message> requests,
@@ -59,14 +59,14 @@ class Query final : private ControlNode {
 std::vector<std::optional<Message>> query_servers(std::span<const ServerAddress> servers,
                                                   const SigningKey& key, const Message& request,
                                                   MessagePredicate is_answer, Duration timeout) {
-  return query_servers(servers, key, std::span(&request, 1), is_answer, timeout);
+  return query_servers(servers, key, std::span(&request, 1), std::move(is_answer), timeout);
 }
 
 std::vector<std::optional<Message>> query_servers(std::span<const ServerAddress> servers,
                                                   const SigningKey& key,
                                                   std::span<const Message> requests,
                                                   MessagePredicate is_answer, Duration timeout) {
-  return Query(key, is_answer).collect_answers(servers, requests, timeout);
+  return Query(key, std::move(is_answer)).collect_answers(servers, requests, timeout);
 }
 
 }  // namespace zanmere

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -8,7 +9,7 @@
 
 namespace zanmere {
 
-using MessagePredicate = bool (*)(const Message&);
+using MessagePredicate = std::function<bool(const Message&)>;
 
 /// Sends `request` to all `servers` concurrently, once, and returns within `timeout`. The result
 /// has, per server, the first message for which `is_answer` holds, if one arrived.

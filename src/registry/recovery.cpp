@@ -13,6 +13,7 @@
 #include "ledger/ledger_encoder.h"
 #include "ledger/proposal.h"
 #include "platform/clock.h"
+#include "platform/random.h"
 #include "registry/query.h"
 
 namespace zanmere {
@@ -116,11 +117,11 @@ std::vector<StateCandidate> ask_new_witnesses(const AllianceState& state,
                                               WitnessAnswers& answers) {
   std::vector<std::string> names;
   std::vector<ServerAddress> addresses;
-  for (const Router* witness : state.list_witness_servers()) {
-    const RouterDescriptor& router = witness->descriptor;
-    if (answers.contains(router.signing_key)) continue;
-    names.push_back(router.name);
-    addresses.push_back({router.signing_key, router.control.value()});
+  for (const ServerAddress& address : list_witness_addresses(state, state.replicas)) {
+    if (answers.contains(address.key)) continue;
+    const std::optional<RouterLocation> border = state.find_router(address.key);
+    names.push_back(border ? border->router->descriptor.name : to_string(address.endpoint));
+    addresses.push_back(address);
   }
   const std::vector<WitnessAnswer> new_answers = query_witnesses(
       addresses, state.version > descriptor.version ? state.get_descriptor() : descriptor);
@@ -136,8 +137,19 @@ std::vector<StateCandidate> ask_new_witnesses(const AllianceState& state,
   return candidates;
 }
 
-/// Every quorum of witnesses holds each confirmed change. Auxiliary witnesses cannot be asked, but
-/// a server's fresh lease shows that a quorum has attested its state.
+/// Returns whether a quorum of the witnesses of `state` attests in `answers`.
+bool is_attested(const AllianceState& state, const WitnessAnswers& answers) {
+  return is_quorum(list_witnesses(state), [&](const Witness& witness) {
+    return std::ranges::any_of(answers, [&](const auto& entry) {
+      const auto& [key, answer] = entry;
+      return key == witness.key ? answer.is_attesting : answer.attesting_keys.contains(witness.key);
+    });
+  });
+}
+
+/// Every quorum of witnesses holds each confirmed change. A border's fresh lease shows that a
+/// quorum has attested its state. One replica can be the only server left, so it must relay that
+/// quorum.
 std::string assess_risk(const AllianceState& state, const AllianceDescriptor& descriptor,
                         const WitnessAnswers& answers) {
   if (state.version < descriptor.version) {
@@ -145,11 +157,13 @@ std::string assess_risk(const AllianceState& state, const AllianceDescriptor& de
                        descriptor.version.incarnation, descriptor.version.revision);
   }
   const std::vector<const Router*> witnesses = state.list_witness_servers();
-  if (witnesses.empty()) return "the alliance has no witness to attest that no newer state exists";
+  bool has_quorum = is_attested(state, answers);
+  if (witnesses.empty()) {
+    if (has_quorum) return {};
+    return "the alliance has no witness quorum to attest that no newer state exists, which without "
+           "borders needs one running replica and the members' routers";
+  }
   std::vector<std::string> silent_names;
-  bool has_quorum = is_quorum(list_witnesses(state), [&](const Witness& witness) {
-    return answers.contains(witness.key) && answers.at(witness.key).is_attesting;
-  });
   bool has_unattested_state = false;
   for (const Router* witness : witnesses) {
     const WitnessAnswer& answer = answers.at(witness->descriptor.signing_key);
@@ -177,6 +191,24 @@ Duration compute_clock_offset(const WitnessAnswers& answers) {
 template <typename Type>
 bool holds_message(const Message& message) {
   return std::holds_alternative<Type>(message);
+}
+
+/// Returns `requests` after the message, if any, that selects the witness service of `server`.
+std::vector<Message> address_witness(const ServerAddress& server, const AllianceDescriptor& trusted,
+                                     std::vector<Message> requests) {
+  if (find_replica_slot(trusted.replicas, server.key))
+    requests.insert(requests.begin(), SelectService{ReplicaServiceKind::kWitness});
+  return requests;
+}
+
+/// Adds the witness of `message` to `answer` if it attests the state of `answer` for `request`.
+void record_attestation(WitnessAnswer& answer, const AttestationRequest& request,
+                        const Message& message) {
+  const auto* attestation = std::get_if<Attestation>(&message);
+  const AllianceState& state = answer.state->state;
+  if (attestation != nullptr && attestation->request.challenge == request.challenge &&
+      attestation->version <= state.version && verify_attestation(*attestation, state.id))
+    answer.attesting_keys.insert(attestation->witness);
 }
 
 }  // namespace
@@ -274,10 +306,12 @@ std::vector<std::string> list_restart_order(const AllianceState& state) {
 std::vector<WitnessAnswer> fetch_witness_states(const std::vector<ServerAddress>& witnesses,
                                                 const AllianceDescriptor& trusted,
                                                 const SigningKey& key, Duration timeout) {
+  if (witnesses.empty()) return {};
   std::vector<WitnessAnswer> answers;
   Watch request{.alliance = trusted.id, .release = get_own_release()};
   for (const auto& answer :
-       query_servers(witnesses, key, request, holds_message<StateUpdate>, timeout)) {
+       query_servers(witnesses, key, address_witness(witnesses[0], trusted, {request}),
+                     holds_message<StateUpdate>, timeout)) {
     SignedStatePointer& state = answers.emplace_back().state;
     try {
       if (answer) state = apply_update(std::get<StateUpdate>(*answer), /*base=*/nullptr, trusted);
@@ -288,19 +322,28 @@ std::vector<WitnessAnswer> fetch_witness_states(const std::vector<ServerAddress>
   for (std::size_t index = 0; index < answers.size(); ++index) {
     WitnessAnswer& answer = answers[index];
     if (!answer.state) continue;
-    const std::span witness(&witnesses[index], 1);
+    const ServerAddress& witness = witnesses[index];
+    const auto query_witness = [&](std::vector<Message> requests, MessagePredicate is_answer) {
+      return query_servers(std::span(&witness, 1), key,
+                           address_witness(witness, trusted, std::move(requests)),
+                           std::move(is_answer), timeout)[0];
+    };
     request.version = answer.state->state.version;
-    if (const auto reply = query_servers(witness, key, request, holds_message<Watch>, timeout)[0]) {
+    if (const auto reply = query_witness({request}, holds_message<Watch>)) {
       const auto& watch = std::get<Watch>(*reply);
       answer.has_fresh_lease = watch.has_fresh_lease && watch.version == request.version;
     }
-    const std::array<Message, 2> requests{request, LeaseRequest{}};
-    if (const auto reply =
-            query_servers(witness, key, requests, holds_message<LeaseReply>, timeout)[0]) {
+    if (const auto reply = query_witness({request, LeaseRequest{}}, holds_message<LeaseReply>)) {
       const auto& lease = std::get<LeaseReply>(*reply);
       answer.is_attesting = lease.version == request.version;
       answer.clock_offset = std::max(lease.time, WallTime()) - read_clocks().wall;
     }
+    if (!answer.is_attesting || !find_replica_slot(trusted.replicas, witness.key)) continue;
+    const AttestationRequest challenge{key.public_key, generate_random<Digest>()};
+    query_witness({request, challenge}, [&](const Message& message) {
+      record_attestation(answer, challenge, message);
+      return is_attested(answer.state->state, {{witness.key, answer}});
+    });
   }
   return answers;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,8 @@ struct WitnessAnswer {
   bool is_attesting = false;
   /// The witness's wall clock minus that of this host.
   std::optional<Duration> clock_offset;
+  /// From a replica's witness: the auxiliary witnesses whose valid attestations it has relayed.
+  std::set<PublicKey> attesting_keys;
 };
 
 /// Returns the answer of each witness server.

@@ -11,7 +11,6 @@
 namespace zanmere {
 namespace {
 
-constexpr KeyLimits kAdministratorKeyLimits{.max_connection_count = 512};
 /// Certificates reach the log this much later, so that they add no write to a change.
 constexpr std::chrono::milliseconds kCertificateDelay{500};
 

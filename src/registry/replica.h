@@ -12,6 +12,8 @@
 
 namespace zanmere {
 
+constexpr KeyLimits kAdministratorKeyLimits{.max_connection_count = 512};
+
 struct ReplicaStatus {
   ConsensusStatus consensus;
   /// Why the replica is not ready; empty once it has passed the gate and knows a leader.

@@ -43,10 +43,15 @@ ReplicaNode::ReplicaNode(const AllianceDescriptor& descriptor, const SigningKey&
       pending_clients_(transport) {}
 
 void ReplicaNode::handle_accept(ConnectionId connection, const PublicKey& key, Instant now) {
-  const bool is_replica = is_replica_key(key);
-  if (!is_replica && !(witness_ && witness_->has_router(key)))
+  if (is_replica_key(key)) {
+    transport_.admit(connection, kReplicaKeyLimits);
+  } else if (witness_ && witness_->has_administrator(key)) {
+    transport_.admit(connection, kAdministratorKeyLimits);
+  } else if (witness_ && witness_->has_router(key)) {
+    transport_.admit(connection, kClientKeyLimits);
+  } else {
     return replica_.handle_accept(connection, key, now);
-  transport_.admit(connection, is_replica ? kReplicaKeyLimits : kClientKeyLimits);
+  }
   pending_clients_.insert(connection, key, now.boot);
 }
 

@@ -26,6 +26,11 @@ class ReplicaWitness final : private Transport, private Enforcer {
   [[nodiscard]] bool has_router(const PublicKey& key) const {
     return state_ && state_->state.find_router(key);
   }
+  /// The same for an administrator of the whole alliance, which asks the witness in a recovery.
+  [[nodiscard]] bool has_administrator(const PublicKey& key) const {
+    const Administrator* administrator = state_ ? state_->state.find_administrator(key) : nullptr;
+    return administrator != nullptr && !administrator->participant;
+  }
 
  private:
   ConnectionId connect(const ServerAddress& server) override;

@@ -121,6 +121,32 @@ def test_borders_that_were_switched_off_are_no_evidence(region, tmp_path):
 
 
 @pytest.mark.asan
+def test_last_replica_and_the_members_attest_a_recovery_without_borders(lab, tmp_path):
+    root = start_lab(lab, tmp_path, a="/", b="/", c="/")
+    recovery = Recovery(root, tmp_path)
+    *lost_replicas, survivor = recovery.replicas
+    root.run("member", "remove", "c")
+    wait_until(lambda: root.read_json("registry", "status")["witness_count"] == 5,
+               "the replicas and both members are witnesses", 30)
+    lab.kill(*lost_replicas)
+    for replica in lost_replicas:
+        wipe_disk(replica)
+    copy = shutil.copytree(survivor.data_directory, tmp_path / "copy")
+    lab.pause("a", "b")
+    try:
+        assert "--force" in recovery.run_command(expected_status=1).stderr
+    finally:
+        lab.resume("a", "b")
+    wait_until(lambda: recovery.run_command("--backup", copy, expected_status=None).returncode == 0,
+               "a quorum attests the state", 30)
+    lab.kill(survivor)
+    wipe_disk(survivor)
+    recovery.start_replicas()
+    assert "c" not in root.read_members()
+    root.run("seed", "rotate", "a")
+
+
+@pytest.mark.asan
 def test_altered_backup_is_refused_even_with_force(region, tmp_path):
     public_files = [create_identity(tmp_path / name, "admin") for name in ("second", "outsider")]
     old_key, new_key = (bytes.fromhex(re.search("[0-9a-f]{64}", path.read_text())[0])
