@@ -16,6 +16,12 @@ def read_revision(region):
     return region.read_json("registry", "status")["revision"]
 
 
+def fetch_router_revision(member):
+    [revision] = [value for series, value in member.fetch_metrics().items()
+                  if series.startswith("zanmere_state_revision")]
+    return revision
+
+
 def fork_history(region, removed_member, revision_difference):
     """Loses a confirmed removal, and makes revisions while the routers are paused.
 
@@ -26,10 +32,12 @@ def fork_history(region, removed_member, revision_difference):
     lab.kill(replicas[0])
     region.run("member", "remove", removed_member)
     time.sleep(2)
-    router_revision = read_revision(region)
     lab.kill(*replicas[1:])
     for replica in replicas[1:]:
         wipe_disk(replica)
+    # The last revision may still be on its way to the router.
+    time.sleep(1)
+    router_revision = fetch_router_revision(region.list_nodes("member")[0])
     routers = region.list_nodes("member") + region.list_nodes("border")
     lab.pause(*routers)
     lab.start(*replicas)
@@ -75,6 +83,5 @@ def test_routers_without_borders_do_not_follow_a_fork(lab, tmp_path):
     lab.up("--members", path)
     destination, _, member = lab.list_nodes("member")
     expected_revision = fork_history(Alliance(lab, "/"), member, 1)
-    assert [value for series, value in destination.fetch_metrics().items()
-            if series.startswith("zanmere_state_revision")] == [expected_revision]
+    assert fetch_router_revision(destination) == expected_revision
     assert not is_delivered(lab, member.inside, member.get_address(), destination)

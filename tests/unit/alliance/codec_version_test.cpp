@@ -52,7 +52,7 @@ TEST(CodecVersionTest, NewAlternativeIsUnknownToAnEarlierVersion) {
                UnknownElementError);
 }
 
-/// Has the encoding of a `StateCertificate` to which version 4 has added a field.
+/// Has the encoding of a `StateCertificate` to which a later release has added a field.
 struct NextCertificate {
   AllianceId alliance{};
   Version version;
@@ -63,6 +63,7 @@ struct NextCertificate {
   std::optional<PublicKey> recovery_key;
   std::vector<KeySignature> signatures;
   Since<4> since_version_4;
+  BranchId branch{};
   std::string note;
   UnknownFields unknown_fields;
 };
