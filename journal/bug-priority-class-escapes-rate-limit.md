@@ -7,10 +7,13 @@
 **Cause.** The [fix for policed classes](bug-policed-class-drops-others.md) exempted every class without loss. A preferred
 class loses nothing because it displaces the others.
 
-**Fix.** Only best-effort packets can be exempt. If the preferred traffic alone exceeds the link, the light member can
-still lose 75% (three runs), where release 0.3.0 lost under 1%. That remains open, and its cause is not traced.
-Disabling the limiter's margins for jitter and random loss changed nothing. Neither did removing the exemption (two runs).
+If the preferred traffic alone exceeded the link, there was a second cause. The limit released 6% of the link, and best-effort
+datagrams then waited longer than their timeout. Their late arrivals counted as no deliveries, so the limiter took them for
+a flood, and released no more.
 
-**Cost.** None measured.
+**Fix.** Only best-effort packets can be exempt. Packets that arrive after their timeout count as deliveries (`ReportedLosses`). A new limit on
+mostly marked traffic does not rise for 0.6 s, which drains a queue in which datagrams expire. Resends do not make a light origin heavy.
 
-**Tests.** `ClassLossesTest` and `tests/failures/test_heavy_member_with_priority.py`.
+**Cost.** Beside a native flood, mostly marked traffic yields for those 0.6 s each time its limit starts. A lossy channel uses up to 256 KiB more.
+
+**Tests.** `ClassLossesTest`, `PreferredClassTest` and `tests/failures/test_heavy_member_with_priority.py`.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -18,6 +19,11 @@ class ClassLosses {
   }
   [[nodiscard]] bool is_unaffected(std::uint8_t traffic_class) const noexcept {
     return is_best_effort_unaffected_ && !is_marked(traffic_class);
+  }
+  /// Returns whether most of the delivered packets have a DSCP value other than 0.
+  [[nodiscard]] bool is_mostly_marked() const noexcept {
+    const auto [best_effort, marked] = counts_;
+    return marked.sent - marked.lost > std::max(best_effort.sent - best_effort.lost, 0.0);
   }
 
   /// Compares the classes, unless there have been too few losses since the previous comparison.

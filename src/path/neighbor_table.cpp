@@ -227,7 +227,7 @@ void NeighborTable::release_idle_resources(BootTime now) {
     for (const auto& channel : neighbor->channels_) {
       if (!channel) continue;
       channel->outgoing.release_acknowledged_packets(now - kMaxStampAge, retention_pool_);
-      channel->outgoing.shrink_if_sparse();
+      channel->outgoing.release_idle_resources();
     }
   }
 }

@@ -44,6 +44,7 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
     acknowledged_send_time_ = datagrams_.get_item(highest).time;
   acknowledge_datagrams(acknowledgement, std::max(lowest, oldest_position_), highest + 1, now, pool,
                         progress);
+  progress.late_packet_count = reported_losses_.take_late_packets(acknowledgement, lowest, highest);
   skip_acknowledged_datagrams();
   return progress;
 }
@@ -88,6 +89,7 @@ void OutgoingStream::record_delivery(StreamPosition position, BootTime now) noex
 OutgoingStream::Loss OutgoingStream::expire_datagram(BootTime now) {
   Loss loss{datagrams_.get_item(oldest_position_)};
   loss.is_reported = !is_silent() && oldest_position_ >= reported_start_;
+  if (loss.is_reported) reported_losses_.record_loss(oldest_position_, loss.datagram.packet_count);
   if (loss.datagram.is_size_probe) {
     record_size_probe(oldest_position_, now);
   } else {

@@ -5,6 +5,7 @@
 #include "path/block_pool.h"
 #include "path/growing_ring.h"
 #include "path/mtu_search.h"
+#include "path/reported_losses.h"
 #include "tag/payload.h"
 
 namespace zanmere {
@@ -73,6 +74,8 @@ class OutgoingStream {
     std::optional<BootTime> oldest_send_time;
     std::uint32_t datagram_count = 0;
     std::uint32_t packet_count = 0;
+    /// Further packets, which have arrived after a timeout with `Loss::is_reported`.
+    std::uint32_t late_packet_count = 0;
     /// The fragments of split packets, apart from the first of each.
     std::uint32_t further_fragment_count = 0;
     /// The size of the packets with their stamps. It omits those that were not retained.
@@ -162,7 +165,11 @@ class OutgoingStream {
   }
 
   [[nodiscard]] MtuSearch& get_mtu_search() noexcept { return mtu_search_; }
-  void shrink_if_sparse() { datagrams_.shrink_if_sparse(); }
+  /// Call it every second.
+  void release_idle_resources() {
+    datagrams_.shrink_if_sparse();
+    reported_losses_.expire_entries();
+  }
 
  private:
   [[nodiscard]] bool has_unacknowledged_datagram() const noexcept {
@@ -208,6 +215,7 @@ class OutgoingStream {
   BootTime last_analysis_time_;
   /// When the newest acknowledged datagram was sent.
   BootTime acknowledged_send_time_;
+  ReportedLosses reported_losses_;
 };
 
 }  // namespace zanmere

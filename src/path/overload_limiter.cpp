@@ -55,6 +55,8 @@ constexpr double kSlightLossReducedRatio = 0.9;
 /// that part, or if the congestion lasts for `kMaxCongestionTime`.
 constexpr double kMinTrackedRatio = 0.75;
 constexpr Duration kMaxCongestionTime = 8s;
+/// A new limit on mostly marked packets does not rise for this time and two round trips.
+constexpr Duration kClassDrainTime = 600ms;
 
 /// A sender that offers less than this multiple of its limit yields to a queue last.
 constexpr double kMaxLightExcess = 1.5;
@@ -66,6 +68,9 @@ constexpr double kQueueDecreaseFactor = 0.99;
 /// unlimited rate.
 constexpr int kMinDelayedCount = 4;
 constexpr double kUnsaturatedRatio = 0.83;
+/// Below this part, the queue of other limited senders drains too. A delay that remains is
+/// distance.
+constexpr double kDrainingRatio = 0.5;
 /// A delay or a loss counts only beyond these multiples of its usual variation.
 constexpr int kJitterFactor = 3;
 constexpr double kLossDeviationCount = 4;
@@ -100,7 +105,9 @@ bool OverloadLimiter::admit_packet(OriginKey origin, std::size_t size, bool is_r
   if (now != refill_time_) refill_tokens(now);
   // A queue may be that of any class.
   const bool is_exempt = classes_.is_unaffected(traffic_class) && queue_delay_ < kWindowDelay;
-  const bool is_admitted = is_exempt || origins_.admit_packet(origin, size, token_count_ > 0);
+  // The loss that a heavy origin causes must not make a light one heavy too.
+  const bool is_admitted = is_exempt || (is_resend && !origins_.is_heavy(origin)) ||
+                           origins_.admit_packet(origin, size, token_count_ > 0);
   if (is_admitted) classes_.record_transmission(traffic_class);
   token_count_ -= is_admitted;
   counts_.offered += !is_resend;
@@ -130,7 +137,7 @@ void OverloadLimiter::refill_tokens(BootTime now) noexcept {
 }
 
 bool OverloadLimiter::has_queue(double rate, Duration delay) const noexcept {
-  return unacknowledged_count_ > rate * to_seconds(min_rtt_ + tolerated_delay_ + delay);
+  return unacknowledged_count_ > rate * to_seconds(min_rtt_ + delay);
 }
 
 bool OverloadLimiter::has_lasting_overload(BootTime now) const noexcept {
@@ -226,13 +233,24 @@ void OverloadLimiter::measure_overload(const Counts& rates, double origin_cost_r
 
 bool OverloadLimiter::check_queue_delay(const Counts& rates) noexcept {
   // A light sender can start a limit too. It must outgrow that beside the queue of a heavy one.
-  const bool is_light = smoothed_rates_.offered < kMaxLightExcess * limit_;
+  // While the window is full, the limit can far exceed the deliveries.
+  const bool is_light =
+      smoothed_rates_.offered <
+      kMaxLightExcess * std::min(limit_, std::max(rates.delivered, smoothed_rates_.delivered));
   const Duration target_delay = std::clamp(full_queue_delay_ / 2, kMinTargetQueueDelay,
                                            is_light ? kWindowDelay : kMaxTargetQueueDelay);
-  // Jitter does not explain deliveries that fall short of the limit.
-  const Duration jitter_margin =
-      rates.delivered < kSlightLossReducedRatio * limit_ ? Duration() : kJitterFactor * jitter_;
+  // Jitter does not explain a heavy sender's deliveries that fall short of the limit, beyond
+  // the packets that it moves across the two ends of an interval.
+  const double max_delivered_rate =
+      rates.delivered * to_seconds(kInterval + 2 * jitter_) / to_seconds(kInterval);
+  const Duration jitter_margin = !is_light && max_delivered_rate < kSlightLossReducedRatio * limit_
+                                     ? Duration()
+                                     : kJitterFactor * jitter_;
   tolerated_delay_ = std::min(tolerated_delay_, queue_delay_ + jitter_);
+  const bool is_constant =
+      std::chrono::abs(queue_delay_ - constant_delay_) <= kMinTargetQueueDelay / 2 + jitter_;
+  constant_count_ = is_constant ? constant_count_ + 1 : 0;
+  if (!is_constant) constant_delay_ = queue_delay_;
   if (queue_delay_ <= tolerated_delay_ + std::max(target_delay, jitter_margin)) {
     delayed_count_ = 0;
     return false;
@@ -240,11 +258,23 @@ bool OverloadLimiter::check_queue_delay(const Counts& rates) noexcept {
   delayed_count_ += queue_delay_ > previous_queue_delay_ - kMinTargetQueueDelay;
   if (delayed_count_ > 1) tolerated_delay_ = {};
   // A delay that a far lower rate does not change is no queue of this sender.
-  if (delayed_count_ < kMinDelayedCount || rates.lost > kSlightLossRatio * rates.delivered ||
-      rates.delivered > kUnsaturatedRatio * unlimited_rate_ ||
+  if (rates.lost > kSlightLossRatio * rates.delivered ||
       std::chrono::abs(queue_delay_ - previous_queue_delay_) > kMinTargetQueueDelay / 2 + jitter_) {
     return true;
   }
+  if (delayed_count_ > 1 && queue_delay_ < full_queue_delay_ &&
+      rates.delivered < kDrainingRatio * unlimited_rate_) {
+    // The window was too small for this path, so the limit may have risen far above the sent rate.
+    limit_ = std::min(limit_, kReducedRatio * unlimited_rate_);
+    smoothed_rates_.delivered = limit_;
+    full_queue_delay_ -= queue_delay_;
+    min_rtt_ += std::exchange(queue_delay_, {});
+    delayed_count_ = 0;
+    return false;
+  }
+  if (std::min(constant_count_ + 1, delayed_count_) < kMinDelayedCount ||
+      rates.delivered > kUnsaturatedRatio * unlimited_rate_)
+    return true;
   tolerated_delay_ = queue_delay_;
   delayed_count_ = 0;
   limit_increase_ = (1 - kReducedRatio) * limit_;
@@ -270,8 +300,9 @@ bool OverloadLimiter::check_loss(const Counts& rates, Duration elapsed, bool is_
 void OverloadLimiter::adjust_limit(const Counts& rates, Duration elapsed, BootTime now) noexcept {
   const bool is_delayed = check_queue_delay(rates);
   const bool is_lossy = check_loss(rates, elapsed, is_delayed);
-  const bool is_congested = is_lossy || (queue_delay_ > tolerated_delay_ + kWindowDelay &&
-                                         has_queue(smoothed_rates_.delivered, kMaxQueueDelay));
+  const bool is_congested =
+      is_lossy || (queue_delay_ > tolerated_delay_ + kWindowDelay &&
+                   has_queue(smoothed_rates_.delivered, tolerated_delay_ + kMaxQueueDelay));
   if (is_lossy || !is_congested) long_delay_start_time_ = now;
   if (now > long_delay_start_time_ + kMaxDrainTime) {
     min_rtt_ += std::exchange(queue_delay_, {});
@@ -291,11 +322,18 @@ void OverloadLimiter::adjust_limit(const Counts& rates, Duration elapsed, BootTi
     // Senders that share a bottleneck all fall by only `kReducedRatio`, so a decrease counts twice.
     const double ratio = reduced_rate / (1 + rates.delivered);
     limit_ *= std::min({ratio, ratio * std::max(ratio, kReducedRatio), has_dropped_ ? 2.0 : 1.0});
-    limit_ = std::max(limit_, reduced_rate);
+    // Behind a preferred class, best-effort datagrams can queue until they expire. They then use
+    // the released capacity like a flood, until that queue has drained.
+    const bool is_draining = phase_ == Phase::kReducing && classes_.is_mostly_marked() &&
+                             now < congestion_start_time_ + kClassDrainTime + 2 * min_rtt_;
+    limit_ = is_draining ? reduced_rate : std::max(limit_, reduced_rate);
   } else if (is_congested || (is_delayed && kCongestionDecreaseFactor * rates.delivered < limit_)) {
     // A large increase can exceed the capacity by more than one decrease.
     limit_ =
         std::clamp(rates.delivered / kCongestionDecreaseFactor, limit_ - limit_increase_, limit_);
+    if (rates.lost > kSlightLossRatio * rates.delivered)
+      limit_ =
+          std::min(limit_, std::max(rates.delivered / kCongestionDecreaseFactor, unlimited_rate_));
     // Among the senders that share a bottleneck, those above their reduced rate yield first.
     if (limit_ > reduced_rate || delayed_count_ > 2 ||
         now > congestion_start_time_ + kSmoothingTime)

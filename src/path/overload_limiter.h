@@ -52,6 +52,11 @@ class OverloadLimiter {
     if (is_reported) counts_.lost += packet_count;
     has_unreported_timeout_ |= !is_reported && packet_count > 0;
   }
+  /// These packets have arrived after their timeout. They remain a sign of congestion, but have
+  /// used the capacity that the limit has released.
+  void record_late_deliveries(std::uint32_t packet_count) noexcept {
+    counts_.delivered += packet_count;
+  }
   /// Returns true once for each interval in which the peer was overloaded.
   bool record_deliveries(std::uint32_t packet_count, const PathQuality& quality, BootTime now);
 
@@ -122,6 +127,9 @@ class OverloadLimiter {
   Duration jitter_{};
   /// The consecutive intervals in which the limit has fallen for a delay.
   int delayed_count_ = 0;
+  /// `queue_delay_` has stayed near this value for `constant_count_` further intervals.
+  Duration constant_delay_{};
+  int constant_count_ = 0;
   /// The mean loss ratio that a lower limit does not remove.
   double random_loss_ratio_ = 0;
   /// Since this time, a long round trip has been the only sign of congestion.

@@ -75,6 +75,7 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
   route.record_deliveries(progress, now.boot);
   neighbor.quality.record_deliveries(progress.datagram_count, now.boot);
   neighbor.quality.set_own_worker_starved(stalls_.is_starved(now.boot));
+  neighbor.limiter.record_late_deliveries(progress.late_packet_count);
   // A long queue or a limit hides the loss that would have moved flows to the other routers.
   if (neighbor.limiter.record_deliveries(progress.packet_count, neighbor.quality, now.boot) &&
       neighbor.quality.clear_weight(now.boot)) {

@@ -21,7 +21,6 @@ LIMIT_START_TIMEOUT_S = 10
 MEASUREMENT_DURATION_S = 10
 # A busy machine loses a few packets without the trigger.
 MAX_LOSS_RATIO = 0.01
-XFAIL = pytest.mark.xfail(reason="the light member can lose over 1% behind a preferred class")
 
 pytestmark = [pytest.mark.long, pytest.mark.usefixtures("require_namespaces")]
 
@@ -56,7 +55,7 @@ def create_marked_flow(sender, receiver, dscp):
 
 @pytest.mark.parametrize("heavy_dscp, heavy_load", [
     pytest.param(PRIORITY_DSCP, 0.9, id="priority_below_capacity"),
-    pytest.param(PRIORITY_DSCP, 2, id="priority_above_capacity", marks=XFAIL),
+    pytest.param(PRIORITY_DSCP, 2, id="priority_above_capacity"),
     pytest.param(10, 0.9, id="control_with_dscp_without_priority"),
     pytest.param(0, 0.9, id="control_without_dscp")])
 def test_light_member_loses_nothing(lab, limit_link, heavy_dscp, heavy_load):

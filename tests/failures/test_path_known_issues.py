@@ -11,8 +11,7 @@ SEED_COUNT = 8
 
 @pytest.mark.long
 @pytest.mark.xfail(reason="some packets use up their resends", raises=AssertionError)
-@pytest.mark.parametrize("name", ["BorderFailureLosesNothingAtNinetyPercentUtilization",
-                                  "LightMemberWithSmallerPacketsLosesNothingOnALongLink"])
+@pytest.mark.parametrize("name", ["BorderFailureLosesNothingAtNinetyPercentUtilization"])
 def test_simulated_path_loses_nothing(name):
     result = subprocess.run([REPOSITORY_ROOT / "build/bin/path_simulation",
                              "--gtest_also_run_disabled_tests", f"--gtest_repeat={SEED_COUNT}",

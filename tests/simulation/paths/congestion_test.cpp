@@ -69,6 +69,16 @@ TEST_P(IsolationTest, OnlyHeavySendersLosePackets) {
 INSTANTIATE_TEST_SUITE_P(Congestion, IsolationTest, testing::ValuesIn(kOverloads),
                          get_scenario_name);
 
+// On these seeds, the queue of a border has the same length in two successive intervals.
+TEST(CongestionTest, SendersDoNotTolerateTheirSharedQueue) {
+  const auto* scenario = std::ranges::find(kOverloads, std::string_view("ThreeLaterBorders"),
+                                           &CongestionScenario::name);
+  for (const std::uint64_t random_seed : {103, 109}) {
+    CongestedNetwork congested(random_seed, *scenario);
+    expect_isolation(congested);
+  }
+}
+
 /// The parameter is the packet size.
 class CapacityStepTest : public testing::TestWithParam<std::uint16_t> {};
 

@@ -10,6 +10,7 @@ namespace zanmere::simulation {
 namespace {
 
 constexpr PathTopology kSingleRouters{.router_counts = {1, 1, 1, 1, 1, 1}};
+constexpr std::uint8_t kExpeditedForwarding = 46 << 2;
 
 /// The parameters are the round trips before and after a change, in milliseconds.
 class RoundTripChangeTest : public testing::TestWithParam<std::pair<int, int>> {
@@ -86,6 +87,31 @@ TEST(LinkChangeTest, LightSenderLosesNothingInALastingOverloadOfALongLink) {
   const CongestedNetwork::Result result = congested.measure_load(40s);
   EXPECT_EQ(result.light_lost_count, 0) << congested.network.describe_drops();
   EXPECT_GT(result.goodput, 0.9);
+}
+
+// The round trip rises just before the overload, so the limit starts with an outdated min_rtt.
+TEST(LinkChangeTest, LightMemberWithSmallerPacketsLosesNothingOnALongLink) {
+  LinkedNetwork network(take_random_seed(),
+                        {.router_counts = {1, 1, 1, 1, 1, 1}, .other_member_count = 1});
+  PathRouter& light_router = network.get_router(0, 1);
+  network.packet_sizes = {1400};
+  network.set_hop(2, {.delay = 100ms, .jitter = 1ms, .capacity = 2320});
+  const auto send_load = [&](Duration duration, int heavy_rate_pps) {
+    for (auto count = duration / 10ms; count > 0; --count) {
+      for (int index = 0; index < 3; ++index) network.send_packet(light_router, 600);
+      network.send_load(10ms, heavy_rate_pps);
+    }
+  };
+  send_load(2s, 200);
+  send_load(8s, 3600);
+  const std::size_t first_number = network.packets.size();
+  send_load(40s, 3600);
+  network.scheduler.run_for(5s);
+  const auto is_light_loss = [&](const auto& packet) {
+    return !packet.delay && packet.sender == &light_router;
+  };
+  EXPECT_EQ(std::ranges::count_if(std::span(network.packets).subspan(first_number), is_light_loss),
+            0);
 }
 
 /// The parameter is the number of seconds of traffic before the round trips rise.
@@ -211,7 +237,6 @@ TEST_P(SmallMtuTest, SearchEndsAlthoughEveryPacketIsTooLarge) {
 INSTANTIATE_TEST_SUITE_P(LinkChanges, SmallMtuTest, testing::Values(576, 1000, 1240));
 
 TEST(LinkChangeTest, PolicedTrafficClassCostsOtherClassesNothing) {
-  constexpr std::uint8_t kExpeditedForwarding = 46 << 2;
   LinkedNetwork network(take_random_seed(),
                         {.router_counts = {1, 1, 1, 1, 1, 1}, .other_member_count = 1});
   PathRouter& marking_router = network.get_router(0, 1);
@@ -231,6 +256,54 @@ TEST(LinkChangeTest, PolicedTrafficClassCostsOtherClassesNothing) {
   EXPECT_EQ(std::ranges::count_if(network.packets, is_unmarked_loss), 0)
       << network.describe_drops();
 }
+
+/// The parameter is the length of each of the link's two priority queues, in datagrams.
+class PreferredClassTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(PreferredClassTest, HeavySenderCostsALightBestEffortSenderNothing) {
+  // The link carries 4,000 datagrams/s, and reserves one in 40 for best-effort traffic.
+  constexpr Duration kTransmissionTime = 250us;
+  constexpr int kReservedSlotInterval = 40;
+  LinkedNetwork network(take_random_seed(),
+                        {.router_counts = {1, 1, 1, 1, 1, 1}, .other_member_count = 1});
+  PathRouter& light_router = network.get_router(0, 0);
+  PathRouter& heavy_router = network.get_router(0, 1);
+  heavy_router.traffic_class = kExpeditedForwarding;
+  std::deque<PortOutput> preferred_queue;
+  std::deque<PortOutput> best_effort_queue;
+  network.faults.emplace_back([&](Transmission& sent) {
+    if (sent.receiver.stage != 3 || !sent.datagram.has_packets()) return;
+    auto& queue = sent.datagram.traffic_class == 0 ? best_effort_queue : preferred_queue;
+    if (queue.size() < GetParam()) queue.push_back(sent.datagram);
+    sent.delays.clear();
+  });
+  const auto send_load = [&](Duration duration) {
+    for (auto count = duration / kTransmissionTime; count > 0; --count) {
+      for (int index = 0; index < 2; ++index)
+        network.send_packet(heavy_router, LinkedNetwork::kPacketSize);
+      if (count % 4 == 0) network.send_packet(light_router, LinkedNetwork::kPacketSize);
+      const bool is_reserved = count % kReservedSlotInterval == 0 && !best_effort_queue.empty();
+      auto& queue = is_reserved || preferred_queue.empty() ? best_effort_queue : preferred_queue;
+      if (!queue.empty()) {
+        network.deliver_datagram(queue.front());
+        queue.pop_front();
+      }
+      network.scheduler.run_for(kTransmissionTime);
+    }
+    return network.packets.size();
+  };
+  const std::size_t first_number = send_load(10s);
+  const std::size_t end_number = send_load(10s);
+  send_load(3s);
+
+  const auto is_light_loss = [&](const auto& packet) {
+    return !packet.delay && packet.sender == &light_router;
+  };
+  const std::span packets(&network.packets[first_number], end_number - first_number);
+  EXPECT_EQ(std::ranges::count_if(packets, is_light_loss), 0) << network.describe_drops();
+}
+
+INSTANTIATE_TEST_SUITE_P(LinkChanges, PreferredClassTest, testing::Values(20, 90, 400));
 
 }  // namespace
 }  // namespace zanmere::simulation

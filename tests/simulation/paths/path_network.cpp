@@ -251,12 +251,15 @@ void PathNetwork::transmit_datagram(const PathRouter& sender, PortOutput& datagr
   Transmission transmission{sender, receiver, datagram, {get_delay(sender, receiver)}};
   for (const auto& apply_fault : faults) apply_fault(transmission);
   for (const Duration delay : transmission.delays) {
-    scheduler.call_after(delay, [=, this, &sender, &receiver] {
-      if (sender.has_lost_power) return;
-      queue_input(receiver, load_tag_header(datagram.bytes).queue_index,
-                  {Origin::kOutside, datagram.bytes, datagram.traffic_class});
+    scheduler.call_after(delay, [=, this, &sender] {
+      if (!sender.has_lost_power) deliver_datagram(datagram);
     });
   }
+}
+
+void PathNetwork::deliver_datagram(const PortOutput& datagram) {
+  queue_input(routers[datagram.destination.port - 1], load_tag_header(datagram.bytes).queue_index,
+              {Origin::kOutside, datagram.bytes, datagram.traffic_class});
 }
 
 void PathNetwork::check_delivery(const PathRouter& router, const Bytes& packet) {

@@ -116,6 +116,8 @@ class PathNetwork {
   /// Sends one packet from `sender` to the member of `receiver`.
   void send_packet(PathRouter& sender, const PathRouter& receiver, std::uint32_t flow_index,
                    std::uint16_t size);
+  /// Makes `datagram` arrive at its destination now. A fault that queues datagrams calls it.
+  void deliver_datagram(const PortOutput& datagram);
   /// Waits until no packet can arrive any more, and returns how many have not.
   [[nodiscard]] std::size_t count_lost_packets();
   [[nodiscard]] Duration get_max_delay(Duration first_send_time) const;
