@@ -98,7 +98,8 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const RuleOptions& options,
                  {.table = std::make_shared<ForwardingTable>(inputs_, nullptr),
                   .process_start_time = read_clocks().boot,
                   .is_withdrawn = &is_withdrawn_}),
-      counters_(config.worker_count) {
+      counters_(config.worker_count),
+      outside_(config.outside) {
   ports_->set_withdrawn(is_withdrawn);
   for (std::size_t index = 0; index < config.worker_count; ++index) {
     workers_.emplace_back(
@@ -209,6 +210,26 @@ void DataPlane::start_shutdown() {
 
 bool DataPlane::is_shutdown_complete() const { return read_clocks().boot >= shutdown_deadline_; }
 
+// Port forwarding can make the difference harmless, which only the answer of a peer shows.
+std::string DataPlane::describe_unconfirmed_endpoint() const {
+  const std::span peers = get_snapshot().table->get_peers();
+  const auto has_answered = [](const Peer& peer) {
+    return peer.state->reachability >= Reachability::kUnready;
+  };
+  if (peers.empty() || std::ranges::any_of(peers, has_answered)) return {};
+  for (const auto& [side, state] : inputs_.states) {
+    const auto own = state->state.find_router(inputs_.signing_key);
+    if (!own) continue;
+    const Endpoint& registered = own->router->descriptor.outside;
+    if (registered.port != outside_.port ||
+        (outside_.address.value != 0 && registered.address != outside_.address)) {
+      return "no peer answers; the registered endpoint is " + to_string(registered) +
+             ", but outside is " + to_string(outside_);
+    }
+  }
+  return {};
+}
+
 std::string DataPlane::get_unready_reason() const {
   const Instant now = read_clocks();
   for (const Worker& worker : workers_) {
@@ -216,7 +237,11 @@ std::string DataPlane::get_unready_reason() const {
   }
   // Such a router does its job, although peers must send it nothing.
   if (get_snapshot().make_rules(now).passes_natively()) return get_snapshot().host_fault;
-  return std::string(get_snapshot().get_unready_reason(now));
+  const std::string_view reason = get_snapshot().get_unready_reason(now);
+  if (reason.empty() || reason.starts_with("no peer")) {
+    if (std::string details = describe_unconfirmed_endpoint(); !details.empty()) return details;
+  }
+  return std::string(reason);
 }
 
 DataPlaneStatus DataPlane::get_status() const {

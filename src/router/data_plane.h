@@ -85,6 +85,8 @@ class DataPlane {
   [[nodiscard]] bool is_withdrawn() const { return is_withdrawn_; }
 
  private:
+  /// Returns an empty string unless `outside_` is not the registered endpoint and no peer answers.
+  [[nodiscard]] std::string describe_unconfirmed_endpoint() const;
   /// Also replaces the table if `has_new_inputs` is set or its keys are due.
   void publish_snapshot(ForwardingSnapshot snapshot, bool has_new_inputs = false);
 
@@ -95,6 +97,7 @@ class DataPlane {
   SnapshotCell snapshots_;
   /// By worker index.
   std::vector<ForwardingCounters> counters_;
+  Endpoint outside_;
   InsideRouteTracker route_tracker_;
   BootTime shutdown_deadline_ = BootTime::max();
   std::deque<Worker> workers_;

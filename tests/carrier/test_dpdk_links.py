@@ -8,7 +8,7 @@ import pytest
 
 from carrier.back_ends import DpdkGateway, disable_transmit_offload
 from carrier.deliveries import wait_for_deliveries
-from carrier.host_traffic import TcpConnection, check_flows, create_two_way_flows
+from carrier.host_traffic import TcpConnection, check_flows, create_two_way_flows, open_sender
 from carrier.network import VERSIONS, parse_networks
 from support.dpdk import prepare_veth_end
 from support.hosts import Host
@@ -89,6 +89,29 @@ def test_af_xdp_reads_every_receive_queue(testbed):
     for site in pair.beta, pair.alpha:
         site.wait_until_ready()
     check_flows(flows, rate_per_flow=20)
+
+
+def test_af_xdp_counts_the_frames_that_find_its_ring_full(testbed):
+    pair, ring_size, frame_count = testbed.prepare_pair(), 256, 2000
+    router, sender = pair.beta.gateway.router, pair.beta.host
+    router.settings["dpdk"]["descriptor_count"] = ring_size
+    pair.enrol()
+    wait_for_deliveries(sender, pair.non_member, count=5)
+
+    router.send_signal(signal.SIGSTOP)
+    os.waitpid(router.get_pid(), os.WUNTRACED)
+    with open_sender(sender, 4, sender.addresses[4]) as sending_socket:
+        for _ in range(frame_count):
+            sending_socket.sendto(b"burst", (pair.non_member.addresses[4], 9))
+            time.sleep(0.0001)
+    router.send_signal(signal.SIGCONT)
+
+    def read_drop_count():
+        metrics = router.fetch_page("/metrics")[1]
+        return float(metrics.split("\nzanmere_socket_dropped_datagrams_total ")[1].split()[0])
+
+    wait_until(lambda: read_drop_count() >= frame_count - ring_size, "the drops are counted",
+               timeout_s=20)
 
 
 @pytest.mark.skipif(os.cpu_count() < 9, reason="a veth link has at most one queue per CPU")

@@ -128,8 +128,11 @@ def test_gateway_stays_withdrawn_while_its_firewall_drops_everything(member):
 def test_sibling_takes_over_while_the_firewall_drops_only_the_routers_output(member):
     with member.create_traffic():
         add_filter(member.primary.host, "forward", 'iifname { "zm-inside", "zm-upstream" } drop')
-        member.wait_for_routing(gateway_count=1)
+        time.sleep(5)
+        counts = [count_deliveries(sender, member.site.host)
+                  for sender in (member._alpha.host, member._non_member)]
 
+    assert counts == [50, 50]
     check_traffic(member)
 
 

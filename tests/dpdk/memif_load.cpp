@@ -157,7 +157,7 @@ LoadStatistics offer_load(const LoadScenario& scenario, const LoadOptions& optio
 }
 
 LoadStatistics send_traffic(const Lab& lab, const TrafficSelection& selection,
-                            const LoadOptions& options) {
+                            const LoadOptions& options, bool is_cold) {
   LabScenario plan = make_lab_scenario(lab, selection, options.random_seed);
   start_environment({.use_huge_pages = false, .eal_arguments = {"--single-file-segments"}}, {},
                     kMemorySize);
@@ -176,8 +176,11 @@ LoadStatistics send_traffic(const Lab& lab, const TrafficSelection& selection,
   // A memif client gives the router its buffers only when it first polls. The sink's thread can
   // start after the first delivery.
   std::array<rte_mbuf*, kBurstSize> storage;
-  for (Device& device : devices) free_buffers(device.receive_frames(0, storage));
-  if (options.rate_pps > kWarmUpRatePps) {
+  for (Device& device : devices) {
+    if (!device.receive_frames(0, storage).empty())
+      throw std::runtime_error("the first poll of " + device.get_name() + " returned frames");
+  }
+  if (!is_cold && options.rate_pps > kWarmUpRatePps) {
     LoadOptions warm_up = options;
     warm_up.rate_pps = kWarmUpRatePps;
     warm_up.duration = 1s;
@@ -214,13 +217,16 @@ int main(int argc, char** argv) {
                       .ungrouped_burst_size = 64,
                       .random_seed = generate_random<std::uint64_t>()};
   unsigned duration_s = 10;
+  bool is_cold = false;
   app.add_option("DIR", directory, "The lab's directory")->required();
   app.add_option("--rate", options.rate_pps, "Packets per second");
   app.add_option("--duration", duration_s, "Seconds");
   app.add_option("--from", selection.sources, "Members or alliances that send");
   app.add_option("--to", selection.destinations, "Members or alliances that receive");
+  app.add_flag("--cold", is_cold, "Offer the full rate without a warm-up");
   CLI11_PARSE(app, argc, argv);
   options.generator.thread_count = 1 + options.rate_pps / kRatePerThreadPps;
   options.duration = std::chrono::seconds(duration_s);
-  fmt::print("{}\n", format_result(send_traffic(read_lab(directory), selection, options)).dump());
+  fmt::print("{}\n",
+             format_result(send_traffic(read_lab(directory), selection, options, is_cold)).dump());
 }

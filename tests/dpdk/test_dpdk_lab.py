@@ -17,6 +17,11 @@ from support.traffic import Traffic
 MAX_LOSS_RATIO = 1e-4
 MAX_SKIPPED_RATIO = 0.02
 MAX_IDLE_CORE_SHARE = 0.05
+COLD_RATE = 1_000_000
+
+
+class CapacityError(AssertionError):
+    """Packets were lost or not offered, and nothing else was wrong."""
 
 
 @contextlib.contextmanager
@@ -35,9 +40,16 @@ def send_load(lab, rate, duration_s, *options):
             client.kill()
 
 
+def assert_only_loss(lab, result):
+    """Asserts that no router has exited, and that no delivery was wrong."""
+    assert result["sent_count"] > result["lost_count"] and result["wrong_count"] == 0, result
+    lab.wait_until_ready(*lab.list_nodes("member"), *lab.list_nodes("border"))
+
+
 def assert_nothing_lost(result):
-    assert result["sent_count"] > 0
-    assert (result["lost_count"], result["wrong_count"]) == (0, 0), result
+    assert result["sent_count"] > 0 and result["wrong_count"] == 0, result
+    if result["lost_count"] != 0:
+        raise CapacityError(result)
 
 
 def count_kernel_datagrams():
@@ -112,7 +124,8 @@ def test_routers_outlive_clients_that_disconnect_under_load(lab):
     assert result["lost_count"] == 0
 
 
-EXCEEDS_CAPACITY = pytest.mark.xfail(reason="one worker per router lacks the speed for this rate")
+EXCEEDS_CAPACITY = pytest.mark.xfail(raises=CapacityError,
+                                     reason="one worker per router lacks the speed for this rate")
 
 
 @pytest.mark.parametrize("driver, rate", [
@@ -137,8 +150,20 @@ def test_killed_and_hung_borders_lose_no_packet(lab, driver, rate):
         time.sleep(1)
         lab.resume(second)
 
-    assert_nothing_lost(result)
+    assert_only_loss(lab, result)
     assert lab.get_node(first).forwarded_count > 0
+    assert_nothing_lost(result)
+
+
+@pytest.mark.long
+def test_cold_routers_lose_nothing_at_the_full_rate(lab):
+    lab.up("--shape", "1x1x2", "--borders", 1, "--dpdk")
+
+    with send_load(lab, COLD_RATE, 2, "--cold") as result:
+        pass
+
+    assert result["skipped_count"] < MAX_SKIPPED_RATIO * result["sent_count"]
+    assert_nothing_lost(result)
 
 
 def test_alliance_that_needs_too_many_devices_is_refused(lab):
@@ -167,12 +192,13 @@ def test_six_routers_carry_a_high_rate_during_a_seed_change_and_then_idle(lab, r
         for alliance in "/", "/t0", "/t0/r0", "/t1", "/t1/r0":
             lab.administer(alliance, "seed", "rotate", "--all")
 
-    assert result["skipped_count"] < MAX_SKIPPED_RATIO * rate * duration_s
-    assert result["lost_count"] < MAX_LOSS_RATIO * result["sent_count"]
-    assert result["wrong_count"] == 0
+    assert_only_loss(lab, result)
     routers = lab.list_nodes("member") + lab.list_nodes("border")
     start_seconds = {router: read_cpu_seconds(router) for router in routers}
     time.sleep(PERIOD_S)
     core_shares = [(read_cpu_seconds(node) - start_seconds[node]) / PERIOD_S for node in routers]
     print(f"{core_shares=}")
     assert max(core_shares) < MAX_IDLE_CORE_SHARE
+    if (result["skipped_count"] >= MAX_SKIPPED_RATIO * rate * duration_s
+            or result["lost_count"] >= MAX_LOSS_RATIO * result["sent_count"]):
+        raise CapacityError(result)

@@ -211,11 +211,11 @@ TEST_F(WorkerPortTest, OutputWaitsFor25Milliseconds) {
 
 TEST_F(WorkerPortTest, InputWithinTheLimitOfTheBacklogArrivesInOrder) {
   add_input({.type = DatagramType::kAcknowledgement});
-  for (const std::uint32_t sequence : list_sequences(1, 6000)) {
+  for (const std::uint32_t sequence : list_sequences(1, 8000)) {
     add_input({.type = DatagramType::kData, .sequence = sequence});
   }
 
-  EXPECT_EQ(run_worker(0), list_sequences(0, 6000));
+  EXPECT_EQ(run_worker(0), list_sequences(0, 8000));
   EXPECT_FALSE(may_lose_acknowledgements);
 }
 
@@ -261,7 +261,7 @@ TEST_F(WorkerPortTest, FloodThatCausesNoOutputCausesNoDiscards) {
 
 TEST_F(WorkerPortTest, DatagramsWaitForAStalledWorker) {
   std::array<Sequences, 2> expected;
-  for (const std::uint32_t sequence : list_sequences(0, 6000)) {
+  for (const std::uint32_t sequence : list_sequences(0, 7000)) {
     const bool is_for_other = sequence % 10 != 9;
     add_input({.type = DatagramType::kData,
                .queue_index = static_cast<std::uint8_t>(kWorkerCount + is_for_other),

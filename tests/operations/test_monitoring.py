@@ -19,6 +19,8 @@ def find_metric_names(text):
 
 def test_each_alert_fires_for_its_fault_only():
     assert "SUCCESS" in run_tool(PROMTOOL, "test", "rules", RULES_DIRECTORY / "alerts_test.yml")
+    assert (set(re.findall(r'alertname="(\w+)"', (RULES_DIRECTORY / "alerts_test.yml").read_text()))
+            == set(re.findall(r"alert: (\w+)", (RULES_DIRECTORY / "alerts.yml").read_text())))
 
 
 def test_dashboard_queries_are_valid(tmp_path):

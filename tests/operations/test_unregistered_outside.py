@@ -2,10 +2,9 @@
 
 import time
 
-import pytest
+from support.waiting import wait_until
 
 
-@pytest.mark.xfail(reason="an idle router does not check its registered endpoint")
 def test_router_with_another_outside_is_not_ready(lab):
     lab.up("--shape", "1x1x2", "--borders", 1)
     member = lab.get_node("t0-r0-m0")
@@ -14,6 +13,9 @@ def test_router_with_another_outside_is_not_ready(lab):
     path.write_text(path.read_text().replace(f':{port}"', f':{port + 1000}"'))
 
     lab.start(member)
-    time.sleep(6)
 
-    assert not lab.get_node(member).is_ready()
+    wait_until(lambda: f":{port}," in lab.get_node(member).fetch_page("/readyz")[1],
+               "/readyz names the registered endpoint", timeout_s=30)
+    for _ in range(20):
+        assert not lab.get_node(member).is_ready()
+        time.sleep(0.4)

@@ -1,11 +1,13 @@
 #include "packet_io/dpdk/af_xdp.h"
 
 #include <linux/ethtool.h>
+#include <linux/if_xdp.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/decimal.h"
 #include "base/error.h"
@@ -48,6 +50,25 @@ std::vector<std::string> bind_all_queues(const std::string& device, unsigned max
     devices.push_back(fmt::format("{0}_queue{1},iface={2},start_queue={1}", get_device_name(device),
                                   index, interface));
   return devices;
+}
+
+std::vector<int> list_af_xdp_sockets() {
+  std::vector<int> sockets;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    int domain = 0;
+    socklen_t size = sizeof domain;
+    if (getsockopt(descriptor, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain == AF_XDP)
+      sockets.push_back(descriptor);
+  }
+  return sockets;
+}
+
+std::uint64_t read_ring_full_count(int socket) {
+  xdp_statistics statistics{};
+  socklen_t size = sizeof statistics;
+  getsockopt(socket, SOL_XDP, XDP_STATISTICS, &statistics, &size);
+  return statistics.rx_ring_full;
 }
 
 }  // namespace zanmere

@@ -169,6 +169,7 @@ void LinkMonitor::publish_status() {
     status.overflow_count += device->read_overflow_count();
     if (device->needs_restart()) status.reset_device = device.get();
   }
+  for (const int socket : af_xdp_sockets_) status.overflow_count += read_ring_full_count(socket);
   const std::scoped_lock lock(status_mutex_);
   status_ = std::move(status);
 }

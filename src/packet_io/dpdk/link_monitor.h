@@ -3,6 +3,7 @@
 #include <mutex>
 #include <thread>
 
+#include "packet_io/dpdk/af_xdp.h"
 #include "packet_io/dpdk/interface_table.h"
 #include "packet_io/ethernet/neighbor_agent.h"
 #include "packet_io/ethernet/route_prober.h"
@@ -65,6 +66,7 @@ class LinkMonitor {
   std::vector<InterfaceState> states_;
   BufferRing frames_{kQueueCapacity};
   Notifier notifier_;
+  std::vector<int> af_xdp_sockets_ = list_af_xdp_sockets();
   RouteProber prober_{table_.get_outside().address};
   BootTime next_probe_time_;
   mutable std::mutex status_mutex_;

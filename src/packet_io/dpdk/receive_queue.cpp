@@ -31,8 +31,8 @@ std::size_t ReceiveQueue::receive_frames(std::size_t output_count) noexcept {
   }
   // Most virtual devices cannot tell, so a long time without a pause stands for a filling queue.
   if (!device.is_half_full(queue_index_).value_or(busy_frame_count_ >= get_limit())) return 0;
-  // The other half of the limit remains for output.
-  is_overloaded_ |= get_size() >= get_limit() / 2;
+  // The rest of the budget remains for output.
+  is_overloaded_ |= get_size() >= get_limit() * 3 / 4;
   if (!is_overloaded_) {
     push_buffers(device.receive_frames(queue_index_, storage));
     return 0;
