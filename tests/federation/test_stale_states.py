@@ -1,5 +1,13 @@
 """A router's verdicts on bare packets depend on no outdated state."""
 
+import time
+
+import pytest
+
+from support.administration import create_identity
+from support.node import format_endpoint
+from support.program import run_zanmere
+from support.promises import MEMBERSHIP_DEADLINE_S
 from support.verdicts import (assert_dropped, assert_passed, build_udp_packets,
                               reload_member_settings)
 from support.waiting import DEFAULT_TIMEOUT_S, wait_until
@@ -27,6 +35,35 @@ def test_removed_router_does_not_take_a_later_member_for_a_non_member(lab):
     reload_member_settings(lab, removed, deliver_bare_without_lease=True)
     assert_passed(removed.outside, removed.deliver,
                   build_udp_packets(NON_MEMBER_ADDRESS, removed.get_address()))
+
+
+@pytest.mark.parametrize("is_cut_off, has_new_key", [(False, False), (True, False), (False, True)])
+def test_readded_members_router_validates_a_later_member(
+        lab, firewall, tmp_path, is_cut_off, has_new_key):
+    lab.up("--shape", "1x1x3")
+    member = lab.list_nodes("member")[0]
+    firewall.track(member)
+    lab.administer(REGION, "member", "remove", member, "--timeout", DEFAULT_TIMEOUT_S)
+    wait_for_unready_reason(member, "removed")
+    joiner = lab.join("joiner", REGION, "198.51.100.0/24")
+    # The quarantine of the member's addresses ends.
+    time.sleep(MEMBERSHIP_DEADLINE_S)
+    options = "--name", member, "--outside", format_endpoint(*member.outside)
+    if has_new_key:
+        public_file = create_identity(tmp_path / "identity", "router", *options)
+    else:
+        public_file = tmp_path / "router.toml"
+        run_zanmere("identity", "export", "router",
+                    lab.get_config_path(member).with_name("identity"), public_file, *options)
+    if is_cut_off:
+        firewall.isolate(member)
+
+    lab.administer(REGION, "member", "add", member, "--router", public_file,
+                   "--prefix", member.prefixes[0], "--timeout", DEFAULT_TIMEOUT_S)
+
+    assert_dropped(member, member.outside,
+                   build_udp_packets(joiner.get_address(), member.get_address()),
+                   "no_lease", "missing_tag")
 
 
 def test_provider_without_a_lease_keeps_its_own_sources_from_its_customer(lab, firewall):
