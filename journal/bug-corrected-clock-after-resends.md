@@ -1,9 +1,12 @@
-# Corrected clocks block delivery after earlier resends (open)
+# Corrected clocks block delivery after earlier resends
 
 - **Found by:** An independent tester (a model), testing the fixes of the clock reference.
 - **Symptom:** All clocks were 32 s ahead on a link with 1% loss. When the corrected clocks reached that time again, the receiver
   dropped 42 to 48% of the new packets as expired.
-- **Cause (by reading):** The duplicate filter remembers each expired time slot that had a resend, and refuses that slot's first
+- **Cause:** The duplicate filter remembers each expired time slot that had a resend, and refuses that slot's first
   transmissions. Beyond 32 such slots, it also refuses the time between them.
-- **Not tried yet:** Expiring those slots by boot time.
-- **Test:** `tests/failures/test_corrected_clock_after_resends.py`, expected to fail.
+- **Fix:** The filter forgets a slot 9 s of boot time after its first packet. A datagram from before the step cannot use that for a
+  second delivery, because it precedes its stream's [response to a challenge](bug-replay-after-restart-and-clock-step.md).
+- **Cost:** Before protocol version 4 is active, nobody is challenged. An attacker who withholds a datagram until its time repeats
+  can then cause a second copy.
+- **Test:** `tests/failures/test_corrected_clock_after_resends.py`, `DuplicateFilterTest`.

@@ -11,7 +11,8 @@ maximum.
 **Fix.** The filter keeps intervals of forgotten slots. In those it refuses resent packets, and originals only if it has
 delivered a resent packet there. An evicted stream blocks only its own identifier.
 
-**Cost.** While the clocks repeat a time that they have shown before, resent packets are dropped.
+**Cost.** While the clocks repeated a time, resent packets were dropped. A [later fix](bug-corrected-clock-after-resends.md)
+limits that to 9 s.
 
 **Test.** `failures/test_host_clocks.py::test_delivery_resumes_after_the_clocks_of_a_region_are_corrected`,
 `DuplicateFilterTest`, `StreamEvictionTest`.

@@ -9,11 +9,17 @@ datagrams again.
 
 **Fix.** The router keeps the timestamp, and is unready until the clocks pass it, if that takes at most 10 s.
 
-Larger steps remain open, and so does a step before the restart. Waiting would stop a router for as long as its clocks
-were ahead, and a new process cannot know of an earlier step. Closing both needs a handshake for each stream, which has
-not been tried.
+Waiting out a larger step would stop a router for as long as its clocks were ahead. In the repeated time, it therefore
+challenges each stream, and accepts only the datagrams after the response. The file `clock` tells a new process how far
+the time has run. Earlier releases answer no challenge, so this needs protocol version 4.
 
-**Cost.** A router is unready for up to 10 s if all clocks step back to before its start.
+**Still open.** A process that starts after the step with an empty or old disk has no sign of it. Challenging every
+stream at all times would close that. We did not do it, because a sender that follows version 2 of the datagram format
+could then never deliver a packet.
 
-**Test.** `failures/test_host_clocks.py::test_restarted_router_refuses_a_replay_after_all_clocks_step_back`, with an
-expected failure for a larger step.
+**Cost.** A router is unready for up to 10 s if all clocks step back to before its start. In a repeated time, and for up
+to 20 minutes after a reboot, a stream's first packet can need a resend.
+
+**Test.** In `failures/test_host_clocks.py`, `test_restarted_router_refuses_a_replay_after_all_clocks_step_back` and
+`test_captured_datagram_is_refused_when_its_time_repeats`, with an expected failure for an empty disk.
+`StreamChallengeTest`, `ClockFileTest`.

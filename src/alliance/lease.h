@@ -37,6 +37,16 @@ enum class Side : std::uint8_t { kLower, kUpper };
 /// is for the errors of the reference and of the peer, and for the delay.
 constexpr Duration kMaxTagClockError = std::chrono::milliseconds(600);
 
+/// The backward steps of a router's reference time.
+struct ClockHistory {
+  /// The highest reference time before such a step, also in earlier processes.
+  WallTime repeated_time_end;
+  /// Counts the steps after which a timestamp up to that time does not show that a datagram is new.
+  std::uint32_t step_count = 0;
+
+  bool operator==(const ClockHistory&) const = default;
+};
+
 /// The conditions under which workers may use the installed states. They check them per batch.
 struct Authorization {
   /// The earliest lease deadline among the router's alliances.
@@ -50,6 +60,9 @@ struct Authorization {
   /// How far the reference has stepped back since the process started. The previous process may
   /// have accepted timestamps that are later by this much.
   Duration reference_step{};
+  /// The local `Instant::get_wall_offset` when it last had an ordinary skew from the reference.
+  std::optional<Duration> last_correct_wall_offset;
+  ClockHistory clock_history;
 
   bool operator==(const Authorization&) const = default;
 
@@ -62,7 +75,10 @@ struct Authorization {
 
   /// Becomes false at the moment at which the local wall clock steps out of tolerance.
   [[nodiscard]] bool is_clock_valid(Instant now) const noexcept {
-    return reference_wall_offset && are_clocks_close(now.get_wall_offset(), *reference_wall_offset);
+    const Duration offset = now.get_wall_offset();
+    return reference_wall_offset &&
+           (are_clocks_close(offset, *reference_wall_offset) ||
+            (last_correct_wall_offset && are_clocks_close(offset, *last_correct_wall_offset)));
   }
 
   /// Returns `now`, with the reference's wall time if the local one is known to be invalid. A valid

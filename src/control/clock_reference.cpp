@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "alliance/lease.h"
 #include "base/search.h"
 
 namespace zanmere {
@@ -62,6 +61,13 @@ bool has_clock_mismatch(std::span<const ClockGroup> groups, Duration own_offset)
 BootTime ClockReference::update_offset(std::span<const ClockGroup> groups, bool has_lease,
                                        bool is_reachable, Instant now) {
   if (!start_time_) start_time_ = now.boot;
+  const BootTime deadline = select_offset(groups, has_lease, is_reachable, now);
+  update_last_correct_offset(now.get_wall_offset());
+  return deadline;
+}
+
+BootTime ClockReference::select_offset(std::span<const ClockGroup> groups, bool has_lease,
+                                       bool is_reachable, Instant now) {
   // A server that is in several groups has one vote.
   ClockGroup clocks;
   for (const ClockGroup& group : groups) clocks.insert(group.begin(), group.end());
@@ -75,26 +81,52 @@ BootTime ClockReference::update_offset(std::span<const ClockGroup> groups, bool 
   // The boot clock does not step, so a confirmed offset stays right without a majority.
   if (is_confirmed_) return BootTime::max();
 
-  const bool is_contradicted = count_close_clocks(clocks, now.get_wall_offset()) < clocks.size();
-  if (is_contradicted || !has_lease) {
-    offset_.reset();
+  if (accepted_offset_ && count_close_clocks(clocks, *accepted_offset_) == clocks.size()) {
+    offset_ = accepted_offset_;
     agreement_time_.reset();
     return BootTime::max();
   }
-  const BootTime deadline =
-      agreement_time_.emplace(agreement_time_.value_or(now.boot)) + kContradictionTimeout;
-  if (now.boot < deadline) return deadline;
-  if (!is_reachable) {
-    offset_.reset();
-    return now.boot + kReachabilityCheckInterval;
+  offset_.reset();
+  const bool is_contradicted = count_close_clocks(clocks, now.get_wall_offset()) < clocks.size();
+  if (is_contradicted || !has_lease) {
+    agreement_time_.reset();
+    return BootTime::max();
   }
+  const BootTime deadline = agreement_time_.emplace(agreement_time_.value_or(now.boot)) +
+                            (accepted_offset_ ? kSteppedHostTimeout : kContradictionTimeout);
+  if (now.boot < deadline) return deadline;
+  if (!is_reachable) return now.boot + kReachabilityCheckInterval;
   set_offset(find_median_offset(clocks, expected_offset), now.boot);
+  agreement_time_.reset();
   return BootTime::max();
+}
+
+void ClockReference::update_last_correct_offset(Duration own_offset) {
+  const auto is_correct = [&](Duration offset) {
+    return offset_ && std::chrono::abs(offset - *offset_) <= kMaxOrdinarySkew;
+  };
+  const bool has_stepped =
+      !last_correct_offset_ ||
+      std::chrono::abs(own_offset - *last_correct_offset_) > kMaxMeasurementError;
+  if (has_stepped && is_correct(own_offset)) last_correct_offset_ = own_offset;
+  if (last_correct_offset_ && !is_correct(*last_correct_offset_)) last_correct_offset_.reset();
+}
+
+void ClockReference::record_backward_step(Duration offset, BootTime now) {
+  const WallTime old_time =
+      accepted_offset_ ? WallTime(now.time_since_epoch() + *accepted_offset_) : previous_time_;
+  const WallTime new_time((accepted_offset_ ? now : *start_time_).time_since_epoch() + offset);
+  if (old_time <= new_time + kMaxOrdinarySkew) return;
+  history_.repeated_time_end = std::max(history_.repeated_time_end, old_time);
+  // The replay windows of a running process cover a step within the tolerance.
+  history_.step_count +=
+      !accepted_offset_ || history_.repeated_time_end > new_time + kTimestampTolerance;
 }
 
 void ClockReference::set_offset(Duration offset, BootTime now) {
   if (offset_ && std::chrono::abs(offset - *offset_) <= kMaxMeasurementError) return;
-  offset_ = offset;
+  record_backward_step(offset, now);
+  offset_ = accepted_offset_ = offset;
   if (!start_offset_ ||
       *start_time_ + kRouterStartDelay + get_backward_step() > now + kRotationPeriod)
     start_offset_ = offset;

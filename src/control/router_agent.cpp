@@ -8,11 +8,12 @@ namespace zanmere {
 
 RouterAgent::RouterAgent(const SigningKey& signing_key,
                          const std::vector<AllianceAgentConfig>& configs, Transport& transport,
-                         Enforcer& enforcer, std::uint64_t random_seed)
+                         Enforcer& enforcer, std::uint64_t random_seed, WallTime previous_time)
     : own_key_(signing_key.public_key),
       transport_(transport),
       enforcer_(enforcer),
-      witness_server_(agents_, transport) {
+      witness_server_(agents_, transport),
+      clock_reference_(previous_time) {
   const Duration renewal_interval = get_renewal_interval(/*is_border=*/configs.size() > 1);
   for (const AllianceAgentConfig& config : configs) {
     agents_.emplace_back(signing_key, config, renewal_interval, transport, enforcer, random_seed++);
@@ -92,6 +93,8 @@ BootTime RouterAgent::update_authorization(Instant now) {
       list_clock_groups(), authorization.has_lease(now), enforcer_.is_reachable(), now);
   authorization.reference_wall_offset = clock_reference_.get_offset();
   authorization.reference_step = clock_reference_.get_backward_step();
+  authorization.last_correct_wall_offset = clock_reference_.get_last_correct_offset();
+  authorization.clock_history = clock_reference_.get_history();
   if (std::exchange(authorization_, authorization) != authorization)
     enforcer_.set_authorization(authorization);
   return deadline;

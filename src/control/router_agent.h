@@ -13,8 +13,10 @@ namespace zanmere {
 class RouterAgent final : public ControlNode {
  public:
   /// Installs the stored states. `transport` and `enforcer` must outlive the agent.
+  /// `previous_time` is that of `ClockReference`.
   RouterAgent(const SigningKey& signing_key, const std::vector<AllianceAgentConfig>& configs,
-              Transport& transport, Enforcer& enforcer, std::uint64_t random_seed);
+              Transport& transport, Enforcer& enforcer, std::uint64_t random_seed,
+              WallTime previous_time = {});
 
   void handle_accept(ConnectionId connection, const PublicKey& key, Instant now) override;
   void handle_message(ConnectionId connection, ByteView message, Instant now) override;

@@ -113,7 +113,8 @@ bool DatagramDecoder::try_accept_single_packet(const BatchContext& context, cons
   const StreamRecord& record = *claim.record;
   if (!claim.has_valid_tag() || header.type != DatagramType::kData ||
       bytes.size() < kTagHeaderSize + kStampSize + kIpv4HeaderSize ||
-      has_ecn_signal(claim.frame.traffic_class) || record.stream == nullptr) [[unlikely]]
+      has_ecn_signal(claim.frame.traffic_class) || record.stream == nullptr ||
+      context.header_checker.is_repeated_timestamp(header.get_timestamp())) [[unlikely]]
     return false;
   const ByteView packet = bytes.subspan(kTagHeaderSize + kStampSize);
   const Stamp stamp{boost::endian::load_big_u64(&bytes[kTagHeaderSize])};
@@ -139,8 +140,7 @@ bool DatagramDecoder::try_accept_single_packet(const BatchContext& context, cons
                                  frame.get_bytes());
   }
   const TagHeader& header = load_tag_header(frame.get_bytes());
-  const std::uint32_t payload_size =
-      header.type == DatagramType::kProbe ? 0 : frame.size - kTagHeaderSize;
+  const std::uint32_t payload_size = frame.size - kTagHeaderSize;
   const std::size_t previous_count = packets.get_count();
   StreamRecord record = *claim.record;
   const std::optional<DropReason> reason =
@@ -178,7 +178,9 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
   packets.reserve_packets(payload.size / (kStampSize + kIpv4HeaderSize) + kFrameGroupSize);
   ByteView acknowledgement;
   std::size_t byte_count = 0;
+  const bool is_probe = header.type == DatagramType::kProbe;
   const bool is_well_formed =
+      is_probe ||
       parse_payload(payload.get_bytes(), acknowledgement, [&](Stamp stamp, ByteView packet) {
         packets.add_packet(packet, {stamp, record.sender, kNoFrame, record.sender_owner});
         byte_count += kStampSize + packet.size();
@@ -192,9 +194,18 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
     if (const std::optional<DropReason> reason = open_stream(context, header, record))
       return reason;
   }
+  const ChallengeRecord challenge =
+      is_probe ? parse_challenge_record(payload.get_bytes()) : ChallengeRecord();
+  if (context.header_checker.is_repeated_timestamp(header.get_timestamp()) &&
+      !check_freshness(context, *record.channel, header, challenge)) [[unlikely]]
+    return DropReason::kBeforeRestart;
   const bool is_poll = header.type == DatagramType::kAcknowledgement && payload.size == 0;
   if (!record.stream->accept_datagram(header, context.now.boot, is_poll)) [[unlikely]]
     return DropReason::kReplay;
+  if (challenge.type == ChallengeRecord::Type::kChallenge) [[unlikely]] {
+    paths_.send_challenge_record(context, *record.channel,
+                                 {ChallengeRecord::Type::kResponse, challenge.nonce});
+  }
   if (packet_count > 0) record.stream->count_packets(packet_count, byte_count);
   if (header.type != DatagramType::kAcknowledgement || is_poll)
     paths_.schedule_acknowledgement(*record.channel, *record.stream, header, context.now.boot);
@@ -218,6 +229,24 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
     return streams.may_be_evicted(header) ? DropReason::kReplay : DropReason::kStreamLimit;
   streams_.add_record(header, record);
   return std::nullopt;
+}
+
+[[gnu::noinline]] bool DatagramDecoder::check_freshness(const BatchContext& context,
+                                                        Channel& channel, const TagHeader& header,
+                                                        const ChallengeRecord& record) {
+  // Routers of earlier releases answer no challenge.
+  const Side side = channel.neighbor.get_peer().side;
+  if (context.table.get_states().at(side)->state.active_version < kCorrectedRulesVersion ||
+      header.type == DatagramType::kAcknowledgement)
+    return true;
+  const std::uint64_t nonce = first_nonce_ + context.header_checker.get_clock_step_count();
+  StreamChallenge& challenge = channel.incoming.get_challenge();
+  if (record.type == ChallengeRecord::Type::kResponse && record.nonce == nonce)
+    challenge.record_response(header, nonce);
+  if (challenge.follows_response(header, nonce)) return true;
+  if (challenge.try_start_challenge(context.now.boot))
+    paths_.send_challenge_record(context, channel, {ChallengeRecord::Type::kChallenge, nonce});
+  return !header.carries_packets();
 }
 
 [[gnu::noinline]] void DatagramDecoder::propagate_congestion(const BatchContext& context,

@@ -13,10 +13,15 @@ namespace zanmere {
 /// peer, causes no output, and costs neither an address lookup nor a second MAC.
 class DatagramDecoder {
  public:
-  /// `index_secret` must be random. The other arguments must outlive the decoder.
-  DatagramDecoder(const ForwarderConfig& config, std::uint64_t index_secret, PathManager& paths,
-                  ForwardingCounters& counters)
-      : config_(config), paths_(paths), counters_(counters), streams_(index_secret) {}
+  /// `index_secret` and `first_nonce` must be random, and peers learn the latter. The other
+  /// arguments must outlive the decoder.
+  DatagramDecoder(const ForwarderConfig& config, std::uint64_t index_secret,
+                  std::uint64_t first_nonce, PathManager& paths, ForwardingCounters& counters)
+      : config_(config),
+        paths_(paths),
+        counters_(counters),
+        streams_(index_secret),
+        first_nonce_(first_nonce) {}
 
   /// Adds the packets of `frames` to `packets`. They are at most `kFrameGroupSize` frames of
   /// `batch`.
@@ -65,6 +70,10 @@ class DatagramDecoder {
   [[nodiscard]] std::optional<DropReason> open_stream(const BatchContext& context,
                                                       const TagHeader& header,
                                                       StreamRecord& record);
+  /// For a datagram with a repeated timestamp. Records a response in it, or challenges its stream.
+  /// Returns false if it has packets that may be older than a backward clock step.
+  [[nodiscard]] bool check_freshness(const BatchContext& context, Channel& channel,
+                                     const TagHeader& header, const ChallengeRecord& record);
   /// Marks or drops the packets from `first_index` on.
   void propagate_congestion(const BatchContext& context, std::uint8_t outer_class,
                             std::size_t first_index, PacketGroup& packets);
@@ -73,6 +82,7 @@ class DatagramDecoder {
   PathManager& paths_;
   ForwardingCounters& counters_;
   StreamIndex streams_;
+  std::uint64_t first_nonce_;
   Reassembler reassembler_;
   std::array<Claim, kFrameGroupSize> claims_;
   /// By claim index, for the headers that `streams_` lacks.

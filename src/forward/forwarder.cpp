@@ -37,7 +37,8 @@ Forwarder::Forwarder(const ForwarderConfig& config, const RandomValues& random_v
       port_(port),
       counters_(counters),
       paths_(config_, random_values.stream_number, random_values.filter_secret, port, counters),
-      decoder_(config_, mix_bits(random_values.filter_secret), paths_, counters),
+      decoder_(config_, mix_bits(random_values.filter_secret), random_values.stream_number, paths_,
+               counters),
       stamp_counter_(random_values.stamp_counter) {}
 
 void Forwarder::forward_batch(const ForwardingSnapshot& snapshot, Instant now,

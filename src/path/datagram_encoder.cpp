@@ -73,6 +73,16 @@ void DatagramEncoder::add_probe(const BatchContext& context, Channel& channel, u
   if (bundler_.is_full()) send_batch(context);
 }
 
+void DatagramEncoder::add_challenge_record(const BatchContext& context, Channel& channel,
+                                           const ChallengeRecord& record) {
+  // A failure of the usual path may be unknown, so the second copy takes each path successively.
+  for (const unsigned path_index :
+       {channel.outgoing.select_path(0, channel.neighbor.get_path_count()),
+        channel.select_probe_path(kAllPaths)})
+    add_datagram(channel, DatagramType::kProbe, path_index, sizeof record).challenge = record;
+  if (bundler_.is_full()) send_batch(context);
+}
+
 void DatagramEncoder::add_poll(const BatchContext& context, Channel& channel, unsigned path_index) {
   add_datagram(channel, DatagramType::kAcknowledgement, path_index, 0);
   if (bundler_.is_full()) send_batch(context);
@@ -152,6 +162,9 @@ void DatagramEncoder::write_payload(std::size_t index) {
     const std::size_t size = datagram.max_size - kTagHeaderSize;
     output = std::copy_n(&acknowledgements_[acknowledgement_offset_], size, output);
     acknowledgement_offset_ += size;
+  } else if (plan.challenge.type != ChallengeRecord::Type::kNone) {
+    std::memcpy(output, &plan.challenge, sizeof plan.challenge);
+    output += sizeof plan.challenge;
   }
   std::fill(output, datagram.data + datagram.size, std::uint8_t{0});
 }

@@ -41,6 +41,9 @@ class DatagramEncoder {
   /// Adds an empty probe or, with a `size`, one of the MTU search.
   void add_probe(const BatchContext& context, Channel& channel, unsigned path_index,
                  std::optional<std::uint16_t> size = std::nullopt);
+  /// Adds a probe with `record`.
+  void add_challenge_record(const BatchContext& context, Channel& channel,
+                            const ChallengeRecord& record);
   /// Unlike a probe, a poll bypasses the peer's data queue, so an overloaded peer answers it too.
   void add_poll(const BatchContext& context, Channel& channel, unsigned path_index);
   /// `channel` must record no datagram before `send_batch`. `header` needs only its
@@ -70,6 +73,7 @@ class DatagramEncoder {
     /// The datagram is identical to the previous one, and has no record.
     bool is_repetition = false;
     FragmentHeader fragment;
+    ChallengeRecord challenge;
   };
 
   Plan& add_plan(Channel& channel, DatagramType type, unsigned path_index) {

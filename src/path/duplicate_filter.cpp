@@ -9,9 +9,9 @@ namespace zanmere {
 constexpr std::chrono::seconds kMaxOrdinaryAge{1};
 
 StampStatus DuplicateFilter::record_entry(TimeSlot number, std::uint64_t entry, bool is_resent,
-                                          WallTime now) {
-  if (entry_count_ >= max_entry_count_) evict_slots(now);
-  if ((is_resent ? incomplete_slots_ : incomplete_slots_with_copies_).may_contain(number))
+                                          Instant now) {
+  if (entry_count_ >= max_entry_count_) evict_slots(now.wall);
+  if ((is_resent ? incomplete_slots_ : incomplete_slots_with_copies_).contains(number, now.boot))
     return StampStatus::kExpired;
   const std::unique_ptr<Slot>& slot = slots_[number % kSlotCount];
   if (!slot || slot->number != number) open_slot(number, now);
@@ -20,7 +20,7 @@ StampStatus DuplicateFilter::record_entry(TimeSlot number, std::uint64_t entry, 
 
   if (entry_count_ >= max_entry_count_) {
     if (is_resent) return StampStatus::kExpired;
-    incomplete_slots_.insert_slot(number);
+    incomplete_slots_.insert_slot(number, slot->open_time + kSlotLifetime);
     return StampStatus::kNew;
   }
   if (is_resent || !slot->index.empty()) {
@@ -75,12 +75,14 @@ void DuplicateFilter::index_slot(Slot& slot) {
   slot.entries.clear();
 }
 
-void DuplicateFilter::free_idle_slots(WallTime now) {
-  expire_slots(compute_time_slot(now - kMaxAge));
+void DuplicateFilter::free_idle_slots(Instant now) {
+  expire_slots(compute_time_slot(now.wall - kMaxAge));
   // Only a clock that has stepped back leaves such slots.
   for (std::unique_ptr<Slot>& slot : slots_) {
-    if (slot && slot->number > compute_time_slot(now + kMaxAge)) expire_slot(slot);
+    if (slot && slot->number > compute_time_slot(now.wall + kMaxAge)) expire_slot(slot);
   }
+  incomplete_slots_.erase_expired_slots(now.boot);
+  incomplete_slots_with_copies_.erase_expired_slots(now.boot);
   // Steady traffic reuses a slot as soon as it expires.
   spare_slots_.resize(entry_count_ == 0 ? 0 : (spare_slots_.size() + 1) / 2);
 }
@@ -93,14 +95,15 @@ std::size_t DuplicateFilter::get_memory_size() const noexcept {
   return capacity * sizeof(std::uint64_t);
 }
 
-void DuplicateFilter::open_slot(TimeSlot number, WallTime now) {
-  expire_slots(compute_time_slot(now - kMaxAge));
+void DuplicateFilter::open_slot(TimeSlot number, Instant now) {
+  expire_slots(compute_time_slot(now.wall - kMaxAge));
   std::unique_ptr<Slot>& slot = slots_[number % kSlotCount];
   if (slot) expire_slot(slot);
   if (spare_slots_.empty()) spare_slots_.push_back(std::make_unique<Slot>());
   slot = std::move(spare_slots_.back());
   spare_slots_.pop_back();
   slot->number = number;
+  slot->open_time = now.boot;
   oldest_slot_ = std::min(oldest_slot_, number);
 }
 
@@ -113,9 +116,10 @@ void DuplicateFilter::expire_slots(TimeSlot end) {
 }
 
 void DuplicateFilter::expire_slot(std::unique_ptr<Slot>& slot) {
-  incomplete_slots_.insert_slot(slot->number);
+  const BootTime expiry_time = slot->open_time + kSlotLifetime;
+  incomplete_slots_.insert_slot(slot->number, expiry_time);
   if (std::exchange(slot->has_copies, false))
-    incomplete_slots_with_copies_.insert_slot(slot->number);
+    incomplete_slots_with_copies_.insert_slot(slot->number, expiry_time);
   entry_count_ -= slot->entries.size() + slot->index.size();
   // A sender chooses its slots, and could otherwise make each recycled one large successively.
   if (slot->get_capacity() > entry_count_ / 16 + 1024) return slot.reset();

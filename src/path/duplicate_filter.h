@@ -19,6 +19,9 @@ class DuplicateFilter {
  public:
   /// Covers the clock difference between the first and the last router, and the time of recovery.
   static constexpr Duration kMaxAge = 2 * kTimestampTolerance;
+  /// A stamp is valid for half of this boot time, unless the clock steps back. A packet that
+  /// arrives this long after the first of its slot is from a repetition of that time.
+  static constexpr Duration kSlotLifetime = 2 * (kMaxAge + kTimestampTolerance);
 
   /// `secret` must be random, so that no sender can make its entries collide with another's.
   /// At `max_entry_count`, the oldest slots expire early.
@@ -26,19 +29,19 @@ class DuplicateFilter {
       : secret_(secret), max_entry_count_(max_entry_count) {}
 
   /// Returns `kNew` at most once for each stamp and source address, if all copies of `packet` but
-  /// one have the flag `Stamp::kResent`.
-  [[nodiscard]] StampStatus record_packet(Stamp stamp, ByteView packet, WallTime now) {
-    const TimeSlot number = stamp.get_slot(compute_time_slot(now));
-    if (number > compute_time_slot(now + kTimestampTolerance)) [[unlikely]]
+  /// one have the flag `Stamp::kResent` and all arrive within `kSlotLifetime`.
+  [[nodiscard]] StampStatus record_packet(Stamp stamp, ByteView packet, Instant now) {
+    const TimeSlot number = stamp.get_slot(compute_time_slot(now.wall));
+    if (number > compute_time_slot(now.wall + kTimestampTolerance)) [[unlikely]]
       return StampStatus::kFuture;
-    if (number < compute_time_slot(now - kMaxAge)) [[unlikely]]
+    if (number < compute_time_slot(now.wall - kMaxAge)) [[unlikely]]
       return StampStatus::kExpired;
     const std::unique_ptr<Slot>& slot = slots_[number % kSlotCount];
     const std::uint64_t entry = make_entry(stamp, packet);
     const bool is_resent = stamp.has_flag(Stamp::kResent);
     if (is_resent || !slot || slot->number != number || !slot->index.empty() ||
-        entry_count_ >= max_entry_count_ || incomplete_slots_with_copies_.may_contain(number))
-        [[unlikely]]
+        entry_count_ >= max_entry_count_ ||
+        incomplete_slots_with_copies_.contains(number, now.boot)) [[unlikely]]
       return record_entry(number, entry, is_resent, now);
     slot->entries.push_back(entry);
     ++entry_count_;
@@ -51,7 +54,7 @@ class DuplicateFilter {
   void erase_passed_packet(Stamp stamp, ByteView packet, WallTime now);
 
   /// Frees the memory of expired slots.
-  void free_idle_slots(WallTime now);
+  void free_idle_slots(Instant now);
   /// Returns the bytes that are allocated for entries, also in spare slots.
   [[nodiscard]] std::size_t get_memory_size() const noexcept;
 
@@ -64,6 +67,7 @@ class DuplicateFilter {
     }
 
     TimeSlot number = 0;
+    BootTime open_time;
     /// A resent packet has been new, so its original may still arrive.
     bool has_copies = false;
     /// One of the two is empty.
@@ -83,12 +87,12 @@ class DuplicateFilter {
   }
   /// Handles all cases of `record_packet` for a stamp of a valid age.
   [[nodiscard]] StampStatus record_entry(TimeSlot number, std::uint64_t entry, bool is_resent,
-                                         WallTime now);
+                                         Instant now);
   /// Expires slots early, to get below `max_entry_count_` if that is possible.
   void evict_slots(WallTime now);
   /// Moves the entries of `slot` to its index.
   void index_slot(Slot& slot);
-  void open_slot(TimeSlot number, WallTime now);
+  void open_slot(TimeSlot number, Instant now);
   /// Expires the slots before `end`.
   void expire_slots(TimeSlot end);
   void expire_slot(std::unique_ptr<Slot>& slot);

@@ -4,6 +4,7 @@
 #include <list>
 #include <utility>
 
+#include "path/stream_challenge.h"
 #include "tag/payload.h"
 
 namespace zanmere {
@@ -132,6 +133,7 @@ class IncomingStreams {
     return header.get_timestamp() <= find_evicted_timestamp(header.stream_id);
   }
   [[nodiscard]] std::list<IncomingStream>& get_streams() noexcept { return streams_; }
+  [[nodiscard]] StreamChallenge& get_challenge() noexcept { return challenge_; }
 
  private:
   struct EvictedStream {
@@ -148,6 +150,7 @@ class IncomingStreams {
   /// Covers the evicted streams that are not listed.
   WallTime newest_evicted_timestamp_;
   std::list<IncomingStream> streams_;
+  StreamChallenge challenge_;
 };
 
 }  // namespace zanmere

@@ -29,7 +29,7 @@ void PathManager::release_idle_resources(const BatchContext& context) {
   neighbors_.release_idle_resources(context.now.boot);
   dispatcher_.release_idle_resources();
   resender_.release_idle_resources();
-  ring_.release_idle_resources(context.now.wall);
+  ring_.release_idle_resources(context.now);
   if (context.table.is_border()) monitor_.recompute_retention_times();
   counters_.recovery_memory_size = neighbors_.get_retention_pool().get_memory_size() +
                                    neighbors_.get_wait_pool().get_memory_size() +

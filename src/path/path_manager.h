@@ -71,6 +71,11 @@ class PathManager {
     monitor_.handle_acknowledgement(context, sender, timestamp, acknowledgement);
     if (sender.get_worker_count() != worker_count) writer_.invalidate_header_templates();
   }
+  void send_challenge_record(const BatchContext& context, Channel& channel,
+                             const ChallengeRecord& record) {
+    if (channel.neighbor.get_peer().link.sending_seed_index)
+      encoder_.add_challenge_record(context, channel, record);
+  }
   /// Returns memory that is valid until `send_batch`, even if the retention pool is exhausted.
   [[nodiscard]] std::span<std::uint8_t> allocate_temporary(std::size_t size) {
     const std::span bytes = dispatcher_.allocate_temporary(size);

@@ -41,7 +41,7 @@ class SiblingRing {
   [[nodiscard]] bool accept_skipped_packet(const BatchContext& context, SkippedPacket skipped);
 
   /// Call it every few seconds.
-  void release_idle_resources(WallTime now) { duplicate_filter_.free_idle_slots(now); }
+  void release_idle_resources(Instant now) { duplicate_filter_.free_idle_slots(now); }
   [[nodiscard]] std::size_t get_memory_size() const noexcept {
     return duplicate_filter_.get_memory_size();
   }
@@ -50,7 +50,7 @@ class SiblingRing {
   /// Returns whether this router has not seen `packet` yet. Otherwise it counts the packet.
   bool record_packet(const BatchContext& context, const StampedPacket& packet) {
     const StampStatus status =
-        duplicate_filter_.record_packet(packet.stamp, packet.bytes, context.now.wall);
+        duplicate_filter_.record_packet(packet.stamp, packet.bytes, context.now);
     if (status != StampStatus::kNew) [[unlikely]]
       count_discarded_packet(context, packet, status);
     return status == StampStatus::kNew;

@@ -1,33 +1,26 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "tag/stamp.h"
 
 namespace zanmere {
 
-/// A superset of the inserted time slots, in constant memory. It is most exact near the latest
-/// insertion. Unlike a maximum, it thus omits the time that a clock has skipped by a forward step.
+/// A set of time slots, each until a boot time. Unlike a maximum, it blocks no slot for as long as
+/// the wall clock was ahead.
 class SlotHistory {
  public:
-  void insert_slot(TimeSlot slot);
-  [[nodiscard]] bool may_contain(TimeSlot slot) const noexcept {
-    return slot <= highest_slot_ && has_interval_with(slot);
+  void insert_slot(TimeSlot slot, BootTime expiry_time);
+  [[nodiscard]] bool contains(TimeSlot slot, BootTime now) const noexcept {
+    return slot <= highest_slot_ && now < find_expiry_time(slot);
   }
+  void erase_expired_slots(BootTime now);
 
  private:
-  static constexpr std::size_t kMaxIntervalCount = 32;
-
-  struct Interval {
-    TimeSlot first;
-    TimeSlot last;
-  };
-
-  [[nodiscard]] bool has_interval_with(TimeSlot slot) const noexcept;
+  [[nodiscard]] BootTime find_expiry_time(TimeSlot slot) const noexcept;
 
   TimeSlot highest_slot_ = 0;
-  /// Sorted and disjoint.
-  boost::container::static_vector<Interval, kMaxIntervalCount + 1> intervals_;
+  boost::unordered_flat_map<TimeSlot, BootTime> expiry_times_;
 };
 
 }  // namespace zanmere

@@ -87,7 +87,7 @@ class RouterService final : public Service {
         installer_(config_.node, context.identity, data_plane_),
         agent_(context.identity.signing_key,
                installer_.load_stored_states(read_agent_configs(config_)), context.transport,
-               installer_, generate_random<std::uint64_t>()),
+               installer_, generate_random<std::uint64_t>(), installer_.get_previous_time()),
         routing_monitor_(config_.data_plane, data_plane_) {
     if (config_.border) context.transport.listen(config_.border->control);
     agent_.set_passes_until_enrolled(config_.options.pass_until_enrolled);

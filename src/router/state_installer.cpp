@@ -3,11 +3,15 @@
 #include <fmt/format.h>
 
 #include "base/search.h"
+#include "platform/clock.h"
 
 namespace zanmere {
 
 StateInstaller::StateInstaller(const NodeConfig& config, Identity identity, DataPlane& data_plane)
-    : config_(config), identity_(std::move(identity)), data_plane_(data_plane) {}
+    : config_(config),
+      identity_(std::move(identity)),
+      data_plane_(data_plane),
+      clock_file_(config.data_directory, read_boot_id(), read_boot_clock()) {}
 
 std::vector<AllianceAgentConfig> StateInstaller::load_stored_states(
     std::vector<AllianceAgentConfig> configs) {
@@ -33,6 +37,7 @@ void StateInstaller::install_state(Side side, const SignedStatePointer& state) {
 
 void StateInstaller::set_authorization(const Authorization& authorization) {
   data_plane_.set_authorization(departure_file_->merge_departure(authorization));
+  clock_file_.store_reference(authorization, read_boot_clock());
 }
 
 void StateInstaller::retry_missing_keys() {

@@ -6,6 +6,7 @@
 #include "config/node_config.h"
 #include "control/router_agent.h"
 #include "platform/log.h"
+#include "router/clock_file.h"
 #include "router/data_plane.h"
 #include "router/departure_file.h"
 #include "router/state_cache.h"
@@ -31,6 +32,7 @@ class StateInstaller final : public Enforcer {
   void retry_missing_keys();
 
   [[nodiscard]] bool has_cache_write_failed() const;
+  [[nodiscard]] WallTime get_previous_time() const { return clock_file_.get_previous_time(); }
 
  private:
   [[nodiscard]] bool has_key(const PublicKey& exchange_key) const;
@@ -44,6 +46,7 @@ class StateInstaller final : public Enforcer {
   std::map<Side, SignedStatePointer> states_;
   std::map<Side, StateCache> caches_;
   std::optional<DepartureFile> departure_file_;
+  ClockFile clock_file_;
   TransitionLog key_log_;
 };
 

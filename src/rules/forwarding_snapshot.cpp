@@ -3,9 +3,6 @@
 namespace zanmere {
 namespace {
 
-/// After this time, every peer's clock has passed the restart timestamp.
-constexpr Duration kStartDelay = 2 * kTimestampTolerance;
-
 // Converting the start time with present offsets keeps it right if the clock was wrong at the
 // start. The reference keeps a clock that steps back, within the tolerance, from lowering it.
 WallTime compute_restart_timestamp(const ForwardingSnapshot& snapshot, Instant now) {
@@ -41,7 +38,7 @@ std::string_view ForwardingSnapshot::get_unready_reason(Instant now) const {
   if (tag_drop_reason == DropReason::kNoLease) return "no lease";
   if (tag_drop_reason) return "the clock disagrees with the replicas and witnesses";
   if (!table->get_unready_reason().empty()) return table->get_unready_reason();
-  if (now.boot <= process_start_time + kStartDelay + authorization.reference_step)
+  if (now.boot <= process_start_time + kRouterStartDelay + authorization.reference_step)
     return "started too recently";
   if (is_shutting_down) return "shutting down";
   if (!table->is_border()) return has_reachable_peer(*table, Side::kUpper) ? "" : "no peer answers";
@@ -61,6 +58,11 @@ HeaderChecker::HeaderChecker(const ForwardingSnapshot& snapshot, Instant now,
     : table_(*snapshot.table),
       now_(tag_time),
       tag_drop_reason_(find_tag_drop_reason(snapshot.authorization, now)),
-      restart_timestamp_(compute_restart_timestamp(snapshot, now)) {}
+      restart_timestamp_(compute_restart_timestamp(snapshot, now)),
+      clock_step_count_(snapshot.authorization.clock_history.step_count),
+      repeated_timestamp_end_(clock_step_count_ == 0
+                                  ? WallTime::min()
+                                  : snapshot.authorization.clock_history.repeated_time_end +
+                                        kMaxTagClockError + kTimestampTolerance) {}
 
 }  // namespace zanmere

@@ -81,6 +81,11 @@ class HeaderChecker {
   [[nodiscard]] bool is_before_restart(Stamp stamp) const noexcept {
     return stamp.get_slot(compute_time_slot(now_)) <= compute_time_slot(restart_timestamp_);
   }
+  /// Returns whether `timestamp` was also valid before the reference time stepped back.
+  [[nodiscard]] bool is_repeated_timestamp(WallTime timestamp) const noexcept {
+    return timestamp < repeated_timestamp_end_;
+  }
+  [[nodiscard]] std::uint32_t get_clock_step_count() const noexcept { return clock_step_count_; }
   [[nodiscard]] std::optional<DropReason> get_tag_drop_reason() const noexcept {
     return tag_drop_reason_;
   }
@@ -91,6 +96,8 @@ class HeaderChecker {
   std::optional<DropReason> tag_drop_reason_;
   /// The newest timestamp that the previous process could have accepted.
   WallTime restart_timestamp_;
+  std::uint32_t clock_step_count_;
+  WallTime repeated_timestamp_end_;
   WallTime min_timestamp_ = tag_drop_reason_ ? WallTime::max()
                                              : std::max<WallTime>(now_ - kTimestampTolerance,
                                                                   restart_timestamp_ + Duration(1));

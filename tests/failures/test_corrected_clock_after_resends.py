@@ -16,9 +16,8 @@ TRAFFIC_DURATION_S = 20
 FLOW_COUNT = 4
 PACKET_RATE = 2000
 PACKET_SIZE = 1000
-XFAIL = pytest.mark.xfail(reason="expired time slots with a resent packet refuse new packets")
 
-pytestmark = [pytest.mark.long, pytest.mark.usefixtures("require_namespaces")]
+pytestmark = pytest.mark.usefixtures("require_namespaces")
 
 
 def set_all_clock_offsets(lab, offset_s):
@@ -28,8 +27,8 @@ def set_all_clock_offsets(lab, offset_s):
 
 
 @pytest.mark.parametrize("loss_per_mille", [
-    pytest.param(10, marks=XFAIL), pytest.param(1, marks=XFAIL),
-    pytest.param(0, id="control_without_resends")])
+    10, pytest.param(1, marks=pytest.mark.long),
+    pytest.param(0, id="control_without_resends", marks=pytest.mark.long)])
 def test_no_packet_is_lost_after_the_clocks_are_corrected(lab, loss_per_mille):
     lab.up("--shape", "1x1x2", "--borders", 1)
     sender, receiver = members = lab.list_nodes("member")

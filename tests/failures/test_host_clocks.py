@@ -6,13 +6,14 @@ import time
 
 import pytest
 
+from support.disks import wipe_disk
 from support.flows import create_mesh_flows
 from support.peer import Peer
 from support.promises import RECOVERY_DEADLINE_S, TIMESTAMP_TOLERANCE_S
-from support.sockets import bind_receiver, send_datagrams
+from support.sockets import MAX_DATAGRAM_SIZE, Capture, bind_receiver, send_datagrams
 from support.traffic import Traffic
 from support.verdicts import assert_dropped, assert_passed, build_udp_packets
-from support.waiting import sleep_until
+from support.waiting import sleep_until, wait_until
 
 REGION = "/t0/r0"
 RENEWAL_INTERVAL_S = 3
@@ -124,9 +125,7 @@ def test_equal_step_of_all_clocks_loses_no_packet(lab, step_ms, skew_ms):
     traffic.report.assert_delivered()
 
 
-@pytest.mark.parametrize("replay_delay_s", [5, pytest.param(15, marks=[
-    pytest.mark.long,
-    pytest.mark.xfail(strict=True, reason="a restarted router waits for at most one period")])])
+@pytest.mark.parametrize("replay_delay_s", [5, 15])
 def test_restarted_router_refuses_a_replay_after_all_clocks_step_back(lab, replay_delay_s):
     lab.up("--shape", "1x1x2", "--borders", 1)
     sender, receiver = lab.list_nodes("member")
@@ -146,3 +145,66 @@ def test_restarted_router_refuses_a_replay_after_all_clocks_step_back(lab, repla
 
     assert_dropped(receiver, receiver.outside, [datagram], "before_restart", "clock_invalid",
                    "expired_timestamp")
+
+
+@pytest.mark.parametrize("events", [
+    "restart step", "step restart", "kill step start", pytest.param(
+        "kill wipe step start", marks=pytest.mark.xfail(
+            strict=False, raises=pytest.fail.Exception,
+            reason="only its disk tells a new process of an earlier step"))])
+def test_captured_datagram_is_refused_when_its_time_repeats(lab, require_namespaces, events):
+    lab.up("--shape", "1x1x2", "--borders", 1)
+    sender, receiver = lab.list_nodes("member")
+    old_packet, new_packet = build_udp_packets(sender.get_address(), receiver.get_address(), 2)
+    with Capture(receiver.outside) as capture:
+        capture_time = time.time()
+        assert_passed(sender.inside, receiver.deliver, [old_packet])
+        datagram = next(datagram for datagram in capture.read_datagrams() if old_packet in datagram)
+    replay_time = time.time() + 2 * RECOVERY_DEADLINE_S
+    offset_ms = round(1000 * (capture_time - replay_time))
+    running_nodes = lab.list_nodes()
+
+    for event in events.replace("restart", "kill start").split():
+        if event == "kill":
+            lab.kill(receiver)
+            running_nodes = [node for node in running_nodes if node.name != receiver.name]
+        elif event == "wipe":
+            wipe_disk(receiver)
+        elif event == "start":
+            lab.start(receiver)
+            lab.wait_until_ready(receiver)
+            running_nodes.append(receiver)
+        else:
+            write_clock_offset(lab, receiver, offset_ms)
+            step_clocks(lab, dict.fromkeys(running_nodes, offset_ms))
+            time.sleep(2 * RENEWAL_INTERVAL_S)
+    sleep_until(replay_time)
+
+    with bind_receiver(receiver.deliver) as listener:
+        send_datagrams(receiver.outside, datagram)
+        send_datagrams(sender.inside, new_packet)
+        if listener.recv(MAX_DATAGRAM_SIZE) != new_packet:
+            pytest.fail("the replayed packet was delivered")
+
+
+def test_step_of_the_only_reachable_host_admits_no_expired_tag(lab):
+    step_s = -30
+    lab.up("--shape", "1x1x2", "--borders", 1)
+    sender, receiver = lab.list_nodes("member")
+    attacker = Peer(lab, sender, clock_offset_s=step_s)
+    nodes = [receiver, lab.list_nodes("border", REGION)[0]]
+    lab.kill(receiver, signal_number=signal.SIGTERM)
+    lab.kill(*lab.list_nodes("replica", REGION))
+    lab.start(receiver)
+    lab.wait_until_ready(receiver)
+
+    step_clocks(lab, dict.fromkeys(nodes, step_s * 1000))
+    wait_until(lambda: not receiver.is_ready(), f"{receiver} has applied the step")
+    for _ in range(2 * RECOVERY_DEADLINE_S):
+        (packet,) = build_udp_packets(sender.get_address(), receiver.get_address(), 1)
+        assert_dropped(receiver, receiver.outside, [attacker.build_datagram(receiver, packet)],
+                       "clock_invalid", "no_lease")
+        time.sleep(0.5)
+
+    step_clocks(lab, dict.fromkeys(nodes, 0))
+    lab.wait_until_ready(receiver, timeout_s=RECOVERY_DEADLINE_S)

@@ -10,14 +10,11 @@ from support.traffic import Traffic
 REGION = "/t0/r0"
 RENEWAL_INTERVAL_S = 3
 OFFSET_MS = 250
-XFAIL = pytest.mark.xfail(reason="the step and the skew add up to more than the tolerance")
-
-pytestmark = pytest.mark.long
 
 
 @pytest.mark.parametrize("leader_offset_ms, other_offset_ms", [
-    pytest.param(OFFSET_MS, -OFFSET_MS, id="leader_ahead", marks=XFAIL),
-    pytest.param(-OFFSET_MS, -OFFSET_MS, id="all_servers_behind", marks=XFAIL),
+    pytest.param(OFFSET_MS, -OFFSET_MS, id="leader_ahead"),
+    pytest.param(-OFFSET_MS, -OFFSET_MS, id="all_servers_behind"),
     pytest.param(0, 0, id="control_with_exact_servers")])
 def test_tolerated_step_loses_no_packet(lab, leader_offset_ms, other_offset_ms):
     lab.up("--shape", "1x1x2")

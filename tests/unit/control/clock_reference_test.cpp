@@ -84,6 +84,55 @@ TEST_F(ClockReferenceTest, OnlyServerDoesNotCountWhileNoPeerAnswers) {
   EXPECT_EQ(update_offset({{0s}}, kTimeout), std::nullopt);
 }
 
+TEST_F(ClockReferenceTest, OffsetOfTheOnlyHostOutlastsSilentPeersAndAToleratedStep) {
+  update_offset({{0s}});
+  ASSERT_EQ(update_offset({{0s}}, kTimeout), 0s);
+  is_reachable = false;
+  EXPECT_EQ(update_offset({{0s}}, kTimeout), 0s);
+  own_offset = 1400ms;
+  EXPECT_EQ(update_offset({{1400ms}}, kTimeout), 0s);
+}
+
+TEST_F(ClockReferenceTest, StepOfTheOnlyHostCountsOnlyOnceThePeersHadTimeToFallSilent) {
+  update_offset({{0s}});
+  ASSERT_EQ(update_offset({{0s}}, kTimeout), 0s);
+  own_offset = -30s;
+  EXPECT_EQ(update_offset({{-30s}}), std::nullopt);
+  EXPECT_EQ(update_offset({{-30s}}, kTimeout), std::nullopt);
+  EXPECT_EQ(update_offset({{-30s}}, ClockReference::kSteppedHostTimeout), -30s);
+}
+
+TEST_F(ClockReferenceTest, LastCorrectOffsetOutlastsOwnStepsButNoStepOfTheReference) {
+  own_offset = 250ms;
+  for (const Duration step : {0ms, 1200ms, 1200ms}) {
+    own_offset += step;
+    update_offset({{-250ms, -250ms}});
+    EXPECT_EQ(reference.get_last_correct_offset(), 250ms);
+  }
+  update_offset({{-2s, -2s}});
+  EXPECT_EQ(reference.get_last_correct_offset(), std::nullopt);
+}
+
+TEST_F(ClockReferenceTest, HistoryCountsBackwardStepsBeyondTheTolerance) {
+  update_offset({{0s, 0s}}, 100s);
+  update_offset({{-1s, -1s}});
+  EXPECT_EQ(reference.get_history(), (ClockHistory{WallTime(100s), 0}));
+  update_offset({{-2s, -2s}});
+  EXPECT_EQ(reference.get_history(), (ClockHistory{WallTime(100s), 1}));
+  update_offset({{1h, 1h}});
+  update_offset({{0s, 0s}});
+  EXPECT_EQ(reference.get_history(), (ClockHistory{WallTime(1h + 100s), 2}));
+}
+
+TEST_F(ClockReferenceTest, HistoryCountsAStepBeforeTheStart) {
+  for (const Duration step : {0s, 1s, 3600s}) {
+    reference = ClockReference(WallTime(boot_time.time_since_epoch() + step));
+    update_offset({});
+    update_offset({{0s, 0s}}, 2s);
+    EXPECT_EQ(reference.get_history().step_count, step > 0s);
+  }
+}
+
 TEST_F(ClockReferenceTest, HostWithTwoServersDoesNotMoveTheOffset) {
   EXPECT_EQ(update_offset({{0s, 0s}}), 0s);
   EXPECT_EQ(update_offset({{1400ms, 0s}, {1400ms}}), 0s);

@@ -14,10 +14,11 @@ struct DuplicateFilterTest : testing::Test {
   StampStatus record_packet(std::uint32_t counter, std::uint64_t flags = 0,
                             Duration stamp_time = {}) {
     const Stamp stamp = Stamp::make_stamp(compute_time_slot(kStart + stamp_time), 0, counter);
-    return filter.record_packet({stamp.bits | flags}, packet, now);
+    return filter.record_packet({stamp.bits | flags}, packet, {boot_time, now});
   }
 
   Bytes packet = Bytes(20, 0x45);
+  BootTime boot_time;
   WallTime now = kStart;
   DuplicateFilter filter{1, /*max_entry_count=*/100};
 };
@@ -44,7 +45,7 @@ TEST_F(DuplicateFilterTest, AcceptsOnlyRecentStamps) {
 
 TEST_F(DuplicateFilterTest, RefusesAForgottenSlotAfterTheClockStepsBack) {
   EXPECT_EQ(record_packet(1), kNew);
-  filter.free_idle_slots(now + 4s);
+  filter.free_idle_slots({boot_time += 4s, now + 4s});
   EXPECT_EQ(filter.get_memory_size(), 0);
   EXPECT_EQ(record_packet(1, Stamp::kResent), kExpired);
 }
@@ -74,6 +75,7 @@ TEST_F(DuplicateFilterTest, AcceptsCurrentStampsAfterAClockThatWasAheadIsCorrect
   const auto record_current_packet = [&](Duration time, std::uint32_t counter,
                                          std::uint64_t flags) {
     now = kStart + time;
+    boot_time += 100ms;
     return record_packet(counter, flags, time);
   };
   for (const Duration start_time : {0s, 3660s, 120s}) {
@@ -82,10 +84,10 @@ TEST_F(DuplicateFilterTest, AcceptsCurrentStampsAfterAClockThatWasAheadIsCorrect
     EXPECT_EQ(record_current_packet(start_time + 60s, 2, Stamp::kResent), kNew);
   }
 
-  // The clock repeats the time in which it was ahead.
-  EXPECT_EQ(record_current_packet(3670s, 1, 0), kExpired);
-  EXPECT_EQ(record_current_packet(3680s, 1, Stamp::kResent), kExpired);
-  EXPECT_EQ(record_current_packet(3680s, 2, 0), kNew);
+  // The clock repeats the time in which it was ahead. `StreamChallenge` refuses old datagrams.
+  EXPECT_EQ(record_current_packet(3670s, 3, 0), kNew);
+  EXPECT_EQ(record_current_packet(3680s, 3, Stamp::kResent), kNew);
+  EXPECT_EQ(record_current_packet(3680s, 3, 0), kDuplicate);
 }
 
 TEST_F(DuplicateFilterTest, FutureStampsAtTheMemoryLimitExpireNoPunctualOriginal) {
