@@ -132,8 +132,11 @@ TEST(OverlappingFaultsTest, BorderThatReachesOnlyAnUnreadyRouterRelays) {
   EXPECT_EQ(network.describe_losses(), "");
 }
 
+/// The parameters are the time for which each path is blocked, and the rate in packets per second.
+class BlockedPathTest : public testing::TestWithParam<std::pair<Duration, int>> {};
+
 // An outage leaves a router with one usable path to a peer for which it has no data.
-TEST(OverlappingFaultsTest, ReceiverAcknowledgesWhenItsOnlyUsablePathFails) {
+TEST_P(BlockedPathTest, ReceiverAcknowledgesWhenItsOnlyUsablePathFails) {
   FaultyFederation network(take_random_seed(), 3);
   PathRouter& sender = network.get_router(0, 2);
   PathRouter& receiver = network.get_router(0, 3);
@@ -149,10 +152,14 @@ TEST(OverlappingFaultsTest, ReceiverAcknowledgesWhenItsOnlyUsablePathFails) {
     return &sent.sender == &receiver &&
            sent.datagram.source_port_index / sender.workers.size() == blocked_index;
   });
-  for (; blocked_index < kMaxPathCount; ++blocked_index) network.send_load(4s, 100);
+  for (; blocked_index < kMaxPathCount; ++blocked_index)
+    network.send_load(GetParam().first, GetParam().second);
 
   EXPECT_EQ(network.describe_losses(), "");
 }
+
+INSTANTIATE_TEST_SUITE_P(OverlappingFaults, BlockedPathTest,
+                         testing::Values(std::pair(2500ms, 200), std::pair(4s, 100)));
 
 TEST(OverlappingFaultsTest, BorderRelaysAroundPathsThatPassOnlyProbes) {
   FaultyFederation network(take_random_seed(), 2);
