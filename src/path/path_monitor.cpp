@@ -192,8 +192,10 @@ BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
     const BootTime deadline = std::clamp(stalls_.get_grace_end_time(), *send_time + timeout,
                                          BootTime(*send_time + kTimestampTolerance));
     if (now < deadline) return deadline;
-    // A late acknowledgement ends a silence, and so moves the deadline back without any stall.
-    if (is_silent && stalls_.record_expiry(deadline, now)) continue;
+    // An acknowledgement can end a silence or shorten the round trip, and so move the deadline back
+    // without any stall. The peer must not lengthen the timeouts of other peers that way.
+    if (is_silent && stalls_.record_expiry(std::max(deadline, peer.get_last_reception_time()), now))
+      continue;
     expire_datagram(channel, now);
   }
   return BootTime::max();

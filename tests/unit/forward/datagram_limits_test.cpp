@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "unit/forward/alliance_fixture.h"
 
 namespace zanmere {
@@ -40,9 +42,23 @@ struct DatagramLimitsTest : testing::Test {
     advance_time(kMaxAcknowledgementDelay);
     return alice.exchange_control_datagrams(bob);
   }
+  /// Passes the acknowledgements of `bob` to `alice`, after `alter` has changed their headers.
+  void forge_acknowledgements(const std::function<void(AcknowledgementHeader&)>& alter) {
+    bob.forward_datagrams(kOutside, {});
+    for (Bytes& datagram : bob.take_control_datagrams(alice)) {
+      if (load_tag_header(datagram).type != DatagramType::kAcknowledgement ||
+          datagram.size() == kTagHeaderSize)
+        continue;
+      alter(*reinterpret_cast<AcknowledgementHeader*>(&datagram[kTagHeaderSize]));
+      const std::array datagrams{std::span(datagram)};
+      bob_sealer.seal_datagrams(DatagramType::kAcknowledgement, 0, bob.now.wall, datagrams);
+      alice.forward_datagrams(kOutside, {datagram});
+    }
+  }
 
   TestRouter alice{kAlice, {.recovery_memory = {.max_size = 16 * kMib}}};
   TestRouter bob{kBob};
+  DatagramSealer bob_sealer = bob.make_sealer(kAlice);
 };
 
 TEST_F(DatagramLimitsTest, ReassemblesThousandsOfInterleavedPackets) {
@@ -115,6 +131,72 @@ TEST_F(DatagramLimitsTest, StalledPeerPinsFewRetentionBlocks) {
   EXPECT_EQ(resent_count, 1);
 }
 
+TEST_F(DatagramLimitsTest, FalseEchoValuesDelayNoResendToAnotherPeer) {
+  const Bytes remote_packet = make_packet("10.1.1.1", "10.2.0.1", 0, 64);
+  std::deque<TestRouter> borders(std::begin(kBorders), std::end(kBorders));
+  const auto run_borders = [&](Duration duration) {
+    for (; duration > 0ms; duration -= 5ms) {
+      advance_time(5ms);
+      std::vector<PortOutput> outputs = alice.forward_datagrams(kOutside, {});
+      for (TestRouter& border : borders) {
+        border.now = alice.now;
+        std::ranges::copy(alice.exchange_control_datagrams(border), std::back_inserter(outputs));
+      }
+      for (TestRouter& border : borders) {
+        for (const PortOutput& output : outputs) border.forward_datagrams(kOutside, {output.bytes});
+      }
+    }
+  };
+  alice.forward_datagrams(kInside, {remote_packet});
+  for (int round = 0; round < 8; ++round) {
+    run_borders(kMaxAcknowledgementDelay);
+    deliver_datagrams(send_packet(64));
+    forge_acknowledgements([](auto& header) { header.echo_ns -= Duration(1400ms).count(); });
+  }
+  // The true round trip of the first packet makes the timeout of the second one overdue.
+  deliver_datagrams(send_packet(64));
+  send_packet(64);
+  run_borders(1s);
+  ASSERT_EQ(alice.counters.resent_count.get_value(), 0);
+  forge_acknowledgements([](auto&) {});
+  ASSERT_EQ(alice.counters.failover_count.get_value(), 0);
+
+  borders.clear();
+  ASSERT_EQ(alice.forward_datagrams(kInside, {remote_packet}).size(), 1);
+  run_borders(100ms);
+  EXPECT_GT(alice.counters.failover_count.get_value(), 0);
+}
+
+// Only a further acknowledgement applies `retention_time`, and a peer need not send one.
+TEST(NeighborTableTest, LimitsTheRetentionTimeThatAPeerCanRequest) {
+  const auto count_rewound_datagrams = [](Duration age, bool releases_idle_resources) {
+    const TestRouter router(kAlice);
+    const BootTime start_time = router.now.boot;
+    NeighborTable table({}, 0);
+    table.update_table(*router.snapshot.table, start_time);
+    Neighbor& peer = *table.get_neighbors().front();
+    table.set_worker_count(peer, 1);
+    OutgoingStream& stream = table.get_channel(peer, 0).outgoing;
+    stream.reserve_datagrams();
+    stream.add_datagram(start_time, 104, 0).packet_data =
+        table.get_retention_pool().allocate_bytes(64).data;
+    const Bytes blocks(8, 0xff);
+    AcknowledgementHeader header{.block_count = 1, .retention_time = UINT8_MAX};
+    header.stream_id = stream.get_stream_number();
+    EXPECT_TRUE(
+        stream.apply_acknowledgement({header, blocks}, start_time, table.get_retention_pool()));
+    if (releases_idle_resources) table.release_idle_resources(start_time + age);
+    table.rewind_neighbor(peer, releases_idle_resources ? start_time : start_time + age);
+    std::size_t count = 0;
+    table.take_lost_packets([&](const LostPackets&) { ++count; });
+    return count;
+  };
+  for (const bool releases_idle_resources : {false, true}) {
+    EXPECT_EQ(count_rewound_datagrams(2590ms, releases_idle_resources), 1);
+    EXPECT_EQ(count_rewound_datagrams(2610ms, releases_idle_resources), 0);
+  }
+}
+
 struct DelayedClassTest : DatagramLimitsTest,
                           testing::WithParamInterface<std::tuple<std::pair<int, int>, bool>> {};
 
@@ -138,7 +220,8 @@ TEST_P(DelayedClassTest, LosesNoPacketThatIsDelayedByMoreThanAReplayWindow) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Classes, DelayedClassTest,
-                         testing::Combine(testing::Values(std::pair(8, 0), std::pair(0, 46)),
+                         testing::Combine(testing::Values(std::pair(8, 0), std::pair(0, 46),
+                                                          std::pair(14, 10)),
                                           testing::Bool()));
 
 /// Adds one of the two fragments of a packet. Returns whether that completes it.

@@ -32,9 +32,6 @@ std::size_t count_kept_datagrams(std::uint8_t retention_time) {
 TEST(OutgoingStreamTest, KeepsAcknowledgedPacketsForThePeersRetentionTime) {
   EXPECT_EQ(count_kept_datagrams(0), 0);
   EXPECT_EQ(count_kept_datagrams(10), 40);
-}
-
-TEST(OutgoingStreamTest, LimitsTheRetentionTimeThatAPeerCanRequest) {
   EXPECT_EQ(count_kept_datagrams(UINT8_MAX), 1020);
 }
 
