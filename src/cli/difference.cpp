@@ -33,6 +33,9 @@ std::string find_wait_reason(const Ledger& ledger, Revision revision, RangeSet& 
   if (ledger.confirmed_revision < revision) {
     return fmt::format("waiting for the witnesses to confirm revision {}", revision);
   }
+  // The state does not tell which revision has added a prefix inside the alliance's own block.
+  if (ledger.settled_revision < revision)
+    return fmt::format("waiting until every router with a lease has revision {}", revision);
   const AllianceState& state = ledger.state;
   unsettled = unsettled & (collect_unsettled_ranges(state) |
                            merge_field(state.unfinished_requests, &UnfinishedRequest::unprotected));

@@ -166,7 +166,7 @@ void apply_members(const RegistrySession& session, const ApplyArguments& argumen
   const std::string alliance = parse_alliance_path(
       arguments.alliance.empty() ? session.get_descriptor().name : arguments.alliance);
   const auto members = read_alliance_members(arguments.members_file, alliance);
-  const Ledger ledger = session.read_ledger().ledger;
+  const Ledger ledger = session.read_ledger_for_update(arguments.is_dry_run);
   const Difference difference = compare_members(ledger.state, members);
   report_takeovers(ledger.state, difference);
   if (arguments.allows_withdrawals && !arguments.is_forced)

@@ -51,7 +51,7 @@ void check_withdrawal_count(const ImportArguments& arguments, const Participant&
 void import_prefixes(const RegistrySession& session, const ImportArguments& arguments) {
   PrefixFile file = read_prefix_file(arguments.file);
   ImportOptions options = complete_options(arguments, file.format);
-  const Ledger ledger = session.read_ledger().ledger;
+  const Ledger ledger = session.read_ledger_for_update(arguments.is_dry_run);
   const Participant& participant = get_participant(ledger.state, arguments.name);
   options.shared_ranges = merge_field(ledger.state.participants, &Participant::sendable);
   ImportPlan plan;

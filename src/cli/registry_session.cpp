@@ -29,6 +29,13 @@ std::string_view get_outcome_name(ChangeOutcome outcome) {
   return kNames.at(static_cast<std::size_t>(outcome));
 }
 
+bool may_revoke_own_key(const Change& change) {
+  const auto* removal = std::get_if<RemoveParticipant>(&change);
+  return std::holds_alternative<RevokeAdministrator>(change) ||
+         std::holds_alternative<StartDeparture>(change) ||
+         (removal != nullptr && removal->has_left);
+}
+
 void require_completion(const ChangeResult& result, std::string_view idempotency_key) {
   if (result.outcome == ChangeOutcome::kComplete) return;
   if (result.outcome == ChangeOutcome::kRefused) throw InputError("{}", describe_result(result));
@@ -66,7 +73,8 @@ RegistrySession::RegistrySession(const RegistryOptions& options)
       signing_key_(read_signing_key(
           require_path(options.identity_directory, "--identity", "ZANMERE_IDENTITY"))),
       client_(descriptor_, signing_key_),
-      deadline_(read_clocks().boot + options.get_timeout()) {
+      deadline_(read_clocks().boot + options.get_timeout()),
+      may_be_repetition_(!options.idempotency_key.empty()) {
   if (options_.idempotency_key.empty()) options_.idempotency_key = generate_idempotency_key();
 }
 
@@ -76,6 +84,13 @@ Duration RegistrySession::get_remaining_time() const {
 
 LedgerReply RegistrySession::read_ledger(const LedgerRequest& request) const {
   return client_.read_ledger(request, get_remaining_time());
+}
+
+Ledger RegistrySession::read_ledger_for_update(bool is_dry_run) const try {
+  return read_ledger().ledger;
+} catch (const RegistryUnavailableError& error) {
+  if (!is_dry_run) report_result({}, {.detail = error.what()});
+  throw;
 }
 
 std::vector<std::optional<Message>> RegistrySession::query_replicas(
@@ -95,13 +110,20 @@ AuditReader RegistrySession::open_audit_chain(const AuditHead& head,
 
 ChangeResult RegistrySession::submit_request(const ChangeRequest& request) const {
   BootTime next_report_time = BootTime::min();
-  return client_.submit_change(request, get_remaining_time(), [&](const ChangeResult& progress) {
-    if (const BootTime now = read_clocks().boot; now >= next_report_time) {
-      report_progress(describe_result(progress));
-      next_report_time = now + kMinReportInterval;
-    }
-    return true;
-  });
+  ChangeResult result =
+      client_.submit_change(request, get_remaining_time(), [&](const ChangeResult& progress) {
+        if (const BootTime now = read_clocks().boot; now >= next_report_time) {
+          report_progress(describe_result(progress));
+          next_report_time = now + kMinReportInterval;
+        }
+        return true;
+      });
+  if (result.is_denied && may_be_repetition_ &&
+      std::ranges::any_of(request.changes, may_revoke_own_key)) {
+    return {.detail = result.detail +
+                      "; an earlier run may have revoked it, so ask another administrator"};
+  }
+  return result;
 }
 
 void RegistrySession::submit_changes(std::vector<Change> changes) const {

@@ -47,6 +47,9 @@ class RegistrySession {
   [[nodiscard]] Duration get_remaining_time() const;
 
   [[nodiscard]] LedgerReply read_ledger(const LedgerRequest& request = {}) const;
+  /// Reads the ledger from which a command derives its changes. Without a leader, the outcome is
+  /// unknown, because an earlier run may have saved them.
+  [[nodiscard]] Ledger read_ledger_for_update(bool is_dry_run) const;
   [[nodiscard]] AllianceDescriptor read_descriptor() const {
     return client_.read_descriptor(get_remaining_time());
   }
@@ -81,6 +84,8 @@ class RegistrySession {
   SigningKey signing_key_;
   RegistryClient client_;
   BootTime deadline_;
+  /// Whether the user has given the idempotency key.
+  bool may_be_repetition_;
 };
 
 }  // namespace zanmere

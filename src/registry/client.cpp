@@ -235,7 +235,7 @@ ChangeResult RegistryClient::submit_change(const ChangeRequest& request, Duratio
   if (outcome == CallOutcome::kAnswered || result.outcome != ChangeOutcome::kUnknown) return result;
   if (outcome == CallOutcome::kTimedOut) return {.detail = call.describe_timeout()};
   return {call.get_copy_count() == 0 ? ChangeOutcome::kRefused : ChangeOutcome::kUnknown, 0,
-          describe_denial(alliance_, key_)};
+          describe_denial(alliance_, key_), /*is_denied=*/true};
 }
 
 LedgerReply RegistryClient::read_ledger(const LedgerRequest& request, Duration timeout) const {

@@ -21,6 +21,8 @@ struct ChangeResult {
   Revision revision = 0;
   /// The cause of a refusal, what completion waits for, or what each replica last answered.
   std::string detail;
+  /// Whether the leader does not know the client's key.
+  bool is_denied = false;
 };
 
 /// No leader answered a read in time. The message has what each replica last answered.
