@@ -7,8 +7,14 @@ but exited 3, and the removed member's traffic still passed after 33 s.
 
 **Cause.** After a replacement, no state is certified until both remaining replicas have signed.
 
-**Fix.** The leader refuses a new key for a slot unless each other replica is connected and has sent a signature within
-4 s. It waits up to 3 s for that. A replica that fails within those seconds still delays the changes until it returns,
-or until the slot gets its old key back.
+**Fix.** The leader refuses a replacement unless, within 3 s, each other replica stores a log entry from after the request's
+arrival and has signed the current state. A replica that fails in the round trip after that check still delays the changes until
+it returns, like any second failure.
 
-**Tests.** `test_running_replica_is_not_replaced_while_another_is_down` in `tests/failures/test_registry_procedures.py`.
+The first fix accepted any signature of the last 4 s, and examined only new keys. An independent tester (a model) of the
+registry showed that a full disk, a recent hang and a change of only the endpoint passed it.
+
+**Cost.** A replacement takes one more log entry.
+
+**Tests.** `test_running_replica_is_not_replaced_while_another_is_down`, and
+`test_replacement_is_refused_beside_a_faulty_replica` in `tests/failures/test_replacement_guard.py`.

@@ -373,6 +373,7 @@ void Replica::apply_command(ByteView command, Archive& archive) try {
 void Replica::apply_proposal(const Proposal& proposal, Archive& archive) {
   const AuditLookup find_record = std::bind_front(&Archive::find_record, &archive);
   if (const auto outcome = zanmere::apply_proposal(context_.ledger, proposal, find_record)) {
+    requests_.record_outcome(*outcome);
     for (auto& [connection, client] : clients_)
       RequestService::handle_outcome(client.request, *outcome);
   }

@@ -52,6 +52,7 @@ bool ReplicaMesh::handle_accept(ConnectionId connection, const PublicKey& key) {
   close_connection(peer.incoming);
   peer.incoming = connection;
   peer.incarnation = 0;
+  peer.endorsed_version = {};
   // The peer may have restarted: connect to it, or probe the old connection, at once.
   peer.next_hello_time = BootTime::min();
   context_.transport.admit(connection, {.max_connection_count = 1});
@@ -67,7 +68,7 @@ bool ReplicaMesh::handle_message(ConnectionId connection, ByteView bytes, BootTi
       handle_hello(*peer, connection, *hello, now);
     } else if (const auto* endorsement = std::get_if<Endorsement>(&message)) {
       certifier_.handle_endorsement(peer - peers_.data(), endorsement->certificate);
-      peer->endorsement_time = now;
+      peer->endorsed_version = endorsement->certificate.version;
     } else if (!std::holds_alternative<ConsensusMessage>(message)) {
       handle_close(connection, now);
     } else if (peer->incarnation == descriptor_.version.incarnation &&
@@ -115,21 +116,6 @@ void ReplicaMesh::send_to_replica(std::size_t slot, Bytes payload) {
 bool ReplicaMesh::is_sending_to_replica(std::size_t slot) const {
   const auto& connection = peers_[slot].outgoing;
   return connection && context_.transport.get_pending_output_size(*connection) > kLargeMessageSize;
-}
-
-std::optional<std::size_t> ReplicaMesh::find_missing_signer(const std::vector<Change>& changes,
-                                                            BootTime now) const {
-  for (const Change& change : changes) {
-    const auto* replacement = std::get_if<ReplaceReplica>(&change);
-    if (replacement == nullptr || find_replica_slot(descriptor_.replicas, replacement->address.key))
-      continue;
-    for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
-      const bool is_signing =
-          peers_[slot].incoming && peers_[slot].endorsement_time > now - 2 * kHelloInterval;
-      if (slot != own_slot_ && slot != replacement->slot && !is_signing) return slot;
-    }
-  }
-  return std::nullopt;
 }
 
 BootTime ReplicaMesh::poll(Instant now) {

@@ -29,10 +29,10 @@ class ReplicaMesh {
   void send_to_replica(std::size_t slot, Bytes payload);
   /// Returns whether a large message to `slot` is still in transit.
   [[nodiscard]] bool is_sending_to_replica(std::size_t slot) const;
-  /// No state is certified after a replacement until both remaining replicas sign. Returns the slot
-  /// of one that a replacement among `changes` needs, and that has sent no signature recently.
-  [[nodiscard]] std::optional<std::size_t> find_missing_signer(const std::vector<Change>& changes,
-                                                               BootTime now) const;
+  /// Returns the last version that the running process of the peer in `slot` has signed.
+  [[nodiscard]] Version get_endorsed_version(std::size_t slot) const {
+    return peers_[slot].incoming ? peers_[slot].endorsed_version : Version{};
+  }
   BootTime poll(Instant now);
   void close_connections();
 
@@ -48,7 +48,7 @@ class ReplicaMesh {
     /// When to connect or, if connected, to send the next hello.
     BootTime next_hello_time = BootTime::min();
     BootTime last_reply_time;
-    BootTime endorsement_time = BootTime::min();
+    Version endorsed_version;
     /// The bytes of an incomplete message on `incoming`, as of the last poll.
     std::size_t pending_input_size = 0;
   };

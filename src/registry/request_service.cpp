@@ -184,9 +184,10 @@ void RequestService::examine_request(const PublicKey& client_key, RequestSession
     return;
   }
   auto question = find_question(context_.ledger.state, verified.request);
+  const auto barrier = replacements_.propose_barrier(verified.request.changes);
+  if (barrier) verified.barrier = *barrier;
   // After an election, running routers need a moment to find the leader.
-  if (!question && (!list_offline_routers(verified.request, now.boot).empty() ||
-                    mesh_.find_missing_signer(verified.request.changes, now.boot)))
+  if (!question && (!list_offline_routers(verified.request, now.boot).empty() || barrier))
     question = RequestSession::Question::kPresence;
   const RangeSet losses = find_guarded_losses(context_.ledger, verified.request.changes);
   const bool probes_witnesses =
@@ -194,7 +195,7 @@ void RequestService::examine_request(const PublicKey& client_key, RequestSession
   if (probes_witnesses) context_.witness_probe.start_probe(context_.ledger, now.boot);
   if (!question && losses.empty() && !probes_witnesses)
     return conclude_request(client_key, session, std::move(verified),
-                            {mesh_.get_clocks().get_corrected_time(now)}, now.boot);
+                            {mesh_.get_clocks().get_corrected_time(now)});
   RequestSession::Asking asking{std::move(verified), now.boot, question};
   if (!losses.empty()) asking.usage_query = usage_.start_query(losses, now.boot);
   if (question == RequestSession::Question::kReachability) {
@@ -209,9 +210,10 @@ bool RequestService::collect_answers(const RequestSession::Asking& asking,
                                      ChangeContext& change_context, BootTime now) const {
   change_context.absent_witnesses = list_offline_routers(asking.request.request, now);
   if (!asking.question) return true;
+  if (replacements_.find_error(asking.request.request.changes, asking.request.barrier))
+    return false;
   if (asking.question == RequestSession::Question::kPresence)
-    return change_context.absent_witnesses.empty() &&
-           !mesh_.find_missing_signer(asking.request.request.changes, now);
+    return change_context.absent_witnesses.empty();
   if (asking.question == RequestSession::Question::kSupport)
     return find_activation_error(context_.ledger, context_.versions, list_watchers_(),
                                  asking.request.request.changes)
@@ -245,7 +247,7 @@ std::vector<RouterId> RequestService::list_offline_routers(const ChangeRequest& 
 
 void RequestService::conclude_request(const PublicKey& client_key, RequestSession& session,
                                       VerifiedRequest verified, ChangeContext change_context,
-                                      BootTime now, const AddressUsage& usage) {
+                                      const AddressUsage& usage) {
   const ChangeRequest& request = verified.request;
   change_context.entropy = entropy_ = compute_digest(entropy_);
   change_context.checks_name_case = true;
@@ -255,9 +257,8 @@ void RequestService::conclude_request(const PublicKey& client_key, RequestSessio
     const std::string cause =
         find_activation_error(context_.ledger, context_.versions, watchers, request.changes);
     if (!cause.empty()) throw InputError("{}", cause);
-    if (const auto slot = mesh_.find_missing_signer(request.changes, now))
-      throw InputError(
-          "a replacement needs both other replicas, but the one in slot {} does not sign", *slot);
+    if (const auto error = replacements_.find_error(request.changes, verified.barrier))
+      throw InputError("{}", *error);
     parent_.validate_replacements(request.changes);
     validate_removal_backlog(context_.ledger, request.changes);
     refuse_foreign_endpoints(context_.ledger.state, client_key, request.changes);
@@ -284,6 +285,7 @@ void RequestService::conclude_request(const PublicKey& client_key, RequestSessio
     return context_.propose_command(
         RecordRefusal{{digest, *refusal}, client_key, request.idempotency_key});
   }
+  replacements_.record_proposal(request.changes, digest);
   context_.propose_command(
       RequestProposal{std::move(*verified.signed_request), std::move(change_context)});
 }
@@ -334,7 +336,7 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
                 usage->unanswered_children.empty() && !awaits_witnesses) ||
                now.boot >= asking->arrival_time + kQuestionTimeout) {
       conclude_request(client_key, session, std::move(asking->request), std::move(change_context),
-                       now.boot, *usage);
+                       *usage);
     }
   } else if (auto* applied = std::get_if<RequestSession::Applied>(&session.phase)) {
     // Routers get a change only with a second replica's signature.

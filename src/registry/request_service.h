@@ -4,7 +4,7 @@
 #include <variant>
 
 #include "registry/parent_link.h"
-#include "registry/replica_mesh.h"
+#include "registry/replacement_guard.h"
 
 namespace zanmere {
 
@@ -13,6 +13,7 @@ struct VerifiedRequest {
   ChangeRequest request;
   /// Absent for a preview, which is examined like a change but never proposed.
   std::optional<SignedRequest> signed_request;
+  ReplacementGuard::Barrier barrier;
 };
 
 struct RequestSession {
@@ -70,6 +71,7 @@ class RequestService {
         probe_(probe),
         usage_(usage),
         mesh_(mesh),
+        replacements_(context, mesh),
         list_watchers_(std::move(list_watchers)),
         entropy_(random_seed) {}
 
@@ -78,6 +80,10 @@ class RequestService {
                       Message& message, Instant now);
   /// Passes the result of a committed request to the session, if the session waits for it.
   static void handle_outcome(RequestSession& session, const RequestOutcome& outcome);
+  /// Must follow each committed request, whose client may have left.
+  void record_outcome(const RequestOutcome& outcome) {
+    replacements_.record_outcome(outcome.request_digest);
+  }
   void handle_leadership_loss(ConnectionId connection, RequestSession& session);
   /// Sends what is due, and returns whether a request is still in progress.
   bool serve_session(ConnectionId connection, const PublicKey& client_key, RequestSession& session,
@@ -94,7 +100,7 @@ class RequestService {
   /// Proposes the request or its refusal. For a preview, it starts the read that reports the
   /// result.
   void conclude_request(const PublicKey& client_key, RequestSession& session,
-                        VerifiedRequest verified, ChangeContext change_context, BootTime now,
+                        VerifiedRequest verified, ChangeContext change_context,
                         const AddressUsage& usage = {});
   /// Writes the answers so far to `change_context`, and returns whether they are complete.
   bool collect_answers(const RequestSession::Asking& asking, ChangeContext& change_context,
@@ -113,6 +119,7 @@ class RequestService {
   ReachabilityProbe& probe_;
   UsageProbe& usage_;
   const ReplicaMesh& mesh_;
+  ReplacementGuard replacements_;
   WatcherLister list_watchers_;
   /// A hash chain. Salts must be unique, but are public.
   Secret entropy_;

@@ -96,6 +96,10 @@ class Consensus::Implementation {
 
   [[nodiscard]] const Archive& get_archive() { return log_.get_archive(); }
 
+  [[nodiscard]] std::uint64_t get_match_index(std::size_t slot) const {
+    return is_ready_leader() ? engine_->get_match_index(slot) : 0;
+  }
+
   [[nodiscard]] ConsensusStatus get_status() const {
     return {.is_leader = is_ready_leader(),
             .is_gated = !engine_,
@@ -386,6 +390,10 @@ std::uint64_t Consensus::request_read() { return implementation_->request_read()
 void Consensus::request_snapshot() { implementation_->request_snapshot(); }
 
 BootTime Consensus::poll(BootTime now) { return implementation_->poll(now); }
+
+std::uint64_t Consensus::get_match_index(std::size_t slot) const {
+  return implementation_->get_match_index(slot);
+}
 
 ConsensusStatus Consensus::get_status() const { return implementation_->get_status(); }
 

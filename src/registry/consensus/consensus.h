@@ -99,6 +99,8 @@ class Consensus {
   BootTime poll(BootTime now);
 
   [[nodiscard]] ConsensusStatus get_status() const;
+  /// Returns the index up to which the follower in `slot` has stored this leader's log.
+  [[nodiscard]] std::uint64_t get_match_index(std::size_t slot) const;
   [[nodiscard]] const Archive& get_archive() const;
 
  private:
