@@ -39,8 +39,8 @@ time with each lease request, and the leader takes the median.
 - **A late state.** In 1 of 30 simulated schedules, repeated cuts kept the switch time from a member's router for 5.5 s.
   Its originals had gone to the old owner, and their stamps selected the new one. A resend therefore keeps its original's party.
 - **A source that is valid on both sides of a border**, because it is shared. A sibling that relays such a packet cannot
-  tell its direction, and assumes that of the current owner. The switch times of two alliances differ slightly, so that can
-  be wrong. The border then relays only a first transmission, for which either owner is right, and holds a resent copy.
+  tell its direction, and assumes that of the previous owner until both of its alliances have switched. The switch times differ
+  slightly, so some packets travel the other way. The border returns those to the previous hop.
 - **A parent at version 2** ends the transfer 1.5 s after its children's reports. A child at version 3 then reports only
   after its own grace period.
 

@@ -66,8 +66,11 @@ bool needs_sibling_decision(const BatchContext& context, std::span<Neighbor* con
          std::ranges::any_of(siblings, may_decide);
 }
 
-Side get_previous_side(Side next_side) {
-  return next_side == Side::kUpper ? Side::kLower : Side::kUpper;
+/// The next hop must not take a packet that has completed the ring for a return.
+StampedPacket make_onward_packet(const Neighbor& router, StampedPacket packet) {
+  if (packet.stamp.is_returning() && !router.get_route().is_sibling())
+    packet.stamp.set_relay_count(Stamp::kMaxRelayCount - 1);
+  return packet;
 }
 
 /// Returns the participant from which a border gets a packet that leaves on `next_side`, or
@@ -75,7 +78,7 @@ Side get_previous_side(Side next_side) {
 OwnerIndex find_previous_owner(const BatchContext& context, Side next_side, ByteView packet) {
   const AddressClass& source =
       context.rules.resolve_source(packet, context.table.get_addresses().find_labels(packet));
-  return source.get_users(get_previous_side(next_side)).sender;
+  return source.get_users(get_other_side(next_side)).sender;
 }
 
 }  // namespace
@@ -159,7 +162,9 @@ bool Dispatcher::try_detour_packet(const BatchContext& context, const Route& rou
   if (sibling == nullptr || !sibling->is_ready() ||
       packet.stamp.has_flag(Stamp::kResent | Stamp::kReturned) ||
       sibling->find_usable_channel(packet.stamp.get_lane()) == nullptr ||
-      (packet.flow_hash >> 16) % kFullWeight >= sibling->quality.get_weight(context.now.boot)) {
+      (packet.flow_hash >> 16) % kFullWeight >= sibling->quality.get_weight(context.now.boot) ||
+      !context.rules.may_relay_packet(route.get_routers()[0]->get_peer().side, packet.bytes,
+                                      packet.stamp)) {
     return false;
   }
   return try_redirect_packet(context, *sibling, packet);
@@ -169,11 +174,7 @@ bool Dispatcher::try_send_packet(const BatchContext& context, const Neighbor& ro
                                  const StampedPacket& packet, unsigned path_offset) {
   if (needs_sibling_decision(context, neighbors_.get_siblings(), packet))
     return try_relay_packet(context, router, packet, path_offset);
-  // The next hop must not take a packet that has completed the ring for a return.
-  StampedPacket onward_packet = packet;
-  if (packet.stamp.is_returning() && !router.get_route().is_sibling())
-    onward_packet.stamp.set_relay_count(Stamp::kMaxRelayCount - 1);
-  return try_transmit_packet(context, router, onward_packet, path_offset) ||
+  return try_transmit_packet(context, router, make_onward_packet(router, packet), path_offset) ||
          try_relay_packet(context, router, packet, path_offset);
 }
 
@@ -218,7 +219,8 @@ bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& r
     return false;
   }
   const Side next_side = router.get_peer().side;
-  if (!context.rules.may_relay_packet(next_side, packet.bytes, packet.stamp)) return false;
+  if (!context.rules.may_relay_packet(next_side, packet.bytes, packet.stamp))
+    return try_return_packet(context, next_side, packet);
   const auto hop = select_relay_hop(neighbors_, router.get_route(), packet.stamp, context.now);
   const auto has_failed = [](const Neighbor* sibling) {
     return sibling->get_health() == Health::kDown && !sibling->is_unprobed();
@@ -240,7 +242,7 @@ bool Dispatcher::try_return_packet(const BatchContext& context, Side next_side,
                                    StampedPacket packet) {
   if (packet.stamp.has_flag(Stamp::kReturned)) return false;
   // Before activation, the previous hop may not know `Stamp::is_returning`.
-  const AllianceState& state = context.table.get_states().at(get_previous_side(next_side))->state;
+  const AllianceState& state = context.table.get_states().at(get_other_side(next_side))->state;
   if (state.active_version < kCorrectedRulesVersion &&
       !context.rules.may_return_packet(packet.bytes, packet.stamp)) {
     return false;
@@ -308,7 +310,8 @@ void Dispatcher::handle_missing_path(const BatchContext& context, const Neighbor
   }
   router.get_route().budget.grant_resend();
   Channel& channel = *router.get_channels()[packet.stamp.get_lane() % router.get_worker_count()];
-  encoder_.add_packet(context, channel, packet.get_path_slot() % router.get_path_count(), packet);
+  encoder_.add_packet(context, channel, packet.get_path_slot() % router.get_path_count(),
+                      make_onward_packet(router, packet));
 }
 
 void Dispatcher::hold_packet(const BatchContext& context, Route& route,
@@ -439,13 +442,21 @@ bool Dispatcher::try_release_packet(const BatchContext& context, Route& route,
 }
 
 Route* Dispatcher::reroute_packet(const BatchContext& context, Route* previous,
-                                  bool was_for_sibling, const StampedPacket& packet) {
+                                  bool was_for_sibling, const StampedPacket& packet,
+                                  bool was_returning) {
   const bool is_border = context.table.is_border();
   const Neighbor* previous_router =
       previous != nullptr && previous->has_routers() ? previous->get_routers()[0] : nullptr;
-  const Verdict verdict = context.rules.classify_retained_packet(
-      previous_router != nullptr ? previous_router->get_peer().owner : kNoOwner,
-      is_border || was_for_sibling, packet.bytes, packet.stamp);
+  const OwnerIndex previous_owner =
+      previous_router != nullptr ? previous_router->get_peer().owner : kNoOwner;
+  // The route of a return leads to the side from which the packet has come.
+  const Verdict verdict =
+      was_returning && previous_owner < kNoOwner
+          ? context.rules.classify_tagged_packet(
+                previous_owner, packet.bytes,
+                context.table.get_addresses().find_labels(packet.bytes), packet.stamp)
+          : context.rules.classify_retained_packet(previous_owner, is_border || was_for_sibling,
+                                                   packet.bytes, packet.stamp);
   const std::optional<DropReason> tag_drop_reason = context.header_checker.get_tag_drop_reason();
   if (tag_drop_reason || verdict.action == Action::kDrop) {
     drop_packet(context, tag_drop_reason.value_or(verdict.drop_reason), packet);

@@ -68,9 +68,11 @@ class Dispatcher {
                               StampedPacket packet);
 
   /// Applies the current rules to a retained packet that was on its way along `previous`, which may
-  /// be null. Returns its checked route, or null after dropping or skipping it.
+  /// be null. Returns its checked route, or null after dropping or skipping it. With
+  /// `was_returning`, `previous` leads to the previous hop.
   [[nodiscard]] Route* reroute_packet(const BatchContext& context, Route* previous,
-                                      bool was_for_sibling, const StampedPacket& packet);
+                                      bool was_for_sibling, const StampedPacket& packet,
+                                      bool was_returning = false);
   /// Queues a lost packet until the budget of `route` covers it, or the loss has ended.
   void defer_resend(const BatchContext& context, Route& route, StampedPacket packet,
                     ResendPriority priority);

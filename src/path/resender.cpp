@@ -123,10 +123,9 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
     receiver->limiter.record_class_loss(get_traffic_class(packet.bytes), context.now.boot);
   }
   Route* previous_route = receiver != nullptr ? &receiver->get_route() : nullptr;
-  // The route of a return leads away from the destination.
   const bool was_returning = !lost.was_for_sibling && stamp.is_returning();
-  Route* route = dispatcher_.reroute_packet(context, was_returning ? nullptr : previous_route,
-                                            lost.was_for_sibling, packet);
+  Route* route = dispatcher_.reroute_packet(context, previous_route, lost.was_for_sibling, packet,
+                                            was_returning);
   if (route == nullptr) return;
 
   // A rewind is paced instead of charged, so it displaces no packet that is known to be lost.

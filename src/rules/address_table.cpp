@@ -102,10 +102,24 @@ AddressTable::SetMeanings AddressTable::collect_sets(const PublicKey& signing_ke
   // `participant_key` stays the same across revisions, unlike the index `participant`.
   const auto add_set = [&](SetRole role, const RangeSet& addresses,
                            OwnerIndex participant = kNoOwner, SetKey participant_key = 0,
-                           TimeSlot switch_slot = 0) {
+                           AddressClass::OwnerSwitch owner_switch = {}) {
     if (addresses.empty()) return;
     sets_.push_back({participant_key << 8 | static_cast<SetKey>(role), &addresses});
-    meanings[sets_.back().key] = {role, participant, switch_slot};
+    meanings[sets_.back().key] = {role, participant, owner_switch};
+  };
+  // `index` is `kNoOwner` for a border's own participant, which stands for its other side.
+  const auto add_owner_switches = [&](Side side, const Participant& participant, OwnerIndex index) {
+    if (participant.receivable.empty()) return;
+    has_transfers_ = true;
+    SetKey transition_index = 0;
+    for (const Transition& transition : states_.at(side)->state.transitions) {
+      if (!transition.is_owner_switch()) continue;
+      const SetKey key = transition_index++ << 1 | static_cast<SetKey>(side);
+      if (transition.participant != participant.id) continue;
+      add_set(kPreviouslyOwned, transition.ranges, index, key,
+              {compute_time_slot(transition.switch_time.value_or(WallTime::max())),
+               index == kNoOwner ? get_other_side(side) : side});
+    }
   };
   add_set(kNode, node_filter_.get_inner_addresses());
   if (!has_states()) return meanings;
@@ -117,9 +131,15 @@ AddressTable::SetMeanings AddressTable::collect_sets(const PublicKey& signing_ke
     const Participant* own = find_own_participant(state, signing_key);
     if (own == nullptr) continue;
     for (const Participant& participant : state.participants) {
-      if (&participant == own && is_border_) continue;
+      if (&participant == own && is_border_) {
+        add_owner_switches(side, participant, kNoOwner);
+        continue;
+      }
       const OwnerIndex index = &participant == own ? kOwnParticipant : owners_.size();
-      if (&participant != own) owners_.push_back({side, &participant});
+      if (&participant != own) {
+        owners_.push_back({side, &participant});
+        add_owner_switches(side, participant, index);
+      }
       if (side == Side::kUpper && state.delegation && participant.kind == ParticipantKind::kEdge)
         edge = index;
       if (participant.admission_revision != 0) continue;
@@ -128,18 +148,6 @@ AddressTable::SetMeanings AddressTable::collect_sets(const PublicKey& signing_ke
       add_set(kSendable, participant.sendable, index, key);
       add_set(kReceivable, participant.receivable, index, key);
       if (&participant == own) add_set(kPending, participant.pending, index, key);
-    }
-  }
-  for (std::size_t index = 0; index < owners_.size(); ++index) {
-    const auto& [side, owner] = owners_[index];
-    if (owner->receivable.empty()) continue;
-    SetKey transition_index = 0;
-    for (const Transition& transition : states_.at(side)->state.transitions) {
-      if (!transition.is_owner_switch()) continue;
-      const SetKey key = transition_index++ << 1 | static_cast<SetKey>(side);
-      if (transition.participant != owner->id) continue;
-      add_set(kPreviouslyOwned, transition.ranges, index, key,
-              compute_time_slot(transition.switch_time.value_or(WallTime::max())));
     }
   }
   const AllianceState& upper = states_.at(Side::kUpper)->state;
@@ -177,9 +185,13 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
                    .is_node = has_role(kNode),
                    .embeds_ipv4 = has_role(kEmbedding),
                    .is_in_transfer = has_role(kReceivable)});
-  for (const auto& [role, participant, switch_slot] : sets) {
+  bool has_lower_owner = false;
+  bool has_upper_owner = false;
+  for (const auto& [role, participant, owner_switch] : sets) {
     if (role == kPreviouslyOwned) {
-      result.previous_owners.push_back({switch_slot, participant});
+      result.owner_switches.push_back(owner_switch);
+      if (participant != kNoOwner)
+        result.previous_owners.push_back({owner_switch.switch_slot, participant});
       continue;
     }
     if (participant == kNoOwner || (role == kProtected && has_role(kDelegated))) continue;
@@ -190,12 +202,16 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
     }
     auto& users = result.users_by_side[static_cast<std::size_t>(owners_[participant].side)];
     const bool is_owner = role == kOwned || role == kProtected;
-    result.has_upper_owner |= is_owner && owners_[participant].side == Side::kUpper;
+    (owners_[participant].side == Side::kUpper ? has_upper_owner : has_lower_owner) |= is_owner;
     if (is_owner || (role == kReceivable && users.receiver == kNoOwner))
       users.receiver = participant;
     if (users.sender == kNoOwner) users.sender = participant;
     if (users.sender != participant) result.further_senders.push_back(participant);
   }
+  std::ranges::sort(result.owner_switches);
+  result.owner_side = has_upper_owner ? Side::kUpper : Side::kLower;
+  if (has_upper_owner == has_lower_owner && !result.owner_switches.empty())
+    result.owner_side = result.owner_switches.back().previous_side;
   const OwnerIndex receiver = result.get_users(Side::kUpper).receiver;
   result.is_member_customer = result.is_customer && !result.is_own_destination &&
                               receiver != kNoOwner &&

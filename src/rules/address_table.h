@@ -16,6 +16,10 @@ using OwnerIndex = std::uint16_t;
 constexpr OwnerIndex kOwnParticipant = UINT16_MAX;
 constexpr OwnerIndex kNoOwner = UINT16_MAX - 1;
 
+[[nodiscard]] constexpr Side get_other_side(Side side) noexcept {
+  return side == Side::kUpper ? Side::kLower : Side::kUpper;
+}
+
 /// Another participant of one of the router's alliances.
 struct Owner {
   Side side = Side::kUpper;
@@ -42,6 +46,15 @@ struct AddressClass {
     OwnerIndex owner = kNoOwner;
   };
 
+  /// One of a border's alliances directs the packets whose stamp is earlier than `switch_slot` to
+  /// an owner on `previous_side` of that border.
+  struct OwnerSwitch {
+    TimeSlot switch_slot = 0;
+    Side previous_side = Side::kUpper;
+
+    auto operator<=>(const OwnerSwitch&) const = default;
+  };
+
   Protection protection = Protection::kNone;
   /// The network of this member router may send from the addresses.
   bool is_own_source = false;
@@ -60,13 +73,16 @@ struct AddressClass {
   /// If set, `Users::receiver` does not apply to every packet, and `Rules` must select the
   /// receiver.
   bool is_in_transfer = false;
-  /// Another participant of the upper alliance owns them.
-  bool has_upper_owner = false;
+  /// Where a border finds their owner after all `owner_switches`. In a transfer, it changes only
+  /// when both of the border's alliances have moved the addresses.
+  Side owner_side = Side::kLower;
   std::array<Users, 2> users_by_side;
   /// The senders after the first of each side.
   std::vector<OwnerIndex> further_senders;
   /// In the order of their transfers. Empty unless `is_in_transfer` is set.
   std::vector<PreviousOwner> previous_owners;
+  /// Sorted. Unlike `previous_owners`, it also covers what a border's own participants have lost.
+  std::vector<OwnerSwitch> owner_switches;
 
   [[nodiscard]] const Users& get_users(Side side) const noexcept {
     return users_by_side[static_cast<std::size_t>(side)];
@@ -96,6 +112,8 @@ class AddressTable {
 
   [[nodiscard]] bool is_border() const noexcept { return is_border_; }
   [[nodiscard]] bool has_states() const noexcept { return states_.size() == (is_border_ ? 2 : 1); }
+  /// Returns whether any address is in a transfer.
+  [[nodiscard]] bool has_transfers() const noexcept { return has_transfers_; }
   [[nodiscard]] const StatesBySide& get_states() const noexcept { return states_; }
   [[nodiscard]] const RuleOptions& get_options() const noexcept { return options_; }
   /// Omits the participants of an alliance in which the router is not registered.
@@ -130,7 +148,7 @@ class AddressTable {
     SetRole role;
     OwnerIndex participant;
     /// For `kPreviouslyOwned`.
-    TimeSlot switch_slot = 0;
+    AddressClass::OwnerSwitch owner_switch;
   };
   using SetMeanings = std::map<SetKey, SetMeaning>;
 
@@ -140,6 +158,7 @@ class AddressTable {
   void add_class(const std::vector<SetKey>& keys, const SetMeanings& meanings);
 
   bool is_border_;
+  bool has_transfers_ = false;
   /// Keeps the targets of `Owner::participant` alive.
   StatesBySide states_;
   RuleOptions options_;

@@ -20,8 +20,6 @@ bool is_inner_source(const AddressClass& source) {
   return source.is_own_source || source.is_own_destination || source.is_customer;
 }
 
-Side get_other_side(Side side) { return side == Side::kUpper ? Side::kLower : Side::kUpper; }
-
 bool has_user_on_both_sides(const AddressClass& addresses, OwnerIndex AddressClass::Users::*role) {
   return addresses.get_users(Side::kLower).*role != kNoOwner &&
          addresses.get_users(Side::kUpper).*role != kNoOwner;
@@ -262,7 +260,7 @@ Verdict Rules::classify_retained_packet(OwnerIndex previous_owner, bool was_tagg
 }
 
 bool Rules::may_relay_packet(Side next_side, ByteView packet, Stamp stamp) const noexcept {
-  if (!stamp.has_flag(Stamp::kResent)) return true;
+  if (!table_.has_transfers()) return true;
   const PacketLabels labels = table_.find_labels(packet);
   const AddressClass& destination = table_.get_class(labels.destination);
   return !has_user_on_both_sides(destination, &AddressClass::Users::receiver) ||
@@ -279,21 +277,18 @@ bool Rules::may_return_packet(ByteView packet, Stamp stamp) const noexcept {
           !has_user_on_both_sides(source, &AddressClass::Users::sender));
 }
 
-OwnerIndex Rules::find_previous_owner(const AddressClass& destination, std::optional<Side> side,
-                                      Stamp stamp) const noexcept {
+TimeSlot Rules::get_stamp_slot(Stamp stamp) const noexcept {
   const TimeSlot current_slot = compute_time_slot(now_);
-  const TimeSlot slot = stamp.bits == 0 ? current_slot : stamp.get_slot(current_slot);
-  for (const auto& [switch_slot, owner] : destination.previous_owners) {
-    if (slot < switch_slot && (!side || table_.get_owners()[owner].side == side)) return owner;
-  }
-  return kNoOwner;
+  return stamp.bits == 0 ? current_slot : stamp.get_slot(current_slot);
 }
 
 OwnerIndex Rules::select_receiver(const AddressClass& destination, Side side,
                                   Stamp stamp) const noexcept {
   if (destination.is_in_transfer) [[unlikely]] {
-    const OwnerIndex owner = find_previous_owner(destination, side, stamp);
-    if (owner != kNoOwner) return owner;
+    for (const auto& [switch_slot, owner] : destination.previous_owners) {
+      if (get_stamp_slot(stamp) < switch_slot && table_.get_owners()[owner].side == side)
+        return owner;
+    }
   }
   return destination.get_users(side).receiver;
 }
@@ -304,10 +299,12 @@ Side Rules::infer_arrival_side(const AddressClass& source, const AddressClass& d
   if (source.get_users(Side::kUpper).sender == kNoOwner ||
       destination.get_users(Side::kLower).receiver == kNoOwner)
     return Side::kLower;
-  // The source is valid on both sides, so the packet is taken to travel towards its owner.
-  const OwnerIndex previous_owner = find_previous_owner(destination, std::nullopt, stamp);
-  if (previous_owner != kNoOwner) return get_other_side(table_.get_owners()[previous_owner].side);
-  return destination.has_upper_owner ? Side::kLower : Side::kUpper;
+  // The source is valid on both sides, so the packet is taken to travel towards its owner. That is
+  // the previous one until both alliances have switched, whichever state a sibling installs first.
+  for (const auto& [switch_slot, previous_side] : destination.owner_switches) {
+    if (get_stamp_slot(stamp) < switch_slot) return get_other_side(previous_side);
+  }
+  return get_other_side(destination.owner_side);
 }
 
 [[gnu::cold]] const AddressClass& Rules::resolve_embedded_source(

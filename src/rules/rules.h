@@ -71,8 +71,8 @@ class Rules {
                                                  ByteView packet, Stamp stamp) const noexcept;
 
   /// Returns whether a border may pass a packet for `next_side` to a sibling. The sibling infers
-  /// the side from the addresses. In a transfer, that can lead a resent packet to the other owner,
-  /// which would deliver a second copy.
+  /// the side from the addresses. In a transfer, that can lead the packet to the other owner
+  /// than an earlier or a later copy.
   [[nodiscard]] bool may_relay_packet(Side next_side, ByteView packet, Stamp stamp) const noexcept;
   /// Returns whether a border may pass a packet back to the previous hop. A router of release
   /// 0.3.0 forwards it to the other owner in a transfer if the source is valid in both directions.
@@ -90,11 +90,7 @@ class Rules {
   [[nodiscard]] bool passes_natively() const noexcept { return passes_natively_; }
 
  private:
-  /// Returns the first previous owner that gets the packets with `stamp`, or `kNoOwner`. It
-  /// considers both sides if `side` is absent.
-  [[nodiscard]] OwnerIndex find_previous_owner(const AddressClass& destination,
-                                               std::optional<Side> side,
-                                               Stamp stamp) const noexcept;
+  [[nodiscard]] TimeSlot get_stamp_slot(Stamp stamp) const noexcept;
   [[nodiscard]] OwnerIndex select_receiver(const AddressClass& destination, Side side,
                                            Stamp stamp) const noexcept;
   /// Returns the side on which this router or a sibling has received a packet.

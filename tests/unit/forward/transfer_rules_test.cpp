@@ -69,5 +69,31 @@ TEST_F(TransferRulesTest, BorderReversesNoCopyWhoseSourceIsValidOnBothSides) {
   }
 }
 
+TEST_F(TransferRulesTest, BorderRelaysNoFirstTransmissionThatItsSiblingWouldReverse) {
+  is_border = true;
+  remote.sendable = remote.sendable | alice.owned;
+  const Stamp stamp{make_stamp(0).bits & ~Stamp::kResent};
+  EXPECT_FALSE(make_rules().may_relay_packet(Side::kLower, packet, stamp));
+  EXPECT_TRUE(make_rules().may_relay_packet(Side::kUpper, packet, stamp));
+}
+
+TEST_F(TransferRulesTest, SiblingKeepsThePreviousDirectionUntilBothAlliancesHaveSwitched) {
+  is_border = true;
+  remote.sendable = remote.sendable | alice.owned;
+  parent.transitions = {{.end = TransitionEnd::kSwitchTime,
+                         .ranges = bob.receivable,
+                         .participant = parent.participants[1].id}};
+  EXPECT_EQ(classify_copy("", make_stamp(0)), "tag bob");
+
+  parent.transitions[0].end = TransitionEnd::kGracePeriod;
+  parent.transitions[0].switch_time = now.wall;
+  EXPECT_EQ(classify_copy("", make_stamp(0)), "tag remote");
+
+  // The region has not learned of the move yet.
+  region.transitions.clear();
+  bob.owned = bob.receivable;
+  EXPECT_EQ(classify_copy("", make_stamp(0)), "tag bob");
+}
+
 }  // namespace
 }  // namespace zanmere
