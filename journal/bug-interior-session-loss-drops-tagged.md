@@ -10,10 +10,7 @@
   only if it has had routes and has lost all. It does not withdraw, because that would block the sessions that end the
   fault.
 - **Cost and limits:** A DPDK router with siblings sends 40 probes per second and family. A member that routes little of
-  its space and has no discard route pays one more hop. The loss of a minority of the routes is not detected, nor is an
-  edge router that discards the packets instead of returning them.
+  its space and has no discard route pays one more hop.
+  [A few lost routes and discard routes](bug-one-lost-route-drops-tagged.md) needed further checks.
 - **Test:** `test_sibling_delivers_while_the_interior_sessions_are_down`,
   `test_sibling_delivers_the_family_whose_interior_session_is_down` in `tests/carrier/test_host_faults.py`.
-- **Still open:** `test_sibling_delivers_the_addresses_of_one_lost_route` and the DPDK case of
-  `test_sibling_delivers_while_a_discard_route_replaces_the_interior_route` show those two limits, and are expected to
-  fail. A TUN gateway could report its exact unrouted ranges. A DPDK router could expect Time Exceeded for its probes.

@@ -43,13 +43,16 @@ struct RouterReport {
   std::set<std::uint16_t> peer_ports;
   /// Addresses that are spread over the member's prefixes.
   std::vector<Address> sample_addresses;
+  /// The destinations of recent tagged packets. They change often, so the watcher does not store
+  /// them.
+  std::vector<Address> destinations;
 
   bool operator==(const RouterReport&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RouterReport, user_id, udp_endpoints,
                                                 unprotected_addresses, interior_prefixes,
                                                 has_siblings, replica_addresses, peer_addresses,
-                                                peer_ports, sample_addresses)
+                                                peer_ports, sample_addresses, destinations)
 
 /// What a router's heartbeat asks of its host. A silent router counts as failed.
 enum class RoutingRequest : std::uint8_t { kAnnounce, kWithdrawPlanned, kWithdrawFailed };
@@ -66,8 +69,10 @@ struct HostStatus {
   bool is_awaiting_sessions = false;
   /// For `RouterReport::sample_addresses`.
   RouteSurvey routes;
+  /// For `RouterReport::destinations`.
+  DestinationRoutes destination_routes;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostStatus, fault, addresses, is_awaiting_sessions,
-                                                routes)
+                                                routes, destination_routes)
 
 }  // namespace zanmere::gateway

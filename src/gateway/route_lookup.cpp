@@ -19,6 +19,15 @@ NetlinkMessage make_route_query(const Address& destination) {
   return query;
 }
 
+/// Throws `std::system_error` if the host drops delivered packets for `destination`.
+NetlinkMessage find_delivery_route(NetlinkSocket& socket, const Links& links,
+                                   const Address& destination) {
+  NetlinkMessage query = make_route_query(destination);
+  query.add_address(RTA_SRC, get_dummy_address(destination.family));
+  query.add_value(RTA_IIF, links.at(kInsideDevice).index);
+  return socket.read_entry(query, "a route");
+}
+
 }  // namespace
 
 bool is_route_copy(const NetlinkMessage& route) {
@@ -55,11 +64,8 @@ RouteSurvey survey_routes(NetlinkSocket& socket, const Settings& settings, const
   for (const Address& address : settings.router.sample_addresses) {
     RouteCounts& counts = survey[static_cast<std::size_t>(address.family)];
     ++counts.sample_count;
-    NetlinkMessage query = make_route_query(address);
-    query.add_address(RTA_SRC, get_dummy_address(address.family));
-    query.add_value(RTA_IIF, links.at(kInsideDevice).index);
     try {
-      const NetlinkMessage route = socket.read_entry(query, "a route");
+      const NetlinkMessage route = find_delivery_route(socket, links, address);
       if (route.parse_payload<rtmsg>().first.rtm_type != RTN_UNICAST) continue;
       const bool is_inside =
           uses_links(route, inside_indices) && !(ignores_copies && is_route_copy(route));
@@ -70,6 +76,25 @@ RouteSurvey survey_routes(NetlinkSocket& socket, const Settings& settings, const
     }
   }
   return survey;
+}
+
+DestinationRoutes survey_destinations(const Settings& settings,
+                                      std::span<const Address> destinations) {
+  NetlinkSocket socket(NETLINK_ROUTE);
+  const Links links = list_links(socket);
+  std::set<int> indices = find_link_indices(links, settings.inside_links);
+  indices.merge(find_link_indices(links, settings.interior_links));
+  DestinationRoutes routes;
+  for (const Address& address : destinations) {
+    try {
+      const NetlinkMessage route = find_delivery_route(socket, links, address);
+      routes.emplace_back(address, route.parse_payload<rtmsg>().first.rtm_type != RTN_UNICAST ||
+                                       uses_links(route, indices));
+    } catch (const std::system_error&) {
+      routes.emplace_back(address, false);
+    }
+  }
+  return routes;
 }
 
 }  // namespace zanmere::gateway

@@ -24,4 +24,8 @@ constexpr std::uint32_t kCopyMetric = 4'290'007'301;
 [[nodiscard]] RouteSurvey survey_routes(NetlinkSocket& socket, const Settings& settings,
                                         const Links& links, bool ignores_copies);
 
+/// Returns whether delivered packets for each of `destinations` stay in the member's network.
+[[nodiscard]] DestinationRoutes survey_destinations(const Settings& settings,
+                                                    std::span<const Address> destinations);
+
 }  // namespace zanmere::gateway

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "gateway/host.h"
+#include "gateway/route_lookup.h"
 #include "gateway/status_server.h"
 #include "gateway/withdrawal.h"
 #include "platform/clock.h"
@@ -61,6 +62,11 @@ class Watcher {
     run_step([&] {
       status_ = host_.apply_settings(withdrawal_.are_sessions_overdue(read_clocks().boot));
     });
+    run_step([&] {
+      if (router.report && !router.report->destinations.empty())
+        status_.destination_routes =
+            survey_destinations(store_.load_settings(), router.report->destinations);
+    });
     if (!first_error.empty()) status_.fault = first_error;
     server_.publish_status(status_, blockable_links_);
     if (const Changes changes = host_.take_changes(); !changes.empty())
@@ -79,7 +85,8 @@ class Watcher {
   }
 
  private:
-  void store_report(const std::optional<RouterReport>& report) {
+  void store_report(std::optional<RouterReport> report) {
+    if (report) report->destinations.clear();
     Settings settings = store_.load_settings();
     const bool has_changed = report && std::exchange(settings.router, *report) != *report;
     if (has_changed || store_.has_retained_settings()) store_.save_or_retain_settings(settings);

@@ -139,6 +139,11 @@ class PortGroup {
   [[nodiscard]] virtual RouteSurvey survey_routes(std::span<const Address> /*samples*/) {
     return {};
   }
+  /// Like `survey_routes`, but with a result for each address.
+  [[nodiscard]] virtual DestinationRoutes survey_destinations(
+      std::span<const Address> /*destinations*/) {
+    return {};
+  }
   /// Thread-safe. While it is set, no routing protocol bypasses the forwarder.
   virtual void set_withdrawn(bool /*is_withdrawn*/) {}
 };

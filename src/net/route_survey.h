@@ -2,6 +2,9 @@
 
 #include <array>
 #include <cstdint>
+#include <vector>
+
+#include "net/address.h"
 
 namespace zanmere {
 
@@ -13,9 +16,14 @@ struct RouteCounts {
   std::uint32_t inside_count = 0;
   /// Those that have no route, or one that leads elsewhere.
   std::uint32_t unrouted_count = 0;
+  /// Those whose probe an edge router has answered with Time Exceeded. Not every model does so.
+  std::uint32_t expired_count = 0;
 };
 
 /// By `Family`.
 using RouteSurvey = std::array<RouteCounts, 2>;
+
+/// Addresses of the member, and whether packets for each reach the member's network.
+using DestinationRoutes = std::vector<std::pair<Address, bool>>;
 
 }  // namespace zanmere

@@ -1,6 +1,8 @@
 #include "path/sibling_ring.h"
 
+#include "net/address_sampler.h"
 #include "net/ip_packet.h"
+#include "net/packet_fields.h"
 
 namespace zanmere {
 
@@ -39,13 +41,27 @@ bool SiblingRing::accept_exceptional_packet(const BatchContext& context,
   if (!record_packet(context, packet)) return false;
 
   // Peers fall back to an unready router, so one that cannot deliver still receives packets.
-  const bool can_deliver =
-      context.can_deliver && !context.inside_routes.is_missing[get_ipv6_bit(packet.bytes)];
+  const bool can_deliver = context.can_deliver && check_inside_route(context, packet.bytes);
   const bool is_passed =
       (is_in_ring && try_pass_packet(context, siblings.subspan(position), packet)) ||
       (!can_deliver && try_delegate_packet(context, packet));
   if (is_passed) duplicate_filter_.mark_passed_packet(packet.stamp, packet.bytes, context.now.wall);
   return !is_passed;
+}
+
+bool SiblingRing::check_inside_route(const BatchContext& context, ByteView packet) {
+  // Consecutive packets are sampled, because the first of each burst may always be of one flow.
+  constexpr std::size_t kSampleCountPerInterval = 16;
+  constexpr std::chrono::milliseconds kSampleInterval{10};
+  const InsideRoutes& routes = context.inside_routes;
+  const Address destination = parse_packet_fields(packet).destination.address;
+  if (is_sample_due(context)) {
+    routes.destination_sampler->add_address(destination);
+    if (++sample_count_ % kSampleCountPerInterval == 0)
+      next_sample_time_ = context.now.boot + kSampleInterval;
+  }
+  return !routes.is_missing[get_ipv6_bit(packet)] &&
+         !(routes.unrouted_addresses && routes.unrouted_addresses->contains(destination));
 }
 
 bool SiblingRing::try_pass_packet(const BatchContext& context, std::span<Neighbor* const> siblings,

@@ -31,8 +31,9 @@ class SiblingRing {
   [[nodiscard]] bool accept_packet(const BatchContext& context, const StampedPacket& packet,
                                    bool is_from_sibling) {
     if (is_from_sibling || packet.stamp.has_flag(Stamp::kDiverted) || !context.can_deliver ||
-        context.inside_routes.is_any_missing() ||
-        context.header_checker.is_before_restart(packet.stamp)) [[unlikely]] {
+        context.inside_routes.is_any_missing() || context.inside_routes.unrouted_addresses ||
+        is_sample_due(context) || context.header_checker.is_before_restart(packet.stamp))
+        [[unlikely]] {
       return accept_exceptional_packet(context, packet, is_from_sibling);
     }
     return record_packet(context, packet);
@@ -55,6 +56,12 @@ class SiblingRing {
       count_discarded_packet(context, packet, status);
     return status == StampStatus::kNew;
   }
+  [[nodiscard]] bool is_sample_due(const BatchContext& context) const noexcept {
+    return context.inside_routes.destination_sampler != nullptr &&
+           context.now.boot >= next_sample_time_;
+  }
+  /// Returns whether the destination of `packet` has a route to the inside, and samples it if due.
+  bool check_inside_route(const BatchContext& context, ByteView packet);
   void count_discarded_packet(const BatchContext& context, const StampedPacket& packet,
                               StampStatus status);
   bool accept_exceptional_packet(const BatchContext& context, const StampedPacket& packet,
@@ -69,6 +76,8 @@ class SiblingRing {
   Dispatcher& dispatcher_;
   ForwardingCounters& counters_;
   DuplicateFilter duplicate_filter_;
+  BootTime next_sample_time_;
+  std::size_t sample_count_ = 0;
 };
 
 }  // namespace zanmere

@@ -166,17 +166,29 @@ void DataPlane::poll_links() {
   const std::string fault = ports_->get_fault();
   set_host_fault(fault, fault.empty());
   set_route_survey(
-      ports_->survey_routes(has_siblings() ? get_sample_addresses() : std::span<const Address>()));
+      ports_->survey_routes(has_siblings() ? get_sample_addresses() : std::span<const Address>()),
+      ports_->survey_destinations(select_destinations()));
 }
 
-void DataPlane::set_route_survey(const RouteSurvey& survey) {
+std::vector<Address> DataPlane::select_destinations() {
+  if (inputs_.is_border || !has_siblings()) return {};
+  return destination_tracker_.select_destinations(read_clocks().boot);
+}
+
+void DataPlane::set_route_survey(const RouteSurvey& survey,
+                                 const DestinationRoutes& destination_routes) {
   const bool has_ready_sibling =
       std::ranges::any_of(get_snapshot().table->get_peers(), [](const Peer& peer) {
         return peer.is_sibling() && peer.state->reachability == Reachability::kReady;
       });
-  const InsideRoutes routes =
+  InsideRoutes routes =
       has_siblings() ? route_tracker_.evaluate_survey(survey, has_ready_sibling, read_clocks().boot)
                      : InsideRoutes();
+  destination_tracker_.record_routes(destination_routes);
+  if (has_siblings() && !inputs_.is_border) {
+    routes.destination_sampler = &destination_tracker_.get_sampler();
+    routes.unrouted_addresses = destination_tracker_.get_unrouted_addresses();
+  }
   if (routes == get_snapshot().inside_routes) return;
   ForwardingSnapshot snapshot = get_snapshot();
   for (const auto& [index, name] : {std::pair(0, "IPv4"), {1, "IPv6"}}) {
@@ -185,6 +197,11 @@ void DataPlane::set_route_survey(const RouteSurvey& survey) {
     routes.is_missing[index]
         ? log_warning(subject + "have no route to the inside; a sibling delivers their packets")
         : log_info(subject + "have a route to the inside");
+  }
+  if (routes.unrouted_addresses && !snapshot.inside_routes.unrouted_addresses) {
+    log_warning(
+        "a sibling delivers the packets for addresses without a route to the inside, such as " +
+        describe_ranges(*routes.unrouted_addresses));
   }
   snapshot.inside_routes = routes;
   publish_snapshot(std::move(snapshot));

@@ -11,6 +11,7 @@
 #include "alliance/signed_state.h"
 #include "diagnosis/forwarding_counters.h"
 #include "router/data_plane_config.h"
+#include "router/destination_tracker.h"
 #include "router/inside_routes.h"
 #include "router/snapshot_cell.h"
 #include "router/worker.h"
@@ -59,8 +60,10 @@ class DataPlane {
   [[nodiscard]] const std::vector<Address>& get_sample_addresses() const {
     return route_tracker_.get_samples();
   }
+  /// Returns the destinations of recent tagged packets, whose routes `set_route_survey` takes too.
+  [[nodiscard]] std::vector<Address> select_destinations();
   /// Has no effect on a router without siblings, which must deliver every packet itself.
-  void set_route_survey(const RouteSurvey& survey);
+  void set_route_survey(const RouteSurvey& survey, const DestinationRoutes& destination_routes);
   [[nodiscard]] bool has_siblings() const;
   [[nodiscard]] bool is_reachable() const { return get_snapshot().table->is_reachable(); }
   /// Sets the host fault and the route survey to those of the ports.
@@ -99,6 +102,7 @@ class DataPlane {
   std::vector<ForwardingCounters> counters_;
   Endpoint outside_;
   InsideRouteTracker route_tracker_;
+  DestinationTracker destination_tracker_;
   BootTime shutdown_deadline_ = BootTime::max();
   std::deque<Worker> workers_;
 };

@@ -25,9 +25,10 @@ HostMonitor::HostMonitor(EventLoop& loop, const Endpoint& outside, DataPlane& da
 void HostMonitor::poll_watcher() {
   if (std::optional<gateway::HostStatus> status = client_.receive_status()) {
     report_ = make_report(status->addresses);
+    report_->destinations = data_plane_.select_destinations();
     fault_ = std::move(status->fault);
     is_awaiting_sessions_ = status->is_awaiting_sessions;
-    data_plane_.set_route_survey(status->routes);
+    data_plane_.set_route_survey(status->routes, status->destination_routes);
     unanswered_count_ = 0;
   }
   if (!client_.send_request(report_) || ++unanswered_count_ > kMaxUnansweredCount) {

@@ -9,6 +9,13 @@ constexpr std::uint32_t kMaxConnectedCount = 1;
 /// Lets a sibling that has lost the same routes earlier see that this router is unready too.
 constexpr std::chrono::seconds kMinUnreadyDuration{2};
 
+/// Returns whether `count` has fallen as it does when a discard route for the whole prefix takes
+/// the place of lost routes. Updates `max_count`.
+bool has_count_collapsed(std::uint32_t count, std::uint32_t& max_count) {
+  max_count = std::max(max_count, count);
+  return count <= kMaxConnectedCount && max_count > 2 * kMaxConnectedCount;
+}
+
 }  // namespace
 
 std::vector<Address> select_sample_addresses(const RangeSet& addresses) {
@@ -40,13 +47,13 @@ InsideRoutes InsideRouteTracker::evaluate_survey(const RouteSurvey& survey, bool
   for (std::size_t index = 0; index < survey.size(); ++index) {
     const RouteCounts& counts = survey[index];
     if (counts.sample_count == 0) continue;
-    max_inside_counts_[index] = std::max(max_inside_counts_[index], counts.inside_count);
-    // A discard route for the whole prefix takes the place of the lost routes.
-    const bool is_discarded = counts.inside_count <= kMaxConnectedCount &&
-                              max_inside_counts_[index] > 2 * kMaxConnectedCount;
+    const bool is_discarded = has_count_collapsed(counts.inside_count, max_inside_counts_[index]);
     routes.is_missing[index] =
         is_discarded || counts.unrouted_count + kMaxConnectedCount >= counts.sample_count;
     has_routes |= !routes.is_missing[index];
+    // Anybody can exhaust an edge router's rate of ICMP errors, so this does not affect readiness.
+    routes.is_missing[index] |=
+        has_count_collapsed(counts.expired_count, max_expired_counts_[index]);
   }
   if (has_routes) last_routed_time_ = now;
   has_lacked_ready_sibling_ = !has_routes && (has_lacked_ready_sibling_ || !has_ready_sibling);

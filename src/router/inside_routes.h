@@ -27,6 +27,7 @@ class InsideRouteTracker {
   std::vector<Address> samples_;
   /// By `Family`.
   std::array<std::uint32_t, 2> max_inside_counts_{};
+  std::array<std::uint32_t, 2> max_expired_counts_{};
   /// Absent if the router has had no routes, or if their loss no longer makes it unready.
   std::optional<BootTime> last_routed_time_;
   bool has_lacked_ready_sibling_ = false;

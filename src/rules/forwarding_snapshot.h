@@ -10,12 +10,18 @@
 
 namespace zanmere {
 
+class AddressSampler;
+
 /// Whether the kernel or the edge router behind a member router reaches the member's network.
 struct InsideRoutes {
   /// By `Family`. A sibling delivers the tagged packets of such a family.
   std::array<bool, 2> is_missing{};
   /// Makes the router unready. It does not withdraw, because only its sessions restore the routes.
   bool are_all_lost = false;
+  /// A sibling also delivers the tagged packets for these addresses. Null if there are none.
+  std::shared_ptr<const RangeSet> unrouted_addresses;
+  /// Takes the destinations of some tagged packets. Null if nothing surveys their routes.
+  AddressSampler* destination_sampler = nullptr;
 
   [[nodiscard]] bool is_any_missing() const noexcept { return is_missing[0] || is_missing[1]; }
   bool operator==(const InsideRoutes&) const = default;

@@ -9,6 +9,7 @@ from carrier import test_withdrawal
 from carrier.back_ends import DpdkGateway
 from carrier.deliveries import count_deliveries, wait_for_deliveries
 from carrier.gateways import SETUP_COMMAND, TunGateway
+from carrier.host_traffic import HostTraffic, create_flows
 from carrier.network import add_filter, parse_networks, remove_filters
 from carrier.routed_site import RoutedSite
 from carrier.routing_daemons import Frr
@@ -17,6 +18,10 @@ from support.waiting import wait_until
 
 use_both_back_ends = pytest.mark.parametrize("gateway_class", [TunGateway, DpdkGateway])
 member = test_withdrawal.member
+
+
+class LossError(AssertionError):
+    """Genuine packets did not arrive."""
 
 
 def read_log(router):
@@ -29,6 +34,11 @@ def wait_for_reason(router, reason):
 
 def is_withdrawn(gateway):
     return "routing: withdrawn" in gateway.host.run(SETUP_COMMAND, "--status", check=False)
+
+
+def check_tagged_deliveries(member):
+    if (count := count_deliveries(member._alpha.host, member.site.host)) != 50:
+        raise LossError(f"{count} of 50 packets arrived")
 
 
 def check_traffic(member):
@@ -76,18 +86,40 @@ def test_sibling_delivers_the_family_whose_interior_session_is_down(member):
     check_traffic(member)
 
 
-@pytest.mark.long
-@pytest.mark.xfail(reason="8 sample addresses do not reveal the loss of a small part of the routes")
 @use_both_back_ends
 def test_sibling_delivers_the_addresses_of_one_lost_route(member):
+    """Each gateway loses another route, so neither could deliver all packets."""
+    sender, receiver = member._alpha.host, member.site.host
+    with HostTraffic(create_flows(sender, receiver, count=12), rate_per_flow=20) as traffic:
+        for gateway, subnet in zip(member.site.gateways, member.site.get_subnets(0)):
+            gateway.uplink.add_route(subnet)
+        time.sleep(2)
+        start_time = time.time()
+        time.sleep(2)
+
+    traffic.assert_delivered(start_time=start_time)
+
+
+@pytest.mark.xfail(raises=LossError, reason="a destination is surveyed after its first packets")
+@use_both_back_ends
+def test_sibling_delivers_the_first_packets_for_a_lost_route(member):
     member.backup.uplink.add_route(member.site.get_subnets(0)[0])
     time.sleep(2)
 
-    assert count_deliveries(member._alpha.host, member.site.host) == 50
+    check_tagged_deliveries(member)
 
 
 @pytest.mark.parametrize("gateway_class", [TunGateway, pytest.param(DpdkGateway, marks=[
-    pytest.mark.xfail(reason="a probe that the edge router discards looks like a routed one")])])
+    pytest.mark.xfail(raises=LossError, reason="a discarded probe looks like a routed one")])])
+def test_sibling_delivers_the_addresses_of_one_discard_route(member):
+    member.backup.host.run("ip", "route", "add", "blackhole", member.site.get_subnets(0)[0])
+    count_deliveries(member._alpha.host, member.site.host)
+    time.sleep(1)
+
+    check_tagged_deliveries(member)
+
+
+@use_both_back_ends
 def test_sibling_delivers_while_a_discard_route_replaces_the_interior_route(member):
     check_traffic(member)
 

@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{50};
 constexpr std::chrono::milliseconds kProbeInterval{200};
+/// Routers limit the rate of their ICMP errors, and Linux to one per second.
+constexpr std::chrono::seconds kExpiryProbeInterval{1};
 constexpr Duration kNegotiationTimeout = std::chrono::seconds(10);
 
 NeighborConfig make_neighbor_config(const Interface& interface, const Address& own_address) {
@@ -57,6 +59,11 @@ void LinkMonitor::set_sample_addresses(std::span<const Address> samples) {
   sample_addresses_.assign(samples.begin(), samples.end());
 }
 
+void LinkMonitor::set_destinations(std::span<const Address> destinations) {
+  const std::scoped_lock lock(status_mutex_);
+  destinations_.assign(destinations.begin(), destinations.end());
+}
+
 void LinkMonitor::run_loop(const std::stop_token& stop_token) {
   const std::stop_callback wake_for_stop(stop_token, [this] { notifier_.notify(); });
   BootTime poll_time;
@@ -83,8 +90,14 @@ void LinkMonitor::handle_frames(BootTime now) {
     const Interface& interface = states_[buffer->port].interface;
     const ByteView frame = get_frame(*buffer);
     const ParsedFrame parsed = interface.parser.parse_frame(frame);
-    if (parsed.kind == FrameKind::kPacket) {
-      prober_.record_returned_probe(frame.subspan(parsed.offset, parsed.size));
+    if (parsed.kind == FrameKind::kPacket || parsed.kind == FrameKind::kHost) {
+      const ByteView packet = frame.subspan(parsed.offset, parsed.size);
+      if (ExpiryProber::is_answer(packet)) {
+        for (ExpiryProber& prober : expiry_probers_) prober.record_answer(packet);
+      } else {
+        prober_.record_returned_probe(packet);
+        destination_prober_.record_returned_probe(packet);
+      }
       continue;
     }
     for (const Interface* member : interface.aggregate) {
@@ -145,25 +158,47 @@ void LinkMonitor::publish_next_hop(const InterfaceState& state) {
 
 void LinkMonitor::probe_routes(BootTime now) {
   // With `use_sockets`, the inside is a program and no edge router.
-  if (now < next_probe_time_ || table_.get_config().use_sockets) return;
-  next_probe_time_ = now + kProbeInterval;
+  if (table_.get_config().use_sockets) return;
   const Interface* interface = table_.find_exit(Exit::kInside);
   std::vector<Address> samples;
+  std::vector<Address> destinations;
   if (interface != nullptr && interface->is_working()) {
     const std::scoped_lock lock(status_mutex_);
     samples = sample_addresses_;
+    destinations = destinations_;
   }
-  for (const Bytes& packet : prober_.start_round(samples)) {
+  const auto send_packet = [&](const Bytes& packet) {
+    if (packet.empty() || interface == nullptr) return;
     const EthernetHeader header = interface->get_header();
     Bytes frame(header.get_size());
     frame.insert(frame.end(), packet.begin(), packet.end());
     header.prepend_to(&frame[header.get_size()], get_ether_type(packet));
     send_frame(*interface, frame);
+  };
+  if (now >= next_probe_time_) {
+    next_probe_time_ = now + kProbeInterval;
+    std::ranges::for_each(prober_.start_round(samples), send_packet);
+    std::ranges::for_each(destination_prober_.start_round(destinations), send_packet);
+  }
+  if (now < next_expiry_probe_time_) return;
+  next_expiry_probe_time_ = now + kExpiryProbeInterval;
+  for (const Family family : {Family::kIpv4, Family::kIpv6}) {
+    std::vector family_samples = samples;
+    std::erase_if(family_samples, [&](const Address& sample) { return sample.family != family; });
+    send_packet(expiry_probers_[static_cast<std::size_t>(family)].start_probe(family_samples));
   }
 }
 
 void LinkMonitor::publish_status() {
-  Status status{.fault = describe_fault(Exit::kUpstream), .routes = prober_.get_survey()};
+  Status status{.fault = describe_fault(Exit::kUpstream),
+                .destination_routes = destination_prober_.get_routes()};
+  for (const auto& [sample, is_routed] : prober_.get_routes()) {
+    const auto index = static_cast<std::size_t>(sample.family);
+    RouteCounts& counts = status.routes[index];
+    ++counts.sample_count;
+    ++(is_routed ? counts.inside_count : counts.unrouted_count);
+    counts.expired_count = expiry_probers_[index].count_expired_samples();
+  }
   if (status.fault.empty()) status.fault = describe_fault(Exit::kInside);
   for (const auto& device : table_.get_devices()) {
     status.overflow_count += device->read_overflow_count();

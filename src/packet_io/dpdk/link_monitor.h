@@ -5,6 +5,7 @@
 
 #include "packet_io/dpdk/af_xdp.h"
 #include "packet_io/dpdk/interface_table.h"
+#include "packet_io/ethernet/expiry_prober.h"
 #include "packet_io/ethernet/neighbor_agent.h"
 #include "packet_io/ethernet/route_prober.h"
 #include "platform/log.h"
@@ -25,17 +26,20 @@ class LinkMonitor {
     /// A device for which `needs_restart` holds, or null.
     const Device* reset_device = nullptr;
     RouteSurvey routes;
+    DestinationRoutes destination_routes;
   };
 
   explicit LinkMonitor(const InterfaceTable& table);
 
-  /// Queues a copy of a frame of `FrameKind::kNeighbor`, or of a returned probe. For workers; it
-  /// does not block.
+  /// Queues a copy of a frame of `FrameKind::kNeighbor`, of a returned probe or of its answer. For
+  /// workers; it does not block.
   void submit_frame(const Interface& interface, ByteView frame) noexcept;
 
   [[nodiscard]] Status get_status() const;
   /// Sets the addresses that `Status::routes` is about.
   void set_sample_addresses(std::span<const Address> samples);
+  /// Sets the addresses that `Status::destination_routes` is about.
+  void set_destinations(std::span<const Address> destinations);
 
  private:
   struct InterfaceState {
@@ -68,10 +72,15 @@ class LinkMonitor {
   Notifier notifier_;
   std::vector<int> af_xdp_sockets_ = list_af_xdp_sockets();
   RouteProber prober_{table_.get_outside().address};
+  RouteProber destination_prober_{table_.get_outside().address};
   BootTime next_probe_time_;
+  /// By `Family`.
+  std::vector<ExpiryProber> expiry_probers_{2, ExpiryProber(table_.get_outside().address)};
+  BootTime next_expiry_probe_time_;
   mutable std::mutex status_mutex_;
   Status status_{.fault = "the links are starting"};
-  /// Requires `status_mutex_`.
+  /// Both require `status_mutex_`.
+  std::vector<Address> destinations_;
   std::vector<Address> sample_addresses_;
   std::jthread thread_;
 };

@@ -73,6 +73,12 @@ class DpdkPortGroup final : public PortGroup {
     return monitor_.get_status().routes;
   }
 
+  [[nodiscard]] DestinationRoutes survey_destinations(
+      std::span<const Address> destinations) override {
+    monitor_.set_destinations(destinations);
+    return monitor_.get_status().destination_routes;
+  }
+
   void set_withdrawn(bool is_withdrawn) override { table_.set_withdrawn(is_withdrawn); }
 
  private:

@@ -150,7 +150,7 @@ void DpdkWorkerPort::receive_mtu_reports() noexcept {
     }
     const std::size_t size = interface.parser.measure_unicast_packet(frame);
     if (!has_headroom || size == 0 || size == RouteProber::kProbeSize ||
-        interface.is_for_host(frame))
+        ExpiryProber::is_answer_size(size) || interface.is_for_host(frame))
       return parse_frame(interface, buffer);
     packets.add_frame(buffer, frame.subspan(ETH_HLEN, size), 0);
   });
@@ -167,11 +167,14 @@ void DpdkWorkerPort::receive_mtu_reports() noexcept {
   const std::span bytes = get_frame(*buffer);
   ParsedFrame parsed = is_usable ? interface.parser.parse_frame(bytes) : ParsedFrame{};
   const std::span payload(bytes.data() + parsed.offset, parsed.size);
+  const bool is_for_monitor =
+      (parsed.kind == FrameKind::kPacket || parsed.kind == FrameKind::kHost) &&
+      interface.side == Exit::kInside &&
+      (RouteProber::is_probe(payload, table_.get_outside().address) ||
+       ExpiryProber::is_answer(payload));
   if (parsed.kind == FrameKind::kPacket && interface.is_for_host(bytes))
     parsed.kind = interface.parser.classify_host_packet(payload);
-  if (parsed.size == RouteProber::kProbeSize && parsed.kind == FrameKind::kPacket &&
-      interface.side == Exit::kInside &&
-      RouteProber::is_probe(payload, table_.get_outside().address)) [[unlikely]] {
+  if (is_for_monitor) [[unlikely]] {
     monitor_.submit_frame(interface, bytes);
     rte_pktmbuf_free(buffer);
   } else if (parsed.kind == FrameKind::kPacket) [[likely]] {

@@ -2,8 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "net/icmp_error.h"
 #include "net/ip_packet.h"
+#include "net/packet_fields.h"
 #include "net/probe_packet.h"
 #include "platform/random.h"
 
@@ -20,7 +20,7 @@ struct ProbeFormat {
 };
 
 ProbeFormat get_format(Family family, const Address& own_address) {
-  const Address source = own_address.family == family ? own_address : get_dummy_address(family);
+  const Address source = select_probe_source(family, own_address);
   if (family == Family::kIpv4)
     return {source, IPPROTO_ICMP, 253, RouteProber::kProbeSize - kIpv4HeaderSize};
   return {source, IPPROTO_ICMPV6, 100, RouteProber::kProbeSize - kIpv6HeaderSize};
@@ -37,16 +37,12 @@ bool RouteProber::is_probe(ByteView packet, const Address& own_address) noexcept
 }
 
 std::vector<Bytes> RouteProber::start_round(std::span<const Address> samples) {
-  survey_ = {};
-  for (const Probe& probe : probes_) {
-    RouteCounts& counts = survey_[static_cast<std::size_t>(probe.family)];
-    ++counts.sample_count;
-    ++(probe.has_returned ? counts.unrouted_count : counts.inside_count);
-  }
+  routes_.clear();
+  for (const Probe& probe : probes_) routes_.emplace_back(probe.address, !probe.has_returned);
   probes_.clear();
   std::vector<Bytes> packets;
   for (const Address& sample : samples) {
-    probes_.push_back({sample.family, generate_random<std::uint64_t>()});
+    probes_.push_back({sample, generate_random<std::uint64_t>()});
     const ProbeFormat format = get_format(sample.family, own_address_);
     Bytes message(format.message_size);
     message[0] = format.type;

@@ -27,11 +27,11 @@ class RouteProber {
   /// Requires `is_probe(packet, own_address)`.
   void record_returned_probe(ByteView packet);
   /// Returns the result of the last round that has ended.
-  [[nodiscard]] const RouteSurvey& get_survey() const { return survey_; }
+  [[nodiscard]] const DestinationRoutes& get_routes() const { return routes_; }
 
  private:
   struct Probe {
-    Family family = Family::kIpv4;
+    Address address;
     /// Random, so that no host of the inside can forge the probe's return.
     std::uint64_t token = 0;
     bool has_returned = false;
@@ -39,7 +39,7 @@ class RouteProber {
 
   Address own_address_;
   std::vector<Probe> probes_;
-  RouteSurvey survey_;
+  DestinationRoutes routes_;
 };
 
 }  // namespace zanmere

@@ -34,6 +34,14 @@ TEST(InsideRoutesTest, DiscardRouteIsAFaultOnlyInPlaceOfEarlierRoutes) {
   EXPECT_TRUE(tracker.evaluate_survey({kDiscarded}).are_all_lost);
 }
 
+TEST(InsideRoutesTest, MissingTimeExceededDoesNotEndReadiness) {
+  InsideRouteTracker tracker;
+  RouteCounts answered = kRouted;
+  answered.expired_count = 8;
+  EXPECT_EQ(tracker.evaluate_survey({answered, kRouted}), InsideRoutes());
+  EXPECT_EQ(tracker.evaluate_survey({kRouted, kRouted}), (InsideRoutes{{true, false}}));
+}
+
 TEST(InsideRoutesTest, RouterIsReadyAgainOnceNoSiblingIs) {
   InsideRouteTracker tracker;
   EXPECT_EQ(tracker.evaluate_survey({kRouted}), InsideRoutes());

@@ -1,0 +1,86 @@
+#include "router/destination_tracker.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+namespace zanmere {
+namespace {
+
+/// Longer than a round of either back end's survey, so that no selection is skipped.
+constexpr std::chrono::milliseconds kSelectionInterval{300};
+constexpr std::size_t kMaxDestinationCount = 2048;
+/// The unrouted destinations that each selection repeats, even if they get no packets.
+constexpr std::size_t kMaxRepeatCount = 8;
+
+Prefix get_covering_prefix(const Address& address, unsigned length) {
+  const unsigned host_bit_count = get_bit_count(address.family) - length;
+  return make_prefix({address.family, address.value >> host_bit_count << host_bit_count}, length);
+}
+
+}  // namespace
+
+const std::vector<Address>& DestinationTracker::select_destinations(BootTime now) {
+  if (now < next_selection_time_) return selection_;
+  next_selection_time_ = now + kSelectionInterval;
+  selection_ = sampler_.take_addresses();
+  for (const Address& address : selection_) {
+    Destination& destination = destinations_[address];
+    destination.sample_time = destination.selection_time = now;
+  }
+  while (destinations_.size() > kMaxDestinationCount) {
+    destinations_.erase(std::ranges::min_element(destinations_, {}, [&](const auto& entry) {
+      // Forgetting an unrouted destination loses packets, so routed ones are erased first.
+      const Destination& destination = entry.second;
+      return std::pair(destination.is_routed != true, destination.sample_time);
+    }));
+  }
+  std::multimap<BootTime, Address> candidates;
+  for (const auto& [address, destination] : destinations_) {
+    if (destination.is_routed != true && destination.selection_time != now)
+      candidates.emplace(destination.selection_time, address);
+    if (candidates.size() > kMaxRepeatCount) candidates.erase(std::prev(candidates.end()));
+  }
+  for (const auto& [time, address] : candidates) {
+    destinations_[address].selection_time = now;
+    selection_.push_back(address);
+  }
+  return selection_;
+}
+
+void DestinationTracker::record_routes(const DestinationRoutes& routes) {
+  bool has_changed = false;
+  for (const auto& [address, is_routed] : routes) {
+    if (const auto entry = destinations_.find(address); entry != destinations_.end())
+      has_changed |= std::exchange(entry->second.is_routed, is_routed) != is_routed;
+  }
+  if (!has_changed) return;
+  RangeSet addresses = compute_unrouted_addresses();
+  if (addresses.empty()) {
+    unrouted_addresses_.reset();
+  } else if (!unrouted_addresses_ || addresses != *unrouted_addresses_) {
+    unrouted_addresses_ = std::make_shared<const RangeSet>(std::move(addresses));
+  }
+}
+
+// An unrouted destination stands for the largest prefix, up to a /24 or /48, without a routed one.
+RangeSet DestinationTracker::compute_unrouted_addresses() const {
+  std::set<Address> routed;
+  for (const auto& [address, destination] : destinations_) {
+    if (destination.is_routed == true) routed.insert(routed.end(), address);
+  }
+  const auto has_routed_address = [&](const Prefix& prefix) {
+    const auto next = routed.lower_bound(prefix.address);
+    return next != routed.end() && prefix.contains(*next);
+  };
+  std::vector<Prefix> prefixes;
+  for (const auto& [address, destination] : destinations_) {
+    if (destination.is_routed != false) continue;
+    Prefix prefix = get_covering_prefix(address, address.family == Family::kIpv4 ? 24 : 48);
+    while (has_routed_address(prefix)) prefix = get_covering_prefix(address, prefix.length + 1);
+    prefixes.push_back(prefix);
+  }
+  return RangeSet(prefixes);
+}
+
+}  // namespace zanmere
