@@ -1,12 +1,13 @@
-# Both owners deliver a shared source's packets as a transfer begins (open)
+# Both owners delivered a shared source's packets as a transfer began
 
 - **Found by:** The project's own test, in one of three full runs.
 - **Symptom:** The old owner pauses repeatedly. In the first half second of a transfer to another top-level alliance, a few packets
-  reach both owners. Their source may be used in both regions. With many runs at once, release 0.3.0 showed it in 7 of 32, and the
-  present code in 1 of 32.
-- **Cause:** Not traced. Borders learn of the transfer at different times. Probably one of them takes a relayed or returned
-  packet for one that travels towards the new owner, because its source is valid on both sides.
-- **Not tried yet:** Dropping a packet that is marked as returning if `accept_returned_packet` refuses it. It now gets the
-  ordinary rules.
-- **Test:** `test_transfer_delivers_once_while_the_old_owner_pauses` ends as an expected failure if two owners deliver that
-  source's packet within 2 s of the start of a transfer between regions. Any other duplicate, and any loss, still fails it.
+  reached both owners. Their source may be used in both regions.
+- **Cause:** A border infers the direction of a packet that a sibling relays, and took it to lead to the owner in its upper
+  alliance. It did not see that its own participant was the previous owner there. So a border that had installed the move from the
+  upper alliance, but not yet from the lower one, reversed those packets. Borders also relayed any first transmission, although the
+  previous hop could still resend it, and they inferred the direction of a lost return.
+- **Fix:** The inferred direction leads to the previous owner until both alliances have switched. A border returns a packet with the
+  other direction to the previous hop, and never relays it. A lost return keeps its direction.
+- **Cost:** While an alliance has a transfer, its borders look up the addresses of each relayed packet once more.
+- **Tests:** `life_cycle/test_transfer_faults.py`, and the tests of siblings in `TransferRulesTest`.

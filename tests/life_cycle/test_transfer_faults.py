@@ -2,19 +2,18 @@
 
 import ipaddress
 import os
-import re
 import signal
 import time
 
-import pytest
-
+from support.administration import Alliance
+from support.firewall import format_set, run_nft
 from support.flows import create_bare_flow
+from support.link_faults import TABLE, drop_datagrams
 from support.traffic import BackgroundTask, Traffic
+from support.waiting import wait_until
 
 PREFIX = ipaddress.ip_network("198.51.100.0/24")
 PAUSE_S = 0.25
-# A transfer's preparation spreads within this time, which ends before the switch of the owner.
-PREPARATION_S = 2
 
 
 class RepeatedPause(BackgroundTask):
@@ -30,15 +29,6 @@ class RepeatedPause(BackgroundTask):
                 self._stop_event.wait(PAUSE_S)
 
 
-def is_preparation_duplicate(violation, source, transfer_times):
-    receivers = re.findall("receiver='(.*?)'", violation)
-    if not violation.startswith(f"duplicate of {source}>") or len(receivers) != 2:
-        return False
-    copy_time = max(map(float, re.findall(r"start_time=([\d.]+)", violation)))
-    return receivers[0] != receivers[1] and any(
-        0 <= copy_time - start_time < PREPARATION_S for start_time in transfer_times)
-
-
 def test_transfer_delivers_once_while_the_old_owner_pauses(lab):
     lab.up("--shape", "2x1x2", "--borders", "2")
     owner = lab.join("owner", "/t0/r0", PREFIX)
@@ -50,17 +40,44 @@ def test_transfer_delivers_once_while_the_old_owner_pauses(lab):
     flows = [create_bare_flow(sender.inside, source.get_address(), PREFIX[1], owner.name)
              ._replace(other_receivers=tuple(map(str, owners)))
              for sender, source in ((near, near), (near, far), (far, far)) for _ in range(2)]
-    transfer_times = []
     with Traffic(members, flows) as traffic:
         for old_owner, new_owner in zip(owners, owners[1:]):
-            if old_owner.alliance != new_owner.alliance:
-                transfer_times.append(time.time())
             with RepeatedPause(old_owner):
                 lab.run("transfer", PREFIX, "--to", new_owner)
         traffic.wait_for_delivery()
-    report, violations = traffic.report, traffic.report.violations
-    report.violations = [entry for entry in violations
-                         if not is_preparation_duplicate(entry, far.get_address(), transfer_times)]
-    report.assert_delivered()
-    if violations:
-        pytest.xfail("a shared source's packet reaches both owners while a transfer is prepared")
+    traffic.report.assert_delivered()
+
+
+def test_sibling_reverses_no_packet_while_its_alliances_disagree(lab, firewall):
+    lab.up("--shape", "2x1x1", "--borders", "2")
+    owner = lab.join("owner", "/t0/r0", PREFIX)
+    near, far, _ = members = lab.list_nodes("member")
+    receiver = lab.join("receiver", "/t1/r0", "203.0.113.0/24")
+    lab.run("share", far.prefixes[0], "--with", near)
+    lab.administer("/", "prefix", "transfer", "t1", PREFIX)
+    lab.administer("/t1", "prefix", "transfer", "r0", PREFIX)
+    transfer_command = ("/t1/r0", "prefix", "transfer", receiver, PREFIX)
+    lab.administer(*transfer_command, "--prepare")
+    firewall.track(lab.get_node("t0-border0"))
+    lab.wait_until_ready()
+    onward_match, acknowledgement_match = (
+        "meta mark 1 udp dport "
+        + format_set(border.outside[1] for border in lab.list_nodes("border", path))
+        for path in ("/t0/r0", "/t1"))
+    flows = [create_bare_flow(far.inside, far.get_address(), PREFIX[1], owner.name)
+             ._replace(other_receivers=(receiver.name,)) for _ in range(32)]
+
+    lab.kill(*lab.list_nodes("replica", "/t0"))
+    lab.administer(*transfer_command, "--timeout", 2, expected_status=3)
+    wait_until(lambda: str(PREFIX) in Alliance(lab, "/").read_members()["t1"]["prefixes"],
+               "the root has moved the prefix")
+    with Traffic([*members, receiver], flows, 2000) as traffic, drop_datagrams(onward_match):
+        # Unlike a list of source ports, the group also matches those that the border opens later.
+        run_nft(f"""table {TABLE} {{ chain output {{ type filter hook output priority 0
+            meta skgid {lab.group_ids["t0-border0"]} meta mark set 1; }}; }}""")
+        time.sleep(PAUSE_S)
+        # The border relays first transmissions, and the previous hop resends them to its sibling.
+        run_nft(f"add rule {TABLE} input {acknowledgement_match} drop")
+        time.sleep(PAUSE_S)
+        traffic.wait_for_delivery()
+    traffic.report.assert_delivered()
