@@ -6,6 +6,7 @@
   block.
 - **Fix:** The watcher deletes the device's global addresses. It waits for a withdrawal or a time without BGP sessions,
   because FRR would [lose its next hop](routing-withdrawal.md).
-- **Cost and limits:** A member's only gateway keeps the copy for as long as it keeps a BGP session.
+- **Cost and limits:** A member's only gateway keeps the copy for as long as it keeps a BGP session. The copy
+  exempts nothing any more, because the devices [have no `disable_policy`](bug-first-ipsec-policy-applies-late.md).
 - **Test:** `test_address_of_an_earlier_release_leaves_the_inside_device` in `tests/tun/test_host_conditions.py`.
   `test_address_of_an_earlier_release_stays_until_the_sessions_end` in `tests/carrier/test_host_faults.py`.

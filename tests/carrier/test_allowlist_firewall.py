@@ -32,3 +32,19 @@ def test_filtered_packets_do_not_withdraw_a_gateway_permanently(member, protocol
     delivered_count = count_deliveries(sender, receiver, count=200)
     pages = [gateway.router.fetch_page("/readyz") for gateway in member.site.gateways]
     assert (delivered_count, [status for status, _ in pages]) == (200, [200, 200])
+
+
+class FalseFaultError(AssertionError):
+    """A router blames a firewall that passes all permitted traffic."""
+
+
+@pytest.mark.xfail(raises=FalseFaultError, reason="the watcher knows no flow that passes")
+def test_filtered_packets_before_the_first_permitted_one_leave_a_gateway_ready(testbed):
+    pair = testbed.build_pair()
+    gateway = pair.beta.gateway
+    add_filter(gateway.host, "forward", f"udp dport {PORT} accept", "drop")
+
+    assert count_deliveries(pair.non_member, pair.beta.host, port=23) == 0
+
+    if "firewall" in (reason := gateway.router.fetch_page("/readyz")[1]):
+        raise FalseFaultError(reason)

@@ -122,6 +122,7 @@ def test_nodes_return_after_reboot():
     assert_gateway_forwards()
     output = run_shell("zanmere member list --descriptor ~alpha/north.toml --identity ~alpha/admin")
     assert "beta" in output and "gamma" not in output
+    assert "zanmere" in run_shell("tc filter show dev zm-inside ingress")
 
 
 def test_undo_after_reboot_ends_the_watcher():
