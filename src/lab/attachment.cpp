@@ -53,6 +53,44 @@ void preserve_stages(DelegationPlan& plan, const RangeSet& unenforced, const All
   }
 }
 
+/// Makes the parent of the detached `alliance` enforce exactly what its state `child` enforces.
+void adopt_enforcement(const Registries& registries, const std::string& alliance,
+                       const AllianceState& child) {
+  const RangeSet owned = merge_field(child.participants, &Participant::owned);
+  const std::string name = get_participant_name(alliance);
+  const std::string parent_path = get_parent_alliance(alliance);
+  const AllianceState parent = registries.read_state(parent_path, owned);
+  const Participant* participant = parent.find_participant(name);
+  if (participant == nullptr) return;
+  const auto [relaxed, enforced] = compute_delta(parent.stages.unenforced, child.stages.unenforced);
+  for (const auto& [ranges, stage] :
+       {std::pair(relaxed, Stage::kTrial), std::pair(enforced, Stage::kEnforced)}) {
+    const RangeSet delegated = ranges & (participant->owned | participant->pending);
+    if (!delegated.empty())
+      registries.submit_changes(parent_path, {SetStage{name, delegated.to_prefixes(), stage}},
+                                ChangeOutcome::kComplete);
+  }
+}
+
+/// A parent can only announce new addresses, so their members must start the `trials` again.
+void restart_trials(const Registries& registries, const std::string& alliance,
+                    const RangeSet& trials) {
+  const RangeSet announced = registries.read_state(alliance, trials).stages.untagged;
+  if (announced.empty()) return;
+  for (const auto& [path, state] : registries.read_concerned_states(alliance, announced)) {
+    for (const Participant& member : state.participants) {
+      if (member.kind != ParticipantKind::kMember || member.owned.empty() ||
+          !is_within_alliance(path, alliance))
+        continue;
+      registries.submit_changes(
+          path,
+          {UpdatePrefixes{
+              member.name, PrefixAction::kAdd, member.prefixes.to_vector(), {.is_trial = true}}},
+          ChangeOutcome::kComplete);
+    }
+  }
+}
+
 Topology read_subtree(const Path& members_file, const std::string& alliance) {
   Topology topology = read_topology(members_file);
   for (const MemberRecord& member : topology.members) {
@@ -137,11 +175,7 @@ void attach_alliance(const Path& directory, const std::string& alliance, Duratio
                    make_child_admission(name, child.get_descriptor(), borders, {}));
   }
   delegate_prefixes(registries, plan, alliance, prefixes);
-  const RangeSet relaxed = (unenforced & root.protected_ranges) - root.stages.unenforced;
-  if (!child.delegation && !relaxed.empty()) {
-    registries.submit_changes(parent, {SetStage{name, relaxed.to_prefixes(), Stage::kTrial}},
-                              ChangeOutcome::kComplete);
-  }
+  if (!child.delegation) adopt_enforcement(registries, alliance, child);
   registries.submit_changes(alliance, {AttachParent{states.at(parent).get_descriptor()}},
                             ChangeOutcome::kComplete);
   const auto has_attached = [&](const AllianceState& state) {
@@ -149,6 +183,7 @@ void attach_alliance(const Path& directory, const std::string& alliance, Duratio
     return participant != nullptr && participant->admission_revision == 0;
   };
   registries.wait_for_state(parent, {}, has_attached, "waits for the child to apply its grant");
+  if (!child.delegation) restart_trials(registries, alliance, unenforced - child.stages.untagged);
 }
 
 }  // namespace zanmere

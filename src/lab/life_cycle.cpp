@@ -201,8 +201,7 @@ void unshare_prefix(const Lab& lab, const Registries& registries, const Prefix& 
   for (const Level& level : levels) {
     const AllianceState state = registries.read_state(level.alliance, unused);
     const Participant* participant = state.find_participant(level.participant);
-    if (participant != nullptr && participant->name == sender &&
-        participant->owned.contains(prefix))
+    if (participant != nullptr && &level == &levels.front() && participant->owned.contains(prefix))
       throw InputError("{} owns {}", sender, to_string(prefix));
     if (participant != nullptr && !participant->shared.empty()) {
       submit_update(registries, level, PrefixAction::kUnshare, participant->shared.to_prefixes());

@@ -131,3 +131,28 @@ def test_lab_attach_completes_a_request_of_the_removed_alliance(lab):
 
     region.run(*command)
     assert not accepts_untagged(lab, ADDRESS, lab.get_node("t0-r0-m0"))
+
+
+@pytest.mark.parametrize("condition", ["removed", "detached", "relaxed_later", "released"])
+def test_lab_attach_keeps_the_stages_of_a_partial_trial(lab, condition):
+    lab.up("--shape", "1x2x1", "--borders", 1)
+    region = Alliance(lab, "/t0/r1")
+    lab.join("partial", region.path, PREFIX)
+    relax_command = ("prefix", "relax", "partial", "198.51.100.0/25")
+    if condition != "relaxed_later":
+        region.run(*relax_command)
+    lab.administer("/t0", "member", "remove", "r1")
+    if condition != "removed":
+        region.run("alliance", "detach")
+    if condition == "relaxed_later":
+        region.run(*relax_command)
+    if condition == "released":
+        lab.administer("/", "prefix", "remove", "t0", PREFIX)
+        lab.administer("/", "prefix", "release", PREFIX)
+
+    lab.run("attach", region.path)
+
+    receiver = lab.get_node("t0-r0-m0")
+    assert region.read_members()["partial"]["stage"] == "trial"
+    assert accepts_untagged(lab, ADDRESS, receiver)
+    assert not accepts_untagged(lab, "198.51.100.129", receiver)

@@ -110,3 +110,14 @@ def test_prepared_transfer_lets_both_send_and_keeps_exclusions(federation):
     region.run("prefix", "transfer", receiver, PREFIX)
     assert list_senders(federation, ADDRESS, neighbour) == [receiver.name]
     assert accepts_untagged(federation, "198.51.100.129", remote)
+
+
+def test_unshare_for_a_member_with_the_name_of_its_region(lab):
+    lab.up("--shape", "1x2x1", "--borders", 1)
+    owner, receiver = lab.list_nodes("member")
+    sender = lab.join("r0", owner.alliance)
+    lab.administer("/t0", "prefix", "share", "r0", owner.prefixes[0])
+    lab.run("share", owner.prefixes[0], "--with", sender)
+    lab.wait_until_ready(sender)
+    lab.run("unshare", owner.prefixes[0], "--with", sender)
+    assert list_senders(lab, owner.get_address(), receiver) == [owner.name]
