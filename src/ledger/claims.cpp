@@ -5,6 +5,23 @@
 #include "base/error.h"
 
 namespace zanmere {
+namespace {
+
+RangeSet predict_longest_match(const AllianceState& state, const PrefixList& prefixes) {
+  if (prefixes.empty()) return {};
+  const RangeSet scope(prefixes);
+  std::vector<LabelledPrefix> candidates;
+  for (const Prefix& prefix : prefixes) candidates.push_back({prefix, 0});
+  for (const Participant& participant : state.participants) {
+    for (const Prefix& prefix :
+         scope.select_overlapping(participant.prefixes).subtract_elements(prefixes))
+      candidates.push_back({prefix, 1});
+  }
+  std::ranges::sort(candidates, {}, &LabelledPrefix::prefix);
+  return resolve_longest_match(candidates, 2).front();
+}
+
+}  // namespace
 
 std::vector<Claim> resolve_claims(const AllianceState& state, const AllianceState& compared_state,
                                   const RangeSet& scope) {
@@ -41,17 +58,21 @@ RangeSet find_claim(const AllianceState& state, ParticipantId participant, const
 }
 
 RangeSet predict_claim(const AllianceState& state, const PrefixList& prefixes) {
-  if (prefixes.empty()) return {};
-  const RangeSet scope(prefixes);
-  std::vector<LabelledPrefix> candidates;
-  for (const Prefix& prefix : prefixes) candidates.push_back({prefix, 0});
-  for (const Participant& participant : state.participants) {
-    for (const Prefix& prefix :
-         scope.select_overlapping(participant.prefixes).subtract_elements(prefixes))
-      candidates.push_back({prefix, 1});
+  return predict_longest_match(state, prefixes) - find_nested_arrivals(state, prefixes);
+}
+
+RangeSet find_nested_arrivals(const AllianceState& state, const PrefixList& prefixes) {
+  if (!state.delegation || state.delegation->incoming.empty()) return {};
+  const PrefixList candidates = state.delegation->incoming.select_overlapping(prefixes);
+  PrefixList unregistered = candidates;
+  for (const Participant& participant : state.participants)
+    unregistered = unregistered.subtract_elements(participant.prefixes);
+  std::vector<Prefix> external = unregistered.to_vector();
+  for (const Prefix& prefix : candidates.subtract_elements(unregistered)) {
+    if (find_held_ranges(state, predict_longest_match(state, {prefix})).empty())
+      external.push_back(prefix);
   }
-  std::ranges::sort(candidates, {}, &LabelledPrefix::prefix);
-  return resolve_longest_match(candidates, 2).front();
+  return (state.delegation->incoming & RangeSet(candidates)) - RangeSet(external);
 }
 
 RangeSet find_owned_ranges(const AllianceState& state, const RangeSet& scope) {

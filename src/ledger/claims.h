@@ -25,8 +25,13 @@ struct Claim {
 [[nodiscard]] RangeSet find_claim(const AllianceState& state, ParticipantId participant,
                                   const RangeSet& scope);
 
-/// Returns the addresses that a participant would claim if it had just `prefixes`.
+/// Returns the addresses that a participant would claim if it had just `prefixes`, without
+/// those of `find_nested_arrivals`.
 [[nodiscard]] RangeSet predict_claim(const AllianceState& state, const PrefixList& prefixes);
+
+/// Returns the addresses that another alliance offers inside those `prefixes` that are held here. A
+/// transfer of such a prefix does not include them.
+[[nodiscard]] RangeSet find_nested_arrivals(const AllianceState& state, const PrefixList& prefixes);
 
 /// Returns the addresses in `scope` that any participant owns.
 [[nodiscard]] RangeSet find_owned_ranges(const AllianceState& state, const RangeSet& scope);

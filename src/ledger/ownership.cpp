@@ -192,7 +192,6 @@ void delegate_holdings(const AllianceState& state, const Participant& child,
   };
   delegation.withheld = child.withheld;
   delegation.shared = child.shared;
-  delegation.nested_shares = child.shared & child.nested_shares;
   const RangeSet predicted = predict_claim(state, child.incoming_prefixes);
   RangeSet incoming = collect_transferable_ranges(state, predicted);
   // The receiver must exclude every unprotected address of an offered prefix.
@@ -202,6 +201,8 @@ void delegate_holdings(const AllianceState& state, const Participant& child,
                     state.protected_ranges);
   }
   delegation.incoming = incoming - select_held(incoming);
+  const RangeSet rights = child.shared | child.receivable | delegation.incoming;
+  delegation.nested_shares = rights & child.nested_shares;
   for (const Participant& other : state.participants) {
     if (other.id == child.id) continue;
     if (!other.incoming_prefixes.empty())
@@ -211,7 +212,7 @@ void delegate_holdings(const AllianceState& state, const Participant& child,
   if (const auto& own = state.delegation) {
     add_outgoing(has_corrected_parent(state) ? own->outgoing : own->receivable & own->ranges,
                  own->outgoing_prefixes);
-    delegation.nested_shares = delegation.nested_shares | (child.shared & own->nested_shares);
+    delegation.nested_shares = delegation.nested_shares | (rights & own->nested_shares);
     add_edge_shares(RangeSet(own->edge_shared_prefixes), own->edge_shared_prefixes);
   }
 }

@@ -46,6 +46,20 @@ void add_exclusions(const AllianceState& next, Participant& member, const Prefix
               "excluded ranges");
 }
 
+void remove_exclusions(const AllianceState& next, Participant& member, const PrefixList& prefixes) {
+  // A transfer carries the excluded addresses, so it merges adjacent and nested exclusions.
+  PrefixList parts;
+  if (has_corrected_rules(next)) {
+    parts = prefixes.subtract_elements(member.exclusions);
+    parts = parts.subtract_elements(
+        (RangeSet(parts) - RangeSet(member.exclusions)).select_overlapping(parts));
+  }
+  require_listed(member.exclusions, prefixes.subtract_elements(parts),
+                 "exclusions of " + member.name);
+  member.exclusions =
+      subtract_ranges(member.exclusions.subtract_elements(prefixes), RangeSet(parts));
+}
+
 void remove_prefixes(const AllianceState& previous, AllianceState& next, Participant& member,
                      const PrefixList& prefixes) {
   require_listed(member.prefixes, prefixes.subtract_elements(member.incoming_prefixes),
@@ -215,9 +229,7 @@ void update_prefixes(const AllianceState& previous, AllianceState& next, Partici
     case PrefixAction::kExclude:
       return add_exclusions(next, participant, prefixes);
     case PrefixAction::kInclude:
-      require_listed(participant.exclusions, prefixes, "exclusions of " + participant.name);
-      participant.exclusions = participant.exclusions.subtract_elements(prefixes);
-      return;
+      return remove_exclusions(next, participant, prefixes);
     case PrefixAction::kShare:
       return share_prefixes(next, participant, prefixes);
     case PrefixAction::kUnshare:

@@ -70,12 +70,35 @@ bool discards_stage_request(const AllianceState& state, const std::vector<Change
          compute_detached_target(state) != state.stages;
 }
 
+/// Returns the withdrawn addresses that `changes` assign, although an ancestor before
+/// `kCorrectedRulesVersion` keeps their transfer prepared. Its receiver could spoof the new owner.
+RangeSet find_leftover_transfers(const AllianceState& state, const std::vector<Change>& changes) {
+  if (!state.delegation) return {};
+  const Delegation& delegation = *state.delegation;
+  const RangeSet offered = (delegation.receivable & delegation.ranges & state.orphaned) -
+                           RangeSet(delegation.outgoing_prefixes);
+  if (offered.empty()) return {};
+  std::vector<RangeSet> assigned;
+  for (const PrefixUpdateView& update : list_prefix_updates(changes)) {
+    if (update.action != PrefixAction::kAdd) continue;
+    PrefixList prefixes = sort_prefixes(update.prefixes);
+    if (const Participant* participant = state.find_participant(update.participant))
+      prefixes = prefixes.subtract_elements(participant->prefixes);
+    assigned.emplace_back(prefixes);
+  }
+  for (const Change& change : changes) {
+    if (const auto* release = std::get_if<ReleasePrefix>(&change))
+      assigned.emplace_back(release->prefix);
+  }
+  return offered & merge_sets(assigned);
+}
+
 }  // namespace
 
 bool needs_preview(const AllianceState& state, const std::vector<Change>& changes) {
   return (state.active_version < kCorrectedRulesVersion && !list_prefix_updates(changes).empty()) ||
          !collect_trial_prefixes(changes).empty() || find_unroutable_prefix(changes) ||
-         discards_stage_request(state, changes);
+         discards_stage_request(state, changes) || !find_leftover_transfers(state, changes).empty();
 }
 
 void preview_changes(const Ledger& ledger, const std::vector<Change>& changes,
@@ -90,6 +113,12 @@ void preview_changes(const Ledger& ledger, const std::vector<Change>& changes,
   if (discards_stage_request(ledger.state, changes)) {
     throw InputError(
         "a detachment would discard a saved change of stage; run `alliance activate` first");
+  }
+  if (const RangeSet ranges = find_leftover_transfers(ledger.state, changes); !ranges.empty()) {
+    throw InputError(
+        "an alliance above still has a prepared transfer of {}; cancel it there with `prefix "
+        "remove`",
+        describe_ranges(ranges));
   }
   update_ownership(ledger.state, next);
   validate_growth(ledger.state, next);

@@ -51,14 +51,17 @@ void limit_shares(AllianceState& next, const RangeSet& ranges) {
 /// `receiver` is absent for every participant.
 void accept_transfer(AllianceState& next, const RangeSet& ranges,
                      std::optional<ParticipantId> receiver = std::nullopt) {
+  RangeSet requested = ranges;
   for (Participant& participant : next.participants) {
     if (receiver.value_or(participant.id) != participant.id) continue;
     participant.accepted =
         participant.accepted | (ranges & RangeSet(participant.incoming_prefixes));
+    requested = requested - find_nested_arrivals(next, participant.incoming_prefixes);
   }
-  if (next.delegation && ranges.overlaps((next.delegation->receivable - next.delegation->ranges) |
-                                         next.delegation->incoming))
-    request_from_parent(next, AddressAction::kAcceptTransfer, ranges);
+  if (next.delegation &&
+      requested.overlaps((next.delegation->receivable - next.delegation->ranges) |
+                         next.delegation->incoming))
+    request_from_parent(next, AddressAction::kAcceptTransfer, requested);
 }
 
 }  // namespace

@@ -155,6 +155,35 @@ TEST_F(HolderTest, DetachmentEndsTheRightsForOtherAlliancesAddresses) {
   EXPECT_TRUE(federation.get_state("east").find_participant("d")->incoming_prefixes.empty());
 }
 
+TEST_F(HolderTest, ShareOmitsANestedPrefixThatIsOfferedToTheSendersAlliance) {
+  update_prefix("b", kAdd, kPart);
+  update_prefix("east", kTransfer, kPart);
+  for (const char* sender : {"east", "c"}) update_prefix(sender, kShare, kBlock);
+  EXPECT_EQ(describe_part(), "owner=b senders=b enforced");
+  update_prefix("d", kTransfer, kPart);
+  EXPECT_EQ(describe_part(), "owner=d senders=d enforced");
+}
+
+TEST_F(HolderTest, LocalTransferOmitsANestedPrefixThatAnotherAllianceOffers) {
+  for (const char* owner : {"east", "c"}) update_prefix(owner, kAdd, kPart);
+  update_prefix("b", kPrepareTransfer, kBlock);
+  update_prefix("north", kTransfer, kPart);
+  EXPECT_EQ(describe_part(), "owner=c senders=c enforced");
+  update_prefix("b", kTransfer, kBlock);
+  EXPECT_EQ(describe_part(), "owner=c senders=c enforced");
+  update_prefix("a", kTransfer, kPart);
+  EXPECT_EQ(describe_part(), "owner=a senders=a enforced");
+}
+
+TEST_F(HolderTest, AdjacentExclusionsEndSeparatelyAfterATransfer) {
+  for (const char* prefix : {"10.1.4.0/24", kPart}) update_prefix("a", kExclude, prefix);
+  for (const char* receiver : {"east", "c"}) update_prefix(receiver, kTransfer, kBlock);
+  update_prefix("c", kInclude, kPart);
+  EXPECT_EQ(describe_part(), "owner=c senders=c enforced");
+  EXPECT_EQ(federation.describe_address(parse_address("10.1.4.1")), "unprotected");
+  update_prefix("c", kInclude, "10.1.4.0/23", 1);
+}
+
 TEST_F(HolderTest, TransferWaitsUntilItMovesTheWholePrefix) {
   update_prefix("north", kAdd, kPart);
   update_prefix("east", kTransfer, kBlock, 3);
@@ -377,6 +406,15 @@ TEST_F(HolderUpgradeTest, ActivationEndsAShareWithoutAHolder) {
   activate_version({"north"});
   update_prefix("a", kAdd, kBlock);
   EXPECT_EQ(describe_part(), "owner=a senders=a enforced");
+}
+
+TEST_F(HolderUpgradeTest, NoAdditionWhileAnEarlierParentKeepsATransferPrepared) {
+  activate_version({"north", "east"});
+  for (const char* receiver : {"east", "c"}) update_prefix(receiver, kPrepareTransfer, kBlock);
+  update_prefix("a", kRemove, kBlock);
+  EXPECT_INPUT_ERROR(preview_update("b", kAdd, kBlock), "still has a prepared transfer");
+  update_prefix("east", kRemove, kBlock);
+  EXPECT_NO_THROW(preview_update("b", kAdd, kBlock));
 }
 
 TEST_F(HolderUpgradeTest, ActivationKeepsSharesAndAPreparedTransfer) {
