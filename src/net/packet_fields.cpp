@@ -84,7 +84,11 @@ Bytes make_empty_packet(const Address& source, const Address& destination) {
   const bool is_ipv4 = source.family == Family::kIpv4;
   Bytes packet(is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize);
   packet[0] = is_ipv4 ? 0x45 : 0x60;
-  if (is_ipv4) packet[3] = kIpv4HeaderSize;
+  if (is_ipv4) {
+    packet[3] = kIpv4HeaderSize;
+  } else {
+    packet[6] = IPPROTO_NONE;
+  }
   store_address(source, &packet[is_ipv4 ? 12 : 8]);
   store_address(destination, &packet[is_ipv4 ? 16 : 24]);
   return packet;

@@ -151,6 +151,7 @@ class RouterService final : public Service {
   [[nodiscard]] RouterStatus get_status() const {
     RouterStatus status{read_clocks().boot, signing_key_, data_plane_.get_status(),
                         agent_.get_status(), installer_.has_cache_write_failed()};
+    status.data_plane.unready_reason = get_unready_reason();
     for (const TunStatistics& device : device_statistics_)
       status.device_drop_count += device.read_drop_count();
     return status;

@@ -16,6 +16,7 @@ from carrier.routed_site import RoutedSite
 from carrier.routing_daemons import Bird
 from carrier.test_routing import RouterFaultReport, check_outage
 from support.packets import build_ip_packet, build_udp_packet
+from support.program import run_zanmere
 from support.waiting import wait_until
 
 COPY_METRIC = 4290007301
@@ -120,6 +121,7 @@ def test_withdrawal_outlasts_the_watcher_and_readiness_waits_for_the_sessions(te
     time.sleep(5)
     wait_until(lambda: "BGP sessions" in gateway.router.fetch_page("/readyz")[1],
                "the router waits for the sessions")
+    assert "BGP sessions" in run_zanmere("router", "status", gateway.router.config_path).stdout
     remove_filters(testbed.east.host)
 
     gateway.router.wait_until_ready()

@@ -12,6 +12,7 @@ from support.program import REPOSITORY_ROOT, run_zanmere
 from support.sockets import bind_receiver, send_datagrams
 from support.tools import run_tool
 from support.traffic import Traffic
+from support.verdicts import assert_passed, build_udp_packets, reload_member_settings
 from support.waiting import wait_until
 
 DISSECTOR = REPOSITORY_ROOT / "packaging/wireshark/zanmere.lua"
@@ -134,3 +135,16 @@ def test_tshark_decodes_the_datagrams_of_running_routers(require_namespaces, lab
     assert all(1 <= int(ready) <= 101 for ready, _ in acknowledgements)
     assert [worker_count for _, worker_count in acknowledgements] == ["1"] * 10
     assert datagrams and all(":zanmere:ip" in protocols for protocols, in datagrams)
+
+
+@pytest.mark.parametrize("version, destination", [(4, "203.0.113.1"), (6, "2001:db8:200::1")])
+def test_explanation_matches_the_delivery_to_a_customer(lab, version, destination):
+    lab.up("--shape", "1x1x2", "--borders", 1)
+    member, other_member = lab.list_nodes("member")
+    reload_member_settings(lab, member, customer_prefixes=["203.0.113.0/24", "2001:db8:200::/48"])
+    source = other_member.get_address(version)
+
+    assert_passed(member.outside, member.deliver, build_udp_packets(source, destination))
+
+    result = run_zanmere("explain", "--json", source, destination, lab.get_config_path(member))
+    assert json.loads(result.stdout)["arrivals"]["outside_bare"]["action"] == "deliver"
