@@ -61,6 +61,8 @@ enum class AddressAction : std::uint8_t {
   /// Since version 4: to withdraw the rights to send that were given for a covering prefix, because
   /// its holder does not hold the addresses.
   kLimitShares,
+  /// Since version 4, and never sent to a parent: see `align_stages`.
+  kAlignStage,
 };
 
 /// What ends a `Transition`.

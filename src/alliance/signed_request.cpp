@@ -39,9 +39,12 @@ void require_request_version(const SignedRequest& request, ProtocolVersion activ
       active_version);
 }
 
+ChangeRequest decode_request(const SignedRequest& request) {
+  return decode_value<RequestStatement>(kRequestFormatVersion, request.statement).request;
+}
+
 std::string describe_request(const SignedRequest& request) try {
-  return describe_changes(
-      decode_value<RequestStatement>(kRequestFormatVersion, request.statement).request.changes);
+  return describe_changes(decode_request(request).changes);
 } catch (const InputError& error) {
   return fmt::format("a request that this release cannot decode ({})", error.what());
 }

@@ -41,6 +41,9 @@ struct RequestStatement {
 /// Throws `InputError` if `request` has a change or a field that `active_version` lacks.
 void require_request_version(const SignedRequest& request, ProtocolVersion active_version);
 
+/// Does not verify the signature. Throws `InputError`.
+[[nodiscard]] ChangeRequest decode_request(const SignedRequest& request);
+
 /// Returns the result of `describe_changes`. Does not verify the signature.
 [[nodiscard]] std::string describe_request(const SignedRequest& request);
 

@@ -36,6 +36,18 @@ bool may_revoke_own_key(const Change& change) {
          (removal != nullptr && removal->has_left);
 }
 
+/// Returns what the same command sends before `kCorrectedRulesVersion`, if that differs.
+std::optional<Change> find_earlier_form(const std::vector<Change>& changes) {
+  if (changes.size() != 1) return std::nullopt;
+  if (const auto* departure = std::get_if<StartDeparture>(&changes.front()))
+    return list_departure_steps(departure->name).back();
+  const auto* update = std::get_if<UpdatePrefixes>(&changes.front());
+  if (update == nullptr || update->action != PrefixAction::kExclude ||
+      !update->options.refuses_disconnection)
+    return std::nullopt;
+  return UpdatePrefixes{update->participant, update->action, update->prefixes};
+}
+
 void require_completion(const ChangeResult& result, std::string_view idempotency_key) {
   if (result.outcome == ChangeOutcome::kComplete) return;
   if (result.outcome == ChangeOutcome::kRefused) throw InputError("{}", describe_result(result));
@@ -118,6 +130,12 @@ ChangeResult RegistrySession::submit_request(const ChangeRequest& request) const
         }
         return true;
       });
+  // The key is in use, so the earlier form can only return the saved outcome or the same refusal.
+  if (const auto earlier_form = find_earlier_form(request.changes);
+      earlier_form && result.outcome == ChangeOutcome::kRefused &&
+      result.detail ==
+          describe_key_conflict(request.idempotency_key, describe_changes(request.changes)))
+    return submit_request({request.idempotency_key, {*earlier_form}});
   if (result.is_denied && may_be_repetition_ &&
       std::ranges::any_of(request.changes, may_revoke_own_key)) {
     return {.detail = result.detail +

@@ -6,9 +6,19 @@ namespace zanmere {
 
 constexpr std::uint8_t kAuditFormatVersion = 1;
 
+AuditEntry decode_audit_entry(ByteView record) {
+  return decode_value<AuditRecord>(kAuditFormatVersion, record).entry;
+}
+
 std::string describe_entry(const AuditEntry& entry) {
   return entry.request && entry.description.empty() ? describe_request(*entry.request)
                                                     : entry.description;
+}
+
+std::string describe_key_conflict(std::string_view idempotency_key,
+                                  std::string_view saved_description) {
+  return fmt::format("idempotency key {} was used for another request: {}", idempotency_key,
+                     saved_description);
 }
 
 Digest compute_audit_key(const PublicKey& actor_key, const std::string& idempotency_key) {
@@ -24,7 +34,7 @@ std::optional<AuditEntry> find_audit_entry(const Ledger& ledger, const AuditLook
   if (!find_record) return std::nullopt;
   const std::optional<Bytes> record = find_record(compute_audit_key(actor_key, idempotency_key));
   if (!record) return std::nullopt;
-  return decode_value<AuditRecord>(kAuditFormatVersion, *record).entry;
+  return decode_audit_entry(*record);
 }
 
 Bytes extend_audit_chain(AuditHead& head, AuditEntry entry) {

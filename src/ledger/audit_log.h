@@ -16,8 +16,15 @@ struct AuditRecord {
   AuditEntry entry;
 };
 
+/// Returns the entry of an encoded record. Throws `InputError`.
+[[nodiscard]] AuditEntry decode_audit_entry(ByteView record);
+
 /// Returns the entry's change as one line of English.
 [[nodiscard]] std::string describe_entry(const AuditEntry& entry);
+
+/// Returns the refusal of a request whose `idempotency_key` belongs to `saved_description`.
+[[nodiscard]] std::string describe_key_conflict(std::string_view idempotency_key,
+                                                std::string_view saved_description);
 
 /// Returns the key under which the record of a request is found when the request is repeated.
 [[nodiscard]] Digest compute_audit_key(const PublicKey& actor_key,

@@ -10,6 +10,7 @@
 #include "ledger/departures.h"
 #include "ledger/endpoint_approval.h"
 #include "ledger/hierarchy.h"
+#include "ledger/migration.h"
 #include "ledger/ownership.h"
 #include "ledger/progress.h"
 #include "ledger/seed_lifecycle.h"
@@ -87,8 +88,7 @@ AuditEntry save_request(Ledger& ledger, const SubmitRequest& command, const Dige
     if (entry->request_digest == digest ||
         (!entry->request && entry->description == describe_changes(request.changes)))
       return *entry;
-    throw InputError("idempotency key {} was used for another request: {}", entry->idempotency_key,
-                     describe_entry(*entry));
+    throw InputError("{}", describe_key_conflict(entry->idempotency_key, describe_entry(*entry)));
   }
   if (command.may_be_replay) {
     throw InputError(
@@ -226,7 +226,9 @@ bool apply_settlement(Ledger& ledger, const RecordObservations& observations = {
 }  // namespace
 
 AllianceState commit_revision(Ledger& ledger, AllianceState next) {
+  start_stage_alignment(ledger.state, next);
   update_ownership(ledger.state, next);
+  discard_unreported_exclusions(ledger.state, next);
   update_unfinished_requests(next);
   validate_growth(ledger.state, next);
   record_removals(ledger, next);

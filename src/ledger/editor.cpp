@@ -11,6 +11,7 @@
 #include "ledger/attachment.h"
 #include "ledger/departed_keys.h"
 #include "ledger/departures.h"
+#include "ledger/migration.h"
 #include "ledger/prefix_editor.h"
 #include "ledger/seed_lifecycle.h"
 #include "ledger/transitions.h"
@@ -170,6 +171,7 @@ class Editor {
     if (change.version > get_own_release().supported_version)
       throw UnsupportedVersionError(describe_unsupported_version(change.version));
     state_.active_version = change.version;
+    restore_self_relaxations(state_, context_.self_relaxations);
     for (Participant& child : state_.participants) mark_unattached_child(ledger_, state_, child);
     for (const RevokedKey& revoked : ledger_.revoked_keys) {
       if (revoked.has_left) record_departed_key(revoked.key);

@@ -6,6 +6,14 @@ namespace zanmere {
 
 enum class ParentStatus : std::uint8_t { kRemoved, kListed, kUnreachable };
 
+/// Those of `ranges` that `member` holds unenforced were relaxed by its own administrator.
+struct SelfRelaxation {
+  ParticipantId member{};
+  RangeSet ranges;
+
+  bool operator==(const SelfRelaxation&) const = default;
+};
+
 /// What the leader adds to a request so that every replica computes the same result.
 struct ChangeContext {
   WallTime time;
@@ -18,6 +26,10 @@ struct ChangeContext {
   std::vector<ParticipantId> unreachable_children;
   /// For `DetachParent`: what the parent's leader says about this alliance.
   ParentStatus parent_status = ParentStatus::kRemoved;
+  /// For the activation of `kCorrectedRulesVersion`, whose log entry has the preceding version. No
+  /// release that lacks the field applies that entry.
+  Since<kRollingUpgradeVersion> since_version_3;
+  std::vector<SelfRelaxation> self_relaxations;
 };
 
 /// Returns a copy of `state` with the next revision number.

@@ -91,16 +91,18 @@ bool are_valid_replica_keys(const AllianceState& state, const Participant& child
          });
 }
 
-ChildReport make_report(const Ledger& ledger) {
+ChildReport make_report(const Ledger& ledger, ProtocolVersion peer_version) {
   const AllianceState& state = ledger.state;
+  const bool is_corrected = has_corrected_rules(state) || peer_version >= kCorrectedRulesVersion;
   ChildReport report{.child_version = state.version,
                      .settled_grant = ledger.settled_grant,
                      .replica_keys = list_replica_keys(state.replicas),
                      .exclusions = collect_exclusions(state),
                      .unenforceable = collect_unenforceable_ranges(state),
-                     .restrictions = collect_transfer_restrictions(state)};
+                     .restrictions = is_corrected ? collect_transfer_restrictions(state)
+                                                  : collect_uncorrected_restrictions(state)};
   // Earlier rules apply the exclusion of a covering prefix to withdrawn addresses.
-  if (state.delegation && !has_corrected_rules(state))
+  if (is_corrected && state.delegation && !has_corrected_rules(state))
     report.exclusions = report.exclusions - (state.orphaned & state.delegation->ranges);
   for (const Transition& transition : state.transitions) {
     if (transition.end != TransitionEnd::kAcknowledgement) continue;

@@ -7,23 +7,46 @@
 namespace zanmere {
 namespace {
 
+/// Returns the blocks of `offered` in which several participants own addresses.
+RangeSet find_divided_blocks(const AllianceState& state, const RangeSet& offered) {
+  const PrefixList blocks(offered.to_prefixes());
+  RangeSet divided;
+  RangeSet occupied;
+  for (const Participant& participant : state.participants) {
+    const RangeSet own_blocks((participant.owned & offered).select_overlapping(blocks));
+    if (own_blocks.empty()) continue;
+    divided = divided | (own_blocks & occupied);
+    occupied = occupied | own_blocks;
+  }
+  return divided;
+}
+
 /// An ancestor before `kCorrectedRulesVersion` names no prefixes, so they are inferred from
 /// `offered`.
 RangeSet infer_obstacles(const AllianceState& state, const RangeSet& offered) {
-  const PrefixList blocks(offered.to_prefixes());
-  RangeSet obstacles;
-  RangeSet occupied;
+  RangeSet obstacles = find_divided_blocks(state, offered);
   for (const Participant& participant : state.participants) {
     const RangeSet owned = participant.owned & offered;
     if (owned.empty()) continue;
-    const RangeSet own_blocks(owned.select_overlapping(blocks));
     // A hole can make a nested prefix a block of its own.
     const RangeSet nested =
         (RangeSet(owned.select_overlapping(participant.prefixes)) & offered) - owned;
-    obstacles = obstacles | (own_blocks & occupied) | find_owned_ranges(state, nested);
-    occupied = occupied | own_blocks;
+    obstacles = obstacles | find_owned_ranges(state, nested);
   }
   return obstacles;
+}
+
+/// Returns the part of `offered` that has a further sender.
+RangeSet find_shared_ranges(const AllianceState& state, const RangeSet& offered) {
+  RangeSet ranges;
+  for (const Participant& sender : state.participants) {
+    RangeSet shared = sender.shared & offered;
+    if (shared.empty()) continue;
+    if (sender.kind == ParticipantKind::kMember)
+      shared = shared - (has_corrected_rules(state) ? get_held_ranges(sender) : sender.owned);
+    ranges = ranges | shared;
+  }
+  return ranges;
 }
 
 /// Returns the outgoing prefixes of which a member would keep a part, because of a longer prefix
@@ -66,15 +89,17 @@ TransferRestrictions collect_transfer_restrictions(const AllianceState& state) {
                            infer_obstacles(state, offered - RangeSet(delegation.outgoing_prefixes));
   TransferRestrictions restrictions{.blocked = foreign | (find_blocked_transfers(state) & offered) |
                                                find_partial_transfers(state, delegation)};
-  for (const Participant& sender : state.participants) {
-    RangeSet shared = sender.shared & offered;
-    if (shared.empty()) continue;
-    if (sender.kind == ParticipantKind::kMember) shared = shared - get_held_ranges(sender);
-    restrictions.shared = restrictions.shared | shared;
-  }
+  restrictions.shared = find_shared_ranges(state, offered);
   if (has_corrected_parent(state))
     restrictions.shared = (restrictions.shared | restrictions.blocked) - foreign;
   return restrictions;
+}
+
+TransferRestrictions collect_uncorrected_restrictions(const AllianceState& state) {
+  if (!state.delegation || state.delegation->receivable.empty()) return {};
+  const RangeSet offered = state.delegation->receivable & state.delegation->ranges;
+  return {(find_blocked_transfers(state) & offered) | find_divided_blocks(state, offered),
+          find_shared_ranges(state, offered)};
 }
 
 }  // namespace zanmere

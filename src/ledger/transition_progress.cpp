@@ -5,6 +5,7 @@
 #include "base/search.h"
 #include "ledger/attachment.h"
 #include "ledger/claims.h"
+#include "ledger/migration.h"
 #include "ledger/ownership.h"
 #include "ledger/progress.h"
 #include "ledger/senders.h"
@@ -91,6 +92,7 @@ bool is_transition_due(const Ledger& ledger, const Transition& transition) {
   if (transition.end == TransitionEnd::kAcknowledgement)
     return !state.delegation || (state.delegation->request_version >= transition.version &&
                                  !awaits_granted_stage(state, transition));
+  if (transition.action == AddressAction::kAlignStage) return can_align_stages(state, transition);
   if (transition.end == TransitionEnd::kSwitchTime)
     return ledger.settled_revision >= transition.version.revision;
   if (!is_settled_below(ledger, transition.version.revision, transition.participant)) return false;
@@ -140,6 +142,8 @@ std::optional<AllianceState> end_transitions(const Ledger& ledger,
                               .ranges = transition->ranges,
                               .participant = transition->participant,
                               .switch_time = observations.switch_time});
+    } else if (transition->action == AddressAction::kAlignStage) {
+      align_stages(next, *transition);
     } else if (transition->end != TransitionEnd::kAcknowledgement) {
       conclude_transition(next, *transition);
     }

@@ -15,6 +15,13 @@ bool has_child_activated(const Participant& child, const NodeVersions& versions,
   return count >= kRequiredSignatureCount;
 }
 
+/// Before `kCorrectedRulesVersion`, routers also serve a child alliance that has not attached.
+bool may_carry_traffic(const AllianceState& state, const Participant& child) {
+  return state.active_version < kCorrectedRulesVersion &&
+         child.kind == ParticipantKind::kAlliance && !child.routers.empty() &&
+         !child.prefixes.empty();
+}
+
 /// Returns one clause for each node and child that prevents `change`.
 std::vector<std::string> list_refusal_causes(const Ledger& ledger, const NodeVersions& versions,
                                              const std::map<PublicKey, Version>& watchers,
@@ -40,10 +47,12 @@ std::vector<std::string> list_refusal_causes(const Ledger& ledger, const NodeVer
                    descriptor.signing_key);
       }
     }
-    if (ledger.children.contains(participant.id) &&
-        !has_child_activated(participant, versions, change.version))
-      causes.push_back(fmt::format("child alliance {} has not reported that it has activated it",
-                                   participant.name));
+    const bool is_attached = ledger.children.contains(participant.id);
+    if (is_attached ? !has_child_activated(participant, versions, change.version)
+                    : !change.is_forced && may_carry_traffic(ledger.state, participant))
+      causes.push_back(fmt::format(
+          "child alliance {} has not reported that it has activated it{}", participant.name,
+          is_attached ? "" : " (not attached; --force stops its traffic until it is)"));
   }
   return causes;
 }

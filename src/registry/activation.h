@@ -13,6 +13,8 @@ struct NodeVersions {
   std::map<PublicKey, Release> releases;
   /// The active version of the alliance of each child's replica.
   std::map<PublicKey, ProtocolVersion> child_versions;
+  /// Until this time, a replica that lacks `kCorrectedRulesVersion` counts as running.
+  BootTime earlier_replica_expiry = BootTime::min();
 };
 
 /// Returns why `change` must not enter the log of `state`, or an empty string. Release 0.2.0 skips

@@ -179,7 +179,8 @@ void RequestService::start_change(ConnectionId connection, const PublicKey& clie
 
 void RequestService::examine_request(const PublicKey& client_key, RequestSession& session,
                                      VerifiedRequest verified, Instant now) {
-  if (verified.signed_request && usage_.is_reserved(verified.request.changes)) {
+  if (verified.signed_request &&
+      (usage_.is_reserved(verified.request.changes) || !scan_audit_log(verified.request.changes))) {
     session.phase = RequestSession::Deferred{std::move(verified)};
     return;
   }
@@ -204,6 +205,19 @@ void RequestService::examine_request(const PublicKey& client_key, RequestSession
     parent_.request_read(now.boot);
   }
   session.phase = std::move(asking);
+}
+
+bool RequestService::scan_audit_log(const std::vector<Change>& changes) {
+  const AllianceState& state = context_.ledger.state;
+  const Archive& archive = context_.consensus.get_archive();
+  const auto is_complete = [&] {
+    return relaxations_.get_entry_count() >= archive.get_record_count();
+  };
+  if (!SelfRelaxationScanner::is_required(state, changes) || is_complete()) return true;
+  const ArchivePage page = archive.read_page(relaxations_.get_entry_count(), kAuditPageSize);
+  for (const ArchiveRecord& record : page.records)
+    relaxations_.scan_entry(state, decode_audit_entry(record.value));
+  return is_complete();
 }
 
 bool RequestService::collect_answers(const RequestSession::Asking& asking,
@@ -251,6 +265,13 @@ void RequestService::conclude_request(const PublicKey& client_key, RequestSessio
   const ChangeRequest& request = verified.request;
   change_context.entropy = entropy_ = compute_digest(entropy_);
   change_context.checks_name_case = true;
+  if (verified.signed_request &&
+      SelfRelaxationScanner::is_required(context_.ledger.state, request.changes)) {
+    // Only the entries that were saved after `examine_request` are left.
+    while (!scan_audit_log(request.changes)) {
+    }
+    change_context.self_relaxations = relaxations_.list_relaxations(context_.ledger.state);
+  }
   const auto watchers = list_watchers_();
   std::optional<std::string> refusal;
   try {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <variant>
 
+#include "ledger/migration.h"
 #include "registry/parent_link.h"
 #include "registry/replacement_guard.h"
 
@@ -40,7 +41,8 @@ struct RequestSession {
     /// Do members own addresses that the request takes from a child alliance?
     std::optional<std::uint64_t> usage_query;
   };
-  /// The request is examined once `UsageProbe::is_reserved` is false for it.
+  /// The request is examined once `UsageProbe::is_reserved` is false for it, and `scan_audit_log`
+  /// true.
   struct Deferred {
     VerifiedRequest request;
   };
@@ -97,6 +99,8 @@ class RequestService {
   /// Asks the other registries on whose answers the validity of the request depends.
   void examine_request(const PublicKey& client_key, RequestSession& session,
                        VerifiedRequest verified, Instant now);
+  /// Reads one more page of the audit log if `changes` need it. Returns whether none is left.
+  bool scan_audit_log(const std::vector<Change>& changes);
   /// Proposes the request or its refusal. For a preview, it starts the read that reports the
   /// result.
   void conclude_request(const PublicKey& client_key, RequestSession& session,
@@ -120,6 +124,7 @@ class RequestService {
   UsageProbe& usage_;
   const ReplicaMesh& mesh_;
   ReplacementGuard replacements_;
+  SelfRelaxationScanner relaxations_;
   WatcherLister list_watchers_;
   /// A hash chain. Salts must be unique, but are public.
   Secret entropy_;
