@@ -106,7 +106,8 @@ class Call final : private ControlNode {
   }
 
   void handle_probe_reply(Candidate& candidate, const LedgerReply& reply) {
-    if (make_request_) {
+    // A leader that takes the probe for a read returns its state, and refuses the substitute.
+    if (make_request_ && reply.ledger.state.participants.empty()) {
       if (const auto request = make_request_(reply.ledger.proof.chain))
         request_ = encode_message(*request);
     }
