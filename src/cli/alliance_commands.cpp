@@ -1,4 +1,5 @@
 #include "base/error.h"
+#include "cli/endpoint_review.h"
 #include "cli/registry_group.h"
 #include "cli/registry_reports.h"
 #include "config/public_files.h"
@@ -96,6 +97,9 @@ void activate_version(const RegistrySession& session, const ActivateVersion& cha
     // A leader of release 0.3.0 lacks this check.
     if (const std::string error = find_version_error(reply.ledger.state, change); !error.empty())
       throw InputError("refused: {}", error);
+    if (reply.ledger.state.active_version < kCorrectedRulesVersion &&
+        change.version >= kCorrectedRulesVersion)
+      require_approved_endpoints(session);
     return session.submit_changes({change});
   }
   // A leader of release 0.2.0 cannot decode the request, and knows no router's release.

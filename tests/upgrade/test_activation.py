@@ -2,6 +2,7 @@
 
 import pytest
 
+from access.test_endpoints import update_own_router
 from support.administration import Alliance, parse_retry_options
 from support.lab import Lab
 from support.program import run_zanmere
@@ -87,3 +88,15 @@ def test_lab_up_activates_a_removed_alliance(lab):
     lab.up()
 
     assert Alliance(lab, "/t0/r1").read_json("registry", "status")["active_version"] == 4
+
+
+def test_activation_does_not_approve_an_endpoint_that_a_border_has_set(lab):
+    region, border = Alliance(lab, REGION), lab.list_nodes("border", REGION)[0]
+    options = ["--outside", "127.200.0.1:443"]
+    update_own_router(region, border, *options)
+
+    region.assert_refused(f"router update {border} {' '.join(options)}",
+                          "alliance", "activate", "--force")
+
+    region.run("router", "update", border, *options)
+    region.run("alliance", "activate", "--force")
