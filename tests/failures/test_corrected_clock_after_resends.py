@@ -7,7 +7,7 @@ import time
 import pytest
 
 from support.flows import create_flow
-from support.link_faults import drop_datagrams, match_datagrams
+from support.link_faults import drop_datagrams
 from support.promises import RECOVERY_DEADLINE_S
 from support.traffic import Traffic
 
@@ -42,9 +42,10 @@ def test_no_packet_is_lost_after_the_clocks_are_corrected(lab, loss_per_mille):
     set_all_clock_offsets(lab, STEP_S)
     with contextlib.ExitStack() as stack:
         if loss_per_mille:
-            stack.enter_context(drop_datagrams(f"{match_datagrams([sender], [receiver])} "
+            stack.enter_context(drop_datagrams(f"udp dport {receiver.outside[1]} "
                                                f"numgen random mod 1000 < {loss_per_mille}"))
         send_traffic().assert_no_violation()
+    assert not loss_per_mille or sender.fetch_metrics()["zanmere_resent_packets_total"] > 0
     set_all_clock_offsets(lab, 0)
     time.sleep(RECOVERY_DEADLINE_S)
 
