@@ -22,7 +22,7 @@ void FaultInjector::inject_random_fault() {
       [&] {
         partition_hosts(hosts, {alliance.replicas.begin(), alliance.replicas.end()});
       },
-      [&] { step_clock(*hosts.front()); },
+      [&] { step_clock(draw_colocated_nodes(alliance, *hosts.front())); },
       [&] { fill_disk(replica); },
       [&] { replica.backup = replica.store.log; },
       [&] { replace_disk(alliance, replica, replica.backup); },
@@ -90,17 +90,45 @@ void FaultInjector::partition_hosts(const Hosts& hosts, const Hosts& other_hosts
   });
 }
 
-void FaultInjector::step_clock(Host& host) {
+FaultInjector::Hosts FaultInjector::draw_colocated_nodes(const Alliance& alliance, Host& node) {
+  Hosts nodes{&node};
+  // The replicas of one alliance run on different machines, and so do its witness servers.
+  const auto add_one_node = [&](const Hosts& group) {
+    if (!group.empty() && std::ranges::count(group, &node) == 0 && scheduler_.draw_boolean(70))
+      nodes.push_back(scheduler_.draw_element(group));
+  };
+  for (const Alliance* registry : std::array<const Alliance*, 2>{&alliance, alliance.parent}) {
+    if (registry != nullptr) add_one_node({registry->replicas.begin(), registry->replicas.end()});
+  }
+  Hosts borders;
+  Hosts member_routers;
+  for (RouterHost& router : federation_.routers) {
+    if (std::ranges::count(router.get_sides(), &alliance, &RouterSide::alliance) > 0)
+      (router.is_border() ? borders : member_routers).push_back(&router);
+  }
+  add_one_node(borders);
+  add_one_node(member_routers);
+  return nodes;
+}
+
+void FaultInjector::step_clock(const Hosts& nodes) {
   // Clocks are checked by majority, which tolerates one wrong clock at a time.
   const auto is_wrong = [](const Host* other) { return other->clock_step != 0s; };
   if (std::ranges::any_of(federation_.network.get_hosts(), is_wrong)) return;
-  host.clock_step = scheduler_.draw_duration(5s, 60s);
-  if (scheduler_.draw_boolean(50)) host.clock_step *= -1;
+  Duration step = scheduler_.draw_duration(5s, 60s);
+  if (scheduler_.draw_boolean(50)) step *= -1;
   scheduler_.count_event("clock steps");
-  scheduler_.trace_event("{} steps its clock by {:.1f} s", host.name, host.clock_step / 1.0s);
-  schedule_repair([this, &host] {
-    scheduler_.trace_event("{} corrects its clock", host.name);
-    host.clock_step = 0s;
+  scheduler_.trace_event("the clock of{} steps by {:.1f} s", format_names(nodes), step / 1.0s);
+  const WallTime wrong_time = nodes.front()->read_clock().wall + step;
+  for (Host* node : nodes) {
+    node->clock_step = wrong_time - node->read_clock().wall;
+    if (!node->is_running() || !scheduler_.draw_boolean(30)) continue;
+    node->stop_process();
+    node->start_process();
+  }
+  schedule_repair([this, nodes] {
+    scheduler_.trace_event("the clock of{} is corrected", format_names(nodes));
+    for (Host* node : nodes) node->clock_step = 0s;
   });
 }
 

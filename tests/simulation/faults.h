@@ -25,7 +25,10 @@ class FaultInjector {
   void pause_hosts(const Hosts& hosts);
   /// Cuts the links in one direction or in both.
   void partition_hosts(const Hosts& hosts, const Hosts& other_hosts);
-  void step_clock(Host& host);
+  /// Returns `node` and some nodes of `alliance` and its parent that can share its machine.
+  Hosts draw_colocated_nodes(const Alliance& alliance, Host& node);
+  /// Gives `nodes` one wrong clock, and restarts some of them.
+  void step_clock(const Hosts& nodes);
   void fill_disk(ReplicaHost& replica);
   void replace_disk(Alliance& alliance, ReplicaHost& replica, const DiskImage& log);
 
