@@ -12,6 +12,6 @@ alliance. An unprotected address can become a member's later, so version 4 also 
 itself. Other gateways ignore those.
 
 **Cost.** A move to another network's address needs an administrator. Endpoints from before the activation count as
-approved.
+approved, so `alliance activate` first searches the audit log, and is refused until an administrator has repeated each that a border has set.
 
-**Test.** `access/test_endpoints.py`.
+**Test.** `access/test_endpoints.py`, `upgrade/test_activation.py::test_activation_does_not_approve_an_endpoint_that_a_border_has_set`.

@@ -15,8 +15,9 @@ This remains open for the link's other subnets, where the router does not know t
 would drop that router's ICMP errors, and it may send no neighbour discovery for hours after a restart. Soliciting each
 new source on the inside port has not been tried.
 
-**Cost.** An edge router's further addresses in that subnet must be listed, except for ICMP errors and for packets to
-the link's own addresses. An inside host can still send those two kinds.
+**Cost.** An edge router's further addresses in that subnet must be listed, except for ICMP errors. No host answers
+those, and a member's router replaces their source. Packets to the link's own addresses were excepted at first, but the
+router drops their replies anyway.
 
 **Test.** `carrier/test_foreign_addresses.py::test_inside_host_cannot_send_with_an_unused_address_of_the_link`, with an
 expected failure for the open case, and `NodeTrafficTest`.

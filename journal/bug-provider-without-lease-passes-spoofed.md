@@ -8,10 +8,12 @@
 **Cause.** The rules left every packet for a member customer to that customer's router, which trusts the provider for
 such sources.
 
-**Fix.** Without a lease, the provider drops packets for a customer whose source is behind its own router.
+**Fix.** Without a lease, the provider treats a member customer like any other. A first fix dropped only the sources behind its
+own router. Another independent tester (a model) then passed 50 of 50 packets with a prefix that the provider had gained meanwhile.
 `deliver_bare_without_lease` had the same flaw for a trial that had ended, and now covers only packets without a stage.
 
-**Cost.** With that setting and without a lease, a member on trial gets no bare packets from other members.
+**Cost.** A member customer loses its native inbound traffic while its provider has no lease, unless that setting is on.
+With that setting and without a lease, a member on trial gets no bare packets from other members.
 
 **Test.** `federation/test_stale_states.py::test_provider_without_a_lease_keeps_its_own_sources_from_its_customer`,
 `RuleEnumerationTest`.

@@ -63,6 +63,8 @@ struct Authorization {
   /// The local `Instant::get_wall_offset` when it last had an ordinary skew from the reference.
   std::optional<Duration> last_correct_wall_offset;
   ClockHistory clock_history;
+  /// A registry has revoked this router, alone or with its participant.
+  bool is_revoked = false;
 
   bool operator==(const Authorization&) const = default;
 

@@ -87,6 +87,7 @@ BootTime RouterAgent::update_authorization(Instant now) {
     const Subscription& subscription = agent.get_subscription();
     const Revocation revocation = subscription.get_revocation().value_or(Revocation{});
     authorization.is_removed |= status.side == Side::kUpper && revocation.is_participant_removed;
+    authorization.is_revoked |= status.is_removed;
     authorization.has_left |= revocation.has_left || is_listed_as_departed(status.state.get());
   }
   const BootTime deadline = clock_reference_.update_offset(

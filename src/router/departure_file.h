@@ -11,6 +11,7 @@ namespace zanmere {
 
 /// Stores that a router's member has left, so that the next process passes traffic natively without
 /// the registry. An old copy of the file is safe, because the registry refuses the key for good.
+/// A second file stores a revocation, which ends `pass_until_enrolled` until the next lease.
 class DepartureFile {
  public:
   /// Reads the file. One that is damaged, or names another alliance or key, counts as absent.
@@ -23,9 +24,17 @@ class DepartureFile {
   [[nodiscard]] Authorization merge_departure(Authorization authorization);
 
  private:
-  Path path_;
+  struct Marker {
+    Path path;
+    bool is_stored = false;
+  };
+
+  /// Returns whether `marker` is set, either now or by its file.
+  bool merge_marker(Marker& marker, bool is_set, bool is_registered);
+
+  Marker departure_;
+  Marker revocation_;
   std::string contents_;
-  bool is_stored_ = false;
   TransitionLog log_;
 };
 

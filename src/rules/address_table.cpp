@@ -6,6 +6,7 @@ namespace zanmere {
 
 enum class AddressTable::SetRole : std::uint8_t {
   kCustomer,
+  kCustomerNode,
   kInterior,
   kLink,
   kNode,
@@ -47,6 +48,13 @@ Protection find_highest_protection(const AllianceState& state, const Participant
   return addresses.empty() ? Protection::kNone : Protection::kAnnounced;
 }
 
+RangeSet collect_host_entries(std::vector<Prefix> prefixes) {
+  std::erase_if(prefixes, [](const Prefix& prefix) {
+    return prefix.length < get_bit_count(prefix.address.family);
+  });
+  return RangeSet(prefixes);
+}
+
 SoleUser find_sole_user(const AddressClass& addresses) {
   if (addresses.protection != Protection::kEnforced || addresses.is_customer ||
       addresses.is_interior || addresses.is_on_link || addresses.is_node || addresses.embeds_ipv4 ||
@@ -75,6 +83,8 @@ AddressTable::AddressTable(const PublicKey& signing_key, bool is_border, StatesB
       previous != nullptr && previous->options_.customer_prefixes == options_.customer_prefixes;
   customer_ranges_ =
       are_customers_unchanged ? previous->customer_ranges_ : RangeSet(options_.customer_prefixes);
+  customer_hosts_ = are_customers_unchanged ? previous->customer_hosts_
+                                            : collect_host_entries(options_.customer_prefixes);
   if (!is_border_) {
     const AllianceState* state = has_states() ? &states_.at(Side::kUpper)->state : nullptr;
     const Participant* own = has_states() ? find_own_participant(*state, signing_key) : nullptr;
@@ -152,6 +162,7 @@ AddressTable::SetMeanings AddressTable::collect_sets(const PublicKey& signing_ke
   }
   const AllianceState& upper = states_.at(Side::kUpper)->state;
   add_set(kCustomer, customer_ranges_);
+  add_set(kCustomerNode, customer_hosts_);
   add_set(kInterior, interior_ranges_);
   add_set(kLink, options_.link_addresses);
   add_set(kEmbedding, get_embedding_addresses());
@@ -213,17 +224,22 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
   if (has_upper_owner == has_lower_owner && !result.owner_switches.empty())
     result.owner_side = result.owner_switches.back().previous_side;
   const OwnerIndex receiver = result.get_users(Side::kUpper).receiver;
-  result.is_member_customer = result.is_customer && !result.is_own_destination &&
-                              receiver != kNoOwner &&
-                              may_have_router_inside(*owners_[receiver].participant);
+  if (!result.is_customer || result.is_own_destination || receiver == kNoOwner) return;
+  const Participant& owner = *owners_[receiver].participant;
+  // The state does not name the routers of another alliance's members. Until the activation, any
+  // address of a customer may be a node's, because release 0.3.0 required no host entry.
+  const bool needs_host_entry =
+      states_.at(Side::kUpper)->state.active_version >= kCorrectedRulesVersion;
+  result.is_member_customer =
+      has_role(kCustomerNode) ||
+      (owner.kind == ParticipantKind::kMember ? has_router_inside(owner) : !needs_host_entry);
+  result.is_customer_node = needs_host_entry ? has_role(kCustomerNode) : result.is_member_customer;
 }
 
-bool AddressTable::may_have_router_inside(const Participant& participant) const {
-  // The state does not name the routers of another alliance's members.
-  if (participant.kind != ParticipantKind::kMember) return true;
+bool AddressTable::has_router_inside(const Participant& participant) const {
   return std::ranges::any_of(participant.routers, [&](const Router& router) {
     const Address& address = router.descriptor.outside.address;
-    return customer_ranges_.contains(address) || node_filter_.is_configured(address);
+    return customer_ranges_.contains(address) || node_filter_.is_hosted(address);
   });
 }
 

@@ -63,6 +63,8 @@ struct AddressClass {
   bool is_customer = false;
   /// They are a customer's that is a member, and whose own router validates their packets.
   bool is_member_customer = false;
+  /// The configuration also says that a node of that customer has the address.
+  bool is_customer_node = false;
   bool is_interior = false;
   /// They are among `RuleOptions::link_addresses`.
   bool is_on_link = false;
@@ -154,7 +156,7 @@ class AddressTable {
 
   /// Fills `owners_` and `sets_`.
   SetMeanings collect_sets(const PublicKey& signing_key);
-  [[nodiscard]] bool may_have_router_inside(const Participant& participant) const;
+  [[nodiscard]] bool has_router_inside(const Participant& participant) const;
   void add_class(const std::vector<SetKey>& keys, const SetMeanings& meanings);
 
   bool is_border_;
@@ -164,6 +166,8 @@ class AddressTable {
   RuleOptions options_;
   std::vector<Owner> owners_;
   RangeSet customer_ranges_;
+  /// The /32 and /128 entries among them.
+  RangeSet customer_hosts_;
   RangeSet interior_ranges_;
   NodeTrafficFilter node_filter_;
   /// They point into the fields above.

@@ -40,11 +40,10 @@ bool contains_address(const std::vector<Endpoint>& endpoints, const Address& add
 }
 
 /// A member chooses its `outside` freely, and must not exempt another member's host by that.
-/// `customer_prefixes` can be an aggregate, so it gives one of the provider's own addresses to a
+/// `customer_prefixes` can be an aggregate, so it gives another member's address to a
 /// router only by a host entry or, for a customer's router, by a subnet of a registered prefix.
-bool has_owners_consent(const AllianceState& state, const Participant* own,
-                        const RuleOptions& options, const RangeSet& customers,
-                        const RouterLocation& location) {
+bool has_owners_consent(const AllianceState& state, const RuleOptions& options,
+                        const RangeSet& customers, const RouterLocation& location) {
   const Address& address = location.router->descriptor.outside.address;
   const RangeSet held = collect_destinations(*location.participant);
   if (!state.protected_ranges.contains(address) || held.contains(address)) return true;
@@ -53,11 +52,18 @@ bool has_owners_consent(const AllianceState& state, const Participant* own,
     if (prefix.contains(address)) listed_length = std::max<unsigned>(listed_length, prefix.length);
   }
   if (listed_length == get_bit_count(address.family)) return true;
-  if (own == nullptr || !collect_destinations(*own).contains(address)) return false;
-  return location.router->is_approved(location.router->descriptor.outside) &&
-         customers.overlaps(held) && std::ranges::none_of(own->prefixes, [&](const Prefix& prefix) {
-           return prefix.contains(address) && prefix.length >= listed_length;
-         });
+  if (!location.router->is_approved(location.router->descriptor.outside) ||
+      !customers.overlaps(held))
+    return false;
+  const auto owner = std::ranges::find_if(state.participants, [&](const Participant& participant) {
+    return participant.owned.contains(address) || participant.pending.contains(address);
+  });
+  // The state does not have the registered prefixes of another alliance's members.
+  if (owner == state.participants.end())
+    return state.delegation && !state.delegation->ranges.contains(address);
+  return std::ranges::none_of(owner->prefixes, [&](const Prefix& prefix) {
+    return prefix.contains(address) && prefix.length >= listed_length;
+  });
 }
 
 }  // namespace
@@ -111,7 +117,7 @@ void NodeTrafficFilter::add_state(const AllianceState& state, const Participant*
         servers_.push_back(*descriptor.control);
       if ((descriptor.control && router.is_approved(descriptor.outside)) || &participant == own ||
           (customers.contains(descriptor.outside.address) &&
-           has_owners_consent(state, own, options, customers, {&participant, &router}))) {
+           has_owners_consent(state, options, customers, {&participant, &router}))) {
         routers_.push_back(descriptor.outside);
       }
     }
@@ -145,8 +151,11 @@ bool NodeTrafficFilter::matches_packet(const PacketFields& fields, Direction dir
 }
 
 bool NodeTrafficFilter::is_configured(const Address& address) const noexcept {
-  return contains_address(hosted_nodes_, address) ||
-         std::ranges::binary_search(routing_peers_, address);
+  return is_hosted(address) || std::ranges::binary_search(routing_peers_, address);
+}
+
+bool NodeTrafficFilter::is_hosted(const Address& address) const noexcept {
+  return contains_address(hosted_nodes_, address);
 }
 
 bool NodeTrafficFilter::is_node_address(const Address& address) const noexcept {

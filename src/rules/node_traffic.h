@@ -33,6 +33,8 @@ class NodeTrafficFilter {
                                     bool are_addresses_native, WallTime now) const noexcept;
   /// Returns whether `hosted_nodes` or `routing_peers` names `address`.
   [[nodiscard]] bool is_configured(const Address& address) const noexcept;
+  /// Returns whether `hosted_nodes` names `address`.
+  [[nodiscard]] bool is_hosted(const Address& address) const noexcept;
   /// Returns whether a replica or router has `address`, wherever it runs.
   [[nodiscard]] bool is_node_address(const Address& address) const noexcept;
   /// Returns whether the packet belongs to a session between two of the `routing_peers`.

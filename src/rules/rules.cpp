@@ -17,7 +17,7 @@ Verdict add_would_drop(Verdict verdict, DropReason reason) {
 
 /// Returns whether a customer may trust `source` as one of its `interior_prefixes`.
 bool is_inner_source(const AddressClass& source) {
-  return source.is_own_source || source.is_own_destination || source.is_customer;
+  return source.is_own_destination || source.is_customer;
 }
 
 bool has_user_on_both_sides(const AddressClass& addresses, OwnerIndex AddressClass::Users::*role) {
@@ -54,7 +54,9 @@ Rules::Rules(const AddressTable& table, const Authorization& authorization, Inst
       is_withdrawn_(is_withdrawn) {
   if (!table.is_border()) {
     const Protection own = table.get_own_protection();
-    const bool is_enrolling = table.get_options().pass_until_enrolled && own != kEnforced;
+    // A revoked router gets no further state, and no longer prevents the enforcement.
+    const bool is_enrolling =
+        table.get_options().pass_until_enrolled && own != kEnforced && !authorization.is_revoked;
     passes_natively_ =
         authorization.has_left || (is_enrolling && (tag_drop_reason_ || !has_states_));
     is_on_trial_ = is_enrolling || own == kAnnounced || own == kTrial;
@@ -122,11 +124,10 @@ bool Rules::may_be_from_edge_router(ByteView packet, const AddressClass& source)
   if (!source.is_on_link || source.protection != kEnforced) return source.is_on_link;
   const PacketFields fields = parse_packet_fields(packet);
   const RuleOptions& options = table_.get_options();
-  // The next hop can be a virtual address, while the edge router uses its own on the link and for
-  // ICMP errors. No host replies to such an error.
+  // Path MTU discovery must not depend on a listed address. No host replies to an ICMP error, and a
+  // member's router replaces its source.
   return !options.unused_link_addresses.contains(fields.source.address) ||
          table_.get_node_filter().is_configured(fields.source.address) ||
-         options.link_subnets.contains(fields.destination.address) ||
          is_error_about_own_packet(fields);
 }
 
@@ -169,9 +170,8 @@ Verdict Rules::classify_bare_addresses(const AddressClass& source,
     return source.protection == kEnforced ? DropReason::kMissingTag : DropReason::kNoRoute;
   }
   // Without a lease, both addresses may be enforced by now. A customer's router would know that,
-  // but it relies on this router for inner sources.
-  if (destination.is_member_customer && (has_lease_ || !is_inner_source(source)))
-    return Action::kDeliver;
+  // but it relies on this router for inner sources, which may have changed too.
+  if (destination.is_member_customer && has_lease_) return Action::kDeliver;
   if (!(protection == kNone ? may_deliver_non_members_ : has_lease_)) return DropReason::kNoLease;
   if (!is_inside) return add_would_drop(Action::kDeliver, DropReason::kNoRoute);
   return protection == kTrial ? add_would_drop(Action::kDeliver, DropReason::kMissingTag)
@@ -187,7 +187,7 @@ Verdict Rules::find_exception(ByteView packet, PacketLabels labels,
   const bool is_for_other_member =
       !destination.is_own_destination && destination.get_users(Side::kUpper).receiver != kNoOwner;
   if (is_for_other_member && !is_inner_source(source) && may_be_node_traffic(fields, now_)) {
-    if (destination.is_member_customer) return Action::kDeliver;
+    if (destination.is_customer_node) return Action::kDeliver;
     if (is_on_trial_ && !destination.is_customer)
       return add_would_drop(Action::kDeliver, verdict.drop_reason);
   }

@@ -8,7 +8,7 @@ from carrier.test_infrastructure import build_pair_behind_transit_of_alpha
 from support.hosts import Host
 from support.packets import build_udp_packet
 from support.sockets import MAX_DATAGRAM_SIZE, bind_receiver, send_datagrams
-from support.verdicts import reload_member_settings
+from support.verdicts import assert_passed, reload_member_settings
 
 BFD_PORT = 3784
 
@@ -26,8 +26,6 @@ def test_inside_host_cannot_send_with_an_unused_address_of_the_link(testbed):
         beta.host, non_member, {4: str(beta.gateway.uplink.networks[4][5])}))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the edge router's own address can differ from a virtual next hop")
 @pytest.mark.parametrize("gateway_class, outer_version", [(DpdkGateway, 4)])
 def test_inside_host_cannot_send_to_the_upstream_router_with_an_address_of_the_link(testbed):
     alpha, beta, alliance = build_pair_behind_transit_of_alpha(testbed)
@@ -39,15 +37,14 @@ def test_inside_host_cannot_send_to_the_upstream_router_with_an_address_of_the_l
         beta.host, upstream_router, {4: str(uplink.networks[4][5])}))
 
 
-@pytest.mark.parametrize("owner_alliance", ["/t0/r0", pytest.param(
-    "/t0/r1", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError,
-        reason="a provider does not know the routers of another alliance"))])
+@pytest.mark.parametrize("owner_alliance", ["/t0/r0", "/t0/r1"])
 def test_provider_validates_for_a_members_subnet_without_a_router(lab, owner_alliance):
     lab.up("--shape", "1x2x3", "--borders", 1)
     provider, spoofed_member, _ = lab.list_nodes("member", "/t0/r0")
     owner = lab.list_nodes("member", owner_alliance)[-1]
-    reload_member_settings(lab, provider, customer_prefixes=owner.prefixes)
+    # A routing peer can be the outer end of a session.
+    reload_member_settings(lab, provider, customer_prefixes=owner.prefixes,
+                           routing_peers=[str(provider.get_address()), owner.outside[0]])
     spoofed_packet, native_packet = (
         build_udp_packet(source, owner.get_address(), destination_port=BFD_PORT)
         for source in (spoofed_member.get_address(), "198.18.0.1"))
@@ -55,3 +52,13 @@ def test_provider_validates_for_a_members_subnet_without_a_router(lab, owner_all
     with bind_receiver(provider.deliver) as receiver:
         send_datagrams(provider.outside, spoofed_packet, native_packet)
         assert receiver.recv(MAX_DATAGRAM_SIZE) == native_packet
+
+
+def test_provider_passes_node_traffic_to_a_listed_host_of_another_alliance(lab):
+    lab.up("--shape", "1x2x2", "--borders", 1)
+    provider, sender, customer, _ = lab.list_nodes("member")
+    reload_member_settings(lab, provider,
+                           customer_prefixes=[*customer.prefixes, f"{customer.get_address()}/32"])
+
+    assert_passed(provider.outside, provider.deliver, [build_udp_packet(
+        sender.get_address(), customer.get_address(), destination_port=BFD_PORT)])

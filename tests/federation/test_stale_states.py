@@ -1,11 +1,13 @@
 """A router's verdicts on bare packets depend on no outdated state."""
 
+import signal
 import time
 
 import pytest
 
 from support.administration import create_identity
 from support.node import format_endpoint
+from support.packets import build_udp_packet
 from support.program import run_zanmere
 from support.promises import MEMBERSHIP_DEADLINE_S
 from support.verdicts import (assert_dropped, assert_passed, build_udp_packets,
@@ -15,6 +17,8 @@ from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 REGION = "/t0/r0"
 NON_MEMBER_ADDRESS = "198.18.0.1"
 UNREGISTERED_ADDRESS = "203.0.113.5"
+DNS_PORT = 53
+RIP_PORT = 520
 
 
 def wait_for_unready_reason(router, reason):
@@ -79,8 +83,59 @@ def test_provider_without_a_lease_keeps_its_own_sources_from_its_customer(lab, f
 
     assert_dropped(provider, provider.outside,
                    build_udp_packets(provider.get_address(), customer.get_address()), "no_lease")
+
+    lab.administer(REGION, "prefix", "add", provider, "10.0.200.0/24",
+                   "--timeout", DEFAULT_TIMEOUT_S)
+    # Its outdated state gives the first source no owner, and the second can become its own too.
+    packets = [build_udp_packet(source, customer.get_address(), destination_port=port)
+               for source in ("10.0.200.1", NON_MEMBER_ADDRESS) for port in (DNS_PORT, RIP_PORT)]
+    assert_dropped(provider, provider.outside, packets, "no_lease")
+    reload_member_settings(lab, provider, deliver_bare_without_lease=True)
     assert_passed(provider.outside, provider.deliver,
                   build_udp_packets(NON_MEMBER_ADDRESS, customer.get_address()))
+
+
+def revoke_enrolling_router(lab, is_running):
+    """Returns the router, and spoofed packets to its member, which is then enforced."""
+    lab.up("--shape", "1x1x2", "--borders", 1)
+    member, spoofed_member = lab.list_nodes("member")
+    router = lab.add_second_router(member)
+    lab.wait_until_ready(router)
+    lab.administer(REGION, "prefix", "relax", member, "--timeout", DEFAULT_TIMEOUT_S)
+    reload_member_settings(lab, router, pass_until_enrolled=True)
+    if not is_running:
+        lab.kill(router, signal_number=signal.SIGTERM)
+    lab.administer(REGION, "router", "revoke", router, "--timeout", DEFAULT_TIMEOUT_S)
+    lab.administer(REGION, "prefix", "enforce", member, "--timeout", DEFAULT_TIMEOUT_S)
+    return router, build_udp_packets(spoofed_member.get_address(), member.get_address())
+
+
+def start_without_registry(lab, router):
+    lab.kill(*lab.list_nodes("replica", REGION))
+    lab.start(router)
+    wait_until(lambda: router.metrics in lab.get_node(router).list_endpoints("tcp"),
+               f"{router} serves its metrics")
+
+
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception,
+                   reason="only the registry can tell a router that its trial has ended")
+def test_router_that_missed_its_revocation_is_not_ready(lab):
+    router, _ = revoke_enrolling_router(lab, is_running=False)
+    start_without_registry(lab, router)
+
+    if router.is_ready():
+        pytest.fail(f"{router} has no lease, so it passes all traffic natively")
+
+
+def test_revocation_ends_pass_until_enrolled(lab):
+    router, packets = revoke_enrolling_router(lab, is_running=True)
+
+    wait_for_unready_reason(router, "no lease")
+    assert_dropped(router, router.outside, packets, "no_lease")
+    lab.kill(router, signal_number=signal.SIGTERM)
+    start_without_registry(lab, router)
+    wait_for_unready_reason(router, "no lease")
+    assert_dropped(router, router.outside, packets, "no_lease")
 
 
 def test_running_router_returns_to_the_rules_of_a_trial(lab):

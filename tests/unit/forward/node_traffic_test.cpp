@@ -104,6 +104,15 @@ TEST_F(NodeTrafficTest, ProviderLeavesUnknownNodesToItsCustomersRouter) {
   EXPECT_EQ(classify_bare(make_segment("10.3.0.1:7000", "10.1.3.1:64512")), "missing_tag");
 }
 
+TEST_F(NodeTrafficTest, NodeOfAnotherAlliancesCustomerNeedsAHostEntryAfterTheActivation) {
+  region.active_version = kCorrectedRulesVersion;
+  options.customer_prefixes = {parse_prefix("10.2.0.0/16"), parse_prefix("10.2.0.1/32")};
+  expect_native_connection("10.2.0.1:64512", "10.3.0.1:7000");
+  EXPECT_EQ(classify_bare(make_tagged_datagram("10.3.0.1:1", "10.2.0.1:7400")), "deliver");
+  EXPECT_EQ(classify_bare(make_tagged_datagram("10.3.0.1:1", "10.2.0.2:7400")), "missing_tag");
+  EXPECT_EQ(classify_bare(make_packet("192.0.2.1", "10.2.0.2")), "deliver");
+}
+
 TEST_F(NodeTrafficTest, ProvidersAddressIsARoutersOnlyIfTheListGivesItToThatCustomer) {
   const auto classify_with = [&](const std::vector<std::string_view>& customer_prefixes) {
     options.customer_prefixes = transform_elements(customer_prefixes, parse_prefix);
@@ -124,13 +133,15 @@ TEST_F(NodeTrafficTest, ProviderValidatesForAMemberWhoseRouterIsElsewhere) {
   EXPECT_EQ(classify_bare(packet), "deliver");
 }
 
-TEST_F(NodeTrafficTest, EdgeRouterBehindAVirtualNextHopKeepsItsErrorsAndItsLinkTraffic) {
+TEST_F(NodeTrafficTest, UnlistedAddressOfALinkSendsOnlyIcmpErrors) {
   options.link_subnets = make_ranges({"10.1.2.0/29"});
   options.link_addresses = options.unused_link_addresses = make_ranges({"10.1.2.4/30"});
   const Bytes original = make_packet("192.0.2.1", "10.1.1.1");
   EXPECT_EQ(classify_inside(make_icmp_error("10.1.2.5", "192.0.2.1", original)), "upstream");
-  EXPECT_EQ(classify_inside(make_packet("10.1.2.5", "10.1.2.1")), "upstream");
+  EXPECT_EQ(classify_inside(make_packet("10.1.2.5", "10.1.2.1")), "source_not_owned");
   EXPECT_EQ(classify_inside(make_packet("10.1.2.5", "192.0.2.1")), "source_not_owned");
+  options.routing_peers = {parse_address("10.1.2.5")};
+  EXPECT_EQ(classify_inside(make_packet("10.1.2.5", "10.1.2.1")), "upstream");
 }
 
 TEST_F(NodeTrafficTest, RoutingSessionsPassBetweenListedAddressesOnly) {

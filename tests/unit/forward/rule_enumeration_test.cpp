@@ -18,6 +18,7 @@ constexpr int kStateCount = 3 * 3 * 3 * 2;
 
 struct RuleEnumerationTest : RulesFixture {
   RuleEnumerationTest() {
+    region.active_version = kCorrectedRulesVersion;
     alice.prefixes = PrefixList(alice.owned.to_prefixes());
     region.replicas[0].endpoint = parse_endpoint("10.1.1.9:7000");
     options.routing_peers = {parse_address("10.1.1.2"), parse_address("10.2.0.2")};
@@ -59,16 +60,15 @@ struct RuleEnumerationTest : RulesFixture {
            std::ranges::count(options.routing_peers, fields.source.address) > 0;
   }
 
-  /// Returns whether Bob's router gets the packet next, and validates its source.
-  [[nodiscard]] bool is_validated_by_customer(const PacketFields& fields) const {
-    const RangeSet customers(options.customer_prefixes);
-    return customers.contains(bob.routers[0].descriptor.outside.address) &&
-           bob.owned.contains(fields.destination.address) &&
-           !(customers | alice.owned).contains(fields.source.address);
-  }
-
   /// `enforced` are the addresses that may be enforced in the registry's state.
   void assert_no_spoofed_delivery(const RangeSet& enforced) {
+    for (const RangeSet& subnets : {RangeSet(), make_ranges({"10.1.2.0/28", "10.1.1.0/30"})}) {
+      options.link_subnets = options.link_addresses = options.unused_link_addresses = subnets;
+      ASSERT_NO_FATAL_FAILURE(assert_no_spoofed_packet_from_outside(enforced));
+    }
+  }
+
+  void assert_no_spoofed_packet_from_outside(const RangeSet& enforced) {
     const Rules rules = make_rules();
     for (const Bytes& packet : packets) {
       const Verdict verdict = rules.classify_bare_packet(packet, table->find_labels(packet));
@@ -79,10 +79,8 @@ struct RuleEnumerationTest : RulesFixture {
       // The router of a network on trial passes packets for other networks, whose routers decide.
       if (!(alice.owned | RangeSet(options.customer_prefixes)).contains(fields.destination.address))
         continue;
-      ASSERT_TRUE(!has_source_route(packet)
-                      ? verdict.must_replace_source || has_agreed_endpoint(fields) ||
-                            is_validated_by_customer(fields)
-                      : is_validated_by_customer(fields))
+      ASSERT_TRUE(!has_source_route(packet) &&
+                  (verdict.must_replace_source || has_agreed_endpoint(fields)))
           << to_string(fields.source) << " > " << to_string(fields.destination);
     }
   }
@@ -101,8 +99,10 @@ struct RuleEnumerationTest : RulesFixture {
   }
 
   const RangeSet all_members = region.protected_ranges | make_ranges({"100.64.0.0/24"});
-  const std::vector<std::vector<Prefix>> customer_lists{
-      {}, {parse_prefix("10.1.2.0/24")}, {parse_prefix("10.1.0.0/16")}};
+  const std::vector<std::vector<Prefix>> customer_lists{{},
+                                                        {parse_prefix("10.1.2.0/24")},
+                                                        {parse_prefix("10.1.0.0/16")},
+                                                        {parse_prefix("10.2.0.0/16")}};
   std::vector<Bytes> packets;
 };
 

@@ -119,7 +119,7 @@ TEST_F(RulesTest, InsideHostCannotUseAnotherMembersAddressOfTheLink) {
     EXPECT_EQ(classify_inside(make_packet(source, "192.0.2.1")), "upstream") << source;
 }
 
-TEST_F(RulesTest, ProviderPassesNativeTrafficOfAMemberEvenWithoutLease) {
+TEST_F(RulesTest, ProviderWithoutALeasePassesOnlyTheOutboundTrafficOfAMember) {
   options.customer_prefixes = {parse_prefix("10.1.0.0/16")};
   bob.routers[0].descriptor.outside = parse_endpoint("10.1.2.9:7400");
   EXPECT_EQ(classify_inside(to_bob), "tag bob");
@@ -128,7 +128,7 @@ TEST_F(RulesTest, ProviderPassesNativeTrafficOfAMemberEvenWithoutLease) {
   EXPECT_EQ(classify_bare(remote_to_bob), "missing_tag");
   end_lease();
   EXPECT_EQ(classify_inside(make_packet("10.1.2.1", "192.0.2.1")), "upstream");
-  EXPECT_EQ(classify_bare(make_packet("192.0.2.1", "10.1.2.1")), "deliver");
+  EXPECT_EQ(classify_bare(make_packet("192.0.2.1", "10.1.2.1")), "no_lease");
   EXPECT_EQ(classify_bare(make_packet("192.0.2.1", "10.1.1.1")), "no_lease");
 }
 
