@@ -26,6 +26,14 @@ const RangeSet& get_embedding_addresses() {
   return addresses;
 }
 
+const RangeSet& get_stageless_addresses(const RangeSet& protected_ranges) {
+  static const RangeSet without_sites =
+      get_embedding_addresses() - RangeSet(std::array{kSixToFour});
+  // This address embeds 0.0.0.0, so it is no site's.
+  const bool has_relay = protected_ranges.contains(kSixToFour.address);
+  return has_relay ? get_embedding_addresses() : without_sites;
+}
+
 EmbeddedAddresses extract_ipv4_addresses(const Address& address) noexcept {
   const Uint128 bits = address.value;
   if (kTeredo.contains(address)) return {make_ipv4_address(~bits), make_ipv4_address(bits >> 64)};

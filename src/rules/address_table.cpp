@@ -11,6 +11,7 @@ enum class AddressTable::SetRole : std::uint8_t {
   kLink,
   kNode,
   kEmbedding,
+  kStageless,
   /// Enforced and without an owner, whatever the state says.
   kReserved,
   /// The participant, unless it is `kNoOwner`, is the edge, which owns what is not `kDelegated`.
@@ -41,7 +42,8 @@ const Participant* find_own_participant(const AllianceState& state, const Public
 
 Protection find_highest_protection(const AllianceState& state, const Participant& member) {
   const RangeSet addresses = (collect_destinations(member) & state.protected_ranges) -
-                             get_embedding_addresses() - get_ipv4_mapped_addresses();
+                             get_stageless_addresses(state.protected_ranges) -
+                             get_ipv4_mapped_addresses();
   const RangeSet tagged = addresses - state.stages.untagged;
   if (!(tagged - state.stages.unenforced).empty()) return Protection::kEnforced;
   if (!tagged.empty()) return Protection::kTrial;
@@ -166,6 +168,7 @@ AddressTable::SetMeanings AddressTable::collect_sets(const PublicKey& signing_ke
   add_set(kInterior, interior_ranges_);
   add_set(kLink, options_.link_addresses);
   add_set(kEmbedding, get_embedding_addresses());
+  add_set(kStageless, get_stageless_addresses(upper.protected_ranges));
   add_set(kReserved, get_ipv4_mapped_addresses());
   add_set(kProtected, upper.protected_ranges, edge);
   if (edge != kNoOwner) add_set(kDelegated, upper.delegation->ranges);
@@ -184,7 +187,7 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
   if (has_role(kReserved)) return classes_.push_back({.protection = Protection::kEnforced});
 
   // The embedded IPv4 address gives the stage, even if a relay's operator registers the prefix.
-  const bool is_protected = has_role(kProtected) && !has_role(kEmbedding);
+  const bool is_protected = has_role(kProtected) && !has_role(kStageless);
   AddressClass& result = classes_.emplace_back(
       AddressClass{.protection = !is_protected           ? Protection::kNone
                                  : has_role(kUntagged)   ? Protection::kAnnounced

@@ -1,3 +1,4 @@
+#include "alliance/stage_lookup.h"
 #include "net/embedded_address.h"
 #include "unit/forward/rules_fixture.h"
 
@@ -77,6 +78,21 @@ struct RulesTest : RulesFixture {
   Bytes remote_to_bob = make_packet("10.2.0.1", "10.1.2.1");
   Bytes unlisted = make_packet("198.51.100.1", "192.0.2.1");
 };
+
+TEST_F(RulesTest, SixToFourSiteKeepsItsStageUnlessARelayHasRegisteredAllSites) {
+  const RangeSet site = make_ranges({"2002:c000:201::/48"});
+  region.protected_ranges = region.protected_ranges | site;
+  region.delegation->ranges = region.delegation->ranges | site;
+  alice.owned = alice.owned | site;
+  EXPECT_EQ(classify_bare(make_packet("2001:db8:2::1", "2002:c000:201::1")), "missing_tag");
+  EXPECT_EQ(classify_bare(make_packet("2002:c000:201::1", "2001:db8:1::1")), "missing_tag");
+  EXPECT_EQ(classify_tagged("bob", make_packet("2001:db8:2::1", "2002:c000:201::1")), "deliver");
+  EXPECT_EQ(classify_inside(make_packet("2002:c000:201::1", "2001:db8:2::1")), "tag bob");
+  EXPECT_EQ(find_lowest_stage(region, site), Stage::kEnforced);
+
+  region.protected_ranges = region.protected_ranges | make_ranges({"2002::/16"});
+  EXPECT_EQ(find_lowest_stage(region, site), std::nullopt);
+}
 
 TEST_F(RulesTest, EveryLayoutOfALocalNat64SourceCountsWhateverItsOtherBits) {
   for (const char* source :
