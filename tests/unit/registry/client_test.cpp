@@ -33,11 +33,10 @@ class RegistryClientTest : public testing::Test {
  protected:
   /// A replica that `knows_key` answers each probe as a leader. Another takes it for a request.
   ServerAddress start_replica(const Replies& replies, bool knows_key = true) {
-    const auto reply = [replies, knows_key, index = std::size_t{0}](Transport& transport,
-                                                                    ConnectionId connection,
-                                                                    const Bytes& request) mutable {
-      if (knows_key && is_probe(request))
-        return transport.send(connection, encode_message(LedgerReply{}));
+    const auto reply = [replies, knows_key, probe_message = encode_message(probe_reply),
+                        index = std::size_t{0}](Transport& transport, ConnectionId connection,
+                                                const Bytes& request) mutable {
+      if (knows_key && is_probe(request)) return transport.send(connection, probe_message);
       for (const Message& message : replies[std::min(index++, replies.size() - 1)]) {
         transport.send(connection, encode_message(message));
       }
@@ -53,6 +52,7 @@ class RegistryClientTest : public testing::Test {
             make_signing_key({1})};
   }
 
+  LedgerReply probe_reply;
   LoopbackSocket closed_port;
   std::list<ScriptedNode> replicas;
 };
@@ -69,6 +69,27 @@ TEST_F(RegistryClientTest, RepeatsTheSameRequestThroughAnElection) {
   EXPECT_EQ(messages, std::vector(3, messages.at(0)));
   const auto request = std::get<SignedRequest>(decode_message(messages.at(0)));
   EXPECT_EQ(verify_request(request, {}).request.idempotency_key, kRequest.idempotency_key);
+}
+
+TEST_F(RegistryClientTest, DatesNoRequestForALeaderThatTakesTheProbeForARead) {
+  const std::array keys{make_signing_key({2}), make_signing_key({3})};
+  for (const SigningKey& key : keys) add_signature(probe_reply.ledger.proof.chain.newest, key);
+  for (const bool has_state : {false, true}) {
+    probe_reply.ledger.state.participants.resize(has_state ? 1 : 0);
+    const AllianceDescriptor alliance{
+        .version = {1, 1},
+        .replicas = {{{keys[0].public_key, closed_port.get_endpoint()},
+                      {keys[1].public_key, closed_port.get_endpoint()},
+                      start_replica({{kComplete}})}}};
+
+    const ChangeResult result =
+        RegistryClient(alliance, make_signing_key({1})).submit_change(kRequest, kTestTimeout);
+
+    ASSERT_EQ(result.outcome, ChangeOutcome::kComplete);
+    const Message request = decode_message(replicas.back().get_events().messages.back());
+    EXPECT_NE(verify_request(std::get<SignedRequest>(request), {}).known_position.has_value(),
+              has_state);
+  }
 }
 
 TEST_F(RegistryClientTest, FollowsARedirectToAReplacementReplica) {
