@@ -1,7 +1,6 @@
 #include "simulation/administration.h"
 
 #include "base/search.h"
-#include "ledger/ledger_encoder.h"
 
 namespace zanmere::simulation {
 
@@ -11,7 +10,10 @@ void Administration::start_random_operation() {
   const Participant* participant = draw_participant(alliance);
   if (participant == nullptr) return join_member(alliance);
   const Continuation operations[] = {
-      [&] { check_read(alliance); },
+      [&] {
+        back_up_registry(alliance);
+        check_read(alliance);
+      },
       [&] { join_member(alliance); },
       [&] { remove_participant(alliance, *participant); },
       [&] { add_prefix(alliance, participant->name, draw_prefix()); },
@@ -38,6 +40,8 @@ void Administration::check_read(Alliance& alliance) {
     AuditReader reader(ledger.audit_head, 0, [&](std::uint64_t) { return reply.audit_records; });
     reader.visit_records([&](const auto& record) { ledger.audit_log.push_back(record.entry); });
     require_that(ledger.state.version >= version, "P3: a read of {} is stale", ledger.state.name);
+    // A recovery since the request has lost the audit entries after its backup.
+    if (ledger.state.version.incarnation != version.incarnation) return true;
     for (const auto& [key, expected_revision] : outcomes) {
       const AuditEntry* entry = find_by(ledger.audit_log, &AuditEntry::idempotency_key, key);
       const Revision revision = entry == nullptr ? 0 : entry->revision;
@@ -78,13 +82,14 @@ void Administration::submit_change(Alliance& alliance, const Change& change,
   const std::string key = federation_.generate_name("request");
   scheduler_.trace_event("{} to {}: {}", key, alliance.descriptor.name, describe_changes({change}));
   commands_.begin_request(key, alliance, change);
+  Request& request = requests_[&alliance][key] = {change, std::move(continuation), status};
   alliance.administrator.send_request(
-      ChangeRequest{key, {change}},
-      [=, this, &alliance, continuation = std::move(continuation)](const Message& message) mutable {
+      ChangeRequest{key, {change}}, [=, this, &alliance, &request](const Message& message) {
         const auto& reply = std::get<ChangeReply>(message);
         record_outcome(alliance, key, reply);
         if (reply.status != ChangeStatus::kSaved) commands_.end_request(key, reply.status);
-        if (continuation && reply.status >= status) std::exchange(continuation, {})();
+        if (request.continuation && reply.status >= status)
+          std::exchange(request.continuation, {})();
         // Only another administrator can end that wait. `check_convergence` verifies its cause.
         return reply.status != ChangeStatus::kSaved || reply.detail.starts_with("an administrator");
       });
@@ -182,6 +187,7 @@ void Administration::attach_alliance(Alliance& parent) {
   child.is_attaching = true;
   submit_change(parent, federation_.create_borders(child));
   federation_.create_registry(child, {}, nullptr);
+  back_up_registry(child);
   for (Host* host : std::span(federation_.network.get_hosts()).subspan(host_count))
     host->set_enabled(true);
   submit_change(child, AttachParent{parent.descriptor}, [this, &child] {
@@ -246,29 +252,6 @@ void Administration::switch_off_witness(RouterHost& router) {
         });
       },
       ChangeStatus::kRefused);
-}
-
-void Administration::recover_registry(Alliance& alliance) {
-  if (!alliance.begin_disk_fault(*alliance.replicas[0]) ||
-      alliance.get_state().replicas != alliance.descriptor.replicas)
-    return;
-  scheduler_.count_event("recoveries");
-  scheduler_.trace_event("{} is recovered", alliance.descriptor.name);
-  Ledger ledger = recover_ledger(alliance.history.get_newest_ledger(), alliance.get_state(),
-                                 alliance.descriptor.replicas, {});
-  ledger.proof.chain.successions = alliance.history.successions;
-  alliance.history.record_state(ledger.state);
-  alliance.descriptor = describe_first_ledger(ledger);
-  MemoryLogStore store;
-  std::vector<ArchiveRecord> records = alliance.history.get_audit_records();
-  create_group(store, encode_ledger(ledger), [&] { return std::exchange(records, {}); });
-  for (ReplicaHost* replica : alliance.replicas) {
-    replica->stop_process();
-    replica->descriptor = alliance.descriptor;
-    replica->backup = replica->store.log = store.log;
-    scheduler_.call_after(scheduler_.draw_duration(0s, 5s),
-                          [replica] { replica->start_process(); });
-  }
 }
 
 void Administration::replace_replica(Alliance& alliance) {

@@ -8,7 +8,9 @@ namespace zanmere::simulation {
 class Administration {
  public:
   explicit Administration(Federation& federation)
-      : federation_(federation), scheduler_(federation.scheduler) {}
+      : federation_(federation), scheduler_(federation.scheduler) {
+    for (const Alliance& alliance : federation.alliances) back_up_registry(alliance);
+  }
 
   void start_random_operation();
   void start_life_cycle_operation();
@@ -25,6 +27,18 @@ class Administration {
 
  private:
   using Continuation = std::function<void()>;
+
+  /// The arguments of `submit_change`. `continuation` is empty once it has been called.
+  struct Request {
+    Change change;
+    Continuation continuation;
+    ChangeStatus status;
+  };
+
+  struct Backup {
+    Ledger ledger;
+    std::vector<ArchiveRecord> audit_records;
+  };
 
   /// Calls `continuation` once the change has `status` or a later one.
   void submit_change(Alliance& alliance, const Change& change, Continuation continuation = {},
@@ -47,8 +61,11 @@ class Administration {
   void revoke_router(RouterHost& router);
   void rotate_key(RouterHost& router);
   void switch_off_witness(RouterHost& router);
-  /// Starts a new incarnation from the newest ledger, while the routers keep running.
+  void back_up_registry(const Alliance& alliance);
+  /// Destroys all replicas, and starts a new incarnation from the last backup and the witnesses.
   void recover_registry(Alliance& alliance);
+  /// Submits each request again that has no final reply or is later than `recovered_revision`.
+  void repeat_lost_requests(Alliance& alliance, Revision recovered_revision);
   void replace_replica(Alliance& alliance);
   void leave_alliance(Alliance& alliance, const Participant& member);
   /// Submits `update`, after the same one for each alliance above that lacks the prefix.
@@ -71,6 +88,9 @@ class Administration {
   unsigned waiting_count_ = 0;
   /// By idempotency key: the revision of each saved request, and zero for a refused one.
   std::map<const Alliance*, std::map<std::string, Revision>> outcomes_;
+  /// The requests since the last recovery, by idempotency key.
+  std::map<const Alliance*, std::map<std::string, Request>> requests_;
+  std::map<const Alliance*, Backup> backups_;
 };
 
 }  // namespace zanmere::simulation

@@ -10,8 +10,17 @@ void ClientHost::send_request(const Message& request, ReplyHandler handle_reply)
 }
 
 void ClientHost::send_request(const ChangeRequest& request, ReplyHandler handle_reply) {
-  send_request(sign_request(request, alliance_.id, read_clock().wall, key),
+  send_request(sign_request(request, alliance_.id, read_clock().wall, key, known_position),
                std::move(handle_reply));
+  calls_.back().idempotency_key = request.idempotency_key;
+}
+
+bool ClientHost::cancel_request(const std::string& idempotency_key) {
+  const auto call = std::ranges::find(calls_, idempotency_key, &Call::idempotency_key);
+  if (call == calls_.end()) return false;
+  close(call->connection);
+  calls_.erase(call);
+  return true;
 }
 
 void ClientHost::handle_message(ConnectionId connection, ByteView bytes, Instant now) {

@@ -18,7 +18,12 @@ class ClientHost final : public Host, private ControlNode {
 
   void send_request(const Message& request, ReplyHandler handle_reply);
   void send_request(const ChangeRequest& request, ReplyHandler handle_reply);
+  /// Stops repeating the request with `idempotency_key`. Returns false if it had a final reply.
+  bool cancel_request(const std::string& idempotency_key);
   [[nodiscard]] bool is_idle() const { return calls_.empty(); }
+
+  /// Dates the requests after a recovery, which may have taken a wrong time from a witness.
+  std::optional<HistoryPosition> known_position;
 
  private:
   struct Call {
@@ -26,6 +31,7 @@ class ClientHost final : public Host, private ControlNode {
     ReplyHandler handle_reply;
     ConnectionId connection{};
     BootTime retry_time;
+    std::string idempotency_key;
   };
 
   ControlNode& create_node() override { return *this; }

@@ -29,6 +29,13 @@ void History::record_ledger(const Ledger& ledger, const Archive& archive, Durati
                     std::back_inserter(audit_records_));
 }
 
+void History::record_recovery(const Ledger& ledger,
+                              const std::vector<ArchiveRecord>& audit_records) {
+  record_state(ledger.state);
+  newest_ledger_ = ledger;
+  audit_records_ = audit_records;
+}
+
 std::optional<Duration> History::get_confirmation_time(Revision revision) const {
   const auto entry = confirmation_times_.lower_bound(revision);
   return entry == confirmation_times_.end() ? std::nullopt : std::optional(entry->second);

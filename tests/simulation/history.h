@@ -12,6 +12,8 @@ class History {
   /// Throws `Violation` if another node has had a different state with the same version.
   void record_state(const AllianceState& state);
   void record_ledger(const Ledger& ledger, const Archive& archive, Duration time);
+  /// `audit_records` precede the audit log of the recovered `ledger`.
+  void record_recovery(const Ledger& ledger, const std::vector<ArchiveRecord>& audit_records);
 
   [[nodiscard]] const AllianceState& get_newest_state() const { return states_.rbegin()->second; }
   [[nodiscard]] std::optional<Duration> get_confirmation_time(Revision revision) const;
