@@ -2,6 +2,7 @@
 
 #include "alliance/ancestry.h"
 #include "base/error.h"
+#include "base/search.h"
 #include "ledger/witness_sets.h"
 
 namespace zanmere {
@@ -89,7 +90,24 @@ void WatchService::handle_leadership_loss(ConnectionId connection, WatchSession&
 
 void WatchService::publish_state() {
   const SignedStatePointer& state = context_.certifier.get_state();
-  if (state != publisher_.get_state()) publisher_.set_state(state, kReplicaHistoryLength);
+  if (state == publisher_.get_state()) return;
+  publisher_.set_state(state, kReplicaHistoryLength);
+  const auto previous_requests = std::exchange(applied_requests_, {});
+  for (const Participant& child : state->state.participants) {
+    if (child.kind != ParticipantKind::kAlliance) continue;
+    AppliedRequest& request = applied_requests_[child.id] =
+        get_or_default(previous_requests, child.id);
+    if (request.request_version != child.request_version)
+      request = {child.request_version, state->state.version.revision};
+  }
+}
+
+bool WatchService::may_send_grant(ParticipantId child) const {
+  const Ledger& ledger = context_.ledger;
+  // A child gets its first grant only once new blocks wait for it. It stops repeating a request
+  // that a grant acknowledges, so no recovery may lose that revision.
+  return context_.is_certified(ledger.confirmed_revision) && ledger.children.contains(child) &&
+         get_or_default(applied_requests_, child).revision <= ledger.confirmed_revision;
 }
 
 void WatchService::serve_session(ConnectionId connection, const PublicKey& client_key,
@@ -99,10 +117,8 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
   if (const auto acknowledgement = std::exchange(session.deferred_acknowledgement, {}))
     record_acknowledgement(client_key, session, *acknowledgement);
   const bool is_confirmation_certified = context_.is_certified(ledger.confirmed_revision);
-  // A child gets its first grant only once new blocks wait for it.
   if (role != ClientRole::kChildReplica ||
-      (is_confirmation_certified &&
-       ledger.children.contains(ledger.state.find_child(client_key)->id))) {
+      may_send_grant(ledger.state.find_child(client_key)->id)) {
     const bool may_undo_revision =
         context_.has_forked ||
         context_.certifier.contradicts_ledger(*session.feed.version, session.feed.digest);

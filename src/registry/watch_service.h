@@ -60,6 +60,13 @@ class WatchService {
   BootTime propose_progress(std::uint64_t term, BootTime now);
   void publish_state();
   void detect_lost_history(std::uint64_t term);
+  [[nodiscard]] bool may_send_grant(ParticipantId child) const;
+
+  /// A child's `Participant::request_version`, and the first published revision that had it.
+  struct AppliedRequest {
+    Version request_version;
+    Revision revision = 0;
+  };
 
   /// A linearizable read, after which the ledger must have the certified `version`.
   struct HistoryCheck {
@@ -71,6 +78,7 @@ class WatchService {
   ReplicaContext& context_;
   std::optional<HistoryCheck> history_check_;
   StatePublisher publisher_;
+  std::map<ParticipantId, AppliedRequest> applied_requests_;
   WitnessService witnesses_;
   ProgressTracker tracker_;
   /// The last proposal and its term, in which it cannot be lost.

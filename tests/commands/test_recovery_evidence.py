@@ -14,6 +14,7 @@ import pytest
 from support.administration import Alliance, create_identity
 from support.disks import back_up_disk, restore_disk, wipe_disk
 from support.flows import create_bare_flow
+from support.internet import accepts_untagged
 from support.program import BINARY, run_zanmere
 from support.traffic import Traffic
 from support.waiting import wait_until
@@ -179,6 +180,22 @@ def test_surviving_replica_supplies_a_change_that_no_router_has(region, tmp_path
     recovery.start_replicas()
     assert "late" in region.read_members()
     assert region.read_audit_log()[:-1] == expected_entries
+
+
+def test_request_of_a_child_survives_the_loss_of_an_unconfirmed_revision(lab, tmp_path):
+    region, root = start_lab(lab, tmp_path, a="/north", b="/north"), Alliance(lab, "/")
+    recovery, borders = Recovery(root, tmp_path), lab.list_nodes("border")
+    lab.kill(*borders)
+    relaxation = ["prefix", "relax", "a", "--idempotency-key", "relaxation"]
+    region.run(*relaxation, "--timeout", 5, expected_status=3)
+    recovery.destroy_replicas()
+    recovery.run_command("--force")
+    recovery.start_replicas()
+    lab.start(*borders)
+    region.run(*relaxation, "--timeout", 90)
+    # `accepts_untagged` can mistake a drop of a restarted border for that of its packet.
+    wait_until(lambda: accepts_untagged(lab, lab.get_node("a").get_address(), lab.get_node("b")),
+               "the relaxation is in force")
 
 
 def test_second_recovery_with_the_same_files_reaches_the_routers(lab, tmp_path):
