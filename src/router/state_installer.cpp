@@ -26,7 +26,10 @@ std::vector<AllianceAgentConfig> StateInstaller::load_stored_states(
 }
 
 void StateInstaller::install_state(Side side, const SignedStatePointer& state) {
+  const std::vector<PublicKey> previous_keys = list_registered_keys();
   const bool is_stored = std::exchange(states_.at(side), state) == state;
+  if (state->state.find_router(identity_.signing_key.public_key))
+    forget_retired_keys(previous_keys);
   load_missing_keys();
   data_plane_.install_state(side, state, identity_.exchange_keys);
   if (!is_stored) caches_.at(side).store_state(state);
@@ -56,14 +59,28 @@ bool StateInstaller::has_key(const PublicKey& exchange_key) const {
   return find_by(identity_.exchange_keys, &ExchangeKey::public_key, exchange_key) != nullptr;
 }
 
-std::optional<PublicKey> StateInstaller::find_missing_key() const {
+std::vector<PublicKey> StateInstaller::list_registered_keys() const {
+  std::vector<PublicKey> keys;
   for (const auto& [side, state] : states_) {
     if (!state) continue;
     const auto location = state->state.find_router(identity_.signing_key.public_key);
     if (!location) continue;
-    for (const Seed& seed : location->router->seeds) {
-      if (!has_key(seed.exchange_key)) return seed.exchange_key;
-    }
+    for (const Seed& seed : location->router->seeds) keys.push_back(seed.exchange_key);
+  }
+  return keys;
+}
+
+void StateInstaller::forget_retired_keys(const std::vector<PublicKey>& previous_keys) {
+  const std::vector<PublicKey> keys = list_registered_keys();
+  std::erase_if(identity_.exchange_keys, [&](const ExchangeKey& key) {
+    return std::ranges::count(previous_keys, key.public_key) > 0 &&
+           std::ranges::count(keys, key.public_key) == 0;
+  });
+}
+
+std::optional<PublicKey> StateInstaller::find_missing_key() const {
+  for (const PublicKey& key : list_registered_keys()) {
+    if (!has_key(key)) return key;
   }
   return std::nullopt;
 }

@@ -36,6 +36,11 @@ class StateInstaller final : public Enforcer {
 
  private:
   [[nodiscard]] bool has_key(const PublicKey& exchange_key) const;
+  /// Returns the exchange keys of this router's seeds in all installed states.
+  [[nodiscard]] std::vector<PublicKey> list_registered_keys() const;
+  /// Drops the private halves of the `previous_keys` that are no longer registered. Such a key may
+  /// have been stolen, and an old public file can register it again.
+  void forget_retired_keys(const std::vector<PublicKey>& previous_keys);
   [[nodiscard]] std::optional<PublicKey> find_missing_key() const;
   /// Reads the identity directory if a key is missing. Returns whether it found any new key.
   bool load_missing_keys();

@@ -84,3 +84,20 @@ def test_key_rotation_writes_no_key_that_the_router_could_not_read(require_names
     os.chown(region.get_identity_directory("as64500"), OTHER_USER_ID, OTHER_USER_ID)
     assert "as that user" in rotate_key(region, "as64500", expected_status=1).stderr
     assert list_key_files(region, "as64500") == ["exchange-1.pem"]
+
+
+def test_router_does_not_return_to_the_deleted_key_of_an_old_public_file(region, tmp_path):
+    member, public_file = region.list_nodes("member")[0], tmp_path / "old.toml"
+    run_zanmere("identity", "export", "router", region.get_identity_directory(member), public_file,
+                "--name", member.name, "--outside", region.read_config(member)["outside"])
+    rotate_key(region, member)
+    revision = region.read_json("registry", "status")["revision"]
+    wait_until(lambda: region.read_routers()[member.name]["enforced_revision"] >= revision,
+               "the router has the state without its old key")
+    region.run("member", "remove", member)
+    region.run("member", "add", member, "--router", public_file,
+               *(f"--prefix={prefix}" for prefix in member.prefixes), "--timeout", 60)
+    wait_until(lambda: "private exchange key is missing" in member.fetch_page("/readyz")[1],
+               "the router reports the deleted key", 30)
+    rotate_key(region, member)
+    region.lab.wait_until_ready(member)
