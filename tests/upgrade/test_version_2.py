@@ -53,7 +53,6 @@ def test_stopping_member_router_outlasts_the_fence_of_a_sibling(lab):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="a member router of 0.2.0 waits for a fence that no later border sends")
 def test_upgraded_border_fails_beside_member_routers_of_0_2_0(previous_lab):
     lab = previous_lab
     sender, receiver = lab.list_nodes("member")
