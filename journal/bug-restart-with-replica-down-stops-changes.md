@@ -7,4 +7,4 @@
   have exactly the disks and messages that they would have if the change had never been made. If they continue in that harmless
   case, they also continue in this one, and lose an acknowledged change. Witnesses do not help, because an addition is
   acknowledged before any router has it. The manual promises to keep the change, and describes the wait.
-- **Tests:** `tests/failures/test_replicas.py` and the simulation check the gate with old and empty disks.
+- **Tests:** `test_group_waits_for_the_only_replica_that_has_a_change`, and the simulation's old and empty disks.

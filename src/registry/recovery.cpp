@@ -188,6 +188,18 @@ Duration compute_clock_offset(const WitnessAnswers& answers) {
   return offsets[offsets.size() / 2];
 }
 
+/// Lists the removed routers of `set` as revoked, which a backup from before their removal does
+/// not. A confirmation can need them, and a replica serves no unknown key.
+void record_revoked_witnesses(Ledger& ledger, const WitnessSet& set) {
+  for (const Witness& witness : set.witnesses) {
+    if (is_replica_witness(witness) || ledger.state.find_router(witness.key) ||
+        find_by(ledger.revoked_keys, &RevokedKey::key, witness.key) != nullptr)
+      continue;
+    ledger.revoked_keys.push_back(
+        {witness.key, witness.participant.value_or(ledger.state.participants.front().id)});
+  }
+}
+
 template <typename Type>
 bool holds_message(const Message& message) {
   return std::holds_alternative<Type>(message);
@@ -259,6 +271,7 @@ Ledger make_recovered_ledger(Ledger backup, const RecoveredState& newest,
                                                        std::min(unix_time, kMaxTimedIncarnation));
   }
   Ledger ledger = recover_ledger(std::move(backup), state, replicas, time);
+  for (const WitnessSet& set : ledger.witness_sets) record_revoked_witnesses(ledger, set);
   ledger.proof.chain.successions = newest.successions;
   return ledger;
 }

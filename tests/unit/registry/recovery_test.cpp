@@ -197,6 +197,15 @@ TEST_F(RecoveryTest, AcceptsAFileOfFormatVersion1UnlessItClaimsToFollowACertifie
   expect_refusal("too few trusted replicas signed it");
 }
 
+TEST(RecoveredLedgerTest, ServesAWitnessThatWasRevokedAfterTheBackup) {
+  const Ledger backup{make_state(2, {10, 11, 12})};
+  AllianceState newest = make_state(3, {10, 11});
+  newest.earlier_witness_sets = {make_witness_set(backup.state)};
+  EXPECT_THAT(
+      make_recovered_ledger(backup, {.state = newest}, {}, newest.replicas, {}).revoked_keys,
+      testing::ElementsAre(testing::Field(&RevokedKey::key, make_key(12).public_key)));
+}
+
 TEST(RecoveryCertificateTest, NeedsTwoReplicaKeysOrTheRecoveryKey) {
   const std::vector<SigningKey> old_keys = make_group_keys(1);
   AllianceState state = make_state(5);
