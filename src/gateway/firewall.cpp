@@ -11,6 +11,7 @@
 #include "alliance/node_ports.h"
 #include "gateway/constants.h"
 #include "gateway/firewall_probe.h"
+#include "gateway/ingress_mark.h"
 #include "gateway/sysctls.h"
 #include "net/ip_packet.h"
 #include "net/packet_fields.h"
@@ -78,7 +79,8 @@ table {ip} zanmere {{
   # alias as its source: a multicast address, whose leading bits depend on the side of its link.
   chain before_reassembly {{
     type filter hook prerouting priority -401
-    iif {{ {inside_device}, {upstream_device} }} meta mark set meta mark & {other_marks} accept
+    meta mark {ingress_mark} meta mark set 0
+    iif {{ {inside_device}, {upstream_device} }} accept
     {is_fragment} iif != "lo" goto separate_fragments
   }}
   chain separate_fragments {{
@@ -409,8 +411,9 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "interior_links"_a = format_set(settings.interior_links),
       "interior"_a = format_set(family, settings.router.interior_prefixes),
       "router_user"_a = settings.router.user_id, "ephemeral_ports"_a = read_ephemeral_ports(),
-      "admit_mark"_a = kAdmitMark, "redirect_mark"_a = kRedirectMark,
-      "other_marks"_a = ~(kRedirectMark | kAdmitMark), "aliases"_a = to_string(aliases.prefix),
+      "ingress_mark"_a = kIngressMark, "admit_mark"_a = kAdmitMark,
+      "redirect_mark"_a = kRedirectMark, "other_marks"_a = ~(kRedirectMark | kAdmitMark),
+      "aliases"_a = to_string(aliases.prefix),
       "outside_alias"_a = to_string(aliases.prefix.address),
       "inside_alias"_a = to_string(aliases.inside_address),
       "alias_host_mask"_a = to_string(aliases.host_mask), "save_source_bits"_a = aliases.save_rules,

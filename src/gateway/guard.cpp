@@ -3,6 +3,7 @@
 #include <linux/xfrm.h>
 
 #include "gateway/constants.h"
+#include "gateway/ingress_mark.h"
 #include "gateway/sysctls.h"
 
 namespace zanmere::gateway {
@@ -23,6 +24,8 @@ struct Policy {
   Address address;
   int device_index = 0;
   std::uint32_t priority = kAllowPriority;
+  /// Makes a block match the input with `kIngressMark` for every address instead.
+  bool matches_ingress_mark = false;
 
   auto operator<=>(const Policy&) const = default;
 };
@@ -37,12 +40,14 @@ std::optional<Policy> parse_own_policy(const NetlinkMessage& entry) {
   const auto [header, attributes] = entry.parse_payload<xfrm_userpolicy_info>();
   const bool allows_device = header.sel.ifindex != 0 && header.dir == XFRM_POLICY_FWD &&
                              header.action == XFRM_POLICY_ALLOW && !attributes.contains(XFRMA_TMPL);
-  const bool tests_mark = attributes.get_value<xfrm_mark>(XFRMA_MARK).m == kAdmitMark;
+  const auto mark = attributes.get_value<xfrm_mark>(XFRMA_MARK);
+  const bool tests_mark = mark.m == kAdmitMark || mark.v == kIngressMark;
   const bool is_own = header.priority == kAllowPriority || header.priority == kObsoletePriority
                           ? allows_device || tests_mark
                           : header.priority == kBlockPriority && tests_mark;
   if (!is_own) return std::nullopt;
-  return Policy{get_destination(header.sel), header.sel.ifindex, header.priority};
+  return Policy{get_destination(header.sel), header.sel.ifindex, header.priority,
+                mark.v == kIngressMark};
 }
 
 std::vector<NetlinkMessage> list_policies(NetlinkSocket& socket) {
@@ -66,7 +71,8 @@ void add_policy(NetlinkSocket& socket, const Policy& policy) {
   xfrm_mark mark{.m = policy.device_index == 0 ? kAdmitMark : 0};
   if (policy.priority == kBlockPriority) {
     store_address(policy.address, reinterpret_cast<std::uint8_t*>(&header.sel.daddr));
-    header.sel.prefixlen_d = get_bit_count(policy.address.family);
+    header.sel.prefixlen_d = policy.matches_ingress_mark ? 0 : get_bit_count(policy.address.family);
+    if (policy.matches_ingress_mark) mark = {kIngressMark, UINT32_MAX};
     header.dir = XFRM_POLICY_IN;
     header.action = XFRM_POLICY_BLOCK;
   } else if (policy.device_index == 0) {
@@ -129,6 +135,7 @@ void configure_policies(NetlinkSocket& socket, const Links& links, const HostAdd
   for (const Address& address : addresses.guarded) policies.insert({address, 0, kBlockPriority});
   for (const Family family : list_kernel_families()) {
     policies.insert({Address{family}});
+    policies.insert({Address{family}, 0, kBlockPriority, /*matches_ingress_mark=*/true});
     for (const char* device : {kInsideDevice, kUpstreamDevice}) {
       policies.insert({Address{family}, links.at(device).index});
     }

@@ -20,7 +20,7 @@ void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked);
 
 /// Lets packets be forwarded into the devices, and blocks those to a guarded address unless they
 /// have `kAdmitMark`. That mark also lets a packet be forwarded.
-/// Requires both devices in `links`.
+/// Blocks all input with `kIngressMark`. Requires both devices in `links`.
 void configure_policies(NetlinkSocket& socket, const Links& links, const HostAddresses& addresses);
 void remove_policies(NetlinkSocket& socket);
 

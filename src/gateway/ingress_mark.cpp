@@ -7,8 +7,6 @@
 #include <netinet/in.h>
 #include <sys/syscall.h>
 
-#include "gateway/constants.h"
-
 namespace zanmere::gateway {
 namespace {
 
@@ -18,10 +16,9 @@ constexpr std::uint32_t kFilterHandle = 1;
 
 FileDescriptor load_program() {
   constexpr std::int16_t kMarkOffset = offsetof(__sk_buff, mark);
-  // skb->mark |= kAdmitMark; return TC_ACT_UNSPEC;
-  const std::array<bpf_insn, 5> instructions{{
-      {BPF_LDX | BPF_MEM | BPF_W, BPF_REG_0, BPF_REG_1, kMarkOffset, 0},
-      {BPF_ALU | BPF_OR | BPF_K, BPF_REG_0, 0, 0, kAdmitMark},
+  // skb->mark = kIngressMark; return TC_ACT_UNSPEC;
+  const std::array<bpf_insn, 4> instructions{{
+      {BPF_ALU | BPF_MOV | BPF_K, BPF_REG_0, 0, 0, kIngressMark},
       {BPF_STX | BPF_MEM | BPF_W, BPF_REG_1, BPF_REG_0, kMarkOffset, 0},
       {BPF_ALU64 | BPF_MOV | BPF_K, BPF_REG_0, 0, 0, TC_ACT_UNSPEC},
       {BPF_JMP | BPF_EXIT, 0, 0, 0, 0},

@@ -7,6 +7,7 @@ import pytest
 from carrier.host_traffic import (HostTraffic, check_flows, create_flows, create_forbidden_flows,
                                   create_two_way_flows)
 from carrier.network import VERSIONS
+from support.hosts import Host
 
 # They are the defaults of `ip xfrm` and strongSwan, and the value of the gateway's own blocks.
 PRIORITIES = (0, 375_423, 7301)
@@ -55,6 +56,25 @@ def test_transit_traffic_passes_without_nftables_and_the_watcher(pair):
 
     check_flows(create_two_way_flows(pair.alpha.host, pair.beta.host)
                 + create_two_way_flows(pair.non_member, pair.beta.host))
+
+
+def test_decapsulated_packet_is_not_forwarded_without_nftables(pair):
+    """Such a packet inherits the mark of the outer one, which the router has delivered."""
+    gateway, sender, receiver = pair.beta.gateway, pair.alpha.host, pair.beta.host
+    ends = sender.addresses[4], gateway.downlink.addresses[4]
+    for index, host in enumerate((sender, gateway.host)):
+        host.run("ip", "link", "add", "tunnel", "up", "type", "vxlan", "id", 1, "dstport", 4789,
+                 "local", ends[index], "remote", ends[1 - index])
+        host.run("ip", "address", "add", f"192.168.9.{index + 1}/24", "dev", "tunnel")
+    sender.run("ip", "route", "add", receiver.addresses[4], "via", "192.168.9.2")
+    check_flows(create_flows(Host(sender.namespace, ["192.168.9.1"]),
+                             Host(gateway.host.namespace, ["192.168.9.2"])))
+    gateway.signal_watcher(signal.SIGKILL)
+
+    gateway.host.run("nft", "flush", "ruleset")
+
+    check_flows(create_forbidden_flows(sender, receiver, {4: "10.2.9.9"})
+                + create_flows(pair.non_member, receiver))
 
 
 def test_policy_added_and_removed_later_costs_other_traffic_nothing(pair):
