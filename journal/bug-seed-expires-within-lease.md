@@ -12,7 +12,11 @@ dates from when a dead router delayed every settlement.
 **Fix.** The old seed is deleted only 1.5 s after the activation is settled. A dead router has no lease by then, so it
 still delays the expiry by one lease only.
 
-**Cost.** While a router has its lease from witnesses, each of the two settlements takes a lease, and the old seed lasts
-about 32 s.
+**Regression.** A router with a lease from witnesses acknowledged nothing to the leader. Each of the two settlements then
+took a lease, so the old seed lasted about 32 s, beyond the timeout of `router rotate-key`. Such a router now
+[acknowledges through the witnesses](bug-join-waits-for-cut-off-borders.md).
 
-**Tests.** `ProgressTest.OldSeedOutlivesTheLeaseOfARouterThatMissesTheActivation`.
+**Cost.** A second router that fails during the change delays the expiry until its own lease has ended.
+
+**Tests.** `ProgressTest.OldSeedOutlivesTheLeaseOfARouterThatMissesTheActivation`, and
+`test_old_seed_expires_while_a_router_has_its_lease_from_witnesses` in `tests/failures/test_relayed_changes.py`.

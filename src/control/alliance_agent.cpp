@@ -22,6 +22,7 @@ AllianceAgent::AllianceAgent(const SigningKey& own_key, const AllianceAgentConfi
       renewal_interval_(renewal_interval),
       transport_(transport),
       collector_(own_key, renewal_interval, random_seed),
+      process_id_(random_seed),
       subscription_(
           own_key.public_key, config.descriptor, transport,
           [this, &enforcer](const SignedStatePointer& state) {
@@ -39,10 +40,10 @@ BootTime AllianceAgent::poll(Instant now, bool needs_every_clock) {
   const auto read_time = subscription_.get_read_time();
   const BootTime fallback_time =
       read_time ? *read_time + 2 * renewal_interval_ : *start_time_ + kStartupRegistryTimeout;
-  const bool is_registry_overdue = now.boot >= fallback_time;
+  is_registry_overdue_ = now.boot >= fallback_time;
   const bool is_registered = !subscription_.is_revoked();
   BootTime deadline = subscription_.poll(
-      now.boot, {.needs_every_server = is_registered && (is_registry_overdue || needs_every_clock),
+      now.boot, {.needs_every_server = is_registered && (is_registry_overdue_ || needs_every_clock),
                  .uses_witnesses = is_registered,
                  .is_witness = is_registered && find_witness(own_key_.public_key) != nullptr,
                  .renewal_interval = renewal_interval_,
@@ -51,7 +52,7 @@ BootTime AllianceAgent::poll(Instant now, bool needs_every_clock) {
   extend_lease(subscription_.get_read_time(), LeaseSource::kRegistry);
   if (subscription_.is_revoked()) {
     lease_deadline_ = BootTime::min();
-  } else if (is_registry_overdue) {
+  } else if (is_registry_overdue_) {
     deadline = std::min(deadline, ask_witnesses(fallback_time, now.boot));
   } else {
     deadline = std::min(deadline, fallback_time);
@@ -109,6 +110,30 @@ std::optional<Version> AllianceAgent::attest_version(const PublicKey& requester,
   return subscription_.get_state()->state.version;
 }
 
+void AllianceAgent::handle_position_query(ConnectionId connection, const PositionQuery& query,
+                                          BootTime now) {
+  relayed_queries_.insert_query(query, connection, now);
+  local_queries_.push_back(query);
+  report_position(connection, query);
+}
+
+void AllianceAgent::report_position(ConnectionId connection, const PositionQuery& query) {
+  if (!subscription_.get_state() || std::ranges::count(query.routers, own_key_.public_key) == 0)
+    return;
+  const StateCertificate& current = subscription_.get_state()->certificate;
+  const PositionReport report{.challenge = query.challenge,
+                              .process_id = process_id_,
+                              .version = current.version,
+                              .digest = current.digest};
+  transport_.send(connection, encode_message(sign_position(report, current.alliance, own_key_)));
+}
+
+void AllianceAgent::relay_position_report(const PositionReport& report) {
+  for (const ConnectionId connection :
+       relayed_queries_.match_report(report, subscription_.get_descriptor().id))
+    transport_.send(connection, encode_message(report));
+}
+
 bool AllianceAgent::handle_witness_message(ConnectionId connection, const Message& message,
                                            BootTime now) {
   if (std::holds_alternative<WitnessQuery>(message)) {
@@ -119,6 +144,18 @@ bool AllianceAgent::handle_witness_message(ConnectionId connection, const Messag
     transport_.send(connection, encode_message(sign_attestation(*request, state, own_key_)));
   } else if (const auto* attestation = std::get_if<Attestation>(&message)) {
     collector_.handle_attestation(connection, *attestation);
+  } else if (const auto* query = std::get_if<PositionQuery>(&message)) {
+    if (connection != subscription_.get_leader_connection()) {
+      report_position(connection, *query);
+      return true;
+    }
+    handle_position_query(connection, *query, now);
+    for (const PublicKey& key : query->routers) {
+      if (const auto server = subscription_.find_witness_connection(key))
+        transport_.send(*server, encode_message(*query));
+    }
+  } else if (const auto* report = std::get_if<PositionReport>(&message)) {
+    relay_position_report(*report);
   } else {
     return false;
   }

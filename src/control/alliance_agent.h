@@ -78,6 +78,14 @@ class AllianceAgent {
   void handle_local_attestation(const Attestation& attestation) {
     collector_.handle_attestation(kLocalConnection, attestation);
   }
+  [[nodiscard]] bool is_registry_overdue() const { return is_registry_overdue_; }
+  /// Answers `query` if it lists this router, and queues it for the router's own witness server.
+  void handle_position_query(ConnectionId connection, const PositionQuery& query, BootTime now);
+  /// Returns `report` to those that have asked for it. Throws `InputError` if it is forged.
+  void relay_position_report(const PositionReport& report);
+  [[nodiscard]] std::vector<PositionQuery> take_position_queries() {
+    return std::exchange(local_queries_, {});
+  }
 
  private:
   /// A new process does not know what its predecessor acknowledged. Its first lease shows that it
@@ -87,6 +95,7 @@ class AllianceAgent {
   }
   /// The `Subscription::MessageHandler`.
   bool handle_witness_message(ConnectionId connection, const Message& message, BootTime now);
+  void report_position(ConnectionId connection, const PositionQuery& query);
   /// The registry has been overdue since `start_time`. Returns the time of the next timeout.
   BootTime ask_witnesses(BootTime start_time, BootTime now);
   void extend_lease(std::optional<BootTime> start_time, LeaseSource source);
@@ -97,6 +106,11 @@ class AllianceAgent {
   Transport& transport_;
   AttestationCollector collector_;
   std::optional<AttestationRequest> local_request_;
+  std::uint64_t process_id_;
+  /// With the connection on which each has arrived.
+  PendingPositionQueries<ConnectionId> relayed_queries_;
+  std::vector<PositionQuery> local_queries_;
+  bool is_registry_overdue_ = false;
   /// When this router last attested to each other one.
   GrantTimes attestations_;
   Subscription subscription_;

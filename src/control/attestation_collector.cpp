@@ -1,7 +1,5 @@
 #include "control/attestation_collector.h"
 
-#include <fmt/core.h>
-
 #include "alliance/witness_quorum.h"
 #include "alliance/witnesses.h"
 #include "base/search.h"
@@ -18,18 +16,13 @@ constexpr Duration kRelayTimeout = 600ms;
 /// Answers to older requests are ignored.
 constexpr std::size_t kMaxRequestCount = kLeaseDuration / kRelayTimeout;
 
-Digest derive_digest(ByteView secret, std::uint64_t number) {
-  return compute_digest(
-      as_bytes(fmt::format("zanmere challenge {} {}", format_hex(secret), number)));
-}
-
 }  // namespace
 
 AttestationCollector::AttestationCollector(const SigningKey& own_key, Duration renewal_interval,
                                            std::uint64_t random_seed)
     : own_key_(own_key.public_key),
       renewal_interval_(renewal_interval),
-      challenge_secret_(derive_digest(own_key.private_key, random_seed)),
+      challenge_secret_(derive_challenge(own_key.private_key, random_seed)),
       server_index_(random_seed) {}
 
 void AttestationCollector::set_state(const AllianceState& state) {
@@ -96,7 +89,7 @@ AttestationCollector::Result AttestationCollector::poll(
                last_time + (has_failed ? kRelayTimeout : renewal_interval_));
   if (now >= request_time) {
     if (has_failed) ++server_index_;
-    result.request = {own_key_, derive_digest(challenge_secret_, ++request_count_)};
+    result.request = {own_key_, derive_challenge(challenge_secret_, ++request_count_)};
     result.connection = connections[server_index_ % connections.size()].connection;
     if (requests_.size() == kMaxRequestCount) requests_.pop_front();
     requests_.push_back({result.request->challenge, result.connection, now});

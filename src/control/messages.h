@@ -8,6 +8,7 @@
 
 #include "alliance/change.h"
 #include "alliance/signed_state.h"
+#include "control/position_query.h"
 #include "control/witness_messages.h"
 #include "ledger/signed_report.h"
 
@@ -30,6 +31,22 @@ struct Watch {
   /// That of the sender's state. It proves the loss to a registry that no longer has that revision.
   /// A replica reads it only in a connection's first `Watch`.
   std::optional<StateCertificate> certificate;
+  /// The sender answers `StateOffer`.
+  bool accepts_offers = false;
+};
+
+/// Precedes a large `StateUpdate`. The answer is a `StateRequest`, or an `Acknowledgement` once the
+/// receiver has the state from another peer.
+struct StateOffer {
+  Since<kCorrectedRulesVersion> since_version_4;
+  StateCertificate certificate;
+};
+
+/// Asks for the update from the sender's state to the newest one.
+struct StateRequest {
+  Since<kCorrectedRulesVersion> since_version_4;
+  Version version;
+  Digest digest{};
 };
 
 /// Leader to router: every revision up to `revision` is confirmed.
@@ -214,7 +231,7 @@ using Message =
                  SignedRequest, ChangeReply, LedgerRequest, LedgerReply, RouterReport,
                  ReachabilityRequest, ReachabilityReply, Endorsement, Standby, AttestationRequest,
                  Attestation, WitnessQuery, WitnessReport, UsageRequest, UsageReply, SelectService,
-                 VersionRefusal>;
+                 VersionRefusal, StateOffer, StateRequest, PositionQuery, PositionReport>;
 
 /// No message to a router has a long list. Decoding a faulty peer's would delay lease renewals.
 constexpr std::size_t kMaxRouterElementCount = 2'048;

@@ -6,6 +6,8 @@
 
 namespace zanmere {
 
+constexpr std::size_t kMaxUnrequestedUpdateSize = std::size_t{32} << 10;
+
 void StateFeed::record_position(Version peer_version, const Digest& peer_digest) {
   if (version > peer_version) return;
   version = peer_version;
@@ -15,6 +17,11 @@ void StateFeed::record_position(Version peer_version, const Digest& peer_digest)
 void StateFeed::record_acknowledgement(Version peer_version, const Digest& peer_digest) {
   record_position(peer_version, peer_digest);
   is_awaiting_acknowledgement = false;
+}
+
+void StateFeed::record_request(Version peer_version, const Digest& peer_digest) {
+  record_acknowledgement(peer_version, peer_digest);
+  is_requested = true;
 }
 
 const StateCertificate& StatePublisher::get_certificate() const {
@@ -46,13 +53,17 @@ void StatePublisher::send_update(ConnectionId connection, StateFeed& feed) {
     const SignedState* base = find_base(feed);
     Bytes& update = updates_[base != nullptr ? std::optional(feed.digest) : std::nullopt];
     if (update.empty()) update = encode_message(make_update(*state_, base));
+    feed.is_awaiting_acknowledgement = true;
+    if (!std::exchange(feed.is_requested, false) && feed.accepts_offers &&
+        update.size() > kMaxUnrequestedUpdateSize)
+      return transport_.send(connection,
+                             encode_message(StateOffer{.certificate = get_certificate()}));
     transport_.send(connection, update);
     if (base != nullptr) {
       feed.used_base_version = base->certificate.version;
     } else {
       feed.whole_state_version = state_->certificate.version;
     }
-    feed.is_awaiting_acknowledgement = true;
   }
   feed.base = state_;
 }

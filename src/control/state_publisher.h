@@ -22,11 +22,17 @@ struct StateFeed {
   /// The base of the last delta. No other delta is sent from it or from an older one.
   Version used_base_version;
   bool is_awaiting_acknowledgement = false;
+  /// As in the peer's `Watch`.
+  bool accepts_offers = false;
+  /// Whether the next update answers a `StateRequest`.
+  bool is_requested = false;
 
   /// Records that the peer has at least `peer_version`.
   void record_position(Version peer_version, const Digest& peer_digest);
   /// Does the same for an `Acknowledgement`, which permits the next message.
   void record_acknowledgement(Version peer_version, const Digest& peer_digest);
+  /// Does the same for a `StateRequest`.
+  void record_request(Version peer_version, const Digest& peer_digest);
 };
 
 constexpr std::size_t kReplicaHistoryLength = 16;
@@ -46,7 +52,8 @@ class StatePublisher {
   /// a delta.
   void set_state(SignedStatePointer state, std::size_t history_length);
 
-  /// Sends an update if the peer is behind and has acknowledged the previous message.
+  /// Sends an update if the peer is behind and has acknowledged the previous message. In place
+  /// of a large one that the peer has not requested, it sends a `StateOffer`.
   void send_update(ConnectionId connection, StateFeed& feed);
 
  private:

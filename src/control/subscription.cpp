@@ -62,13 +62,25 @@ void Subscription::adopt_state(const SignedStatePointer& state) {
   are_servers_current_ = false;
 }
 
-void Subscription::exchange_state(ConnectionId connection, StateFeed& feed,
+void Subscription::exchange_state(const StateSource& peer, StateFeed& feed,
                                   const Message& message) {
+  const ConnectionId connection = peer.connection;
   if (const auto* watch = std::get_if<Watch>(&message)) {
     feed.record_position(watch->version, watch->digest);
+    feed.accepts_offers = watch->accepts_offers;
+  } else if (const auto* offer = std::get_if<StateOffer>(&message)) {
+    if (is_certified(offer->certificate, descriptor_))
+      return offers_.insert_offer(peer, offer->certificate.version);
+    // Only the update can prove a change of the replicas, and a false offer must delay no other.
+    const StateCertificate& current = publisher_.get_certificate();
+    transport_.send(connection, encode_message(StateRequest{.version = current.version,
+                                                            .digest = current.digest}));
+  } else if (const auto* request = std::get_if<StateRequest>(&message)) {
+    feed.record_request(request->version, request->digest);
   } else if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
     feed.record_acknowledgement(acknowledgement->version, acknowledgement->digest);
   } else if (const auto* update = std::get_if<StateUpdate>(&message)) {
+    offers_.remove_source(connection);
     // Another peer may have been faster. The acknowledgement then tells this one the actual base.
     const StateCertificate current = publisher_.get_certificate();
     if (update->certificate.version > current.version &&
@@ -89,7 +101,8 @@ void Subscription::send_watch(ConnectionId connection, bool has_fresh_lease) {
                                                    .digest = current.digest,
                                                    .has_fresh_lease = has_fresh_lease,
                                                    .release = get_own_release(),
-                                                   .certificate = current}));
+                                                   .certificate = current,
+                                                   .accepts_offers = true}));
 }
 
 void Subscription::send_acknowledgement(ConnectionId connection, Revision confirmed_revision) {
@@ -130,7 +143,12 @@ void Subscription::dispatch_message(Server& server, Session& session, const Mess
   if (server.is_witness) {
     if (const auto* watch = std::get_if<Watch>(&message); watch != nullptr && watch->certificate)
       session.witness_position = get_position(*watch->certificate);
-    return exchange_state(session.connection, session.feed, message);
+    exchange_state({session.connection, server.address.key, StateSource::Kind::kWitnessServer},
+                   session.feed, message);
+    // A server that is cut off from the registry also asks its clients on standby.
+    if (std::holds_alternative<Watch>(message) || session.feed.is_requested)
+      publisher_.send_update(session.connection, session.feed);
+    return;
   }
 
   if (const auto* confirmation = std::get_if<Confirmation>(&message)) {
@@ -148,7 +166,8 @@ void Subscription::dispatch_message(Server& server, Session& session, const Mess
     handle_revocation(server, *revocation);
     record_error(server, kRemovedMessage);
   } else {
-    exchange_state(session.connection, session.feed, message);
+    exchange_state({session.connection, server.address.key, StateSource::Kind::kReplica},
+                   session.feed, message);
   }
 }
 
@@ -235,7 +254,7 @@ BootTime Subscription::poll(BootTime now, const SubscriptionMode& mode) {
   const Server* follower = find_follower(now);
   const bool needs_every_replica = !is_leader_responsive || follower == nullptr;
   const bool has_leader = !mode.needs_every_server && !needs_every_replica;
-  BootTime deadline = BootTime::max();
+  BootTime deadline = offers_.poll(publisher_.get_certificate(), now);
   for (Server& server : servers_) {
     const bool is_leader = server.session && server.session->is_leader;
     if (mode.needs_every_server || is_leader || &server == follower ||
@@ -356,7 +375,9 @@ void Subscription::update_servers() {
 }
 
 void Subscription::close_session(Server& server) {
-  if (server.session) transport_.close(server.session->connection);
+  if (!server.session) return;
+  transport_.close(server.session->connection);
+  offers_.remove_source(server.session->connection);
   server.session.reset();
 }
 
@@ -414,6 +435,14 @@ const Subscription::Server* Subscription::find_follower(BootTime now) const {
 std::optional<ConnectionId> Subscription::get_leader_connection() const {
   const Session* leader = find_leader();
   return leader != nullptr ? std::optional(leader->connection) : std::nullopt;
+}
+
+std::optional<ConnectionId> Subscription::find_witness_connection(const PublicKey& key) const {
+  for (const Server& server : servers_) {
+    if (server.is_witness && server.address.key == key && server.session)
+      return server.session->connection;
+  }
+  return std::nullopt;
 }
 
 std::array<ClockGroup, 2> Subscription::list_clock_groups() const {

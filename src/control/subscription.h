@@ -9,6 +9,7 @@
 #include "control/attestation_collector.h"
 #include "control/clock_reference.h"
 #include "control/messages.h"
+#include "control/offer_queue.h"
 #include "control/renewal_schedule.h"
 #include "control/replica_evidence.h"
 #include "control/state_publisher.h"
@@ -45,9 +46,9 @@ class Subscription {
   /// Adopts an authentic state if it belongs to this alliance and is newer than the current one.
   /// It ignores a state of another history, unless this node is a replica's witness.
   void adopt_state(const SignedStatePointer& state);
-  /// Handles `Watch`, `StateUpdate` or `Acknowledgement` from a peer on any connection.
+  /// Handles `Watch`, `StateOffer`, `StateUpdate` or their answers from a peer on any connection.
   /// Throws `InputError` for another message or an invalid one.
-  void exchange_state(ConnectionId connection, StateFeed& feed, const Message& message);
+  void exchange_state(const StateSource& peer, StateFeed& feed, const Message& message);
   void send_watch(ConnectionId connection, bool has_fresh_lease = false);
 
   /// These two return false if the subscription does not own `connection`.
@@ -63,6 +64,7 @@ class Subscription {
   [[nodiscard]] const SignedStatePointer& get_state() const { return publisher_.get_state(); }
   [[nodiscard]] StatePublisher& get_publisher() { return publisher_; }
   [[nodiscard]] std::optional<ConnectionId> get_leader_connection() const;
+  [[nodiscard]] std::optional<ConnectionId> find_witness_connection(const PublicKey& key) const;
   /// Also counts a leader that is elected again.
   [[nodiscard]] std::uint64_t get_leader_change_count() const { return leader_change_count_; }
   [[nodiscard]] const std::string& get_last_error() const {
@@ -164,6 +166,7 @@ class Subscription {
   std::optional<Duration> wall_offset_;
   std::minstd_rand random_;
   StatePublisher publisher_;
+  OfferQueue offers_{transport_};
   std::vector<Server> servers_;
   bool are_servers_current_ = false;
   std::uint64_t last_nonce_;

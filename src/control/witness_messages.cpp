@@ -1,5 +1,7 @@
 #include "control/witness_messages.h"
 
+#include <fmt/core.h>
+
 #include "alliance/codec.h"
 #include "base/search.h"
 
@@ -27,6 +29,11 @@ Bytes encode_statement(const Attestation& attestation, const AllianceId& allianc
 }
 
 }  // namespace
+
+Digest derive_challenge(ByteView secret, std::uint64_t number) {
+  return compute_digest(
+      as_bytes(fmt::format("zanmere challenge {} {}", format_hex(secret), number)));
+}
 
 Attestation sign_attestation(const AttestationRequest& request, const AllianceState& state,
                              const SigningKey& key) {

@@ -45,6 +45,9 @@ struct Attestation {
   UnknownFields unknown_fields;
 };
 
+/// Returns a digest that nobody can predict without `secret`.
+[[nodiscard]] Digest derive_challenge(ByteView secret, std::uint64_t number);
+
 [[nodiscard]] Attestation sign_attestation(const AttestationRequest& request,
                                            const AllianceState& state, const SigningKey& key);
 [[nodiscard]] bool verify_attestation(const Attestation& attestation, const AllianceId& alliance);

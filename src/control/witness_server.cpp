@@ -8,6 +8,8 @@ namespace zanmere {
 
 /// Bounds the signatures that one key causes. A border can ask in two alliances.
 constexpr RateLimit kRequestRate{.burst_count = 8, .interval = std::chrono::milliseconds(250)};
+constexpr std::chrono::milliseconds kStateRequestInterval{250};
+constexpr std::size_t kMaxStateRequestCount = 8;
 
 void WitnessServer::handle_accept(ConnectionId connection, const PublicKey& key, BootTime now) {
   if (std::ranges::none_of(agents_,
@@ -53,10 +55,16 @@ void WitnessServer::dispatch_message(ConnectionId connection, Client& client,
     relay_request(client, attestation_request->challenge, now.boot);
   } else if (const auto* attestation = std::get_if<Attestation>(&message)) {
     relay_attestation(client, *attestation);
+  } else if (const auto* query = std::get_if<PositionQuery>(&message)) {
+    if (query_limiter_.take_token(client.key, kRequestRate, now.boot))
+      client.agent->handle_position_query(connection, *query, now.boot);
+  } else if (const auto* report = std::get_if<PositionReport>(&message)) {
+    client.agent->relay_position_report(*report);
   } else if (standby == nullptr) {
     Subscription& subscription = client.agent->get_subscription();
     if (watch != nullptr) subscription.send_watch(connection, client.agent->has_fresh_lease(now));
-    subscription.exchange_state(connection, client.feed, message);
+    subscription.exchange_state({connection, client.key, StateSource::Kind::kClient}, client.feed,
+                                message);
   }
 }
 
@@ -100,6 +108,30 @@ void WitnessServer::relay_attestation(const Client& witness, const Attestation& 
   }
 }
 
+void WitnessServer::relay_position_query(const AllianceAgent& agent, const PositionQuery& query) {
+  for (const auto& [connection, client] : clients_) {
+    if (client.agent == &agent && client.supported_version >= kCorrectedRulesVersion &&
+        std::ranges::count(query.routers, client.key) > 0)
+      transport_.send(connection, encode_message(query));
+  }
+}
+
+void WitnessServer::request_states(BootTime now) {
+  std::vector<std::pair<BootTime, ConnectionId>> candidates;
+  for (const auto& [connection, client] : clients_) {
+    if (client.is_on_standby && client.agent->is_registry_overdue() &&
+        client.supported_version >= kCorrectedRulesVersion)
+      candidates.emplace_back(client.state_request_time, connection);
+  }
+  std::ranges::sort(candidates);
+  candidates.resize(std::min(candidates.size(), kMaxStateRequestCount));
+  for (const auto& [time, connection] : candidates) {
+    Client& client = *clients_.find(connection);
+    client.state_request_time = now;
+    client.agent->get_subscription().send_watch(connection);
+  }
+}
+
 bool WitnessServer::check_version(ConnectionId connection, const Client& client) {
   const ProtocolVersion version =
       client.agent->get_subscription().get_state()->state.active_version;
@@ -116,6 +148,8 @@ void WitnessServer::deny_access(ConnectionId connection) {
 void WitnessServer::poll(BootTime now) {
   for (AllianceAgent& agent : agents_) {
     if (const auto request = agent.take_local_request()) broadcast_request(agent, *request);
+    for (const PositionQuery& query : agent.take_position_queries())
+      relay_position_query(agent, query);
   }
   clients_.serve_clients(now, [this](ConnectionId connection, Client& client) {
     if (client.agent == nullptr) return true;
@@ -125,6 +159,10 @@ void WitnessServer::poll(BootTime now) {
       client.agent->get_subscription().get_publisher().send_update(connection, client.feed);
     return true;
   });
+  if (now >= next_state_request_time_) {
+    request_states(now);
+    next_state_request_time_ = now + kStateRequestInterval;
+  }
 }
 
 }  // namespace zanmere

@@ -29,6 +29,8 @@ class WitnessServer {
     AllianceAgent* agent = nullptr;
     ProtocolVersion supported_version = 0;
     StateFeed feed;
+    /// When `request_states` last asked this client.
+    BootTime state_request_time = BootTime::min();
     /// How many answers each auxiliary witness may still send to this client.
     std::map<PublicKey, int> awaited_counts;
   };
@@ -43,6 +45,10 @@ class WitnessServer {
                                            const AttestationRequest& request);
   void relay_request(Client& requester, const Digest& challenge, BootTime now);
   void relay_attestation(const Client& witness, const Attestation& attestation);
+  void relay_position_query(const AllianceAgent& agent, const PositionQuery& query);
+  /// In each alliance whose registry is overdue, asks some clients on standby for a newer state.
+  /// Those still reach the registry, so they may have a removal that no witness server has.
+  void request_states(BootTime now);
   /// Returns whether `client` supports the active version, and tells it if it does not.
   bool check_version(ConnectionId connection, const Client& client);
   void deny_access(ConnectionId connection);
@@ -51,6 +57,8 @@ class WitnessServer {
   Transport& transport_;
   ClientTable<Session> clients_;
   RateLimiter<PublicKey> request_limiter_;
+  RateLimiter<PublicKey> query_limiter_;
+  BootTime next_state_request_time_ = BootTime::min();
 };
 
 }  // namespace zanmere

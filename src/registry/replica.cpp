@@ -43,6 +43,8 @@ Replica::Replica(const AllianceDescriptor& descriptor, const SigningKey& key, Lo
       mesh_(certifier_, slot_, context_),
       probe_(context_),
       usage_(context_),
+      position_probe_(context_, derive_challenge(key.private_key,
+                                                 boost::endian::load_big_u64(&random_seed[8]))),
       parent_(context_, probe_, usage_, key, boost::endian::load_big_u64(&random_seed[8])),
       watches_(context_),
       reports_(context_),
@@ -110,6 +112,7 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
     client.last_activity_time = now.boot;
     if (const auto* watch = std::get_if<Watch>(&message)) {
       client.is_on_standby = false;
+      client.watch.feed.accepts_offers = watch->accepts_offers;
       if (watch->certificate && !client.watch.release)
         certifier_.handle_chain({.newest = *watch->certificate});
     }
@@ -121,6 +124,10 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
       probe_.handle_reply(client.key, client.probe, *reply);
     } else if (const auto* usage_reply = std::get_if<UsageReply>(&message)) {
       usage_.handle_reply(client.key, *usage_reply);
+    } else if (const auto* state_request = std::get_if<StateRequest>(&message)) {
+      client.watch.feed.record_request(state_request->version, state_request->digest);
+    } else if (const auto* position = std::get_if<PositionReport>(&message)) {
+      position_probe_.handle_report(*position);
     } else if (auto* child_report = std::get_if<SignedReport>(&message)) {
       reports_.handle_report(client.key, std::move(*child_report));
     } else if (!requests_.handle_message(connection, client.key, client.request, message, now)) {
@@ -157,7 +164,7 @@ BootTime Replica::poll_services(Instant now) {
   update_leadership();
   deadline = std::min({deadline, propose_certificates(now.boot), parent_.poll(now.boot),
                        reports_.poll(now.boot), watches_.poll(term_, now.boot),
-                       transitions_.poll(term_, now)});
+                       transitions_.poll(term_, now), position_probe_.poll(now.boot)});
   probe_.poll(term_);
   usage_.poll(term_, now.boot);
   clients_.serve_clients(now.boot, [&](ConnectionId connection, Client& client) {
@@ -250,6 +257,8 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
     }
     if (client.is_on_standby) return true;
     watches_.serve_session(connection, client.key, *client.role, client.watch, now);
+    if (client.watch.feed.version)
+      position_probe_.serve_session(connection, client.key, client.position);
     if (client.role == ClientRole::kChildReplica) {
       probe_.serve_session(connection, client.probe);
       usage_.serve_session(connection, client.key, client.usage);

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "control/client_table.h"
+#include "registry/position_probe.h"
 #include "registry/replica_mesh.h"
 #include "registry/report_service.h"
 #include "registry/request_service.h"
@@ -62,6 +63,7 @@ class Replica final : public ControlNode, private ConsensusHost {
     RequestSession request;
     ReachabilityProbe::Session probe = 0;
     UsageProbe::Session usage = 0;
+    PositionProbe::Session position = 0;
   };
   using Client = ClientTable<Session>::Client;
 
@@ -113,6 +115,7 @@ class Replica final : public ControlNode, private ConsensusHost {
   ReplicaMesh mesh_;
   ReachabilityProbe probe_;
   UsageProbe usage_;
+  PositionProbe position_probe_;
   ParentLink parent_;
   WatchService watches_;
   ReportService reports_;

@@ -6,6 +6,7 @@
 #include "alliance/access.h"
 #include "control/messages.h"
 #include "control/transport.h"
+#include "ledger/confirmation_tracker.h"
 #include "ledger/progress.h"
 #include "ledger/proposal.h"
 #include "registry/activation.h"
@@ -28,6 +29,7 @@ struct ReplicaContext {
   /// Derived from `ledger.state`.
   std::map<PublicKey, ClientRole> roles;
   RouterPositions positions;
+  ConfirmationTracker confirmations;
   NodeVersions versions;
   /// When each watcher last asked this replica for a lease, by signing key.
   std::map<PublicKey, BootTime> request_times;
@@ -55,6 +57,14 @@ struct ReplicaContext {
 
   void send_message(ConnectionId connection, const Message& message) const {
     transport.send(connection, encode_message(message));
+  }
+
+  /// The holder of `key` has applied `revision`, after the confirmation of `confirmed_revision`.
+  void record_position(const PublicKey& key, Revision revision, Revision confirmed_revision) {
+    RouterPosition& position = positions[key];
+    position.applied_revision = std::max(position.applied_revision, revision);
+    position.confirmed_revision =
+        std::max(position.confirmed_revision, std::min(revision, confirmed_revision));
   }
 
   /// Returns whether the replica has a certified state of `revision` or a later one.

@@ -16,7 +16,7 @@ constexpr Duration kSelectionInterval = 250ms;
 
 void WitnessService::record_acknowledgement(const PublicKey& key, WitnessSession& session,
                                             Revision revision) {
-  confirmations_.record_acknowledgement(context_.ledger, key, revision, session.history);
+  context_.confirmations.record_acknowledgement(context_.ledger, key, revision, session.history);
 }
 
 void WitnessService::record_lease_request(const PublicKey& key, BootTime now) {
@@ -28,7 +28,7 @@ void WitnessService::handle_report(const PublicKey& key, WitnessSession& session
   if (!std::exchange(session.is_awaiting_report, false))
     throw InputError("a witness report answers no query");
   context_.witness_probe.record_answer(key);
-  confirmations_.record_answer(key, session.last_query.round, session.history);
+  context_.confirmations.record_answer(key, session.last_query.round, session.history);
   if (leases_)
     leases_->record_report(key, session.last_query.revision, read_witness_report(report, now));
 }
@@ -37,7 +37,7 @@ void WitnessService::serve_session(ConnectionId connection, const PublicKey& key
                                    WitnessSession& session) {
   if (!leases_ || session.is_awaiting_report) return;
   const Revision confirmed_revision = context_.ledger.confirmed_revision;
-  const WitnessSession::Query query{confirmations_.get_round(),
+  const WitnessSession::Query query{context_.confirmations.get_round(),
                                     std::min(confirmed_revision, session.history.get_revision())};
   const bool helps_confirmation = query.round > session.last_query.round &&
                                   session.history.get_revision(query.round) > confirmed_revision;
@@ -57,12 +57,13 @@ WitnessService::Result WitnessService::poll(std::uint64_t term, BootTime now) {
   if (!leases_) leases_.emplace(now);
   const Ledger& ledger = context_.ledger;
   leases_->observe_ledger(ledger, now);
-  confirmations_.update_round(ledger, context_.positions);
+  context_.confirmations.update_round(ledger, context_.positions);
   const auto settlement = leases_->compute_settlement(ledger, context_.positions, now);
   needs_reports_ = settlement.needs_reports;
-  RecordProgress progress{.confirmed_revision = confirmations_.get_confirmed_revision(ledger),
-                          .settled_revision = settlement.settled_revision,
-                          .oldest_leased_revision = settlement.oldest_leased_revision};
+  RecordProgress progress{
+      .confirmed_revision = context_.confirmations.get_confirmed_revision(ledger),
+      .settled_revision = settlement.settled_revision,
+      .oldest_leased_revision = settlement.oldest_leased_revision};
   // The leader's heartbeats cause enough polls, so the selection needs no deadline.
   if (now >= next_selection_time_ && ledger.witness_sets.size() == 1) {
     next_selection_time_ = now + kSelectionInterval;

@@ -49,7 +49,6 @@ class WitnessService {
   [[nodiscard]] std::optional<WitnessSelection> find_better_selection(BootTime now) const;
 
   ReplicaContext& context_;
-  ConfirmationTracker confirmations_;
   /// Present while this replica leads `term_`.
   std::optional<LeaseTracker> leases_;
   std::uint64_t term_ = 0;

@@ -10,8 +10,7 @@ REGION = "/t0/r0"
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("is_partitioned", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="the borders are a quorum, so no revision is confirmed without one of them"))])
+@pytest.mark.parametrize("is_partitioned", [False, True])
 def test_new_prefix_is_owned_while_the_borders_lack_their_registry(lab, firewall, is_partitioned):
     lab.up("--shape", "1x1x3")
     replicas, borders = (lab.list_nodes(kind, REGION) for kind in ("replica", "border"))

@@ -95,11 +95,11 @@ def test_router_cut_off_from_a_removal_rejects_the_member_in_time(lab, firewall,
 def test_removal_stays_unconfirmed_until_the_witnesses_are_reachable(lab, firewall):
     lab.up("--shape", "1x1x3")
     replicas, witnesses = lab.list_nodes("replica", REGION), lab.list_nodes("border", REGION)
-    firewall.track(*replicas, *witnesses)
     removed, *members = lab.list_nodes("member")
+    firewall.track(*replicas, *witnesses, *members)
 
     with Traffic(members) as traffic:
-        firewall.partition(replicas, witnesses)
+        firewall.partition(replicas, [*witnesses, *members])
         result = lab.administer(REGION, "member", "remove", removed, "--timeout", LEASE_S + 2,
                                 expected_status=3)
         message = result.stdout + result.stderr

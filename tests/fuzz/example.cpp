@@ -56,6 +56,10 @@ std::vector<Bytes> Example::make_messages() const {
       UsageReply{1, state.protected_ranges},
       SelectService{ReplicaServiceKind::kRegistry},
       SelectService{ReplicaServiceKind::kWitness},
+      StateOffer{.certificate = certificate},
+      StateRequest{.version = state.version},
+      PositionQuery{.routers = {root.replicas[0]->key.public_key}},
+      sign_position({.version = state.version}, state.id, root.replicas[0]->key),
   };
   std::vector<Bytes> encodings;
   for (const Message& message : messages) encodings.push_back(encode_message(message));

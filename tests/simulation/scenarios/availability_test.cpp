@@ -109,6 +109,22 @@ TEST_P(AvailabilityTest, RouterWithoutALeaseDelaysNoSettlement) {
   EXPECT_LT(measure_settlement(), 1s);
 }
 
+TEST_P(AvailabilityTest, RouterWithALeaseFromWitnessesAcknowledgesThroughThem) {
+  for (const ReplicaHost* replica : alliance.replicas) {
+    if (!is_flat || replica->get_replica().get_status().consensus.is_leader)
+      cut_off(*replica, std::array{routers.back()});
+  }
+  expect_leases_for(2 * kLeaseDuration);
+  EXPECT_LT(measure_settlement(), 2s);
+}
+
+TEST_P(AvailabilityTest, ChangeSettlesWhileEveryWitnessServerIsCutOffFromTheRegistry) {
+  if (is_flat || routers.size() == borders.size()) GTEST_SKIP() << "no other router can relay";
+  for (const Host* border : borders) cut_off(*border, alliance.replicas);
+  expect_leases_for(2 * kLeaseDuration);
+  EXPECT_LT(measure_settlement(), 3s);
+}
+
 TEST_P(AvailabilityTest, SettlementWaitsForALeaseFromWitnessesThatHaveRestarted) {
   RouterHost& router = *routers.back();
   // One replica is a witness server, but renews no lease as the registry.
