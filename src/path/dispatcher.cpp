@@ -99,7 +99,7 @@ void Dispatcher::dispatch_packet(const BatchContext& context, Route& route,
       try_queue_packet(*route.find_failover_queue(), packet, context.now.boot)) {
     return;
   }
-  if (!route.wait_queue.is_empty() && !route.wait_queue.is_blocked())
+  if (!route.wait_queue.is_idle() && !route.wait_queue.is_blocked())
     return hold_packet(context, route, packet);
   send_packet(context, router, packet);
 }
@@ -136,9 +136,9 @@ bool Dispatcher::admit_packet(const BatchContext& context, Neighbor& router,
     return true;
   }
   // A relayed packet is offloaded again only after a timeout, so that it cannot loop.
-  const bool may_offload =
-      !router.limiter.is_limiting() && (is_resend || packet.stamp.get_relay_count() == 0);
-  if (!may_offload || !try_offload_packet(context, router, packet))
+  if (!router.limiter.is_limiting() && !is_resend && packet.stamp.get_relay_count() > 0)
+    return true;
+  if (router.limiter.is_limiting() || !try_offload_packet(context, router, packet))
     drop_packet(context, DropReason::kOverload, packet);
   return false;
 }
@@ -407,7 +407,7 @@ BootTime Dispatcher::release_held_packets(const BatchContext& context, Route& ro
       drop_packet(context, DropReason::kPeerUnreachable, packet);
     release_after_batch(neighbors_.get_wait_pool(), queue.take_packet());
   }
-  if (queue.is_empty()) return BootTime::max();
+  if (queue.is_idle()) return BootTime::max();
 
   const double speed = kMinReleaseSpeed + kReleaseSpeedStep * route.count_lossless_timeouts(now);
   const BootTime release_time = queue.advance_release_time(std::min(speed, kMaxReleaseSpeed), now);
@@ -429,7 +429,7 @@ BootTime Dispatcher::release_held_packets(const BatchContext& context, Route& ro
     }
     release_after_batch(neighbors_.get_wait_pool(), queue.take_packet());
   }
-  return queue.is_empty() ? BootTime::max() : now + kReleaseInterval;
+  return queue.is_idle() ? BootTime::max() : now + kReleaseInterval;
 }
 
 bool Dispatcher::try_release_packet(const BatchContext& context, Route& route,

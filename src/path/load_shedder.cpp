@@ -43,16 +43,23 @@ int compute_restored_count(float progress) {
 
 void LoadShedder::record_sample(float utilization, Duration round_trip, Duration min_rtt,
                                 BootTime now) noexcept {
-  if (now >= window_start_time_ + kLoadLifetime) loads_ = {};
+  if (now >= window_start_time_ + kLoadLifetime) {
+    loads_ = {};
+    queue_delays_ = {};
+  }
   if (sample_count_++ == 0) {
     utilization_ = 0;
-    queue_load_ = kMaxLoad;
+    queue_delay_ = Duration::max();
   }
   utilization_ = std::max(utilization_, utilization);
-  queue_load_ =
-      std::min(queue_load_, Seconds(round_trip - min_rtt) / (kFullQueueDelay + min_rtt / 8));
+  queue_delay_ = std::min(queue_delay_, round_trip - min_rtt);
+  if (round_trip > min_rtt + kFullQueueDelay) queue_end_time_ = now + kLoadLifetime;
   if (sample_count_ < kMinSampleCount || now < window_start_time_ + kWindow) return;
-  loads_ = {std::max(utilization_, queue_load_), loads_[0]};
+  if (!is_active(now)) overflow_delay_ = Duration::max();
+  const float queue_load =
+      Seconds(queue_delay_) / std::min(kFullQueueDelay + min_rtt / 8, overflow_delay_);
+  loads_ = {std::max(utilization_, std::min(queue_load, kMaxLoad)), loads_[0]};
+  queue_delays_ = {queue_delay_, queue_delays_[0]};
   average_load_ += (loads_[0] - average_load_) / kAveragedWindowCount;
   window_start_time_ = now;
   if (get_load(now) > kMinTargetLoad + kShedMargin) active_end_time_ = now + kActiveHoldTime;
@@ -73,6 +80,11 @@ void LoadShedder::update_shed_flows(float mean_load, bool has_new_loss, Duration
                                     BootTime now) noexcept {
   const Seconds elapsed_time = now - std::exchange(update_time_, now);
   const float target_load = std::max(kMinTargetLoad, mean_load);
+  // The queue of a long link can overflow below the delay that counts as full.
+  if (has_new_loss && std::ranges::min(queue_delays_) > kFullQueueDelay) {
+    overflow_delay_ = std::ranges::max(queue_delays_);
+    active_end_time_ = now + kActiveHoldTime;
+  }
   // Moving flows cannot end the loss if the siblings are full too.
   const bool is_overflowing = has_new_loss && is_active(now) && mean_load < 1 - kShedMargin;
   const float load = is_overflowing ? kMaxLoad : get_load(now);

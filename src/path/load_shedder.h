@@ -27,11 +27,16 @@ class LoadShedder {
   [[nodiscard]] std::uint16_t get_shed_threshold() const noexcept { return shed_threshold_; }
   /// Returns whether the peer is or was near its capacity. Loss then sheds flows too.
   [[nodiscard]] bool is_active(BootTime now) const noexcept;
+  /// Returns whether any recent sample has shown a queue, even that of a burst.
+  [[nodiscard]] bool has_recent_queue(BootTime now) const noexcept { return now < queue_end_time_; }
 
  private:
-  /// The highest utilization and the lowest queue load of the current window.
+  /// The highest utilization and the lowest queue delay of the current window.
   float utilization_ = 0;
-  float queue_load_ = 0;
+  Duration queue_delay_{};
+  /// That of the last two windows, and that at which the link has recently lost packets.
+  std::array<Duration, 2> queue_delays_{};
+  Duration overflow_delay_ = Duration::max();
   std::uint32_t sample_count_ = 0;
   /// The loads of the last two windows.
   std::array<float, 2> loads_{};
@@ -44,6 +49,7 @@ class LoadShedder {
   BootTime update_time_;
   BootTime next_shed_time_;
   BootTime active_end_time_;
+  BootTime queue_end_time_;
 };
 
 }  // namespace zanmere

@@ -31,9 +31,7 @@ bool needs_relay(const Neighbor& router, unsigned resend_count, BootTime now) {
 
 Duration compute_spacing(const Neighbor* receiver) {
   if (receiver == nullptr) return {};
-  const Duration packet_interval =
-      (receiver->quality.get_round_trip().value_or(0s) + kMaxAcknowledgementDelay) /
-      std::max<std::int64_t>(receiver->get_route().budget.get_unacknowledged_count(), 1);
+  const Duration packet_interval = receiver->get_route().estimate_packet_interval(*receiver);
   return std::min(kPacketsPerLateResend * packet_interval, kMaxResendSpacing);
 }
 
@@ -88,6 +86,11 @@ void Resender::resend_packets(const BatchContext& context, const LostPackets& lo
                                    ? receiver->quality.get_timeout()
                                    : context.now.boot - lost.time;
       monitor_.record_lost_packet(compute_recovery_time(stamp, timeout), context.now.boot);
+    }
+    if (!lost.was_acknowledged && lost.pool != &neighbors_.get_wait_pool() && receiver != nullptr &&
+        receiver->get_health() >= Health::kDrained &&
+        receiver->get_route().try_yield_to_resend(*receiver, context.now.boot)) {
+      neighbors_.add_waiting_route(receiver->get_route(), context.now.boot);
     }
     if (!try_postpone_packet(lost, receiver, packet, context.now.boot))
       resend_packet(context, lost, receiver, packet);
@@ -187,6 +190,12 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
   if (stamp.get_resend_count() > 1 && !lost.was_acknowledged && !router.limiter.is_active(now) &&
       !route->is_waiting() && !congestion_detector_.is_congested(now)) {
     dispatcher_.send_redundant_copy(context, router, packet, path_offset);
+  } else if (stamp.get_resend_count() > kMaxPromptResendCount && route->is_recovering(now) &&
+             get_priority(stamp) != ResendPriority::kLow && previous_route == route &&
+             !route->is_member() && receiver != &router &&
+             receiver->get_health() == Health::kReady && !receiver->limiter.is_active(now)) {
+    // Flows move between the full links as often as resends do, so each attempt can hit the fuller.
+    dispatcher_.send_redundant_copy(context, *receiver, packet, path_offset);
   }
 }
 

@@ -15,6 +15,9 @@ constexpr Duration kDetourRetryInterval = std::chrono::seconds(20);
 constexpr double kMaxLosslessCredit = 4;
 /// Routers whose first answers are this close together are about equally near.
 constexpr Duration kFirstAnswerWindow = std::chrono::milliseconds(4);
+/// New packets yield to resends for this time after a failure, and up to this delay.
+constexpr Duration kRecoveryDuration = std::chrono::seconds(4);
+constexpr Duration kMaxYieldDelay = std::chrono::milliseconds(400);
 
 }  // namespace
 
@@ -69,6 +72,8 @@ void Route::record_failure(const Neighbor& router, BootTime now) {
       packet_count <= kMaxOrderedPacketCount) {
     failover_ = std::make_unique<Failover>(Failover{.selector = selector_, .start_time = now});
   }
+  if (packet_count > 0 && packet_count <= kMaxOrderedPacketCount)
+    recovery_end_time_ = now + kRecoveryDuration;
   if (failover_) failover_->failed_routers[find_index(&router)] = true;
 }
 
@@ -82,6 +87,23 @@ void Route::record_deliveries(const OutgoingStream::Progress& progress, BootTime
   if (resend_queue.is_empty() && rewind_queue.is_empty()) return;
   const double credit = std::clamp(count_lossless_timeouts(now) - 1, 0.0, kMaxLosslessCredit);
   budget.add_credit(std::lround(credit * progress.packet_count));
+}
+
+Duration Route::estimate_packet_interval(const Neighbor& router) const noexcept {
+  return (router.quality.get_round_trip().value_or(Duration()) + kMaxAcknowledgementDelay) /
+         std::max<std::int64_t>(budget.get_unacknowledged_count(), 1);
+}
+
+bool Route::try_yield_to_resend(const Neighbor& router, BootTime now) noexcept {
+  // Random loss builds no queue on the link, and in an overload `wait_queue` would only grow.
+  const auto is_overloaded = [&](const Neighbor* other) { return other->limiter.is_active(now); };
+  if (!is_recovering(now) || !router.quality.get_shedder().has_recent_queue(now) ||
+      std::ranges::any_of(routers_, is_overloaded) || wait_queue.is_blocked() ||
+      wait_queue.find_packet(now - kMaxYieldDelay)) {
+    return false;
+  }
+  wait_queue.pause_release(estimate_packet_interval(router), now);
+  return true;
 }
 
 double Route::count_lossless_timeouts(BootTime now) const noexcept {

@@ -87,7 +87,7 @@ class Route {
 
   /// Returns whether packets are in one of the queues, or a failover is in progress.
   [[nodiscard]] bool is_waiting() const noexcept {
-    return !wait_queue.is_empty() || !resend_queue.is_empty() || !rewind_queue.is_empty() ||
+    return !wait_queue.is_idle() || !resend_queue.is_empty() || !rewind_queue.is_empty() ||
            failover_;
   }
   /// Follows each acknowledgement of one of the routers, and refills `budget`.
@@ -96,6 +96,14 @@ class Route {
   void record_loss(BootTime now) noexcept { loss_time_ = now; }
   /// Returns how many resend timeouts have passed since. Backlogs leave faster as this grows.
   [[nodiscard]] double count_lossless_timeouts(BootTime now) const noexcept;
+  /// Returns whether the backlog of a failure may still fill the remaining links.
+  [[nodiscard]] bool is_recovering(BootTime now) const noexcept { return now < recovery_end_time_; }
+  /// Returns the mean time between two packets of the route, from the round trip of `router`.
+  [[nodiscard]] Duration estimate_packet_interval(const Neighbor& router) const noexcept;
+  /// Follows each packet that the working `router` has lost. The backlog of a failure can overflow
+  /// the remaining links, so each resend then delays the new packets in `wait_queue` by one packet
+  /// interval. Returns whether it does.
+  bool try_yield_to_resend(const Neighbor& router, BootTime now) noexcept;
 
   /// The packets that have no working path.
   WaitQueue wait_queue;
@@ -135,6 +143,7 @@ class Route {
   BootTime next_probe_round_time_;
   BootTime next_detour_time_;
   BootTime loss_time_;
+  BootTime recovery_end_time_;
   /// The time of the first check, which probes all routers.
   BootTime start_time_ = BootTime::max();
   bool has_active_limiter_ = false;

@@ -1,4 +1,4 @@
-"""Open bugs of recovery, as the path simulation shows them."""
+"""Open bugs of recovery, as the path simulation shows them on seeds other than the first."""
 
 import subprocess
 
@@ -6,16 +6,13 @@ import pytest
 
 from support.program import REPOSITORY_ROOT
 
-SEED_COUNT = 8
-
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="some packets use up their resends", raises=AssertionError)
-@pytest.mark.parametrize("name", ["BorderFailureLosesNothingAtNinetyPercentUtilization"])
-def test_simulated_path_loses_nothing(name):
+@pytest.mark.xfail(reason="packets expire in a long queue", raises=AssertionError, strict=False)
+@pytest.mark.parametrize("name, seed_count", [("RandomLossAtABusyBorderStartsNoLimit", 50)])
+def test_simulated_path_loses_nothing(name, seed_count):
     result = subprocess.run([REPOSITORY_ROOT / "build/bin/path_simulation",
-                             "--gtest_also_run_disabled_tests", f"--gtest_repeat={SEED_COUNT}",
-                             f"--gtest_filter=KnownIssueTest.DISABLED_{name}"],
+                             f"--gtest_repeat={seed_count}", f"--gtest_filter=*.{name}"],
                             capture_output=True, text=True)
 
-    assert result.stdout.count("[       OK ]") == SEED_COUNT, result.stdout
+    assert result.stdout.count("[       OK ]") == seed_count, result.stdout

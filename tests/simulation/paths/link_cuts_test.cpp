@@ -89,6 +89,18 @@ TEST_P(DegradedLinkTest, SiblingsCarryTheFlows) {
   EXPECT_EQ(network.describe_losses(), "");
 }
 
+// With this seed, one border relays to the other while that is at its bound on the queue.
+TEST(LinkCutTest, RelayedPacketsPassASiblingWithALongQueue) {
+  LinkedNetwork network(106, {.router_counts = {1, 1, 1, 1, 3, 1}});
+  network.send_load(1s, 3000);
+  for (const std::size_t index : {0, 1}) {
+    network.set_link(network.get_router(4, index), network.routers.back(),
+                     {.capacity = 450, .max_queue_delay = 300ms});
+  }
+  network.send_load(5s, 3000);
+  EXPECT_EQ(network.describe_losses(), "");
+}
+
 INSTANTIATE_TEST_SUITE_P(LinkCuts, DegradedLinkTest,
                          testing::Combine(testing::Values(LinkProperties{.loss_percent = 25},
                                                           LinkProperties{.loss_percent = 40},

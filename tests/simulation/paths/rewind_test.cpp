@@ -35,6 +35,22 @@ TEST_F(RewindTest, CopiesDisplaceNoPacketFromNearlyFullLinks) {
   EXPECT_EQ(network_.describe_losses(), "");
 }
 
+/// The parameter is added to the random seed. With 20, one link stays lossy for seconds.
+class FullLinksTest : public testing::TestWithParam<int> {};
+
+TEST_P(FullLinksTest, BorderFailureLosesNothingAtNinetyPercentUtilization) {
+  LinkedNetwork network(GetParam() + take_random_seed(), {.router_counts = {1, 1, 3, 1, 1, 1}});
+  network.set_hop(1, {.delay = 100ms, .capacity = 3333});
+  network.set_hop(2, {.delay = 100ms});
+  network.send_load(30s, 600);
+  network.send_load(4s, 6000);
+  PathNetwork::kill_router(network.get_router(2, 0));
+  network.send_load(16s, 6000);
+  EXPECT_EQ(network.describe_losses(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Rewind, FullLinksTest, testing::Values(1, 2, 20, 32));
+
 TEST_F(RewindTest, RetentionCoversTheTimeoutOfAStarvedBorder) {
   network_.get_router(2, 0).counters.scheduling_delay = 50ms;
   network_.send_load(2s, 2000);
