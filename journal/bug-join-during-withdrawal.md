@@ -1,10 +1,15 @@
 # A join during a withdrawal was cut off
 
-- **Found by:** It was a known limit. An independent tester (a model) of address administration reproduced it.
+- **Found by:** It was a known limit. An independent tester (a model) of address administration reproduced it, and
+  another one (a model) broke the first fix with slow disks.
 - **Symptom:** Both commands exited 0, and the member's packets were dropped.
-- **Cause:** The region assigned addresses after it had answered that they were unused.
-- **Fix:** Its leader delays such an addition until the withdrawal arrives, or for the 10 s after which the parent's
-  question expires. A reservation in every log would cover all faults, but a dry run would then write to every registry.
-- **Cost and limits:** An addition can wait 10 s after a dry run or a refused withdrawal above. The reservation is in
-  the leader's memory, so it does not cover a change of leader or a grant that takes longer.
-- **Test:** `test_addition_during_a_withdrawal_is_refused_or_kept` in `tests/life_cycle/test_other_members.py`.
+- **Cause:** The region assigned addresses after it had answered that they were unused, or answered while a join was
+  still being written.
+- **Fix:** The leader answers only once its earlier proposals are applied. It first reserves unused addresses, and
+  delays their assignment. The reservation ends with the withdrawal, or with a read of the parent at least 10 s after
+  the question. An alliance that cannot read its parent renews the reservations of its children. From protocol version
+  4, the reservation is in the log.
+- **Cost and limits:** After a dry run or a refused withdrawal above, an addition of those addresses waits for 10 s, and
+  for as long as an alliance above is unreachable if its outage began in that time. The question adds two entries to the
+  logs below. A parent that serves reads, but needs over 7 s to write the withdrawal, can still outlast the reservation.
+- **Tests:** `life_cycle/test_join_during_withdrawal.py`, and `test_addition_during_a_withdrawal_is_refused_or_kept`.

@@ -7,3 +7,6 @@
   released or registered above.
 - **Cost and limits:** It needs protocol version 4. Before it, the leader refuses such a transfer within its alliance.
 - **Test:** `TransferTakesNoWithdrawnAddresses` in `tests/unit/ledger/holder_test.cpp`.
+
+With mixed active versions, the address model showed it again below a parent at version 3. A region at version 4 now reports the
+withdrawn range as an obstacle (`TransferAtAnEarlierParentWaitsForAWithdrawnRange`).

@@ -63,6 +63,8 @@ enum class AddressAction : std::uint8_t {
   kLimitShares,
   /// Since version 4, and never sent to a parent: see `align_stages`.
   kAlignStage,
+  /// Since version 4: as `kStartTrial`, but only for `AllianceState::awaited_trials`.
+  kResumeTrial,
 };
 
 /// What ends a `Transition`.

@@ -205,6 +205,8 @@ struct Participant {
   Revision admission_revision = 0;
   /// `kMember` only: the enforced addresses that its own administrator has made announced.
   RangeSet self_relaxed;
+  /// `kAlliance` only: the last revision that asked it to check a share of its addresses.
+  Revision share_check_revision = 0;
 
   bool operator==(const Participant&) const = default;
 
@@ -257,6 +259,8 @@ struct Delegation {
   PrefixList edge_shared_prefixes;
   /// The part of `shared` that a share of a covering prefix does not include.
   RangeSet nested_shares;
+  /// Changes with each new share, also if `edge_shared_prefixes` already has its prefix.
+  Revision share_check_revision = 0;
 
   bool operator==(const Delegation&) const = default;
 };
@@ -369,6 +373,8 @@ struct AllianceState {
   RangeSet stopped_ranges;
   /// Oldest first. This revision belongs to the last.
   std::vector<Branch> branches;
+  /// At the root: the announced addresses whose trial is suspended, or has yet to start.
+  RangeSet awaited_trials;
 
   bool operator==(const AllianceState&) const = default;
 

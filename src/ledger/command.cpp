@@ -12,6 +12,7 @@
 #include "ledger/hierarchy.h"
 #include "ledger/migration.h"
 #include "ledger/ownership.h"
+#include "ledger/pending_transfers.h"
 #include "ledger/progress.h"
 #include "ledger/seed_lifecycle.h"
 #include "ledger/transition_progress.h"
@@ -102,6 +103,7 @@ AuditEntry save_request(Ledger& ledger, const SubmitRequest& command, const Dige
   track_self_relaxation(ledger.state, next, command.actor_key, request.changes);
   const AllianceState previous = commit_revision(ledger, std::move(next));
 
+  track_transfers(ledger, request.changes);
   const bool is_unfinished = track_request(ledger.state, request.changes);
   auto completion = is_unfinished || has_new_pending_ranges(previous, ledger.state)
                         ? Completion::kAssigned
@@ -231,6 +233,7 @@ AllianceState commit_revision(Ledger& ledger, AllianceState next) {
   discard_unreported_exclusions(ledger.state, next);
   update_unfinished_requests(next);
   validate_growth(ledger.state, next);
+  update_pending_transfers(ledger, next);
   record_removals(ledger, next);
   record_witnesses(ledger, next);
   record_branch(next, ledger.next_branch);

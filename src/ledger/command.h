@@ -104,6 +104,7 @@ struct ApplyGrant {
   PrefixListDelta outgoing_prefixes;
   PrefixListDelta edge_shared_prefixes;
   RangeSetDelta nested_shares;
+  Revision share_check_revision = 0;
 };
 
 /// Stands for a large request that the leader has found invalid, so that no follower receives it.

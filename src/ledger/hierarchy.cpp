@@ -178,7 +178,8 @@ ApplyGrant make_grant(const AllianceState& state, const AllianceState& parent,
       .untagged = compute_delta(base.stages.untagged, parent.stages.untagged),
       .request_version = target.request_version,
       .node_endpoints = target.node_endpoints,
-      .parent_active_version = target.parent_active_version};
+      .parent_active_version = target.parent_active_version,
+      .share_check_revision = target.share_check_revision};
   for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)
     grant.** delta++ = compute_delta(base.delegation.*set, target.*set);
   for (auto delta = kPrefixListDeltas.begin(); const auto list : kDelegatedPrefixLists) {
@@ -194,6 +195,7 @@ AllianceState make_granted_state(const AllianceState& state, const ApplyGrant& g
   delegation.request_version = grant.request_version;
   delegation.node_endpoints = grant.node_endpoints;
   delegation.parent_active_version = grant.parent_active_version;
+  delegation.share_check_revision = grant.share_check_revision;
   for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)
     delegation.*set = apply_delta(delegation.*set, grant.**delta++);
   for (auto delta = kPrefixListDeltas.begin(); const auto list : kDelegatedPrefixLists) {
@@ -207,6 +209,7 @@ AllianceState make_granted_state(const AllianceState& state, const ApplyGrant& g
                  apply_delta(stages.untagged, grant.untagged)};
   next.target_stages = {};
   next.stopped_ranges = {};
+  next.awaited_trials = {};
   next.delegation = std::move(delegation);
   return next;
 }

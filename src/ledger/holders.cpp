@@ -38,8 +38,15 @@ void end_unfounded_shares(AllianceState& next) {
 
 void limit_edge_shares(const Delegation& before, const Delegation& after, AllianceState& next) {
   const PrefixList prefixes =
-      after.edge_shared_prefixes.subtract_elements(before.edge_shared_prefixes);
+      after.share_check_revision != before.share_check_revision
+          ? after.edge_shared_prefixes
+          : after.edge_shared_prefixes.subtract_elements(before.edge_shared_prefixes);
   if (prefixes.empty()) return;
+  for (Participant& child : next.participants) {
+    if (child.kind == ParticipantKind::kAlliance &&
+        get_held_ranges(child).overlaps(RangeSet(prefixes)))
+      child.share_check_revision = next.version.revision;
+  }
   request_from_parent(next, AddressAction::kLimitShares,
                       resolve_nesting(next, prefixes, RangeSet(prefixes)).nested);
   request_from_parent(next, AddressAction::kEndShares,

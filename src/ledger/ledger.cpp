@@ -61,7 +61,7 @@ WitnessSet make_witness_set(const AllianceState& state) {
 }
 
 Ledger copy_without_requests(const Ledger& ledger) {
-  static_assert(boost::pfr::tuple_size_v<Ledger> == 18, "copy each new field of Ledger here");
+  static_assert(boost::pfr::tuple_size_v<Ledger> == 21, "copy each new field of Ledger here");
   return {.state = ledger.state,
           .confirmed_revision = ledger.confirmed_revision,
           .settled_revision = ledger.settled_revision,
@@ -73,7 +73,10 @@ Ledger copy_without_requests(const Ledger& ledger) {
           .settled_grant = ledger.settled_grant,
           .revocation_revision = ledger.revocation_revision,
           .oldest_leased_revision = ledger.oldest_leased_revision,
-          .next_branch = ledger.next_branch};
+          .next_branch = ledger.next_branch,
+          .reserved_ranges = ledger.reserved_ranges,
+          .pending_transfers = ledger.pending_transfers,
+          .removed_child_keys = ledger.removed_child_keys};
 }
 
 Ledger create_ledger(const AllianceSpecification& specification) {
@@ -114,7 +117,8 @@ Ledger recover_ledger(Ledger backup, const AllianceState& newest_state, const Re
   Ledger ledger{.state = begin_revision(backup.state.version > newest_state.version ? backup.state
                                                                                     : newest_state),
                 .revoked_keys = std::move(backup.revoked_keys),
-                .audit_log = std::move(backup.audit_log)};
+                .audit_log = std::move(backup.audit_log),
+                .removed_child_keys = std::move(backup.removed_child_keys)};
   AllianceState& state = ledger.state;
   ++state.version.incarnation;
   if (state.active_version >= kCorrectedRulesVersion) {

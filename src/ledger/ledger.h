@@ -19,6 +19,7 @@ enum class Completion : std::uint8_t {
   kAssigned,   ///< The change is confirmed, and its addresses have left quarantine.
   kAttached,   ///< The first grant from the parent is settled.
   kSettled,    ///< Since version 4: as `kAssigned`, and every router with a lease has the change.
+  kAdmitted,   ///< Since version 4: as `kSettled`, and a child that was added again has attached.
 };
 
 /// A saved request. The audit log is also the table of idempotency keys.
@@ -52,6 +53,16 @@ constexpr std::string_view kOperatorName = "@operator";
 struct Refusal {
   Digest request_digest{};
   std::string cause;
+};
+
+/// A saved request whose `prefixes` have yet to move to the member `receiver`.
+struct PendingTransfer {
+  Revision revision = 0;
+  ParticipantId receiver{};
+  PrefixList prefixes;
+  bool is_cancelled = false;
+
+  bool operator==(const PendingTransfer&) const = default;
 };
 
 [[nodiscard]] WitnessSet make_witness_set(const AllianceState& state);
@@ -119,6 +130,11 @@ struct Ledger {
   Since<kCorrectedRulesVersion> since_version_4;
   /// The branch of the next revision.
   BranchId next_branch{};
+  /// Addresses that an alliance above may withdraw, because it was told that no member has them.
+  RangeSet reserved_ranges;
+  std::deque<PendingTransfer> pending_transfers;
+  /// The replica keys of recently removed children that had attached, and may still have a grant.
+  std::deque<PublicKey> removed_child_keys;
 };
 
 /// Returns `ledger` without its audit log, `refusals` and `guard`, which can be far larger than the

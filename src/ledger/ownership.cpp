@@ -192,6 +192,7 @@ void delegate_holdings(const AllianceState& state, const Participant& child,
   };
   delegation.withheld = child.withheld;
   delegation.shared = child.shared;
+  delegation.share_check_revision = child.share_check_revision;
   const RangeSet predicted = predict_claim(state, child.incoming_prefixes);
   RangeSet incoming = collect_transferable_ranges(state, predicted);
   // The receiver must exclude every unprotected address of an offered prefix.

@@ -82,10 +82,11 @@ void request_share_check(AllianceState& next, Participant& sender, const PrefixL
   sender.nested_shares =
       (sender.nested_shares - select_unnamed_ranges(sender.nested_shares, prefixes, sharable)) |
       (RangeSet(prefixes) - sharable);
-  for (const Participant& child : next.participants) {
-    if (child.kind == ParticipantKind::kAlliance)
-      start_transition(next,
-                       {.ranges = sharable & get_held_ranges(child), .participant = child.id});
+  for (Participant& child : next.participants) {
+    if (child.kind != ParticipantKind::kAlliance) continue;
+    RangeSet ranges = sharable & get_held_ranges(child);
+    if (!ranges.empty()) child.share_check_revision = next.version.revision;
+    start_transition(next, {.ranges = std::move(ranges), .participant = child.id});
   }
 }
 

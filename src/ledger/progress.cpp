@@ -157,6 +157,13 @@ std::optional<std::string> describe_wait(const Ledger& ledger, const RouterPosit
     return describe_confirmation(ledger, positions, revision);
   if (auto wait = describe_departure(ledger, positions, revision)) return wait;
   if (completion == Completion::kConfirmed) return std::nullopt;
+  for (const PendingTransfer& transfer : ledger.pending_transfers) {
+    if (transfer.revision != revision || !transfer.is_cancelled) continue;
+    return fmt::format(
+        "an administrator to transfer {} again with a new idempotency key, because a later change "
+        "has cancelled this transfer",
+        describe_ranges(RangeSet(transfer.prefixes)));
+  }
 
   for (const Quarantine& quarantine : state.quarantines) {
     const auto is_waiting = [&](const Participant& participant) {

@@ -86,6 +86,11 @@ class ProposalApplier {
     return std::nullopt;
   }
 
+  Result operator()(const ReservationProposal& proposal) const {
+    ledger_.reserved_ranges = proposal.ranges;
+    return std::nullopt;
+  }
+
  private:
   [[nodiscard]] bool has_new_revision() const { return ledger_.state.version != initial_version_; }
 

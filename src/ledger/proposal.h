@@ -50,9 +50,16 @@ struct BranchProposal {
   BranchId branch{};
 };
 
+/// Sets `Ledger::reserved_ranges`.
+struct ReservationProposal {
+  Since<kCorrectedRulesVersion> since_version_4;
+  RangeSet ranges;
+};
+
 /// A bare `Command` is what the leader itself has observed, and never a request, report or grant.
-using Proposal = std::variant<Command, RequestProposal, ReportProposal, ChildSuccessionProposal,
-                              GrantProposal, CertificateProposal, BranchProposal>;
+using Proposal =
+    std::variant<Command, RequestProposal, ReportProposal, ChildSuccessionProposal, GrantProposal,
+                 CertificateProposal, BranchProposal, ReservationProposal>;
 
 /// Returns whether a parent that knows a child by `keys` means the registry of `replicas`.
 [[nodiscard]] bool are_keys_of_registry(const std::vector<PublicKey>& keys,

@@ -111,16 +111,22 @@ void withdraw_departed_prefixes(AllianceState& next, const Delegation& delegatio
 
 /// A trial that has waited for a router of the previous owner starts, because the new owner has
 /// accepted the transfer with a running one.
+/// Only the root knows whether a trial in another alliance was suspended.
 void start_moved_trials(const AllianceState& previous, AllianceState& next, const RangeSet& moved) {
   RangeSet waiting;
-  for (const Participant& before : previous.participants)
+  RangeSet external =
+      (moved & next.stages.unenforced) - find_remaining_withdrawals(previous, moved);
+  for (const Participant& before : previous.participants) {
     waiting =
         waiting | (moved & collect_awaited_ranges(previous, before, AddressAction::kStartTrial));
-  const auto claims = resolve_claims(next, next, waiting);
+    if (before.kind == ParticipantKind::kMember) external = external - before.owned;
+  }
+  const auto claims = resolve_claims(next, next, waiting | external);
   for (auto claim = claims.begin(); const Participant& owner : next.participants) {
     const RangeSet& ranges = claim++->ranges;
-    if (owner.kind == ParticipantKind::kMember)
-      perform_action(next, AddressAction::kStartTrial, ranges);
+    if (owner.kind != ParticipantKind::kMember) continue;
+    perform_action(next, AddressAction::kStartTrial, ranges & waiting);
+    perform_action(next, AddressAction::kResumeTrial, ranges - waiting);
   }
 }
 

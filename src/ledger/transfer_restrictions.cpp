@@ -32,6 +32,7 @@ RangeSet infer_obstacles(const AllianceState& state, const RangeSet& offered) {
     const RangeSet nested =
         (RangeSet(owned.select_overlapping(participant.prefixes)) & offered) - owned;
     obstacles = obstacles | find_owned_ranges(state, nested);
+    if (has_corrected_rules(state)) obstacles = obstacles | (nested & state.orphaned);
   }
   return obstacles;
 }

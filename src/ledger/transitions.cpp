@@ -135,6 +135,10 @@ void perform_action(AllianceState& next, AddressAction action, const RangeSet& r
   if (has_corrected_rules(next)) {
     if (action == AddressAction::kCancelTransfer) return cancel_transfers(next, next, ranges);
     if (action == AddressAction::kLimitShares) return limit_shares(next, ranges);
+    if (action == AddressAction::kResumeTrial && !has_corrected_parent(next)) {
+      if (next.delegation) return;
+      return perform_action(next, AddressAction::kStartTrial, ranges & next.awaited_trials);
+    }
   }
   if (action == AddressAction::kStopTagging || action == AddressAction::kEnforce)
     cancel_trial_start(next, ranges);
@@ -146,6 +150,10 @@ void perform_action(AllianceState& next, AddressAction action, const RangeSet& r
   if (action == AddressAction::kStopTagging) stopped = stopped | ranges;
   if (action == AddressAction::kAnnounce) stopped = stopped - ranges;
   stopped = stopped & next.target_stages.untagged;
+  RangeSet& awaited = next.awaited_trials;
+  if (action == AddressAction::kAnnounce || action == AddressAction::kSuspendTrial)
+    awaited = awaited | ranges;
+  awaited = awaited & next.target_stages.untagged;
 }
 
 void apply_child_request(AllianceState& next, const Participant& child, AddressAction action,
@@ -158,9 +166,10 @@ void apply_child_request(AllianceState& next, const Participant& child, AddressA
   const bool is_transfer = action == AddressAction::kAcceptTransfer;
   RangeSet permitted = is_transfer ? ranges & RangeSet(child.incoming_prefixes)
                                    : find_claim(next, child.id, ranges) - next.orphaned;
-  if (!is_transfer && action != AddressAction::kStartTrial)
+  if (!is_transfer && action != AddressAction::kStartTrial &&
+      (action != AddressAction::kResumeTrial || !has_corrected_rules(next)))
     return perform_action(next, action, permitted);
-  // These two send tagged packets to the child, so every router here must know the route first.
+  // These send tagged packets to the child, so every router here must know the route first.
   start_transition(next,
                    {.ranges = std::move(permitted), .participant = child.id, .action = action});
 }

@@ -186,6 +186,7 @@ BootTime ParentLink::poll(BootTime now) {
   update_subscription();
   const BootTime deadline = subscription_ ? subscription_->poll(now) : BootTime::max();
   update_attachment_conflict();
+  if (context_.is_leader) usage_.update_reservations(*this, now);
   if (!subscription_) return deadline;
 
   const BootTime grant_time = propose_grant(now);

@@ -353,6 +353,9 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
     // This process has been paused. The client repeats its request on a new connection.
     if (!usage) {
       handle_leadership_loss(connection, session);
+    } else if (asking->request.signed_request &&
+               usage_.is_reserved(asking->request.request.changes)) {
+      session.phase = RequestSession::Deferred{std::move(asking->request)};
     } else if ((collect_answers(*asking, change_context, now.boot) &&
                 usage->unanswered_children.empty() && !awaits_witnesses) ||
                now.boot >= asking->arrival_time + kQuestionTimeout) {

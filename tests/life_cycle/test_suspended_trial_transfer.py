@@ -23,8 +23,6 @@ def test_transferred_prefix_is_on_trial(lab, is_suspended):
     wait_until(lambda: read_stage("t0-r0-m0") == "trial", "the prefix is on trial", timeout_s=30)
 
 
-@pytest.mark.long
-@pytest.mark.xfail(reason="the new region does not learn of the suspension", strict=True)
 def test_prefix_is_on_trial_in_another_region(federation):
     def read_stage(path, name):
         return Alliance(federation, path).read_members()[name]["stage"]

@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <random>
 
 #include "ledger/departures.h"
@@ -55,6 +56,9 @@ std::vector<Operation> list_operations(const AddressModel& model) {
   return operations;
 }
 
+/// The commands of one operation, each with its alliance.
+using Procedure = std::deque<std::pair<std::string, Change>>;
+
 /// The administrators of all alliances. Each method throws `Mismatch`.
 class Scenario {
  public:
@@ -77,7 +81,67 @@ class Scenario {
 
   [[nodiscard]] const AddressModel& get_model() const { return model_; }
 
+  void activate_version(const std::string& alliance) {
+    run_command(alliance, ActivateVersion{.version = kCorrectedRulesVersion});
+    for (unsigned index = 0; index < kAddressCount; ++index) compare_address(index);
+  }
+
+  /// Interleaves the commands, grants and reports of both `operations`. The result must be that of
+  /// one of their orders, without an operation that has a refused command.
+  void run_concurrent_operations(const std::array<Operation, 2>& operations, std::mt19937& random) {
+    std::array<Administrator, 2> administrators;
+    for (std::size_t index = 0; index < operations.size(); ++index) {
+      Scenario copy = *this;
+      copy.run_operation(operations[index]);
+      administrators[index].procedure = copy.procedure_;
+    }
+    history_ += "  concurrently:\n";
+    for (int step = 0; step < 600; ++step) {
+      if (std::ranges::all_of(administrators, &Procedure::empty, &Administrator::procedure)) break;
+      if (random() % 2 == 0) advance_procedure(administrators[random() % administrators.size()]);
+      const auto& alliances = federation_.alliances;
+      if (random() % 2 == 0)
+        federation_.advance_alliance(
+            std::next(alliances.begin(), random() % alliances.size())->first);
+    }
+    federation_.settle_changes();
+
+    std::vector<Operation> applied;
+    for (std::size_t index = 0; index < operations.size(); ++index) {
+      const bool is_transfer = operations[index].action == Action::kPrepare ||
+                               operations[index].action == Action::kTransfer;
+      const bool is_waiting = !administrators[index].procedure.empty();
+      // The other operation can add an obstacle, for which the procedure has no remedy.
+      if (is_transfer && is_waiting) return;
+      require_condition(!is_waiting, "a command does not complete");
+      if (!administrators[index].is_refused) applied.push_back(operations[index]);
+    }
+    const auto describe_addresses = [](const auto& describe_address) {
+      std::string text;
+      for (unsigned index = 0; index < kAddressCount; ++index)
+        text += describe_address(index) + "; ";
+      return text;
+    };
+    std::set<std::string> expected;
+    for (int order = 0; order < 2; ++order, std::ranges::reverse(applied)) {
+      AddressModel model = model_;
+      for (const Operation& operation : applied) {
+        if (!model.is_defined(operation) || model.is_refused(operation)) return;
+        model.apply_operation(operation);
+      }
+      if (model.has_interleaved_blocks()) return;
+      expected.insert(
+          describe_addresses([&](unsigned index) { return model.describe_address(index); }));
+    }
+    const std::string actual = describe_addresses(
+        [&](unsigned index) { return federation_.describe_address(make_address(index)); });
+    require_condition(
+        expected.contains(actual),
+        fmt::format("the addresses are\n'{}', not\n'{}'", actual, fmt::join(expected, "' or\n'")));
+  }
+
   void run_operation(const Operation& operation) {
+    procedure_.clear();
     if (model_.is_refused(operation)) {
       const std::string& region = kRegions[get_region(operation.member)];
       const AllianceState before = federation_.get_state(region);
@@ -92,6 +156,30 @@ class Scenario {
   }
 
  private:
+  struct Administrator {
+    Procedure procedure;
+    /// Of the first command of `procedure`, once it is saved.
+    std::optional<RequestOutcome> outcome;
+    bool is_refused = false;
+  };
+
+  void advance_procedure(Administrator& administrator) {
+    auto& [procedure, outcome, is_refused] = administrator;
+    if (procedure.empty()) return;
+    const auto& [alliance, change] = procedure.front();
+    if (!outcome) {
+      outcome = federation_.alliances.at(alliance).submit_change(change);
+      history_ += fmt::format("  {}: {}: {}\n", alliance, describe_changes({change}),
+                              outcome->refusal.value_or("saved"));
+      // Two procedures that remove one member both add it again.
+      is_refused = outcome->refusal && !std::holds_alternative<AddParticipant>(change);
+      if (outcome->refusal) procedure.clear();
+    } else if (federation_.is_complete(alliance, *outcome)) {
+      outcome.reset();
+      procedure.pop_front();
+    }
+  }
+
   void require_condition(bool condition, std::string_view message) const {
     if (!condition) throw Mismatch(fmt::format("{}, after:\n{}", message, history_));
   }
@@ -110,6 +198,7 @@ class Scenario {
 
   void run_command(const std::string& alliance, const Change& change,
                    const std::set<int>& expected_statuses = {0}) {
+    procedure_.emplace_back(alliance, change);
     const int status = federation_.run_command(alliance, change);
     history_ += fmt::format("  {}: {}: exit {}\n", alliance, describe_changes({change}), status);
     require_condition(expected_statuses.contains(status), "the last exit status is unexpected");
@@ -253,6 +342,8 @@ class Scenario {
   std::string ancestor_;
   AddressModel model_;
   std::string history_;
+  /// Of the last operation.
+  Procedure procedure_;
 };
 
 void run_all_sequences(const Scenario& scenario, int length) {
@@ -264,17 +355,29 @@ void run_all_sequences(const Scenario& scenario, int length) {
   }
 }
 
-void run_random_sequence(unsigned random_seed, ProtocolVersion version) {
-  std::mt19937 random(random_seed);
+/// Each action is equally likely, whatever the number of its arguments.
+Operation select_operation(const AddressModel& model, std::mt19937& random) {
+  std::map<Action, std::vector<Operation>> choices;
+  for (const Operation& operation : list_operations(model))
+    choices[operation.action].push_back(operation);
+  const auto& operations = std::next(choices.begin(), random() % choices.size())->second;
+  return operations[random() % operations.size()];
+}
+
+Scenario make_random_scenario(std::mt19937& random) {
   const Topology& topology = kTopologies[random() % kTopologies.size()];
-  Scenario scenario(topology, kRegistrations[random() % kRegistrations.size()], version);
-  for (int step = 0; step < 24; ++step) {
-    // Each action is equally likely, whatever the number of its arguments.
-    std::map<Action, std::vector<Operation>> choices;
-    for (const Operation& operation : list_operations(scenario.get_model()))
-      choices[operation.action].push_back(operation);
-    const auto& operations = std::next(choices.begin(), random() % choices.size())->second;
-    scenario.run_operation(operations[random() % operations.size()]);
+  return {topology, kRegistrations[random() % kRegistrations.size()], kNewestVersion};
+}
+
+void run_random_operations(Scenario& scenario, unsigned count, std::mt19937& random) {
+  while (count-- > 0) scenario.run_operation(select_operation(scenario.get_model(), random));
+}
+
+/// `--gtest_random_seed=N` selects other sequences.
+void expect_agreement(unsigned sequence_count, const auto& run_sequence) {
+  for (unsigned index = 0; index < sequence_count; ++index) {
+    std::mt19937 random(GTEST_FLAG_GET(random_seed) * sequence_count + index);
+    EXPECT_NO_THROW(run_sequence(random));
   }
 }
 
@@ -289,12 +392,34 @@ TEST(AddressModelTest, DISABLED_EveryTripleOfProceduresAgrees) {
     EXPECT_NO_THROW(run_all_sequences(Scenario(kTopologies[0], registrations, kNewestVersion), 3));
 }
 
-/// `--gtest_random_seed=N` selects other sequences.
 TEST(AddressModelTest, RandomSequencesAgree) {
-  constexpr unsigned kSequenceCount = 300;
-  const unsigned first_seed = GTEST_FLAG_GET(random_seed) * kSequenceCount;
-  for (unsigned index = 0; index < kSequenceCount; ++index)
-    EXPECT_NO_THROW(run_random_sequence(first_seed + index, kNewestVersion));
+  expect_agreement(300, [](std::mt19937& random) {
+    Scenario scenario = make_random_scenario(random);
+    run_random_operations(scenario, 24, random);
+  });
+}
+
+TEST(AddressModelTest, ConcurrentProceduresAgreeWithOneOrder) {
+  expect_agreement(200, [](std::mt19937& random) {
+    Scenario scenario = make_random_scenario(random);
+    run_random_operations(scenario, random() % 4, random);
+    for (int index = 0; index < 20; ++index) {
+      const AddressModel& model = scenario.get_model();
+      Scenario(scenario).run_concurrent_operations(
+          {select_operation(model, random), select_operation(model, random)}, random);
+    }
+  });
+}
+
+TEST(AddressModelTest, SequencesAgreeBeforeAndAfterTheRootActivates) {
+  expect_agreement(200, [](std::mt19937& random) {
+    Scenario scenario(kTopologies[1], kRegistrations[random() % kRegistrations.size()],
+                      kRollingUpgradeVersion);
+    for (const char* alliance : {"north", "east", "europe"}) scenario.activate_version(alliance);
+    run_random_operations(scenario, random() % 16, random);
+    scenario.activate_version("root");
+    run_random_operations(scenario, 8, random);
+  });
 }
 
 TEST(AddressModelTest, RulesOfVersion3Disagree) {

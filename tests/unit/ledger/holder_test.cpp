@@ -184,6 +184,47 @@ TEST_F(HolderTest, AdjacentExclusionsEndSeparatelyAfterATransfer) {
   update_prefix("c", kInclude, "10.1.4.0/23", 1);
 }
 
+TEST_F(HolderTest, CancelledTransferIsNotComplete) {
+  const RequestOutcome outcome = federation.alliances.at("north").submit_change(
+      UpdatePrefixes{"b", kTransfer, {parse_prefix(kBlock)}});
+  update_prefix("b", kRemove, kBlock);
+  EXPECT_EQ(describe_part(), "owner=a senders=a enforced");
+  EXPECT_FALSE(federation.is_complete("north", outcome));
+  update_prefix("b", kTransfer, kBlock);
+  update_prefix("a", kTransfer, kBlock);
+  EXPECT_TRUE(federation.is_complete("north", outcome));
+}
+
+TEST_F(HolderTest, TransferStartsNoTrialThatACommandHasStopped) {
+  complete_change("north", SetStage{"a", {}, Stage::kAnnounced});
+  for (const char* receiver : {"east", "c"}) update_prefix(receiver, kTransfer, kBlock);
+  EXPECT_EQ(describe_part(), "owner=c senders=c announced");
+}
+
+TEST(ConcurrentShareTest, SecondShareOfAPrefixOmitsANestedMember) {
+  const std::vector prefixes{parse_prefix(kBlock)};
+  TestFederation federation({{"europe", "root"},
+                             {"asia", "root"},
+                             {"africa", "root"},
+                             {"north", "europe"},
+                             {"south", "europe"}});
+  federation.run_command("root", UpdatePrefixes{"europe", kAdd, prefixes});
+  federation.run_command("europe", UpdatePrefixes{"north", kAdd, prefixes});
+  federation.run_command("north", AddParticipant{"a", prefixes});
+  federation.run_command("north", AddParticipant{"b", {parse_prefix(kPart)}});
+  federation.alliances.at("root").submit_change(UpdatePrefixes{"asia", kShare, prefixes});
+  for (int step = 0; step < 15; ++step) {
+    federation.advance_alliance(std::array{"root", "europe", "north"}[step % 3]);
+    for (const auto& [alliance, sender] : {std::pair("root", "africa"), {"europe", "south"}}) {
+      TestFederation copy = federation;
+      EXPECT_EQ(copy.run_command(alliance, UpdatePrefixes{sender, kShare, prefixes}), 0);
+      EXPECT_TRUE(copy.get_state(alliance).find_participant(sender)->sendable ==
+                  RangeSet(prefixes) - RangeSet(parse_prefix(kPart)))
+          << sender << " at step " << step;
+    }
+  }
+}
+
 TEST_F(HolderTest, TransferWaitsUntilItMovesTheWholePrefix) {
   update_prefix("north", kAdd, kPart);
   update_prefix("east", kTransfer, kBlock, 3);
@@ -415,6 +456,15 @@ TEST_F(HolderUpgradeTest, NoAdditionWhileAnEarlierParentKeepsATransferPrepared) 
   EXPECT_INPUT_ERROR(preview_update("b", kAdd, kBlock), "still has a prepared transfer");
   update_prefix("east", kRemove, kBlock);
   EXPECT_NO_THROW(preview_update("b", kAdd, kBlock));
+}
+
+TEST_F(HolderUpgradeTest, TransferAtAnEarlierParentWaitsForAWithdrawnRange) {
+  activate_version({"north", "east"});
+  for (const PrefixAction action : {kAdd, kRemove}) update_prefix("b", action, kPart);
+  for (const char* receiver : {"east", "c"}) update_prefix(receiver, kTransfer, kBlock, 3);
+  update_prefix("north", kAdd, kPart);
+  EXPECT_EQ(describe_part(), "owner= senders= enforced");
+  EXPECT_EQ(federation.describe_address(parse_address("10.1.0.1")), "owner=c senders=c enforced");
 }
 
 TEST_F(HolderUpgradeTest, ActivationKeepsSharesAndAPreparedTransfer) {

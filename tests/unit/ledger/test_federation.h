@@ -43,12 +43,19 @@ struct TestFederation {
     throw std::runtime_error("the ledgers still change after 200 rounds");
   }
 
+  /// Exchanges one grant and one report with the parent, and settles the current revision.
+  void advance_alliance(const std::string& name) { advance_alliance(get_ledger(name)); }
+
+  [[nodiscard]] bool is_complete(const std::string& name, const RequestOutcome& outcome) const {
+    return !describe_wait(alliances.at(name).ledger, {}, outcome.revision, outcome.completion);
+  }
+
   /// Returns the exit status of the command, after everything that can settle has settled.
   int run_command(const std::string& name, const Change& change) {
     const RequestOutcome outcome = alliances.at(name).submit_change(change);
     if (outcome.refusal) return 1;
     settle_changes();
-    return describe_wait(get_ledger(name), {}, outcome.revision, outcome.completion) ? 3 : 0;
+    return is_complete(name, outcome) ? 0 : 3;
   }
 
   /// Returns the sorted names of the members that have `address` in one of `sets`.
