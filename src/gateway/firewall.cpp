@@ -80,8 +80,10 @@ table {ip} zanmere {{
   chain before_reassembly {{
     type filter hook prerouting priority -401
     meta mark {ingress_mark} meta mark set 0
-    iif {{ {inside_device}, {upstream_device} }} accept
-    {is_fragment} iif != "lo" goto separate_fragments
+    iif {{ "lo", {inside_device}, {upstream_device} }} accept
+    # A decapsulated packet has the mark of its outer packet.
+    meta mark set meta mark & {other_marks}
+    {is_fragment} goto separate_fragments
   }}
   chain separate_fragments {{
     # Local delivery reassembles too, after the alias has been removed.

@@ -167,7 +167,8 @@ void set_rules(NetlinkSocket& socket, Family family, const std::vector<NetlinkMe
 /// The router's output has the gateway's mark bits while it is routed. If the `fwmark` mask of
 /// `entry` includes them, this returns a rule that gives the output the result of `entry`.
 std::optional<NetlinkMessage> make_marked_copy(const NetlinkMessage& entry,
-                                               const std::set<std::uint32_t>& priorities) {
+                                               const std::multiset<std::uint32_t>& priorities,
+                                               bool is_first_of_priority) {
   constexpr std::uint32_t kOwnMarks = kAdmitMark | kRedirectMark;
   /// Exceeds `FRA_MAX`, because a newer kernel has more selectors.
   constexpr int kMaxAttributeType = 63;
@@ -185,6 +186,9 @@ std::optional<NetlinkMessage> make_marked_copy(const NetlinkMessage& entry,
     if (rule.priority <= 2 || next_priority == priorities.end()) return std::nullopt;
     header.action = FR_ACT_GOTO;
     values.insert({{FRA_PRIORITY, rule.priority - 1}, {FRA_GOTO, *next_priority}, {FRA_TABLE, 0}});
+  } else if (is_first_of_priority && priorities.count(rule.priority) > 1 && rule.priority > 2) {
+    // The kernel would add the copy after all other rules of the same priority.
+    values[FRA_PRIORITY] = rule.priority - 1;
   }
   NetlinkMessage copy(RTM_NEWRULE, header);
   for (int type = 1; type <= kMaxAttributeType; ++type) {
@@ -202,16 +206,22 @@ std::optional<NetlinkMessage> make_marked_copy(const NetlinkMessage& entry,
 /// Leaves exactly the marked copies that the host's rules need, or none unless `are_needed`.
 void set_marked_copies(NetlinkSocket& socket, Family family, bool are_needed) {
   std::vector<NetlinkMessage> entries = list_rules(socket, family);
-  std::set<std::uint32_t> priorities;
+  std::multiset<std::uint32_t> priorities;
   std::vector<NetlinkMessage> obsolete_copies;
   for (const NetlinkMessage& entry : entries) {
     const Rule rule = parse_rule(entry);
-    priorities.insert(rule.priority);
+    // A copy can be the target of a goto, but does not count as a further rule of its priority.
+    if (!rule.is_marked_copy() || !priorities.contains(rule.priority))
+      priorities.insert(rule.priority);
     if (rule.is_marked_copy()) obsolete_copies.push_back(entry);
   }
   if (!are_needed) entries.clear();
+  std::optional<std::uint32_t> previous_priority;
   for (const NetlinkMessage& entry : entries) {
-    const std::optional<NetlinkMessage> copy = make_marked_copy(entry, priorities);
+    const Rule rule = parse_rule(entry);
+    if (rule.is_own() || rule.is_marked_copy()) continue;
+    const std::optional<NetlinkMessage> copy = make_marked_copy(
+        entry, priorities, std::exchange(previous_priority, rule.priority) != rule.priority);
     if (!copy) continue;
     const auto existing =
         std::ranges::find(obsolete_copies, parse_host_rule(*copy), parse_host_rule);

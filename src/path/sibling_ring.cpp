@@ -60,8 +60,10 @@ bool SiblingRing::check_inside_route(const BatchContext& context, ByteView packe
     if (++sample_count_ % kSampleCountPerInterval == 0)
       next_sample_time_ = context.now.boot + kSampleInterval;
   }
+  // The result for one address can be out of date, so its packets do not wait for a failed sibling.
   return !routes.is_missing[get_ipv6_bit(packet)] &&
-         !(routes.unrouted_addresses && routes.unrouted_addresses->contains(destination));
+         !(routes.unrouted_addresses && routes.unrouted_addresses->contains(destination) &&
+           std::ranges::any_of(neighbors_.get_siblings(), &Neighbor::is_in_ring));
 }
 
 bool SiblingRing::try_pass_packet(const BatchContext& context, std::span<Neighbor* const> siblings,

@@ -1,7 +1,6 @@
 #include "router/destination_tracker.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 namespace zanmere {
@@ -12,11 +11,6 @@ constexpr std::chrono::milliseconds kSelectionInterval{300};
 constexpr std::size_t kMaxDestinationCount = 2048;
 /// The unrouted destinations that each selection repeats, even if they get no packets.
 constexpr std::size_t kMaxRepeatCount = 8;
-
-Prefix get_covering_prefix(const Address& address, unsigned length) {
-  const unsigned host_bit_count = get_bit_count(address.family) - length;
-  return make_prefix({address.family, address.value >> host_bit_count << host_bit_count}, length);
-}
 
 }  // namespace
 
@@ -63,22 +57,13 @@ void DestinationTracker::record_routes(const DestinationRoutes& routes) {
   }
 }
 
-// An unrouted destination stands for the largest prefix, up to a /24 or /48, without a routed one.
+// No result is extended to other addresses, because a delegated packet is lost if the sibling
+// fails.
 RangeSet DestinationTracker::compute_unrouted_addresses() const {
-  std::set<Address> routed;
-  for (const auto& [address, destination] : destinations_) {
-    if (destination.is_routed == true) routed.insert(routed.end(), address);
-  }
-  const auto has_routed_address = [&](const Prefix& prefix) {
-    const auto next = routed.lower_bound(prefix.address);
-    return next != routed.end() && prefix.contains(*next);
-  };
   std::vector<Prefix> prefixes;
   for (const auto& [address, destination] : destinations_) {
-    if (destination.is_routed != false) continue;
-    Prefix prefix = get_covering_prefix(address, address.family == Family::kIpv4 ? 24 : 48);
-    while (has_routed_address(prefix)) prefix = get_covering_prefix(address, prefix.length + 1);
-    prefixes.push_back(prefix);
+    if (destination.is_routed == false)
+      prefixes.push_back(make_prefix(address, get_bit_count(address.family)));
   }
   return RangeSet(prefixes);
 }

@@ -7,6 +7,8 @@ import pytest
 from carrier.back_ends import DpdkGateway
 from carrier.deliveries import count_deliveries, wait_for_deliveries
 from carrier.gateways import TunGateway
+from carrier.network import parse_networks
+from support.hosts import Host
 
 SURVEY_TIME_S = 3
 
@@ -46,6 +48,20 @@ def test_discard_route_for_unused_space_keeps_failover(testbed, sites):
     replace_aggregates(beta, "replace", "blackhole")
 
     check_failover(alpha, beta)
+
+
+def test_packets_to_unused_addresses_keep_failover_lossless(testbed, sites):
+    alpha, beta = sites
+    for gateway in beta.gateways:
+        gateway.downlink.add_route(*parse_networks("10.2.0.0/25"))
+        gateway.host.run("ip", "route", "replace", "blackhole", beta.prefixes[0])
+    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
+    wait_for_deliveries(alpha.host, beta.host, version=6)
+    assert count_deliveries(alpha.host, Host(beta.host.namespace, ["10.2.0.200"])) == 0
+
+    beta.gateway.router.kill()
+
+    assert count_deliveries(alpha.host, beta.host, count=200) == 200
 
 
 @pytest.mark.parametrize("gateway_class", [DpdkGateway])

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from carrier.deliveries import connect_neighbor, wait_for_deliveries
+from carrier.deliveries import connect_neighbor, count_deliveries, wait_for_deliveries
 from carrier.gateways import SETUP_COMMAND
 from carrier.host_traffic import (HostTraffic, check_flows, create_forbidden_flows,
                                   create_two_way_flows)
@@ -234,6 +234,27 @@ def test_rule_for_a_whole_mark_applies_to_the_routers_output(pair, is_inverted, 
         assert "from all" not in monitor.communicate()[0]
     gateway.host.run("ip", "rule", "delete", *rule)
     wait_until(lambda: "0x20000001" not in gateway.host.run("ip", "rule"), "the copy is deleted")
+
+
+class RuleOrderError(AssertionError):
+    """A later routing rule has decided instead of an earlier one."""
+
+
+@pytest.mark.parametrize("is_first", [True, pytest.param(False, marks=pytest.mark.xfail(
+    raises=RuleOrderError, reason="no copy fits between two rules of one priority"))])
+def test_rule_for_a_whole_mark_precedes_later_rules_of_its_priority(pair, is_first):
+    gateway, (prefix,) = pair.beta.gateway, parse_networks(pair.beta.host.addresses[4])
+    add_filter(gateway.host, "prerouting", "meta mark set 1")
+    gateway.downlink.add_route(prefix, "table", 100)
+    gateway.host.run("ip", "route", "add", "blackhole", prefix, "table", 200)
+    gateway.signal_watcher(signal.SIGKILL)
+
+    for rule in [("table", 99), ("fwmark", 1, "table", 100), ("table", 200)][is_first:]:
+        gateway.host.run("ip", "rule", "add", "priority", 20000, *rule)
+    gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
+
+    if (count := count_deliveries(pair.alpha.host, pair.beta.host)) != 50:
+        raise RuleOrderError(f"{count} of 50 packets arrived")
 
 
 def test_udp_of_the_routers_user_gets_a_tag(pair):

@@ -7,7 +7,6 @@ import pytest
 from carrier.host_traffic import (HostTraffic, check_flows, create_flows, create_forbidden_flows,
                                   create_two_way_flows)
 from carrier.network import VERSIONS
-from support.hosts import Host
 
 # They are the defaults of `ip xfrm` and strongSwan, and the value of the gateway's own blocks.
 PRIORITIES = (0, 375_423, 7301)
@@ -67,8 +66,7 @@ def test_decapsulated_packet_is_not_forwarded_without_nftables(pair):
                  "local", ends[index], "remote", ends[1 - index])
         host.run("ip", "address", "add", f"192.168.9.{index + 1}/24", "dev", "tunnel")
     sender.run("ip", "route", "add", receiver.addresses[4], "via", "192.168.9.2")
-    check_flows(create_flows(Host(sender.namespace, ["192.168.9.1"]),
-                             Host(gateway.host.namespace, ["192.168.9.2"])))
+    sender.ping("192.168.9.2")
     gateway.signal_watcher(signal.SIGKILL)
 
     gateway.host.run("nft", "flush", "ruleset")

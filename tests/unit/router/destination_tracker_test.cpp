@@ -26,17 +26,14 @@ class DestinationTrackerTest : public testing::Test {
   BootTime now;
 };
 
-TEST_F(DestinationTrackerTest, RoutedDestinationNarrowsTheUnroutedPrefix) {
-  run_survey({parse_address("10.0.0.1")}, "10.0.0.0/26");
-  EXPECT_EQ(describe_unrouted_addresses(), "10.0.0.0/24");
-
-  run_survey({parse_address("10.0.0.70")}, "10.0.0.0/26");
-  EXPECT_EQ(describe_unrouted_addresses(), "10.0.0.0/26");
+TEST_F(DestinationTrackerTest, OnlySurveyedAddressesAreUnrouted) {
+  run_survey({parse_address("10.0.0.1"), parse_address("10.0.0.70")}, "10.0.0.0/26");
+  EXPECT_EQ(describe_unrouted_addresses(), "10.0.0.1/32");
 }
 
 TEST_F(DestinationTrackerTest, RestoredRouteIsFoundWithoutTraffic) {
   run_survey({parse_address("2001:db8::1")}, "2001:db8::/32");
-  EXPECT_EQ(describe_unrouted_addresses(), "2001:db8::/48");
+  EXPECT_EQ(describe_unrouted_addresses(), "2001:db8::1/128");
 
   run_survey({}, "10.0.0.0/8");
   EXPECT_EQ(describe_unrouted_addresses(), "");
@@ -48,7 +45,7 @@ TEST_F(DestinationTrackerTest, ManyRoutedDestinationsDisplaceNoUnroutedOne) {
   for (Uint128 index = 0; index < 3000; ++index)
     run_survey({{Family::kIpv4, 0x0b00'0000 + index}}, "10.0.0.0/24");
 
-  EXPECT_EQ(describe_unrouted_addresses(), "10.0.0.0/24");
+  EXPECT_EQ(describe_unrouted_addresses(), "10.0.0.1/32");
 }
 
 }  // namespace
