@@ -1,0 +1,115 @@
+# Outcomes of the losses and limits that release 0.3.0 had recorded
+
+The manual and this journal admitted the cases below. Each that breaks a promise is a bug, so each needs an outcome.
+"No fix" rests on the stated argument, and not on a run. "Open" without a remark means that nobody has examined the case again.
+
+## Spoofed or wrong delivery
+
+| Case | Outcome |
+|---|---|
+| Both owners of a transfer deliver under protocol version 2 | [No fix](bug-transfer-duplicates-at-version-2.md) while a node may run 0.2.0 |
+| Two routers of a member deliver one packet around a failure | No fix. Delivery and acknowledgement are two sends, and a sibling cannot tell between which a router failed. |
+| A late switch time duplicates packets in a transfer | Fixed while one sibling is ready |
+| A gateway loses its filters | Fixed for one filter beside an IPsec policy. No fix if root removes both. |
+| A hypervisor stops a router's clocks | No fix. Until the first lease reply, its inputs equal those of a run without a pause. |
+| Forged sources reach node ports and routing sessions | Narrowed to listed and approved endpoints. No fix for those, because a first lease needs them. |
+| Upstream addresses, host devices, interior links and tunnels are not validated | Open |
+| An inside host sends with a DPDK link's address | Fixed, except for a known issue |
+| A provider trusts a customer that has no router | Fixed |
+| A removed owner sends within its lease | No broken promise |
+| Recovery reorders packets | No broken promise |
+| Addresses that are on trial or excluded can be spoofed | No broken promise. An administrator has asked for that. |
+| `deliver_bare_without_lease` passes a new member's addresses | No fix. Without a lease they look like a non-member's. |
+
+## Lost saved data
+
+| Case | Outcome |
+|---|---|
+| A faulty leader forks the history with a stale replica | No fix. Two majorities of three can share only the faulty replica. |
+| Followers do not verify audit pages | Fixed |
+| A recovery without borders needs `--force` | [Fixed](bug-borderless-recovery-needs-force.md) while one replica runs |
+| A forced recovery omits changes | Fixed for a surviving disk. No fix once every copy is lost. |
+
+## Lost packets
+
+| Case | Outcome |
+|---|---|
+| 3 packets before the end of a leave, in three sites | Open |
+| 4 packets when a border dies 0.2 s after a member's router | Open |
+| A starved border fails after another fault | Fixed |
+| A second border fails after a rewind | Fixed |
+| 14 packets after an only router's restart, with 10% loss on a link | Open |
+| Rare losses in simulated overlapping faults, capped links and overloads | Open |
+| Routers with one worker lack the speed for 2 Mpps, or beside a flood of 10 Mpps | Open. It needs faster code. |
+| Six socket routers lose packets at 2 Mpps | Open |
+| Four DPDK borders lose packets just above their limit | Open |
+| Hundreds of routers on a few CPUs lose packets | Open |
+| A light member loses packets in an overload's first seconds, or behind a long queue | Open |
+| Flows oscillate between borders | Fixed for full links with a long round trip. Open for single large flows. |
+| A stall on a one-CPU host moves flows for 20 s | Open |
+| More workers lose more behind a one-thread tunnel | Open |
+| One packet after a host of each alliance and a second border fail | Open |
+| Packets vanish on narrow paths at 30,000 packets/s, and one earlier run broke the loss bound | Open |
+| An isolated router stops forwarding | No fix. It cannot tell a partition from a partition with a removal. |
+| A router with an empty disk needs its registry | Open. Its descriptor names no witness. |
+| New address space waits for every alliance | No fix, because an unreachable one would accept spoofed packets. Fixed for borders that are only cut off from their registry. |
+| A cut-off border drops a new prefix for 3 s; packets expire after 1.5 s without a path | Open |
+| A seed expires within a cut-off router's lease | Fixed |
+| A dead router loses 0.3 to 0.6 s of routed traffic | No fix. Its neighbours need that time to detect it. |
+| Route copies omit metrics and encapsulation | Fixed |
+| Third-party relays, MPLS and PPPoE are dropped | Open |
+| Tagged TCP gets less of a full link than native TCP | Open |
+| One ping after `lab up --tun` | Not reproduced in 12 first pings at a load average of 57 |
+| A node polls in a busy loop without a lease | Not reproduced in 4 variants on 32 seeds |
+| Slow withdrawal, and 5 lost packets in a DPDK restart, with 28 testbeds at once | Not reproduced in 14 runs at a load average of 22 |
+| A set-up under FRR invalidates a next hop | Not reproduced by `test_set_up_under_running_frr_keeps_its_next_hops` |
+| Member routers of 0.2.0 beside upgraded borders; the old address of `zm-inside` | Fixed |
+| No rewind when both ends lack CPU time | Open |
+
+## Crashes and waits
+
+| Case | Outcome |
+|---|---|
+| A router stalled for 45 s in a rolling upgrade | Its probable cause, a blocked log file, is fixed. |
+| A join finds no leader among 3,000 busy members | Open |
+| An uncertified snapshot, and three deadlocks of a replacement | Fixed |
+| A replica restarts while another is down | [No fix](bug-restart-with-replica-down-stops-changes.md) |
+| A removal stays unconfirmed after two failures | [Open](bug-removal-stays-unconfirmed.md) in part |
+| A saved removal does not reach the witnesses | [Fixed](bug-removal-misses-cut-off-borders.md) while any router connects them to the registry |
+| DPDK on a physical card | Open. No card is available. |
+| The watcher exits without file descriptors | Fixed |
+| Probes sustain an overload of busy routers | Open |
+
+## Trust and status
+
+| Case | Outcome |
+|---|---|
+| A forged datagram spoils a GRO batch | Not reproduced by `test_forged_datagram_in_an_offloaded_batch_costs_no_genuine_packet` |
+| A modified router poses as many origins | Open |
+| A border forges the addresses that it serves | No broken promise. Tag replacement implies that trust. |
+| One faulty replica halts changes | No fix. Tolerating it takes four replicas. |
+| One faulty replica misreports, chooses witnesses or confirms early | Open |
+| A stranger's endpoint gets probes, and metrics are public | No broken promise |
+| Siblings use up the limit on exclusions | Fixed |
+| A flood of the accept queue | Fixed |
+| Signing keys of small order | Fixed |
+| A gateway's first IPsec policy applies late | Fixed |
+| A trial behind a firewall | Fixed, except for a known issue |
+| A join races with a withdrawal | Fixed, unless the parent takes over 7 s to commit |
+| AF_XDP does not count a full ring | Fixed |
+| `unacknowledged` counts delivered packets | Open |
+| A follower names the old leader | No broken promise |
+| A wrong `outside`; a truncated members file | Fixed |
+
+## Loosened tests
+
+| Case | Outcome |
+|---|---|
+| Second copies around a member router's failure are excused | Kept, because the copies have no fix |
+| Smaller bursts in `WorkerPortTest` | Restored. Its overflow and retention bounds are open. |
+| No test of a cold DPDK router | Restored, as a long test |
+| Bounds of `AttackTest` and of repeated stalls; the wait for BFD timers; the simulation's ownership check | A model that did not make the changes found nothing to restore. |
+| A lower load on blocked paths | Restored |
+| Loss became a skip after a clock step; the life-cycle test allowed loss | Restored |
+| Failing long tests at high rates | Marked as expected failures |
+| The history checker keeps border faults 3 s apart | Open |
