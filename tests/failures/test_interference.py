@@ -11,6 +11,7 @@ import pytest
 
 from support.flows import create_flows
 from support.promises import LEASE_S
+from support.report import Report
 from support.traffic import Recorder, Traffic
 from support.waiting import wait_until
 
@@ -78,8 +79,11 @@ def test_no_packet_is_lost_one_second_after_an_overload(lab):
     with Traffic(members) as traffic:
         start_time = time.time()
         time.sleep(1)
-    assert traffic.report.count_sent(start_time=start_time) > 0
-    assert traffic.report.count_lost(start_time=start_time) == 0
+    # Late packets of the load are genuine, but belong to none of these flows.
+    templates = {flow.template for flow in traffic.flows}
+    deliveries = {template: items for template, items in traffic.report.deliveries.items()
+                  if template in templates}
+    Report(traffic.report.logs, deliveries).assert_delivered(start_time=start_time)
 
 
 @pytest.mark.long
