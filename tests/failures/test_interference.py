@@ -58,7 +58,6 @@ def test_overload_costs_no_lease_and_ends_with_the_load(lab):
     traffic.report.assert_delivered(start_time=start_time)
 
 
-@pytest.mark.tsan
 def test_no_packet_is_lost_one_second_after_an_overload(lab):
     lab.up("--shape", "1x2x1", "--workers", 2)
     members = lab.list_nodes("member")
