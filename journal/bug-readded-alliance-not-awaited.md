@@ -1,4 +1,4 @@
-# A child that was added again took part with an outdated grant (partly open)
+# A child that was added again took part with an outdated grant
 
 - **Found by:** Two independent testers (models), testing the operator's tools and the federation under faults.
 - **Symptom:** A parent removed a child, and added it again while the child's registry was down. Traffic flowed at once,
@@ -10,8 +10,9 @@
   space.
 - **Cost:** A child that is added while its registry is down stays outside the federation, as after its removal, until
   the registry returns. An attachment takes one more revision.
-- **Open:** Meanwhile the child's members validate by the old grant, as they did while it was removed, although `member add`
-  has exited 0. That command could wait for the admission. `test_child_with_an_outdated_grant_delivers_no_spoofed_packet` is
-  expected to fail.
-- **Test:** `test_child_with_an_outdated_grant_gets_no_traffic`;
+- **The exit status:** Meanwhile the child's members validate by the old grant, as they did while it was removed. A child that is
+  cut off completely cannot tell the two situations apart. `member add` had exited 0 nevertheless. The parent now
+  remembers the replica keys of removed children, and the command waits for such a child's admission. A detached child has no grant
+  and attaches only afterwards, so its borders report that. If none of them runs, the command exits 3 until the attachment.
+- **Tests:** `test_addition_completes_once_no_spoofed_packet_is_delivered`; `test_child_with_an_outdated_grant_gets_no_traffic`;
   `AdmissionTest.ReaddedChildIsAttachedOnceItHasSettledANewGrant`.

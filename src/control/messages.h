@@ -189,11 +189,15 @@ struct LedgerReply {
   std::map<PublicKey, Release> node_releases;
 };
 
-/// Member router to leader, after each election or connection and whenever a field changes.
+/// Router to the leader of its upper alliance, after each election or connection and whenever a
+/// field changes.
 struct RouterReport {
   bool passes_until_enrolled = false;
   /// The process has run long enough to accept tagged datagrams.
   bool accepts_tags = false;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// The router is a border, and its lower alliance has no grant from a parent.
+  bool is_detached = false;
 
   bool operator==(const RouterReport&) const = default;
 };

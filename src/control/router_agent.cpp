@@ -46,7 +46,7 @@ BootTime RouterAgent::poll(Instant now) {
   for (AllianceAgent& agent : agents_)
     deadline = std::min(deadline, agent.poll(now, needs_every_clock));
   deadline = std::min(deadline, update_authorization(now));
-  if (agents_.size() == 1) deadline = std::min(deadline, send_report(now.boot));
+  deadline = std::min(deadline, send_report(now.boot));
   witness_server_.poll(now.boot);
   return deadline;
 }
@@ -54,8 +54,17 @@ BootTime RouterAgent::poll(Instant now) {
 BootTime RouterAgent::send_report(BootTime now) {
   const BootTime acceptance_time =
       tag_acceptance_time_.emplace(tag_acceptance_time_.value_or(now + kRouterStartDelay));
-  report_.accepts_tags = now >= acceptance_time && enforcer_.is_reachable();
-  const Subscription& subscription = agents_.front().get_subscription();
+  report_.accepts_tags = agents_.size() == 1 && now >= acceptance_time && enforcer_.is_reachable();
+  AllianceAgent* upper_agent = &agents_.front();
+  for (AllianceAgent& agent : agents_) {
+    const AllianceAgentStatus status = agent.get_status();
+    if (status.side == Side::kUpper) {
+      upper_agent = &agent;
+    } else {
+      report_.is_detached = status.state && !status.state->state.delegation;
+    }
+  }
+  const Subscription& subscription = upper_agent->get_subscription();
   const auto leader = subscription.get_leader_connection();
   const std::pair current(subscription.get_leader_change_count(), report_);
   if (leader && std::exchange(sent_report_, current) != current)

@@ -34,7 +34,11 @@ void record_removals(Ledger& ledger, const AllianceState& next) {
     const bool is_removed = next.find_participant(participant.id) == nullptr;
     if (is_removed) {
       ledger.removals.push_back({next.version.revision, participant});
-      ledger.children.erase(participant.id);
+      if (ledger.children.erase(participant.id) > 0 &&
+          next.active_version >= kCorrectedRulesVersion) {
+        for (const PublicKey& key : participant.replica_keys)
+          append_bounded(ledger.removed_child_keys, key, kMaxRevokedKeyCount);
+      }
     }
     for (const Router& router : participant.routers) {
       const PublicKey& key = router.descriptor.signing_key;
@@ -61,6 +65,13 @@ Completion get_completion(const AllianceState& previous, const Change& change) {
                                           std::holds_alternative<AddAdministrator>(change) ||
                                           std::holds_alternative<RevokeAdministrator>(change);
   return takes_nothing_from_routers ? Completion::kSaved : Completion::kConfirmed;
+}
+
+bool adds_removed_child(const Ledger& ledger, const Change& change) {
+  const auto* addition = std::get_if<AddParticipant>(&change);
+  return addition != nullptr &&
+         std::ranges::find_first_of(addition->replica_keys, ledger.removed_child_keys) !=
+             addition->replica_keys.end();
 }
 
 bool has_new_pending_ranges(const AllianceState& previous, const AllianceState& state) {
@@ -110,6 +121,7 @@ AuditEntry save_request(Ledger& ledger, const SubmitRequest& command, const Dige
                         : Completion::kSaved;
   for (const Change& change : request.changes) {
     completion = std::max(completion, get_completion(previous, change));
+    if (adds_removed_child(ledger, change)) completion = Completion::kAdmitted;
     if (const auto* declaration = std::get_if<DeclareWitness>(&change))
       declare_witness(ledger, *declaration);
     if (const auto* removal = std::get_if<RemoveParticipant>(&change); removal && removal->has_left)

@@ -136,6 +136,24 @@ std::optional<std::string> describe_departure(const Ledger& ledger,
                                                    collect_unsettled_ranges(ledger.state)});
 }
 
+/// Until a child that `revision` has added again attaches, its members validate by an outdated
+/// grant, unless it has detached.
+std::optional<std::string> describe_admission(const AllianceState& state,
+                                              const RouterPositions& positions, Revision revision) {
+  const auto is_detached = [&](const Router& border) {
+    return get_or_default(positions, border.descriptor.signing_key).is_detached;
+  };
+  for (const Participant& child : state.participants) {
+    if (child.admission_revision != revision || std::ranges::any_of(child.routers, is_detached))
+      continue;
+    return fmt::format(
+        "the registry of alliance {} to apply the current address space, or for `alliance attach` "
+        "there if it has detached",
+        child.name);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool is_settled_below(const Ledger& ledger, Revision revision,
@@ -176,8 +194,9 @@ std::optional<std::string> describe_wait(const Ledger& ledger, const RouterPosit
   if (const auto* request =
           find_by(state.unfinished_requests, &UnfinishedRequest::revision, revision))
     return describe_unfinished_request(ledger, positions, *request);
-  if (completion == Completion::kSettled && ledger.settled_revision < revision)
+  if (completion >= Completion::kSettled && ledger.settled_revision < revision)
     return describe_settlement(ledger, positions, revision, {});
+  if (completion == Completion::kAdmitted) return describe_admission(state, positions, revision);
   if (completion != Completion::kAttached || !state.parent || ledger.settled_grant != Version{})
     return std::nullopt;
   if (ledger.unsettled_grants.empty()) return describe_missing_delegation(state);

@@ -15,6 +15,8 @@ struct RouterPosition {
   Revision applied_revision = 0;
   /// The newest revision that the router had applied after learning of its confirmation.
   Revision confirmed_revision = 0;
+  /// By its last report, the router is a border whose lower alliance has no grant.
+  bool is_detached = false;
 };
 
 /// By signing key.

@@ -33,6 +33,7 @@ void TransitionDriver::observe_message(const PublicKey& router_key, ConnectionId
   RouterObservation& router = routers_[router_key];
   if (const auto* report = std::get_if<RouterReport>(&message)) {
     router.report = *report;
+    context_.positions[router_key].is_detached = report->is_detached;
     router.report_connection = connection;
     compared_version_ = {};
   } else if (const auto* request = std::get_if<LeaseRequest>(&message)) {

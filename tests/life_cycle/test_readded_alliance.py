@@ -10,25 +10,28 @@ from support.internet import accepts_untagged, is_delivered
 from support.program import run_zanmere
 from support.traffic import Traffic
 from support.verdicts import reload_member_settings
-from support.waiting import wait_until
+from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 PREFIX = "198.51.100.0/24"
 ADDRESS = "198.51.100.1"
 JOIN_DEADLINE_S = 20
 
 
-def add_child_alliance(region, output_directory):
+def add_child_alliance(region, output_directory, expected_status=0):
     """Adds `region` to /t0 with its borders and its members' prefixes, in one request."""
     options = [f"--prefix={prefix}" for member in region.list_nodes("member")
                for prefix in member.prefixes]
     for border in region.list_nodes("border"):
         config, path = region.read_config(border), output_directory / f"{border}.toml"
+        path.unlink(missing_ok=True)
         run_zanmere("identity", "export", "router", region.get_identity_directory(border), path,
                     "--name", border, "--outside", config["outside"],
                     "--control", config["border"]["control"])
         options.append(f"--router={path}")
     region.lab.administer("/t0", "member", "add", "r1", "--child", region.get_descriptor_file(),
-                          *options)
+                          *options, "--idempotency-key", "addition",
+                          "--timeout", 8 if expected_status else DEFAULT_TIMEOUT_S,
+                          expected_status=expected_status)
 
 
 @pytest.mark.parametrize("change", ["earlier_join", "join", "enforce"])
@@ -45,7 +48,7 @@ def test_child_with_an_outdated_grant_gets_no_traffic(lab, tmp_path, change):
     time.sleep(6)  # The parent's leader discards the region's cached reports meanwhile.
     replicas = region.list_nodes("replica")[:2]
     lab.kill(*replicas)
-    add_child_alliance(region, tmp_path)
+    add_child_alliance(region, tmp_path, expected_status=3)
     if change != "earlier_join":
         lab.run(*join if change == "join" else ("enforce", "new"))
     time.sleep(JOIN_DEADLINE_S)
@@ -60,9 +63,8 @@ def test_child_with_an_outdated_grant_gets_no_traffic(lab, tmp_path, change):
     assert is_delivered(lab, lab.get_node("new").inside, ADDRESS, receiver)
 
 
-@pytest.mark.xfail(reason="the child's members keep their leases on the outdated grant")
 @pytest.mark.parametrize("fault", ["outage", "partition"])
-def test_child_with_an_outdated_grant_delivers_no_spoofed_packet(lab, tmp_path, firewall, fault):
+def test_addition_completes_once_no_spoofed_packet_is_delivered(lab, tmp_path, firewall, fault):
     lab.up("--shape", "1x2x1")
     region = Alliance(lab, "/t0/r1")
     replicas, parent_replicas = region.list_nodes("replica"), lab.list_nodes("replica", "/t0")
@@ -74,9 +76,13 @@ def test_child_with_an_outdated_grant_delivers_no_spoofed_packet(lab, tmp_path, 
         lab.kill(*replicas[:2])
     else:
         firewall.partition(replicas, parent_replicas)
-    add_child_alliance(region, tmp_path)
-    time.sleep(JOIN_DEADLINE_S)
+    add_child_alliance(region, tmp_path, expected_status=3)
 
+    if fault == "outage":
+        lab.start(*replicas[:2])
+    else:
+        firewall.remove_rules()
+    add_child_alliance(region, tmp_path)
     assert not accepts_untagged(lab, ADDRESS, lab.get_node("t0-r1-m0"))
 
 
