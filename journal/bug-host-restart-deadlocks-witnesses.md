@@ -9,9 +9,18 @@ the other restarted. No router had a lease until the registry was repaired.
 disks may be old, and the third host has one vote of three. This happens whenever the restarted host has more members'
 votes than the remaining one.
 
-**Options.** None was built. The restarted host could confirm a removal by itself, so the remaining border may lack a
-confirmed revision and must not renew leases. A fix has to make every confirmation wait for both of two primary
-witnesses. Then the second border's failure blocks changes that are confirmed today. It also needs answers from
-witnesses without a lease, so that one stolen border key renews nothing, and a new run of the lease model.
+**Why no lease rule can fix it.** Call the lost host A, the restarted one B and the third C. In a second history, C is cut
+off for a moment. The replicas of A and B save a removal, and B's witnesses confirm it. Then A fails, B restarts with old
+disks, and the cut ends. Every running node has now seen what it sees in the test. A lease would undo a confirmed removal
+there, so none can be granted here.
+
+**Options.** Only a change to what makes that history possible helps, and each gives up something else. None was built.
+
+| Option | Price |
+|---|---|
+| A restarted witness trusts its disk | A restored disk readmits a removed member. |
+| Either of two remaining borders is a quorum | One border's key can keep a removed member. |
+| A confirmation needs both remaining borders, and either may vouch for restarted witnesses | No change completes after the second border's failure. One faulty border and old disks can undo a confirmed removal. |
+| The leader appoints no member on a border's host | It does not know which nodes share a host. |
 
 **Tests.** The case with two members in `tests/failures/test_second_host_restart.py` is expected to fail.

@@ -12,12 +12,18 @@ follower again after every redirect.
 command sends a change only to the leader. The leader also no longer repeats a snapshot, or reconnects, while a large
 message is in transit.
 
-**Tests.** `ConsensusTest.LongMessageFromTheLeaderCausesNoElection`, and `tests/failures/test_slow_control_links.py`
-(long).
+**Second cause.** In an alliance without borders the replicas are also witnesses, and they received 167 MB in all. Each got the
+new state of 9 MB from every replica, witness and router that had it first. Concurrent changes exited 3 after 30 s.
 
-**Still open.** The elections are gone, and the request is saved. But in an alliance without borders, the replicas are
-also witnesses, and they received 167 MB in all. By the code, each gets the large state from every replica, witness and
-router that has it first. The large change was saved but not complete after 80 s, and concurrent changes exited 3 after
-30 s. What is left to try: a replica's witness takes the state from its own process, and other nodes delay a large update
-to it until it has had time to announce that. `test_small_change_completes_beside_a_large_one_without_borders` is expected
-to fail.
+**Second fix.** An update of over 32 KiB is only offered, and the node requests it from one peer (`OfferQueue`). It adds a
+second source after 7 s, so that a faulty one cannot end its lease. A replica's witness takes each state from its own process.
+The replicas now receive 20 MB, which is one copy of the request each.
+
+**Cost.** A large update takes one more round trip.
+
+**The tester's link.** It is a local queue of 64 KiB, added to loopback connections that are already open. With BBR, a plain
+TCP connection delivers only 4.8 MB in 45 s through it, so a change behind the request still times out. With Reno the same
+connection takes 5.8 s for 6.5 MB, and the tester's case passes.
+
+**Tests.** `ConsensusTest.LongMessageFromTheLeaderCausesNoElection`, `OfferQueueTest`, and
+`tests/failures/test_slow_control_links.py` (long).

@@ -16,8 +16,13 @@ removal the member counts as lacking every revision, including the one that woul
 **Cost.** Such a change waits one round trip, and at most 3 s after a witness's failure.
 
 **Still open.** The removal stays unconfirmed if the border fails between its answer and the confirmation, or if it and
-the member fail together. The leader cannot tell that from a cut after which the two renew each other's leases. Without
-the member's vote, the loss of two borders would stop traffic. What is left to try is the parent as a fence: its state
-would make the region's revision a condition of each border's lease.
+the member fail together. No rule inside the alliance can fix that. The two must be a quorum, or the loss of the other two
+hosts would stop traffic. The leader cannot tell their failure from a cut after which they renew each other's leases, so a
+confirmation could be false. With `witness off`, the operator supplies that knowledge.
+
+A root has no other source for it. Below the root, the parent could act as a fence, because a border forwards only with the
+parent's lease too. The region would report the revision, the parent's state would require it of each border, and a border
+without the parent's lease would attest nothing. That changes the signed report, the signed state and the lease model. It has
+not been attempted.
 
 **Tests.** `tests/failures/test_removal_after_witness_failure.py`. Its case with a failed member is expected to fail.

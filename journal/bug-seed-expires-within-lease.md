@@ -18,5 +18,10 @@ took a lease, so the old seed lasted about 32 s, beyond the timeout of `router r
 
 **Cost.** A second router that fails during the change delays the expiry until its own lease has ended.
 
+**Still open.** A new leader does not know its predecessor's grants, and assumes that the failed router has just renewed its
+lease. An election during the change therefore delays the expiry by up to a lease. The two remaining replicas' request times
+do not bound that lease, because a router combines the old leader's reply with any later one from a follower.
+
 **Tests.** `ProgressTest.OldSeedOutlivesTheLeaseOfARouterThatMissesTheActivation`, and
 `test_old_seed_expires_while_a_router_has_its_lease_from_witnesses` in `tests/failures/test_relayed_changes.py`.
+`tests/failures/test_seed_expiry_after_election.py` is expected to fail.

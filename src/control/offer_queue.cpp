@@ -7,13 +7,20 @@
 
 namespace zanmere {
 
-/// The next offer is accepted too after this time without input from the current source.
+/// A transfer without input for this time no longer delays another.
 constexpr std::chrono::seconds kTransferStallTimeout{1};
-/// The same for a source that makes progress, so that a faulty one cannot end the node's lease.
+/// A second transfer starts after this time, so that one slow source cannot end the node's lease.
 constexpr std::chrono::seconds kTransferTimeout{7};
 
-BootTime OfferQueue::Transfer::get_deadline() const {
-  return std::min(progress_time + kTransferStallTimeout, start_time + kTransferTimeout);
+BootTime OfferQueue::get_request_time(StateSource::Kind kind) const {
+  if (std::ranges::all_of(
+          transfers_, [&](const Transfer& transfer) { return kind < transfer.offer.source.kind; }))
+    return BootTime::min();
+  BootTime time =
+      transfers_.size() == 1 ? transfers_[0].start_time + kTransferTimeout : BootTime::max();
+  for (const Transfer& transfer : transfers_)
+    time = std::min(time, transfer.progress_time + kTransferStallTimeout);
+  return time;
 }
 
 void OfferQueue::insert_offer(const StateSource& source, Version version) {
@@ -25,7 +32,9 @@ void OfferQueue::insert_offer(const StateSource& source, Version version) {
 
 void OfferQueue::remove_source(ConnectionId connection) {
   std::erase_if(offers_, [&](const Offer& offer) { return offer.source.connection == connection; });
-  if (transfer_ && transfer_->offer.source.connection == connection) transfer_.reset();
+  std::erase_if(transfers_, [&](const Transfer& transfer) {
+    return transfer.offer.source.connection == connection;
+  });
 }
 
 BootTime OfferQueue::poll(const StateCertificate& current, BootTime now) {
@@ -38,19 +47,21 @@ BootTime OfferQueue::poll(const StateCertificate& current, BootTime now) {
   std::erase_if(offers_, is_obsolete);
   if (offers_.empty()) return BootTime::max();
 
+  for (Transfer& transfer : transfers_) {
+    const std::size_t size = transport_.get_pending_input_size(transfer.offer.source.connection);
+    if (std::exchange(transfer.received_size, size) != size) transfer.progress_time = now;
+  }
+  std::erase_if(transfers_, [&](const Transfer& transfer) {
+    return is_obsolete(transfer.offer) || transfer.progress_time + kTransferStallTimeout <= now;
+  });
   const auto next =
       std::ranges::min_element(offers_, {}, [](const Offer& offer) { return offer.source.kind; });
-  if (transfer_ && !is_obsolete(transfer_->offer) &&
-      transfer_->offer.source.kind <= next->source.kind) {
-    const std::size_t size = transport_.get_pending_input_size(transfer_->offer.source.connection);
-    if (std::exchange(transfer_->received_size, size) != size) transfer_->progress_time = now;
-    if (now < transfer_->get_deadline()) return transfer_->get_deadline();
-  }
+  if (const BootTime time = get_request_time(next->source.kind); now < time) return time;
   transport_.send(next->source.connection, encode_message(StateRequest{.version = current.version,
                                                                        .digest = current.digest}));
-  transfer_ = {*next, now, now};
+  transfers_.push_back({*next, now, now});
   offers_.erase(next);
-  return transfer_->get_deadline();
+  return now + kTransferStallTimeout;
 }
 
 }  // namespace zanmere

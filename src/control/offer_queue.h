@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "alliance/certificate.h"
@@ -42,14 +41,16 @@ class OfferQueue {
     BootTime start_time;
     BootTime progress_time;
     std::size_t received_size = 0;
-
-    [[nodiscard]] BootTime get_deadline() const;
   };
+
+  /// Returns when an offer of `kind` is to be accepted, if no further input arrives.
+  [[nodiscard]] BootTime get_request_time(StateSource::Kind kind) const;
 
   Transport& transport_;
   /// The unanswered offers, oldest first.
   std::vector<Offer> offers_;
-  std::optional<Transfer> transfer_;
+  /// The requested updates that make progress.
+  std::vector<Transfer> transfers_;
 };
 
 }  // namespace zanmere

@@ -24,6 +24,10 @@ class RouterAgent final : public ControlNode {
   BootTime poll(Instant now) override;
 
   [[nodiscard]] std::vector<AllianceAgentStatus> get_status() const;
+  /// Calls `Subscription::adopt_state` in each alliance.
+  void adopt_state(const SignedStatePointer& state) {
+    for (AllianceAgent& agent : agents_) agent.get_subscription().adopt_state(state);
+  }
   /// Sets the value of `pass_until_enrolled` that the registry is told.
   void set_passes_until_enrolled(bool value) { report_.passes_until_enrolled = value; }
 

@@ -96,6 +96,7 @@ BootTime ReplicaNode::poll(Instant now) {
     // Inside the restart gate, the ledger can be older than the appointment.
     start_witness();
   }
+  if (witness_ && replica_.is_ready()) witness_->adopt_state(replica_.get_certifier());
   return witness_ ? std::min(deadline, witness_->poll(now)) : deadline;
 }
 

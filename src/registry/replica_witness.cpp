@@ -26,6 +26,12 @@ void ReplicaWitness::close_connections() {
     transport_.close(connection);
 }
 
+void ReplicaWitness::adopt_state(const Certifier& certifier) {
+  if (certifier.get_state() && state_ &&
+      !certifier.contradicts_ledger(state_->certificate.version, state_->certificate.digest))
+    agent_.adopt_state(certifier.get_state());
+}
+
 ConnectionId ReplicaWitness::connect(const ServerAddress& server) {
   return *connections_.insert(transport_.connect(server)).first;
 }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "control/router_agent.h"
+#include "registry/certifier.h"
 
 namespace zanmere {
 
@@ -21,6 +22,8 @@ class ReplicaWitness final : private Transport, private Enforcer {
   void handle_close(ConnectionId connection, Instant now);
   BootTime poll(Instant now) { return agent_.poll(now); }
   void close_connections();
+  /// Takes the state that its own replica has certified, so that no copy crosses the host's link.
+  void adopt_state(const Certifier& certifier);
 
   /// Returns whether the witness's state has a router with the signing key `key`.
   [[nodiscard]] bool has_router(const PublicKey& key) const {

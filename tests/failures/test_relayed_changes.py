@@ -6,12 +6,11 @@ import pytest
 
 from support.administration import Alliance
 from support.peer import Peer, TaggedSender
-from support.promises import MEMBERSHIP_DEADLINE_S
+from support.promises import MEMBERSHIP_DEADLINE_S, SEED_EXPIRY_DEADLINE_S
 from support.traffic import Traffic
 from support.waiting import sleep_until, wait_until
 
 REGION = "/t0/r0"
-SEED_EXPIRY_DEADLINE_S = 18
 
 
 def test_removal_reaches_the_borders_through_a_member(lab, firewall):

@@ -18,7 +18,8 @@ def test_only_member_is_removed_right_after_a_border_fails(lab, fault):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="the failed border and member are a quorum, and may only be cut off")
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="the failed border and member are a quorum, and may only be cut off")
 def test_only_member_is_removed_after_it_fails_together_with_a_border(lab):
     lab.up("--shape", "1x1x1")
     member = lab.list_nodes("member")[0]

@@ -11,6 +11,7 @@ RESTART_DEADLINE_S = 10
 
 @pytest.mark.long
 @pytest.mark.parametrize("member_count", [3, pytest.param(2, marks=pytest.mark.xfail(
+    raises=AssertionError,
     reason="the border that keeps running is no quorum, and restarted witnesses may not attest"))])
 def test_host_restarts_after_the_loss_of_another(lab, member_count):
     lab.up("--shape", f"1x1x{member_count}")

@@ -66,7 +66,6 @@ def test_reply_may_take_longer_than_the_idle_timeout(root, tmp_path):
     assert "large49" in root.run("member", "list", "--timeout", 70).stdout
 
 
-@pytest.mark.xfail(reason="each replica's witness receives the large state from several nodes")
 def test_small_change_completes_beside_a_large_one_without_borders(lab, root, firewall, tmp_path):
     firewall.track(*root.list_nodes("replica"))
     replicas = root.list_nodes("replica")

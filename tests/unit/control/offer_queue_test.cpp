@@ -69,6 +69,12 @@ TEST_F(OfferQueueTest, ReplacesAStalledOrSlowSource) {
   EXPECT_EQ(requested_peers, (std::vector{1, 3, 2}));
 }
 
+TEST_F(OfferQueueTest, SlowLinkCarriesAtMostTwoCopies) {
+  for (const std::uint8_t peer : {1, 2, 3}) offer_state(peer, kReplica);
+  receive_input(60s, 1'000);
+  EXPECT_EQ(requested_peers, (std::vector{1, 2}));
+}
+
 TEST_F(OfferQueueTest, ClientDelaysNoUpdateFromAServer) {
   offer_state(1, kClient);
   offer_state(2, kReplica);
