@@ -144,6 +144,12 @@ class PortGroup {
       std::span<const Address> /*destinations*/) {
     return {};
   }
+  /// For the control thread: sends one ARP request or neighbour solicitation to the inside for each
+  /// of `candidates`. Returns all addresses of the links that stations on the inside have claimed.
+  [[nodiscard]] virtual std::vector<Address> survey_inside_stations(
+      std::span<const Address> /*candidates*/) {
+    return {};
+  }
   /// Thread-safe. While it is set, no routing protocol bypasses the forwarder.
   virtual void set_withdrawn(bool /*is_withdrawn*/) {}
 };

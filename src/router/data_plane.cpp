@@ -151,6 +151,8 @@ void DataPlane::advance_keys() {
 
 void DataPlane::set_options(const RuleOptions& options) {
   inputs_.rule_options = options;
+  station_tracker_.set_unlisted_addresses(options.unused_link_addresses);
+  inputs_.rule_options.unused_link_addresses = station_tracker_.get_unused_addresses();
   publish_snapshot(get_snapshot(), /*has_new_inputs=*/true);
 }
 
@@ -163,6 +165,10 @@ void DataPlane::set_host_fault(std::string reason, bool can_deliver) {
 }
 
 void DataPlane::poll_links() {
+  if (station_tracker_.poll_stations(counters_, *ports_)) {
+    inputs_.rule_options.unused_link_addresses = station_tracker_.get_unused_addresses();
+    publish_snapshot(get_snapshot(), /*has_new_inputs=*/true);
+  }
   const std::string fault = ports_->get_fault();
   set_host_fault(fault, fault.empty());
   set_route_survey(

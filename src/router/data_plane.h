@@ -13,6 +13,7 @@
 #include "router/data_plane_config.h"
 #include "router/destination_tracker.h"
 #include "router/inside_routes.h"
+#include "router/link_stations.h"
 #include "router/snapshot_cell.h"
 #include "router/worker.h"
 
@@ -103,6 +104,7 @@ class DataPlane {
   Endpoint outside_;
   InsideRouteTracker route_tracker_;
   DestinationTracker destination_tracker_;
+  LinkStationTracker station_tracker_;
   BootTime shutdown_deadline_ = BootTime::max();
   std::deque<Worker> workers_;
 };

@@ -113,13 +113,17 @@ void set_link_addresses(const DpdkConfig& config, RuleOptions& options) {
   for (const LinkConfig& link : config.links) {
     if (!link.inside || !link.outside) continue;
     const auto* edge_address = std::get_if<Address>(&link.inside->next_hop);
+    const auto* upstream_address = std::get_if<Address>(&link.outside->next_hop);
+    if (edge_address != nullptr) edge_routers.push_back(make_host_prefix(*edge_address));
+    if (upstream_address != nullptr)
+      upstream_routers.push_back(make_host_prefix(*upstream_address));
     for (const Prefix& subnet : link.prefixes) {
       subnets.push_back(subnet);
-      const bool is_known = edge_address != nullptr && subnet.contains(*edge_address);
-      edge_routers.push_back(is_known ? make_host_prefix(*edge_address) : subnet);
+      // Such a subnet has only one address besides the upstream router's.
+      const unsigned host_bit_count = get_bit_count(subnet.address.family) - subnet.length;
+      const bool has_upstream = upstream_address != nullptr && subnet.contains(*upstream_address);
+      if (host_bit_count <= (has_upstream ? 1 : 0)) edge_routers.push_back(subnet);
     }
-    if (const auto* address = std::get_if<Address>(&link.outside->next_hop))
-      upstream_routers.push_back(make_host_prefix(*address));
   }
   options.link_subnets = RangeSet(subnets);
   options.link_addresses = options.link_subnets - RangeSet(upstream_routers);

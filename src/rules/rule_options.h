@@ -23,7 +23,7 @@ struct RuleOptions {
   RangeSet link_addresses;
   /// The same subnets with the upstream routers.
   RangeSet link_subnets;
-  /// The part of `link_addresses` in whose subnet the edge router is known to have another address.
+  /// The part of `link_addresses` that the link's configuration does not give to the edge router.
   RangeSet unused_link_addresses;
   /// The content of `alliance_file`, which names the replicas until the router has a newer state.
   std::optional<AllianceDescriptor> alliance;

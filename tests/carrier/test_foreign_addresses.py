@@ -14,9 +14,7 @@ BFD_PORT = 3784
 
 
 @pytest.mark.parametrize("gateway_class", [DpdkGateway])
-@pytest.mark.parametrize("outer_version", [4, pytest.param(6, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="the edge router's address is known only in the subnet of the next hop"))])
+@pytest.mark.parametrize("outer_version", [4, 6])
 def test_inside_host_cannot_send_with_an_unused_address_of_the_link(testbed):
     alpha, beta, alliance = build_pair_behind_transit_of_alpha(testbed)
     non_member = testbed.add_host("non-member", testbed.west)
@@ -62,3 +60,23 @@ def test_provider_passes_node_traffic_to_a_listed_host_of_another_alliance(lab):
 
     assert_passed(provider.outside, provider.deliver, [build_udp_packet(
         sender.get_address(), customer.get_address(), destination_port=BFD_PORT)])
+
+
+@pytest.mark.parametrize("gateway_class", [DpdkGateway])
+@pytest.mark.parametrize("outer_version", [4, 6])
+def test_edge_router_with_permanent_neighbors_keeps_its_addresses_after_a_restart(testbed):
+    alpha, beta, alliance = build_pair_behind_transit_of_alpha(testbed)
+    non_member, uplink = testbed.add_host("non-member", testbed.west), beta.gateway.uplink
+    alliance.enrol(alpha, beta)
+    flows = create_flows(Host(uplink.host.namespace, uplink.addresses.values()), non_member)
+    check_flows(flows)
+    # Neither neighbour then sends ARP or neighbour discovery by itself.
+    for end in uplink, uplink.peer:
+        for address in end.peer.addresses.values():
+            end.host.run("ip", "neighbour", "change", address, "dev", end.name, "nud", "permanent")
+
+    beta.gateway.router.kill()
+    beta.gateway.router.start()
+    beta.wait_until_ready()
+
+    check_flows(flows)

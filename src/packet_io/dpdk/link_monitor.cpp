@@ -15,6 +15,7 @@ constexpr std::chrono::milliseconds kPollInterval{50};
 constexpr std::chrono::milliseconds kProbeInterval{200};
 /// Routers limit the rate of their ICMP errors, and Linux to one per second.
 constexpr std::chrono::seconds kExpiryProbeInterval{1};
+constexpr std::size_t kMaxStationCount = 256;
 constexpr Duration kNegotiationTimeout = std::chrono::seconds(10);
 
 NeighborConfig make_neighbor_config(const Interface& interface, const Address& own_address) {
@@ -64,6 +65,11 @@ void LinkMonitor::set_destinations(std::span<const Address> destinations) {
   destinations_.assign(destinations.begin(), destinations.end());
 }
 
+void LinkMonitor::request_solicitations(std::span<const Address> addresses) {
+  const std::scoped_lock lock(status_mutex_);
+  solicitation_targets_.insert(solicitation_targets_.end(), addresses.begin(), addresses.end());
+}
+
 void LinkMonitor::run_loop(const std::stop_token& stop_token) {
   const std::stop_callback wake_for_stop(stop_token, [this] { notifier_.notify(); });
   BootTime poll_time;
@@ -76,6 +82,7 @@ void LinkMonitor::run_loop(const std::stop_token& stop_token) {
       for (InterfaceState& state : states_) propagate_link_loss(state, now);
       for (const InterfaceState& state : states_) publish_next_hop(state);
       probe_routes(now);
+      solicit_stations(now);
       publish_status();
     }
     pollfd descriptor{.fd = notifier_.get_descriptor(), .events = POLLIN};
@@ -100,6 +107,7 @@ void LinkMonitor::handle_frames(BootTime now) {
       }
       continue;
     }
+    record_station(interface, find_claimed_address(frame, parsed));
     for (const Interface* member : interface.aggregate) {
       if (member == &interface || is_multicast_frame(frame) ||
           member->device.is_destination_of(frame))
@@ -189,9 +197,39 @@ void LinkMonitor::probe_routes(BootTime now) {
   }
 }
 
+void LinkMonitor::solicit_stations(BootTime now) {
+  std::vector<Address> targets;
+  {
+    const std::scoped_lock lock(status_mutex_);
+    targets.swap(solicitation_targets_);
+  }
+  for (const Address& target : targets) {
+    for (const InterfaceState& state : states_) {
+      const Interface& interface = state.interface;
+      if (interface.side != Exit::kInside || !state.is_link_up ||
+          !is_on_link(target, interface.link.prefixes))
+        continue;
+      NeighborConfig config = make_neighbor_config(interface, table_.get_outside().address);
+      config.next_hop = target;
+      send_frame(interface, NeighborAgent(config).poll_request(now));
+    }
+  }
+}
+
+void LinkMonitor::record_station(const Interface& interface,
+                                 const std::optional<Address>& address) {
+  if (interface.side != Exit::kInside || !address ||
+      !is_on_link(*address, interface.link.prefixes) ||
+      std::ranges::count(inside_stations_, *address) > 0)
+    return;
+  if (inside_stations_.size() == kMaxStationCount) inside_stations_.erase(inside_stations_.begin());
+  inside_stations_.push_back(*address);
+}
+
 void LinkMonitor::publish_status() {
   Status status{.fault = describe_fault(Exit::kUpstream),
-                .destination_routes = destination_prober_.get_routes()};
+                .destination_routes = destination_prober_.get_routes(),
+                .inside_stations = inside_stations_};
   for (const auto& [sample, is_routed] : prober_.get_routes()) {
     const auto index = static_cast<std::size_t>(sample.family);
     RouteCounts& counts = status.routes[index];

@@ -27,6 +27,8 @@ class LinkMonitor {
     const Device* reset_device = nullptr;
     RouteSurvey routes;
     DestinationRoutes destination_routes;
+    /// See `PortGroup::survey_inside_stations`.
+    std::vector<Address> inside_stations;
   };
 
   explicit LinkMonitor(const InterfaceTable& table);
@@ -40,6 +42,8 @@ class LinkMonitor {
   void set_sample_addresses(std::span<const Address> samples);
   /// Sets the addresses that `Status::destination_routes` is about.
   void set_destinations(std::span<const Address> destinations);
+  /// Makes the thread ask the inside once for each of `addresses`.
+  void request_solicitations(std::span<const Address> addresses);
 
  private:
   struct InterfaceState {
@@ -61,6 +65,8 @@ class LinkMonitor {
   void propagate_link_loss(InterfaceState& state, BootTime now);
   static void publish_next_hop(const InterfaceState& state);
   void probe_routes(BootTime now);
+  void solicit_stations(BootTime now);
+  void record_station(const Interface& interface, const std::optional<Address>& address);
   void publish_status();
   [[nodiscard]] std::string describe_fault(Exit side) const;
   void send_frame(const Interface& interface, ByteView frame) const;
@@ -77,11 +83,14 @@ class LinkMonitor {
   /// By `Family`.
   std::vector<ExpiryProber> expiry_probers_{2, ExpiryProber(table_.get_outside().address)};
   BootTime next_expiry_probe_time_;
+  /// The oldest is first.
+  std::vector<Address> inside_stations_;
   mutable std::mutex status_mutex_;
   Status status_{.fault = "the links are starting"};
   /// Both require `status_mutex_`.
   std::vector<Address> destinations_;
   std::vector<Address> sample_addresses_;
+  std::vector<Address> solicitation_targets_;
   std::jthread thread_;
 };
 

@@ -79,6 +79,12 @@ class DpdkPortGroup final : public PortGroup {
     return monitor_.get_status().destination_routes;
   }
 
+  [[nodiscard]] std::vector<Address> survey_inside_stations(
+      std::span<const Address> candidates) override {
+    monitor_.request_solicitations(candidates);
+    return monitor_.get_status().inside_stations;
+  }
+
   void set_withdrawn(bool is_withdrawn) override { table_.set_withdrawn(is_withdrawn); }
 
  private:

@@ -85,7 +85,33 @@ std::optional<MacAddress> find_target_mac_address(ByteView options) {
   return std::nullopt;
 }
 
+bool is_arp_frame(ByteView frame, const ParsedFrame& parsed) {
+  return boost::endian::load_big_u16(&frame[parsed.offset - 2]) == ETH_P_ARP;
+}
+
+std::optional<ArpMessage> parse_arp_message(ByteView bytes) {
+  ArpMessage arp;
+  if (bytes.size() < sizeof arp ||
+      std::memcmp(&arp, bytes.data(), offsetof(ArpMessage, operation)) != 0)
+    return std::nullopt;
+  std::memcpy(&arp, bytes.data(), sizeof arp);
+  return arp;
+}
+
 }  // namespace
+
+std::optional<Address> find_claimed_address(ByteView frame, const ParsedFrame& parsed) {
+  const ByteView payload = frame.subspan(parsed.offset, parsed.size);
+  if (is_arp_frame(frame, parsed)) {
+    const std::optional arp = parse_arp_message(payload);
+    return arp ? std::optional(Address{Family::kIpv4, arp->sender}) : std::nullopt;
+  }
+  if (payload.size() < kOptionOffset) return std::nullopt;
+  const bool is_advertisement = payload[offsetof(DiscoveryPacket, type)] == ND_NEIGHBOR_ADVERT;
+  return load_address(Family::kIpv6,
+                      &payload[is_advertisement ? offsetof(DiscoveryPacket, target)
+                                                : offsetof(DiscoveryPacket, source)]);
+}
 
 Bytes NeighborAgent::handle_frame(ByteView frame, const ParsedFrame& parsed, BootTime now) {
   constexpr std::uint16_t kVlanMask = 0x0fff;
@@ -94,9 +120,7 @@ Bytes NeighborAgent::handle_frame(ByteView frame, const ParsedFrame& parsed, Boo
                                                      kVlanMask) == config_.vlan);
   if (!is_in_own_vlan) return {};
   const ByteView payload = frame.subspan(parsed.offset, parsed.size);
-  if (boost::endian::load_big_u16(&frame[parsed.offset - 2]) == ETH_P_ARP) {
-    return handle_arp(payload, now);
-  }
+  if (is_arp_frame(frame, parsed)) return handle_arp(payload, now);
   return handle_discovery(load_mac_address(&frame[ETH_ALEN]), payload, now);
 }
 
@@ -118,12 +142,9 @@ Bytes NeighborAgent::poll_request(BootTime now) {
 }
 
 Bytes NeighborAgent::handle_arp(ByteView message, BootTime now) {
-  ArpMessage arp;
-  if (message.size() < sizeof arp ||
-      std::memcmp(&arp, message.data(), offsetof(ArpMessage, operation)) != 0) {
-    return {};
-  }
-  std::memcpy(&arp, message.data(), sizeof arp);
+  const std::optional parsed = parse_arp_message(message);
+  if (!parsed) return {};
+  const ArpMessage& arp = *parsed;
   const Address sender{Family::kIpv4, arp.sender};
   record_neighbor(sender, arp.sender_mac_address, now);
   if (arp.operation != ARPOP_REQUEST || !should_answer_for({Family::kIpv4, arp.target})) return {};

@@ -59,4 +59,9 @@ class NeighborAgent {
   BootTime next_request_time_;
 };
 
+/// Returns the address that the sender of a frame of `FrameKind::kNeighbor` states as its own. No
+/// router forwards such a frame, so that sender is a station on the link.
+[[nodiscard]] std::optional<Address> find_claimed_address(ByteView frame,
+                                                          const ParsedFrame& parsed);
+
 }  // namespace zanmere
