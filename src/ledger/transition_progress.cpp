@@ -183,8 +183,13 @@ void update_unfinished_requests(AllianceState& next) {
   const RangeSet unsettled = collect_unsettled_ranges(next);
   for (UnfinishedRequest& request : next.unfinished_requests) {
     request.unsettled = (request.unsettled | request.unprotected | request.incoming) & unsettled;
-    request.incoming = request.incoming & (merge_field(next.participants, &Participant::accepted) |
-                                           find_blocked_transfers(next) | unsettled);
+    // Until a transfer is settled, a child can report an obstacle in any part of it. That includes
+    // a part whose rights have not changed, because an earlier transfer covers it.
+    if (!has_corrected_rules(next) || !request.incoming.overlaps(unsettled)) {
+      request.incoming =
+          request.incoming & (merge_field(next.participants, &Participant::accepted) |
+                              find_blocked_transfers(next) | unsettled);
+    }
     request.unprotected = request.unprotected - next.protected_ranges;
     if (request.unprotected.empty()) continue;
     // A later request may have withdrawn or excluded the addresses again.

@@ -259,6 +259,20 @@ TEST_F(LifeCycleTest, NestedTransferDoesNotUseTheAcceptanceOfACoveringOne) {
   }
 }
 
+TEST_F(LifeCycleTest, TransferWaitsForAnObstacleInsideAnEarlierTransfer) {
+  const Prefix covering = parse_prefix("10.0.0.0/14");
+  root.submit_change(UpdatePrefixes{"west", PrefixAction::kPrepareTransfer, {owned}});
+  synchronize_children({&east, &west});
+
+  const auto transfer =
+      root.submit_change(UpdatePrefixes{"west", PrefixAction::kPrepareTransfer, {covering}});
+  synchronize_children({&east, &west});
+
+  ASSERT_FALSE(transfer.refusal);
+  EXPECT_THAT(describe_wait(root.ledger, {}, transfer.revision, transfer.completion),
+              Optional(HasSubstr("an administrator to keep")));
+}
+
 TEST_F(LifeCycleTest, TakeoverOfAnOfferedPrefixHasAQuarantine) {
   root.submit_change(UpdatePrefixes{"west", PrefixAction::kTransfer, {owned}});
   root.submit_change(UpdatePrefixes{"west", PrefixAction::kAdd, {owned}});
