@@ -1,4 +1,4 @@
-# An inside host could use another member's addresses (partly open)
+# An inside host could use another member's addresses
 
 **Found by** the project's earlier review, and shown by an independent tester (a model) of the gateways.
 
@@ -8,16 +8,14 @@ lease, it could also use any node's address.
 **Cause.** The whole subnet of a link counted as the edge router's. Without a lease, every known node counted as being
 behind the router.
 
-**Fix.** In an enforced subnet that contains `inside_next_hop`, only that address and listed ones pass. Without a lease,
-a foreign node's address passes only towards other nodes.
+**Fix.** In another member's enforced subnet of a link, only the edge router's addresses pass. The router learns the unlisted ones
+from ARP and neighbour discovery on the inside port. An edge router may send none for hours, so the router also solicits the source of
+each sampled drop. Without a lease, a foreign node's address passes only towards other nodes.
 
-This remains open for the link's other subnets, where the router does not know the edge router's address. Dropping them
-would drop that router's ICMP errors, and it may send no neighbour discovery for hours after a restart. Soliciting each
-new source on the inside port has not been tried.
+A first fix left out the subnets without `inside_next_hop`, and packets to the link's own addresses. ICMP errors still pass from the
+whole subnet, so that path MTU discovery never waits. No host answers them, and a member's router replaces their source.
 
-**Cost.** An edge router's further addresses in that subnet must be listed, except for ICMP errors. No host answers
-those, and a member's router replaces their source. Packets to the link's own addresses were excepted at first, but the
-router drops their replies anyway.
+**Cost.** After a start, the first packets from an unlisted address of the edge router can be lost. A flood of spoofed packets from
+the inside prolongs that, because a worker samples only 10 drops per second.
 
-**Test.** `carrier/test_foreign_addresses.py::test_inside_host_cannot_send_with_an_unused_address_of_the_link`, with an
-expected failure for the open case, and `NodeTrafficTest`.
+**Test.** `carrier/test_foreign_addresses.py`, `NodeTrafficTest`.
