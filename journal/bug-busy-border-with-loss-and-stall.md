@@ -10,3 +10,6 @@
 **Tried.** Delaying new packets for each resend added expiries, so that applies only while no limiter of the route is active.
 
 **Tests.** `tests/failures/test_path_known_issues.py`.
+
+**Related.** That file also has two untraced cases. Two links with 10% loss in series lose one of 90,000 packets on 1 of 300 seeds. A
+border that slows to 200 packets/s per worker delays a packet by up to 1.3 s on about 1 of 20.

@@ -13,4 +13,4 @@ delay that stays constant at half of the unlimited rate becomes part of the min_
 
 **Cost.** None measured.
 
-**Tests.** `LinkChangeTest.LightMemberWithSmallerPacketsLosesNothingOnALongLink`. It failed on 16 of 16 seeds, and now on none of 30.
+**Tests.** `LongLinkTest`. It failed on 16 of 16 seeds, and now on none of 30.

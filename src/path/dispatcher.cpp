@@ -22,7 +22,7 @@ constexpr Duration kMaxSpeculationTime = 1s;
 constexpr Duration kMaxDecisionWaitTime = 750ms;
 /// Once half of the memory for waiting packets is in use, a route gets no more than this.
 constexpr std::size_t kGuaranteedWaitSize = std::size_t{4} << 20;
-constexpr RateLimit kRepeatedReturnLimit{.burst_count = 64, .interval = 4ms};
+constexpr RateLimit kRepeatedReturnLimit{.burst_count = 256, .interval = 1ms};
 constexpr RateLimit kIdleResendLimit{.burst_count = 4, .interval = kReleaseInterval};
 constexpr RateLimit kMtuReportLimit{.burst_count = 100, .interval = 1ms};
 

@@ -8,10 +8,14 @@ from support.program import REPOSITORY_ROOT
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="packets expire in a long queue", raises=AssertionError, strict=False)
-@pytest.mark.parametrize("name, seed_count", [("RandomLossAtABusyBorderStartsNoLimit", 50)])
-def test_simulated_path_loses_nothing(name, seed_count):
+@pytest.mark.xfail(reason="some packets are lost or late", raises=AssertionError, strict=False)
+@pytest.mark.parametrize("name, first_seed, seed_count", [
+    ("RandomLossAtABusyBorderStartsNoLimit", 0, 50),
+    ("TwoLossyLinksOnTheOnlyPathLoseNothing", 140, 10),
+    ("LosesAndDuplicatesNothing/LowCapacity20", 100, 20)])
+def test_simulated_path_loses_nothing(name, first_seed, seed_count):
     result = subprocess.run([REPOSITORY_ROOT / "build/bin/path_simulation",
+                             f"--gtest_random_seed={first_seed}",
                              f"--gtest_repeat={seed_count}", f"--gtest_filter=*.{name}"],
                             capture_output=True, text=True)
 

@@ -89,9 +89,12 @@ TEST(LinkChangeTest, LightSenderLosesNothingInALastingOverloadOfALongLink) {
   EXPECT_GT(result.goodput, 0.9);
 }
 
+/// The parameter is added to the random seed.
+class LongLinkTest : public testing::TestWithParam<int> {};
+
 // The round trip rises just before the overload, so the limit starts with an outdated min_rtt.
-TEST(LinkChangeTest, LightMemberWithSmallerPacketsLosesNothingOnALongLink) {
-  LinkedNetwork network(take_random_seed(),
+TEST_P(LongLinkTest, LightMemberWithSmallerPacketsLosesNothing) {
+  LinkedNetwork network(GetParam() + take_random_seed(),
                         {.router_counts = {1, 1, 1, 1, 1, 1}, .other_member_count = 1});
   PathRouter& light_router = network.get_router(0, 1);
   network.packet_sizes = {1400};
@@ -113,6 +116,8 @@ TEST(LinkChangeTest, LightMemberWithSmallerPacketsLosesNothingOnALongLink) {
   EXPECT_EQ(std::ranges::count_if(std::span(network.packets).subspan(first_number), is_light_loss),
             0);
 }
+
+INSTANTIATE_TEST_SUITE_P(LinkChanges, LongLinkTest, testing::Range(0, 8));
 
 /// The parameter is the number of seconds of traffic before the round trips rise.
 class EqualRiseTest : public testing::TestWithParam<int> {};
@@ -197,12 +202,14 @@ TEST_P(SplitPacketLossTest, LosesUnderOneInTenThousand) {
 
 INSTANTIATE_TEST_SUITE_P(LinkChanges, SplitPacketLossTest, testing::Values(15, 20));
 
-/// The parameters are the packet size, and the loss of datagrams in percent.
-class JumboPacketTest : public testing::TestWithParam<std::pair<std::uint16_t, unsigned>> {};
+/// The parameters are the packet size, the loss of datagrams in percent, and an offset of the seed.
+class JumboPacketTest
+    : public testing::TestWithParam<std::tuple<std::pair<std::uint16_t, unsigned>, int>> {};
 
 TEST_P(JumboPacketTest, SurvivesRandomLoss) {
-  LinkedNetwork network(take_random_seed(), kSingleRouters);
-  network.packet_sizes = {GetParam().first};
+  const auto [packet_size, loss_percent] = std::get<0>(GetParam());
+  LinkedNetwork network(std::get<1>(GetParam()) + take_random_seed(), kSingleRouters);
+  network.packet_sizes = {packet_size};
   // Two different datagrams with one nonce would break the MAC.
   std::map<std::pair<std::uint64_t, std::uint32_t>, Bytes> datagrams_by_nonce;
   std::size_t reused_nonce_count = 0;
@@ -214,15 +221,17 @@ TEST_P(JumboPacketTest, SurvivesRandomLoss) {
     reused_nonce_count += entry.first->second != bytes;
   });
   network.send_load(1s, 200);
-  network.set_hop(2, {.loss_percent = GetParam().second});
+  network.set_hop(2, {.loss_percent = loss_percent});
   network.send_load(10s, 200);
   EXPECT_EQ(network.describe_losses(), "");
   EXPECT_EQ(reused_nonce_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(LinkChanges, JumboPacketTest,
-                         testing::Values(std::pair(4000, 15), std::pair(9000, 15),
-                                         std::pair(9000, 20), std::pair(30'000, 15)));
+                         testing::Combine(testing::Values(std::pair(4000, 15), std::pair(9000, 15),
+                                                          std::pair(9000, 20),
+                                                          std::pair(30'000, 15)),
+                                          testing::Range(0, 8)));
 
 class SmallMtuTest : public testing::TestWithParam<std::size_t> {};
 

@@ -205,8 +205,11 @@ TEST(OverlappingFaultsTest, MemberWithoutALeaseIsNoSignOfACongestedLink) {
   EXPECT_EQ(report_count, 0);
 }
 
-TEST(OverlappingFaultsTest, ReturnedPacketsAvoidTheirBorderBesideALossySibling) {
-  FaultyFederation network(take_random_seed(), 2);
+/// The parameter is added to the random seed.
+class ReturnedPacketsTest : public testing::TestWithParam<int> {};
+
+TEST_P(ReturnedPacketsTest, AvoidTheirBorderBesideALossySibling) {
+  FaultyFederation network(GetParam() + take_random_seed(), 2);
   network.senders = {&network.get_router(0, 2)};
   network.receivers = {&network.get_router(kLastStage, 2)};
   network.add_fault(kKill, network.get_router(4, 0), 0s, 1h);
@@ -219,6 +222,8 @@ TEST(OverlappingFaultsTest, ReturnedPacketsAvoidTheirBorderBesideALossySibling) 
 
   EXPECT_EQ(network.describe_losses(), "");
 }
+
+INSTANTIATE_TEST_SUITE_P(OverlappingFaults, ReturnedPacketsTest, testing::Values(0, 152, 161));
 
 }  // namespace
 }  // namespace zanmere::simulation

@@ -49,7 +49,7 @@ TEST_P(FullLinksTest, BorderFailureLosesNothingAtNinetyPercentUtilization) {
   EXPECT_EQ(network.describe_losses(), "");
 }
 
-INSTANTIATE_TEST_SUITE_P(Rewind, FullLinksTest, testing::Values(1, 2, 20, 32));
+INSTANTIATE_TEST_SUITE_P(Rewind, FullLinksTest, testing::Values(0, 1, 2, 3, 4, 5, 6, 7, 20, 32));
 
 TEST_F(RewindTest, RetentionCoversTheTimeoutOfAStarvedBorder) {
   network_.get_router(2, 0).counters.scheduling_delay = 50ms;
