@@ -78,18 +78,26 @@ Backup open_backup(const Path& path) {
 
 /// Reads each backup through once, so that damage at its end is found before anything is written.
 Backup open_newest_backup(const std::vector<Path>& paths) {
-  std::map<Version, Path> paths_by_version;
+  std::map<std::pair<Version, LogPosition>, Path> paths_by_version;
   for (const Path& path : paths) {
     Backup backup = open_backup(path);
     backup.audit_reader.visit_records([](const auto& /*record*/) {});
-    paths_by_version[backup.ledger.state.version] = path;
+    paths_by_version[{backup.ledger.state.version, backup.last_position}] = path;
   }
   return paths.empty() ? Backup{} : open_backup(paths_by_version.rbegin()->second);
 }
 
 void recover_registry(const RegistrySession& session, const RecoverArguments& arguments) {
   Backup backup = open_newest_backup(arguments.backup_paths);
-  const RecoveredState newest = select_state(session, arguments, backup);
+  RecoveredState newest = select_state(session, arguments, backup);
+  if (verify_backup(backup.ledger, session.get_descriptor())) {
+    backup.ledger = replay_uncertified_entries(backup, newest.state);
+    if (backup.ledger.state.version > newest.state.version) {
+      newest.state = backup.ledger.state;
+      report_progress(fmt::format("the replica's log continues until revision {}",
+                                  newest.state.version.revision));
+    }
+  }
   const AllianceState& state = newest.state;
   const ReplicaSet replicas =
       arguments.replica_files.empty() ? state.replicas : read_replica_set(arguments.replica_files);

@@ -1,5 +1,6 @@
 #include "registry/replica_backup.h"
 
+#include "alliance/ancestry.h"
 #include "ledger/ledger_encoder.h"
 #include "ledger/proposal.h"
 #include "registry/consensus/sqlite_log_store.h"
@@ -65,12 +66,32 @@ Backup open_replica_backup(const Path& data_directory) {
     });
     return records;
   });
-  const auto find_earlier_digest = [log, find_record](Version version) {
-    const Ledger earlier = replay_log(log, find_record, version);
+  const auto replay_until = std::bind_front(replay_log, log, find_record);
+  const auto find_earlier_digest = [replay_until](Version version) {
+    const Ledger earlier = replay_until(version);
     return earlier.state.version == version ? describe_first_ledger(earlier).state_digest
                                             : std::nullopt;
   };
-  return {std::move(ledger), std::move(reader), find_earlier_digest};
+  const LogPosition last_position{
+      log.entries.empty() ? log.snapshot_position.term : log.entries.back().term,
+      log.snapshot_position.index + log.entries.size()};
+  return {std::move(ledger), std::move(reader), find_earlier_digest, replay_until, last_position};
+}
+
+Ledger replay_uncertified_entries(const Backup& backup, const AllianceState& certified) {
+  if (!backup.replay_log) return backup.ledger;
+  Ledger ledger = backup.replay_log(certified.version);
+  if (ledger.state != certified) {
+    // The log ends before `certified`, or has entries that were never committed.
+    const HistoryPosition position = get_position(ledger.state);
+    return position.branch != BranchId{} && descends_from(certified, position) ? ledger
+                                                                               : backup.ledger;
+  }
+  Ledger last = backup.replay_log(std::nullopt);
+  // Nodes follow a change of the signers only with its certificate.
+  const bool has_same_signers = last.state.replicas == certified.replicas &&
+                                last.state.recovery_key == certified.recovery_key;
+  return has_same_signers ? last : ledger;
 }
 
 }  // namespace zanmere

@@ -182,6 +182,22 @@ def test_surviving_replica_supplies_a_change_that_no_router_has(region, tmp_path
     assert region.read_audit_log()[:-1] == expected_entries
 
 
+@pytest.mark.parametrize("has_routers", [False, True], ids=["only_copy", "audit_entry"])
+def test_change_from_just_before_the_loss_is_recovered(region, tmp_path, has_routers):
+    recovery = Recovery(region, tmp_path)
+    if not has_routers:
+        region.lab.kill(*region.list_nodes("member"), *region.list_nodes("border"))
+    addition = ["member", "add", "late", "--idempotency-key", "addition"]
+    region.run(*addition)
+    # The certificate of this revision would reach the log 0.5 s later.
+    recovery.destroy_replicas()
+    recovery.run_command(*(f"--backup={replica.data_directory.with_name('lost')}"
+                           for replica in recovery.replicas[1:]), "--force")
+    recovery.start_replicas()
+    assert "late" in region.read_members()
+    region.run(*addition)
+
+
 def test_request_of_a_child_survives_the_loss_of_an_unconfirmed_revision(lab, tmp_path):
     region, root = start_lab(lab, tmp_path, a="/north", b="/north"), Alliance(lab, "/")
     recovery, borders = Recovery(root, tmp_path), lab.list_nodes("border")
