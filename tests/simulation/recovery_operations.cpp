@@ -11,7 +11,7 @@ namespace {
 
 /// Only borders answer, because all replicas are lost.
 WitnessAnswer query_witness(Federation& federation, const Alliance& alliance,
-                            const ServerAddress& address) {
+                            const ServerAddress& address, const AllianceDescriptor& trusted) {
   const auto* router = dynamic_cast<RouterHost*>(&federation.network.get_host(address.endpoint));
   if (router == nullptr || !router->is_running() || router->is_paused() ||
       federation.scheduler.draw_boolean(10))
@@ -19,6 +19,13 @@ WitnessAnswer query_witness(Federation& federation, const Alliance& alliance,
   const Side side = find_by(router->get_sides(), &RouterSide::alliance, &alliance)->side;
   const std::vector<AllianceAgentStatus> statuses = router->get_status();
   const AllianceAgentStatus& status = *find_by(statuses, &AllianceAgentStatus::side, side);
+  if (!status.state) return {};
+  try {
+    verify_chain({status.state->successions, status.state->certificate}, trusted);
+  } catch (const InputError&) {
+    // As in `fetch_witness_states`. A replica that has been replaced may have signed the state.
+    return {};
+  }
   const Instant now = router->read_clock();
   return {.state = status.state,
           .has_fresh_lease = !Authorization{status.lease_deadline}.is_renewal_overdue(now),
@@ -31,9 +38,9 @@ RecoveredState find_state(Federation& federation, const Alliance& alliance, cons
       {.descriptor = alliance.descriptor,
        .backup = backup.state,
        .backup_chain = backup.proof.chain},
-      [&](const std::vector<ServerAddress>& addresses, const AllianceDescriptor& /*trusted*/) {
+      [&](const std::vector<ServerAddress>& addresses, const AllianceDescriptor& trusted) {
         return transform_elements(addresses, [&](const ServerAddress& address) {
-          return query_witness(federation, alliance, address);
+          return query_witness(federation, alliance, address, trusted);
         });
       });
 }
