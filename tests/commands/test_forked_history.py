@@ -25,11 +25,12 @@ def fetch_router_revision(member):
 def fork_history(region, removed_member, revision_difference):
     """Loses a confirmed removal, and makes revisions while the routers are paused.
 
-    The registry's revision then exceeds that of the routers, which is the result, by
-    `revision_difference`.
+    The registry's revision then exceeds that of the routers by `revision_difference`. Returns the
+    routers' revision, and whether the registry has made any since the loss.
     """
     lab, replicas = region.lab, region.list_nodes("replica")
     lab.kill(replicas[0])
+    common_revision = read_revision(region)
     region.run("member", "remove", removed_member)
     time.sleep(2)
     lab.kill(*replicas[1:])
@@ -48,7 +49,7 @@ def fork_history(region, removed_member, revision_difference):
     time.sleep(1)
     lab.resume(*routers)
     time.sleep(RECONNECTION_TIME_S)
-    return router_revision
+    return router_revision, read_revision(region) > common_revision
 
 
 @pytest.mark.parametrize("revision_difference", [-1, 0, 1], ids=["behind", "equal", "ahead"])
@@ -57,7 +58,7 @@ def test_confirmed_removal_survives_a_fork_and_its_recovery(lab, tmp_path, revis
     region = Alliance(lab, "/t0/r0")
     destination, _, member = region.list_nodes("member")
     replicas = region.list_nodes("replica")
-    fork_history(region, member, revision_difference)
+    _, has_forked = fork_history(region, member, revision_difference)
     assert not is_delivered(lab, member.inside, member.get_address(), destination), (
         "the routers have followed the forked history")
 
@@ -66,8 +67,7 @@ def test_confirmed_removal_survives_a_fork_and_its_recovery(lab, tmp_path, revis
     result = region.run("registry", "recover", *(f"--backup={path}" for path in directories),
                         "--data-directory", replicas[0].data_directory,
                         "--output", tmp_path / "recovered.toml", expected_status=None)
-    # A registry that is behind its routers has forked only if it has made a revision.
-    if revision_difference >= 0 or result.returncode != 0:
+    if revision_difference >= 0 or has_forked:
         assert result.returncode == 1 and "leave the backup out" in result.stderr
         region.run("registry", "recover", "--state", destination.data_directory / "upper.state",
                    "--data-directory", replicas[0].data_directory,
@@ -82,6 +82,6 @@ def test_routers_without_borders_do_not_follow_a_fork(lab, tmp_path):
     path.write_text("alliance,member,prefix\n/,a,10.1.0.0/16\n/,b,10.2.0.0/16\n/,c,10.3.0.0/16\n")
     lab.up("--members", path)
     destination, _, member = lab.list_nodes("member")
-    expected_revision = fork_history(Alliance(lab, "/"), member, 1)
+    expected_revision, _ = fork_history(Alliance(lab, "/"), member, 1)
     assert fetch_router_revision(destination) == expected_revision
     assert not is_delivered(lab, member.inside, member.get_address(), destination)
