@@ -76,6 +76,13 @@ Backup open_backup(const Path& path) {
   return is_directory(path) ? open_replica_backup(path) : open_backup_file(path);
 }
 
+/// Returns whether the log of `backup` leads from a certified state through the later `state`.
+bool has_log_through(const Backup& backup, const AllianceState& state) {
+  return !backup.ledger.proof.chain.newest.signatures.empty() &&
+         backup.ledger.state.replicas == state.replicas &&
+         backup.replay_log(state.version).state == state;
+}
+
 /// Reads each backup through once, so that damage at its end is found before anything is written.
 Backup open_newest_backup(const std::vector<Path>& paths) {
   std::map<std::pair<Version, LogPosition>, Path> paths_by_version;
@@ -84,7 +91,15 @@ Backup open_newest_backup(const std::vector<Path>& paths) {
     backup.audit_reader.visit_records([](const auto& /*record*/) {});
     paths_by_version[{backup.ledger.state.version, backup.last_position}] = path;
   }
-  return paths.empty() ? Backup{} : open_backup(paths_by_version.rbegin()->second);
+  if (paths.empty()) return {};
+  Backup newest = open_backup(paths_by_version.extract(std::prev(paths_by_version.end())).mapped());
+  const AllianceState state = newest.ledger.state;
+  for (const auto& [key, path] : paths_by_version) {
+    if (key.second <= newest.last_position) continue;
+    if (Backup backup = open_backup(path); has_log_through(backup, state))
+      newest = std::move(backup);
+  }
+  return newest;
 }
 
 void recover_registry(const RegistrySession& session, const RecoverArguments& arguments) {
