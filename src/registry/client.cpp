@@ -107,7 +107,8 @@ class Call final : private ControlNode {
 
   void handle_probe_reply(Candidate& candidate, const LedgerReply& reply) {
     // A leader that takes the probe for a read returns its state, and refuses the substitute.
-    if (make_request_ && reply.ledger.state.participants.empty()) {
+    // A recovery may have lost the record of an earlier copy, which a new date would repeat.
+    if (copy_count_ == 0 && make_request_ && reply.ledger.state.participants.empty()) {
       if (const auto request = make_request_(reply.ledger.proof.chain))
         request_ = encode_message(*request);
     }

@@ -198,6 +198,24 @@ def test_change_from_just_before_the_loss_is_recovered(region, tmp_path, has_rou
     region.run(*addition)
 
 
+def test_command_that_outlasts_a_recovery_is_not_saved_again(lab, tmp_path):
+    region = start_lab(lab, tmp_path, a="/north", b="/north")
+    recovery = Recovery(region, tmp_path)
+    lab.kill(*lab.list_nodes("replica", "/"))
+    with subprocess.Popen([BINARY, "prefix", "relax", "a", "--timeout", "40", "--descriptor",
+                           recovery.descriptor_file, "--identity", lab.directory / "administrator"],
+                          stderr=subprocess.PIPE, text=True) as command:
+        assert "saved" in command.stderr.readline()
+        # A recovery tolerates a signing time that is 1.5 s earlier than its own.
+        time.sleep(3)
+        recovery.destroy_replicas()
+        recovery.run_command()
+        recovery.start_replicas()
+        command.communicate()
+    assert command.returncode == 3
+    assert "relax" not in region.run("registry", "audit").stdout
+
+
 def test_request_of_a_child_survives_the_loss_of_an_unconfirmed_revision(lab, tmp_path):
     region, root = start_lab(lab, tmp_path, a="/north", b="/north"), Alliance(lab, "/")
     recovery, borders = Recovery(root, tmp_path), lab.list_nodes("border")
