@@ -14,7 +14,12 @@ def test_router_with_another_outside_is_not_ready(lab):
 
     lab.start(member)
 
-    wait_until(lambda: f":{port}," in lab.get_node(member).fetch_page("/readyz")[1],
+    def read_unready_reason():
+        status, reason = lab.get_node(member).fetch_page("/readyz")
+        assert status != 200
+        return reason
+
+    wait_until(lambda: f":{port}," in read_unready_reason(),
                "/readyz names the registered endpoint", timeout_s=30)
     for _ in range(20):
         assert not lab.get_node(member).is_ready()
