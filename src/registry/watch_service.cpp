@@ -102,6 +102,24 @@ void WatchService::publish_state() {
   }
 }
 
+void WatchService::publish_confirmed_state() {
+  if (next_confirmed_state_) {
+    if (next_confirmed_state_->state.version.revision > context_.ledger.confirmed_revision) return;
+    confirmed_publisher_.set_state(next_confirmed_state_, /*history_length=*/0);
+  }
+  next_confirmed_state_ = publisher_.get_state();
+}
+
+void WatchService::send_confirmed_state(ConnectionId connection, const PublicKey& client_key,
+                                        StateFeed& feed) {
+  const SignedStatePointer& state = confirmed_publisher_.get_state();
+  if (!state || context_.has_forked || state->state.version <= feed.version) return;
+  const Participant* child = state->state.find_child(client_key);
+  if (child != nullptr && child->request_version != Version{} &&
+      context_.ledger.children.contains(child->id))
+    confirmed_publisher_.send_update(connection, feed);
+}
+
 bool WatchService::may_send_grant(ParticipantId child) const {
   const Ledger& ledger = context_.ledger;
   // A child gets its first grant only once new blocks wait for it. It stops repeating a request
@@ -124,7 +142,9 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
         context_.certifier.contradicts_ledger(*session.feed.version, session.feed.digest);
     if ((context_.is_leader || !session.has_leader) && !may_undo_revision)
       publisher_.send_update(connection, session.feed);
-  } else if (session.lease && !context_.is_leader) {
+  } else if (context_.is_leader) {
+    send_confirmed_state(connection, client_key, session.feed);
+  } else if (session.lease) {
     // The child must report to the leader first, which may be a replacement that it does not know.
     context_.send_message(connection, ReplicaHello{.chain = context_.certifier.get_chain(),
                                                    .release = get_own_release()});
@@ -177,6 +197,7 @@ void WatchService::detect_lost_history(std::uint64_t term) {
 
 BootTime WatchService::poll(std::uint64_t term, BootTime now) {
   publish_state();
+  publish_confirmed_state();
   detect_lost_history(term);
   round_read_id_.reset();
   if (now >= next_round_time_ && std::exchange(has_deferred_leases_, false) && context_.is_leader) {

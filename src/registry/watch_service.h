@@ -61,6 +61,9 @@ class WatchService {
   void publish_state();
   void detect_lost_history(std::uint64_t term);
   [[nodiscard]] bool may_send_grant(ParticipantId child) const;
+  void publish_confirmed_state();
+  /// Serves a child whose requests follow each other so closely that its last is never confirmed.
+  void send_confirmed_state(ConnectionId connection, const PublicKey& client_key, StateFeed& feed);
 
   /// A child's `Participant::request_version`, and the first published revision that had it.
   struct AppliedRequest {
@@ -78,6 +81,9 @@ class WatchService {
   ReplicaContext& context_;
   std::optional<HistoryCheck> history_check_;
   StatePublisher publisher_;
+  StatePublisher confirmed_publisher_{context_.transport};
+  /// The state that `confirmed_publisher_` gets once it is confirmed.
+  SignedStatePointer next_confirmed_state_;
   std::map<ParticipantId, AppliedRequest> applied_requests_;
   WitnessService witnesses_;
   ProgressTracker tracker_;
