@@ -114,14 +114,23 @@ std::optional<PortOutput> Traffic::forward_packet(RouterHost& router, Origin ori
 
 std::vector<const RouterHost*> Traffic::follow_datagram(const RouterHost& sender,
                                                         std::optional<PortOutput> datagram) {
-  // The borders of each of four alliances can relay the packet, and one of them can return it.
-  constexpr std::size_t kMaxHopCount = 8 + 5 * Stamp::kMaxRelayCount;
+  // A packet can be returned once by each border of an alliance, and pass their ring every time.
+  // So this limit applies to the hops outside the rings.
+  constexpr std::size_t kMaxHopCount = 23;
+  std::size_t hop_count = 1;
+  // Counts only the visits since the last hop between two participants.
+  std::map<const RouterHost*, unsigned> visit_counts;
   std::vector<const RouterHost*> path{&sender};
   while (datagram && datagram->exit != Exit::kUpstream) {
     if (datagram->exit == Exit::kInside) return path;
-    require_that(path.size() < kMaxHopCount, "a packet from {} is in a loop", sender.name);
     if (path.back()->has_next_release) path.back()->insert_optional_record(*datagram);
     RouterHost& router = federation_.get_router(datagram->destination);
+    if (!router.is_border() || router.participant != path.back()->participant) {
+      ++hop_count;
+      visit_counts.clear();
+    }
+    require_that(hop_count <= kMaxHopCount && ++visit_counts[&router] <= Stamp::kMaxRelayCount,
+                 "a packet from {} is in a loop", sender.name);
     path.push_back(&router);
     auto next_datagram = forward_packet(router, Origin::kOutside, datagram->bytes);
     if (next_datagram)
