@@ -86,6 +86,8 @@ void request_share_check(AllianceState& next, Participant& sender, const PrefixL
     if (child.kind != ParticipantKind::kAlliance) continue;
     RangeSet ranges = sharable & get_held_ranges(child);
     if (!ranges.empty()) child.share_check_revision = next.version.revision;
+    // For excluded addresses, no change of `sendable` waits until the sender has its right.
+    if (child.id == sender.id) ranges = sharable;
     start_transition(next, {.ranges = std::move(ranges), .participant = child.id});
   }
 }

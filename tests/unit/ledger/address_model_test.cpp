@@ -93,6 +93,8 @@ class Scenario {
     for (std::size_t index = 0; index < operations.size(); ++index) {
       Scenario copy = *this;
       copy.run_operation(operations[index]);
+      // A remedy changes the result if the other operation removes its obstacle.
+      if (copy.remedy_count_ != remedy_count_) return;
       administrators[index].procedure = copy.procedure_;
     }
     history_ += "  concurrently:\n";
@@ -231,6 +233,7 @@ class Scenario {
     if (!find_blocked_transfers(federation_.get_state(ancestor_))
              .overlaps(RangeSet(convert_prefix(prefix))))
       return;
+    ++remedy_count_;
     const int region = model_.find_region(prefix);
     const Mask named = model_.select_named(prefix);
     for (unsigned index = 0; index < kAddressCount; ++index) {
@@ -344,6 +347,7 @@ class Scenario {
   std::string history_;
   /// Of the last operation.
   Procedure procedure_;
+  int remedy_count_ = 0;
 };
 
 void run_all_sequences(const Scenario& scenario, int length) {

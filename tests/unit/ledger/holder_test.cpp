@@ -225,6 +225,24 @@ TEST(ConcurrentShareTest, SecondShareOfAPrefixOmitsANestedMember) {
   }
 }
 
+TEST_F(HolderTest, TransferOfABlockWaitsForAMemberWhoseOwnTransferIsPrepared) {
+  update_prefix("north", kAdd, "10.2.0.0/16");
+  update_prefix("b", kAdd, "10.2.5.0/24");
+  update_prefix("east", kTransfer, "10.2.5.0/24");
+  update_prefix("east", kTransfer, "10.2.0.0/16", 3);
+}
+
+TEST_F(HolderTest, ShareOfExcludedAddressesWaitsForTheSendersAlliance) {
+  update_prefix("a", kExclude, kPart);
+  const RequestOutcome outcome = federation.alliances.at("root").submit_change(
+      UpdatePrefixes{"east", kShare, {parse_prefix(kPart)}});
+  for (int step = 0; step < 10; ++step)
+    federation.advance_alliance(step % 2 == 0 ? "root" : "north");
+  EXPECT_FALSE(federation.is_complete("root", outcome));
+  federation.settle_changes();
+  EXPECT_TRUE(federation.is_complete("root", outcome));
+}
+
 TEST_F(HolderTest, TransferWaitsUntilItMovesTheWholePrefix) {
   update_prefix("north", kAdd, kPart);
   update_prefix("east", kTransfer, kBlock, 3);
