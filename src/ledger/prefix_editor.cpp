@@ -196,7 +196,10 @@ RangeSet find_sharable_ranges(const AllianceState& state, const PrefixList& pref
   const RangeSet ranges(prefixes);
   const RangeSet external = find_external_rights(state, ranges);
   // A prefix with another alliance's addresses is no aggregate of the participants nested in it.
-  const PrefixList local = prefixes.subtract_elements(external.select_overlapping(prefixes));
+  RangeSet foreign = external;
+  if (state.delegation && has_corrected_rules(state))
+    foreign = foreign | ((ranges & state.protected_ranges) - state.delegation->assignable);
+  const PrefixList local = prefixes.subtract_elements(foreign.select_overlapping(prefixes));
   const RangeSet named = resolve_nesting(state, prefixes, ranges).named;
   RangeSet sharable = named | resolve_nesting(state, local, ranges).aggregated;
   if (!state.delegation || external.empty()) return sharable;

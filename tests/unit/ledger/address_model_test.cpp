@@ -2,7 +2,7 @@
 
 #include "unit/ledger/address_model.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <deque>
 #include <random>
@@ -380,8 +380,9 @@ void run_random_operations(Scenario& scenario, unsigned count, std::mt19937& ran
 /// `--gtest_random_seed=N` selects other sequences.
 void expect_agreement(unsigned sequence_count, const auto& run_sequence) {
   for (unsigned index = 0; index < sequence_count; ++index) {
-    std::mt19937 random(GTEST_FLAG_GET(random_seed) * sequence_count + index);
-    EXPECT_NO_THROW(run_sequence(random));
+    const unsigned random_seed = GTEST_FLAG_GET(random_seed) * sequence_count + index;
+    std::mt19937 random(random_seed);
+    EXPECT_NO_THROW(run_sequence(random)) << "random_seed=" << random_seed;
   }
 }
 
@@ -403,16 +404,28 @@ TEST(AddressModelTest, RandomSequencesAgree) {
   });
 }
 
+void run_concurrent_pairs(std::mt19937& random) {
+  Scenario scenario = make_random_scenario(random);
+  run_random_operations(scenario, random() % 4, random);
+  for (int index = 0; index < 20; ++index) {
+    const AddressModel& model = scenario.get_model();
+    Scenario(scenario).run_concurrent_operations(
+        {select_operation(model, random), select_operation(model, random)}, random);
+  }
+}
+
 TEST(AddressModelTest, ConcurrentProceduresAgreeWithOneOrder) {
-  expect_agreement(200, [](std::mt19937& random) {
-    Scenario scenario = make_random_scenario(random);
-    run_random_operations(scenario, random() % 4, random);
-    for (int index = 0; index < 20; ++index) {
-      const AddressModel& model = scenario.get_model();
-      Scenario(scenario).run_concurrent_operations(
-          {select_operation(model, random), select_operation(model, random)}, random);
-    }
-  });
+  expect_agreement(200, run_concurrent_pairs);
+}
+
+// Expected to fail: see the README's known issues.
+TEST(AddressModelTest, CrossingTransfersKeepAnExclusion) {
+  EXPECT_THAT(
+      [] {
+        std::mt19937 random(712);
+        run_concurrent_pairs(random);
+      },
+      testing::ThrowsMessage<Mismatch>(testing::HasSubstr("not\n'unprotected; ")));
 }
 
 TEST(AddressModelTest, SequencesAgreeBeforeAndAfterTheRootActivates) {

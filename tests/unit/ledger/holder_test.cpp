@@ -243,6 +243,12 @@ TEST_F(HolderTest, ShareOfExcludedAddressesWaitsForTheSendersAlliance) {
   EXPECT_TRUE(federation.is_complete("root", outcome));
 }
 
+TEST_F(HolderTest, ShareOfAnotherAlliancesPrefixIsRefusedWithoutARight) {
+  for (const char* owner : {"east", "c"}) update_prefix(owner, kAdd, kPart);
+  update_prefix("d", kShare, kBlock, 1);
+  EXPECT_EQ(describe_part(), "owner=c senders=c enforced");
+}
+
 TEST_F(HolderTest, TransferWaitsUntilItMovesTheWholePrefix) {
   update_prefix("north", kAdd, kPart);
   update_prefix("east", kTransfer, kBlock, 3);
