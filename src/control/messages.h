@@ -229,13 +229,19 @@ struct VersionRefusal {
   ProtocolVersion active_version = 0;
 };
 
-using Message =
-    std::variant<Watch, StateUpdate, Confirmation, Acknowledgement, LeaseRequest, LeaseReply,
-                 Revocation, SignedReport, ReplicaHello, ConsensusMessage, Redirect, AccessDenied,
-                 SignedRequest, ChangeReply, LedgerRequest, LedgerReply, RouterReport,
-                 ReachabilityRequest, ReachabilityReply, Endorsement, Standby, AttestationRequest,
-                 Attestation, WitnessQuery, WitnessReport, UsageRequest, UsageReply, SelectService,
-                 VersionRefusal, StateOffer, StateRequest, PositionQuery, PositionReport>;
+/// To a replica that does not know the present replicas of its own registry, its parent or a child.
+/// Unlike a whole chain, one certificate always fits `kMaxUnadmittedMessageSize`.
+struct Succession {
+  StateCertificate certificate;
+};
+
+using Message = std::variant<Watch, StateUpdate, Confirmation, Acknowledgement, LeaseRequest,
+                             LeaseReply, Revocation, SignedReport, ReplicaHello, ConsensusMessage,
+                             Redirect, AccessDenied, SignedRequest, ChangeReply, LedgerRequest,
+                             LedgerReply, RouterReport, ReachabilityRequest, ReachabilityReply,
+                             Endorsement, Standby, AttestationRequest, Attestation, WitnessQuery,
+                             WitnessReport, UsageRequest, UsageReply, SelectService, VersionRefusal,
+                             StateOffer, StateRequest, PositionQuery, PositionReport, Succession>;
 
 /// No message to a router has a long list. Decoding a faulty peer's would delay lease renewals.
 constexpr std::size_t kMaxRouterElementCount = 2'048;

@@ -47,6 +47,12 @@ BootTime RouterAgent::poll(Instant now) {
     deadline = std::min(deadline, agent.poll(now, needs_every_clock));
   deadline = std::min(deadline, update_authorization(now));
   deadline = std::min(deadline, send_report(now.boot));
+  if (agents_.size() > 1) {
+    Subscription& first = agents_.front().get_subscription();
+    Subscription& second = agents_.back().get_subscription();
+    first.relay_successions(second, now.boot);
+    second.relay_successions(first, now.boot);
+  }
   witness_server_.poll(now.boot);
   return deadline;
 }

@@ -94,6 +94,10 @@ void Subscription::exchange_state(const StateSource& peer, StateFeed& feed,
   }
 }
 
+void Subscription::follow_succession(const StateCertificate& certificate) {
+  if (!follow_successions(descriptor_, {certificate}).empty()) are_servers_current_ = false;
+}
+
 void Subscription::send_watch(ConnectionId connection, bool has_fresh_lease) {
   const StateCertificate current = publisher_.get_certificate();
   transport_.send(connection, encode_message(Watch{.alliance = descriptor_.id,

@@ -49,6 +49,11 @@ class Subscription {
   /// Handles `Watch`, `StateOffer`, `StateUpdate` or their answers from a peer on any connection.
   /// Throws `InputError` for another message or an invalid one.
   void exchange_state(const StateSource& peer, StateFeed& feed, const Message& message);
+  /// Switches to the replicas of `certificate` if the present ones have signed it.
+  void follow_succession(const StateCertificate& certificate);
+  /// A registry that has missed the replacement of all replicas of its parent or child has no
+  /// connection to that registry. A border then sends the successions of `source` to the leader.
+  void relay_successions(const Subscription& source, BootTime now);
   void send_watch(ConnectionId connection, bool has_fresh_lease = false);
 
   /// These two return false if the subscription does not own `connection`.
@@ -173,6 +178,7 @@ class Subscription {
   std::uint64_t leader_change_count_ = 0;
   /// All servers are asked at the same moment, which saves wake-ups.
   BootTime next_round_time_ = BootTime::min();
+  BootTime next_succession_relay_time_ = BootTime::min();
   RenewalSchedule schedule_{descriptor_.id, static_cast<std::uint16_t>(random_())};
   ReplicaEvidence replica_evidence_;
   std::optional<BootTime> denial_time_;

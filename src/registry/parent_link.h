@@ -41,6 +41,10 @@ class ParentLink {
   [[nodiscard]] const std::optional<std::string>& get_attachment_conflict() const {
     return attachment_conflict_;
   }
+  /// Takes a succession of the parent from one of this alliance's borders, and ignores any other.
+  void handle_succession(const StateCertificate& certificate) {
+    if (subscription_) subscription_->follow_succession(certificate);
+  }
 
  private:
   /// Returns this alliance in the parent's state if its grant is newer than the ledger's.

@@ -76,7 +76,8 @@ void Replica::accept_client(ConnectionId connection, const PublicKey& key, Insta
   Client& client = clients_.insert(connection, key, now.boot);
   client.role = role;
   client.is_unknown = !role && !find_revocation(key);
-  if (client.is_unknown && !deny_access(connection, client)) clients_.close(connection);
+  if (client.is_unknown && !may_lack_peers() && !deny_access(connection, client))
+    clients_.close(connection);
 }
 
 void Replica::handle_message(ConnectionId connection, ByteView message, Instant now) {
@@ -85,12 +86,30 @@ void Replica::handle_message(ConnectionId connection, ByteView message, Instant 
       parent_.handle_message(connection, message, now.boot))
     return;
   Client* client = clients_.find(connection);
-  if (client == nullptr || client->is_unknown) return;
+  if (client == nullptr) return;
+  if (client->is_unknown) {
+    if (may_lack_peers() && !follow_succession(message) && !deny_access(connection, *client))
+      clients_.close(connection);
+    return;
+  }
   try {
     dispatch_message(connection, *client, message, now);
   } catch (const InputError&) {
     clients_.close(connection);
   }
+}
+
+bool Replica::follow_succession(ByteView bytes) try {
+  const Message message = decode_message(bytes, kMaxRouterElementCount);
+  const auto* succession = std::get_if<Succession>(&message);
+  if (succession == nullptr) return false;
+  const StateCertificate& certificate = succession->certificate;
+  if (certificate.version <= certifier_.get_trusted().version) return true;
+  if (is_certified(certificate, certifier_.get_trusted()))
+    certifier_.handle_chain({.newest = certificate});
+  return certificate.version <= certifier_.get_trusted().version;
+} catch (const InputError&) {
+  return false;
 }
 
 void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView bytes,
@@ -128,6 +147,10 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
       client.watch.feed.record_request(state_request->version, state_request->digest);
     } else if (const auto* position = std::get_if<PositionReport>(&message)) {
       position_probe_.handle_report(*position);
+    } else if (const auto* succession = std::get_if<Succession>(&message)) {
+      validate_chain({}, succession->certificate);
+      parent_.handle_succession(succession->certificate);
+      reports_.handle_succession(client.key, succession->certificate, now.boot);
     } else if (auto* child_report = std::get_if<SignedReport>(&message)) {
       reports_.handle_report(client.key, std::move(*child_report));
     } else if (!requests_.handle_message(connection, client.key, client.request, message, now)) {
@@ -244,6 +267,7 @@ void Replica::update_leadership() {
 }
 
 bool Replica::serve_client(ConnectionId connection, Client& client, Instant now) {
+  if (client.is_unknown && may_lack_peers()) return true;
   if (client.is_unknown || client.denial_read_id) return deny_access(connection, client);
   const bool has_request = requests_.serve_session(connection, client.key, client.request, now);
   if (has_request) client.last_activity_time = now.boot;

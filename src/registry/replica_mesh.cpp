@@ -69,6 +69,8 @@ bool ReplicaMesh::handle_message(ConnectionId connection, ByteView bytes, BootTi
     } else if (const auto* endorsement = std::get_if<Endorsement>(&message)) {
       certifier_.handle_endorsement(peer - peers_.data(), endorsement->certificate);
       peer->endorsed_version = endorsement->certificate.version;
+    } else if (std::holds_alternative<Succession>(message)) {
+      // The hello that follows has the same certificate.
     } else if (!std::holds_alternative<ConsensusMessage>(message)) {
       handle_close(connection, now);
     } else if (peer->incarnation == descriptor_.version.incarnation &&
@@ -97,6 +99,7 @@ void ReplicaMesh::handle_hello(Peer& peer, ConnectionId connection, const Replic
     send_hello(connection);
   } else {
     peer.last_reply_time = now;
+    peer.needs_successions = false;
   }
   certifier_.handle_chain(hello.chain);
   follow_certifier();
@@ -133,6 +136,11 @@ BootTime ReplicaMesh::poll(Instant now) {
         close_connection(peer.outgoing);
         peer.outgoing = context_.transport.connect(descriptor_.replicas[slot]);
         peer.last_reply_time = now.boot;
+        for (const StateCertificate& certificate : certifier_.get_chain().successions) {
+          if (peer.needs_successions)
+            context_.send_message(*peer.outgoing, Succession{certificate});
+        }
+        peer.needs_successions = true;
       }
       send_hello(*peer.outgoing, now.wall);
       send_endorsement(peer);

@@ -49,6 +49,8 @@ class ReplicaMesh {
     BootTime next_hello_time = BootTime::min();
     BootTime last_reply_time;
     Version endorsed_version;
+    /// The peer has not answered the last connection, so it may not know this replica.
+    bool needs_successions = false;
     /// The bytes of an incomplete message on `incoming`, as of the last poll.
     std::size_t pending_input_size = 0;
   };

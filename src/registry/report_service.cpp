@@ -1,6 +1,7 @@
 #include "registry/report_service.h"
 
 #include "base/error.h"
+#include "base/search.h"
 
 namespace zanmere {
 
@@ -19,6 +20,17 @@ void ReportService::handle_report(const PublicKey& client_key, SignedReport repo
     return;
   reports_[client_key] = std::move(report);
   due_children_.insert(child->id);
+}
+
+void ReportService::handle_succession(const PublicKey& client_key,
+                                      const StateCertificate& certificate, BootTime now) {
+  const Ledger& ledger = context_.ledger;
+  const auto border = ledger.state.find_router(client_key);
+  if (!context_.is_leader || !border) return;
+  const ChildSuccessionProposal proposal{border->participant->id, {certificate}};
+  if (certificate.version > get_or_default(ledger.children, proposal.child).child_version &&
+      verify_proposal(ledger, proposal) && limiter_.take_token(proposal.child, kReportRate, now))
+    context_.propose_command(proposal);
 }
 
 BootTime ReportService::poll(BootTime now) {

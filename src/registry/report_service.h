@@ -15,6 +15,9 @@ class ReportService {
 
   /// Throws `InputError` unless `client_key` is a replica of a child registry.
   void handle_report(const PublicKey& client_key, SignedReport report);
+  /// Proposes the succession if it is one of the child that has the border with `client_key`.
+  void handle_succession(const PublicKey& client_key, const StateCertificate& certificate,
+                         BootTime now);
   /// Starts the proposals that are due, and returns the time of the next timeout.
   BootTime poll(BootTime now);
 

@@ -67,6 +67,31 @@ def test_router_with_an_empty_disk_and_an_old_descriptor_follows_two_replacement
     lab.wait_until_ready(member)
 
 
+def test_replica_with_an_empty_disk_and_an_old_descriptor_follows_two_replacements(region):
+    replica = region.list_nodes("replica")[2]
+    old_descriptor = region.get_descriptor_file().read_text()
+    for slot in range(2):
+        replace_replica(region, slot)
+    destroy_data(region, replica)
+    region.get_descriptor_file().write_text(old_descriptor)
+    region.lab.start(replica)
+    region.lab.wait_until_ready(replica)
+
+
+@pytest.mark.parametrize("is_parent_down", [True, False], ids=["parent", "child"])
+def test_registry_follows_three_replacements_that_it_has_missed(region, root, is_parent_down):
+    stopped, changed = (root, region) if is_parent_down else (region, root)
+    stopped_replicas = stopped.list_nodes("replica")
+    region.lab.kill(*stopped_replicas)
+    for slot in range(3):
+        replace_replica(changed, slot)
+    region.lab.start(*stopped_replicas)
+    region.lab.wait_until_ready(*stopped_replicas)
+
+    # This needs a report to the parent and a grant from it.
+    region.run("prefix", "relax", "as64500")
+
+
 def test_outdated_descriptor_of_a_child_is_refused(region, root, tmp_path):
     outdated_file = shutil.copy(region.get_descriptor_file(), tmp_path / "outdated.toml")
     replace_replica(region, 0)

@@ -57,6 +57,7 @@ std::vector<Bytes> Example::make_messages() const {
       SelectService{ReplicaServiceKind::kRegistry},
       SelectService{ReplicaServiceKind::kWitness},
       StateOffer{.certificate = certificate},
+      Succession{certificate},
       StateRequest{.version = state.version},
       PositionQuery{.routers = {root.replicas[0]->key.public_key}},
       sign_position({.version = state.version}, state.id, root.replicas[0]->key),
