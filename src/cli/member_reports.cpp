@@ -15,7 +15,7 @@ namespace zanmere {
 namespace {
 
 struct ListedMember {
-  const Participant* participant;
+  Participant participant;
   std::string_view state;
 };
 
@@ -23,10 +23,15 @@ struct ListedMember {
 std::vector<ListedMember> list_members(const Ledger& ledger) {
   std::vector<ListedMember> members;
   for (const Participant& participant : ledger.state.participants) {
-    if (participant.kind != ParticipantKind::kEdge) members.push_back({&participant, "active"});
+    if (participant.kind != ParticipantKind::kEdge) members.push_back({participant, "active"});
   }
   for (const Removal& removal : ledger.removals) {
-    members.push_back({&removal.participant, "removing"});
+    members.push_back({removal.participant, "removing"});
+    for (const Quarantine& quarantine : ledger.state.quarantines) {
+      if (quarantine.revision == removal.revision &&
+          quarantine.previous_owner == removal.participant.id)
+        members.back().participant.owned = quarantine.ranges;
+    }
   }
   return members;
 }
@@ -66,7 +71,7 @@ Json format_router(const Router& router) {
 }
 
 Json format_member(const AllianceState& state, const ListedMember& member, bool is_verbose) {
-  const Participant& participant = *member.participant;
+  const Participant& participant = member.participant;
   Json result{{"name", participant.name},
               {"state", member.state},
               {"prefixes", format_prefixes(participant.prefixes.to_vector())},
@@ -172,13 +177,13 @@ void print_members_table(const Ledger& ledger, bool is_verbose) {
   Table table{
       {"NAME", "KIND", "STATE", "STAGE", "SEED", "ROUTERS", "PREFIXES", "PENDING", "NOT_OWNED"}};
   for (const auto& [participant, state] : list_members(ledger)) {
-    table.push_back(
-        {participant->name, get_kind_name(participant->kind), std::string(state),
-         format_stage(find_lowest_stage(ledger.state, *participant)),
-         std::to_string(participant->seed_generation), std::to_string(participant->routers.size()),
-         join_prefixes(participant->prefixes.to_vector(), is_verbose),
-         join_prefixes(participant->pending.to_prefixes(), is_verbose),
-         join_prefixes(compute_unowned_ranges(*participant).to_prefixes(), is_verbose)});
+    table.push_back({participant.name, get_kind_name(participant.kind), std::string(state),
+                     format_stage(find_lowest_stage(ledger.state, participant)),
+                     std::to_string(participant.seed_generation),
+                     std::to_string(participant.routers.size()),
+                     join_prefixes(participant.prefixes.to_vector(), is_verbose),
+                     join_prefixes(participant.pending.to_prefixes(), is_verbose),
+                     join_prefixes(compute_unowned_ranges(participant).to_prefixes(), is_verbose)});
   }
   print_table(table);
 }
@@ -189,7 +194,7 @@ void print_members_json(const Ledger& ledger, bool is_verbose) {
   if (is_verbose) {
     document["alliance_id"] = format_hex(state.id);
     document["incarnation"] = state.version.incarnation;
-    document["edge"] = format_member(state, {&state.participants.front(), "active"}, is_verbose);
+    document["edge"] = format_member(state, {state.participants.front(), "active"}, is_verbose);
     document["protected"] = format_prefixes(state.protected_ranges.to_prefixes());
   }
   Json& members = document["members"] = Json::array();

@@ -4,6 +4,7 @@
 
 #include "base/search.h"
 #include "ledger/ledger_encoder.h"
+#include "ledger/removal_limits.h"
 
 namespace zanmere {
 namespace {
@@ -165,7 +166,9 @@ std::optional<RequestOutcome> apply_proposal(Ledger& ledger, const Proposal& pro
   // The new revision gives every router a state with two signatures, which it can relay.
   if (!std::exchange(ledger.guard.requires_signatures, true))
     commit_revision(ledger, begin_revision(ledger.state));
-  return std::visit(ProposalApplier(ledger, find_record), proposal);
+  auto outcome = std::visit(ProposalApplier(ledger, find_record), proposal);
+  compact_removals(ledger);
+  return outcome;
 }
 
 void apply_unsigned_command(Ledger& ledger, Command command) {

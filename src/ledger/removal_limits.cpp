@@ -21,4 +21,11 @@ void validate_removal_backlog(const Ledger& ledger, const std::vector<Change>& c
               "prefixes, including those of participants whose removal is not yet confirmed,");
 }
 
+void compact_removals(Ledger& ledger) {
+  for (Removal& removal : ledger.removals) {
+    for (const auto set : {&Participant::owned, &Participant::pending, &Participant::withheld})
+      removal.participant.*set = {};
+  }
+}
+
 }  // namespace zanmere

@@ -9,4 +9,8 @@ namespace zanmere {
 /// present and the removed participants together exceed the limits of one state.
 void validate_removal_backlog(const Ledger& ledger, const std::vector<Change>& changes);
 
+/// Discards the derived address ranges of each unconfirmed removal, including those that an earlier
+/// release has stored. With them, a ledger can exceed `kMaxMessageSize`.
+void compact_removals(Ledger& ledger);
+
 }  // namespace zanmere

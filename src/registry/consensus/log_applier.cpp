@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "alliance/state_limits.h"
+
 namespace zanmere::consensus {
 namespace {
 
@@ -63,6 +65,8 @@ Bytes LogApplier::start_compaction() {
 }
 
 PeerMessage LogApplier::make_transfer_message(std::uint64_t record_count) {
+  // No message can carry this snapshot, but a later one may be smaller.
+  if (snapshot_size_ + kTransferPageSize > kMaxMessageSize) request_snapshot();
   // The stored snapshot was usable when it was taken, which the current state may not be.
   const std::uint64_t end_index = log_.get_snapshot_record_count();
   ArchivePage page =

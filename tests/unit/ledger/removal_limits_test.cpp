@@ -22,5 +22,18 @@ TEST(RemovalLimitsTest, UnconfirmedRemovalsBeyondTheLimitsBlockOnlyAdditions) {
   EXPECT_INPUT_ERROR(validate_removal_backlog(ledger, addition), "750001 prefixes");
 }
 
+TEST(RemovalLimitsTest, UnconfirmedRemovalAtMostDoublesTheLedger) {
+  const TestAlliance root("root", {add_child("east", "2a00::/16")});
+  std::vector<Prefix> prefixes(1'000);
+  for (int index = 0; Prefix & prefix : prefixes)
+    prefix = parse_prefix(fmt::format("2a00:0:{:x}::/48", 2 * index++));
+  TestAlliance east("east", {AddParticipant{"a", prefixes}}, &root);
+  const std::size_t initial_size = encode_ledger(east.ledger).size();
+
+  ASSERT_FALSE(east.submit_change(RemoveParticipant{"a"}).refusal);
+
+  EXPECT_LT(encode_ledger(east.ledger).size(), 2 * initial_size);
+}
+
 }  // namespace
 }  // namespace zanmere

@@ -1,3 +1,4 @@
+#include "alliance/state_limits.h"
 #include "unit/registry/consensus_fixture.h"
 
 namespace zanmere::consensus {
@@ -15,6 +16,22 @@ TEST_F(ConsensusTest, LogIsCompactedOnlyAtAUsableState) {
 
   nodes[leader].has_usable_state = true;
   EXPECT_TRUE(run_until([&] { return nodes[leader].store.log.entries.empty(); }));
+}
+
+TEST_F(ConsensusTest, SnapshotAboveTheMessageLimitIsRenewedForATransfer) {
+  const std::size_t follower = get_peer_slots(leader)[0];
+  is_deliverable = [&](const Envelope& envelope) {
+    return envelope.sender != follower && envelope.receiver != follower;
+  };
+  commit_command(std::string(kMaxMessageSize, 'x'));
+  ASSERT_TRUE(run_until([&] { return nodes[leader].store.log.entries.empty(); }));
+  const LogPosition oversized_position = nodes[leader].store.log.snapshot_position;
+  commit_command("y");
+
+  restore_network();
+
+  EXPECT_TRUE(
+      run_until([&] { return nodes[leader].store.log.snapshot_position != oversized_position; }));
 }
 
 TEST_F(ConsensusTest, LongMessageFromTheLeaderCausesNoElection) {
