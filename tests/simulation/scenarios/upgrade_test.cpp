@@ -132,8 +132,17 @@ TEST_F(UpgradeTest, ReplicaHaltsAtTheActivationOfAVersionThatItLacks) {
   };
   install_release(follower, false);
   scheduler_.run_for(5s);
+  // A restart causes an election. A leader knows its own release, and refuses the activation.
+  const auto is_leader = [&] { return follower.get_replica().get_status().consensus.is_leader; };
+  for (int attempt = 0; attempt < 10 && is_leader(); ++attempt) {
+    follower.stop_process();
+    follower.start_process();
+    scheduler_.run_for(5s);
+  }
+  ASSERT_FALSE(is_leader());
 
   const Revision revision = activate_version(region_).revision;
+  ASSERT_NE(revision, 0) << reply_.detail;
   ASSERT_EQ(submit_change(region_, RotateSeed{}).status, ChangeStatus::kComplete);
   EXPECT_THAT(follower.get_replica().get_status().unready_reason,
               HasSubstr("upgrade this program"));
