@@ -22,6 +22,8 @@ class DuplicateFilter {
   /// A stamp is valid for half of this boot time, unless the clock steps back. A packet that
   /// arrives this long after the first of its slot is from a repetition of that time.
   static constexpr Duration kSlotLifetime = 2 * (kMaxAge + kTimestampTolerance);
+  /// Replaces it while no `StreamChallenge` refuses the old datagrams of a repeated time.
+  static constexpr Duration kUnchallengedSlotLifetime = std::chrono::minutes(20);
 
   /// `secret` must be random, so that no sender can make its entries collide with another's.
   /// At `max_entry_count`, the oldest slots expire early.
@@ -53,6 +55,7 @@ class DuplicateFilter {
   /// Makes `record_packet` return `kNew` once more, if the packet has that mark.
   void erase_passed_packet(Stamp stamp, ByteView packet, WallTime now);
 
+  void set_slot_lifetime(Duration lifetime) noexcept { slot_lifetime_ = lifetime; }
   /// Frees the memory of expired slots.
   void free_idle_slots(Instant now);
   /// Returns the bytes that are allocated for entries, also in spare slots.
@@ -100,6 +103,7 @@ class DuplicateFilter {
   std::uint64_t secret_;
   std::size_t max_entry_count_;
   std::size_t entry_count_ = 0;
+  Duration slot_lifetime_ = kSlotLifetime;
   /// By slot number, modulo `kSlotCount`.
   std::vector<std::unique_ptr<Slot>> slots_{kSlotCount};
   std::vector<std::unique_ptr<Slot>> spare_slots_;

@@ -35,6 +35,7 @@ class PathManager {
     if (neighbors_.has_table(table)) return;
     neighbors_.update_table(table, now);
     monitor_.update_table(table);
+    ring_.update_table(table);
     writer_.invalidate_header_templates();
   }
   /// Must precede each batch too.

@@ -101,4 +101,12 @@ void SiblingRing::count_discarded_packet(const BatchContext& context, const Stam
   counters_.record_drop(reason, /*is_from_inside=*/false, context.now, packet.bytes);
 }
 
+void SiblingRing::update_table(const ForwardingTable& table) {
+  const bool has_challenges = std::ranges::all_of(table.get_states(), [](const auto& entry) {
+    return entry.second->state.active_version >= kCorrectedRulesVersion;
+  });
+  duplicate_filter_.set_slot_lifetime(has_challenges ? DuplicateFilter::kSlotLifetime
+                                                     : DuplicateFilter::kUnchallengedSlotLifetime);
+}
+
 }  // namespace zanmere

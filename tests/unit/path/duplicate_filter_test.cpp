@@ -90,6 +90,16 @@ TEST_F(DuplicateFilterTest, AcceptsCurrentStampsAfterAClockThatWasAheadIsCorrect
   EXPECT_EQ(record_current_packet(3680s, 3, 0), kDuplicate);
 }
 
+TEST_F(DuplicateFilterTest, RefusesCopiesInARepeatedTimeWithoutChallenges) {
+  filter.set_slot_lifetime(DuplicateFilter::kUnchallengedSlotLifetime);
+  EXPECT_EQ(record_packet(1, Stamp::kResent), kNew);
+  EXPECT_EQ(record_packet(2, 0, 1s), kNew);
+  filter.free_idle_slots({boot_time += 10min, now + 10min});
+  EXPECT_EQ(record_packet(1), kExpired);
+  EXPECT_EQ(record_packet(2, Stamp::kResent, 1s), kExpired);
+  EXPECT_EQ(record_packet(3, 0, 1s), kNew);
+}
+
 TEST_F(DuplicateFilterTest, FutureStampsAtTheMemoryLimitExpireNoPunctualOriginal) {
   for (const std::uint64_t flags : {std::uint64_t{0}, Stamp::kResent}) {
     filter = DuplicateFilter(1, /*max_entry_count=*/100);
