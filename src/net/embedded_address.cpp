@@ -18,6 +18,18 @@ constexpr Prefix kSixToFour = make_ipv6_prefix(0x2002'0000'0000'0000, 0, 16);
 
 Address make_ipv4_address(Uint128 bits) { return {Family::kIpv4, bits & UINT32_MAX}; }
 
+/// No site has four adjacent IPv4 /8s. A relay has them even if it excludes the reserved ones.
+bool has_six_to_four_relay(const RangeSet& protected_ranges) {
+  constexpr std::uint8_t kBlockLength = 22;
+  static const RangeSet sites(std::array{kSixToFour});
+  if (!sites.overlaps(protected_ranges)) return false;
+  for (Prefix block{kSixToFour.address, kBlockLength}; kSixToFour.contains(block.address);
+       block.address.value += Uint128{1} << (128 - kBlockLength)) {
+    if (protected_ranges.contains(block)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 const RangeSet& get_embedding_addresses() {
@@ -29,9 +41,7 @@ const RangeSet& get_embedding_addresses() {
 const RangeSet& get_stageless_addresses(const RangeSet& protected_ranges) {
   static const RangeSet without_sites =
       get_embedding_addresses() - RangeSet(std::array{kSixToFour});
-  // This address embeds 0.0.0.0, so it is no site's.
-  const bool has_relay = protected_ranges.contains(kSixToFour.address);
-  return has_relay ? get_embedding_addresses() : without_sites;
+  return has_six_to_four_relay(protected_ranges) ? get_embedding_addresses() : without_sites;
 }
 
 EmbeddedAddresses extract_ipv4_addresses(const Address& address) noexcept {

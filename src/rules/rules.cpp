@@ -188,7 +188,7 @@ Verdict Rules::find_exception(ByteView packet, PacketLabels labels,
       !destination.is_own_destination && destination.get_users(Side::kUpper).receiver != kNoOwner;
   if (is_for_other_member && !is_inner_source(source) && may_be_node_traffic(fields, now_)) {
     if (destination.is_customer_node) return Action::kDeliver;
-    if (is_on_trial_ && !destination.is_customer)
+    if (is_on_trial_ && has_lease_ && !destination.is_customer)
       return add_would_drop(Action::kDeliver, verdict.drop_reason);
   }
 
@@ -313,6 +313,8 @@ Side Rules::infer_arrival_side(const AddressClass& source, const AddressClass& d
   for (const Address& address :
        extract_ipv4_addresses(parse_packet_fields(packet).source.address)) {
     const AddressClass& embedded = table_.find_class(address);
+    // The senders of an enforced IPv4 address also send for its 6to4 site.
+    if (strictest == &source && embedded.protection == kEnforced) strictest = &embedded;
     // No sender has the right to both addresses. That label is enforced, and has no owner.
     if (std::min(embedded.protection, strictest->protection) == kEnforced &&
         !have_same_senders(embedded, *strictest))

@@ -1,12 +1,13 @@
 """Checks what a router does with single packets, by its output and its drop counters."""
 
+import contextlib
 import json
 import os
 import re
 
 from support.packets import build_udp_packet
 from support.program import run_zanmere
-from support.sockets import bind_receiver, send_datagrams
+from support.sockets import MAX_DATAGRAM_SIZE, bind_receiver, send_datagrams
 from support.waiting import wait_until
 
 PACKET_COUNT = 50
@@ -51,3 +52,14 @@ def assert_passed(entry, destination, packets):
         send_datagrams(entry, *packets)
         while missing_packets:
             missing_packets.discard(receiver.recv(max(map(len, packets))))
+
+
+def count_delivered(entry, destination, packets, timeout_s=3):
+    """Sends `packets` to the endpoint `entry`, and counts those that reach `destination`."""
+    missing_packets = set(packets)
+    with bind_receiver(destination) as receiver, contextlib.suppress(TimeoutError):
+        receiver.settimeout(timeout_s)
+        send_datagrams(entry, *packets)
+        while missing_packets:
+            missing_packets.discard(receiver.recv(MAX_DATAGRAM_SIZE))
+    return len(packets) - len(missing_packets)
