@@ -186,11 +186,12 @@ void NeighborTable::add_waiting_route(Route& route, BootTime now) {
 }
 
 OutgoingStream::Loss NeighborTable::expire_datagram(Channel& channel, BootTime now) {
+  const bool is_silent = channel.outgoing.is_silent();
   const OutgoingStream::Loss loss = channel.outgoing.expire_datagram(now);
   const SentDatagram& datagram = loss.datagram;
   Route& route = channel.neighbor.get_route();
   route.budget.remove_unacknowledged_packets(datagram.packet_count);
-  channel.neighbor.limiter.record_timeouts(datagram.packet_count, loss.is_reported);
+  channel.neighbor.limiter.record_timeouts(datagram.packet_count, loss.is_reported, is_silent);
   if (datagram.packet_count > 0) {
     route.record_loss(now);
     lost_packets_.push_back({datagram.get_packets(), &retention_pool_, datagram.packet_count,

@@ -47,10 +47,12 @@ class OverloadLimiter {
     unacknowledged_count_ += packet_count;
   }
   /// Unless an acknowledgement has reported the packets missing, the reverse path may be at fault.
-  void record_timeouts(std::uint32_t packet_count, bool is_reported) noexcept {
+  /// A timeout that `is_silent` had no acknowledgement of any later packet, and may be false.
+  void record_timeouts(std::uint32_t packet_count, bool is_reported,
+                       bool is_silent = false) noexcept {
     unacknowledged_count_ -= packet_count;
     if (is_reported) counts_.lost += packet_count;
-    has_unreported_timeout_ |= !is_reported && packet_count > 0;
+    has_unreported_timeout_ |= is_silent && packet_count > 0;
   }
   /// These packets have arrived after their timeout. They remain a sign of congestion, but have
   /// used the capacity that the limit has released.

@@ -144,5 +144,25 @@ TEST(OverloadLimiterTest, UnevenDeliveriesDoNotMakeAQueueLookTooLong) {
   }
 }
 
+// At a high rate, some lost datagrams lie between the bitmaps of two acknowledgements.
+TEST(OverloadLimiterTest, UnreportedLossAtAnAnsweringPeerKeepsTheQueueBounded) {
+  OverloadLimiter limiter;
+  PathQuality quality;
+  quality.record_round_trip(1ms, 0, BootTime(10s));
+  limiter.record_deliveries(0, quality, BootTime(10s));
+  limiter.record_transmissions(4000);
+  int drop_count = 0;
+  for (int index = 0; index < 15'000; ++index) {
+    const BootTime now = BootTime(10s) + index * 100us;
+    const bool is_admitted = !limiter.is_active(now) || limiter.admit_packet({}, 500, false, now);
+    drop_count += !is_admitted;
+    limiter.record_transmissions(is_admitted);
+    limiter.record_timeouts(index % 100 == 0, /*is_reported=*/false);
+    quality.record_round_trip(500ms, 0, now);
+    limiter.record_deliveries(index % 2, quality, now);
+  }
+  EXPECT_GT(drop_count, 2000);
+}
+
 }  // namespace
 }  // namespace zanmere
