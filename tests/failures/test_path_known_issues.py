@@ -12,6 +12,7 @@ from support.program import REPOSITORY_ROOT
 @pytest.mark.parametrize("name, first_seed, seed_count", [
     ("RandomLossAtABusyBorderStartsNoLimit", 0, 50),
     ("TwoLossyLinksOnTheOnlyPathLoseNothing", 140, 10),
+    ("LimitEndsDespiteRandomLossAndJitter/5", 205, 10),
     ("LosesAndDuplicatesNothing/LowCapacity20", 100, 20)])
 def test_simulated_path_loses_nothing(name, first_seed, seed_count):
     result = subprocess.run([REPOSITORY_ROOT / "build/bin/path_simulation",
