@@ -135,8 +135,9 @@ TEST_F(UpgradeTest, ReplicaHaltsAtTheActivationOfAVersionThatItLacks) {
   // A restart causes an election. A leader knows its own release, and refuses the activation.
   const auto is_leader = [&] { return follower.get_replica().get_status().consensus.is_leader; };
   for (int attempt = 0; attempt < 10 && is_leader(); ++attempt) {
-    follower.stop_process();
-    follower.start_process();
+    follower.set_paused(true);
+    scheduler_.run_for(5s);
+    follower.set_paused(false);
     scheduler_.run_for(5s);
   }
   ASSERT_FALSE(is_leader());
