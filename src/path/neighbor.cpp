@@ -9,6 +9,7 @@ namespace {
 
 /// A shorter silence, such as a stall, does not show in readiness and status.
 constexpr Duration kUnreachableTime = std::chrono::seconds(1);
+constexpr Duration kAnswerTimeResolution = std::chrono::milliseconds(100);
 constexpr Duration kStarvationMargin = std::chrono::milliseconds(30);
 
 }  // namespace
@@ -59,8 +60,23 @@ void Neighbor::record_acknowledgement_delay(BootTime send_time, BootTime now) no
 
 void Neighbor::record_silence(BootTime now) noexcept {
   if (!failure_time_) failure_time_ = now;
-  if (unanswered_poll_ && now >= unanswered_poll_->send_time + kUnreachableTime)
+  if (!unanswered_poll_) return;
+  // In an overload, one worker's poll can take over a second while other answers keep arriving.
+  const BootTime last_answer_time = peer_->state->last_answer_time.load(std::memory_order_relaxed);
+  // A starved peer that still sends gets the longest round trip that tags allow.
+  const bool is_sending = now < last_reception_time_ + kUnreachableTime;
+  const Duration timeout = is_sending && is_starved() ? 2 * kTimestampTolerance : kUnreachableTime;
+  if (now >= std::max(unanswered_poll_->send_time, last_answer_time) + timeout)
     publish_reachability(Reachability::kUnreachable);
+}
+
+void Neighbor::publish_answer(const AcknowledgementHeader& header, BootTime now) const noexcept {
+  PeerState& state = *peer_->state;
+  if (now >= state.last_answer_time.load(std::memory_order_relaxed) + kAnswerTimeResolution)
+    state.last_answer_time.store(now, std::memory_order_relaxed);
+  // The other workers of a peer with a hung worker keep it reachable, and report that fault.
+  if (header.is_ready == 0 && state.reachability == Reachability::kReady)
+    publish_reachability(Reachability::kUnready);
 }
 
 void Neighbor::record_poll(BootTime now) noexcept {

@@ -68,8 +68,10 @@ class Neighbor {
   /// Follows each acknowledgement of new datagrams. `send_time` is that of the oldest.
   void record_acknowledgement_delay(BootTime send_time, BootTime now) noexcept;
   /// Follows each timeout on a channel that is down. Publishes that the peer is unreachable once it
-  /// has also left polls unanswered for a second.
+  /// has also left polls unanswered, and answered no worker, for a second or, if starved, three.
   void record_silence(BootTime now) noexcept;
+  /// Follows each acknowledgement, whichever stream it covers.
+  void publish_answer(const AcknowledgementHeader& header, BootTime now) const noexcept;
   /// Must precede the encoding of each poll.
   void record_poll(BootTime now) noexcept;
   /// Publishes that the peer is reachable if `header` answers a poll.

@@ -37,6 +37,7 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
   const Instant now = context.now;
   const AcknowledgementHeader& header = acknowledgement.header;
   neighbor.record_reception(now.boot);
+  neighbor.publish_answer(header, now.boot);
   const Health previous_health = neighbor.get_health();
   const Duration round_trip =
       now.wall - std::clamp(WallTime(Duration(header.echo_ns)),

@@ -16,6 +16,8 @@ enum class Reachability : std::uint8_t { kUnknown, kUnreachable, kUnready, kRead
 /// tables.
 struct PeerState {
   std::atomic<Reachability> reachability = Reachability::kUnknown;
+  /// When any worker last received an acknowledgement from the peer. It can be up to 100 ms early.
+  std::atomic<BootTime> last_answer_time = BootTime::min();
   /// The peer's wall clock minus this router's, less the one-way delay.
   std::atomic<Duration> clock_offset;
   std::atomic<Duration> round_trip;

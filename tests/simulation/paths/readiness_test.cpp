@@ -33,5 +33,43 @@ TEST(ReadinessTest, BorderThatCannotReachItsOnlyMemberIsNotReady) {
   }
 }
 
+/// Counts the checks at which a border is not ready, while the input of its only member takes
+/// `get_delay(time since the start)`.
+unsigned count_unready_checks(const std::function<Duration(Duration)>& get_delay) {
+  PathNetwork network(0, {.max_clock_error = {}});
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 1ms);
+  const Duration start_time = network.scheduler.get_time();
+  network.faults.emplace_back([&](Transmission& sent) {
+    if (&sent.receiver != &network.routers.back()) return;
+    sent.delays = {get_delay(network.scheduler.get_time() - start_time)};
+    // The data queue overflows, and only polls and acknowledgements bypass it.
+    if (load_tag_header(sent.datagram.bytes).type != DatagramType::kAcknowledgement &&
+        network.scheduler.get_time() > start_time + 4s)
+      sent.delays.clear();
+  });
+  const PathRouter& border = network.get_router(kStageCount - 2, 0);
+  unsigned count = 0;
+  while (network.scheduler.get_time() < start_time + 12s) {
+    network.send_traffic(50ms, 2ms);
+    count += !border.snapshot.get_unready_reason(network.read_clock(border)).empty();
+  }
+  return count;
+}
+
+TEST(ReadinessTest, BorderStaysReadyWhileItsOnlyMemberAnswersEachPollLate) {
+  EXPECT_EQ(
+      count_unready_checks([](Duration time) { return std::min<Duration>(time / 6, 1400ms); }), 0);
+}
+
+TEST(ReadinessTest, BorderStaysReadyWhileItsStarvedMemberSendsButAnswersNothingForASecond) {
+  // The member reads its input at intervals of 200 ms, and later of 1.4 s.
+  const auto get_delay = [](Duration time) {
+    const Duration interval = time < 4s ? 200ms : 1400ms;
+    return interval - time % interval;
+  };
+  EXPECT_EQ(count_unready_checks(get_delay), 0);
+}
+
 }  // namespace
 }  // namespace zanmere::simulation
