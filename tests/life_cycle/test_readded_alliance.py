@@ -10,7 +10,7 @@ from support.internet import accepts_untagged, is_delivered
 from support.program import run_zanmere
 from support.traffic import Traffic
 from support.verdicts import reload_member_settings
-from support.waiting import DEFAULT_TIMEOUT_S, wait_until
+from support.waiting import DEFAULT_TIMEOUT_S, sleep_until, wait_until
 
 PREFIX = "198.51.100.0/24"
 ADDRESS = "198.51.100.1"
@@ -28,10 +28,12 @@ def add_child_alliance(region, output_directory, expected_status=0):
                     "--name", border, "--outside", config["outside"],
                     "--control", config["border"]["control"])
         options.append(f"--router={path}")
-    region.lab.administer("/t0", "member", "add", "r1", "--child", region.get_descriptor_file(),
-                          *options, "--idempotency-key", "addition",
-                          "--timeout", 8 if expected_status else DEFAULT_TIMEOUT_S,
-                          expected_status=expected_status)
+    result = region.lab.administer(
+        "/t0", "member", "add", "r1", "--child", region.get_descriptor_file(), *options,
+        "--idempotency-key", "addition", "--timeout", 8 if expected_status else DEFAULT_TIMEOUT_S,
+        expected_status=expected_status)
+    if expected_status:
+        assert "to apply the current address space" in result.stdout + result.stderr
 
 
 @pytest.mark.parametrize("change", ["earlier_join", "join", "enforce"])
@@ -63,8 +65,10 @@ def test_child_with_an_outdated_grant_gets_no_traffic(lab, tmp_path, change):
     assert is_delivered(lab, lab.get_node("new").inside, ADDRESS, receiver)
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception,
+                   reason="the child's members keep their leases on the outdated grant")
 @pytest.mark.parametrize("fault", ["outage", "partition"])
-def test_addition_completes_once_no_spoofed_packet_is_delivered(lab, tmp_path, firewall, fault):
+def test_child_with_an_outdated_grant_delivers_no_spoofed_packet(lab, tmp_path, firewall, fault):
     lab.up("--shape", "1x2x1")
     region = Alliance(lab, "/t0/r1")
     replicas, parent_replicas = region.list_nodes("replica"), lab.list_nodes("replica", "/t0")
@@ -76,7 +80,11 @@ def test_addition_completes_once_no_spoofed_packet_is_delivered(lab, tmp_path, f
         lab.kill(*replicas[:2])
     else:
         firewall.partition(replicas, parent_replicas)
+    deadline = time.time() + JOIN_DEADLINE_S
     add_child_alliance(region, tmp_path, expected_status=3)
+    sleep_until(deadline)
+    if accepts_untagged(lab, ADDRESS, lab.get_node("t0-r1-m0")):
+        pytest.fail(f"an untagged packet from {ADDRESS} was delivered")
 
     if fault == "outage":
         lab.start(*replicas[:2])
