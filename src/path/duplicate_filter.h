@@ -22,7 +22,8 @@ class DuplicateFilter {
   /// A stamp is valid for half of this boot time, unless the clock steps back. A packet that
   /// arrives this long after the first of its slot is from a repetition of that time.
   static constexpr Duration kSlotLifetime = 2 * (kMaxAge + kTimestampTolerance);
-  /// Replaces it while no `StreamChallenge` refuses the old datagrams of a repeated time.
+  /// Replaces it while no `StreamChallenge` refuses the old datagrams of a repeated time. Older
+  /// slots are then remembered approximately.
   static constexpr Duration kUnchallengedSlotLifetime = std::chrono::minutes(20);
 
   /// `secret` must be random, so that no sender can make its entries collide with another's.
@@ -55,7 +56,13 @@ class DuplicateFilter {
   /// Makes `record_packet` return `kNew` once more, if the packet has that mark.
   void erase_passed_packet(Stamp stamp, ByteView packet, WallTime now);
 
-  void set_slot_lifetime(Duration lifetime) noexcept { slot_lifetime_ = lifetime; }
+  /// Without challenges, the filter itself must refuse old copies after a backward step of any
+  /// size.
+  void set_challenges_enabled(bool are_enabled) {
+    slot_lifetime_ = are_enabled ? kSlotLifetime : kUnchallengedSlotLifetime;
+    incomplete_slots_.set_permanent(!are_enabled);
+    incomplete_slots_with_copies_.set_permanent(!are_enabled);
+  }
   /// Frees the memory of expired slots.
   void free_idle_slots(Instant now);
   /// Returns the bytes that are allocated for entries, also in spare slots.

@@ -105,8 +105,7 @@ void SiblingRing::update_table(const ForwardingTable& table) {
   const bool has_challenges = std::ranges::all_of(table.get_states(), [](const auto& entry) {
     return entry.second->state.active_version >= kCorrectedRulesVersion;
   });
-  duplicate_filter_.set_slot_lifetime(has_challenges ? DuplicateFilter::kSlotLifetime
-                                                     : DuplicateFilter::kUnchallengedSlotLifetime);
+  duplicate_filter_.set_challenges_enabled(has_challenges);
 }
 
 }  // namespace zanmere
