@@ -186,9 +186,11 @@ Verdict Rules::find_exception(ByteView packet, PacketLabels labels,
   const PacketFields fields = parse_packet_fields(packet);
   const bool is_for_other_member =
       !destination.is_own_destination && destination.get_users(Side::kUpper).receiver != kNoOwner;
-  if (is_for_other_member && !is_inner_source(source) && may_be_node_traffic(fields, now_)) {
+  // Without a lease, any source may have become an inner one.
+  if (has_lease_ && is_for_other_member && !is_inner_source(source) &&
+      may_be_node_traffic(fields, now_)) {
     if (destination.is_customer_node) return Action::kDeliver;
-    if (is_on_trial_ && has_lease_ && !destination.is_customer)
+    if (is_on_trial_ && !destination.is_customer)
       return add_would_drop(Action::kDeliver, verdict.drop_reason);
   }
 

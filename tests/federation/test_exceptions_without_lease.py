@@ -32,8 +32,7 @@ def test_router_that_missed_the_enforcement_drops_spoofed_packets(lab, firewall,
     assert count_delivered(router.outside, router.deliver, packets) == 0
 
 
-@pytest.mark.parametrize("is_cut_off", [False, pytest.param(True, marks=pytest.mark.xfail(
-    raises=AssertionError, reason="a customer's listed nodes stay reachable without a lease"))])
+@pytest.mark.parametrize("is_cut_off", [False, True], ids=["control", "cut"])
 def test_provider_keeps_its_new_sources_from_a_listed_host(lab, firewall, is_cut_off):
     lab.up("--shape", "1x1x4")
     provider, customer, *_ = lab.list_nodes("member")
