@@ -117,10 +117,12 @@ endif
 		build/previous-release/docs build/zanmere_*.deb
 
 # Runs all fuzzers in parallel. An input that causes a failure is saved in build/fuzz/bin.
+# The compiler and its warnings are those of .clang-tidy, so code that passes the linter compiles.
 FUZZ_SECONDS ?= 600
 fuzz: setup
 	@scripts/install-packages.sh scripts/packages-fuzz.txt
-	CXX=clang++ cmake -S . -B build/fuzz -G Ninja -DSANITIZE=address,undefined,fuzzer-no-link \
+	cmake -S . -B build/fuzz -G Ninja -DSANITIZE=address,undefined,fuzzer-no-link \
+	  -DCMAKE_CXX_COMPILER=clang++-22 -DCMAKE_CXX_FLAGS=-Wno-deprecated-declarations \
 	  -DFUZZ_SECONDS=$(FUZZ_SECONDS)
 	cmake --build build/fuzz --target fuzz
 
