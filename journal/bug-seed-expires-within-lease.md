@@ -18,10 +18,16 @@ took a lease, so the old seed lasted about 32 s, beyond the timeout of `router r
 
 **Cost.** A second router that fails during the change delays the expiry until its own lease has ended.
 
-**Still open.** A new leader does not know its predecessor's grants, and assumes that the failed router has just renewed its
-lease. An election during the change therefore delays the expiry by up to a lease. The two remaining replicas' request times
-do not bound that lease, because a router combines the old leader's reply with any later one from a follower.
+**After an election.** A new leader assumed that its predecessor had just renewed the failed router's lease, which delayed the
+expiry by up to a lease. A lease from the registry needs the replies of two replicas, so the last replies of any two bound it. A
+follower now reports its own to a new leader (`LeaseReporter`). A router can combine the old leader's reply with a later one from
+that follower, so a report holds only for the revisions before the follower's. For the same reason a restarted follower supports no
+lease until it has applied an entry of its current term. A start or a replacement counts as a reply to every router. The report
+needs protocol version 4, because a replica of 0.3.0 lacks the rule for restarts. It costs one message per revision for 15 s after
+an election.
 
-**Tests.** `ProgressTest.OldSeedOutlivesTheLeaseOfARouterThatMissesTheActivation`, and
-`test_old_seed_expires_while_a_router_has_its_lease_from_witnesses` in `tests/failures/test_relayed_changes.py`.
-`tests/failures/test_seed_expiry_after_election.py` is expected to fail.
+**Tests.** `ProgressTest.OldSeedOutlivesTheLeaseOfARouterThatMissesTheActivation`,
+`test_old_seed_expires_while_a_router_has_its_lease_from_witnesses` in `tests/failures/test_relayed_changes.py`,
+`tests/failures/test_seed_expiry_after_election.py` and `AvailabilityTest.RouterWithoutALeaseDelaysNoSettlementAfterAnElection`.
+`AvailabilityTest.SettlementWaitsForALeaseFromThePreviousLeaderAndAnyFollower` fails on 4 of 9 seeds if the leader ignores the
+report's times, and on 4 if a start does not count. No test covers the rule for a restarted follower.

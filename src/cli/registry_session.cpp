@@ -29,13 +29,6 @@ std::string_view get_outcome_name(ChangeOutcome outcome) {
   return kNames.at(static_cast<std::size_t>(outcome));
 }
 
-bool may_revoke_own_key(const Change& change) {
-  const auto* removal = std::get_if<RemoveParticipant>(&change);
-  return std::holds_alternative<RevokeAdministrator>(change) ||
-         std::holds_alternative<StartDeparture>(change) ||
-         (removal != nullptr && removal->has_left);
-}
-
 /// Returns what the same command sends before `kCorrectedRulesVersion`, if that differs.
 std::optional<Change> find_earlier_form(const std::vector<Change>& changes) {
   if (changes.size() != 1) return std::nullopt;
@@ -136,8 +129,7 @@ ChangeResult RegistrySession::submit_request(const ChangeRequest& request) const
       result.detail ==
           describe_key_conflict(request.idempotency_key, describe_changes(request.changes)))
     return submit_request({request.idempotency_key, {*earlier_form}});
-  if (result.is_denied && may_be_repetition_ &&
-      std::ranges::any_of(request.changes, may_revoke_own_key)) {
+  if (result.is_denied && may_be_repetition_ && may_revoke_own_key(request)) {
     return {.detail = result.detail +
                       "; an earlier run may have revoked it, so ask another administrator"};
   }

@@ -150,6 +150,23 @@ struct ChangeReply {
   bool operator==(const ChangeReply&) const = default;
 };
 
+/// Client to follower: asks for a `Receipt` of its request now, and after each change of the
+/// outcome.
+struct ReceiptRequest {
+  Since<kCorrectedRulesVersion> since_version_4;
+  std::string idempotency_key;
+  Digest request_digest{};
+  /// `kComplete` requires this even if the request's audit entry requires less.
+  Completion min_completion = Completion::kSaved;
+};
+
+/// The outcome of a request according to the sender's own ledger.
+struct Receipt {
+  Since<kCorrectedRulesVersion> since_version_4;
+  ChangeStatus status = ChangeStatus::kRefused;
+  Revision revision = 0;
+};
+
 /// Asks for a linearizable read. A connection has one `LedgerRequest` or `SignedRequest` at a time.
 struct LedgerRequest {
   /// Honoured for administrators of the whole alliance only.
@@ -235,13 +252,14 @@ struct Succession {
   StateCertificate certificate;
 };
 
-using Message = std::variant<Watch, StateUpdate, Confirmation, Acknowledgement, LeaseRequest,
-                             LeaseReply, Revocation, SignedReport, ReplicaHello, ConsensusMessage,
-                             Redirect, AccessDenied, SignedRequest, ChangeReply, LedgerRequest,
-                             LedgerReply, RouterReport, ReachabilityRequest, ReachabilityReply,
-                             Endorsement, Standby, AttestationRequest, Attestation, WitnessQuery,
-                             WitnessReport, UsageRequest, UsageReply, SelectService, VersionRefusal,
-                             StateOffer, StateRequest, PositionQuery, PositionReport, Succession>;
+using Message =
+    std::variant<Watch, StateUpdate, Confirmation, Acknowledgement, LeaseRequest, LeaseReply,
+                 Revocation, SignedReport, ReplicaHello, ConsensusMessage, Redirect, AccessDenied,
+                 SignedRequest, ChangeReply, LedgerRequest, LedgerReply, RouterReport,
+                 ReachabilityRequest, ReachabilityReply, Endorsement, Standby, AttestationRequest,
+                 Attestation, WitnessQuery, WitnessReport, UsageRequest, UsageReply, SelectService,
+                 VersionRefusal, StateOffer, StateRequest, PositionQuery, PositionReport,
+                 Succession, ReceiptRequest, Receipt, ReplicaLeaseReport>;
 
 /// No message to a router has a long list. Decoding a faulty peer's would delay lease renewals.
 constexpr std::size_t kMaxRouterElementCount = 2'048;

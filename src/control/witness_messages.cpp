@@ -9,8 +9,6 @@ namespace zanmere {
 namespace {
 
 constexpr std::uint8_t kStatementFormatVersion = 1;
-/// Keeps a report below `kMaxUnadmittedMessageSize`.
-constexpr std::size_t kMaxReportedRouterCount = 64;
 
 /// What a witness signs.
 struct AttestationStatement {
@@ -47,12 +45,13 @@ bool verify_attestation(const Attestation& attestation, const AllianceId& allian
                           attestation.signature);
 }
 
-WitnessReport make_witness_report(GrantTimes attestations, BootTime now) {
+WitnessReport make_witness_report(GrantTimes attestations, BootTime now,
+                                  std::size_t max_router_count) {
   attestations.raise_min_time(now - kSettlementTimeout);
-  if (attestations.times.size() > kMaxReportedRouterCount) {
+  if (attestations.times.size() > max_router_count) {
     auto times = transform_elements(attestations.times, [](auto& entry) { return entry.second; });
     std::ranges::sort(times, std::greater<>());
-    attestations.raise_min_time(times[kMaxReportedRouterCount]);
+    attestations.raise_min_time(times[max_router_count]);
   }
   const auto get_age_ms = [&](BootTime time) {
     return static_cast<std::uint32_t>((now - time) / std::chrono::milliseconds(1));

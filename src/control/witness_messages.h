@@ -61,10 +61,23 @@ struct WitnessReport {
   std::uint32_t default_age_ms = 0;
   /// By signing key.
   std::map<PublicKey, std::uint32_t> ages_ms;
+
+  bool operator==(const WitnessReport&) const = default;
 };
 
-/// The report lists as many of the newest attestations as fit into a router's message.
-[[nodiscard]] WitnessReport make_witness_report(GrantTimes attestations, BootTime now);
+/// Follower to a new leader. The sender's later lease replies name no version before `version`.
+struct ReplicaLeaseReport {
+  Since<kCorrectedRulesVersion> since_version_4;
+  Version version;
+  WitnessReport replies;
+};
+
+/// Keeps a report below `kMaxUnadmittedMessageSize`.
+constexpr std::size_t kMaxReportedRouterCount = 64;
+
+/// The report lists the newest `max_router_count` attestations.
+[[nodiscard]] WitnessReport make_witness_report(
+    GrantTimes attestations, BootTime now, std::size_t max_router_count = kMaxReportedRouterCount);
 [[nodiscard]] GrantTimes read_witness_report(const WitnessReport& report, BootTime receive_time);
 
 }  // namespace zanmere

@@ -32,6 +32,11 @@ void LeaseTracker::record_report(const PublicKey& witness_key, Revision revision
   if (revision > report.revision) report = {revision, std::move(attestations)};
 }
 
+void LeaseTracker::record_replica_report(Revision revision, GrantTimes replies) {
+  if (!replica_report_ || revision > replica_report_->revision)
+    replica_report_ = {revision, std::move(replies)};
+}
+
 void LeaseTracker::observe_ledger(const Ledger& ledger, BootTime now) {
   for (const WitnessSet& set : ledger.witness_sets) {
     if (find_by(sets_, &RecentSet::set, set) == nullptr) sets_.push_back({set});
@@ -51,6 +56,13 @@ bool LeaseTracker::is_recent_witness(const PublicKey& key) const {
   return std::ranges::any_of(sets_, [&](const RecentSet& recent) {
     return find_by(recent.set.witnesses, &Witness::key, key) != nullptr;
   });
+}
+
+BootTime LeaseTracker::get_reply_time(const PublicKey& router_key, Revision revision) const {
+  const BootTime time = requests_.get_time(router_key);
+  if (!replica_report_ || replica_report_->revision < revision) return time;
+  return std::min(time, std::max(replica_report_->attestations.get_time(router_key),
+                                 get_or_default(requests_.times, router_key, BootTime::min())));
 }
 
 BootTime LeaseTracker::get_attestation_time(const Ledger& ledger, const PublicKey& router_key,
@@ -82,7 +94,11 @@ Revision LeaseTracker::find_oldest_leased_revision(const Ledger& ledger,
       result.next_deadline = std::min(result.next_deadline, start_time + kSettlementTimeout);
     return false;
   };
-  if (!has_expired(requests_.get_time(router_key))) return 0;
+  if (!has_expired(get_reply_time(router_key, max_revision))) {
+    if (!replica_report_) return 0;
+    max_revision = std::min(max_revision, replica_report_->revision);
+    if (!has_expired(get_reply_time(router_key, max_revision))) return 0;
+  }
   result.needs_reports = true;
   std::set<Revision, std::greater<>> revisions{max_revision};
   for (const auto& [key, report] : reports_) {
@@ -101,6 +117,9 @@ std::vector<PublicKey> LeaseTracker::list_unregistered_keys(const AllianceState&
   for (const auto& [witness_key, report] : reports_) {
     keys.insert(witness_key);
     for (const auto& [key, time] : report.attestations.times) keys.insert(key);
+  }
+  if (replica_report_) {
+    for (const auto& [key, time] : replica_report_->attestations.times) keys.insert(key);
   }
   std::erase_if(keys, [&](const PublicKey& key) { return state.find_router(key).has_value(); });
   keys.insert(PublicKey{});

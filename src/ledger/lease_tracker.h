@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "alliance/lease.h"
@@ -46,6 +47,8 @@ class LeaseTracker {
   void record_request(const PublicKey& router_key, BootTime now);
   /// `revision` was confirmed, and the witness had applied it, before it reported `attestations`.
   void record_report(const PublicKey& witness_key, Revision revision, GrantTimes attestations);
+  /// `replies` covers every lease reply of two replicas that names a revision before `revision`.
+  void record_replica_report(Revision revision, GrantTimes replies);
   /// Must see each of the ledger's witness sets before this leader confirms its replacement.
   void observe_ledger(const Ledger& ledger, BootTime now);
 
@@ -67,6 +70,8 @@ class LeaseTracker {
     GrantTimes attestations;
   };
 
+  /// Returns the latest time at which replicas can have renewed a revision before `revision`.
+  [[nodiscard]] BootTime get_reply_time(const PublicKey& router_key, Revision revision) const;
   /// Returns the latest time at which witnesses can have renewed a revision before `revision`.
   [[nodiscard]] BootTime get_attestation_time(const Ledger& ledger, const PublicKey& router_key,
                                               Revision revision) const;
@@ -80,6 +85,7 @@ class LeaseTracker {
   GrantTimes requests_;
   std::vector<RecentSet> sets_;
   std::map<PublicKey, Report> reports_;
+  std::optional<Report> replica_report_;
 };
 
 }  // namespace zanmere

@@ -2,12 +2,16 @@
 
 #include <fmt/format.h>
 
+#include <deque>
+
 #include "alliance/access.h"
 #include "alliance/ancestry.h"
 #include "base/search.h"
 #include "platform/clock.h"
 #include "platform/random.h"
 #include "platform/tls_transport.h"
+#include "registry/outcome_collector.h"
+#include "registry/request_service.h"
 
 namespace zanmere {
 namespace {
@@ -25,6 +29,8 @@ struct Candidate {
   Duration retry_delay = kMinRetryDelay;
   /// Whether the last message to the replica was the request, and not the probe.
   bool has_request = false;
+  /// Whether the `ReceiptRequest` has been sent on `connection`.
+  bool has_receipt_request = false;
   std::string last_answer = "no answer";
 };
 
@@ -48,6 +54,8 @@ class Call final : private ControlNode {
  public:
   /// Takes a leader's reply and returns whether the call is finished.
   using ReplyHandler = std::function<bool(Message&)>;
+  /// Takes any message from a replica with that key, and returns whether the call is finished.
+  using MessageObserver = std::function<bool(const PublicKey&, const Message&)>;
   /// Takes the certificates in the reply to a probe, and may return a substitute for the request.
   using RequestFactory = std::function<std::optional<Message>(const CertificateChain&)>;
 
@@ -67,6 +75,18 @@ class Call final : private ControlNode {
 
   void set_request_factory(RequestFactory factory) { make_request_ = std::move(factory); }
 
+  /// Sends `request` to each follower that supports it.
+  void request_receipts(const ReceiptRequest& request, MessageObserver observer) {
+    receipt_request_ = encode_message(request);
+    observe_message_ = std::move(observer);
+  }
+
+  void add_candidate(const ServerAddress& address) {
+    if (find_by(candidates_, &Candidate::address, address) == nullptr) {
+      candidates_.push_back({address});
+    }
+  }
+
   CallOutcome run(Duration timeout) {
     transport_->start(*this);
     loop_.call_after(timeout, [this] { finish(CallOutcome::kTimedOut); });
@@ -76,11 +96,15 @@ class Call final : private ControlNode {
 
   [[nodiscard]] std::size_t get_copy_count() const { return copy_count_; }
 
-  [[nodiscard]] std::string describe_timeout() const {
+  [[nodiscard]] std::string describe_answers() const {
     const auto answers = transform_elements(candidates_, [](const Candidate& candidate) {
       return to_string(candidate.address.endpoint) + ": " + candidate.last_answer;
     });
-    return fmt::format("no leader of the registry answered ({})", fmt::join(answers, "; "));
+    return fmt::to_string(fmt::join(answers, "; "));
+  }
+
+  [[nodiscard]] std::string describe_timeout() const {
+    return fmt::format("no leader of the registry answered ({})", describe_answers());
   }
 
  private:
@@ -90,18 +114,25 @@ class Call final : private ControlNode {
     std::optional<Message> message = decode_known_reply(bytes);
     if (outcome_ || !message) return;
     Candidate& candidate = *find_by(candidates_, &Candidate::connection, std::optional(connection));
+    if (observe_message_ && observe_message_(candidate.address.key, *message))
+      return finish(CallOutcome::kAnswered);
     if (const auto* denial = std::get_if<AccessDenied>(&*message)) {
       return handle_denial(candidate, *denial, now);
     }
     if (const auto* redirect = std::get_if<Redirect>(&*message)) {
       schedule_retry(candidate, redirect->reason.empty() ? "not the leader" : redirect->reason,
                      now);
+      if (receipt_request_ && redirect->release.supported_version >= kCorrectedRulesVersion &&
+          !std::exchange(candidate.has_receipt_request, true))
+        transport_->send(connection, *receipt_request_);
       if (redirect->leader) add_candidate(*redirect->leader);
     } else if (!candidate.has_request) {
       if (const auto* reply = std::get_if<LedgerReply>(&*message))
         handle_probe_reply(candidate, *reply);
     } else if (handle_reply_(*message)) {
       finish(CallOutcome::kAnswered);
+    } else {
+      candidate.last_answer = "answered as the leader";
     }
   }
 
@@ -130,7 +161,10 @@ class Call final : private ControlNode {
   BootTime poll(Instant now) override {
     for (Candidate& candidate : candidates_) {
       if (now.boot < candidate.retry_time) continue;
-      if (!candidate.connection) candidate.connection = transport_->connect(candidate.address);
+      if (!candidate.connection) {
+        candidate.connection = transport_->connect(candidate.address);
+        candidate.has_receipt_request = false;
+      }
       candidate.has_request = false;
       probe_ ? transport_->send(*candidate.connection, *probe_) : send_request(candidate);
       candidate.retry_time = BootTime::max();
@@ -142,12 +176,6 @@ class Call final : private ControlNode {
     transport_->send(*candidate.connection, request_);
     candidate.has_request = true;
     ++copy_count_;
-  }
-
-  void add_candidate(const ServerAddress& address) {
-    if (find_by(candidates_, &Candidate::address, address) == nullptr) {
-      candidates_.push_back({address});
-    }
   }
 
   static void schedule_retry(Candidate& candidate, std::string answer, Instant now) {
@@ -165,10 +193,13 @@ class Call final : private ControlNode {
   std::unique_ptr<TlsTransport> transport_;
   Bytes request_;
   std::optional<Bytes> probe_;
+  std::optional<Bytes> receipt_request_;
   std::size_t copy_count_ = 0;
   ReplyHandler handle_reply_;
   RequestFactory make_request_;
-  std::vector<Candidate> candidates_;
+  MessageObserver observe_message_;
+  /// A handler can add a candidate while it has a reference to another.
+  std::deque<Candidate> candidates_;
   std::optional<CallOutcome> outcome_;
 };
 
@@ -184,29 +215,39 @@ void require_answer(const Call& call, CallOutcome outcome, const AllianceDescrip
   if (outcome == CallOutcome::kDenied) throw InputError("{}", describe_denial(alliance, key));
 }
 
-/// Updates `result` and returns whether it is final. The request has been sent `copy_count` times.
-bool apply_reply(const ChangeReply& reply, std::size_t copy_count,
-                 const RegistryClient::ProgressHandler& report_progress, ChangeResult& result) {
+/// Updates `result` with a reply that two replicas support, and returns whether it is final.
+bool apply_supported_reply(const ChangeReply& reply,
+                           const RegistryClient::ProgressHandler& report_progress,
+                           ChangeResult& result) {
   const bool was_saved = result.outcome == ChangeOutcome::kSaved;
-  switch (reply.status) {
-    case ChangeStatus::kComplete:
-      result = {ChangeOutcome::kComplete, reply.revision, reply.detail};
-      return true;
-    case ChangeStatus::kRefused:
-      // The refusal of a retry does not undo the request that was saved.
-      if (was_saved) return true;
-      result.detail = reply.detail;
-      if (!reply.is_unrecorded || copy_count == 1) result.outcome = ChangeOutcome::kRefused;
-      return true;
-    case ChangeStatus::kThrottled:
-      if (!was_saved) result.detail = reply.detail;
-      return true;
-    case ChangeStatus::kSaved:
-      if (was_saved && result.detail == reply.detail) return false;
-      result = {ChangeOutcome::kSaved, reply.revision, reply.detail};
-      return report_progress && !report_progress(result);
+  if (reply.status == ChangeStatus::kComplete) {
+    result = {ChangeOutcome::kComplete, reply.revision, reply.detail};
+    return true;
   }
-  return false;
+  if (reply.status == ChangeStatus::kRefused) {
+    // The refusal of a retry does not undo the request that was saved.
+    if (!was_saved) result = {ChangeOutcome::kRefused, 0, reply.detail};
+    return true;
+  }
+  if (reply.detail.empty()) {
+    // This normally lasts for one round trip, so it is not reported.
+    result = {ChangeOutcome::kSaved, reply.revision, "a second replica to record the completion"};
+    return false;
+  }
+  if (was_saved && result.detail == reply.detail) return false;
+  result = {ChangeOutcome::kSaved, reply.revision, reply.detail};
+  return report_progress && !report_progress(result);
+}
+
+/// Updates `result` with a reply that needs no support, and returns whether `reply` is such a one.
+/// The request has been sent `copy_count` times.
+bool apply_rejection(const ChangeReply& reply, std::size_t copy_count, ChangeResult& result) {
+  // With one copy, no other replica can save the request.
+  const bool is_refused = reply.status == ChangeStatus::kRefused && copy_count == 1;
+  if (!is_refused && !reply.is_unrecorded && reply.status != ChangeStatus::kThrottled) return false;
+  if (result.outcome != ChangeOutcome::kSaved)
+    result = {is_refused ? ChangeOutcome::kRefused : ChangeOutcome::kUnknown, 0, reply.detail};
+  return true;
 }
 
 }  // namespace
@@ -220,10 +261,23 @@ ChangeResult RegistryClient::submit_change(const ChangeRequest& request, Duratio
   ChangeResult result;
   const WallTime signing_time = read_clocks().wall;
   const Message signed_request = sign_request(request, alliance_.id, signing_time, key_);
+  bool has_reply = false;
   Call call(alliance_.replicas, key_, signed_request, [&](const Message& message) {
     const auto* reply = std::get_if<ChangeReply>(&message);
-    return reply != nullptr && apply_reply(*reply, call.get_copy_count(), report_progress, result);
+    has_reply |= reply != nullptr;
+    return reply != nullptr && apply_rejection(*reply, call.get_copy_count(), result);
   });
+  OutcomeCollector collector(alliance_, may_revoke_own_key(request));
+  call.request_receipts({.idempotency_key = request.idempotency_key,
+                         .request_digest = compute_request_digest(key_.public_key, request),
+                         .min_completion = get_min_completion(request)},
+                        [&](const PublicKey& replica, const Message& message) {
+                          collector.record_message(replica, message);
+                          for (const ServerAddress& address : collector.get_replicas())
+                            call.add_candidate(address);
+                          const std::optional<ChangeReply> reply = collector.find_supported_reply();
+                          return reply && apply_supported_reply(*reply, report_progress, result);
+                        });
   call.set_request_factory([&](const CertificateChain& chain) -> std::optional<Message> {
     try {
       // A faulty leader could otherwise name a future revision, and replay the request after it.
@@ -235,6 +289,10 @@ ChangeResult RegistryClient::submit_change(const ChangeRequest& request, Duratio
   });
   const CallOutcome outcome = call.run(timeout);
   if (outcome == CallOutcome::kAnswered || result.outcome != ChangeOutcome::kUnknown) return result;
+  if (outcome == CallOutcome::kTimedOut && has_reply) {
+    return {.detail = fmt::format("no second replica supports the leader's reply ({})",
+                                  call.describe_answers())};
+  }
   if (outcome == CallOutcome::kTimedOut) return {.detail = call.describe_timeout()};
   return {call.get_copy_count() == 0 ? ChangeOutcome::kRefused : ChangeOutcome::kUnknown, 0,
           describe_denial(alliance_, key_), /*is_denied=*/true};
@@ -268,6 +326,15 @@ AllianceDescriptor RegistryClient::read_descriptor(Duration timeout) const {
   });
   require_answer(call, call.run(timeout), alliance_, key_);
   return leader_chain ? verify_chain(*leader_chain, alliance_) : descriptor;
+}
+
+bool may_revoke_own_key(const ChangeRequest& request) {
+  return std::ranges::any_of(request.changes, [](const Change& change) {
+    const auto* removal = std::get_if<RemoveParticipant>(&change);
+    return std::holds_alternative<RevokeAdministrator>(change) ||
+           std::holds_alternative<StartDeparture>(change) ||
+           (removal != nullptr && removal->has_left);
+  });
 }
 
 std::string generate_idempotency_key() {

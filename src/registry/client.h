@@ -12,7 +12,7 @@ enum class ChangeOutcome : std::uint8_t {
   kComplete,  ///< Saved and, where required, confirmed. Exit status 0.
   kRefused,   ///< Nothing changed. Exit status 1.
   kSaved,     ///< Saved, but not complete yet. Exit status 3.
-  kUnknown,   ///< No leader answered in time; the change may be saved. Exit status 3.
+  kUnknown,   ///< No two replicas agreed in time; the change may be saved. Exit status 3.
 };
 
 struct ChangeResult {
@@ -41,6 +41,7 @@ class RegistryClient {
   RegistryClient(AllianceDescriptor alliance, const SigningKey& key);
 
   /// Every retry carries `request.idempotency_key`, so the change is applied at most once.
+  /// `kSaved` and `kComplete` rest on the answers of two replicas (see `OutcomeCollector`).
   /// A key that the leader does not know gives `kRefused`, unless the request has been sent.
   [[nodiscard]] ChangeResult submit_change(const ChangeRequest& request, Duration timeout,
                                            const ProgressHandler& report_progress = {}) const;
@@ -58,6 +59,9 @@ class RegistryClient {
   AllianceDescriptor alliance_;
   SigningKey key_;
 };
+
+/// Returns whether `request` is of a kind that can end its sender's access to the registry.
+[[nodiscard]] bool may_revoke_own_key(const ChangeRequest& request);
 
 /// Returns a random value for `ChangeRequest::idempotency_key`.
 [[nodiscard]] std::string generate_idempotency_key();

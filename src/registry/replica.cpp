@@ -120,7 +120,7 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
     const auto cause =
         fmt::format("permission denied: this key may send messages of up to {} bytes",
                     kMaxUnadmittedMessageSize);
-    context_.send_message(connection, ChangeReply{ChangeStatus::kRefused, 0, cause});
+    context_.send_message(connection, ChangeReply{.detail = cause, .is_unrecorded = true});
     return clients_.close(connection);
   }
   consensus_.announce_work(bytes.size());
@@ -147,6 +147,8 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
       client.watch.feed.record_request(state_request->version, state_request->digest);
     } else if (const auto* position = std::get_if<PositionReport>(&message)) {
       position_probe_.handle_report(*position);
+    } else if (auto* receipt_request = std::get_if<ReceiptRequest>(&message)) {
+      client.receipt = {std::move(*receipt_request)};
     } else if (const auto* succession = std::get_if<Succession>(&message)) {
       validate_chain({}, succession->certificate);
       parent_.handle_succession(succession->certificate);
@@ -185,6 +187,7 @@ BootTime Replica::poll_services(Instant now) {
   update_certificates();
   update_roles();
   update_leadership();
+  mesh_.report_leases(now.boot);
   deadline = std::min({deadline, propose_certificates(now.boot), parent_.poll(now.boot),
                        reports_.poll(now.boot), watches_.poll(term_, now.boot),
                        transitions_.poll(term_, now), position_probe_.poll(now.boot)});
@@ -263,6 +266,8 @@ void Replica::update_leadership() {
     context_.unproposed_branch = BranchId{branch_offset_ + status.term};
   context_.is_leader = status.is_leader;
   context_.is_ready = context_.redirect.reason.empty();
+  // The restart gate opens with a term that no earlier entry has.
+  context_.has_caught_up |= !status.is_gated && status.applied_term == status.term;
   term_ = status.term;
 }
 
@@ -279,6 +284,7 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
       context_.send_message(connection, VersionRefusal{.active_version = version});
       return false;
     }
+    serve_receipt_session(context_, connection, client.key, client.receipt);
     if (client.is_on_standby) return true;
     watches_.serve_session(connection, client.key, *client.role, client.watch, now);
     if (client.watch.feed.version)

@@ -5,6 +5,7 @@
 
 #include "control/client_table.h"
 #include "registry/position_probe.h"
+#include "registry/receipt_service.h"
 #include "registry/replica_mesh.h"
 #include "registry/report_service.h"
 #include "registry/request_service.h"
@@ -61,6 +62,7 @@ class Replica final : public ControlNode, private ConsensusHost {
     std::optional<std::uint64_t> denial_read_id;
     WatchSession watch;
     RequestSession request;
+    ReceiptSession receipt;
     ReachabilityProbe::Session probe = 0;
     UsageProbe::Session usage = 0;
     PositionProbe::Session position = 0;

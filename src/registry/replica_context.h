@@ -12,6 +12,7 @@
 #include "registry/activation.h"
 #include "registry/certifier.h"
 #include "registry/consensus/consensus.h"
+#include "registry/lease_reporter.h"
 #include "registry/witness_probe.h"
 
 namespace zanmere {
@@ -34,9 +35,12 @@ struct ReplicaContext {
   /// When each watcher last asked this replica for a lease, by signing key.
   std::map<PublicKey, BootTime> request_times;
   WitnessProbe witness_probe;
+  LeaseReporter lease_reporter;
   bool is_leader = false;
   /// Whether the replica leads or is in contact with a leader, and has verified its ledger.
   bool is_ready = false;
+  /// Whether the ledger has every entry that was committed before this process started.
+  bool has_caught_up = false;
   /// Whether this leader's ledger lacks a certified revision, although it has every committed
   /// entry. More disks were then lost than the registry tolerates, and a new revision would fork
   /// the history.

@@ -69,6 +69,8 @@ bool ReplicaMesh::handle_message(ConnectionId connection, ByteView bytes, BootTi
     } else if (const auto* endorsement = std::get_if<Endorsement>(&message)) {
       certifier_.handle_endorsement(peer - peers_.data(), endorsement->certificate);
       peer->endorsed_version = endorsement->certificate.version;
+    } else if (const auto* report = std::get_if<ReplicaLeaseReport>(&message)) {
+      context_.lease_reporter.handle_report(context_.ledger, *report, now);
     } else if (std::holds_alternative<Succession>(message)) {
       // The hello that follows has the same certificate.
     } else if (!std::holds_alternative<ConsensusMessage>(message)) {
@@ -121,6 +123,15 @@ void ReplicaMesh::send_to_replica(std::size_t slot, Bytes payload) {
 bool ReplicaMesh::is_sending_to_replica(std::size_t slot) const {
   const auto& connection = peers_[slot].outgoing;
   return connection && context_.transport.get_pending_output_size(*connection) > kLargeMessageSize;
+}
+
+void ReplicaMesh::report_leases(BootTime now) {
+  context_.lease_reporter.observe_ledger(context_.ledger, now);
+  const ConsensusStatus status = context_.consensus.get_status();
+  if (!status.leader_slot || !peers_[*status.leader_slot].outgoing) return;
+  if (const auto report =
+          context_.lease_reporter.make_due_report(context_.ledger, status.term, now))
+    context_.send_message(*peers_[*status.leader_slot].outgoing, *report);
 }
 
 BootTime ReplicaMesh::poll(Instant now) {

@@ -33,6 +33,8 @@ class ReplicaMesh {
   [[nodiscard]] Version get_endorsed_version(std::size_t slot) const {
     return peers_[slot].incoming ? peers_[slot].endorsed_version : Version{};
   }
+  /// Sends a `ReplicaLeaseReport` to the leader if one is due.
+  void report_leases(BootTime now);
   BootTime poll(Instant now);
   void close_connections();
 

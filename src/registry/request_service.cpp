@@ -108,6 +108,11 @@ std::optional<RequestSession::Question> find_question(const AllianceState& state
 
 }  // namespace
 
+Completion get_min_completion(const ChangeRequest& request) {
+  // A recovery asks only the witnesses, and must not restore a revoked administrator.
+  return has_change<RevokeAdministrator>(request) ? Completion::kConfirmed : Completion::kSaved;
+}
+
 bool RequestService::handle_message(ConnectionId connection, const PublicKey& client_key,
                                     RequestSession& session, Message& message, Instant now) {
   auto* change = std::get_if<SignedRequest>(&message);
@@ -298,10 +303,7 @@ void RequestService::conclude_request(const PublicKey& client_key, RequestSessio
     return;
   }
   const Digest digest = compute_request_digest(client_key, request);
-  // A recovery asks only the witnesses, and must not restore a revoked administrator.
-  session.phase = RequestSession::Proposed{digest, has_change<RevokeAdministrator>(request)
-                                                       ? Completion::kConfirmed
-                                                       : Completion::kSaved};
+  session.phase = RequestSession::Proposed{digest, get_min_completion(request)};
   if (refusal) {
     return context_.propose_command(
         RecordRefusal{{digest, *refusal}, client_key, request.idempotency_key});
@@ -391,7 +393,9 @@ LedgerReply RequestService::make_ledger_reply(const RequestSession::Reading& rea
                                               BootTime now) const {
   const LedgerRequest& request = reading.request;
   if (request.is_probe) {
-    if (!request.needs_certificate) return {};
+    // The successions let a client with an old descriptor trust the present replicas' receipts.
+    if (!request.needs_certificate)
+      return {{.proof = {{context_.certifier.get_chain().successions}}}};
     const SignedState& certified = *context_.certifier.get_state();
     return {{.proof = {{certified.successions, certified.certificate}}}};
   }

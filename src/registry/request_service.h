@@ -59,6 +59,9 @@ struct RequestSession {
   std::variant<std::monostate, Reading, Deferred, Asking, Proposed, Applied> phase;
 };
 
+/// Returns what the completion of `request` waits for, even if its audit entry requires less.
+[[nodiscard]] Completion get_min_completion(const ChangeRequest& request);
+
 /// Serves changes and linearizable reads of the ledger.
 class RequestService {
  public:

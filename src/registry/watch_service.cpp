@@ -76,10 +76,7 @@ void WatchService::record_acknowledgement(const PublicKey& client_key, WatchSess
   if (context_.certifier.contradicts_ledger(acknowledgement.version, acknowledgement.digest))
     return;
   witnesses_.record_acknowledgement(client_key, session.witness, revision);
-  RouterPosition& position = context_.positions[client_key];
-  position.applied_revision = std::max(position.applied_revision, revision);
-  position.confirmed_revision =
-      std::max(position.confirmed_revision, std::min(revision, acknowledgement.confirmed_revision));
+  context_.record_position(client_key, revision, acknowledgement.confirmed_revision);
 }
 
 void WatchService::handle_leadership_loss(ConnectionId connection, WatchSession& session) {
@@ -173,7 +170,8 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
       if (!context_.has_lost_history && *feed.version <= ledger.state.version &&
           !context_.certifier.contradicts_ledger(*feed.version, feed.digest))
         reply.version = ledger.state.version;
-    } else if (context_.is_ready) {
+    } else if (context_.is_ready && context_.has_caught_up) {
+      // A lower version than in an earlier process would invalidate its `ReplicaLeaseReport`.
       reply.applied_version = ledger.state.version;
     }
     context_.send_message(connection, reply);

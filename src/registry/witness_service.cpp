@@ -20,6 +20,7 @@ void WitnessService::record_acknowledgement(const PublicKey& key, WitnessSession
 }
 
 void WitnessService::record_lease_request(const PublicKey& key, BootTime now) {
+  context_.lease_reporter.record_reply(key, now);
   if (leases_) leases_->record_request(key, now);
 }
 
@@ -57,6 +58,7 @@ WitnessService::Result WitnessService::poll(std::uint64_t term, BootTime now) {
   if (!leases_) leases_.emplace(now);
   const Ledger& ledger = context_.ledger;
   leases_->observe_ledger(ledger, now);
+  context_.lease_reporter.flush_report(*leases_);
   context_.confirmations.update_round(ledger, context_.positions);
   const auto settlement = leases_->compute_settlement(ledger, context_.positions, now);
   needs_reports_ = settlement.needs_reports;

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from support.administration import Alliance
 from support.promises import SEED_EXPIRY_DEADLINE_S
 from support.waiting import sleep_until
@@ -11,8 +9,6 @@ from support.waiting import sleep_until
 REGION = "/t0/r0"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="a new leader assumes that the failed router has just renewed its lease")
 def test_old_seed_expires_after_an_election_while_a_router_is_down(lab):
     lab.up("--shape", "1x1x3")
     member, failed_member, _ = lab.list_nodes("member")

@@ -106,6 +106,7 @@ class Consensus::Implementation {
             .leader_slot = is_active() ? engine_->get_leader_slot() : std::nullopt,
             .term = get_term(),
             .commit_index = applier_.get_position().index,
+            .applied_term = applier_.get_position().term,
             .proposed_index = log_.get_last_position().index + proposals_.size(),
             .storage_error = writer_.get_error(),
             .write_time = std::chrono::milliseconds(timing_.make_report().write_ms),

@@ -55,6 +55,8 @@ struct ConsensusStatus {
   std::optional<std::size_t> leader_slot;
   std::uint64_t term = 0;
   std::uint64_t commit_index = 0;
+  /// The term of the last applied entry.
+  std::uint64_t applied_term = 0;
   /// A leader has applied all of its proposals so far once `commit_index` reaches this.
   std::uint64_t proposed_index = 0;
   /// Why the log cannot be written, such as a full disk; empty while it can.

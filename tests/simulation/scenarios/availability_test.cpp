@@ -37,6 +37,13 @@ class AvailabilityTest : public testing::TestWithParam<int> {
     }
   }
 
+  void expect_no_lease(const RouterHost& router) {
+    for (const AllianceAgentStatus& status : router.get_status()) {
+      if (status.alliance_name != alliance.descriptor.name) continue;
+      EXPECT_LE(status.lease_deadline, router.read_clock().boot);
+    }
+  }
+
   /// The hosts stay down for longer than a lease, and their routers return with any older state.
   void restart_hosts(std::initializer_list<Host*> hosts) {
     for (Host* host : hosts) host->stop_process();
@@ -51,6 +58,12 @@ class AvailabilityTest : public testing::TestWithParam<int> {
       federation.network.cut_links.insert({{&host, other}, {other, &host}});
   }
 
+  ReplicaHost& find_leader() {
+    return **std::ranges::find_if(alliance.replicas, [](const ReplicaHost* host) {
+      return host->is_running() && host->get_replica().get_status().consensus.is_leader;
+    });
+  }
+
   /// Returns how long a saved seed change takes to settle. The federation's invariants fail if a
   /// router with a lease then lacks the seed.
   Duration measure_settlement() {
@@ -62,11 +75,12 @@ class AvailabilityTest : public testing::TestWithParam<int> {
           .salt;
     };
     const Salt salt = get_salt();
-    alliance.administrator.send_request(ChangeRequest{"key", {RotateSeed{}}},
-                                        [&](const Message& /*reply*/) {
-                                          start_time = scheduler.get_time();
-                                          return true;
-                                        });
+    alliance.administrator.send_request(
+        ChangeRequest{federation.generate_name("request"), {RotateSeed{}}},
+        [&](const Message& /*reply*/) {
+          start_time = scheduler.get_time();
+          return true;
+        });
     while ((get_salt() == salt || !alliance.administrator.is_idle()) &&
            scheduler.get_time() < start_time + 60s)
       scheduler.run_for(50ms);
@@ -109,6 +123,43 @@ TEST_P(AvailabilityTest, RouterWithoutALeaseDelaysNoSettlement) {
   EXPECT_LT(measure_settlement(), 1s);
 }
 
+TEST_P(AvailabilityTest, RouterWithoutALeaseDelaysNoSettlementAfterAnElection) {
+  scheduler.draw_element(routers)->stop_process();
+  scheduler.run_for(kLeaseDuration + 1s);
+  ReplicaHost& leader = find_leader();
+  leader.set_paused(true);
+  scheduler.run_for(4s);
+  leader.set_paused(false);
+  scheduler.run_for(1s);
+  EXPECT_LT(measure_settlement(), 1s);
+}
+
+TEST_P(AvailabilityTest, SettlementWaitsForALeaseFromThePreviousLeaderAndAnyFollower) {
+  RouterHost& router = *routers.back();
+  for (const bool restarts_followers : {false, true}) {
+    // The next leader can be the replica that has never had a request of the router.
+    ReplicaHost& leader = find_leader();
+    std::vector<Host*> unreachable_hosts = federation.network.get_hosts();
+    std::erase(unreachable_hosts, &leader);
+    std::erase(unreachable_hosts, alliance.replicas[alliance.replicas[0] == &leader ? 1 : 0]);
+    cut_off(router, unreachable_hosts);
+    scheduler.run_for(2 * kLeaseDuration);
+    cut_off(router, alliance.replicas);
+    for (ReplicaHost* replica : alliance.replicas) {
+      if (replica == &leader || !restarts_followers) continue;
+      replica->stop_process();
+      replica->start_process();
+      scheduler.run_for(500ms);
+    }
+    leader.set_paused(true);
+    EXPECT_LT(measure_settlement(), kLeaseDuration + 1s);
+    expect_no_lease(router);
+    leader.set_paused(false);
+    federation.network.cut_links.clear();
+    scheduler.run_for(2 * kLeaseDuration);
+  }
+}
+
 TEST_P(AvailabilityTest, RouterWithALeaseFromWitnessesAcknowledgesThroughThem) {
   for (const ReplicaHost* replica : alliance.replicas) {
     if (!is_flat || replica->get_replica().get_status().consensus.is_leader)
@@ -138,10 +189,7 @@ TEST_P(AvailabilityTest, SettlementWaitsForALeaseFromWitnessesThatHaveRestarted)
     witness->start_process();
   }
   EXPECT_LT(measure_settlement(), kLeaseDuration + 1s);
-  for (const AllianceAgentStatus& status : router.get_status()) {
-    if (status.alliance_name != alliance.descriptor.name) continue;
-    EXPECT_LE(status.lease_deadline, router.read_clock().boot);
-  }
+  expect_no_lease(router);
 }
 
 TEST_P(AvailabilityTest, LeasesSurviveACutBetweenAllRoutersAndAnyOneReplica) {

@@ -1,5 +1,6 @@
 // What a faulty leader can put into the log.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "alliance/ancestry.h"
@@ -63,6 +64,16 @@ class ProposalTest : public testing::Test {
   TestAlliance root{"root", {add_child("east", "10.0.0.0/8"), add_child("west", "11.0.0.0/8")}};
   TestAlliance east{"east", {}, &root};
 };
+
+// Expected to fail: see the README's known issues.
+TEST_F(ProposalTest, ConfirmationNeedsMoreThanTheLeadersWord) {
+  const auto outcome = apply_proposal(root.ledger, make_request(RemoveParticipant{"west"}));
+  ASSERT_LT(root.ledger.confirmed_revision, outcome->revision);
+
+  apply_proposal(root.ledger, Command(RecordProgress{.confirmed_revision = outcome->revision}));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(root.ledger.confirmed_revision, outcome->revision), "");
+}
 
 TEST_F(ProposalTest, RequestNeedsTheSignatureOfItsActorForThisAlliance) {
   const ChangeRequest request{"key", {RotateSeed{}}};
