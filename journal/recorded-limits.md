@@ -88,7 +88,7 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 | A modified router poses as many origins | Open |
 | A border forges the addresses that it serves | No broken promise. Tag replacement implies that trust. |
 | One faulty replica halts changes | No fix. Tolerating it takes four replicas. |
-| One faulty replica misreports, chooses witnesses or confirms early | Open |
+| One faulty replica misreports, chooses witnesses or confirms early | [Fixed](bug-one-replica-misreports.md) for a change that is not saved. No fix for an early confirmation. Open for listings. |
 | A stranger's endpoint gets probes, and metrics are public | No broken promise |
 | Siblings use up the limit on exclusions | Fixed |
 | A flood of the accept queue | Fixed |
