@@ -63,7 +63,7 @@ struct Describer {
     return fmt::format("router add {} {}", change.participant, change.router.name);
   }
   std::string operator()(const RevokeRouter& change) const {
-    return "router revoke " + change.name;
+    return (change.forgets_router ? "router forget " : "router revoke ") + change.name;
   }
   std::string operator()(const UpdateRouter& change) const {
     std::string text = "router update " + change.name;

@@ -78,6 +78,9 @@ struct AddRouter {
 
 struct RevokeRouter {
   std::string name;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// Instead declares that the `PassingRouter` of that name carries no traffic.
+  bool forgets_router = false;
 };
 
 /// Sets the fields that are present.

@@ -322,6 +322,19 @@ struct Branch {
   bool operator==(const Branch&) const = default;
 };
 
+/// A router that was revoked or removed with `Router::passes_until_enrolled`. It passes all traffic
+/// until it learns of that, so its member's addresses cannot be enforced meanwhile.
+struct PassingRouter {
+  RouterId id{};
+  std::string name;
+  PublicKey key{};
+  /// By name, because a removed member can be added again.
+  std::string participant;
+  Revision revocation_revision = 0;
+
+  bool operator==(const PassingRouter&) const = default;
+};
+
 /// A router and its participant. Both point into one `AllianceState`.
 struct RouterLocation {
   const Participant* participant;
@@ -375,6 +388,8 @@ struct AllianceState {
   std::vector<Branch> branches;
   /// At the root: the announced addresses whose trial is suspended, or has yet to start.
   RangeSet awaited_trials;
+  /// Oldest first.
+  std::vector<PassingRouter> passing_routers;
 
   bool operator==(const AllianceState&) const = default;
 

@@ -233,8 +233,9 @@ void transfer_prefix(const Lab& lab, const Registries& registries, const Prefix&
   }
   // The receiver's alliance would refuse this only after its ancestors have saved their steps.
   const AllianceState& owner_state = states.at(registration.level.alliance);
-  validate_enforceable(member, owner_state.find_participant(registration.level.participant)->owned -
-                                   owner_state.stages.unenforced);
+  validate_enforceable(states.at(levels.back().alliance), member,
+                       owner_state.find_participant(registration.level.participant)->owned -
+                           owner_state.stages.unenforced);
   std::vector<Prefix> recorded_prefixes = read_recorded_prefixes(lab, receiver);
   recorded_prefixes.push_back(prefix);
   record_prefixes(lab, receiver, recorded_prefixes);

@@ -121,7 +121,11 @@ void apply_additions(const AllianceState& previous, AllianceState& next,
     if (options.refuses_short_prefix) refuse_short_prefixes(prefixes);
     const RangeSet ranges(prefixes);
     if (options.refuses_takeover) refuse_excluded_prefixes(previous.find_participant(name), ranges);
-    scopes.push_back(options.is_trial || options.refuses_takeover ? ranges : ranges & weakened);
+    const Participant* participant = next.find_participant(name);
+    const bool is_unenforceable = has_corrected_rules(next) && participant != nullptr &&
+                                  has_passing_router(next, *participant);
+    const bool checks_all = options.is_trial || options.refuses_takeover || is_unenforceable;
+    scopes.push_back(checks_all ? ranges : ranges & weakened);
   }
   const RangeSet scope = merge_sets(scopes);
   const auto claims = resolve_claims(next, previous, scope);
@@ -140,7 +144,7 @@ void apply_additions(const AllianceState& previous, AllianceState& next,
     const AdditionOptions& options = additions[index].options;
     if (options.refuses_takeover) refuse_takeover(previous, previous_claims, *participant, gained);
     validate_enforceable(
-        *participant,
+        next, *participant,
         options.is_trial ? (gained & next.protected_ranges) - next.stages.unenforced : gained);
     if (options.is_trial) {
       RangeSet ranges = (claim.ranges & scopes[index]) - get_excluded_ranges(*participant);

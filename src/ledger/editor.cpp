@@ -63,6 +63,8 @@ class Editor {
       for (const RevokedKey& revoked : ledger_.revoked_keys) {
         if (revoked.participant == member.id) record_departed_key(revoked.key);
       }
+    } else {
+      for (const Router& router : member.routers) record_passing_router(member, router);
     }
     const ParticipantId id = member.id;
     std::erase_if(state_.participants, [&](const auto& entry) { return entry.id == id; });
@@ -95,7 +97,13 @@ class Editor {
   }
 
   void operator()(const RevokeRouter& change) {
+    if (change.forgets_router) {
+      const auto has_name = [&](const PassingRouter& router) { return router.name == change.name; };
+      if (std::erase_if(state_.passing_routers, has_name) > 0) return;
+      throw InputError("no revoked router {} is known to set pass_until_enrolled", change.name);
+    }
     const auto [participant, router] = get_router(change.name);
+    record_passing_router(*participant, *router);
     participant->routers.erase(participant->routers.begin() +
                                (router - participant->routers.data()));
   }
@@ -256,6 +264,21 @@ class Editor {
     validate_name(descriptor.name);
     participant.routers.push_back({RouterId{++state_.last_identifier}, descriptor});
     add_seed(participant.routers.back(), state_.version.revision, context_.entropy);
+    const auto has_key = [&](const PassingRouter& router) {
+      return router.key == descriptor.signing_key;
+    };
+    participant.routers.back().passes_until_enrolled =
+        std::erase_if(state_.passing_routers, has_key) > 0;
+  }
+
+  void record_passing_router(const Participant& member, const Router& router) {
+    // A revocation must never be refused, so the oldest entry yields to a new one.
+    constexpr std::size_t kMaxPassingRouterCount = 1'024;
+    if (!router.passes_until_enrolled || state_.active_version < kCorrectedRulesVersion) return;
+    std::vector<PassingRouter>& routers = state_.passing_routers;
+    if (routers.size() == kMaxPassingRouterCount) routers.erase(routers.begin());
+    routers.push_back({router.id, router.descriptor.name, router.descriptor.signing_key,
+                       member.name, state_.version.revision});
   }
 
   void rotate_seed(Participant& participant) {

@@ -77,7 +77,7 @@ void enforce_released_ranges(const Delegation& before, const Delegation& after,
 void withdraw_unenforceable_ranges(const Delegation& before, const Delegation& after,
                                    AllianceState& next) {
   for (const Participant& member : next.participants) {
-    if (std::ranges::none_of(member.routers, &Router::passes_until_enrolled)) continue;
+    if (!has_passing_router(next, member)) continue;
     const RangeSet enforced =
         (RangeSet(member.owned.select_overlapping(member.prefixes)) & after.ranges) -
         next.stages.unenforced;

@@ -151,7 +151,7 @@ void transfer_prefixes(AllianceState& next, Participant& receiver, const PrefixL
     start_transition(next, {.ranges = ranges & holder.withheld, .participant = holder.id});
   if (receiver.kind != ParticipantKind::kMember) return;
 
-  validate_enforceable(receiver, (ranges & next.protected_ranges) - next.stages.unenforced);
+  validate_enforceable(next, receiver, (ranges & next.protected_ranges) - next.stages.unenforced);
   // The non-members inside the prefixes are still there after the transfer.
   RangeSet excluded = ranges - next.protected_ranges;
   if (has_corrected_rules(next)) excluded = excluded - find_held_ranges(next, excluded);
@@ -287,7 +287,7 @@ void release_prefix(AllianceState& next, const Prefix& prefix) {
   for (auto claim = claims.begin(); const Participant& holder : next.participants) {
     const RangeSet& gained = claim++->ranges;
     if (gained.empty()) continue;
-    validate_enforceable(holder, gained - unenforced);
+    validate_enforceable(next, holder, gained - unenforced);
     if (is_corrected && holder.kind == ParticipantKind::kAlliance) {
       // The member's own alliance chooses the stage (see `respond_to_grant`).
       start_transition(next, {.ranges = gained & unenforced, .participant = holder.id});
@@ -308,7 +308,7 @@ void set_stage(AllianceState& next, const Participant* participant, const SetSta
   for (const Participant& owner : next.participants) {
     if (ranges.overlaps(owner.owned)) refuse_leaving_member(owner);
     const RangeSet unenforceable = ranges & find_unenforceable_ranges(next, owner);
-    validate_enforceable(owner, unenforceable);
+    validate_enforceable(next, owner, unenforceable);
     if (unenforceable.empty()) continue;
     throw InputError(
         "{} cannot be enforced: {} {}", describe_ranges(unenforceable), owner.name,

@@ -136,6 +136,9 @@ std::optional<AllianceState> end_transitions(const Ledger& ledger,
             find_by(observations.router_settings, &RouterSetting::router, router.id))
       router.passes_until_enrolled = setting->passes_until_enrolled;
   });
+  std::erase_if(next.passing_routers, [&](const PassingRouter& router) {
+    return std::ranges::count(observations.router_settings, RouterSetting{router.id, false}) > 0;
+  });
   for (const Transition* transition : ended) {
     if (transition->end == TransitionEnd::kSwitchTime) {
       start_transition(next, {.end = TransitionEnd::kGracePeriod,

@@ -214,8 +214,14 @@ void suspend_trial(const AllianceState& previous, AllianceState& next, Participa
                           .action = AddressAction::kStartTrial});
 }
 
+bool has_passing_router(const AllianceState& state, const Participant& member) {
+  return std::ranges::any_of(member.routers, &Router::passes_until_enrolled) ||
+         (member.kind == ParticipantKind::kMember &&
+          find_by(state.passing_routers, &PassingRouter::participant, member.name) != nullptr);
+}
+
 RangeSet find_unenforceable_ranges(const AllianceState& state, const Participant& participant) {
-  RangeSet ranges = std::ranges::any_of(participant.routers, &Router::passes_until_enrolled)
+  RangeSet ranges = has_passing_router(state, participant)
                         ? state.stages.unenforced
                         : state.stages.unenforced & participant.reported_unenforceable;
   ranges = ranges | collect_awaited_ranges(state, participant, AddressAction::kStartTrial);
@@ -240,9 +246,18 @@ void validate_requested_stages(const AllianceState& previous, const AllianceStat
               "unenforced ranges");
 }
 
-void validate_enforceable(const Participant& member, const RangeSet& ranges) {
+void validate_enforceable(const AllianceState& state, const Participant& member,
+                          const RangeSet& ranges) {
+  if (ranges.empty() || !has_passing_router(state, member)) return;
   const Router* router = find_by(member.routers, &Router::passes_until_enrolled, true);
-  if (router == nullptr || ranges.empty()) return;
+  if (router == nullptr) {
+    throw InputError(
+        "{0} cannot be enforced for {1}: its router {2} sets pass_until_enrolled, and has not "
+        "learned that it is revoked; let it reach the registry, or take it out of service and run "
+        "`router forget {2}`",
+        describe_ranges(ranges), member.name,
+        find_by(state.passing_routers, &PassingRouter::participant, member.name)->name);
+  }
   throw InputError(
       "{} cannot be enforced for {} while its router {} sets pass_until_enrolled; remove that "
       "setting and reload the router",

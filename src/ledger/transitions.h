@@ -62,6 +62,10 @@ void validate_requested_stages(const AllianceState& previous, const AllianceStat
 
 /// Throws `InputError` if `ranges` has an address and a router of `member` has
 /// `pass_until_enrolled`.
-void validate_enforceable(const Participant& member, const RangeSet& ranges);
+void validate_enforceable(const AllianceState& state, const Participant& member,
+                          const RangeSet& ranges);
+
+/// Returns whether a router of `member` sets `pass_until_enrolled`, including a `PassingRouter`.
+[[nodiscard]] bool has_passing_router(const AllianceState& state, const Participant& member);
 
 }  // namespace zanmere

@@ -159,6 +159,7 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
       watches_.handle_message(client.key, client.watch, message, now.boot);
     }
   } else {
+    transitions_.observe_revoked_message(client.key, message);
     watches_.handle_revoked_message(client.key, client.watch, message, now.boot);
   }
 }

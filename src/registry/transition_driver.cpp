@@ -46,6 +46,15 @@ void TransitionDriver::observe_message(const PublicKey& router_key, ConnectionId
   if (router.report && router.report->accepts_tags) router.activity_time = now;
 }
 
+void TransitionDriver::observe_revoked_message(const PublicKey& router_key,
+                                               const Message& message) {
+  const auto* acknowledgement = std::get_if<Acknowledgement>(&message);
+  // Only the acknowledgement of a state has a digest.
+  if (acknowledgement == nullptr || acknowledgement->digest != Digest{}) return;
+  routers_[router_key].revocation_version = acknowledgement->version;
+  compared_version_ = {};
+}
+
 bool TransitionDriver::has_started_router(const Transition& transition) const {
   const Participant* member =
       context_.ledger.state.find_participant(transition.participant.value_or(ParticipantId{}));
@@ -61,7 +70,13 @@ bool TransitionDriver::has_started_router(const Transition& transition) const {
 void TransitionDriver::update_changed_settings(BootTime now) {
   changed_settings_.clear();
   setting_retry_time_ = BootTime::max();
-  for (const Participant& participant : context_.ledger.state.participants) {
+  const AllianceState& state = context_.ledger.state;
+  for (const PassingRouter& router : state.passing_routers) {
+    if (get_or_default(routers_, router.key).revocation_version >=
+        Version{state.version.incarnation, router.revocation_revision})
+      changed_settings_.push_back({router.id, false});
+  }
+  for (const Participant& participant : state.participants) {
     for (const Router& router : participant.routers) {
       const auto entry = routers_.find(router.descriptor.signing_key);
       if (entry == routers_.end() || !entry->second.report) continue;

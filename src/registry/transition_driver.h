@@ -16,6 +16,8 @@ class TransitionDriver {
   /// Must see every message that a router sends to this replica.
   void observe_message(const PublicKey& router_key, ConnectionId connection, const Message& message,
                        BootTime now);
+  /// The same for a router that is no longer registered.
+  void observe_revoked_message(const PublicKey& router_key, const Message& message);
   /// Returns the time of the next timeout.
   BootTime poll(std::uint64_t term, Instant now);
 
@@ -25,6 +27,8 @@ class TransitionDriver {
     ConnectionId report_connection{};
     /// Whether the rate limit has admitted the present report that the router does not pass.
     bool has_setting_token = false;
+    /// The newest `Revocation` that the router has acknowledged.
+    Version revocation_version;
     /// The last message of a process that accepts tags.
     BootTime activity_time = BootTime::min();
     /// The router's wall clock minus this replica's boot clock.

@@ -59,7 +59,11 @@ void WatchService::handle_revoked_message(const PublicKey& client_key, WatchSess
 
 bool WatchService::serve_revoked_session(ConnectionId connection, const PublicKey& client_key,
                                          WatchSession& session) {
-  if (!context_.is_leader || !is_listed_witness(context_.ledger, client_key)) return false;
+  if (!context_.is_leader) return false;
+  // A `PassingRouter` stays connected for its acknowledgement.
+  if (!is_listed_witness(context_.ledger, client_key))
+    return find_by(context_.ledger.state.passing_routers, &PassingRouter::key, client_key) !=
+           nullptr;
   witnesses_.serve_session(connection, client_key, session.witness);
   return true;
 }

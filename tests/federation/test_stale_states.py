@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from support.administration import create_identity
+from support.administration import Alliance, create_identity
 from support.node import format_endpoint
 from support.packets import build_udp_packet
 from support.program import run_zanmere
@@ -19,6 +19,7 @@ NON_MEMBER_ADDRESS = "198.18.0.1"
 UNREGISTERED_ADDRESS = "203.0.113.5"
 DNS_PORT = 53
 RIP_PORT = 520
+REVOKED_CAUSE = "has not learned that it is revoked"
 
 
 def wait_for_unready_reason(router, reason):
@@ -95,19 +96,26 @@ def test_provider_without_a_lease_keeps_its_own_sources_from_its_customer(lab, f
                   build_udp_packets(NON_MEMBER_ADDRESS, customer.get_address()))
 
 
-def revoke_enrolling_router(lab, is_running):
-    """Returns the router, and spoofed packets to its member, which is then enforced."""
+def start_enrolling_router(lab):
+    """Returns a member on trial, its second router, and spoofed packets to it."""
     lab.up("--shape", "1x1x2", "--borders", 1)
     member, spoofed_member = lab.list_nodes("member")
     router = lab.add_second_router(member)
     lab.wait_until_ready(router)
     lab.administer(REGION, "prefix", "relax", member, "--timeout", DEFAULT_TIMEOUT_S)
     reload_member_settings(lab, router, pass_until_enrolled=True)
-    if not is_running:
-        lab.kill(router, signal_number=signal.SIGTERM)
-    lab.administer(REGION, "router", "revoke", router, "--timeout", DEFAULT_TIMEOUT_S)
-    lab.administer(REGION, "prefix", "enforce", member, "--timeout", DEFAULT_TIMEOUT_S)
-    return router, build_udp_packets(spoofed_member.get_address(), member.get_address())
+    wait_until(lambda: any(record["pass_until_enrolled"] for record in
+                           Alliance(lab, REGION).read_members()[member.name]["routers"]),
+               "the registry has the setting")
+    return member, router, build_udp_packets(spoofed_member.get_address(), member.get_address())
+
+
+def enforce_member(lab, member):
+    """Returns false if the registry refuses that for a revoked router's setting."""
+    result = lab.administer(REGION, "prefix", "enforce", member, "--timeout", DEFAULT_TIMEOUT_S,
+                            expected_status=None)
+    assert result.returncode == 0 or (result.returncode == 1 and REVOKED_CAUSE in result.stderr)
+    return result.returncode == 0
 
 
 def start_without_registry(lab, router):
@@ -117,18 +125,43 @@ def start_without_registry(lab, router):
                f"{router} serves its metrics")
 
 
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception,
-                   reason="only the registry can tell a router that its trial has ended")
-def test_router_that_missed_its_revocation_is_not_ready(lab):
-    router, _ = revoke_enrolling_router(lab, is_running=False)
-    start_without_registry(lab, router)
+@pytest.mark.parametrize("fault", ["down", "cut_off"])
+def test_enforcement_waits_for_a_router_that_missed_its_revocation(lab, firewall, fault):
+    member, router, packets = start_enrolling_router(lab)
+    firewall.track(router)
+    if fault == "down":
+        lab.kill(router, signal_number=signal.SIGTERM)
+    else:
+        firewall.isolate(router)
+    lab.administer(REGION, "router", "revoke", router, "--timeout", DEFAULT_TIMEOUT_S)
 
-    if router.is_ready():
-        pytest.fail(f"{router} has no lease, so it passes all traffic natively")
+    assert not enforce_member(lab, member)
+
+    if fault == "down":
+        lab.start(router)
+    else:
+        firewall.remove_rules()
+    wait_until(lambda: enforce_member(lab, member), f"{member} is enforced")
+    assert_dropped(router, router.outside, packets, "no_lease")
+
+
+def test_forgotten_router_does_not_prevent_the_enforcement(lab):
+    member, router, _ = start_enrolling_router(lab)
+    region = Alliance(lab, REGION)
+    region.assert_refused("no revoked router", "router", "forget", router)
+    lab.kill(router, signal_number=signal.SIGTERM)
+    region.run("router", "revoke", router, "--timeout", DEFAULT_TIMEOUT_S)
+    assert not enforce_member(lab, member)
+
+    region.run("router", "forget", router)
+
+    assert enforce_member(lab, member)
 
 
 def test_revocation_ends_pass_until_enrolled(lab):
-    router, packets = revoke_enrolling_router(lab, is_running=True)
+    member, router, packets = start_enrolling_router(lab)
+    lab.administer(REGION, "router", "revoke", router, "--timeout", DEFAULT_TIMEOUT_S)
+    wait_until(lambda: enforce_member(lab, member), f"{member} is enforced")
 
     wait_for_unready_reason(router, "no lease")
     assert_dropped(router, router.outside, packets, "no_lease")
