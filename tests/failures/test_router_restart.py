@@ -9,7 +9,7 @@ from support.disks import back_up_disk, corrupt_disk, restore_disk, wipe_disk
 from support.peer import Peer, TaggedSender
 from support.promises import LEASE_S, RECOVERY_DEADLINE_S
 from support.traffic import Traffic
-from support.waiting import wait_until
+from support.waiting import sleep_until, wait_until
 
 DISK_FAULTS = {
     "intact": lambda node, _: None,
@@ -54,6 +54,20 @@ def test_restart_recovers_in_time_and_readmits_no_member(lab, kind, disk, deadli
     assert ready_s < deadline_s
     assert not any(traffic.recorder.has_delivered(flow, first_sequence) for flow in attacker.flows)
     traffic.report.assert_delivered(traffic.flows, start_time=start_time + deadline_s)
+
+
+@pytest.mark.parametrize("stopped_count", [2, pytest.param(3, marks=pytest.mark.xfail(
+    raises=pytest.fail.Exception, reason="a router without a state knows no witness"))])
+def test_router_with_an_empty_disk_recovers_during_a_registry_outage(lab, stopped_count):
+    _, router, _ = start_lab(lab, "member")
+    lab.kill(router, *lab.list_nodes("replica", router.alliance)[:stopped_count])
+    wipe_disk(router)
+    deadline = time.time() + RECOVERY_DEADLINE_S
+    lab.start(router)
+    sleep_until(deadline)
+
+    if not router.is_ready():
+        pytest.fail(f"{router} is not ready after {RECOVERY_DEADLINE_S} s")
 
 
 @pytest.mark.parametrize("disk", ["intact", "empty"])
