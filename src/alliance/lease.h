@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "base/time.h"
 #include "tag/constants.h"
 
 namespace zanmere {
+
+class RangeSet;
 
 /// How long a router may forward after it sent a lease request that succeeded.
 constexpr std::chrono::seconds kLeaseDuration{15};
@@ -36,6 +39,9 @@ enum class Side : std::uint8_t { kLower, kUpper };
 /// How far the time in a router's tags can be from its reference. The rest of `kTimestampTolerance`
 /// is for the errors of the reference and of the peer, and for the delay.
 constexpr Duration kMaxTagClockError = std::chrono::milliseconds(600);
+
+/// Two correct clocks can each be 400 ms off.
+constexpr std::chrono::milliseconds kMaxOrdinarySkew{800};
 
 /// The backward steps of a router's reference time.
 struct ClockHistory {
@@ -65,6 +71,8 @@ struct Authorization {
   ClockHistory clock_history;
   /// A registry has revoked this router, alone or with its participant.
   bool is_revoked = false;
+  /// The `GrantNotice::missed_ranges` of most borders. Null if there are none.
+  std::shared_ptr<const RangeSet> missed_ranges;
 
   bool operator==(const Authorization&) const = default;
 

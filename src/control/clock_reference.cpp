@@ -7,8 +7,6 @@
 namespace zanmere {
 namespace {
 
-/// Two correct clocks can each be 400 ms off.
-constexpr std::chrono::milliseconds kMaxOrdinarySkew{800};
 /// Smaller changes are ignored, because tag times can follow the offset and measure round trips.
 constexpr std::chrono::milliseconds kMaxMeasurementError{50};
 constexpr std::chrono::milliseconds kReachabilityCheckInterval{500};
@@ -121,6 +119,16 @@ void ClockReference::record_backward_step(Duration offset, BootTime now) {
   // The replay windows of a running process cover a step within the tolerance.
   history_.step_count +=
       !accepted_offset_ || history_.repeated_time_end > new_time + kTimestampTolerance;
+}
+
+void ClockReference::record_reported_step(WallTime repeated_time_end, bool has_lease,
+                                          BootTime now) {
+  if (!offset_ || now > report_deadline_) return;
+  if (has_lease) report_deadline_ = std::min(report_deadline_, now + kTimestampTolerance);
+  if (repeated_time_end <= WallTime(start_time_->time_since_epoch() + *offset_) + kMaxOrdinarySkew)
+    return;
+  history_.repeated_time_end = std::max(history_.repeated_time_end, repeated_time_end);
+  history_.step_count = std::max(history_.step_count, 1U);
 }
 
 void ClockReference::set_offset(Duration offset, BootTime now) {

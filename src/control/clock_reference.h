@@ -33,6 +33,11 @@ class ClockReference {
   BootTime update_offset(std::span<const ClockGroup> groups, bool has_lease, bool is_reachable,
                          Instant now);
 
+  /// Takes the servers' `LeaseReply::repeated_time_end`, after each `update_offset`. It replaces a
+  /// `previous_time` that an empty or old disk lacks. It is ignored from shortly after the first
+  /// lease, because the process sees later steps itself.
+  void record_reported_step(WallTime repeated_time_end, bool has_lease, BootTime now);
+
   /// Returns the last offset on which most servers have agreed, two of one group among them. A
   /// router that has only reached one host gets that host's offset, if it agrees with the own clock
   /// and no server has contradicted it for `kContradictionTimeout`. A peer must answer too, which
@@ -60,6 +65,7 @@ class ClockReference {
 
   WallTime previous_time_;
   ClockHistory history_;
+  BootTime report_deadline_ = BootTime::max();
   std::optional<BootTime> start_time_;
   /// The offset that applied at `start_time_`.
   std::optional<Duration> start_offset_;

@@ -8,6 +8,7 @@
 
 #include "alliance/change.h"
 #include "alliance/signed_state.h"
+#include "control/grant_notice.h"
 #include "control/position_query.h"
 #include "control/witness_messages.h"
 #include "ledger/signed_report.h"
@@ -79,6 +80,9 @@ struct LeaseReply {
   std::optional<Version> version;
   /// From a follower that is in contact with a leader: the version that it has applied.
   std::optional<Version> applied_version;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// The highest time before a backward step that the server knows of, or zero.
+  WallTime repeated_time_end;
 };
 
 /// Replica to router: the router is not part of `version`. It counts once two replicas have sent
@@ -259,7 +263,7 @@ using Message =
                  ReachabilityRequest, ReachabilityReply, Endorsement, Standby, AttestationRequest,
                  Attestation, WitnessQuery, WitnessReport, UsageRequest, UsageReply, SelectService,
                  VersionRefusal, StateOffer, StateRequest, PositionQuery, PositionReport,
-                 Succession, ReceiptRequest, Receipt, ReplicaLeaseReport>;
+                 Succession, ReceiptRequest, Receipt, ReplicaLeaseReport, GrantNotice>;
 
 /// No message to a router has a long list. Decoding a faulty peer's would delay lease renewals.
 constexpr std::size_t kMaxRouterElementCount = 2'048;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "alliance/state_encoding.h"
 #include "base/search.h"
 
 namespace zanmere {
@@ -52,9 +53,37 @@ BootTime RouterAgent::poll(Instant now) {
     Subscription& second = agents_.back().get_subscription();
     first.relay_successions(second, now.boot);
     second.relay_successions(first, now.boot);
+    update_grant_notice();
   }
   witness_server_.poll(now.boot);
   return deadline;
+}
+
+void RouterAgent::update_grant_notice() {
+  const bool is_first_lower = agents_.front().get_status().side == Side::kLower;
+  AllianceAgent& lower_agent = is_first_lower ? agents_.front() : agents_.back();
+  const Subscription& upper =
+      (is_first_lower ? agents_.back() : agents_.front()).get_subscription();
+  const AllianceState& lower_state =
+      get_state_or_empty(lower_agent.get_subscription().get_state().get()).state;
+  const AllianceState& upper_state =
+      get_state_or_empty(upper.is_revoked() ? nullptr : upper.get_state().get()).state;
+  const auto inputs = std::tie(lower_state.version, upper_state.version, upper.get_grant_notice());
+  if (notice_inputs_ == inputs) return;
+  notice_inputs_ = inputs;
+  witness_server_.set_grant_notice(
+      lower_agent,
+      derive_grant_notice(lower_state, upper_state, own_key_, upper.get_grant_notice()));
+}
+
+std::shared_ptr<const RangeSet> RouterAgent::find_missed_ranges() {
+  const Subscription& subscription = agents_.front().get_subscription();
+  const RangeSet& ranges = subscription.get_grant_notice().missed_ranges;
+  // The witnesses of a root are no borders of its own.
+  if (ranges.empty() || !get_state_or_empty(subscription.get_state().get()).state.delegation)
+    return nullptr;
+  const auto& previous = authorization_.missed_ranges;
+  return previous && *previous == ranges ? previous : std::make_shared<const RangeSet>(ranges);
 }
 
 BootTime RouterAgent::send_report(BootTime now) {
@@ -108,9 +137,17 @@ BootTime RouterAgent::update_authorization(Instant now) {
   const BootTime deadline = clock_reference_.update_offset(
       list_clock_groups(), authorization.has_lease(now), enforcer_.is_reachable(), now);
   authorization.reference_wall_offset = clock_reference_.get_offset();
+  if (const auto offset = authorization.reference_wall_offset) {
+    WallTime end;
+    for (AllianceAgent& agent : agents_)
+      end = std::max(end, agent.get_subscription().find_repeated_time_end(*offset));
+    clock_reference_.record_reported_step(end, authorization.has_lease(now), now.boot);
+  }
   authorization.reference_step = clock_reference_.get_backward_step();
   authorization.last_correct_wall_offset = clock_reference_.get_last_correct_offset();
   authorization.clock_history = clock_reference_.get_history();
+  witness_server_.set_repeated_time_end(authorization.clock_history.repeated_time_end);
+  if (agents_.size() == 1) authorization.missed_ranges = find_missed_ranges();
   if (std::exchange(authorization_, authorization) != authorization)
     enforcer_.set_authorization(authorization);
   return deadline;

@@ -37,6 +37,10 @@ class RouterAgent final : public ControlNode {
   [[nodiscard]] bool is_listed_as_departed(const SignedState* state);
   /// Returns when the authorization will change by itself.
   BootTime update_authorization(Instant now);
+  /// Requires a border.
+  void update_grant_notice();
+  /// Requires a member router. The result changes only with its contents.
+  [[nodiscard]] std::shared_ptr<const RangeSet> find_missed_ranges();
   /// Returns when the report will change by itself.
   BootTime send_report(BootTime now);
 
@@ -50,6 +54,8 @@ class RouterAgent final : public ControlNode {
   /// `has_left_` is the result of `is_listed_as_departed` for the state of `examined_version_`.
   Version examined_version_;
   bool has_left_ = false;
+  /// What the last notice was derived from: the lower and upper versions, and the upper notice.
+  std::tuple<Version, Version, GrantNotice> notice_inputs_;
   RouterReport report_;
   /// With the subscription's count of leader changes, because each leader starts without reports.
   std::pair<std::uint64_t, RouterReport> sent_report_;

@@ -145,6 +145,13 @@ void Subscription::dispatch_message(Server& server, Session& session, const Mess
   if (const auto* refusal = std::get_if<VersionRefusal>(&message))
     throw InputError("{}", describe_unsupported_version(refusal->active_version));
   if (server.is_witness) {
+    if (const auto* notice = std::get_if<GrantNotice>(&message)) {
+      if (notice->missed_ranges.get_range_count() > kMaxMissedRangeCount)
+        throw InputError("a grant notice has over {} ranges", kMaxMissedRangeCount);
+      session.grant_notice = *notice;
+      is_grant_notice_current_ = false;
+      return;
+    }
     if (const auto* watch = std::get_if<Watch>(&message); watch != nullptr && watch->certificate)
       session.witness_position = get_position(*watch->certificate);
     exchange_state({session.connection, server.address.key, StateSource::Kind::kWitnessServer},
@@ -183,6 +190,7 @@ void Subscription::handle_lease_reply(Server& server, Session& session, const Le
   const bool predates_revocation = session.request->predates_revocation;
   session.request.reset();
   server.retry_delay = {};
+  session.repeated_time_end = reply.repeated_time_end;
   const Duration round_trip_time = now - request_time;
   if (round_trip_time <= kSlowReplyTime) {
     session.clock_offset = Instant{now - round_trip_time / 2, reply.time}.get_wall_offset();
@@ -237,6 +245,16 @@ void Subscription::apply_evidence() {
   }
 }
 
+void Subscription::update_grant_notice() {
+  if (std::exchange(is_grant_notice_current_, true)) return;
+  std::vector<GrantNotice> notices;
+  for (const Server& server : servers_) {
+    if (server.is_witness)
+      notices.push_back(server.session ? server.session->grant_notice : GrantNotice());
+  }
+  grant_notice_ = find_majority_notice(notices);
+}
+
 std::vector<WitnessConnection> Subscription::list_witness_connections() const {
   std::vector<WitnessConnection> connections;
   for (const Server& server : servers_) {
@@ -271,6 +289,7 @@ BootTime Subscription::poll(BootTime now, const SubscriptionMode& mode) {
       close_session(server);
     }
   }
+  update_grant_notice();
   return deadline;
 }
 
@@ -376,6 +395,7 @@ void Subscription::update_servers() {
   servers_ = std::move(servers);
   replica_evidence_.retain_replicas(descriptor_.replicas);
   are_servers_current_ = true;
+  is_grant_notice_current_ = false;
 }
 
 void Subscription::close_session(Server& server) {
@@ -383,6 +403,7 @@ void Subscription::close_session(Server& server) {
   transport_.close(server.session->connection);
   offers_.remove_source(server.session->connection);
   server.session.reset();
+  is_grant_notice_current_ = false;
 }
 
 void Subscription::fail_session(Server& server, std::string_view cause, BootTime now) {
@@ -456,6 +477,17 @@ std::array<ClockGroup, 2> Subscription::list_clock_groups() const {
       groups[server.is_witness ? 1 : 0].emplace(server.address.key, *server.session->clock_offset);
   }
   return groups;
+}
+
+WallTime Subscription::find_repeated_time_end(Duration reference_offset) const {
+  WallTime end;
+  for (const Server& server : servers_) {
+    const std::optional<Session>& session = server.session;
+    if (session && session->clock_offset &&
+        are_clocks_close(*session->clock_offset, reference_offset))
+      end = std::max(end, session->repeated_time_end);
+  }
+  return end;
 }
 
 }  // namespace zanmere

@@ -92,6 +92,11 @@ class Subscription {
 
   /// Returns the clocks of the replicas and those of the witness servers.
   [[nodiscard]] std::array<ClockGroup, 2> list_clock_groups() const;
+  /// Returns the latest `LeaseReply::repeated_time_end` of the servers whose clocks are close to
+  /// `reference_offset`.
+  [[nodiscard]] WallTime find_repeated_time_end(Duration reference_offset) const;
+  /// Returns what most witness servers say on their present connections.
+  [[nodiscard]] const GrantNotice& get_grant_notice() const { return grant_notice_; }
 
  private:
   struct Request {
@@ -119,6 +124,8 @@ class Subscription {
     std::optional<Evidence> pending_evidence;
     std::optional<BootTime> attestation_time;
     std::optional<Duration> clock_offset;
+    WallTime repeated_time_end;
+    GrantNotice grant_notice;
     bool is_leader = false;
     /// Whether the server is a replica whose last reply had a version.
     bool is_verified_replica = false;
@@ -156,6 +163,7 @@ class Subscription {
   void handle_revocation(Server& sender, const Revocation& revocation);
   void send_acknowledgement(ConnectionId connection, Revision confirmed_revision);
   void apply_evidence();
+  void update_grant_notice();
   /// Returns false if the server must not be tried yet.
   bool open_session(Server& server, BootTime now);
   BootTime poll_standby(Server& server, bool is_monitored, BootTime now);
@@ -181,6 +189,8 @@ class Subscription {
   BootTime next_succession_relay_time_ = BootTime::min();
   RenewalSchedule schedule_{descriptor_.id, static_cast<std::uint16_t>(random_())};
   ReplicaEvidence replica_evidence_;
+  GrantNotice grant_notice_;
+  bool is_grant_notice_current_ = true;
   std::optional<BootTime> denial_time_;
   std::string last_error_;
   /// Why the last newer state was ignored; empty if it was adopted.

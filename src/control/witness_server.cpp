@@ -48,8 +48,8 @@ void WitnessServer::dispatch_message(ConnectionId connection, Client& client,
   if (!check_version(connection, client)) return clients_.close(connection);
 
   if (const auto* request = std::get_if<LeaseRequest>(&message)) {
-    const LeaseReply reply{request->nonce, now.wall,
-                           client.agent->attest_version(client.key, now.boot)};
+    LeaseReply reply{request->nonce, now.wall, client.agent->attest_version(client.key, now.boot)};
+    reply.repeated_time_end = repeated_time_end_;
     transport_.send(connection, encode_message(reply));
   } else if (const auto* attestation_request = std::get_if<AttestationRequest>(&message)) {
     relay_request(client, attestation_request->challenge, now.boot);
@@ -145,6 +145,11 @@ void WitnessServer::deny_access(ConnectionId connection) {
   clients_.close(connection);
 }
 
+void WitnessServer::set_grant_notice(const AllianceAgent& agent, GrantNotice notice) {
+  notice_agent_ = &agent;
+  notice_ = std::move(notice);
+}
+
 void WitnessServer::poll(BootTime now) {
   for (AllianceAgent& agent : agents_) {
     if (const auto request = agent.take_local_request()) broadcast_request(agent, *request);
@@ -155,6 +160,10 @@ void WitnessServer::poll(BootTime now) {
     if (client.agent == nullptr) return true;
     if (!client.agent->is_authorized(client.key) || !check_version(connection, client))
       return false;
+    if (client.agent == notice_agent_ && client.sent_notice != notice_) {
+      client.sent_notice = notice_;
+      transport_.send(connection, encode_message(notice_));
+    }
     if (!client.is_on_standby)
       client.agent->get_subscription().get_publisher().send_update(connection, client.feed);
     return true;

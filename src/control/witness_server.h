@@ -22,6 +22,9 @@ class WitnessServer {
   /// Sends the router's own requests and newer states, and closes the connections that are idle or
   /// no longer authorized.
   void poll(BootTime now);
+  /// The next `poll` sends `notice` to the clients of `agent`, if it has changed.
+  void set_grant_notice(const AllianceAgent& agent, GrantNotice notice);
+  void set_repeated_time_end(WallTime time) { repeated_time_end_ = time; }
 
  private:
   struct Session {
@@ -29,6 +32,7 @@ class WitnessServer {
     AllianceAgent* agent = nullptr;
     ProtocolVersion supported_version = 0;
     StateFeed feed;
+    GrantNotice sent_notice;
     /// When `request_states` last asked this client.
     BootTime state_request_time = BootTime::min();
     /// How many answers each auxiliary witness may still send to this client.
@@ -56,6 +60,9 @@ class WitnessServer {
   std::list<AllianceAgent>& agents_;
   Transport& transport_;
   ClientTable<Session> clients_;
+  const AllianceAgent* notice_agent_ = nullptr;
+  GrantNotice notice_;
+  WallTime repeated_time_end_;
   RateLimiter<PublicKey> request_limiter_;
   RateLimiter<PublicKey> query_limiter_;
   BootTime next_state_request_time_ = BootTime::min();

@@ -184,6 +184,7 @@ BootTime Replica::poll(Instant now) {
 
 BootTime Replica::poll_services(Instant now) {
   BootTime deadline = mesh_.poll(now);
+  context_.clock_history.update_history(mesh_.get_clocks(), now);
   consensus_.poll(now.boot);
   update_certificates();
   update_roles();

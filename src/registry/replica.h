@@ -39,6 +39,13 @@ class Replica final : public ControlNode, private ConsensusHost {
   /// Like `handle_accept`, but also takes another replica's key for that of a client.
   void accept_client(ConnectionId connection, const PublicKey& key, Instant now);
 
+  /// Call it before the first `poll`, with the highest time that earlier processes can have
+  /// reached.
+  void set_previous_time(WallTime time) { context_.clock_history = ReplicaClockHistory(time); }
+  [[nodiscard]] const ReplicaClockHistory& get_clock_history() const {
+    return context_.clock_history;
+  }
+
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] bool is_ready() const { return context_.is_ready; }
   [[nodiscard]] bool has_forked() const { return context_.has_forked; }

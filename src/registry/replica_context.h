@@ -13,6 +13,7 @@
 #include "registry/certifier.h"
 #include "registry/consensus/consensus.h"
 #include "registry/lease_reporter.h"
+#include "registry/replica_clocks.h"
 #include "registry/witness_probe.h"
 
 namespace zanmere {
@@ -36,6 +37,7 @@ struct ReplicaContext {
   std::map<PublicKey, BootTime> request_times;
   WitnessProbe witness_probe;
   LeaseReporter lease_reporter;
+  ReplicaClockHistory clock_history;
   bool is_leader = false;
   /// Whether the replica leads or is in contact with a leader, and has verified its ledger.
   bool is_ready = false;

@@ -22,6 +22,7 @@ class ReplicaNode final : public ControlNode {
   void handle_close(ConnectionId connection, Instant now) override;
   BootTime poll(Instant now) override;
 
+  void set_previous_time(WallTime time) { replica_.set_previous_time(time); }
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
 
  private:

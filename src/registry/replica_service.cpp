@@ -7,6 +7,7 @@
 #include "registry/consensus/background_log_store.h"
 #include "registry/replica_config.h"
 #include "registry/replica_node.h"
+#include "service/clock_file.h"
 #include "service/node_metrics.h"
 #include "service/service.h"
 
@@ -37,7 +38,9 @@ class ReplicaService final : public Service {
         store_(config_.node.data_directory,
                [&transport = context.transport] { transport.request_poll(); }),
         node_(alliance_, context.identity.signing_key, store_, context.transport,
-              generate_random<Secret>()) {
+              generate_random<Secret>()),
+        clock_file_(config_.node.data_directory, read_boot_id(), read_boot_clock()) {
+    node_.set_previous_time(clock_file_.get_previous_time());
     context.transport.listen(config_.control);
     log_info(fmt::format("replica of alliance {} started on {}", alliance_.name,
                          to_string(config_.control)));
@@ -48,6 +51,9 @@ class ReplicaService final : public Service {
   void handle_poll() override {
     const ConsensusStatus status = replica_.get_status().consensus;
     role_log_.report_state(describe_role(status), status.leader_slot.has_value());
+    const ReplicaClockHistory& history = replica_.get_clock_history();
+    clock_file_.store_reference(history.get_offset(), history.get_repeated_time_end(),
+                                read_boot_clock());
   }
 
   [[nodiscard]] std::string get_unready_reason() const override {
@@ -107,6 +113,7 @@ class ReplicaService final : public Service {
   BackgroundLogStore store_;
   ReplicaNode node_;
   const Replica& replica_ = node_.get_replica();
+  ClockFile clock_file_;
   TransitionLog role_log_;
 };
 

@@ -169,6 +169,7 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
   if (session.lease && !session.lease->read_id) session.lease->read_id = round_read_id_;
   if (session.lease && session.lease->read_id.value_or(UINT64_MAX) <= context_.completed_read_id) {
     LeaseReply reply{session.lease->nonce, now.wall};
+    reply.repeated_time_end = context_.clock_history.get_repeated_time_end();
     if (session.lease->read_id != 0) {
       const StateFeed& feed = session.feed;
       if (!context_.has_lost_history && *feed.version <= ledger.state.version &&

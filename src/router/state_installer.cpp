@@ -40,7 +40,8 @@ void StateInstaller::install_state(Side side, const SignedStatePointer& state) {
 
 void StateInstaller::set_authorization(const Authorization& authorization) {
   data_plane_.set_authorization(departure_file_->merge_departure(authorization));
-  clock_file_.store_reference(authorization, read_boot_clock());
+  clock_file_.store_reference(authorization.reference_wall_offset,
+                              authorization.clock_history.repeated_time_end, read_boot_clock());
 }
 
 void StateInstaller::retry_missing_keys() {

@@ -6,10 +6,10 @@
 #include "config/node_config.h"
 #include "control/router_agent.h"
 #include "platform/log.h"
-#include "router/clock_file.h"
 #include "router/data_plane.h"
 #include "router/departure_file.h"
 #include "router/state_cache.h"
+#include "service/clock_file.h"
 
 namespace zanmere {
 

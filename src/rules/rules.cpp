@@ -46,6 +46,7 @@ std::optional<DropReason> find_tag_drop_reason(const Authorization& authorizatio
 Rules::Rules(const AddressTable& table, const Authorization& authorization, Instant now,
              bool is_withdrawn) noexcept
     : table_(table),
+      missed_ranges_(authorization.missed_ranges.get()),
       now_(authorization.correct_clock(now).wall),
       tag_drop_reason_(find_tag_drop_reason(authorization, now)),
       has_states_(table.has_states()),
@@ -146,7 +147,10 @@ Verdict Rules::classify_bare_packet(ByteView packet, PacketLabels labels) const 
   if (destination.is_node && is_node_traffic(packet, labels, Direction::kInbound)) [[unlikely]]
     return Action::kDeliver;
   const AddressClass& source = resolve_source(packet, labels);
-  const Verdict verdict = classify_bare_addresses(source, destination);
+  Verdict verdict = classify_bare_addresses(source, destination);
+  if (missed_ranges_ != nullptr && verdict.action == Action::kDeliver &&
+      destination.protection == kEnforced && has_missed_source(packet, labels)) [[unlikely]]
+    verdict = DropReason::kMissingTag;
   // The destination is not enforced, but it could pass the packet on to an address that is.
   if (verdict.action == Action::kDeliver && source.protection == kEnforced &&
       table_.get_own_protection() == kEnforced && has_source_route(packet)) [[unlikely]]
@@ -176,6 +180,13 @@ Verdict Rules::classify_bare_addresses(const AddressClass& source,
   if (!is_inside) return add_would_drop(Action::kDeliver, DropReason::kNoRoute);
   return protection == kTrial ? add_would_drop(Action::kDeliver, DropReason::kMissingTag)
                               : Action::kDeliver;
+}
+
+[[gnu::cold]] bool Rules::has_missed_source(ByteView packet, PacketLabels labels) const noexcept {
+  const Address source = parse_packet_fields(packet).source.address;
+  const auto is_missed = [&](const Address& address) { return missed_ranges_->contains(address); };
+  return is_missed(source) || (table_.get_class(labels.source).embeds_ipv4 &&
+                               std::ranges::any_of(extract_ipv4_addresses(source), is_missed));
 }
 
 Verdict Rules::find_exception(ByteView packet, PacketLabels labels,

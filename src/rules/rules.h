@@ -34,8 +34,8 @@ struct alignas(8) Verdict {
 /// `packet` that `measure_packet` has accepted, and its `labels` from the same table.
 class Rules {
  public:
-  /// `table` must outlive the rules. With `is_withdrawn`, they drop the routing sessions of the
-  /// router's neighbours.
+  /// `table` and `authorization` must outlive the rules. With `is_withdrawn`, they drop the routing
+  /// sessions of the router's neighbours.
   Rules(const AddressTable& table, const Authorization& authorization, Instant now,
         bool is_withdrawn = false) noexcept;
 
@@ -105,6 +105,8 @@ class Rules {
                                              const AddressClass& source) const noexcept;
   [[nodiscard]] Verdict classify_bare_addresses(const AddressClass& source,
                                                 const AddressClass& destination) const noexcept;
+  /// Returns whether the source, or an IPv4 address in it, is in `missed_ranges_`.
+  [[nodiscard]] bool has_missed_source(ByteView packet, PacketLabels labels) const noexcept;
   /// Returns `verdict`, which the addresses of a bare packet give, unless its content admits it.
   [[nodiscard]] Verdict find_exception(ByteView packet, PacketLabels labels,
                                        Verdict verdict) const noexcept;
@@ -116,6 +118,8 @@ class Rules {
                                      Direction direction) const noexcept;
 
   const AddressTable& table_;
+  /// `Authorization::missed_ranges`, or null.
+  const RangeSet* missed_ranges_;
   WallTime now_;
   std::optional<DropReason> tag_drop_reason_;
   bool has_states_;

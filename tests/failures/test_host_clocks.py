@@ -148,10 +148,10 @@ def test_restarted_router_refuses_a_replay_after_all_clocks_step_back(lab, repla
 
 
 @pytest.mark.parametrize("events", [
-    "restart step", "step restart", "kill step start", pytest.param(
-        "kill wipe step start", marks=pytest.mark.xfail(
-            strict=False, raises=pytest.fail.Exception,
-            reason="only its disk tells a new process of an earlier step"))])
+    "restart step", "step restart", "kill step start", "kill wipe step start",
+    "kill wipe step stop_servers start_servers start", pytest.param(
+        "kill wipe step stop_servers delete_clocks start_servers start", marks=pytest.mark.xfail(
+            strict=False, raises=pytest.fail.Exception, reason="no node has recorded the step"))])
 def test_captured_datagram_is_refused_when_its_time_repeats(lab, require_namespaces, events):
     lab.up("--shape", "1x1x2", "--borders", 1)
     sender, receiver = lab.list_nodes("member")
@@ -160,7 +160,7 @@ def test_captured_datagram_is_refused_when_its_time_repeats(lab, require_namespa
         capture_time = time.time()
         assert_passed(sender.inside, receiver.deliver, [old_packet])
         datagram = next(datagram for datagram in capture.read_datagrams() if old_packet in datagram)
-    replay_time = time.time() + 2 * RECOVERY_DEADLINE_S
+    replay_time = time.time() + (3 if "servers" in events else 2) * RECOVERY_DEADLINE_S
     offset_ms = round(1000 * (capture_time - replay_time))
     running_nodes = lab.list_nodes()
 
@@ -170,6 +170,13 @@ def test_captured_datagram_is_refused_when_its_time_repeats(lab, require_namespa
             running_nodes = [node for node in running_nodes if node.name != receiver.name]
         elif event == "wipe":
             wipe_disk(receiver)
+        elif event == "stop_servers":
+            lab.kill(*running_nodes, signal_number=signal.SIGTERM)
+        elif event == "delete_clocks":
+            for node in running_nodes:
+                (node.data_directory / "clock").unlink()
+        elif event == "start_servers":
+            lab.start(*running_nodes)
         elif event == "start":
             lab.start(receiver)
             lab.wait_until_ready(receiver)

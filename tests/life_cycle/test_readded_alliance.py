@@ -1,5 +1,6 @@
 """A parent removes a child alliance, and adds it again while the child still has its old grant."""
 
+import posixpath
 import time
 
 import pytest
@@ -14,13 +15,15 @@ from support.waiting import DEFAULT_TIMEOUT_S, sleep_until, wait_until
 
 PREFIX = "198.51.100.0/24"
 ADDRESS = "198.51.100.1"
+NON_MEMBER_ADDRESS = "198.18.0.1"
 JOIN_DEADLINE_S = 20
 
 
 def add_child_alliance(region, output_directory, expected_status=0):
-    """Adds `region` to /t0 with its borders and its members' prefixes, in one request."""
-    options = [f"--prefix={prefix}" for member in region.list_nodes("member")
-               for prefix in member.prefixes]
+    """Adds `region` to its parent with its borders and its members' prefixes, in one request."""
+    parent, name = posixpath.split(region.path)
+    options = [f"--prefix={prefix}" for member in region.lab.list_nodes("member")
+               if f"{member.alliance}/".startswith(f"{region.path}/") for prefix in member.prefixes]
     for border in region.list_nodes("border"):
         config, path = region.read_config(border), output_directory / f"{border}.toml"
         path.unlink(missing_ok=True)
@@ -29,7 +32,7 @@ def add_child_alliance(region, output_directory, expected_status=0):
                     "--control", config["border"]["control"])
         options.append(f"--router={path}")
     result = region.lab.administer(
-        "/t0", "member", "add", "r1", "--child", region.get_descriptor_file(), *options,
+        parent, "member", "add", name, "--child", region.get_descriptor_file(), *options,
         "--idempotency-key", "addition", "--timeout", 8 if expected_status else DEFAULT_TIMEOUT_S,
         expected_status=expected_status)
     if expected_status:
@@ -65,13 +68,14 @@ def test_child_with_an_outdated_grant_gets_no_traffic(lab, tmp_path, change):
     assert is_delivered(lab, lab.get_node("new").inside, ADDRESS, receiver)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception,
-                   reason="the child's members keep their leases on the outdated grant")
-@pytest.mark.parametrize("fault", ["outage", "partition"])
+@pytest.mark.parametrize("fault", ["outage", "partition", pytest.param(
+    "isolation", marks=pytest.mark.xfail(
+        raises=pytest.fail.Exception, reason="no node of the child learns of its addition"))])
 def test_child_with_an_outdated_grant_delivers_no_spoofed_packet(lab, tmp_path, firewall, fault):
     lab.up("--shape", "1x2x1")
     region = Alliance(lab, "/t0/r1")
     replicas, parent_replicas = region.list_nodes("replica"), lab.list_nodes("replica", "/t0")
+    borders = region.list_nodes("border")
     firewall.track(*replicas, *parent_replicas)
     lab.administer("/t0", "member", "remove", "r1")
     lab.join("new", "/t0/r0", PREFIX)
@@ -80,11 +84,14 @@ def test_child_with_an_outdated_grant_delivers_no_spoofed_packet(lab, tmp_path, 
         lab.kill(*replicas[:2])
     else:
         firewall.partition(replicas, parent_replicas)
+    if fault == "isolation":
+        lab.kill(*borders)
     deadline = time.time() + JOIN_DEADLINE_S
     add_child_alliance(region, tmp_path, expected_status=3)
     sleep_until(deadline)
     if accepts_untagged(lab, ADDRESS, lab.get_node("t0-r1-m0")):
         pytest.fail(f"an untagged packet from {ADDRESS} was delivered")
+    assert accepts_untagged(lab, NON_MEMBER_ADDRESS, lab.get_node("t0-r1-m0"))
 
     if fault == "outage":
         lab.start(*replicas[:2])
@@ -92,6 +99,22 @@ def test_child_with_an_outdated_grant_delivers_no_spoofed_packet(lab, tmp_path, 
         firewall.remove_rules()
     add_child_alliance(region, tmp_path)
     assert not accepts_untagged(lab, ADDRESS, lab.get_node("t0-r1-m0"))
+
+
+@pytest.mark.parametrize("stopped_alliance", ["/t0", "/t0/r0"])
+def test_region_below_an_outdated_grant_delivers_no_spoofed_packet(lab, tmp_path, stopped_alliance):
+    lab.up("--shape", "2x1x1", "--borders", 1)
+    receiver = lab.get_node("t0-r0-m0")
+    lab.administer("/", "member", "remove", "t0", "--timeout", DEFAULT_TIMEOUT_S)
+    lab.join("new", "/t1/r0", PREFIX)
+    time.sleep(6)  # The parent's leader discards the child's cached reports meanwhile.
+    lab.kill(*lab.list_nodes("replica", stopped_alliance)[:2])
+    deadline = time.time() + JOIN_DEADLINE_S
+    add_child_alliance(Alliance(lab, "/t0"), tmp_path, expected_status=3)
+    sleep_until(deadline)
+
+    assert not accepts_untagged(lab, ADDRESS, receiver)
+    assert accepts_untagged(lab, NON_MEMBER_ADDRESS, receiver)
 
 
 @pytest.mark.parametrize("command", ["lab_attach", "member_add"])

@@ -32,6 +32,15 @@ struct ClockReferenceTest : testing::Test {
   bool is_reachable = true;
 };
 
+TEST_F(ClockReferenceTest, TakesTheServersRecordOfAStepOnlyAtItsStart) {
+  update_offset({{0s, 0s}}, 1h);
+  reference.record_reported_step(WallTime(1h), /*has_lease=*/false, boot_time);
+  EXPECT_EQ(reference.get_history(), ClockHistory());
+  reference.record_reported_step(WallTime(2h), /*has_lease=*/true, boot_time + 1min);
+  reference.record_reported_step(WallTime(3h), /*has_lease=*/true, boot_time + 2min);
+  EXPECT_EQ(reference.get_history(), (ClockHistory{WallTime(2h), 1}));
+}
+
 TEST_F(ClockReferenceTest, OneWrongClockIsNeverTheReference) {
   EXPECT_EQ(update_offset({{60s}}), std::nullopt);
   EXPECT_EQ(update_offset({{60s}}, kTimeout), std::nullopt);
