@@ -236,25 +236,64 @@ def test_rule_for_a_whole_mark_applies_to_the_routers_output(pair, is_inverted, 
     wait_until(lambda: "0x20000001" not in gateway.host.run("ip", "rule"), "the copy is deleted")
 
 
-class RuleOrderError(AssertionError):
-    """A later routing rule has decided instead of an earlier one."""
-
-
-@pytest.mark.parametrize("is_first", [True, pytest.param(False, marks=pytest.mark.xfail(
-    raises=RuleOrderError, reason="no copy fits between two rules of one priority"))])
-def test_rule_for_a_whole_mark_precedes_later_rules_of_its_priority(pair, is_first):
+def route_marked_packets(pair):
+    """Gives all packets the mark 1. Table 100 delivers them, 200 drops them, and 99 is empty."""
     gateway, (prefix,) = pair.beta.gateway, parse_networks(pair.beta.host.addresses[4])
     add_filter(gateway.host, "prerouting", "meta mark set 1")
     gateway.downlink.add_route(prefix, "table", 100)
     gateway.host.run("ip", "route", "add", "blackhole", prefix, "table", 200)
-    gateway.signal_watcher(signal.SIGKILL)
+    return gateway
 
-    for rule in [("table", 99), ("fwmark", 1, "table", 100), ("table", 200)][is_first:]:
-        gateway.host.run("ip", "rule", "add", "priority", 20000, *rule)
-    gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
 
-    if (count := count_deliveries(pair.alpha.host, pair.beta.host)) != 50:
-        raise RuleOrderError(f"{count} of 50 packets arrived")
+def change_rules(gateway, action, *rules):
+    for rule in rules:
+        gateway.host.run("ip", "rule", action, "priority", *rule.split())
+
+
+@pytest.mark.parametrize("rules", [
+    pytest.param(["20000 fwmark 1 table 100", "20000 table 200"], id="first"),
+    pytest.param(["20000 fwmark 2 table 200", "20000 fwmark 1 table 100", "20000 table 200"],
+                 id="second"),
+    pytest.param(["20000 fwmark 1 table 200", "19999 fwmark 1 table 99", "20000 table 200",
+                  "19999 fwmark 1 table 100"], id="added-before-a-copy"),
+    pytest.param(["19000 goto 20000", "20000 fwmark 1 table 100", "20000 fwmark 2 table 200",
+                  "20001 table 200"], id="goto-target"),
+    pytest.param(["19000 not fwmark 1 table 200", "20000 fwmark 1 table 100", "20000 table 200"],
+                 id="after-not")])
+def test_rules_for_a_whole_mark_keep_their_order(pair, rules):
+    gateway = route_marked_packets(pair)
+
+    for rule in rules:
+        change_rules(gateway, "add", rule)
+        gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
+
+    gateway.router.wait_until_ready()
+    assert count_deliveries(pair.alpha.host, pair.beta.host) == 50
+
+
+@pytest.mark.parametrize("rules", [
+    pytest.param(["20000 table 99", "20000 fwmark 1 table 100", "20000 table 200"], id="between"),
+    pytest.param(["20000 not fwmark 1 table 200", "20000 table 100", "20001 table 200"], id="not"),
+    pytest.param(["19000 goto 20000", "20000 fwmark 1 table 100", "20000 table 200"], id="goto")])
+def test_rule_for_a_whole_mark_without_an_equivalent_copy_is_refused(testbed, rules):
+    pair = testbed.prepare_pair()
+    gateway, remedy = route_marked_packets(pair), "change it to fwmark 0x1/0xcfffffff"
+    masked_rules = [rule.replace("fwmark 1", "fwmark 1/0xcfffffff") for rule in rules]
+    enable_forwarding(gateway.host)
+    change_rules(gateway, "add", *rules)
+
+    with pytest.raises(AssertionError, match=remedy):
+        gateway.set_up()
+    wait_for_deliveries(pair.non_member, pair.beta.host)
+
+    change_rules(gateway, "delete", *rules)
+    change_rules(gateway, "add", *masked_rules)
+    pair.enrol()
+    wait_for_deliveries(pair.alpha.host, pair.beta.host)
+
+    change_rules(gateway, "delete", *masked_rules)
+    change_rules(gateway, "add", *rules)
+    wait_until(lambda: remedy in gateway.router.fetch_page("/readyz")[1], "the rule is named")
 
 
 def test_udp_of_the_routers_user_gets_a_tag(pair):
