@@ -204,6 +204,71 @@ table {ip} zanmere {{
 }}
 )";
 
+// The host's NAT applies before a packet from an upstream link enters the router, which would then
+// validate it for the wrong destination. These chains give the router a packet for the member as it
+// has arrived. Connection tracking repeats the translation when the packet returns.
+//
+// A translated packet that passes the host again gets a second connection, with another source
+// port. The replies to a connection with the label therefore enter the router untranslated too. The
+// second connection of outbound source NAT has an own source, and is left alone.
+constexpr const char* kNatTableFormat = R"(
+table {ip} zanmere {{
+  chain before_nat {{
+    type filter hook prerouting priority dstnat - 1
+    meta l4proto {{ icmp, icmpv6 }} ct status snat,dnat goto bypass_nat
+  }}
+  # NAT also changes the identifier of an echo, and the packet that an error quotes.
+  chain bypass_nat {{
+    iifname {inside_links} ct direction reply ct state related ct label {nat_label} \
+      dup to {unused_address} device {inside_device} drop
+    iifname != {upstream_links} accept
+    {ip} daddr != {own} accept
+    ct direction original ct status dnat goto redirect_input
+    ct direction reply ct status snat ct original {ip} saddr != {own} goto redirect_input
+  }}
+  chain before_local_delivery {{
+    type filter hook prerouting priority filter + 9
+    ct status snat,dnat iifname {upstream_links} fib daddr type local goto select_local_input
+  }}
+  chain select_local_input {{
+    jump to_router_sockets
+    ct direction original ct original {ip} daddr != {native} goto select_inbound_packets
+    ct direction reply ct reply {ip} daddr != {native} goto select_inbound_packets
+  }}
+  chain after_nat {{
+    type filter hook postrouting priority 2147483646
+    oif {upstream_device} ct status snat,dnat goto select_inbound_packets
+    oif {inside_device} ct direction reply ct state established ct label {nat_label} goto undo_nat
+  }}
+  chain select_inbound_packets {{
+    ct direction reply ct status snat ct reply {ip} daddr {own} {ip} daddr != {own} goto undo_nat
+    ct direction original ct status dnat ct original {ip} daddr {own} goto label_connection
+  }}
+  # A spoofed packet must not change a connection that tagged packets have opened.
+  chain label_connection {{
+    ct status & confirmed == 0 ct label set {nat_label}
+    goto undo_nat
+  }}
+  chain undo_nat {{
+    {undo_nat_rules}
+  }}
+}}
+)";
+constexpr int kNatLabel = 127;
+
+/// `direction` is that of connection tracking.
+constexpr const char* kUndoNatFormat = R"(
+ct direction {direction} {ip} saddr set ct {direction} {ip} saddr \
+  {ip} daddr set ct {direction} {ip} daddr
+ct direction {direction} meta l4proto tcp tcp sport set ct {direction} proto-src \
+  tcp dport set ct {direction} proto-dst
+# Setting a port would give a datagram without a checksum a wrong one.
+ct direction {direction} udp checksum 0 udp sport set ct {direction} proto-src \
+  udp dport set ct {direction} proto-dst udp checksum set 0 accept
+ct direction {direction} meta l4proto udp udp sport set ct {direction} proto-src \
+  udp dport set ct {direction} proto-dst
+)";
+
 // In the IP forward hook, a bridged frame looks like a packet that is routed back into its bridge.
 constexpr const char* kBridgeTableFormat = R"(
 table bridge zanmere {{
@@ -383,7 +448,7 @@ std::string format_bridge_table(const Links& links) {
 }
 
 std::string format_firewall_table(Family family, const Settings& settings, const Links& links,
-                                  const HostAddresses& addresses) {
+                                  const HostAddresses& addresses, bool has_nat_rules) {
   using namespace fmt::literals;
   const FamilySyntax syntax = get_syntax(family);
   std::uint32_t min_mtu = links.at(kUpstreamDevice).mtu;
@@ -398,10 +463,17 @@ std::string format_firewall_table(Family family, const Settings& settings, const
   std::set<std::string> withdrawn_links;
   if (settings.routing_state == RoutingState::kWithdrawn)
     withdrawn_links = list_transit_links(settings);
+  std::string undo_nat_rules;
+  for (const char* direction : {"original", "reply"}) {
+    undo_nat_rules +=
+        fmt::format(fmt::runtime(kUndoNatFormat), "direction"_a = direction, "ip"_a = syntax.name);
+  }
+  const std::string format = std::string(kTableFormat) + (has_nat_rules ? kNatTableFormat : "");
   return fmt::format(
-      fmt::runtime(kTableFormat), "ip"_a = syntax.name, "address_type"_a = syntax.address_type,
-      "link_scope"_a = syntax.link_scope, "unused_address"_a = syntax.unused_address,
-      "inside_device"_a = links.at(kInsideDevice).index,
+      fmt::runtime(format), "own"_a = format_set(family, settings.router.own_prefixes),
+      "nat_label"_a = kNatLabel, "undo_nat_rules"_a = undo_nat_rules, "ip"_a = syntax.name,
+      "address_type"_a = syntax.address_type, "link_scope"_a = syntax.link_scope,
+      "unused_address"_a = syntax.unused_address, "inside_device"_a = links.at(kInsideDevice).index,
       "upstream_device"_a = links.at(kUpstreamDevice).index,
       "inside_links"_a = format_set(settings.inside_links),
       "upstream_links"_a = format_set(settings.upstream_links),

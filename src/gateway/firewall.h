@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/links.h"
+#include "gateway/nat_detector.h"
 
 namespace zanmere::gateway {
 
@@ -9,7 +10,8 @@ namespace zanmere::gateway {
 
 /// Returns the nftables table "zanmere" of `family`. Requires both devices in `links`.
 [[nodiscard]] std::string format_firewall_table(Family family, const Settings& settings,
-                                                const Links& links, const HostAddresses& addresses);
+                                                const Links& links, const HostAddresses& addresses,
+                                                bool has_nat_rules);
 
 /// Returns the table that marks bridged frames, or an empty string if `links` has no bridge.
 [[nodiscard]] std::string format_bridge_table(const Links& links);
@@ -42,6 +44,8 @@ class Firewall {
   void load_tables(const std::string& tables);
   void delete_tables();
 
+  [[nodiscard]] bool has_nat_rules() { return nat_detector_.has_nat_rules(read_generation()); }
+
   /// Returns the counts since the previous call. Requires that `load_tables` has just succeeded.
   [[nodiscard]] ForwardCounts take_new_counts();
   /// Returns one flow of the last second. Requires that `load_tables` has just succeeded.
@@ -54,6 +58,7 @@ class Firewall {
 
   Changes& changes_;
   NetlinkSocket socket_{NETLINK_NETFILTER};
+  NatDetector nat_detector_;
   std::string loaded_tables_;
   /// How the kernel lists `loaded_tables_`, and the last generation in which it did so.
   std::string listing_;

@@ -86,11 +86,12 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
   HostStatus status{
       find_link_fault(settings, links), addresses.non_upstream,
       settings.routing_state == RoutingState::kRestoring && settings.bgp_connection_count > 0};
+  const bool has_nat_rules = firewall_.has_nat_rules();
   std::string tables = format_bridge_table(links);
   for (const Family family : list_kernel_families()) {
     const auto fault = configure_routing(route_socket_, family, settings, links);
     if (!fault.empty()) status.fault = fault;
-    tables += format_firewall_table(family, settings, links, addresses);
+    tables += format_firewall_table(family, settings, links, addresses, has_nat_rules);
   }
   // The tables precede the policies, since they admit the genuine packets to a guarded address.
   firewall_.load_tables(tables);

@@ -34,6 +34,8 @@ struct RouterReport {
   std::set<Address> unprotected_addresses;
   /// The sources whose packets from an interior link enter the inside device.
   std::vector<Prefix> interior_prefixes;
+  /// A few prefixes that cover the member's own addresses.
+  std::vector<Prefix> own_prefixes;
   /// Whether another router can take over the member's traffic if this one stops.
   bool has_siblings = false;
   /// The hosts that the router must still reach while it is withdrawn from routing.
@@ -51,8 +53,9 @@ struct RouterReport {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RouterReport, user_id, udp_endpoints,
                                                 unprotected_addresses, interior_prefixes,
-                                                has_siblings, replica_addresses, peer_addresses,
-                                                peer_ports, sample_addresses, destinations)
+                                                own_prefixes, has_siblings, replica_addresses,
+                                                peer_addresses, peer_ports, sample_addresses,
+                                                destinations)
 
 /// What a router's heartbeat asks of its host. A silent router counts as failed.
 enum class RoutingRequest : std::uint8_t { kAnnounce, kWithdrawPlanned, kWithdrawFailed };

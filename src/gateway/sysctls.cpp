@@ -52,6 +52,8 @@ std::vector<Family> list_kernel_families() {
   return {Family::kIpv4, Family::kIpv6};
 }
 
+bool has_tracked_connections() { return read_sysctl("netfilter/nf_conntrack_count") > 0; }
+
 std::string read_ephemeral_ports() {
   int first_port = 0;
   int last_port = 0;

@@ -10,6 +10,8 @@ namespace zanmere::gateway {
 /// Returns the range of ephemeral ports as "FIRST-LAST".
 [[nodiscard]] std::string read_ephemeral_ports();
 
+[[nodiscard]] bool has_tracked_connections();
+
 /// Keeps the kernel from sending router solicitations into `device` when it comes up.
 void disable_link_local_address(const std::string& device);
 

@@ -57,6 +57,10 @@ class DataPlane {
   /// A non-empty `reason` makes the router unready. It keeps forwarding what still reaches it.
   /// Unless `can_deliver`, a sibling delivers its tagged packets.
   void set_host_fault(std::string reason, bool can_deliver);
+  /// Returns a few prefixes that cover the member's addresses.
+  [[nodiscard]] const std::vector<Prefix>& get_covering_prefixes() const {
+    return route_tracker_.get_covering_prefixes();
+  }
   /// Returns the member's addresses whose routes `set_route_survey` is about.
   [[nodiscard]] const std::vector<Address>& get_sample_addresses() const {
     return route_tracker_.get_samples();

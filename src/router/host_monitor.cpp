@@ -44,6 +44,7 @@ gateway::RouterReport HostMonitor::make_report(const std::set<Address>& addresse
       .user_id = geteuid(),
       .udp_endpoints = {outside_},
       .interior_prefixes = table.get_interior_addresses().to_prefixes(),
+      .own_prefixes = data_plane_.get_covering_prefixes(),
       .has_siblings = is_revoked_ && !data_plane_.get_snapshot().authorization.is_removed,
       .sample_addresses = data_plane_.get_sample_addresses()};
   for (const Address& address : addresses) {

@@ -8,6 +8,11 @@ namespace zanmere {
 /// Returns a few addresses of each family that are spread over the prefixes of `addresses`.
 [[nodiscard]] std::vector<Address> select_sample_addresses(const RangeSet& addresses);
 
+/// Returns at most `max_count` prefixes that cover `addresses`, exactly if that many suffice.
+/// Requires `max_count >= 2`.
+[[nodiscard]] std::vector<Prefix> compute_covering_prefixes(const RangeSet& addresses,
+                                                            std::size_t max_count);
+
 /// Decides from successive surveys whether delivered packets reach the member's network.
 ///
 /// Unused prefixes look like lost routes. A family without routes therefore only goes to a sibling,
@@ -19,11 +24,16 @@ class InsideRouteTracker {
   /// Forgets the earlier surveys if that changes the samples.
   void set_own_addresses(const RangeSet& addresses);
   [[nodiscard]] const std::vector<Address>& get_samples() const { return samples_; }
+  [[nodiscard]] const std::vector<Prefix>& get_covering_prefixes() const {
+    return covering_prefixes_;
+  }
 
   [[nodiscard]] InsideRoutes evaluate_survey(const RouteSurvey& survey,
                                              bool has_ready_sibling = true, BootTime now = {});
 
  private:
+  RangeSet own_addresses_;
+  std::vector<Prefix> covering_prefixes_;
   std::vector<Address> samples_;
   /// By `Family`.
   std::array<std::uint32_t, 2> max_inside_counts_{};

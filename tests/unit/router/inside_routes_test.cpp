@@ -18,6 +18,17 @@ TEST(InsideRoutesTest, SamplesAreOwnAddresses) {
   EXPECT_TRUE(select_sample_addresses({}).empty());
 }
 
+TEST(InsideRoutesTest, FewPrefixesCoverManyAddresses) {
+  const std::vector prefixes{parse_prefix("10.0.0.0/24"), parse_prefix("10.0.3.0/24"),
+                             parse_prefix("172.16.0.1/32"), parse_prefix("2001:db8::/32")};
+  EXPECT_EQ(compute_covering_prefixes(RangeSet(prefixes), 4), prefixes);
+  for (const std::size_t max_count : {2, 3}) {
+    const std::vector result = compute_covering_prefixes(RangeSet(prefixes), max_count);
+    EXPECT_EQ(result.size(), max_count);
+    EXPECT_TRUE((RangeSet(prefixes) - RangeSet(result)).empty());
+  }
+}
+
 TEST(InsideRoutesTest, OnlyTheLossOfAllRoutesEndsReadiness) {
   InsideRouteTracker tracker;
   EXPECT_EQ(tracker.evaluate_survey({kOnlyConnected, kOnlyConnected}),

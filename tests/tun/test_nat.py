@@ -1,0 +1,159 @@
+"""A router validates a packet for the address to which it was sent, whatever NAT makes of that."""
+
+import socket
+import time
+
+import pytest
+
+from carrier.deliveries import receive_datagrams, wait_for_deliveries
+from carrier.host_traffic import open_receiver, open_sender, open_socket
+from carrier.network import VERSIONS, add_filter, parse_networks
+from support.node import format_endpoint
+from support.waiting import wait_until
+from tun.test_translated_fragments import FAMILY_NAMES, PUBLIC_ADDRESSES, add_nat_rule
+
+PACKET_COUNT = 20
+PUBLIC_PORT, SERVICE_PORT = 5053, 5353
+PRIVATE_PREFIXES = parse_networks("192.168.7.0/24", "fd00:7::/64")
+PRIVATE_ADDRESSES = {4: "192.168.7.1", 6: "fd00:7::1"}
+SO_NO_CHECK = 11
+TIMEOUT_S = 5
+
+
+@pytest.fixture
+def private_pair(testbed):
+    """The host of beta also has `PRIVATE_ADDRESSES`, for which its router passes any source."""
+    pair = testbed.prepare_pair()
+    pair.beta.configure_routers(customer_prefixes=PRIVATE_PREFIXES)
+    pair.enrol()
+    for prefix in PRIVATE_PREFIXES:
+        pair.beta.host.run("ip", "address", "add", PRIVATE_ADDRESSES[prefix.version], "dev", "lo")
+        pair.beta.gateway.downlink.add_route(prefix)
+    return pair
+
+
+def add_rule(gateway, version, hook, rule):
+    priority = "dstnat" if hook == "prerouting" else "srcnat"
+    add_nat_rule(gateway.host, hook, priority, rule, FAMILY_NAMES[version])
+    # The command returns when the watcher has checked the host again.
+    gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
+
+
+def send_datagrams(sender, version, source, destination, source_port=0):
+    """Every second datagram is fragmented, and every third one over IPv4 has no checksum."""
+    with open_sender(sender, version, source, source_port) as sending_socket:
+        for index in range(PACKET_COUNT):
+            sending_socket.setsockopt(socket.SOL_SOCKET, SO_NO_CHECK, index % 3 == 0)
+            sending_socket.sendto(bytes(3000 if index % 2 else 100), destination)
+            time.sleep(0.005)
+
+
+def check_validation(pair, version, address, receiver):
+    with open_receiver(receiver, SERVICE_PORT) as receiving_socket:
+        for owner, expected_count in (pair.non_member, PACKET_COUNT), (pair.alpha.host, 0):
+            send_datagrams(pair.non_member, version, owner.addresses[version],
+                           (address, PUBLIC_PORT))
+            assert len(receive_datagrams(receiving_socket, expected_count)) == expected_count
+
+
+def check_tcp_connection(client, client_address, server, server_address, public_endpoint):
+    family = socket.AF_INET6 if ":" in client_address else socket.AF_INET
+    with open_socket(server, family) as listener, open_socket(client, family) as connector:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        listener.bind((server_address, SERVICE_PORT))
+        listener.listen()
+        listener.settimeout(TIMEOUT_S)
+        connector.settimeout(TIMEOUT_S)
+        connector.bind((client_address, 0))
+        connector.connect(public_endpoint)
+        with listener.accept()[0] as connection:
+            connection.settimeout(TIMEOUT_S)
+            for sender, receiver in [(connector, connection), (connection, connector)] * 2:
+                sender.sendall(bytes(10_000))
+                with receiver.makefile("rb") as stream:
+                    assert stream.read(10_000) == bytes(10_000)
+
+
+def check_icmp(client, version, client_address, closed_endpoint):
+    with open_sender(client, version, client_address) as client_socket:
+        client_socket.connect(closed_endpoint)
+        client_socket.settimeout(TIMEOUT_S)
+        client_socket.send(b"request")
+        with pytest.raises(ConnectionRefusedError):
+            client_socket.recv(1)
+    assert " 5 received" in client.run("ping", "-nq", "-c", 5, "-i", 0.05,
+                                       "-I", client_address, closed_endpoint[0])
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+@pytest.mark.parametrize("is_host_address", [False, True])
+def test_port_forwarding_admits_no_spoofed_packet(private_pair, is_host_address, version):
+    pair, gateway = private_pair, private_pair.beta.gateway
+    server_address = PRIVATE_ADDRESSES[version]
+    service = format_endpoint(server_address, SERVICE_PORT)
+    address = (gateway.downlink.addresses if is_host_address else PUBLIC_ADDRESSES)[version]
+    match = (f'iifname {{ {gateway.uplink.name}, "zm-inside" }} '
+             f"{FAMILY_NAMES[version]} daddr {address}")
+    for rule in f"meta l4proto {{ tcp, udp }} dnat to {service}", f"dnat to {server_address}":
+        add_rule(gateway, version, "prerouting", f"{match} {rule}")
+    add_filter(gateway.host, "forward", "ct state invalid drop")
+
+    check_validation(pair, version, address, pair.beta.host)
+
+    for client in pair.non_member, pair.alpha.host:
+        check_tcp_connection(client, client.addresses[version], pair.beta.host, server_address,
+                             (address, PUBLIC_PORT))
+        check_icmp(client, version, client.addresses[version], (address, PUBLIC_PORT))
+
+
+def test_redirect_admits_no_spoofed_packet(pair):
+    gateway, client = pair.beta.gateway, pair.non_member
+    for version, family in FAMILY_NAMES.items():
+        address = PUBLIC_ADDRESSES[version]
+        wait_for_deliveries(client, pair.beta.host, version, count=5)
+        add_rule(gateway, version, "prerouting",
+                 f"iifname {gateway.uplink.name} {family} daddr {address} "
+                 f"meta l4proto {{ tcp, udp }} redirect to :{SERVICE_PORT}")
+
+        check_validation(pair, version, address, gateway.host)
+
+        check_tcp_connection(client, client.addresses[version], gateway.host,
+                             gateway.uplink.addresses[version], (address, PUBLIC_PORT))
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_source_nat_admits_no_spoofed_reply(private_pair, version):
+    pair, client_address = private_pair, PRIVATE_ADDRESSES[version]
+    add_rule(pair.beta.gateway, version, "postrouting", f"{FAMILY_NAMES[version]} saddr "
+             f"{client_address} snat to {PUBLIC_ADDRESSES[version]} fully-random")
+    add_filter(pair.beta.gateway.host, "forward", "ct state invalid drop")
+
+    for sender, server, expected_count in ((pair.non_member, pair.non_member, PACKET_COUNT),
+                                           (pair.alpha.host, pair.alpha.host, PACKET_COUNT),
+                                           (pair.non_member, pair.alpha.host, 0)):
+        with open_sender(pair.beta.host, version, client_address) as client:
+            with open_sender(server, version, server.addresses[version], SERVICE_PORT) as listener:
+                listener.settimeout(TIMEOUT_S)
+                client.sendto(b"request", listener.getsockname())
+                public_endpoint = listener.recvfrom(100)[1]
+            send_datagrams(sender, version, server.addresses[version], public_endpoint,
+                           SERVICE_PORT)
+            assert len(receive_datagrams(client, expected_count)) == expected_count
+
+    for server in pair.non_member, pair.alpha.host:
+        endpoint = server.addresses[version], SERVICE_PORT
+        check_tcp_connection(pair.beta.host, client_address, server, endpoint[0], endpoint)
+        check_icmp(pair.beta.host, version, client_address, endpoint)
+
+
+def test_gateway_tracks_connections_only_while_the_host_has_nat_rules(pair):
+    gateway = pair.beta.gateway
+
+    def has_tracking_rules():
+        return "ct" in gateway.host.run("nft", "list", "table", "ip", "zanmere").split()
+
+    add_rule(gateway, 4, "postrouting", "ip saddr 192.168.7.1 masquerade")
+    assert has_tracking_rules()
+
+    gateway.host.run("nft", "flush", "table", "ip", "operator")
+    wait_until(lambda: not has_tracking_rules(), "the watcher has removed its rules")
