@@ -146,7 +146,8 @@ Bytes NeighborAgent::handle_arp(ByteView message, BootTime now) {
   if (!parsed) return {};
   const ArpMessage& arp = *parsed;
   const Address sender{Family::kIpv4, arp.sender};
-  record_neighbor(sender, arp.sender_mac_address, now);
+  // A request does not show that its sender receives anything.
+  record_neighbor(sender, arp.sender_mac_address, arp.operation == ARPOP_REPLY, now);
   if (arp.operation != ARPOP_REQUEST || !should_answer_for({Family::kIpv4, arp.target})) return {};
   return make_arp_frame(ARPOP_REPLY, arp.sender_mac_address, sender);
 }
@@ -157,7 +158,7 @@ Bytes NeighborAgent::handle_discovery(const MacAddress& sender, ByteView packet,
   const Address target = load_address(Family::kIpv6, &packet[offsetof(DiscoveryPacket, target)]);
   if (type == ND_NEIGHBOR_ADVERT) {
     record_neighbor(target, find_target_mac_address(packet.subspan(kOptionOffset)).value_or(sender),
-                    now);
+                    /*is_response=*/true, now);
   }
   if (type != ND_NEIGHBOR_SOLICIT || !should_answer_for(target)) return {};
   const Address source = load_address(Family::kIpv6, &packet[offsetof(DiscoveryPacket, source)]);
@@ -168,9 +169,10 @@ Bytes NeighborAgent::handle_discovery(const MacAddress& sender, ByteView packet,
 }
 
 void NeighborAgent::record_neighbor(const Address& address, const MacAddress& mac_address,
-                                    BootTime now) {
+                                    bool is_response, BootTime now) {
   if (address != config_.next_hop) return;
   next_hop_mac_address_ = mac_address;
+  if (!is_response) return;
   response_time_ = now;
   next_request_time_ = now + kRefreshInterval;
 }

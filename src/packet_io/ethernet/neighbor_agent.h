@@ -42,7 +42,8 @@ class NeighborAgent {
  private:
   Bytes handle_arp(ByteView message, BootTime now);
   Bytes handle_discovery(const MacAddress& sender, ByteView packet, BootTime now);
-  void record_neighbor(const Address& address, const MacAddress& mac_address, BootTime now);
+  void record_neighbor(const Address& address, const MacAddress& mac_address, bool is_response,
+                       BootTime now);
   [[nodiscard]] bool should_answer_for(const Address& target) const;
 
   [[nodiscard]] Bytes make_frame(const MacAddress& destination, std::uint16_t ether_type,

@@ -67,6 +67,16 @@ TEST_P(NeighborAgentTest, KeepsTheAddressOfASilentNextHopAndAsksEveryStationAgai
   EXPECT_EQ(agent.get_next_hop(), kNeighborMacAddress);
 }
 
+TEST_P(NeighborAgentTest, TakesNoRequestOfTheNextHopForAResponse) {
+  NeighborAgent agent = resolve_neighbor();
+  now += NeighborAgent::kResponseTimeout;
+
+  EXPECT_FALSE(deliver_frame(agent, NeighborAgent(configs[1]).poll_request(now)).empty());
+
+  EXPECT_FALSE(agent.is_next_hop_responding(now));
+  EXPECT_FALSE(agent.poll_request(now).empty());
+}
+
 TEST_P(NeighborAgentTest, FollowsANewMacAddress) {
   NeighborAgent agent = resolve_neighbor();
   configs[1].own_mac_address.back() = 9;
