@@ -465,8 +465,9 @@ Route* Dispatcher::reroute_packet(const BatchContext& context, Route* previous,
   Route* route =
       verdict.action == Action::kTag ? &neighbors_.get_route(verdict.next_owner) : nullptr;
   if (!is_border && was_for_sibling && verdict.action == Action::kDeliver) {
-    // This router cannot deliver a delegated packet, so that skips a sibling only for another one.
+    // A delegated packet that this router cannot deliver skips a sibling only for another one.
     const bool may_skip = packet.stamp.get_relay_count() == 0 ||
+                          !context.requires_sibling(packet.stamp) ||
                           std::ranges::any_of(neighbors_.get_siblings(), &Neighbor::is_in_ring);
     if (previous_router == nullptr || (may_skip && !previous_router->is_in_ring())) {
       skipped_packets_.push_back({packet, previous_router});

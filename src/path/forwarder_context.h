@@ -57,6 +57,12 @@ struct BatchContext {
   /// The cache lines of the next group of frames that are not prefetched yet.
   mutable PrefetchCursor prefetch_cursor;
 
+  /// Returns whether only a sibling can deliver a packet, so that it waits for one that is down. A
+  /// missing route does not count, because unused addresses look the same.
+  [[nodiscard]] bool requires_sibling(Stamp stamp) const noexcept {
+    return !can_deliver || header_checker.is_before_restart(stamp);
+  }
+
   /// Runs one stage of the pipeline: it calls `process(item)` for each of `items`, and prefetches
   /// one cache line each time.
   template <typename Item, typename Function>

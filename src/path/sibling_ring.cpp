@@ -60,10 +60,8 @@ bool SiblingRing::check_inside_route(const BatchContext& context, ByteView packe
     if (++sample_count_ % kSampleCountPerInterval == 0)
       next_sample_time_ = context.now.boot + kSampleInterval;
   }
-  // The result for one address can be out of date, so its packets do not wait for a failed sibling.
   return !routes.is_missing[get_ipv6_bit(packet)] &&
-         !(routes.unrouted_addresses && routes.unrouted_addresses->contains(destination) &&
-           std::ranges::any_of(neighbors_.get_siblings(), &Neighbor::is_in_ring));
+         !(routes.unrouted_addresses && routes.unrouted_addresses->contains(destination));
 }
 
 bool SiblingRing::try_pass_packet(const BatchContext& context, std::span<Neighbor* const> siblings,
@@ -86,6 +84,7 @@ bool SiblingRing::try_delegate_packet(const BatchContext& context, StampedPacket
   for (std::size_t index = siblings.size(); index-- > 0;) {
     if (try_pass_packet(context, siblings.subspan(index, 1), packet)) return true;
   }
+  if (!context.requires_sibling(packet.stamp)) return false;
   // Delivery by this router would lose the packet, so it waits for a sibling that may only stall.
   const auto sibling = std::ranges::find_if(siblings, &Neighbor::is_ready);
   if (sibling == siblings.end()) return false;

@@ -7,8 +7,10 @@ import pytest
 from carrier.back_ends import DpdkGateway
 from carrier.deliveries import count_deliveries, wait_for_deliveries
 from carrier.gateways import TunGateway
+from carrier.host_traffic import HostTraffic, create_flows
 from carrier.network import parse_networks
 from support.hosts import Host
+from support.waiting import wait_until
 
 SURVEY_TIME_S = 3
 
@@ -62,6 +64,23 @@ def test_packets_to_unused_addresses_keep_failover_lossless(testbed, sites):
     beta.gateway.router.kill()
 
     assert count_deliveries(alpha.host, beta.host, count=200) == 200
+
+
+@pytest.mark.parametrize("gateway_class", [TunGateway, DpdkGateway])
+def test_router_delivers_a_sparse_family_after_its_siblings_death(testbed, sites):
+    alpha, beta = sites
+    replace_aggregates(beta, "delete")
+    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
+    for gateway in beta.gateways:
+        log_path = gateway.router.config_path.with_name("node.log")
+        wait_until(lambda: log_path.read_text().count("prefixes have no route") >= 2,
+                   "the router delegates both families")
+
+    with HostTraffic(create_flows(alpha.host, beta.host, count=8)) as traffic:
+        beta.gateway.router.kill()
+        time.sleep(SURVEY_TIME_S)
+
+    assert traffic.report.count_lost(None, traffic.start_time) == 0
 
 
 @pytest.mark.parametrize("gateway_class", [DpdkGateway])
