@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "net/icmp_error.h"
 #include "platform/clock.h"
 
 namespace zanmere {
@@ -162,6 +163,15 @@ void LinkMonitor::publish_next_hop(const InterfaceState& state) {
   const bool is_usable = state.is_link_up && mac_address;
   interface.next_hop = {mac_address.value_or(MacAddress{}), is_usable,
                         is_usable && state.fault.empty()};
+}
+
+// The edge router would route one of the member's own addresses to the inside.
+Address LinkMonitor::select_answered_address() const {
+  const Address& address = table_.get_outside().address;
+  const bool is_station = std::ranges::any_of(
+      table_.get_config().links,
+      [&](const LinkConfig& link) { return is_on_link(address, link.prefixes); });
+  return is_station ? address : get_dummy_address(address.family);
 }
 
 void LinkMonitor::probe_routes(BootTime now) {

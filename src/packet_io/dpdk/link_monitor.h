@@ -64,6 +64,8 @@ class LinkMonitor {
   void poll_interface(InterfaceState& state, BootTime now);
   void propagate_link_loss(InterfaceState& state, BootTime now);
   static void publish_next_hop(const InterfaceState& state);
+  /// Returns a source to which the edge router's answers take the link.
+  [[nodiscard]] Address select_answered_address() const;
   void probe_routes(BootTime now);
   void solicit_stations(BootTime now);
   void record_station(const Interface& interface, const std::optional<Address>& address);
@@ -81,7 +83,7 @@ class LinkMonitor {
   RouteProber destination_prober_{table_.get_outside().address};
   BootTime next_probe_time_;
   /// By `Family`.
-  std::vector<ExpiryProber> expiry_probers_{2, ExpiryProber(table_.get_outside().address)};
+  std::vector<ExpiryProber> expiry_probers_{2, ExpiryProber(select_answered_address())};
   BootTime next_expiry_probe_time_;
   /// The oldest is first.
   std::vector<Address> inside_stations_;

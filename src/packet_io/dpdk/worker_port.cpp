@@ -207,7 +207,9 @@ void DpdkWorkerPort::add_datagram(ReceiveQueue& queue, Batch& batch, rte_mbuf* b
   } else {
     if (parsed.kind == FrameKind::kNeighbor) monitor_.submit_frame(interface, frame);
     Device* host_device = interface.host_device;
+    // A redirect can name the edge router, but the host sends only through the outside device.
     if (host_device != nullptr && interface.side == Exit::kUpstream &&
+        !is_redirect_frame(frame, parsed) &&
         (is_multicast_frame(frame) || host_device->is_destination_of(frame))) {
       send_copy(*host_device, frame);
     }

@@ -65,6 +65,12 @@ bool is_routing_frame(ByteView frame, const ParsedFrame& parsed) noexcept {
   return as_text(payload).starts_with(kIsIsHeader);
 }
 
+bool is_redirect_frame(ByteView frame, const ParsedFrame& parsed) noexcept {
+  return parsed.kind == FrameKind::kNeighbor &&
+         boost::endian::load_big_u16(&frame[parsed.offset - 2]) == ETH_P_IPV6 &&
+         frame[parsed.offset + kIpv6HeaderSize] == ND_REDIRECT;
+}
+
 FrameKind FrameParser::classify_link_protocol(std::uint16_t ether_type, ByteView payload) noexcept {
   switch (ether_type) {
     case ETH_P_ARP:

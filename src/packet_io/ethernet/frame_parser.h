@@ -146,6 +146,9 @@ class FrameParser {
 /// protocol.
 [[nodiscard]] bool is_routing_frame(ByteView frame, const ParsedFrame& parsed) noexcept;
 
+/// Returns whether a frame is an ICMPv6 redirect.
+[[nodiscard]] bool is_redirect_frame(ByteView frame, const ParsedFrame& parsed) noexcept;
+
 /// Returns whether `address` is link-local or in one of `link_prefixes`.
 [[nodiscard]] bool is_on_link(const Address& address,
                               std::span<const Prefix> link_prefixes) noexcept;

@@ -1,0 +1,62 @@
+"""A DPDK router beside the ICMP messages of its two neighbours."""
+
+import re
+import time
+
+import pytest
+
+from carrier.back_ends import DpdkGateway
+from carrier.deliveries import count_deliveries, wait_for_deliveries
+from carrier.host_traffic import check_tcp
+from carrier.test_host_faults import LossError
+from support.waiting import wait_until
+
+ROUTED_OUTSIDE_ADDRESS = "10.2.255.1"
+# The router has probed each of its 8 sample addresses by then.
+SURVEY_TIMEOUT_S = 15
+
+
+@pytest.fixture
+def gateway_class():
+    return DpdkGateway
+
+
+@pytest.mark.parametrize("outer_version", [6])
+def test_host_reaches_the_inside_although_the_upstream_redirects_it(testbed):
+    pair = testbed.build_pair()
+    gateway, upstream = pair.beta.gateway, testbed.east.host
+    edge_address = re.search(r"fe80::[0-9a-f:]+",
+                             gateway.host.run("ip", "address", "show", gateway.uplink.name))[0]
+    # Routing daemons install link-local next hops, and Linux redirects only to those.
+    upstream.run("ip", "route", "replace", pair.beta.prefixes[1], "via", edge_address,
+                 "dev", gateway.uplink.peer.name)
+
+    wait_for_deliveries(gateway.router.host, pair.beta.host, version=6)
+
+    assert upstream.read_counter("Icmp6OutRedirects") > 0
+    check_tcp(gateway.router.host, pair.beta.host, versions=[6])
+
+
+@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=pytest.mark.xfail(
+    raises=LossError, reason="a new process has never seen an answer to its probes"))])
+def test_router_with_a_routed_address_notices_a_discard_route(testbed, restarts):
+    alpha = testbed.add_site("alpha", testbed.west)
+    beta = testbed.add_site("beta", testbed.east, testbed.east)
+    gateway = beta.gateway
+    gateway.set_outside_address(ROUTED_OUTSIDE_ADDRESS)
+    testbed.east.host.run("ip", "route", "add", ROUTED_OUTSIDE_ADDRESS,
+                          "via", gateway.uplink.addresses[4])
+    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
+    wait_until(lambda: gateway.host.read_counter("IcmpOutTimeExcds") >= 6,
+               "the edge router has answered the probes")
+
+    gateway.host.run("ip", "route", "replace", "blackhole", beta.prefixes[0])
+    if restarts:
+        gateway.router.kill()
+        gateway.router.start()
+        gateway.router.wait_until_ready()
+
+    deadline = time.monotonic() + SURVEY_TIMEOUT_S
+    while (count := count_deliveries(alpha.host, beta.host)) != 50:
+        if time.monotonic() > deadline:
+            raise LossError(f"{count} of 50 packets arrived")
