@@ -117,8 +117,18 @@ table {ip} zanmere {{
   # Local delivery precedes every routing rule, so these packets are moved instead of routed.
   chain redirect_input {{
     jump to_router_sockets
+    {ip} daddr {upstream_addresses} jump accept_link_protocols
     dup to {unused_address} device {upstream_device}
     drop
+  }}
+  # The path to the next lease depends on the routing sessions and neighbours of an upstream link.
+  chain accept_link_protocols {{
+    tcp dport {bgp_port} accept
+    tcp sport {bgp_port} tcp flags & (syn | ack) != syn accept
+    udp dport {{ {routing_ports} }} accept
+    # EIGRP, OSPF, VRRP and neighbour discovery
+    meta l4proto {{ 88, 89, 112 }} accept
+    meta l4proto icmpv6 @th,0,8 133-137 accept
   }}
   # No chain of another program sees or overwrites this mark.
   chain after_prerouting {{
@@ -136,6 +146,7 @@ table {ip} zanmere {{
     {ip} daddr {guarded} counter drop
     iifname != {upstream_links} accept
     {ip} daddr {native} accept
+    {ip} daddr {upstream_addresses} accept
     {ip} daddr {link_scope} accept
     fib daddr . iif type {{ local, broadcast }} accept
     counter drop
@@ -160,6 +171,7 @@ table {ip} zanmere {{
   }}
   chain redirect_output {{
     jump from_router_sockets
+    {ip} saddr {upstream_addresses} jump accept_link_protocols
     meta mark set meta mark | {redirect_mark}
   }}
 
@@ -477,6 +489,7 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "upstream_device"_a = links.at(kUpstreamDevice).index,
       "inside_links"_a = format_set(settings.inside_links),
       "upstream_links"_a = format_set(settings.upstream_links),
+      "upstream_addresses"_a = format_set(family, addresses.upstream),
       "native"_a = format_set(family, addresses.native),
       "validated"_a = format_set(family, addresses.validated),
       "guarded"_a = format_set(family, addresses.guarded),

@@ -86,6 +86,7 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
   HostStatus status{
       find_link_fault(settings, links), addresses.non_upstream,
       settings.routing_state == RoutingState::kRestoring && settings.bgp_connection_count > 0};
+  status.upstream_addresses = addresses.upstream;
   const bool has_nat_rules = firewall_.has_nat_rules();
   std::string tables = format_bridge_table(links);
   for (const Family family : list_kernel_families()) {

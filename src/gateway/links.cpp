@@ -133,7 +133,11 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
     const std::vector<Address>& addresses = addresses_by_index[link.index];
     if (settings.upstream_links.contains(name)) upstream.insert(addresses.begin(), addresses.end());
   }
-  HostAddresses result{.native = upstream};
+  HostAddresses result{.upstream = upstream};
+  for (const Address& address : upstream) {
+    const bool is_own = settings.router.own_upstream_addresses.contains(address);
+    (is_own ? result.validated : result.native).insert(address);
+  }
   for (const auto& [name, link] : links) {
     for (const Address& address : addresses_by_index[link.index]) {
       if (is_device_name(name) || upstream.contains(address)) continue;

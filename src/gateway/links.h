@@ -39,9 +39,11 @@ using Links = std::map<std::string, Link>;
 
 /// The host's global addresses, by how their packets are treated.
 struct HostAddresses {
-  /// Those on no upstream link, about which the router is asked.
+  /// Those on an upstream link, and all others. The router is asked about both.
+  std::set<Address> upstream;
   std::set<Address> non_upstream;
-  /// Those of upstream links and the unprotected ones. Their traffic bypasses the router.
+  /// The unprotected ones, and other networks' on upstream links. Their traffic bypasses the
+  /// router.
   std::set<Address> native;
   /// All others. Their upstream traffic passes the router.
   std::set<Address> validated;

@@ -32,6 +32,8 @@ struct RouterReport {
   std::set<Endpoint> udp_endpoints;
   /// Those of `HostStatus::addresses` whose packets need no validation.
   std::set<Address> unprotected_addresses;
+  /// Those of `HostStatus::upstream_addresses` that are protected addresses of the member.
+  std::set<Address> own_upstream_addresses;
   /// The sources whose packets from an interior link enter the inside device.
   std::vector<Prefix> interior_prefixes;
   /// A few prefixes that cover the member's own addresses.
@@ -52,10 +54,10 @@ struct RouterReport {
   bool operator==(const RouterReport&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RouterReport, user_id, udp_endpoints,
-                                                unprotected_addresses, interior_prefixes,
-                                                own_prefixes, has_siblings, replica_addresses,
-                                                peer_addresses, peer_ports, sample_addresses,
-                                                destinations)
+                                                unprotected_addresses, own_upstream_addresses,
+                                                interior_prefixes, own_prefixes, has_siblings,
+                                                replica_addresses, peer_addresses, peer_ports,
+                                                sample_addresses, destinations)
 
 /// What a router's heartbeat asks of its host. A silent router counts as failed.
 enum class RoutingRequest : std::uint8_t { kAnnounce, kWithdrawPlanned, kWithdrawFailed };
@@ -74,8 +76,9 @@ struct HostStatus {
   RouteSurvey routes;
   /// For `RouterReport::destinations`.
   DestinationRoutes destination_routes;
+  std::set<Address> upstream_addresses;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostStatus, fault, addresses, is_awaiting_sessions,
-                                                routes, destination_routes)
+                                                routes, destination_routes, upstream_addresses)
 
 }  // namespace zanmere::gateway

@@ -24,7 +24,7 @@ HostMonitor::HostMonitor(EventLoop& loop, const Endpoint& outside, DataPlane& da
 
 void HostMonitor::poll_watcher() {
   if (std::optional<gateway::HostStatus> status = client_.receive_status()) {
-    report_ = make_report(status->addresses);
+    report_ = make_report(*status);
     report_->destinations = data_plane_.select_destinations();
     fault_ = std::move(status->fault);
     is_awaiting_sessions_ = status->is_awaiting_sessions;
@@ -38,7 +38,7 @@ void HostMonitor::poll_watcher() {
   loop_.call_after(kRequestInterval, [this] { poll_watcher(); });
 }
 
-gateway::RouterReport HostMonitor::make_report(const std::set<Address>& addresses) const {
+gateway::RouterReport HostMonitor::make_report(const gateway::HostStatus& status) const {
   const AddressTable& table = data_plane_.get_snapshot().table->get_addresses();
   gateway::RouterReport report{
       .user_id = geteuid(),
@@ -47,7 +47,12 @@ gateway::RouterReport HostMonitor::make_report(const std::set<Address>& addresse
       .own_prefixes = data_plane_.get_covering_prefixes(),
       .has_siblings = is_revoked_ && !data_plane_.get_snapshot().authorization.is_removed,
       .sample_addresses = data_plane_.get_sample_addresses()};
-  for (const Address& address : addresses) {
+  for (const Address& address : status.upstream_addresses) {
+    const AddressClass& address_class = table.find_class(address);
+    if (address_class.is_own_destination && address_class.protection != Protection::kNone)
+      report.own_upstream_addresses.insert(address);
+  }
+  for (const Address& address : status.addresses) {
     if (table.has_states() && table.find_class(address).protection == Protection::kNone) {
       report.unprotected_addresses.insert(address);
     }

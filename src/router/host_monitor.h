@@ -23,7 +23,7 @@ class HostMonitor {
 
  private:
   void poll_watcher();
-  [[nodiscard]] gateway::RouterReport make_report(const std::set<Address>& addresses) const;
+  [[nodiscard]] gateway::RouterReport make_report(const gateway::HostStatus& status) const;
 
   EventLoop& loop_;
   Endpoint outside_;

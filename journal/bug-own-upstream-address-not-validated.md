@@ -1,0 +1,16 @@
+# A gateway's own addresses took spoofed packets (partly open)
+
+- **Found by:** The project's earlier review, and shown by a developer and an independent tester (models) of the gateways.
+- **Symptom:** An upstream link was numbered from the member's enforced prefix. Spoofed packets reached the gateway's address on it, and
+  other members dropped the gateway's own untagged packets.
+- **Cause:** Every address of an upstream link bypassed the router.
+- **Fix:** On a TUN gateway, an own protected address passes the router on any link. Routing protocols and neighbour discovery still bypass it on
+  an upstream link, because the next lease depends on them. Another network's address is not this router's to validate.
+- **Cost and limits:** Such an address no longer works for SSH, DNS or NTP while the router is down or has no lease. After a boot, it bypasses the
+  router until that has a state.
+- **Still open, with no attempt yet:** A DPDK router gives its `host_device` all frames before the rules apply. The host's output gets no tag
+  either, so a fix needs a further path through the forwarder in each direction.
+- **Still open, by a choice:** A TUN gateway's address that bypasses the router stays open if it is enforced while that router is down or has no lease.
+  Nothing else on the host can learn of the change. Closing all such addresses in every outage would also end the loopback sessions and logins that
+  repair it.
+- **Test:** `tests/carrier/test_gateway_addresses.py`. Its last two tests are expected to fail.

@@ -1,0 +1,90 @@
+"""The protected addresses of a router's own host accept no spoofed packet."""
+
+import time
+
+import pytest
+
+from carrier.back_ends import DpdkGateway
+from carrier.deliveries import count_deliveries, wait_for_deliveries
+from carrier.gateways import TunGateway
+from carrier.host_traffic import (TcpConnection, check_flows, check_tcp, create_forbidden_flows,
+                                  create_two_way_flows)
+from carrier.network import VERSIONS, parse_networks
+from carrier.test_infrastructure import BGP_PORT
+from support.hosts import Host
+
+OWN_LINK_NETWORKS = parse_networks("10.2.9.0/24", "2001:db8:2:9::/64")
+LOOPBACK_ADDRESS = "10.9.0.1"
+LEASE_TIMEOUT_S = 20
+
+
+class SpoofingError(AssertionError):
+    """A packet with a member's enforced address has arrived without a tag."""
+
+
+def check_spoofing(sender, source, receiver):
+    if count := count_deliveries(Host(sender.namespace, [source]), receiver):
+        raise SpoofingError(f"{count} of 50 packets arrived")
+
+
+@pytest.fixture
+def sites(testbed):
+    """Returns alpha, beta and a non-member. Beta's upstream link has addresses of beta."""
+    alpha = testbed.add_site("alpha", testbed.west)
+    beta = testbed.add_site("beta", testbed.east, uplink_networks=OWN_LINK_NETWORKS)
+    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
+    return alpha, beta, testbed.add_host("non-member", testbed.west)
+
+
+@pytest.mark.parametrize("outer_version", VERSIONS)
+def test_own_address_of_an_upstream_link_is_validated(testbed, sites):
+    alpha, beta, non_member = sites
+    gateway = beta.gateway
+    host, neighbor = (Host(end.host.namespace, end.addresses.values())
+                      for end in (gateway.uplink, gateway.uplink.peer))
+    for version in VERSIONS:
+        wait_for_deliveries(host, alpha.host, version, count=5)
+
+    check_flows(create_two_way_flows(alpha.host, host) + create_two_way_flows(non_member, host)
+                + create_two_way_flows(alpha.host, beta.host)
+                + create_forbidden_flows(non_member, host, alpha.host.addresses))
+    check_tcp(non_member, host)
+
+    # Routing needs no router, and the next router gets a lease.
+    gateway.router.kill()
+    for end in host, neighbor:
+        end.run("ip", "neighbor", "flush", "all")
+    with TcpConnection(host, neighbor, 4, BGP_PORT), TcpConnection(neighbor, host, 6, BGP_PORT):
+        check_spoofing(non_member, alpha.host.addresses[4], host)
+    gateway.router.start()
+    gateway.router.wait_until_ready()
+
+
+@pytest.mark.xfail(raises=SpoofingError, reason="the host gets its frames before the rules apply")
+@pytest.mark.parametrize("gateway_class", [DpdkGateway])
+def test_own_address_of_a_host_device_is_validated(sites):
+    alpha, beta, non_member = sites
+    wait_for_deliveries(non_member, beta.gateway.router.host, count=5)
+
+    check_spoofing(non_member, alpha.host.addresses[4], beta.gateway.router.host)
+
+
+@pytest.mark.xfail(raises=SpoofingError, reason="only the router can tell the watcher of a prefix")
+@pytest.mark.parametrize("gateway_class", [TunGateway])
+def test_address_that_is_enforced_while_the_router_is_down_is_validated(testbed):
+    alpha = testbed.add_site("alpha", testbed.west)
+    beta = testbed.add_site("beta", testbed.east, testbed.east)
+    non_member, gateway = testbed.add_host("non-member", testbed.west), beta.gateway
+    (prefix,), host = parse_networks(LOOPBACK_ADDRESS), Host(gateway.host.namespace,
+                                                             [LOOPBACK_ADDRESS])
+    host.run("ip", "address", "add", LOOPBACK_ADDRESS, "dev", "lo")
+    beta.announce_prefix(prefix, [gateway])
+    alliance = testbed.create_alliance("federation", testbed.west)
+    alliance.enrol(alpha, beta)
+    wait_for_deliveries(non_member, host, count=5)
+    gateway.router.kill()
+
+    alliance.administer("prefix", "add", beta.name, prefix)
+    time.sleep(LEASE_TIMEOUT_S)
+
+    check_spoofing(non_member, alpha.host.addresses[4], host)
