@@ -13,13 +13,19 @@ Waiting out a larger step would stop a router for as long as its clocks were ahe
 challenges each stream, and accepts only the datagrams after the response. The file `clock` tells a new process how far
 the time has run. Earlier releases answer no challenge, so this needs protocol version 4.
 
-**Still open.** A process that starts after the step with an empty or old disk has no sign of it. Challenging every
-stream at all times would close that. We did not do it, because a sender that follows version 2 of the datagram format
-could then never deliver a packet.
+A process that starts with an empty or old disk gets that time from its servers, in `LeaseReply::repeated_time_end`. A border reports its
+own record. A replica records the highest time that two replicas have reached, so one clock that was ahead causes no challenge. It has a
+file `clock` too.
 
-**Cost.** A router is unready for up to 10 s if all clocks step back to before its start. In a repeated time, and for up
-to 20 minutes after a reboot, a stream's first packet can need a resend.
+**Still open.** If every answering server has lost that file as well, nothing records the step. Compare that run with one in which all
+nodes start for the first time at the repeated time, and a sender sends the captured datagram as a new one. The router has the same disk,
+clocks, replies and datagram in both, and must deliver it only in the second. Only a challenge of every stream after every start separates them. We
+have not tried that. A sender that follows version 2 of the datagram format and answers no challenge could then never deliver a packet.
+
+**Cost.** A router is unready for up to 10 s if all clocks step back to before its start. In a repeated time, a stream's first packet can
+need a resend, and datagrams take the slower way through the decoder. The same holds for up to 20 minutes after the reboot of the router's host, or
+of a server's if the router starts in that time.
 
 **Test.** In `failures/test_host_clocks.py`, `test_restarted_router_refuses_a_replay_after_all_clocks_step_back` and
-`test_captured_datagram_is_refused_when_its_time_repeats`, with an expected failure for an empty disk.
-`StreamChallengeTest`, `ClockFileTest`.
+`test_captured_datagram_is_refused_when_its_time_repeats`, with an expected failure for the open case.
+`StreamChallengeTest`, `ClockFileTest`, `ReplicaClockHistoryTest`.

@@ -1,4 +1,4 @@
-# A revoked router with `pass_until_enrolled` passed spoofed packets (partly open)
+# A revoked router with `pass_until_enrolled` passed spoofed packets
 
 **Found by** an independent tester (a model) of the forwarding rules.
 
@@ -9,10 +9,14 @@ delivered 50 of 50 spoofed packets, also after a restart, and reported `ready`.
 
 **Fix.** A revocation ends the setting too. The router stores it, until a registry gives it a lease again.
 
-A router that is down during its revocation learns of it only from the registry. Until then its inputs are those of a router on trial,
-which must pass traffic. The manual therefore says to remove the setting before such a router starts.
+A router that is down or cut off cannot tell a revocation from a trial, in which it must pass traffic. So the registry has to wait. From
+version 4, the state keeps it as a `PassingRouter`, also after its member's removal. That blocks the enforcement like the setting of a
+registered router, until the router acknowledges its revocation. For a router that never returns, `router forget` is the administrator's
+statement that it carries no traffic. The registry cannot check that, as it cannot know of a router that was never registered. A revoked
+router that later loses its disk is such a router. `prefix add --force` had skipped the check of the setting for new address space, and no longer does.
 
-**Cost.** A member that is expelled during its trial loses its inbound traffic at once, like any expelled member.
+**Cost.** A member that is expelled during its trial loses its inbound traffic at once, like any expelled member. Enforcing a member
+whose router has died with the setting takes one more command. The state keeps the last 1,024 such routers.
 
-**Test.** `federation/test_stale_states.py::test_revocation_ends_pass_until_enrolled`, with an expected failure for a router
-that is down.
+**Test.** In `federation/test_stale_states.py`, `test_revocation_ends_pass_until_enrolled`,
+`test_enforcement_waits_for_a_router_that_missed_its_revocation` and `test_forgotten_router_does_not_prevent_the_enforcement`.

@@ -53,13 +53,14 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 | One packet after a host of each alliance and a second border fail | Open |
 | Packets vanish on narrow paths at 30,000 packets/s, and one earlier run broke the loss bound | Open |
 | An isolated router stops forwarding | No fix. It cannot tell a partition from a partition with a removal. |
-| A router with an empty disk needs its registry | Open. Its descriptor names no witness. |
+| A router with an empty disk needs its registry | [Open](bug-empty-disk-needs-a-replica.md) only while all three replicas are down |
 | New address space waits for every alliance | No fix, because an unreachable one would accept spoofed packets. Fixed for borders that are only cut off from their registry. |
-| A cut-off border drops a new prefix for 3 s; packets expire after 1.5 s without a path | Open |
+| A cut-off border drops a new prefix for 3 s | No broken promise. New addresses may be dropped for 20 s, and from version 4 `prefix add` [waits](bug-prefix-add-exits-early.md) for that border. |
+| Packets expire after 1.5 s without a path | No fix. An outage can outlast any buffer, and no router may deliver an expired packet. |
 | A seed expires within a cut-off router's lease | Fixed |
 | A dead router loses 0.3 to 0.6 s of routed traffic | No fix. Its neighbours need that time to detect it. |
 | Route copies omit metrics and encapsulation | Fixed |
-| Third-party relays, MPLS and PPPoE are dropped | Open |
+| Third-party relays, MPLS and PPPoE are dropped | No broken promise. A relayed packet has a member's address without a tag, and an uninspected frame may have one, so the first promise demands the drop. |
 | Tagged TCP gets less of a full link than native TCP | Open |
 | One ping after `lab up --tun` | Not reproduced in 12 first pings at a load average of 57 |
 | A node polls in a busy loop without a lease | Not reproduced in 4 variants on 32 seeds |
@@ -87,7 +88,7 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 | Case | Outcome |
 |---|---|
 | A forged datagram spoils a GRO batch | Not reproduced by `test_forged_datagram_in_an_offloaded_batch_costs_no_genuine_packet` |
-| A modified router poses as many origins | Open |
+| A modified router poses as many origins | No broken promise. It forges no address, and only gets more of an overloaded hop. Fairness was never promised beside a modified router. |
 | A border forges the addresses that it serves | No broken promise. Tag replacement implies that trust. |
 | One faulty replica halts changes | No fix. Tolerating it takes four replicas. |
 | One faulty replica misreports, chooses witnesses or confirms early | [Fixed](bug-one-replica-misreports.md) for a change that is not saved. No fix for an early confirmation. Open for listings. |
