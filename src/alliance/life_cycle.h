@@ -65,6 +65,9 @@ enum class AddressAction : std::uint8_t {
   kAlignStage,
   /// Since version 4: as `kStartTrial`, but only for `AllianceState::awaited_trials`.
   kResumeTrial,
+  /// Since version 4: as `kLimitShares`, for a covering prefix that has no holder in the child. It
+  /// applies only to a prefix that belongs to another alliance (see `select_foreign_prefixes`).
+  kLimitForeignShares,
 };
 
 /// What ends a `Transition`.
@@ -134,6 +137,12 @@ struct TransferRestrictions {
   /// They have a further sender, so the parent must share them with the child. Those that are also
   /// in `blocked` have only one holder, so the receiver may use them while the transfer waits.
   RangeSet shared;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// The outgoing prefixes inside another one. A nested member is an obstacle for the covering
+  /// prefix and not for its own, so these have their own values of `blocked` and `shared`.
+  PrefixList nested_prefixes;
+  RangeSet nested_blocked;
+  RangeSet nested_shared;
 
   bool operator==(const TransferRestrictions&) const = default;
 };

@@ -435,8 +435,11 @@ void visit_address_lists(auto& state, const auto& visit) {
                participant.shared, participant.incoming_prefixes, participant.accepted,
                participant.outgoing, participant.reported_unenforceable,
                participant.reported_restrictions.blocked, participant.reported_restrictions.shared,
-               participant.withheld, participant.shared_prefixes, participant.unchecked_shares,
-               participant.nested_shares, participant.self_relaxed);
+               participant.reported_restrictions.nested_prefixes,
+               participant.reported_restrictions.nested_blocked,
+               participant.reported_restrictions.nested_shared, participant.withheld,
+               participant.shared_prefixes, participant.unchecked_shares, participant.nested_shares,
+               participant.self_relaxed);
   }
   visit_each(state.stages.unenforced, state.stages.untagged, state.target_stages.unenforced,
              state.target_stages.untagged);

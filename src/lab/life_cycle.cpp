@@ -146,12 +146,14 @@ void release_portable_prefixes(const Registries& registries, std::span<const Lev
 /// that.
 void keep_further_senders(const Registries& registries, const AllianceStates& states,
                           std::span<const Level> old_levels) {
-  RangeSet shared;
-  for (auto level = old_levels.rbegin(); level != old_levels.rend(); ++level) {
+  for (std::size_t index = 0; index < old_levels.size(); ++index) {
+    RangeSet shared;
+    for (const Level& lower : old_levels.subspan(index + 1)) {
+      for (const Participant& sender : states.at(lower.alliance).participants)
+        shared = shared | sender.shared;
+    }
     if (!shared.empty())
-      submit_update(registries, *level, PrefixAction::kShare, shared.to_prefixes());
-    for (const Participant& sender : states.at(level->alliance).participants)
-      shared = shared | sender.shared;
+      submit_update(registries, old_levels[index], PrefixAction::kShare, shared.to_prefixes());
   }
 }
 

@@ -4,9 +4,10 @@
 
 #include "alliance/access.h"
 #include "base/search.h"
+#include "ledger/claims.h"
 #include "ledger/ownership.h"
-#include "ledger/senders.h"
 #include "ledger/stages.h"
+#include "ledger/transfer_restrictions.h"
 #include "ledger/transitions.h"
 
 namespace zanmere {
@@ -73,8 +74,11 @@ void restrict_report(const AllianceState& state, const Participant& child, Child
   }
   if (report.unenforceable.get_range_count() > kMaxRequestedRangeCount)
     report.unenforceable = state.stages.unenforced & child.owned;
-  const auto& [blocked, shared] = report.restrictions;
-  if (blocked.get_range_count() + shared.get_range_count() > kMaxRequestedRangeCount)
+  const TransferRestrictions& restrictions = report.restrictions;
+  if (restrictions.blocked.get_range_count() + restrictions.shared.get_range_count() +
+          restrictions.nested_prefixes.size() + restrictions.nested_blocked.get_range_count() +
+          restrictions.nested_shared.get_range_count() >
+      kMaxRequestedRangeCount)
     report.restrictions = {.blocked = has_corrected_rules(state)
                                           ? derive_delegation(state, child).outgoing
                                           : child.receivable};

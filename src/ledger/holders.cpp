@@ -36,6 +36,14 @@ void end_unfounded_shares(AllianceState& next) {
   for (Participant& sender : next.participants) sender.shared = sender.shared - unfounded;
 }
 
+/// An offer in a transfer is no reason to keep the rights that the parent has ended.
+void end_revoked_shares(const Delegation& before, const Delegation& after, AllianceState& next) {
+  RangeSet revoked = compute_delta(before.shared, after.shared).removed;
+  revoked = revoked - select_held_ranges(before, revoked);
+  if (revoked.empty()) return;
+  for (Participant& sender : next.participants) sender.shared = sender.shared - revoked;
+}
+
 void limit_edge_shares(const Delegation& before, const Delegation& after, AllianceState& next) {
   const PrefixList prefixes =
       after.share_check_revision != before.share_check_revision
@@ -49,6 +57,9 @@ void limit_edge_shares(const Delegation& before, const Delegation& after, Allian
   }
   request_from_parent(next, AddressAction::kLimitShares,
                       resolve_nesting(next, prefixes, RangeSet(prefixes)).nested);
+  const PrefixList foreign = select_foreign_prefixes(next, prefixes);
+  request_from_parent(next, AddressAction::kLimitForeignShares,
+                      resolve_nesting(next, foreign, RangeSet(foreign)).aggregated);
   request_from_parent(next, AddressAction::kEndShares,
                       select_held_ranges(after, RangeSet(prefixes) & next.orphaned));
 }
@@ -177,6 +188,7 @@ void respond_to_grant(const AllianceState& previous, AllianceState& next) {
   if (!previous.delegation || !next.delegation || !has_corrected_parent(previous) ||
       previous.delegation->version == next.delegation->version)
     return;
+  end_revoked_shares(*previous.delegation, *next.delegation, next);
   limit_edge_shares(*previous.delegation, *next.delegation, next);
   withdraw_unenforceable_ranges(*previous.delegation, *next.delegation, next);
   enforce_released_ranges(*previous.delegation, *next.delegation, next);

@@ -10,6 +10,13 @@ namespace {
 /// The index of each registered prefix's participant.
 using Registrations = std::map<Prefix, std::size_t>;
 
+/// Returns the prefix that is one bit shorter. Requires `prefix.length > 0`.
+Prefix make_covering_prefix(Prefix prefix) {
+  prefix.address.value &= ~(Uint128{1} << (get_bit_count(prefix.address.family) - prefix.length));
+  --prefix.length;
+  return prefix;
+}
+
 std::optional<std::size_t> find_holder_index(const Registrations& registrations,
                                              const Prefix& prefix) {
   std::map<std::size_t, std::vector<Prefix>> longer_prefixes;
@@ -19,12 +26,10 @@ std::optional<std::size_t> find_holder_index(const Registrations& registrations,
   for (const auto& [index, prefixes] : longer_prefixes) {
     if (!registrations.contains(prefix) && RangeSet(prefixes).contains(prefix)) return index;
   }
-  for (Prefix covering = prefix;; --covering.length) {
+  for (Prefix covering = prefix;; covering = make_covering_prefix(covering)) {
     if (const auto entry = registrations.find(covering); entry != registrations.end())
       return entry->second;
     if (covering.length == 0) return std::nullopt;
-    covering.address.value &=
-        ~(Uint128{1} << (get_bit_count(prefix.address.family) - covering.length));
   }
 }
 
@@ -58,6 +63,25 @@ Nesting resolve_nesting(const AllianceState& state, const PrefixList& prefixes, 
   }
   return {merge_sets(named), merge_sets(nested),
           RangeSet(aggregates) & merge_field(claims, &Claim::ranges)};
+}
+
+PrefixList select_foreign_prefixes(const AllianceState& state, const PrefixList& prefixes) {
+  if (!state.delegation) return {};
+  const Delegation& delegation = *state.delegation;
+  const RangeSet foreign = (RangeSet(prefixes) & state.protected_ranges) - delegation.ranges;
+  PrefixList::Builder selected;
+  for (const Prefix& prefix : (foreign - delegation.withheld).select_overlapping(prefixes)) {
+    const bool is_block =
+        delegation.assignable.contains(prefix) &&
+        (prefix.length == 0 || !delegation.assignable.contains(make_covering_prefix(prefix)));
+    if (!is_block) selected.append_element(prefix);
+  }
+  PrefixList result = selected.finish_list();
+  for (const Participant& participant : state.participants) {
+    if (result.empty()) break;
+    result = result.subtract_elements(participant.prefixes);
+  }
+  return result;
 }
 
 RangeSet select_unnamed_ranges(const RangeSet& nested, const PrefixList& prefixes,

@@ -20,6 +20,12 @@ struct Nesting {
 [[nodiscard]] Nesting resolve_nesting(const AllianceState& state, const PrefixList& prefixes,
                                       RangeSet scope);
 
+/// Returns those `prefixes` that may be another alliance's, because they have its addresses and are
+/// neither registered here nor a whole delegated block. They are no aggregate of the participants
+/// nested in them.
+[[nodiscard]] PrefixList select_foreign_prefixes(const AllianceState& state,
+                                                 const PrefixList& prefixes);
+
 /// Returns the part of `nested` that `prefixes` only cover. A prefix names the nested addresses if
 /// it has no other address of `ranges`.
 [[nodiscard]] RangeSet select_unnamed_ranges(const RangeSet& nested, const PrefixList& prefixes,

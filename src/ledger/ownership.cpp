@@ -128,8 +128,14 @@ RangeSet find_changed_addresses(const AllianceState& previous, const AllianceSta
          {&Participant::reported_exclusions, &Participant::shared, &Participant::accepted,
           &Participant::outgoing, &Participant::nested_shares})
       compare_sets(before.*set, after.*set);
-    if (has_corrected_rules(next))
-      compare_sets(before.reported_restrictions.blocked, after.reported_restrictions.blocked);
+    if (has_corrected_rules(next) && before.reported_restrictions != after.reported_restrictions) {
+      for (const auto set :
+           {&TransferRestrictions::blocked, &TransferRestrictions::shared,
+            &TransferRestrictions::nested_blocked, &TransferRestrictions::nested_shared})
+        compare_sets(before.reported_restrictions.*set, after.reported_restrictions.*set);
+      compare_prefixes(before.reported_restrictions.nested_prefixes,
+                       after.reported_restrictions.nested_prefixes);
+    }
   };
   const Participant absent;
   for (const Participant& before : previous.participants) {
@@ -205,8 +211,7 @@ void delegate_holdings(const AllianceState& state, const Participant& child,
   const RangeSet rights = child.shared | child.receivable | delegation.incoming;
   delegation.nested_shares = rights & child.nested_shares;
   for (const Participant& other : state.participants) {
-    if (other.id == child.id) continue;
-    if (!other.incoming_prefixes.empty())
+    if (other.id != child.id && !other.incoming_prefixes.empty())
       add_outgoing(predict_claim(state, other.incoming_prefixes), other.incoming_prefixes);
     if (!other.shared_prefixes.empty()) add_edge_shares(other.shared, other.shared_prefixes);
   }

@@ -4,6 +4,7 @@
 
 #include "alliance/state_limits.h"
 #include "base/error.h"
+#include "ledger/attachment.h"
 #include "ledger/claims.h"
 #include "ledger/departures.h"
 #include "ledger/nesting.h"
@@ -92,12 +93,26 @@ void request_share_check(AllianceState& next, Participant& sender, const PrefixL
   }
 }
 
+/// The parent may already have moved an outgoing prefix, and would not wait for a new sender.
+void refuse_departing_ranges(const AllianceState& state, const RangeSet& ranges) {
+  if (!state.delegation || !has_corrected_parent(state)) return;
+  const Delegation& delegation = *state.delegation;
+  const RangeSet departed =
+      (ranges & delegation.receivable) - delegation.ranges - delegation.incoming;
+  const RangeSet departing = ((ranges & delegation.outgoing) | departed) - delegation.shared;
+  if (departing.empty()) return;
+  throw InputError(
+      "{} is being transferred out of alliance {}; share it with this alliance in the parent first",
+      describe_ranges(departing), state.name);
+}
+
 void share_prefixes(AllianceState& next, Participant& sender, const PrefixList& prefixes) {
   const RangeSet ranges(prefixes);
   RangeSet sharable = find_owned_ranges(next, ranges);
   if (next.delegation) sharable = sharable | (next.delegation->sendable & ranges);
   if (has_corrected_rules(next)) {
     sharable = find_sharable_ranges(next, prefixes);
+    refuse_departing_ranges(next, sharable - sender.shared);
     request_share_check(next, sender, prefixes, sharable);
   }
   for (const Prefix& prefix : prefixes) {
@@ -196,10 +211,8 @@ RangeSet find_sharable_ranges(const AllianceState& state, const PrefixList& pref
   const RangeSet ranges(prefixes);
   const RangeSet external = find_external_rights(state, ranges);
   // A prefix with another alliance's addresses is no aggregate of the participants nested in it.
-  RangeSet foreign = external;
-  if (state.delegation && has_corrected_rules(state))
-    foreign = foreign | ((ranges & state.protected_ranges) - state.delegation->assignable);
-  const PrefixList local = prefixes.subtract_elements(foreign.select_overlapping(prefixes));
+  const PrefixList local = prefixes.subtract_elements(external.select_overlapping(prefixes))
+                               .subtract_elements(select_foreign_prefixes(state, prefixes));
   const RangeSet named = resolve_nesting(state, prefixes, ranges).named;
   RangeSet sharable = named | resolve_nesting(state, local, ranges).aggregated;
   if (!state.delegation || external.empty()) return sharable;
@@ -283,6 +296,8 @@ void release_prefix(AllianceState& next, const Prefix& prefix) {
   RangeSet unenforced = released & next.stages.unenforced;
   if (is_corrected) unenforced = unenforced | (released - next.protected_ranges);
   if (unenforced.empty() && !is_corrected) return;
+  // A change of stage that is already saved does not include the released addresses.
+  const StageMap stages = is_corrected ? compute_detached_target(next) : next.stages;
   const auto claims = resolve_claims(next, next, is_corrected ? released : unenforced);
   for (auto claim = claims.begin(); const Participant& holder : next.participants) {
     const RangeSet& gained = claim++->ranges;
@@ -291,7 +306,7 @@ void release_prefix(AllianceState& next, const Prefix& prefix) {
     if (is_corrected && holder.kind == ParticipantKind::kAlliance) {
       // The member's own alliance chooses the stage (see `respond_to_grant`).
       start_transition(next, {.ranges = gained & unenforced, .participant = holder.id});
-    } else if (!(holder.owned - next.stages.unenforced).empty()) {
+    } else if (!(holder.owned - stages.unenforced).empty()) {
       perform_action(next, AddressAction::kEnforce, gained & unenforced);
     }
   }

@@ -3,6 +3,7 @@
 #include "alliance/state_limits.h"
 #include "base/error.h"
 #include "ledger/attachment.h"
+#include "ledger/claims.h"
 #include "ledger/ownership.h"
 #include "ledger/prefix_editor.h"
 #include "ledger/upgrade_guard.h"
@@ -93,12 +94,33 @@ RangeSet find_leftover_transfers(const AllianceState& state, const std::vector<C
   return offered & merge_sets(assigned);
 }
 
+/// Returns the addresses that `changes` exclude although they have a further sender. Before
+/// `kCorrectedRulesVersion`, that right would pass to their next holder.
+RangeSet find_shared_exclusions(const AllianceState& state, const std::vector<Change>& changes) {
+  if (has_corrected_parent(state) || (has_corrected_rules(state) && !state.delegation)) return {};
+  std::vector<RangeSet> excluded;
+  for (const PrefixUpdateView& update : list_prefix_updates(changes)) {
+    if (update.action != PrefixAction::kExclude) continue;
+    if (const Participant* holder = state.find_participant(update.participant))
+      excluded.push_back(RangeSet(update.prefixes) & holder->owned);
+  }
+  if (excluded.empty()) return {};
+  RangeSet shared = state.delegation
+                        ? state.delegation->edge_sendable - state.delegation->receivable
+                        : RangeSet();
+  if (!has_corrected_rules(state))
+    shared = shared | merge_field(state.participants, &Participant::shared);
+  return merge_sets(excluded) & shared;
+}
+
 }  // namespace
 
 bool needs_preview(const AllianceState& state, const std::vector<Change>& changes) {
   return (state.active_version < kCorrectedRulesVersion && !list_prefix_updates(changes).empty()) ||
          !collect_trial_prefixes(changes).empty() || find_unroutable_prefix(changes) ||
-         discards_stage_request(state, changes) || !find_leftover_transfers(state, changes).empty();
+         discards_stage_request(state, changes) ||
+         !find_leftover_transfers(state, changes).empty() ||
+         !find_shared_exclusions(state, changes).empty();
 }
 
 void preview_changes(const Ledger& ledger, const std::vector<Change>& changes,
@@ -119,6 +141,12 @@ void preview_changes(const Ledger& ledger, const std::vector<Change>& changes,
         "an alliance above still has a prepared transfer of {}; cancel it there with `prefix "
         "remove`",
         describe_ranges(ranges));
+  }
+  if (const RangeSet ranges = find_shared_exclusions(ledger.state, changes); !ranges.empty()) {
+    throw InputError(
+        "before protocol version {}, a right to send from {} would outlive its owner; run `prefix "
+        "unshare` where the share began, or `alliance activate` up to there",
+        kCorrectedRulesVersion, describe_ranges(ranges));
   }
   update_ownership(ledger.state, next);
   validate_growth(ledger.state, next);

@@ -6,7 +6,8 @@
 #include <set>
 
 #include "base/search.h"
-#include "ledger/senders.h"
+#include "ledger/claims.h"
+#include "ledger/transfer_restrictions.h"
 #include "ledger/transitions.h"
 
 namespace zanmere {
@@ -97,7 +98,7 @@ std::string describe_unfinished_request(const Ledger& ledger, const RouterPositi
       return describe_transition(ledger, positions, transition);
   }
   const std::string& parent = state.parent ? state.parent->name : state.name;
-  if (const RangeSet blocked = request.incoming & find_blocked_transfers(state); !blocked.empty()) {
+  if (const RangeSet blocked = select_blocked_ranges(state, request.incoming); !blocked.empty()) {
     return fmt::format(
         "an administrator to keep what the transfer of {} would cut off below its present owner: "
         "nested and withdrawn prefixes with `prefix add`, and further senders with `prefix share`; "

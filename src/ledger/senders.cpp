@@ -2,6 +2,7 @@
 
 #include "ledger/holders.h"
 #include "ledger/transfer_exclusions.h"
+#include "ledger/transfer_restrictions.h"
 #include "ledger/transitions.h"
 
 namespace zanmere {
@@ -28,14 +29,22 @@ RangeSet find_unprepared_transfers(const AllianceState& previous, const Alliance
   return find_owned_ranges(previous, unprepared) - receiver.owned;
 }
 
+PrefixList select_accepted_prefixes(const Participant& receiver) {
+  const PrefixList& incoming = receiver.incoming_prefixes;
+  return incoming.subtract_elements(
+      (RangeSet(incoming) - receiver.accepted).select_overlapping(incoming));
+}
+
 PrefixList select_movable_prefixes(const AllianceState& previous, const AllianceState& next,
                                    const Participant& receiver) {
-  const PrefixList& incoming = receiver.incoming_prefixes;
-  const PrefixList accepted = incoming.subtract_elements(
-      (RangeSet(incoming) - receiver.accepted).select_overlapping(incoming));
+  const PrefixList accepted = select_accepted_prefixes(receiver);
   const RangeSet ranges = predict_claim(next, accepted);
   RangeSet present = next.delegation ? ranges & next.delegation->ranges : ranges;
-  RangeSet awaited = (ranges & (find_blocked_transfers(next) | get_external_transfers(next))) |
+  RangeSet external = get_external_transfers(next);
+  // The others are leaving this alliance in another transfer.
+  if (next.delegation && has_corrected_parent(next))
+    external = external & next.delegation->incoming;
+  RangeSet awaited = (ranges & (find_blocked_transfers(next, accepted) | external)) |
                      find_unprepared_transfers(previous, next, receiver, ranges);
   if (has_corrected_rules(next)) {
     // An acceptance does not apply to addresses that arrive after their offer has ended.
@@ -65,6 +74,10 @@ RangeSet move_accepted_prefixes(const AllianceState& previous, AllianceState& ne
   for (Participant& participant : next.participants) withdraw_prefixes(participant, moved);
   receiver.prefixes = receiver.prefixes.add_elements(moved);
   receiver.exclusions = exclusions;
+  // A covering prefix that is only prepared must not keep the acceptance, which a request awaits.
+  if (has_corrected_rules(next))
+    receiver.accepted =
+        receiver.accepted - (RangeSet(moved) - RangeSet(select_accepted_prefixes(receiver)));
   return predict_claim(next, moved);
 }
 
@@ -195,11 +208,14 @@ void update_outgoing(const AllianceState& previous, AllianceState& next,
 
 void derive_rights(AllianceState& next, const RangeSet& owned) {
   const Delegation delegation = next.delegation.value_or(Delegation{});
-  RangeSet transferable = owned | delegation.receivable;
-  if (has_corrected_rules(next)) transferable = transferable - collect_reported_obstacles(next);
+  const RangeSet transferable = owned | delegation.receivable;
   for (Participant& participant : next.participants) {
-    participant.receivable =
-        participant.outgoing | (predict_claim(next, participant.incoming_prefixes) & transferable);
+    participant.receivable = participant.outgoing;
+    for (const PrefixList& prefixes : partition_by_nesting(next, participant.incoming_prefixes)) {
+      RangeSet ranges = predict_claim(next, prefixes) & transferable;
+      if (has_corrected_rules(next)) ranges = ranges - collect_reported_obstacles(next, prefixes);
+      participant.receivable = participant.receivable | ranges;
+    }
   }
   Participant& edge = next.participants.front();
   edge.receivable = delegation.receivable;

@@ -14,15 +14,6 @@
 
 namespace zanmere {
 
-/// Returns the addresses whose transfer would cut off a third member or a further sender below the
-/// child that owns them.
-[[nodiscard]] RangeSet find_blocked_transfers(const AllianceState& state);
-
-/// Returns what the parent must know before it transfers addresses out of this alliance.
-[[nodiscard]] TransferRestrictions collect_transfer_restrictions(const AllianceState& state);
-/// The same, exactly as the releases before `kCorrectedRulesVersion` compute it.
-[[nodiscard]] TransferRestrictions collect_uncorrected_restrictions(const AllianceState& state);
-
 /// Moves each incoming prefix of `next` that is accepted and delegated to its new participant, and
 /// withdraws the prefixes that a transfer has taken out of the alliance since `previous`.
 /// Returns the addresses of the moved prefixes.

@@ -1,8 +1,7 @@
-// What a child reports about a transfer out of it, and what its parent concludes (see senders.h).
+#include "ledger/transfer_restrictions.h"
 
+#include "ledger/claims.h"
 #include "ledger/nesting.h"
-#include "ledger/senders.h"
-#include "ledger/transitions.h"
 
 namespace zanmere {
 namespace {
@@ -50,10 +49,10 @@ RangeSet find_shared_ranges(const AllianceState& state, const RangeSet& offered)
   return ranges;
 }
 
-/// Returns the outgoing prefixes of which a member would keep a part, because of a longer prefix
-/// above this alliance.
-RangeSet find_partial_transfers(const AllianceState& state, const Delegation& delegation) {
-  const PrefixList& prefixes = delegation.outgoing_prefixes;
+/// Returns those outgoing `prefixes` of which a member would keep a part, because of a longer
+/// prefix above this alliance.
+RangeSet find_partial_transfers(const AllianceState& state, const Delegation& delegation,
+                                const PrefixList& prefixes) {
   RangeSet obstacles;
   const RangeSet remaining = predict_claim(state, prefixes) - delegation.outgoing;
   for (const Participant& member : state.participants) {
@@ -64,12 +63,72 @@ RangeSet find_partial_transfers(const AllianceState& state, const Delegation& de
   return obstacles & delegation.outgoing;
 }
 
+PrefixList select_nested_prefixes(const PrefixList& prefixes) {
+  PrefixList::Builder nested;
+  std::optional<Prefix> covering;
+  for (const Prefix& prefix : prefixes) {
+    if (covering && covering->contains(prefix)) {
+      nested.append_element(prefix);
+    } else {
+      covering = prefix;
+    }
+  }
+  return nested.finish_list();
+}
+
+/// Returns the values of `blocked` and `shared` that apply to a transfer of all `prefixes`.
+std::pair<RangeSet, RangeSet> select_restrictions(const TransferRestrictions& reported,
+                                                  const PrefixList& prefixes) {
+  if (reported.nested_prefixes.empty()) return {reported.blocked, reported.shared};
+  const RangeSet nested =
+      RangeSet(prefixes) - RangeSet(prefixes.subtract_elements(reported.nested_prefixes));
+  return {(reported.blocked - nested) | (reported.nested_blocked & nested),
+          (reported.shared - nested) | (reported.nested_shared & nested)};
+}
+
+/// Sets `blocked` and `shared` for a transfer of `prefixes`, which takes `offered`.
+TransferRestrictions find_restrictions(const AllianceState& state, const Delegation& delegation,
+                                       const PrefixList& prefixes, const RangeSet& offered) {
+  const Nesting nesting = resolve_nesting(state, prefixes, delegation.outgoing & offered);
+  const RangeSet foreign = nesting.nested | nesting.aggregated |
+                           (collect_reported_obstacles(state, prefixes) & offered) |
+                           infer_obstacles(state, offered - RangeSet(prefixes));
+  TransferRestrictions restrictions{.blocked = foreign |
+                                               (find_blocked_transfers(state, prefixes) & offered) |
+                                               find_partial_transfers(state, delegation, prefixes)};
+  restrictions.shared = find_shared_ranges(state, offered);
+  if (has_corrected_parent(state))
+    restrictions.shared = (restrictions.shared | restrictions.blocked) - foreign;
+  return restrictions;
+}
+
 }  // namespace
 
-RangeSet find_blocked_transfers(const AllianceState& state) {
+std::vector<PrefixList> partition_by_nesting(const AllianceState& state,
+                                             const PrefixList& prefixes) {
+  if (prefixes.empty()) return {};
+  PrefixList others = prefixes;
+  for (const Participant& child : state.participants) {
+    if (const PrefixList& nested = child.reported_restrictions.nested_prefixes; !nested.empty())
+      others = others.subtract_elements(nested);
+  }
+  if (others.empty() || others == prefixes) return {prefixes};
+  return {prefixes.subtract_elements(others), others};
+}
+
+RangeSet collect_reported_obstacles(const AllianceState& state, const PrefixList& prefixes) {
   RangeSet ranges;
   for (const Participant& child : state.participants) {
-    const auto& [blocked, shared] = child.reported_restrictions;
+    const auto [blocked, shared] = select_restrictions(child.reported_restrictions, prefixes);
+    if (!blocked.empty()) ranges = ranges | ((blocked - shared) & get_held_ranges(child));
+  }
+  return ranges;
+}
+
+RangeSet find_blocked_transfers(const AllianceState& state, const PrefixList& prefixes) {
+  RangeSet ranges;
+  for (const Participant& child : state.participants) {
+    const auto [blocked, shared] = select_restrictions(child.reported_restrictions, prefixes);
     if (blocked.empty() && shared.empty()) continue;
     const RangeSet offered =
         has_corrected_rules(state) ? get_held_ranges(child) : child.receivable & child.owned;
@@ -78,28 +137,35 @@ RangeSet find_blocked_transfers(const AllianceState& state) {
   return ranges;
 }
 
+RangeSet select_blocked_ranges(const AllianceState& state, const RangeSet& ranges) {
+  if (ranges.empty()) return {};
+  return ranges & find_blocked_transfers(state, PrefixList(ranges.to_prefixes()));
+}
+
 TransferRestrictions collect_transfer_restrictions(const AllianceState& state) {
   if (!state.delegation) return {};
   const Delegation& delegation = *state.delegation;
   const RangeSet offered =
       has_corrected_parent(state) ? delegation.outgoing : delegation.receivable & delegation.ranges;
   if (offered.empty()) return {};
-  const Nesting nesting = resolve_nesting(state, delegation.outgoing_prefixes, delegation.outgoing);
-  const RangeSet foreign = nesting.nested | nesting.aggregated |
-                           (collect_reported_obstacles(state) & offered) |
-                           infer_obstacles(state, offered - RangeSet(delegation.outgoing_prefixes));
-  TransferRestrictions restrictions{.blocked = foreign | (find_blocked_transfers(state) & offered) |
-                                               find_partial_transfers(state, delegation)};
-  restrictions.shared = find_shared_ranges(state, offered);
-  if (has_corrected_parent(state))
-    restrictions.shared = (restrictions.shared | restrictions.blocked) - foreign;
+  TransferRestrictions restrictions =
+      find_restrictions(state, delegation, delegation.outgoing_prefixes, offered);
+  if (!has_corrected_parent(state)) return restrictions;
+  const PrefixList nested =
+      restrictions.blocked.select_overlapping(select_nested_prefixes(delegation.outgoing_prefixes));
+  if (nested.empty()) return restrictions;
+  TransferRestrictions own =
+      find_restrictions(state, delegation, nested, offered & RangeSet(nested));
+  restrictions.nested_prefixes = nested;
+  restrictions.nested_blocked = std::move(own.blocked);
+  restrictions.nested_shared = std::move(own.shared);
   return restrictions;
 }
 
 TransferRestrictions collect_uncorrected_restrictions(const AllianceState& state) {
   if (!state.delegation || state.delegation->receivable.empty()) return {};
   const RangeSet offered = state.delegation->receivable & state.delegation->ranges;
-  return {(find_blocked_transfers(state) & offered) | find_divided_blocks(state, offered),
+  return {(find_blocked_transfers(state, {}) & offered) | find_divided_blocks(state, offered),
           find_shared_ranges(state, offered)};
 }
 

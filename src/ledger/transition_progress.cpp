@@ -8,7 +8,7 @@
 #include "ledger/migration.h"
 #include "ledger/ownership.h"
 #include "ledger/progress.h"
-#include "ledger/senders.h"
+#include "ledger/transfer_restrictions.h"
 #include "ledger/transitions.h"
 
 namespace zanmere {
@@ -188,10 +188,11 @@ void update_unfinished_requests(AllianceState& next) {
     request.unsettled = (request.unsettled | request.unprotected | request.incoming) & unsettled;
     // Until a transfer is settled, a child can report an obstacle in any part of it. That includes
     // a part whose rights have not changed, because an earlier transfer covers it.
-    if (!has_corrected_rules(next) || !request.incoming.overlaps(unsettled)) {
+    const RangeSet blocked = select_blocked_ranges(next, request.incoming);
+    if (!has_corrected_rules(next) || (!request.incoming.overlaps(unsettled) && blocked.empty())) {
       request.incoming =
-          request.incoming & (merge_field(next.participants, &Participant::accepted) |
-                              find_blocked_transfers(next) | unsettled);
+          request.incoming &
+          (merge_field(next.participants, &Participant::accepted) | blocked | unsettled);
     }
     request.unprotected = request.unprotected - next.protected_ranges;
     if (request.unprotected.empty()) continue;

@@ -8,6 +8,7 @@
 #include "ledger/claims.h"
 #include "ledger/nesting.h"
 #include "ledger/stages.h"
+#include "ledger/transfer_restrictions.h"
 
 namespace zanmere {
 namespace {
@@ -36,16 +37,19 @@ void end_shares(AllianceState& next, const RangeSet& ranges) {
   request_from_parent(next, AddressAction::kEndShares, shared);
 }
 
-void limit_shares(AllianceState& next, const RangeSet& ranges) {
+void limit_shares(AllianceState& next, AddressAction action, const RangeSet& ranges) {
   for (Participant& sender : next.participants) {
     if (sender.shared_prefixes.empty()) continue;
     const RangeSet unnamed =
-        select_unnamed_ranges(ranges, sender.shared_prefixes, sender.shared - sender.nested_shares);
+        action == AddressAction::kLimitShares
+            ? select_unnamed_ranges(ranges, sender.shared_prefixes,
+                                    sender.shared - sender.nested_shares)
+            : ranges & RangeSet(select_foreign_prefixes(next, sender.shared_prefixes));
     sender.shared = sender.shared - (unnamed & sender.unchecked_shares);
     sender.nested_shares = sender.nested_shares | unnamed;
   }
   if (next.delegation && !ranges.select_overlapping(next.delegation->edge_shared_prefixes).empty())
-    request_from_parent(next, AddressAction::kLimitShares, ranges);
+    request_from_parent(next, action, ranges);
 }
 
 /// `receiver` is absent for every participant.
@@ -96,15 +100,6 @@ RangeSet collect_awaited_ranges(const AllianceState& state, const Participant& p
   return ranges;
 }
 
-RangeSet collect_reported_obstacles(const AllianceState& state) {
-  RangeSet ranges;
-  for (const Participant& child : state.participants) {
-    const auto& [blocked, shared] = child.reported_restrictions;
-    if (!blocked.empty()) ranges = ranges | ((blocked - shared) & get_held_ranges(child));
-  }
-  return ranges;
-}
-
 PrefixList select_committed_transfers(const AllianceState& state, const Participant& receiver) {
   const PrefixList& incoming = receiver.incoming_prefixes;
   if (incoming.empty() || receiver.kind != ParticipantKind::kMember) return {};
@@ -114,14 +109,17 @@ PrefixList select_committed_transfers(const AllianceState& state, const Particip
 }
 
 void cancel_transfers(const AllianceState& previous, AllianceState& next, const RangeSet& ranges) {
-  const RangeSet lost = ranges - collect_reported_obstacles(next);
   for (Participant& receiver : next.participants) {
-    const PrefixList incoming = lost.select_overlapping(receiver.incoming_prefixes);
-    if (incoming.empty()) continue;
-    // A nested prefix that is registered in either state is no part of the transfer.
-    const RangeSet concerned =
-        lost & predict_claim(previous, incoming) & predict_claim(next, incoming);
-    cancel_incoming_prefixes(receiver, concerned.select_overlapping(incoming));
+    for (const PrefixList& prefixes :
+         partition_by_nesting(next, ranges.select_overlapping(receiver.incoming_prefixes))) {
+      const RangeSet lost = ranges - collect_reported_obstacles(next, prefixes);
+      const PrefixList incoming = lost.select_overlapping(prefixes);
+      // A nested prefix that is registered in either state is no part of the transfer.
+      const RangeSet concerned =
+          lost & predict_claim(previous, incoming) & predict_claim(next, incoming);
+      if (!concerned.empty())
+        cancel_incoming_prefixes(receiver, concerned.select_overlapping(incoming));
+    }
   }
   if (next.delegation)
     request_from_parent(next, AddressAction::kCancelTransfer, ranges & next.delegation->outgoing);
@@ -134,7 +132,8 @@ void perform_action(AllianceState& next, AddressAction action, const RangeSet& r
   if (action == AddressAction::kAcceptTransfer) return accept_transfer(next, ranges);
   if (has_corrected_rules(next)) {
     if (action == AddressAction::kCancelTransfer) return cancel_transfers(next, next, ranges);
-    if (action == AddressAction::kLimitShares) return limit_shares(next, ranges);
+    if (action == AddressAction::kLimitShares || action == AddressAction::kLimitForeignShares)
+      return limit_shares(next, action, ranges);
     if (action == AddressAction::kResumeTrial && !has_corrected_parent(next)) {
       if (next.delegation) return;
       return perform_action(next, AddressAction::kStartTrial, ranges & next.awaited_trials);

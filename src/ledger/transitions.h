@@ -17,9 +17,6 @@ void request_from_parent(AllianceState& next, AddressAction action, RangeSet ran
 /// Performs the action of `transition`, which has ended.
 void conclude_transition(AllianceState& next, const Transition& transition);
 
-/// Returns the addresses in a transfer that, as a child reports, are not its holder's to give away.
-[[nodiscard]] RangeSet collect_reported_obstacles(const AllianceState& state);
-
 /// Returns the addresses for which a transition of `participant` will perform `action`.
 [[nodiscard]] RangeSet collect_awaited_ranges(const AllianceState& state,
                                               const Participant& participant, AddressAction action);

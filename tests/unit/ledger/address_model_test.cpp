@@ -8,7 +8,7 @@
 #include <random>
 
 #include "ledger/departures.h"
-#include "ledger/senders.h"
+#include "ledger/transfer_restrictions.h"
 #include "unit/ledger/test_federation.h"
 
 namespace zanmere::model {
@@ -56,6 +56,10 @@ std::vector<Operation> list_operations(const AddressModel& model) {
   return operations;
 }
 
+bool can_apply(const AddressModel& model, const Operation& operation) {
+  return model.is_defined(operation) && !model.is_refused(operation);
+}
+
 /// The commands of one operation, each with its alliance.
 using Procedure = std::deque<std::pair<std::string, Change>>;
 
@@ -86,38 +90,50 @@ class Scenario {
     for (unsigned index = 0; index < kAddressCount; ++index) compare_address(index);
   }
 
-  /// Interleaves the commands, grants and reports of both `operations`. The result must be that of
-  /// one of their orders, without an operation that has a refused command.
+  /// Interleaves the commands, grants and reports of both `operations`, and applies the remedies of
+  /// a blocked transfer. The result must be that of one of their orders, without an operation that
+  /// has a refused command or is a cancelled transfer.
   void run_concurrent_operations(const std::array<Operation, 2>& operations, std::mt19937& random) {
     std::array<Administrator, 2> administrators;
     for (std::size_t index = 0; index < operations.size(); ++index) {
       Scenario copy = *this;
       copy.run_operation(operations[index]);
-      // A remedy changes the result if the other operation removes its obstacle.
-      if (copy.remedy_count_ != remedy_count_) return;
-      administrators[index].procedure = copy.procedure_;
+      administrators[index] = {operations[index], copy.procedure_};
     }
     history_ += "  concurrently:\n";
-    for (int step = 0; step < 600; ++step) {
-      if (std::ranges::all_of(administrators, &Procedure::empty, &Administrator::procedure)) break;
-      if (random() % 2 == 0) advance_procedure(administrators[random() % administrators.size()]);
-      const auto& alliances = federation_.alliances;
-      if (random() % 2 == 0)
-        federation_.advance_alliance(
-            std::next(alliances.begin(), random() % alliances.size())->first);
-    }
-    federation_.settle_changes();
-
+    const AddressModel initial_model = model_;
     std::vector<Operation> applied;
-    for (std::size_t index = 0; index < operations.size(); ++index) {
-      const bool is_transfer = operations[index].action == Action::kPrepare ||
-                               operations[index].action == Action::kTransfer;
-      const bool is_waiting = !administrators[index].procedure.empty();
-      // The other operation can add an obstacle, for which the procedure has no remedy.
-      if (is_transfer && is_waiting) return;
-      require_condition(!is_waiting, "a command does not complete");
-      if (!administrators[index].is_refused) applied.push_back(operations[index]);
+    // The second transfer can get an obstacle from the first.
+    for (std::size_t round = 0; round <= administrators.size(); ++round) {
+      interleave_procedures(administrators, random);
+      for (Administrator& administrator : administrators) {
+        if (!administrator.procedure.empty() || std::exchange(administrator.has_ended, true) ||
+            administrator.is_refused)
+          continue;
+        if (!can_apply(model_, administrator.operation)) return;
+        model_.apply_operation(administrator.operation);
+        applied.push_back(administrator.operation);
+      }
+      if (model_.has_interleaved_blocks()) return;
+      for (const Administrator& administrator : administrators) {
+        if (!administrator.has_ended && can_apply(model_, administrator.operation))
+          remove_obstacles(administrator.operation.prefix);
+      }
     }
+    if (model_.prepared) remove_obstacles(model_.prepared->prefix);
+    for (const Administrator& administrator : administrators) {
+      const Operation& operation = administrator.operation;
+      const bool is_transfer =
+          operation.action == Action::kPrepare || operation.action == Action::kTransfer;
+      const bool is_cancelled = std::ranges::any_of(applied, [&](const Operation& other) {
+        return (other.action >= Action::kRemove && other.member == operation.member) ||
+               (other.action == Action::kTransfer && other.prefix == operation.prefix);
+      });
+      require_condition(administrator.has_ended ||
+                            (is_transfer && (is_cancelled || !can_apply(model_, operation))),
+                        "a command does not complete");
+    }
+
     const auto describe_addresses = [](const auto& describe_address) {
       std::string text;
       for (unsigned index = 0; index < kAddressCount; ++index)
@@ -126,9 +142,9 @@ class Scenario {
     };
     std::set<std::string> expected;
     for (int order = 0; order < 2; ++order, std::ranges::reverse(applied)) {
-      AddressModel model = model_;
+      AddressModel model = initial_model;
       for (const Operation& operation : applied) {
-        if (!model.is_defined(operation) || model.is_refused(operation)) return;
+        if (!can_apply(model, operation)) return;
         model.apply_operation(operation);
       }
       if (model.has_interleaved_blocks()) return;
@@ -159,23 +175,43 @@ class Scenario {
 
  private:
   struct Administrator {
+    Operation operation;
     Procedure procedure;
     /// Of the first command of `procedure`, once it is saved.
     std::optional<RequestOutcome> outcome;
     bool is_refused = false;
+    bool has_ended = false;
   };
 
+  void interleave_procedures(std::array<Administrator, 2>& administrators, std::mt19937& random) {
+    for (int step = 0; step < 600; ++step) {
+      if (std::ranges::all_of(administrators, &Procedure::empty, &Administrator::procedure)) break;
+      if (random() % 2 == 0) advance_procedure(administrators[random() % administrators.size()]);
+      const auto& alliances = federation_.alliances;
+      if (random() % 2 == 0)
+        federation_.advance_alliance(
+            std::next(alliances.begin(), random() % alliances.size())->first);
+    }
+    federation_.settle_changes();
+  }
+
   void advance_procedure(Administrator& administrator) {
-    auto& [procedure, outcome, is_refused] = administrator;
+    auto& [operation, procedure, outcome, is_refused, has_ended] = administrator;
     if (procedure.empty()) return;
     const auto& [alliance, change] = procedure.front();
     if (!outcome) {
       outcome = federation_.alliances.at(alliance).submit_change(change);
       history_ += fmt::format("  {}: {}: {}\n", alliance, describe_changes({change}),
                               outcome->refusal.value_or("saved"));
-      // Two procedures that remove one member both add it again.
-      is_refused = outcome->refusal && !std::holds_alternative<AddParticipant>(change);
-      if (outcome->refusal) procedure.clear();
+      if (!outcome->refusal) return;
+      // The other procedure can already have cancelled a transfer or added a removed member.
+      const auto* update = std::get_if<UpdatePrefixes>(&change);
+      const bool is_redundant = std::holds_alternative<AddParticipant>(change) ||
+                                (update != nullptr && update->action == PrefixAction::kRemove &&
+                                 operation.action != Action::kWithdraw);
+      is_refused = !is_redundant;
+      procedure.erase(procedure.begin(), is_refused ? procedure.end() : procedure.begin() + 1);
+      outcome.reset();
     } else if (federation_.is_complete(alliance, *outcome)) {
       outcome.reset();
       procedure.pop_front();
@@ -224,16 +260,26 @@ class Scenario {
       update_prefix(alliance, child, action, prefix);
   }
 
+  /// Omits the levels at which a transfer has already withdrawn `prefix`.
+  void withdraw_block(int region, Mask prefix) {
+    for (const auto& [alliance, child] : list_levels(region)) {
+      const PrefixList& listed = federation_.get_state(alliance).find_participant(child)->prefixes;
+      if (alliance == ancestor_ ||
+          std::ranges::count(listed.to_vector(), convert_prefix(prefix)) > 0)
+        update_prefix(alliance, child, PrefixAction::kRemove, prefix);
+    }
+  }
+
   void add_member(Member member) {
     run_command(kRegions[get_region(member)], AddParticipant{{member}});
   }
 
   /// Applies the manual's remedies, but only if a registry reports the transfer as blocked.
   void remove_obstacles(Mask prefix) {
-    if (!find_blocked_transfers(federation_.get_state(ancestor_))
-             .overlaps(RangeSet(convert_prefix(prefix))))
+    if (select_blocked_ranges(federation_.get_state(ancestor_), RangeSet(convert_prefix(prefix)))
+            .empty())
       return;
-    ++remedy_count_;
+    const Procedure procedure = procedure_;
     const int region = model_.find_region(prefix);
     const Mask named = model_.select_named(prefix);
     for (unsigned index = 0; index < kAddressCount; ++index) {
@@ -252,9 +298,10 @@ class Scenario {
     }
     std::erase_if(model_.blocks, [&](const auto& block) {
       const bool is_redundant = !is_subset(prefix, block.first) && (block.first & named) != 0;
-      if (is_redundant) update_levels(region, PrefixAction::kRemove, block.first);
+      if (is_redundant) withdraw_block(region, block.first);
       return is_redundant;
     });
+    procedure_ = procedure;
   }
 
   void transfer_prefix(const Operation& operation) {
@@ -321,7 +368,9 @@ class Scenario {
         return run_command(
             region, UpdatePrefixes{name, PrefixAction::kInclude, listed.exclusions.to_vector()});
       case Action::kShare:
-        if (get_region(model_.find_registrant(prefix)) != get_region(member))
+        if (get_region(model_.find_registrant(prefix)) != get_region(member) ||
+            (model_.prepared && get_region(model_.prepared->member) != get_region(member) &&
+             (model_.select_named(model_.prepared->prefix) & model_.select_named(prefix)) != 0))
           update_levels(get_region(member), PrefixAction::kShare, prefix);
         return update_prefix(region, name, PrefixAction::kShare, prefix);
       case Action::kUnshare:
@@ -345,9 +394,8 @@ class Scenario {
   std::string ancestor_;
   AddressModel model_;
   std::string history_;
-  /// Of the last operation.
+  /// Of the last operation, without remedies.
   Procedure procedure_;
-  int remedy_count_ = 0;
 };
 
 void run_all_sequences(const Scenario& scenario, int length) {
@@ -418,14 +466,12 @@ TEST(AddressModelTest, ConcurrentProceduresAgreeWithOneOrder) {
   expect_agreement(200, run_concurrent_pairs);
 }
 
-// Expected to fail: see the README's known issues.
-TEST(AddressModelTest, CrossingTransfersKeepAnExclusion) {
-  EXPECT_THAT(
-      [] {
-        std::mt19937 random(712);
-        run_concurrent_pairs(random);
-      },
-      testing::ThrowsMessage<Mismatch>(testing::HasSubstr("not\n'unprotected; ")));
+TEST(AddressModelTest, ConcurrentProceduresOfEarlierBugsAgree) {
+  // 712 has crossing transfers with an exclusion, and 2114 a release during a change of stage.
+  for (const unsigned random_seed : {712, 2114}) {
+    std::mt19937 random(random_seed);
+    EXPECT_NO_THROW(run_concurrent_pairs(random)) << "random_seed=" << random_seed;
+  }
 }
 
 TEST(AddressModelTest, SequencesAgreeBeforeAndAfterTheRootActivates) {

@@ -232,6 +232,164 @@ TEST_F(HolderTest, TransferOfABlockWaitsForAMemberWhoseOwnTransferIsPrepared) {
   update_prefix("east", kTransfer, "10.2.0.0/16", 3);
 }
 
+TEST_F(HolderTest, BlockedTransferDoesNotDisturbATransferNestedInIt) {
+  update_prefix("b", kAdd, kPart);
+  update_prefix("east", kTransfer, kPart);
+  update_prefix("d", kPrepareTransfer, kPart);
+  update_prefix("east", kTransfer, kBlock, 3);
+  EXPECT_EQ(describe_part(), "owner=b senders=b,d enforced");
+  update_prefix("d", kTransfer, kPart);
+  update_prefix("c", kTransfer, kBlock);
+  EXPECT_EQ(describe_part(), "owner=d senders=d enforced");
+}
+
+TEST_F(HolderTest, AcceptanceOfACoveringPrefixDoesNotMoveANestedOffer) {
+  update_prefix("b", kAdd, kPart);
+  update_prefix("east", kTransfer, kPart);
+  update_prefix("east", kTransfer, kBlock, 3);
+  update_prefix("c", kTransfer, kBlock, 3);
+  EXPECT_EQ(federation.list_members(parse_prefix(kPart).address, {&Participant::owned}), "b");
+}
+
+TEST_F(HolderTest, TransferCompletesInsideAPreparedOneOfTheSameReceiver) {
+  update_prefix("east", kAdd, kPart, 0, {.refuses_takeover = false});
+  update_prefix("c", kAdd, kPart);
+  update_prefix("b", kPrepareTransfer, kBlock);
+  update_prefix("north", kTransfer, kPart);
+  update_prefix("b", kTransfer, kPart);
+  EXPECT_EQ(describe_part(), "owner=b senders=b enforced");
+}
+
+TEST_F(HolderTest, UnshareEndsTheRightsBelowAnAllianceThatIsOfferedThePrefix) {
+  update_prefix("east", kShare, kPart);
+  update_prefix("c", kShare, kPart);
+  update_prefix("east", kTransfer, kBlock);
+  update_prefix("east", kUnshare, kPart);
+  EXPECT_EQ(describe_part(), "owner=a senders=a enforced");
+}
+
+TEST_F(HolderTest, ShareOfAnOutgoingPrefixNeedsTheRightOfItsAlliance) {
+  update_prefix("east", kTransfer, kBlock);
+  update_prefix("b", kShare, kPart, 1);
+  update_prefix("north", kShare, kPart);
+  update_prefix("b", kShare, kPart);
+  update_prefix("c", kTransfer, kBlock);
+  EXPECT_EQ(describe_part(), "owner=c senders=b,c enforced");
+}
+
+TEST_F(HolderTest, ShareWithTheHoldersAllianceOmitsANestedMember) {
+  update_prefix("b", kAdd, kPart);
+  update_prefix("north", kShare, kBlock);
+  EXPECT_EQ(federation.get_state("root").find_participant("north")->shared,
+            RangeSet(parse_prefix(kBlock)) - RangeSet(parse_prefix(kPart)));
+}
+
+/// The root has the children europe and east, and europe has north and south.
+class ThreeLevelTest : public testing::Test {
+ protected:
+  static TestFederation make_federation(ProtocolVersion version = kNewestVersion) {
+    return TestFederation(
+        {{"europe", "root"}, {"north", "europe"}, {"south", "europe"}, {"east", "root"}}, version);
+  }
+
+  int update_prefix(const char* alliance, const char* name, PrefixAction action,
+                    const char* prefix) {
+    return federation.run_command(alliance, UpdatePrefixes{name, action, {parse_prefix(prefix)}});
+  }
+
+  void add_member(const char* region, const char* name, const char* prefix) {
+    const std::string parent = federation.get_state(region).parent.value().name;
+    if (parent != "root") update_prefix("root", "europe", kAdd, prefix);
+    update_prefix(parent.c_str(), region, kAdd, prefix);
+    EXPECT_EQ(federation.run_command(region, AddParticipant{name, {parse_prefix(prefix)}}), 0);
+  }
+
+  /// b has `kPart`, inside `kForeignPrefix` of east, which is inside `kBlock` of a.
+  void add_nested_members() {
+    add_member("north", "a", kBlock);
+    add_member("east", "c", kForeignPrefix);
+    add_member("north", "b", kPart);
+    federation.run_command("south", AddParticipant{"d"});
+  }
+
+  [[nodiscard]] std::string describe_address(const char* prefix = kPart) const {
+    return federation.describe_address(parse_prefix(prefix).address);
+  }
+
+  static constexpr const char* kForeignPrefix = "10.1.0.0/20";
+  TestFederation federation = make_federation();
+};
+
+TEST_F(ThreeLevelTest, ShareOfAnotherAlliancesPrefixOmitsAMemberNestedInIt) {
+  add_nested_members();
+  EXPECT_EQ(update_prefix("root", "europe", kShare, kForeignPrefix), 0);
+  EXPECT_EQ(update_prefix("europe", "south", kShare, kForeignPrefix), 0);
+  EXPECT_EQ(update_prefix("south", "d", kShare, kForeignPrefix), 0);
+  EXPECT_EQ(describe_address(kForeignPrefix), "owner=c senders=c,d enforced");
+  EXPECT_EQ(describe_address(), "owner=b senders=b enforced");
+}
+
+TEST_F(ThreeLevelTest, ShareOfAnotherAlliancesPrefixInsideABlockNeedsARight) {
+  add_nested_members();
+  EXPECT_EQ(update_prefix("north", "a", kShare, kForeignPrefix), 1);
+  update_prefix("europe", "south", kShare, kForeignPrefix);
+  EXPECT_EQ(update_prefix("south", "d", kShare, kForeignPrefix), 1);
+
+  EXPECT_EQ(update_prefix("europe", "south", kShare, kBlock), 0);
+  EXPECT_EQ(update_prefix("south", "d", kShare, kBlock), 0);
+  EXPECT_EQ(describe_address("10.1.16.0/24"), "owner=a senders=a,d enforced");
+  EXPECT_EQ(describe_address(), "owner=b senders=b enforced");
+}
+
+TEST_F(ThreeLevelTest, TransfersOfTwoLevelsGiveRightsOnlyForTheirOwnPrefixes) {
+  std::array parents{"europe", "root"};
+  std::array regions{"south", "east"};
+  for (int order = 0; order < 2;
+       ++order, std::ranges::reverse(parents), std::ranges::reverse(regions)) {
+    federation = make_federation();
+    add_member("north", "a", kBlock);
+    federation.run_command("north", AddParticipant{"b", {parse_prefix(kPart)}});
+    federation.run_command(regions[0], AddParticipant{"c"});
+    federation.run_command(regions[1], AddParticipant{"d"});
+
+    EXPECT_EQ(update_prefix(parents[0], regions[0], kTransfer, kPart), 0);
+    EXPECT_EQ(update_prefix(regions[0], "c", kPrepareTransfer, kPart), 0);
+    EXPECT_EQ(update_prefix(parents[1], regions[1], kTransfer, kBlock), 3);
+    update_prefix(regions[1], "d", kTransfer, kBlock);
+    EXPECT_EQ(describe_address(), "owner=b senders=b,c enforced");
+    EXPECT_EQ(update_prefix(regions[0], "c", kTransfer, kPart), 0);
+    EXPECT_EQ(describe_address(), "owner=c senders=c enforced");
+  }
+}
+
+TEST_F(ThreeLevelTest, RightForExcludedAddressesEndsWithTheHolderOrTheExclusionIsRefused) {
+  const std::array activation_order{"east", "south", "north", "europe", "root"};
+  const std::array<std::pair<const char*, const char*>, 3> levels{
+      {{"root", "europe"}, {"europe", "north"}, {"north", "a"}}};
+  for (std::size_t active_count = 0; active_count <= activation_order.size(); ++active_count) {
+    for (const auto& [alliance, name] : levels) {
+      SCOPED_TRACE(fmt::format("active_count={}, exclusion in {}", active_count, alliance));
+      federation = make_federation(kRollingUpgradeVersion);
+      for (const char* active : std::span(activation_order).first(active_count))
+        federation.run_command(active, ActivateVersion{.version = kCorrectedRulesVersion});
+      add_member("north", "a", kBlock);
+      update_prefix("root", "east", kShare, kPart);
+      try {
+        preview_changes(federation.get_ledger(alliance),
+                        {UpdatePrefixes{name, kExclude, {parse_prefix(kPart)}}}, {});
+      } catch (const InputError& error) {
+        EXPECT_THAT(error.what(), testing::HasSubstr("would outlive its owner"));
+        EXPECT_LT(active_count, activation_order.size());
+        continue;
+      }
+      update_prefix(alliance, name, kExclude, kPart);
+      federation.run_command("north", RemoveParticipant{"a"});
+      add_member("north", "b", kBlock);
+      EXPECT_TRUE(federation.get_state("root").find_participant("east")->shared.empty());
+    }
+  }
+}
+
 TEST_F(HolderTest, ShareOfExcludedAddressesWaitsForTheSendersAlliance) {
   update_prefix("a", kExclude, kPart);
   const RequestOutcome outcome = federation.alliances.at("root").submit_change(
