@@ -115,6 +115,10 @@ class alignas(2 * kCacheLineSize) Channel {
   const std::uint8_t peer_worker_index;
   AcknowledgementTimer acknowledgement_timer;
   BootTime tail_probe_time;
+  /// When the peer last acknowledged datagrams of `outgoing`, even after their timeout.
+  BootTime last_answer_time;
+  /// The timeout that took `outgoing` down justifies a rewind, which has not happened yet.
+  bool is_rewind_pending = false;
   IncomingStreams incoming;
   std::array<BundlePath, kMaxPathCount> paths;
 

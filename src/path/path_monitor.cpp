@@ -11,6 +11,21 @@ using namespace std::chrono_literals;
 constexpr Duration kRecentReceptionTime = 60ms;
 constexpr Duration kConfirmedFailureTime = 1s;
 
+/// Longer than the interval of a busy peer's acknowledgements, and shorter than the time from the
+/// last one of a failed peer to the first timeout.
+constexpr Duration kMaxAnswerInterval = 2 * kMaxAcknowledgementDelay;
+
+/// Returns whether the peer of a `channel` that is down still acknowledges. Its queue has then
+/// caused the timeout, and it recovers the packets that it has acknowledged itself.
+bool is_only_delayed(const Channel& channel, BootTime now) {
+  const auto has_recent_answer = [&](const std::unique_ptr<Channel>& other) {
+    return now < other->last_answer_time + kMaxAnswerInterval;
+  };
+  // One worker can hang while the others answer.
+  return now < channel.last_answer_time + kConfirmedFailureTime &&
+         std::ranges::any_of(channel.neighbor.get_channels(), has_recent_answer);
+}
+
 void publish_peer_state(const Neighbor& neighbor, Duration clock_offset) {
   neighbor.publish_reachability(neighbor.is_ready() ? Reachability::kReady
                                                     : Reachability::kUnready);
@@ -51,6 +66,7 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
     const std::optional progress = stream.apply_acknowledgement(
         acknowledgement, now.boot, neighbors_.get_retention_pool(), lateness);
     if (!progress) continue;
+    channel->last_answer_time = now.boot;
     // The channel's deadline has changed, and the MTU search may continue.
     neighbors_.activate_channel(*channel, now.boot);
     apply_progress(context, neighbor, header, *progress);
@@ -234,10 +250,13 @@ void PathMonitor::expire_datagram(Channel& channel, BootTime now) {
   neighbor.record_silence(now);
   // Copies would prolong a lack of CPU time or a congestion of the own link, and both cause false
   // timeouts. The rewind then waits until the peer has been silent for far longer.
-  const bool is_trusted =
-      is_unexpected && !neighbor.is_starved() && !congestion_detector_.is_congested(now);
-  if (is_trusted || now > neighbor.get_last_reception_time() + kConfirmedFailureTime)
+  if (is_unexpected)
+    channel.is_rewind_pending = !neighbor.is_starved() && !congestion_detector_.is_congested(now);
+  if ((channel.is_rewind_pending && !is_only_delayed(channel, now)) ||
+      now > neighbor.get_last_reception_time() + kConfirmedFailureTime) {
+    channel.is_rewind_pending = false;
     neighbors_.rewind_neighbor(neighbor, now);
+  }
   if (!is_unexpected) return;
   // This timeout has taken the channel down.
   counters_.failover_count.add(was_usable && route.get_routers().size() > 1);

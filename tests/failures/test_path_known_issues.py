@@ -10,7 +10,6 @@ from support.program import REPOSITORY_ROOT
 @pytest.mark.long
 @pytest.mark.xfail(reason="some packets are lost or late", raises=AssertionError, strict=False)
 @pytest.mark.parametrize("name, first_seed, seed_count", [
-    ("RandomLossAtABusyBorderStartsNoLimit", 0, 50),
     ("TwoLossyLinksOnTheOnlyPathLoseNothing", 140, 10),
     ("LimitEndsDespiteRandomLossAndJitter/5", 205, 10),
     ("LosesAndDuplicatesNothing/LowCapacity20", 100, 20)])

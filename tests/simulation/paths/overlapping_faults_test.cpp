@@ -71,9 +71,12 @@ TEST_P(RandomFaultsTest, LoseNothing) {
 
 INSTANTIATE_TEST_SUITE_P(OverlappingFaults, RandomFaultsTest, testing::Range(0, kRandomCaseCount));
 
+/// The parameter is added to the random seed.
+class BusyBorderTest : public testing::TestWithParam<int> {};
+
 // A busy border keeps its flows despite the loss, and the other border gets their resends.
-TEST(OverlappingFaultsTest, RandomLossAtABusyBorderStartsNoLimit) {
-  FaultyFederation network(take_random_seed(), 2);
+TEST_P(BusyBorderTest, RandomLossAtABusyBorderStartsNoLimit) {
+  FaultyFederation network(GetParam() + take_random_seed(), 2);
   network.packet_sizes = {200};
   for (PathRouter& router : network.routers) {
     if (router.stage == 3) router.processing_time = 150us * router.workers.size();
@@ -85,6 +88,9 @@ TEST(OverlappingFaultsTest, RandomLossAtABusyBorderStartsNoLimit) {
 
   EXPECT_EQ(network.describe_losses(), "");
 }
+
+// With 23 and 47, the stall leaves a queue that causes false timeouts.
+INSTANTIATE_TEST_SUITE_P(OverlappingFaults, BusyBorderTest, testing::Values(0, 23, 47));
 
 TEST(OverlappingFaultsTest, TwoLossyLinksOnTheOnlyPathLoseNothing) {
   FaultyFederation network(take_random_seed(), 3);
