@@ -21,9 +21,13 @@ The replicas now receive 20 MB, which is one copy of the request each.
 
 **Cost.** A large update takes one more round trip.
 
-**The tester's link.** It is a local queue of 64 KiB, added to loopback connections that are already open. With BBR, a plain
-TCP connection delivers only 4.8 MB in 45 s through it, so a change behind the request still times out. With Reno the same
-connection takes 5.8 s for 6.5 MB, and the tester's case passes.
+**Third cause.** The tester's link is a local queue of 64 KiB, added to connections that are already open, on a host that uses BBR.
+`ss` showed that BBR kept its estimate of 900 Mbit/s. The queue refused each burst, which is no loss to TCP, and the connection waited for
+its persist timer. It carried 0.3 MB in 5 s, against 5.6 MB with CUBIC or Reno. A cap on the pacing rate and a reset of BBR did not help.
+
+**Third fix.** A control connection replaces BBR with CUBIC, or with Reno if it lacks the permission. The tester's case passes.
+
+**Cost.** On a long link with random loss, such a host transfers large states no faster than one with the default of Linux.
 
 **Tests.** `ConsensusTest.LongMessageFromTheLeaderCausesNoElection`, `OfferQueueTest`, and
-`tests/failures/test_slow_control_links.py` (long).
+`tests/failures/test_slow_control_links.py`.

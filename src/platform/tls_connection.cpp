@@ -25,6 +25,21 @@ void discard_prefix(Bytes& buffer, std::size_t size) {
   if (size > 0) buffer = Bytes(buffer.begin() + size, buffer.end());
 }
 
+/// BBR ignores the drops of a local queue, and keeps its estimate of the earlier bandwidth. A new
+/// rate limit on the host then reduces a connection to one burst per timeout. An unprivileged
+/// process may lack the permission for CUBIC.
+void replace_bbr(int descriptor) {
+  std::array<char, 16> name{};
+  socklen_t size = name.size() - 1;
+  if (getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size) != 0 ||
+      !std::string_view(name.data()).starts_with("bbr")) {
+    return;
+  }
+  for (const std::string_view other : {"cubic", "reno"}) {
+    if (setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, other.data(), other.size()) == 0) break;
+  }
+}
+
 }  // namespace
 
 TlsConnection::TlsConnection(ConnectionId id, StreamSocket socket, SSL_CTX& context,
@@ -119,6 +134,7 @@ bool TlsConnection::configure_socket() {
   };
   SocketError error;
   socket_.non_blocking(true, error);
+  replace_bbr(socket_.native_handle());
   return !error && set_option(IPPROTO_TCP, TCP_NODELAY, 1) &&
          set_option(IPPROTO_TCP, TCP_USER_TIMEOUT,
                     std::chrono::milliseconds(kUnreachableTimeout).count()) &&

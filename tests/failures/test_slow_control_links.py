@@ -3,6 +3,7 @@
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -10,8 +11,6 @@ from support.administration import Alliance
 from support.firewall import TABLE, run_nft
 
 INITIAL_MEMBERS = "alliance,member,prefix\n/,a,10.0.0.0/24\n/,b,10.0.1.0/24\n"
-
-pytestmark = pytest.mark.long
 
 
 @pytest.fixture
@@ -47,6 +46,7 @@ def write_members_file(path, prefix_count):
     return path
 
 
+@pytest.mark.long
 def test_large_request_causes_no_election(root, tmp_path):
     replicas = root.list_nodes("replica")
     limit_rate(replicas, "dst", 10)
@@ -58,6 +58,7 @@ def test_large_request_causes_no_election(root, tmp_path):
     assert replicas[0].fetch_metrics()['zanmere_replica_term{alliance="/"}'] == term
 
 
+@pytest.mark.long
 def test_reply_may_take_longer_than_the_idle_timeout(root, tmp_path):
     root.run("member", "apply", write_members_file(tmp_path / "members.csv", 600_000),
              "--timeout", 80)
@@ -66,6 +67,7 @@ def test_reply_may_take_longer_than_the_idle_timeout(root, tmp_path):
     assert "large49" in root.run("member", "list", "--timeout", 70).stdout
 
 
+@pytest.mark.long
 def test_small_change_completes_beside_a_large_one_without_borders(lab, root, firewall, tmp_path):
     firewall.track(*root.list_nodes("replica"))
     replicas = root.list_nodes("replica")
@@ -83,3 +85,26 @@ def test_small_change_completes_beside_a_large_one_without_borders(lab, root, fi
             time.sleep(3)
             root.run("seed", "rotate", "a")
         large_change.result()
+
+
+def test_control_connections_do_not_use_bbr(lab, require_namespaces, tmp_path):
+    """Behind a new rate limit on its own host, BBR delivers a twentieth of that rate."""
+    setting = Path("/proc/sys/net/ipv4/tcp_congestion_control")
+    default_name = setting.read_text()
+    try:
+        setting.write_text("bbr")
+    except OSError:
+        pytest.skip("the kernel does not offer BBR to this namespace")
+    try:
+        members_file = tmp_path / "initial.csv"
+        members_file.write_text(INITIAL_MEMBERS)
+        lab.up("--members", members_file)
+    finally:
+        setting.write_text(default_name)
+
+    _, port = Alliance(lab, "/").list_nodes("replica")[0].find_control_endpoint()
+    port_filter = f"( sport = :{port} or dport = :{port} )"
+    output = subprocess.check_output(["ss", "-Htin", port_filter], text=True)
+    # A connection has the host's default until its process has accepted it and sent data.
+    used_connections = [line for line in output.splitlines() if "bytes_sent:" in line]
+    assert used_connections and not any(" bbr" in line for line in used_connections), output
