@@ -14,7 +14,7 @@ void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channe
   writer_.prepare_channel(context, channel, packet.measure_datagram());
   const std::size_t size = kStampSize + packet.bytes.size();
   const PooledBytes copy = writer_.allocate_copy(channel, context.now.boot, size);
-  const std::size_t limit = channel.outgoing.get_mtu_search().get_limit();
+  const std::size_t limit = get_size_limit(channel, packet);
   if (copy.data != nullptr) [[likely]] {
     write_stamped_packet(packet, copy.data);
     // Repetitions would prolong an overload.

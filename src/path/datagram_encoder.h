@@ -24,6 +24,8 @@ class DatagramEncoder {
     if (packet.stamp.get_resend_count() > 0) [[unlikely]] {
       channel.neighbor.class_streams.record_resend(
           channel.peer_worker_index, channel.outgoing.get_next_position(), context.now.boot);
+      if (packet.measure_datagram() > get_size_limit(channel, packet))
+        return add_fragments(context, channel, path_index, packet);
     }
     if (!channel.can_carry_packet(packet)) [[unlikely]]
       return add_fragments(context, channel, path_index, packet);
@@ -57,6 +59,12 @@ class DatagramEncoder {
   /// The bundles that pass through each stage together. They and their packets fit the level 1
   /// cache.
   static constexpr std::size_t kPlanGroupSize = kFrameGroupSize / 2;
+
+  [[nodiscard]] static std::size_t get_size_limit(Channel& channel,
+                                                  const StampedPacket& packet) noexcept {
+    return channel.outgoing.get_mtu_search().get_resend_limit(packet.stamp.get_resend_count() %
+                                                              kRewoundResendCount);
+  }
 
   /// What the bundler does not know about a datagram.
   struct Plan {

@@ -1,6 +1,7 @@
 #include "path/mtu_search.h"
 
 #include "net/ip_packet.h"
+#include "path/resend_timeout.h"
 
 namespace zanmere {
 namespace {
@@ -18,6 +19,10 @@ constexpr std::uint16_t kMaxRandomLossCount = 32;
 constexpr std::chrono::seconds kRandomLossLifetime{2};
 /// A path that was too narrow is probed for the configured size again after this time.
 constexpr std::chrono::seconds kRaiseInterval{60};
+/// A black hole has lost this many datagrams, and another after a time in which acknowledgements
+/// would have shown a delivery.
+constexpr std::size_t kBlackHoleLossCount = 32;
+constexpr Duration kBlackHoleDelay = 2 * kMaxAcknowledgementDelay;
 
 std::uint16_t compute_payload_size(Family family, std::size_t mtu) {
   return mtu - (family == Family::kIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize) - kUdpHeaderSize;
@@ -56,6 +61,23 @@ bool MtuSearch::record_loss(unsigned path_index, std::uint16_t size, std::size_t
   ++path.loss_count;
   return path.loss_count > kAttemptsPerRandomLoss * random_loss_count_ ||
          now > random_loss_time_ + kRandomLossLifetime;
+}
+
+bool MtuSearch::record_lost_size(std::uint16_t size, BootTime now) {
+  // An outage loses all sizes, so data falls below `base_size_` only after a failed round.
+  const bool has_failed_round = attempt_count_ > 1 || upper_bound_ < max_size_;
+  if (size > limit_ || size <= (has_failed_round ? min_size_ : base_size_)) return false;
+  if (lost_sizes_.size() == kBlackHoleLossCount) return now > lost_size_time_ + kBlackHoleDelay;
+  lost_sizes_.push_back(size);
+  lost_size_time_ = now;
+  return false;
+}
+
+void MtuSearch::reduce_limit() noexcept {
+  if (std::ranges::max(lost_sizes_) <= base_size_) default_size_ = min_size_;
+  lost_sizes_.clear();
+  unconfirmed_size_ = 0;
+  limit_ = compute_limit();
 }
 
 MtuSearch::Round MtuSearch::start_round(PathMask usable_paths) noexcept {
@@ -99,15 +121,17 @@ std::uint16_t MtuSearch::compute_limit() const noexcept {
       carried_size = std::min(carried_size, paths_[index].carried_size);
   }
   return std::max(
-      {confirmed_size_, carried_size, upper_bound_ >= base_size_ ? base_size_ : min_size_});
+      {confirmed_size_, carried_size, upper_bound_ >= base_size_ ? default_size_ : min_size_});
 }
 
 void MtuSearch::finish_size(bool has_passed, BootTime now) noexcept {
   if (has_passed) {
     confirmed_size_ = probed_size_;
+    if (confirmed_size_ >= base_size_) default_size_ = base_size_;
     if (confirmed_size_ > verified_bound_) verified_bound_ = max_size_;
   } else {
     upper_bound_ = probed_size_ - 1;
+    std::erase_if(lost_sizes_, [&](std::uint16_t size) { return size > upper_bound_; });
     min_failure_attempt_count_ = std::min(min_failure_attempt_count_, attempt_count_);
     raise_time_ = now + kRaiseInterval;
   }

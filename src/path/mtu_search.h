@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <vector>
 
 #include "base/time.h"
 #include "net/address.h"
@@ -34,6 +35,14 @@ class MtuSearch {
   [[nodiscard]] std::uint16_t get_safe_limit() const noexcept {
     return std::min(limit_, base_size_);
   }
+  /// Returns the size for a packet that was lost `loss_count` times. Sparse traffic can use all its
+  /// resends before the search finds a path below the base size.
+  [[nodiscard]] std::uint16_t get_resend_limit(unsigned loss_count) const noexcept {
+    constexpr unsigned kMaxUnconfirmedLossCount = 3;
+    return loss_count > kMaxUnconfirmedLossCount && confirmed_size_ < base_size_
+               ? std::max(confirmed_size_, min_size_)
+               : limit_;
+  }
   /// Returns whether some paths may be too narrow for `size`.
   [[nodiscard]] bool is_large(std::size_t size) const noexcept { return size > min_size_; }
 
@@ -63,7 +72,7 @@ class MtuSearch {
   void record_result(unsigned path_index, bool is_acknowledged, BootTime now) noexcept;
   /// Returns whether `record_delivery` would have no effect.
   [[nodiscard]] bool is_settled() const noexcept {
-    return confirmed_size_ == upper_bound_ &&
+    return confirmed_size_ == upper_bound_ && lost_sizes_.empty() &&
            std::ranges::all_of(paths_,
                                [](const PathHistory& path) { return path.loss_count == 0; });
   }
@@ -78,6 +87,15 @@ class MtuSearch {
   /// more large datagrams than random loss explains.
   [[nodiscard]] bool record_loss(unsigned path_index, std::uint16_t size, std::size_t later_size,
                                  BootTime now) noexcept;
+
+  /// These two detect a black hole: many lost datagrams, of sizes that no path has carried since.
+  /// They are for all datagrams. On a lossy path, the probes need seconds to detect it.
+  void record_carried_size(std::uint16_t size) noexcept {
+    std::erase_if(lost_sizes_, [=](std::uint16_t lost_size) { return lost_size <= size; });
+  }
+  /// Returns true if the caller must call `restart_search`, and then `reduce_limit`.
+  [[nodiscard]] bool record_lost_size(std::uint16_t size, BootTime now);
+  void reduce_limit() noexcept;
 
  private:
   struct PathHistory {
@@ -101,6 +119,8 @@ class MtuSearch {
   std::uint16_t max_size_;
   std::uint16_t limit_ = base_size_;
   bool is_requested_ = false;
+  /// Data may use this size unconfirmed. It is `min_size_` after a black hole below `base_size_`.
+  std::uint16_t default_size_ = base_size_;
   /// The confirmed size from before `restart_search`, until a complete search replaces it.
   std::uint16_t unconfirmed_size_ = 0;
   std::uint16_t verified_bound_ = max_size_;
@@ -122,6 +142,9 @@ class MtuSearch {
   PathMask unconfirmed_paths_ = 0;
   std::array<PathHistory, kMaxPathCount> paths_;
   BootTime random_loss_time_ = BootTime::min();
+  /// The sizes of `record_lost_size`, and when the last was added.
+  std::vector<std::uint16_t> lost_sizes_;
+  BootTime lost_size_time_;
 };
 
 }  // namespace zanmere

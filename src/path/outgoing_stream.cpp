@@ -82,6 +82,7 @@ void OutgoingStream::acknowledge_datagrams(const StreamAcknowledgement& acknowle
 void OutgoingStream::record_delivery(StreamPosition position, BootTime now) noexcept {
   const SentDatagram& datagram = datagrams_.get_item(position);
   failed_paths_ &= ~(1U << datagram.path_index);
+  mtu_search_.record_carried_size(datagram.size);
   if (position >= search_position_) mtu_search_.record_delivery(datagram.path_index, datagram.size);
   if (datagram.is_size_probe) record_size_probe(position, now);
 }
@@ -93,6 +94,10 @@ OutgoingStream::Loss OutgoingStream::expire_datagram(BootTime now) {
   if (loss.datagram.is_size_probe) {
     record_size_probe(oldest_position_, now);
   } else {
+    if (mtu_search_.record_lost_size(loss.datagram.size, now)) {
+      restart_mtu_search(now);
+      mtu_search_.reduce_limit();
+    }
     loss.is_unexpected = analyze_loss(loss.datagram, now);
   }
   ++oldest_position_;

@@ -245,6 +245,51 @@ TEST_P(SmallMtuTest, SearchEndsAlthoughEveryPacketIsTooLarge) {
 
 INSTANTIATE_TEST_SUITE_P(LinkChanges, SmallMtuTest, testing::Values(576, 1000, 1240));
 
+struct NarrowPathScenario {
+  std::size_t mtu;
+  Duration round_trip;
+  unsigned loss_percent;
+  int rate_pps;
+  std::uint16_t packet_size;
+};
+
+class LossyNarrowPathTest : public testing::TestWithParam<NarrowPathScenario> {
+ protected:
+  LinkProperties link_{.delay = GetParam().round_trip / 2, .loss_percent = GetParam().loss_percent};
+  LinkedNetwork network_{take_random_seed(), kSingleRouters};
+};
+
+TEST_P(LossyNarrowPathTest, FallingMtuLosesNothing) {
+  network_.packet_sizes = {GetParam().packet_size};
+  network_.set_hop(2, {.delay = link_.delay});
+  network_.send_load(2s, 100);
+  network_.set_hop(2, link_);
+  network_.send_load(4s, GetParam().rate_pps);
+  link_.mtu = GetParam().mtu;
+  network_.set_hop(2, link_);
+  network_.send_load(10s, GetParam().rate_pps);
+  EXPECT_EQ(network_.describe_losses(), "");
+}
+
+TEST_P(LossyNarrowPathTest, FirstLargePacketsAreDelivered) {
+  link_.mtu = GetParam().mtu;
+  network_.set_hop(2, link_);
+  network_.packet_sizes = {64};
+  network_.send_load(4s, 200);
+  network_.packet_sizes = {64, GetParam().packet_size};
+  network_.send_load(10s, GetParam().rate_pps);
+  EXPECT_EQ(network_.describe_losses(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(LinkChanges, LossyNarrowPathTest,
+                         testing::Values(NarrowPathScenario{1400, 80ms, 5, 3000, 1400},
+                                         NarrowPathScenario{1400, 200ms, 1, 5000, 1400},
+                                         NarrowPathScenario{1400, 80ms, 1, 10'000, 1400},
+                                         NarrowPathScenario{1200, 80ms, 5, 400, 1170},
+                                         NarrowPathScenario{1200, 80ms, 1, 3000, 1170},
+                                         NarrowPathScenario{1000, 100ms, 5, 400, 1170},
+                                         NarrowPathScenario{1200, 80ms, 5, 4, 1170}));
+
 TEST(LinkChangeTest, PolicedTrafficClassCostsOtherClassesNothing) {
   LinkedNetwork network(take_random_seed(),
                         {.router_counts = {1, 1, 1, 1, 1, 1}, .other_member_count = 1});
