@@ -5,6 +5,11 @@
 #include "net/packet_fields.h"
 
 namespace zanmere {
+namespace {
+
+constexpr std::chrono::seconds kMaxStallDuration{2};
+
+}  // namespace
 
 bool SiblingRing::accept_skipped_packet(const BatchContext& context, SkippedPacket skipped) {
   const Link* link = skipped.sibling != nullptr ? &skipped.sibling->get_peer().link : nullptr;
@@ -86,7 +91,11 @@ bool SiblingRing::try_delegate_packet(const BatchContext& context, StampedPacket
   }
   if (!context.requires_sibling(packet.stamp)) return false;
   // Delivery by this router would lose the packet, so it waits for a sibling that may only stall.
-  const auto sibling = std::ranges::find_if(siblings, &Neighbor::is_ready);
+  // After a longer silence, a next hop that only omits its replies is the better chance.
+  const auto sibling = std::ranges::find_if(siblings, [&](const Neighbor* candidate) {
+    const BootTime failure_time = candidate->get_failure_time().value_or(context.now.boot);
+    return candidate->is_ready() && context.now.boot - failure_time < kMaxStallDuration;
+  });
   if (sibling == siblings.end()) return false;
   dispatcher_.dispatch_packet(context, (*sibling)->get_route(), packet);
   return true;

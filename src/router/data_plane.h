@@ -65,6 +65,13 @@ class DataPlane {
   [[nodiscard]] const std::vector<Address>& get_sample_addresses() const {
     return route_tracker_.get_samples();
   }
+  /// See `InsideRouteTracker`.
+  [[nodiscard]] const std::set<Address>& get_answered_samples() const {
+    return route_tracker_.get_answered_samples();
+  }
+  void set_answered_samples(std::set<Address> samples) {
+    route_tracker_.set_answered_samples(std::move(samples));
+  }
   /// Returns the destinations of recent tagged packets, whose routes `set_route_survey` takes too.
   [[nodiscard]] std::vector<Address> select_destinations();
   /// Has no effect on a router without siblings, which must deliver every packet itself.

@@ -53,11 +53,25 @@ std::vector<Prefix> compute_covering_prefixes(const RangeSet& addresses, std::si
 void InsideRouteTracker::set_own_addresses(const RangeSet& addresses) {
   if (addresses == own_addresses_) return;
   if (std::vector<Address> samples = select_sample_addresses(addresses); samples != samples_) {
+    std::set answered_samples = std::move(answered_samples_);
+    std::erase_if(answered_samples,
+                  [&](const Address& sample) { return std::ranges::count(samples, sample) == 0; });
     *this = {};
+    answered_samples_ = std::move(answered_samples);
     samples_ = std::move(samples);
   }
   own_addresses_ = addresses;
   covering_prefixes_ = compute_covering_prefixes(addresses, kMaxCoveringPrefixCount);
+}
+
+bool InsideRouteTracker::have_answers_stopped(Family family, std::uint32_t expired_count) {
+  std::vector samples = samples_;
+  std::erase_if(samples, [&](const Address& sample) { return sample.family != family; });
+  if (expired_count > 2 * kMaxConnectedCount)
+    answered_samples_.insert(samples.begin(), samples.end());
+  return expired_count <= kMaxConnectedCount && !samples.empty() &&
+         std::ranges::all_of(
+             samples, [&](const Address& sample) { return answered_samples_.contains(sample); });
 }
 
 InsideRoutes InsideRouteTracker::evaluate_survey(const RouteSurvey& survey, bool has_ready_sibling,
@@ -73,7 +87,7 @@ InsideRoutes InsideRouteTracker::evaluate_survey(const RouteSurvey& survey, bool
     has_routes |= !routes.is_missing[index];
     // Anybody can exhaust an edge router's rate of ICMP errors, so this does not affect readiness.
     routes.is_missing[index] |=
-        has_count_collapsed(counts.expired_count, max_expired_counts_[index]);
+        have_answers_stopped(static_cast<Family>(index), counts.expired_count);
   }
   if (has_routes) last_routed_time_ = now;
   has_lacked_ready_sibling_ = !has_routes && (has_lacked_ready_sibling_ || !has_ready_sibling);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "net/route_survey.h"
 #include "rules/forwarding_snapshot.h"
 
@@ -27,17 +29,23 @@ class InsideRouteTracker {
   [[nodiscard]] const std::vector<Prefix>& get_covering_prefixes() const {
     return covering_prefixes_;
   }
+  /// The samples of each family whose probes an edge router has answered with Time Exceeded.
+  [[nodiscard]] const std::set<Address>& get_answered_samples() const { return answered_samples_; }
+  void set_answered_samples(std::set<Address> samples) { answered_samples_ = std::move(samples); }
 
   [[nodiscard]] InsideRoutes evaluate_survey(const RouteSurvey& survey,
                                              bool has_ready_sibling = true, BootTime now = {});
 
  private:
+  /// Returns whether the edge router has stopped answering the probes of `family`.
+  bool have_answers_stopped(Family family, std::uint32_t expired_count);
+
   RangeSet own_addresses_;
   std::vector<Prefix> covering_prefixes_;
   std::vector<Address> samples_;
   /// By `Family`.
   std::array<std::uint32_t, 2> max_inside_counts_{};
-  std::array<std::uint32_t, 2> max_expired_counts_{};
+  std::set<Address> answered_samples_;
   /// Absent if the router has had no routes, or if their loss no longer makes it unready.
   std::optional<BootTime> last_routed_time_;
   bool has_lacked_ready_sibling_ = false;

@@ -6,6 +6,7 @@
 #include "platform/clock.h"
 #include "platform/http_server.h"
 #include "platform/random.h"
+#include "router/answered_sample_file.h"
 #include "router/diagnosis.h"
 #include "router/host_monitor.h"
 #include "router/router_config.h"
@@ -92,7 +93,10 @@ class RouterService final : public Service {
     if (config_.border) context.transport.listen(config_.border->control);
     agent_.set_passes_until_enrolled(config_.options.pass_until_enrolled);
     start_diagnosis_server(context.loop);
-    if (!config_.data_plane.uses_sockets()) poll_links(context.loop);
+    if (!config_.data_plane.uses_sockets()) {
+      data_plane_.set_answered_samples(sample_file_.load_samples());
+      poll_links(context.loop);
+    }
     log_info(fmt::format("{} router started on {}", config_.border ? "border" : "member",
                          to_string(config_.data_plane.outside)));
   }
@@ -102,6 +106,7 @@ class RouterService final : public Service {
   void handle_poll() override {
     installer_.retry_missing_keys();
     data_plane_.advance_keys();
+    sample_file_.store_samples(data_plane_.get_answered_samples());
     for (const AllianceAgentStatus& alliance : agent_.get_status()) {
       report_lease(lease_logs_[alliance.side], alliance, read_clocks().boot);
       routing_monitor_.set_revoked(alliance.is_removed);
@@ -190,6 +195,7 @@ class RouterService final : public Service {
   RouterAgent agent_;
   /// Follows `agent_`, so that its first decision knows the siblings in the stored state.
   RoutingMonitor routing_monitor_;
+  AnsweredSampleFile sample_file_{config_.node.data_directory};
   std::optional<HttpServer> diagnosis_server_;
   TransitionLog diagnosis_log_;
   std::map<Side, TransitionLog> lease_logs_;

@@ -1,19 +1,15 @@
 """A DPDK router beside the ICMP messages of its two neighbours."""
 
 import re
-import time
 
 import pytest
 
 from carrier.back_ends import DpdkGateway
-from carrier.deliveries import count_deliveries, wait_for_deliveries
-from carrier.host_traffic import check_tcp
-from carrier.test_host_faults import LossError
+from carrier.deliveries import wait_for_deliveries
+from carrier.host_traffic import HostTraffic, check_tcp, create_flows
 from support.waiting import wait_until
 
 ROUTED_OUTSIDE_ADDRESS = "10.2.255.1"
-# The router has probed each of its 8 sample addresses by then.
-SURVEY_TIMEOUT_S = 15
 
 
 @pytest.fixture
@@ -37,8 +33,7 @@ def test_host_reaches_the_inside_although_the_upstream_redirects_it(testbed):
     check_tcp(gateway.router.host, pair.beta.host, versions=[6])
 
 
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=pytest.mark.xfail(
-    raises=LossError, reason="a new process has never seen an answer to its probes"))])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_router_with_a_routed_address_notices_a_discard_route(testbed, restarts):
     alpha = testbed.add_site("alpha", testbed.west)
     beta = testbed.add_site("beta", testbed.east, testbed.east)
@@ -56,7 +51,18 @@ def test_router_with_a_routed_address_notices_a_discard_route(testbed, restarts)
         gateway.router.start()
         gateway.router.wait_until_ready()
 
-    deadline = time.monotonic() + SURVEY_TIMEOUT_S
-    while (count := count_deliveries(alpha.host, beta.host)) != 50:
-        if time.monotonic() > deadline:
-            raise LossError(f"{count} of 50 packets arrived")
+    wait_for_deliveries(alpha.host, beta.host)
+
+
+def test_last_router_delivers_to_a_next_hop_that_omits_its_replies(testbed):
+    alpha = testbed.add_site("alpha", testbed.west)
+    beta = testbed.add_site("beta", testbed.east, testbed.east)
+    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
+    gateway, sibling = beta.gateways
+    with HostTraffic(create_flows(alpha.host, beta.host, count=4), rate_per_flow=20):
+        sibling.router.kill()
+
+        gateway.host.run("sysctl", f"net.ipv4.conf.{gateway.uplink.name}.arp_ignore=8")
+
+        wait_until(lambda: not gateway.router.is_ready(), "the link has failed")
+        wait_for_deliveries(alpha.host, beta.host)

@@ -47,10 +47,23 @@ TEST(InsideRoutesTest, DiscardRouteIsAFaultOnlyInPlaceOfEarlierRoutes) {
 
 TEST(InsideRoutesTest, MissingTimeExceededDoesNotEndReadiness) {
   InsideRouteTracker tracker;
+  tracker.set_own_addresses(RangeSet(parse_prefix("10.0.0.0/16")));
   RouteCounts answered = kRouted;
   answered.expired_count = 8;
   EXPECT_EQ(tracker.evaluate_survey({answered, kRouted}), InsideRoutes());
   EXPECT_EQ(tracker.evaluate_survey({kRouted, kRouted}), (InsideRoutes{{true, false}}));
+}
+
+TEST(InsideRoutesTest, AnswersOfAnEarlierProcessCountOnlyForTheSameSamples) {
+  const RangeSet addresses(parse_prefix("10.0.0.0/16"));
+  const std::vector samples = select_sample_addresses(addresses);
+  InsideRouteTracker tracker;
+  tracker.set_answered_samples({samples.begin(), samples.end()});
+
+  tracker.set_own_addresses(addresses);
+  EXPECT_EQ(tracker.evaluate_survey({kRouted}), (InsideRoutes{{true, false}}));
+  tracker.set_own_addresses(RangeSet(parse_prefix("10.1.0.0/16")));
+  EXPECT_EQ(tracker.evaluate_survey({kRouted}), InsideRoutes());
 }
 
 TEST(InsideRoutesTest, RouterIsReadyAgainOnceNoSiblingIs) {
