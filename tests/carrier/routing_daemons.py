@@ -28,10 +28,13 @@ class RoutingDaemon(contextlib.ExitStack):
         self._config_path.write_text(config)
 
     def _start_process(self, *command):
+        # A daemon logs before it changes its routes, so a busy disk must not block that write.
         with (self._directory / "daemon.log").open("a") as log:
-            process = self.enter_context(subprocess.Popen(
-                ["ip", "netns", "exec", self._host.namespace, *HIGH_PRIORITY, *command],
-                cwd=self._directory, stdin=subprocess.DEVNULL, stdout=log, stderr=log))
+            logger = self.enter_context(subprocess.Popen("cat", stdin=subprocess.PIPE, stdout=log))
+        process = self.enter_context(subprocess.Popen(
+            ["ip", "netns", "exec", self._host.namespace, *HIGH_PRIORITY, *command],
+            cwd=self._directory, stdin=subprocess.DEVNULL, stdout=logger.stdin,
+            stderr=subprocess.STDOUT))
         self.callback(process.kill)
 
 
