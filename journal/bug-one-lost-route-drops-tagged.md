@@ -12,7 +12,7 @@
 - **Cost and limits:** A DPDK router with siblings sends up to 200 more probes per second. Every DPDK router parses packets
   of 56 and 96 bytes on its slower path. The rates were not measured again.
 - **Still open:** A destination is surveyed only after its first packets, which are lost. Holding them back would delay the
-  start of all traffic to a new destination. The survey covers 100 addresses per second, and keeps 2,048. A discard route for a small part of the addresses behind a DPDK router is not
+  start of all traffic to a new destination. On a TUN gateway, the kernel's notifications of deleted routes could replace the survey. That has not been built. The survey covers 100 addresses per second, and keeps 2,048. A discard route for a small part of the addresses behind a DPDK router is not
   found, because edge routers limit their ICMP errors to about one per second.
 - **Test:** `test_sibling_delivers_the_addresses_of_one_lost_route` and
   `test_sibling_delivers_while_a_discard_route_replaces_the_interior_route` in `tests/carrier/test_host_faults.py`.

@@ -16,7 +16,7 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 | A gateway's upstream addresses and a DPDK host device are not validated | [Fixed](bug-own-upstream-address-not-validated.md) on TUN gateways, and open for host devices. Another network's address is no destination of the member. |
 | A provider's sources on an interior link are not validated | No fix. The provider's hosts reach that link without passing any router that could tag their packets. |
 | Tunnels are not inspected | No fix for one that ends behind the router, because it can be encrypted. A tunnel that ends on a TUN gateway is validated if it is a listed link, and is not forwarded otherwise. |
-| An inside host sends with a DPDK link's address | Fixed, except for a known issue |
+| An inside host sends with a DPDK link's address | [Fixed](bug-inside-host-uses-link-address.md) |
 | A provider trusts a customer that has no router | Fixed |
 | A removed owner sends within its lease | No broken promise |
 | Recovery reorders packets | No broken promise |
@@ -110,7 +110,7 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 |---|---|
 | Second copies around a member router's failure are excused | Kept, because the copies have no fix |
 | Smaller bursts in `WorkerPortTest` | Restored. Its overflow and retention bounds are open. |
-| No test of a cold DPDK router | Restored, as a long test |
+| No test of a cold DPDK router | Restored, as a long test that [needs an idle machine](bug-cold-router-test-on-busy-host.md) |
 | Bounds of `AttackTest` and of repeated stalls; the wait for BFD timers; the simulation's ownership check | A model that did not make the changes found nothing to restore. |
 | A lower load on blocked paths | Restored |
 | Loss became a skip after a clock step; the life-cycle test allowed loss | Restored |
