@@ -31,12 +31,20 @@ def add_child_alliance(region, output_directory, expected_status=0):
                     "--name", border, "--outside", config["outside"],
                     "--control", config["border"]["control"])
         options.append(f"--router={path}")
-    result = region.lab.administer(
-        parent, "member", "add", name, "--child", region.get_descriptor_file(), *options,
-        "--idempotency-key", "addition", "--timeout", 8 if expected_status else DEFAULT_TIMEOUT_S,
-        expected_status=expected_status)
+
+    def submit_addition():
+        return region.lab.administer(
+            parent, "member", "add", name, "--child", region.get_descriptor_file(), *options,
+            "--idempotency-key", "addition",
+            "--timeout", 8 if expected_status else DEFAULT_TIMEOUT_S,
+            expected_status=expected_status).stderr
+
     if expected_status:
-        assert "to apply the current address space" in result.stdout + result.stderr
+        # The addition first waits for the leases of borders that have died.
+        wait_until(lambda: "to apply the current address space" in submit_addition(),
+                   f"the addition waits for the registry of {region.path}")
+    else:
+        submit_addition()
 
 
 @pytest.mark.parametrize("change", ["earlier_join", "join", "enforce"])
