@@ -390,6 +390,9 @@ struct AllianceState {
   RangeSet awaited_trials;
   /// Oldest first.
   std::vector<PassingRouter> passing_routers;
+  /// The first 8 bytes of the replica keys of recently removed children that had attached, and may
+  /// still have a grant. Oldest first.
+  std::vector<std::uint64_t> removed_child_keys;
 
   bool operator==(const AllianceState&) const = default;
 

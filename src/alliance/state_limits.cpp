@@ -7,8 +7,9 @@
 namespace zanmere {
 namespace {
 
-/// A removal nearly doubles the size of a ledger until it is confirmed.
-constexpr std::size_t kMaxAddressSize = kMaxMessageSize / 2;
+/// A removal nearly doubles the size of a ledger until it is confirmed. Later grants, which a child
+/// cannot refuse, add about as much as they take in the parent.
+constexpr std::size_t kMaxAddressSize = kMaxMessageSize / 4;
 
 std::size_t count_prefixes(const AllianceState& state) {
   std::size_t count = 0;

@@ -9,7 +9,7 @@ namespace zanmere {
 
 /// Limits on one encoded message, before and after `Transport::admit`.
 constexpr std::size_t kMaxUnadmittedMessageSize = std::size_t{4} << 10;
-constexpr std::size_t kMaxMessageSize = std::size_t{64} << 20;
+constexpr std::size_t kMaxMessageSize = std::size_t{128} << 20;
 constexpr std::size_t kMaxParticipantCount = 10'000;
 /// The limit on the prefixes and exclusions of one alliance.
 constexpr std::size_t kMaxPrefixCount = 750'000;

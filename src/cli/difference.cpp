@@ -131,9 +131,10 @@ void preview_difference(const RegistrySession& session, const Difference& differ
     authorize_request(ledger.state, session.get_signing_key().public_key, request);
     preview_changes(ledger, request.changes);
     // Only the leader can ask the other registries.
-    const auto refusal =
-        session.read_ledger({.address_scope = RangeSet(), .previewed_changes = request.changes})
-            .refusal;
+    const auto refusal = session
+                             .read_ledger_for_dry_run({.address_scope = RangeSet(),
+                                                       .previewed_changes = request.changes})
+                             .refusal;
     if (refusal) throw InputError("{}", *refusal);
   }
   print_difference(difference, session.uses_json());
@@ -152,6 +153,8 @@ RangeSet collect_unsettled_withdrawals(const AllianceState& state, const std::st
 
 void apply_difference(const RegistrySession& session, const Difference& difference,
                       const AdditionOptions& options, const Ledger& ledger, RangeSet scope) {
+  if (!difference.empty() && session.is_request_saved())
+    throw InputError("the registry differs from the file");
   std::vector<Change> changes = make_changes(difference, options);
   refuse_excess(ledger, changes);
   if (!session.uses_json()) print_difference(difference, false);

@@ -96,10 +96,15 @@ void rotate_exchange_key(const Path& config_file, double timeout_seconds) {
   const Path& directory = config.node.identity_directory;
   require_ownership(directory);
   const std::vector<RegistrySession> sessions = open_sessions(config, timeout_seconds);
-  // A registry that is unavailable or does not list the router refuses before anything changes.
-  for (const RegistrySession& session : sessions) read_own_descriptor(session);
-
   const bool is_unfinished = read_identity(directory).exchange_keys.size() > 1;
+  // A registry that is unavailable or does not list the router refuses before anything changes.
+  try {
+    for (const RegistrySession& session : sessions) read_own_descriptor(session);
+  } catch (const RegistryUnavailableError& error) {
+    if (is_unfinished) throw_timeout(error.what());
+    throw;
+  }
+
   if (!is_unfinished) add_exchange_key(directory);
   try {
     is_unfinished ? resume_rotation(sessions, directory) : complete_rotation(sessions, directory);

@@ -30,7 +30,10 @@ class RegistryGroup {
   /// Adds a command that calls `run(session, arguments)`, which may submit changes once.
   template <typename Arguments, typename Function>
   auto add_update(const std::string& name, const std::string& description, Function run) const {
-    auto binding = add_query<Arguments>(name, description, run);
+    auto binding = add_query<Arguments>(
+        name, description, [run](const RegistrySession& session, const Arguments& arguments) {
+          session.run_update([&] { run(session, arguments); });
+        });
     add_retry_option(binding.first);
     return binding;
   }

@@ -91,11 +91,30 @@ LedgerReply RegistrySession::read_ledger(const LedgerRequest& request) const {
   return client_.read_ledger(request, get_remaining_time());
 }
 
-Ledger RegistrySession::read_ledger_for_update(bool is_dry_run) const try {
-  return read_ledger().ledger;
+LedgerReply RegistrySession::read_ledger_for_dry_run(const LedgerRequest& request) const try {
+  return read_ledger(request);
 } catch (const RegistryUnavailableError& error) {
-  if (!is_dry_run) report_result({}, {.detail = error.what()});
-  throw;
+  throw InputError("{}", error.what());
+}
+
+Ledger RegistrySession::read_ledger_for_update(bool is_dry_run) const {
+  if (is_dry_run) return read_ledger_for_dry_run().ledger;
+  LedgerReply reply =
+      read_ledger({.idempotency_key = may_be_repetition_ ? options_.idempotency_key : ""});
+  saved_revision_ = reply.saved_revision;
+  return std::move(reply.ledger);
+}
+
+void RegistrySession::run_update(const std::function<void()>& run) const try {
+  run();
+} catch (const RegistryUnavailableError& error) {
+  report_result({}, {.detail = error.what()});
+} catch (const InputError& error) {
+  if (!is_request_saved()) throw;
+  report_result({}, {ChangeOutcome::kSaved, saved_revision_,
+                     fmt::format("an administrator to run the command with a new idempotency key, "
+                                 "because it would now do something else ({})",
+                                 error.what())});
 }
 
 std::vector<std::optional<Message>> RegistrySession::query_replicas(

@@ -47,9 +47,12 @@ class RegistrySession {
   [[nodiscard]] Duration get_remaining_time() const;
 
   [[nodiscard]] LedgerReply read_ledger(const LedgerRequest& request = {}) const;
-  /// Reads the ledger from which a command derives its changes. Without a leader, the outcome is
-  /// unknown, because an earlier run may have saved them.
+  /// Reads for a command that changes nothing, so that a missing leader is a refusal.
+  [[nodiscard]] LedgerReply read_ledger_for_dry_run(const LedgerRequest& request = {}) const;
+  /// Reads the ledger from which a command derives its changes, and learns whether an earlier run
+  /// has saved them.
   [[nodiscard]] Ledger read_ledger_for_update(bool is_dry_run) const;
+  [[nodiscard]] bool is_request_saved() const { return saved_revision_ != 0; }
   [[nodiscard]] AllianceDescriptor read_descriptor() const {
     return client_.read_descriptor(get_remaining_time());
   }
@@ -60,6 +63,10 @@ class RegistrySession {
   /// Returns each replica's answer to a read, by slot.
   [[nodiscard]] std::vector<std::optional<Message>> query_replicas(
       const ReplicaSet& replicas) const;
+
+  /// Calls `run`, which may submit changes. A failure before the submission is no refusal if an
+  /// earlier run may have saved them.
+  void run_update(const std::function<void()>& run) const;
 
   /// Reports progress while the change is saved but not complete.
   [[nodiscard]] ChangeResult submit_request(const ChangeRequest& request) const;
@@ -86,6 +93,8 @@ class RegistrySession {
   BootTime deadline_;
   /// Whether the user has given the idempotency key.
   bool may_be_repetition_;
+  /// That of the request with the idempotency key, if `read_ledger_for_update` has found one.
+  mutable Revision saved_revision_ = 0;
 };
 
 }  // namespace zanmere

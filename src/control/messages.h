@@ -186,6 +186,8 @@ struct LedgerRequest {
   Since<kCorrectedRulesVersion> since_version_4;
   /// Asks only whether the server leads and knows the key, so the reply may be empty.
   bool is_probe = false;
+  /// Unless empty, asks for `LedgerReply::saved_revision`.
+  std::string idempotency_key;
 };
 
 struct RouterProgress {
@@ -208,6 +210,9 @@ struct LedgerReply {
   Release release;
   /// The last one that each node has reported to this replica, by signing key.
   std::map<PublicKey, Release> node_releases;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// That of the client's request with `LedgerRequest::idempotency_key`, or 0 if none is saved.
+  Revision saved_revision = 0;
 };
 
 /// Router to the leader of its upper alliance, after each election or connection and whenever a

@@ -7,6 +7,7 @@
 #include "alliance/witnesses.h"
 #include "base/error.h"
 #include "base/search.h"
+#include "ledger/departed_keys.h"
 #include "ledger/departures.h"
 #include "ledger/endpoint_approval.h"
 #include "ledger/hierarchy.h"
@@ -27,7 +28,7 @@ constexpr std::size_t kMaxUnsignedEntryCount = 100'000;
 constexpr std::size_t kMaxRefusalCount = 1'024;
 constexpr std::size_t kMaxRevokedKeyCount = 4'096;
 
-void record_removals(Ledger& ledger, const AllianceState& next) {
+void record_removals(Ledger& ledger, AllianceState& next) {
   const auto roles = list_client_roles(next);
   std::erase_if(ledger.revoked_keys, [&](const auto& entry) { return roles.contains(entry.key); });
   for (const Participant& participant : ledger.state.participants) {
@@ -37,7 +38,7 @@ void record_removals(Ledger& ledger, const AllianceState& next) {
       if (ledger.children.erase(participant.id) > 0 &&
           next.active_version >= kCorrectedRulesVersion) {
         for (const PublicKey& key : participant.replica_keys)
-          append_bounded(ledger.removed_child_keys, key, kMaxRevokedKeyCount);
+          append_bounded(next.removed_child_keys, truncate_key(key), kMaxRevokedKeyCount);
       }
     }
     for (const Router& router : participant.routers) {
@@ -70,8 +71,9 @@ Completion get_completion(const AllianceState& previous, const Change& change) {
 bool adds_removed_child(const Ledger& ledger, const Change& change) {
   const auto* addition = std::get_if<AddParticipant>(&change);
   return addition != nullptr &&
-         std::ranges::find_first_of(addition->replica_keys, ledger.removed_child_keys) !=
-             addition->replica_keys.end();
+         std::ranges::any_of(addition->replica_keys, [&](const PublicKey& key) {
+           return std::ranges::count(ledger.state.removed_child_keys, truncate_key(key)) > 0;
+         });
 }
 
 bool has_new_pending_ranges(const AllianceState& previous, const AllianceState& state) {

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "ledger/editor.h"
 #include "ledger/ownership.h"
+#include "ledger/pending_transfers.h"
 #include "ledger/seed_lifecycle.h"
 #include "tag/constants.h"
 
@@ -61,7 +62,7 @@ WitnessSet make_witness_set(const AllianceState& state) {
 }
 
 Ledger copy_without_requests(const Ledger& ledger) {
-  static_assert(boost::pfr::tuple_size_v<Ledger> == 21, "copy each new field of Ledger here");
+  static_assert(boost::pfr::tuple_size_v<Ledger> == 20, "copy each new field of Ledger here");
   return {.state = ledger.state,
           .confirmed_revision = ledger.confirmed_revision,
           .settled_revision = ledger.settled_revision,
@@ -75,8 +76,7 @@ Ledger copy_without_requests(const Ledger& ledger) {
           .oldest_leased_revision = ledger.oldest_leased_revision,
           .next_branch = ledger.next_branch,
           .reserved_ranges = ledger.reserved_ranges,
-          .pending_transfers = ledger.pending_transfers,
-          .removed_child_keys = ledger.removed_child_keys};
+          .pending_transfers = ledger.pending_transfers};
 }
 
 Ledger create_ledger(const AllianceSpecification& specification) {
@@ -118,7 +118,7 @@ Ledger recover_ledger(Ledger backup, const AllianceState& newest_state, const Re
                                                                                     : newest_state),
                 .revoked_keys = std::move(backup.revoked_keys),
                 .audit_log = std::move(backup.audit_log),
-                .removed_child_keys = std::move(backup.removed_child_keys)};
+                .pending_transfers = std::move(backup.pending_transfers)};
   AllianceState& state = ledger.state;
   ++state.version.incarnation;
   if (state.active_version >= kCorrectedRulesVersion) {
@@ -127,6 +127,7 @@ Ledger recover_ledger(Ledger backup, const AllianceState& newest_state, const Re
     state.branches.clear();
     record_branch(state, ledger.next_branch);
   }
+  update_pending_transfers(ledger, state);
   // The recovered set may have served any earlier revision, so every confirmation needs it.
   const WitnessSet recovered_set{0, list_witnesses(state)};
   state.replicas = replicas;

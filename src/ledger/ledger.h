@@ -133,8 +133,6 @@ struct Ledger {
   /// Addresses that an alliance above may withdraw, because it was told that no member has them.
   RangeSet reserved_ranges;
   std::deque<PendingTransfer> pending_transfers;
-  /// The replica keys of recently removed children that had attached, and may still have a grant.
-  std::deque<PublicKey> removed_child_keys;
 };
 
 /// Returns `ledger` without its audit log, `refusals` and `guard`, which can be far larger than the

@@ -198,8 +198,12 @@ std::optional<std::string> describe_wait(const Ledger& ledger, const RouterPosit
   if (completion >= Completion::kSettled && ledger.settled_revision < revision)
     return describe_settlement(ledger, positions, revision, {});
   if (completion == Completion::kAdmitted) return describe_admission(state, positions, revision);
-  if (completion != Completion::kAttached || !state.parent || ledger.settled_grant != Version{})
-    return std::nullopt;
+  if (completion != Completion::kAttached) return std::nullopt;
+  if (!state.parent) {
+    return "an administrator to run `alliance attach` with a new idempotency key, because the "
+           "alliance has detached since";
+  }
+  if (ledger.settled_grant != Version{}) return std::nullopt;
   if (ledger.unsettled_grants.empty()) return describe_missing_delegation(state);
   return describe_settlement(ledger, positions, ledger.unsettled_grants.front().revision, {});
 }

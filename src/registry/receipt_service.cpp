@@ -1,7 +1,6 @@
 #include "registry/receipt_service.h"
 
 #include "base/search.h"
-#include "registry/consensus/archive.h"
 
 namespace zanmere {
 namespace {
@@ -9,10 +8,7 @@ namespace {
 std::optional<RequestOutcome> find_saved_outcome(const ReplicaContext& context,
                                                  const PublicKey& client_key,
                                                  const ReceiptRequest& request) {
-  const Archive& archive = context.consensus.get_archive();
-  const auto entry =
-      find_audit_entry(context.ledger, std::bind_front(&Archive::find_record, &archive), client_key,
-                       request.idempotency_key);
+  const auto entry = context.find_saved_request(client_key, request.idempotency_key);
   // The digest in an unsigned entry is that of an earlier encoding.
   if (!entry || (entry->request && entry->request_digest != request.request_digest))
     return std::nullopt;

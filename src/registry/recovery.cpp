@@ -261,15 +261,15 @@ Ledger make_recovered_ledger(Ledger backup, const RecoveredState& newest,
                              WallTime local_time) {
   const WallTime time = local_time + newest.clock_offset;
   AllianceState state = newest.state;
-  // An earlier recovery may have issued a descriptor whose state has reached no router.
-  state.version = std::max(state.version, descriptor.version);
-  if (!newest.risk.empty()) {
-    // Routers may have an incarnation that no source names. The Unix time exceeds it unless a clock
-    // is wrong, and then the routers' certificates stop the replicas.
-    const std::int64_t unix_time = time.time_since_epoch() / std::chrono::seconds(1);
-    state.version.incarnation = std::max<std::int64_t>(state.version.incarnation,
-                                                       std::min(unix_time, kMaxTimedIncarnation));
-  }
+  // An earlier recovery may have issued a descriptor whose state has reached no router. The state's
+  // quarantines and seeds name revisions, so the revision must not decrease with the incarnation.
+  state.version.revision = std::max(state.version.revision, descriptor.version.revision);
+  // Routers or the parent may have an incarnation that no source names. The Unix time exceeds it
+  // unless a clock is wrong, and then the routers' certificates stop the replicas.
+  const std::int64_t unix_time = time.time_since_epoch() / std::chrono::seconds(1);
+  state.version.incarnation =
+      std::max<std::int64_t>({state.version.incarnation, descriptor.version.incarnation,
+                              std::min(unix_time, kMaxTimedIncarnation)});
   Ledger ledger = recover_ledger(std::move(backup), state, replicas, time);
   for (const WitnessSet& set : ledger.witness_sets) record_revoked_witnesses(ledger, set);
   ledger.proof.chain.successions = newest.successions;

@@ -11,6 +11,7 @@
 #include "ledger/proposal.h"
 #include "registry/activation.h"
 #include "registry/certifier.h"
+#include "registry/consensus/archive.h"
 #include "registry/consensus/consensus.h"
 #include "registry/lease_reporter.h"
 #include "registry/replica_clocks.h"
@@ -71,6 +72,13 @@ struct ReplicaContext {
     position.applied_revision = std::max(position.applied_revision, revision);
     position.confirmed_revision =
         std::max(position.confirmed_revision, std::min(revision, confirmed_revision));
+  }
+
+  [[nodiscard]] std::optional<AuditEntry> find_saved_request(
+      const PublicKey& actor_key, const std::string& idempotency_key) const {
+    return find_audit_entry(ledger,
+                            std::bind_front(&Archive::find_record, &consensus.get_archive()),
+                            actor_key, idempotency_key);
   }
 
   /// Returns whether the replica has a certified state of `revision` or a later one.

@@ -336,7 +336,12 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
     if (reading->read_id > context_.completed_read_id ||
         (reading->request.needs_certificate && !context_.is_certified(min_revision)))
       return true;
-    context_.send_message(connection, make_ledger_reply(*reading, now.boot));
+    LedgerReply reply = make_ledger_reply(*reading, now.boot);
+    if (const std::string& key = reading->request.idempotency_key; !key.empty()) {
+      if (const auto entry = context_.find_saved_request(client_key, key))
+        reply.saved_revision = entry->revision;
+    }
+    context_.send_message(connection, Message(std::move(reply)));
     session = {};
   } else if (auto* deferred = std::get_if<RequestSession::Deferred>(&session.phase)) {
     examine_request(client_key, session, std::move(deferred->request), now);

@@ -116,7 +116,7 @@ def test_recovery_from_an_old_backup_readmits_no_removed_member(region, root, tm
         result = region.read_json("registry", "recover", "--backup", tmp_path / "backup",
                                   "--data-directory", replicas[0].data_directory,
                                   "--output", tmp_path / "north.toml")
-        assert result["incarnation"] == 2
+        assert result["incarnation"] > 1
         shutil.copy(tmp_path / "north.toml", region.get_descriptor_file())
         lab.start(*replicas)
         assert list(region.read_members()) == ["as64500"]

@@ -1,11 +1,14 @@
 """The repetition of a saved change never exits 1, and exits 0 only when the change is in force."""
 
+import json
 import time
 
 import pytest
 
+from commands.test_recovery_evidence import start_lab
 from support.administration import Alliance, create_identity, parse_retry_options
 from support.flows import create_bare_flow
+from support.program import run_zanmere
 from support.traffic import Sender, Traffic
 
 REGION = "/t0/r0"
@@ -69,3 +72,50 @@ def test_repeated_revocation_of_the_own_key_is_not_reported_as_refused(lab, tmp_
     result = region.run(*arguments, *parse_retry_options(result), expected_status=3)
 
     assert "ask another administrator" in result.stderr
+
+
+@pytest.mark.parametrize("command", ["update", "activate"])
+def test_repetition_that_reads_first_exits_3_without_a_leader(lab, tmp_path, command):
+    region, root = start_lab(lab, tmp_path, a="/north", b="/north"), Alliance(lab, "/")
+    arguments = {"update": ("member", "update", "north", "--child", region.get_descriptor_file()),
+                 "activate": ("alliance", "activate")}[command]
+    lab.kill(*root.list_nodes("replica")[:2])
+
+    root.run(*arguments, "--idempotency-key", "key", "--timeout", 2, expected_status=3)
+
+
+def test_unfinished_key_rotation_exits_3_without_a_leader(lab, tmp_path):
+    region = start_lab(lab, tmp_path, a="/north", b="/north")
+    rotation = ("router", "rotate-key", lab.get_config_path("a"), "--timeout", 3)
+    lab.kill("b")
+    run_zanmere(*rotation, expected_status=3)
+    lab.kill(*region.list_nodes("replica")[:2])
+
+    run_zanmere(*rotation, expected_status=3)
+
+
+@pytest.mark.parametrize("options", [[], ["--prune"]], ids=["plain", "prune"])
+def test_saved_members_file_is_not_refused_after_another_change(lab, tmp_path, options):
+    region = start_lab(lab, tmp_path, a="/north", b="/north")
+    path = tmp_path / "members.csv"
+    path.write_text(path.read_text() + "/north,a,10.1.0.128/25\n")
+    application = ("member", "apply", path, *options, "--json", "--idempotency-key", "key")
+    revision = json.loads(region.run(*application).stdout)["revision"]
+    region.run("member", "add", "c")
+
+    result = json.loads(region.run(*application, expected_status=3).stdout)
+
+    assert (result["status"], result["revision"]) == ("saved", revision)
+    assert "c" in region.read_members()
+
+
+def test_cancelled_attachment_keeps_exiting_3(lab, tmp_path):
+    region, root = start_lab(lab, tmp_path, a="/north", b="/south"), Alliance(lab, "/")
+    root.run("member", "remove", "north")
+    region.run("alliance", "detach")
+    attachment = ("alliance", "attach", root.get_descriptor_file(), "--idempotency-key", "key",
+                  "--timeout", 3)
+    region.run(*attachment, expected_status=3)
+    region.run("alliance", "detach")
+
+    assert "new idempotency key" in region.run(*attachment, expected_status=3).stderr

@@ -35,5 +35,26 @@ TEST(RemovalLimitsTest, UnconfirmedRemovalAtMostDoublesTheLedger) {
   EXPECT_LT(encode_ledger(east.ledger).size(), 2 * initial_size);
 }
 
+TEST(RemovalLimitsTest, FullLedgerFitsIntoAMessageAfterTheLargestGrant) {
+  // A thousandth of the most IPv6 prefixes that each of the two alliances accepts.
+  constexpr std::size_t kScale = 1'000;
+  const auto list_prefixes = [](int first_group, int count) {
+    std::vector<Prefix> prefixes(count);
+    for (int index = 0; Prefix & prefix : prefixes)
+      prefix = parse_prefix(fmt::format("{}:1:{:x}::/48", first_group, 2 * index++));
+    return prefixes;
+  };
+  std::vector<Prefix> delegated = list_prefixes(2600, 409);
+  delegated.push_back(parse_prefix("2400::/16"));
+  AddParticipant child = add_child("east", "2400::/16");
+  child.prefixes = delegated;
+  const TestAlliance root("root", {child});
+  TestAlliance east("east", {AddParticipant{"a", list_prefixes(2400, 684)}}, &root);
+
+  ASSERT_FALSE(east.submit_change(RemoveParticipant{"a"}).refusal);
+
+  EXPECT_LT(kScale * encode_ledger(east.ledger).size(), kMaxMessageSize);
+}
+
 }  // namespace
 }  // namespace zanmere
