@@ -83,3 +83,8 @@ third can be intended behind NAT, so `router status` shows the registered endpoi
 
 For 0.3.0, 266 variants also covered plain prefix lists, bgpq4's output and hosts files with borders. None crashed or was
 misread. Each refusal named the file and the cause.
+
+## "Failed to start" in the guest's log
+
+Two units cause those lines in the first member's scenario, and neither shows a fault. The gateway's router retries until the test has created its links.
+The expelled member's replica is still enabled, and refuses a descriptor that no longer has its key.

@@ -103,8 +103,12 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
   if (auto fault = find_policy_conflict(xfrm_socket_, addresses); !fault.empty())
     status.fault = std::move(fault);
   status.routes = survey_routes(route_socket_, settings, links, ignores_route_copies);
-  if (firewall_probe_.is_traffic_blocked(firewall_, settings.router, links))
-    status.fault = "the host's firewall drops every forwarded packet";
+  if (firewall_probe_.is_traffic_blocked(firewall_, settings.router, links)) {
+    status.fault = fmt::format(
+        "the host's firewall drops every forwarded packet; if it passes some, let it accept the "
+        "probes from source port {}",
+        kProbePort);
+  }
   return status;
 }
 

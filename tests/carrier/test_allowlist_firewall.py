@@ -7,7 +7,8 @@ import pytest
 from carrier import test_withdrawal
 from carrier.deliveries import PORT, count_deliveries, wait_for_deliveries
 from carrier.host_traffic import open_sender
-from carrier.network import add_filter
+from carrier.network import add_filter, remove_filters
+from support.waiting import wait_until
 
 member = test_withdrawal.member
 RECOVERY_TIME_S = 5
@@ -32,6 +33,23 @@ def test_filtered_packets_do_not_withdraw_a_gateway_permanently(member, protocol
     delivered_count = count_deliveries(sender, receiver, count=200)
     pages = [gateway.router.fetch_page("/readyz") for gateway in member.site.gateways]
     assert (delivered_count, [status for status, _ in pages]) == (200, [200, 200])
+
+
+def test_reason_names_the_rule_that_lets_the_probes_pass(testbed):
+    pair = testbed.build_pair()
+    gateway = pair.beta.gateway
+    add_filter(gateway.host, "forward", f"udp dport {PORT} accept", "drop")
+    count_deliveries(pair.non_member, pair.beta.host, port=23)
+    wait_until(lambda: "source port 7301" in gateway.router.fetch_page("/readyz")[1],
+               "the reason has the remedy")
+
+    remove_filters(gateway.host)
+    add_filter(gateway.host, "forward", 'oifname { "zm-inside", "zm-upstream" } accept',
+               "udp sport 7301 accept", "drop")
+
+    gateway.router.wait_until_ready()
+    assert count_deliveries(pair.non_member, pair.beta.host, port=23) == 0
+    assert gateway.router.is_ready()
 
 
 class FalseFaultError(AssertionError):
