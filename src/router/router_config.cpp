@@ -119,10 +119,14 @@ void set_link_addresses(const DpdkConfig& config, RuleOptions& options) {
       upstream_routers.push_back(make_host_prefix(*upstream_address));
     for (const Prefix& subnet : link.prefixes) {
       subnets.push_back(subnet);
-      // Such a subnet has only one address besides the upstream router's.
       const unsigned host_bit_count = get_bit_count(subnet.address.family) - subnet.length;
       const bool has_upstream = upstream_address != nullptr && subnet.contains(*upstream_address);
-      if (host_bit_count <= (has_upstream ? 1 : 0)) edge_routers.push_back(subnet);
+      // On an unnumbered link, an entry for one address can also be the upstream router's.
+      const bool is_nested = std::ranges::any_of(link.prefixes, [&](const Prefix& other) {
+        return other.length < subnet.length && other.contains(subnet.address);
+      });
+      if ((host_bit_count == 1 && has_upstream) || (host_bit_count == 0 && is_nested))
+        edge_routers.push_back(subnet);
     }
   }
   options.link_subnets = RangeSet(subnets);

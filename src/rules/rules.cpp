@@ -128,7 +128,7 @@ bool Rules::may_be_from_edge_router(ByteView packet, const AddressClass& source)
   // Path MTU discovery must not depend on a listed address. No host replies to an ICMP error, and a
   // member's router replaces its source.
   return !options.unused_link_addresses.contains(fields.source.address) ||
-         table_.get_node_filter().is_configured(fields.source.address) ||
+         table_.get_node_filter().is_hosted(fields.source.address) ||
          is_error_about_own_packet(fields);
 }
 

@@ -4,6 +4,7 @@ import pytest
 
 from carrier.back_ends import DpdkGateway
 from carrier.host_traffic import check_flows, create_flows, create_forbidden_flows
+from carrier.network import parse_networks
 from carrier.test_infrastructure import build_pair_behind_transit_of_alpha
 from support.hosts import Host
 from support.packets import build_udp_packet
@@ -33,6 +34,23 @@ def test_inside_host_cannot_send_to_the_upstream_router_with_an_address_of_the_l
 
     check_flows(create_flows(beta.host, alpha.host) + create_forbidden_flows(
         beta.host, upstream_router, {4: str(uplink.networks[4][5])}))
+
+
+@pytest.mark.parametrize("gateway_class, outer_version", [(DpdkGateway, 4)])
+@pytest.mark.parametrize("is_unnumbered", [False, True])
+def test_inside_host_cannot_send_with_the_upstream_routers_address(testbed, is_unnumbered):
+    alpha, beta, alliance = build_pair_behind_transit_of_alpha(testbed)
+    non_member, uplink = testbed.add_host("non-member", testbed.west), beta.gateway.uplink
+    beta.configure_routers(
+        routing_peers=[*uplink.addresses.values(), *uplink.peer.addresses.values()])
+    if is_unnumbered:
+        beta.gateway.link["prefixes"] = [
+            uplink.networks[4], *parse_networks(uplink.addresses[6], uplink.peer.addresses[6])]
+    alliance.enrol(alpha, beta)
+    edge_router = Host(uplink.host.namespace, uplink.addresses.values())
+
+    check_flows(create_flows(beta.host, non_member) + create_flows(edge_router, non_member)
+                + create_forbidden_flows(beta.host, non_member, uplink.peer.addresses))
 
 
 @pytest.mark.parametrize("owner_alliance", ["/t0/r0", "/t0/r1"])

@@ -140,8 +140,9 @@ TEST_F(NodeTrafficTest, UnlistedAddressOfALinkSendsOnlyIcmpErrors) {
   EXPECT_EQ(classify_inside(make_icmp_error("10.1.2.5", "192.0.2.1", original)), "upstream");
   EXPECT_EQ(classify_inside(make_packet("10.1.2.5", "10.1.2.1")), "source_not_owned");
   EXPECT_EQ(classify_inside(make_packet("10.1.2.5", "192.0.2.1")), "source_not_owned");
-  options.routing_peers = {parse_address("10.1.2.5")};
-  EXPECT_EQ(classify_inside(make_packet("10.1.2.5", "10.1.2.1")), "upstream");
+  options.routing_peers = {parse_address("10.1.2.1"), parse_address("10.1.2.5")};
+  EXPECT_EQ(classify_inside(make_packet("10.1.2.5", "10.1.2.1")), "source_not_owned");
+  EXPECT_EQ(classify_inside(make_segment("10.1.2.5:40000", "10.1.2.1:179")), "upstream");
 }
 
 TEST_F(NodeTrafficTest, RoutingSessionsPassBetweenListedAddressesOnly) {

@@ -130,8 +130,9 @@ TEST_F(RulesTest, InsideHostCannotUseAnotherMembersAddressOfTheLink) {
   options.link_addresses = make_ranges({"198.51.100.0/29", "10.1.2.0/29"});
   options.unused_link_addresses = options.link_addresses - make_ranges({"10.1.2.2/32"});
   options.routing_peers = {parse_address("10.1.2.3")};
-  EXPECT_EQ(classify_inside(make_packet("10.1.2.5", "192.0.2.1")), "source_not_owned");
-  for (const char* source : {"10.1.2.2", "10.1.2.3", "198.51.100.5"})
+  for (const char* source : {"10.1.2.3", "10.1.2.5"})
+    EXPECT_EQ(classify_inside(make_packet(source, "192.0.2.1")), "source_not_owned") << source;
+  for (const char* source : {"10.1.2.2", "198.51.100.5"})
     EXPECT_EQ(classify_inside(make_packet(source, "192.0.2.1")), "upstream") << source;
 }
 
