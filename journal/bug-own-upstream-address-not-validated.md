@@ -10,7 +10,7 @@
   router until that has a state.
 - **Still open, with no attempt yet:** A DPDK router gives its `host_device` all frames before the rules apply. The host's output gets no tag
   either, so a fix needs a further path through the forwarder in each direction.
-- **Still open, by a choice:** A TUN gateway's address that bypasses the router stays open if it is enforced while that router is down or has no lease.
-  Nothing else on the host can learn of the change. Closing all such addresses in every outage would also end the loopback sessions and logins that
-  repair it.
-- **Test:** `tests/carrier/test_gateway_addresses.py`. Its last two tests are expected to fail.
+- **Still open, by a choice:** An address of a TUN gateway's upstream link stays open if it is enforced while that router is down or has no lease.
+  Nothing else on the host can learn of the change. The host's [other addresses](bug-unprotected-address-outlasts-lease.md) close with the lease. Closing these
+  too would leave a host without a management link no login, DNS or NTP in any outage.
+- **Test:** `tests/carrier/test_gateway_addresses.py`. Two of its tests are expected to fail.

@@ -107,12 +107,48 @@ table {ip} zanmere {{
     meta priority set none
   }}
 
+  # A reset that refuses a connection makes connection tracking, at priority -200, delete the entry.
+  # Its second pass would then be invalid and lack the translation. For that step of its first pass,
+  # it is a plain acknowledgement, which leaves the entry as it is.
+  chain before_tracking {{
+    type filter hook prerouting priority -201
+    {is_refusal} {ip} daddr != {native} iifname {listed_links} goto clear_reset_flag
+  }}
+  chain after_tracking {{
+    type filter hook prerouting priority -199
+    meta priority 7302:0 goto restore_reset_flag
+  }}
+  chain before_output_tracking {{
+    type filter hook output priority -201
+    {is_refusal} {ip} saddr {validated} oifname != {inside_links} goto clear_reset_flag
+  }}
+  chain after_output_tracking {{
+    type filter hook output priority -199
+    meta priority 7302:0 goto restore_reset_flag
+  }}
+  # `tcp flags set` also writes the data offset, which newer kernels refuse. A raw write updates no
+  # checksum, so the urgent pointer takes the value of the flag.
+  chain clear_reset_flag {{
+    @th,104,8 set 0x10 @th,144,16 set 4 meta priority set 7302:0
+  }}
+  chain restore_reset_flag {{
+    tcp flags == ack tcp urgptr 4 @th,104,8 set 0x14 @th,144,16 set 0 meta priority set none
+  }}
+
   chain prerouting {{
     type filter hook prerouting priority filter + 10
     iif {inside_device} {mark_for_answers} accept
     iif {upstream_device} accept
     {ip} daddr {validated} iifname {upstream_links} goto redirect_input
+    {ip} daddr {expired} iifname {upstream_links} goto redirect_expired_input
     iifname {interior_links} {ip} saddr {interior} meta mark set meta mark | {redirect_mark}
+  }}
+  # The next lease depends on routing sessions, replicas and control connections.
+  chain redirect_expired_input {{
+    jump accept_link_protocols
+    {ip} daddr . tcp dport {replica_endpoints} accept
+    tcp dport {control_ports} tcp flags & (syn | ack) != syn accept
+    goto redirect_input
   }}
   # Local delivery precedes every routing rule, so these packets are moved instead of routed.
   chain redirect_input {{
@@ -475,6 +511,8 @@ std::string format_firewall_table(Family family, const Settings& settings, const
   std::set<std::string> withdrawn_links;
   if (settings.routing_state == RoutingState::kWithdrawn)
     withdrawn_links = list_transit_links(settings);
+  std::set<std::string> listed_links = settings.inside_links;
+  listed_links.insert(settings.upstream_links.begin(), settings.upstream_links.end());
   std::string undo_nat_rules;
   for (const char* direction : {"original", "reply"}) {
     undo_nat_rules +=
@@ -491,6 +529,10 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "upstream_links"_a = format_set(settings.upstream_links),
       "upstream_addresses"_a = format_set(family, addresses.upstream),
       "native"_a = format_set(family, addresses.native),
+      "listed_links"_a = format_set(listed_links),
+      "is_refusal"_a = "tcp flags == rst | ack tcp sequence 0 tcp urgptr 0",
+      "expired"_a = format_set(family, addresses.expired),
+      "replica_endpoints"_a = format_set(family, settings.router.replica_endpoints),
       "validated"_a = format_set(family, addresses.validated),
       "guarded"_a = format_set(family, addresses.guarded),
       "udp_endpoints"_a = format_set(family, settings.router.udp_endpoints),

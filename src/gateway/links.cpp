@@ -11,6 +11,7 @@
 #include "gateway/constants.h"
 #include "gateway/sysctls.h"
 #include "net/range_set.h"
+#include "platform/clock.h"
 
 namespace zanmere::gateway {
 namespace {
@@ -18,6 +19,8 @@ namespace {
 /// Identifies a device even after it has been renamed.
 constexpr const char* kDeviceAlias = "zanmere-gateway";
 constexpr std::uint32_t kQueueLength = 4096;
+/// Covers the interval between two checks of the watcher, and the change of the tables.
+constexpr std::chrono::seconds kExpiryMargin{1};
 
 FileDescriptor open_queue(const std::string& name, int flags, const std::string& context) {
   FileDescriptor queue(
@@ -134,6 +137,8 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
     if (settings.upstream_links.contains(name)) upstream.insert(addresses.begin(), addresses.end());
   }
   HostAddresses result{.upstream = upstream};
+  const bool has_report_expired =
+      read_clocks().boot + kExpiryMargin >= BootTime(Duration(settings.router.expiry_time_ns));
   for (const Address& address : upstream) {
     const bool is_own = settings.router.own_upstream_addresses.contains(address);
     (is_own ? result.validated : result.native).insert(address);
@@ -144,6 +149,7 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
       result.non_upstream.insert(address);
       if (settings.router.unprotected_addresses.contains(address)) {
         result.native.insert(address);
+        if (has_report_expired) result.expired.insert(address);
         continue;
       }
       result.validated.insert(address);

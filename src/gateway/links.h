@@ -45,7 +45,10 @@ struct HostAddresses {
   /// The unprotected ones, and other networks' on upstream links. Their traffic bypasses the
   /// router.
   std::set<Address> native;
-  /// All others. Their upstream traffic passes the router.
+  /// The unprotected ones outside upstream links, once the router's lease has ended. They may be
+  /// protected by now, so their input from upstream links passes the router.
+  std::set<Address> expired;
+  /// All that are not native. Their upstream traffic passes the router.
   std::set<Address> validated;
   /// The validated addresses of inside and loopback links. An unlisted link cannot reach them.
   std::set<Address> guarded;

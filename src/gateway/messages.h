@@ -32,6 +32,9 @@ struct RouterReport {
   std::set<Endpoint> udp_endpoints;
   /// Those of `HostStatus::addresses` whose packets need no validation.
   std::set<Address> unprotected_addresses;
+  /// The `BootTime`, in nanoseconds, after which any of those may be protected. A router of release
+  /// 0.3.0 reports none.
+  std::int64_t expiry_time_ns = INT64_MAX;
   /// Those of `HostStatus::upstream_addresses` that are protected addresses of the member.
   std::set<Address> own_upstream_addresses;
   /// The sources whose packets from an interior link enter the inside device.
@@ -43,6 +46,8 @@ struct RouterReport {
   /// The hosts that the router must still reach while it is withdrawn from routing.
   std::set<Address> replica_addresses;
   std::set<Address> peer_addresses;
+  /// Where the replicas of the router's alliances listen.
+  std::set<Endpoint> replica_endpoints;
   /// The UDP ports to which the router sends tagged datagrams.
   std::set<std::uint16_t> peer_ports;
   /// Addresses that are spread over the member's prefixes.
@@ -57,7 +62,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RouterReport, user_id, udp_endpo
                                                 unprotected_addresses, own_upstream_addresses,
                                                 interior_prefixes, own_prefixes, has_siblings,
                                                 replica_addresses, peer_addresses, peer_ports,
-                                                sample_addresses, destinations)
+                                                sample_addresses, destinations, expiry_time_ns,
+                                                replica_endpoints)
 
 /// What a router's heartbeat asks of its host. A silent router counts as failed.
 enum class RoutingRequest : std::uint8_t { kAnnounce, kWithdrawPlanned, kWithdrawFailed };

@@ -57,14 +57,21 @@ gateway::RouterReport HostMonitor::make_report(const gateway::HostStatus& status
       report.unprotected_addresses.insert(address);
     }
   }
+  const Authorization& authorization = data_plane_.get_snapshot().authorization;
+  if (!authorization.has_left && !table.get_options().deliver_bare_without_lease) {
+    report.expiry_time_ns =
+        authorization.is_removed ? 0 : authorization.lease_deadline.time_since_epoch().count();
+  }
   for (const Peer& peer : data_plane_.get_snapshot().table->get_peers()) {
     report.has_siblings |= peer.is_sibling();
     report.peer_addresses.insert(peer.link.endpoint.address);
     report.peer_ports.insert(peer.link.endpoint.port);
   }
   for (const auto& [side, state] : table.get_states()) {
-    for (const ServerAddress& replica : state->state.replicas)
+    for (const ServerAddress& replica : state->state.replicas) {
       report.replica_addresses.insert(replica.endpoint.address);
+      report.replica_endpoints.insert(replica.endpoint);
+    }
   }
   return report;
 }

@@ -1,7 +1,5 @@
 """The protected addresses of a router's own host accept no spoofed packet."""
 
-import time
-
 import pytest
 
 from carrier.back_ends import DpdkGateway
@@ -9,13 +7,12 @@ from carrier.deliveries import count_deliveries, wait_for_deliveries
 from carrier.gateways import TunGateway
 from carrier.host_traffic import (TcpConnection, check_flows, check_tcp, create_forbidden_flows,
                                   create_two_way_flows)
-from carrier.network import VERSIONS, parse_networks
+from carrier.network import VERSIONS, add_filter, parse_networks
 from carrier.test_infrastructure import BGP_PORT
 from support.hosts import Host
 
 OWN_LINK_NETWORKS = parse_networks("10.2.9.0/24", "2001:db8:2:9::/64")
 LOOPBACK_ADDRESS = "10.9.0.1"
-LEASE_TIMEOUT_S = 20
 
 
 class SpoofingError(AssertionError):
@@ -69,9 +66,9 @@ def test_own_address_of_a_host_device_is_validated(sites):
     check_spoofing(non_member, alpha.host.addresses[4], beta.gateway.router.host)
 
 
-@pytest.mark.xfail(raises=SpoofingError, reason="only the router can tell the watcher of a prefix")
 @pytest.mark.parametrize("gateway_class", [TunGateway])
-def test_address_that_is_enforced_while_the_router_is_down_is_validated(testbed):
+@pytest.mark.parametrize("is_killed", [True, False])
+def test_address_that_is_enforced_while_the_router_has_no_lease_is_validated(testbed, is_killed):
     alpha = testbed.add_site("alpha", testbed.west)
     beta = testbed.add_site("beta", testbed.east, testbed.east)
     non_member, gateway = testbed.add_host("non-member", testbed.west), beta.gateway
@@ -82,9 +79,30 @@ def test_address_that_is_enforced_while_the_router_is_down_is_validated(testbed)
     alliance = testbed.create_alliance("federation", testbed.west)
     alliance.enrol(alpha, beta)
     wait_for_deliveries(non_member, host, count=5)
-    gateway.router.kill()
+    if is_killed:
+        gateway.router.kill()
+    else:
+        add_filter(testbed.west.host, "forward",
+                   *(f"ip {field} {gateway.uplink.addresses[4]} ip protocol tcp drop"
+                     for field in ("saddr", "daddr")))
 
     alliance.administer("prefix", "add", beta.name, prefix)
-    time.sleep(LEASE_TIMEOUT_S)
+
+    check_spoofing(non_member, alpha.host.addresses[4], host)
+
+
+@pytest.mark.xfail(raises=SpoofingError, reason="the addresses of an upstream link do not expire")
+@pytest.mark.parametrize("gateway_class", [TunGateway])
+def test_upstream_address_that_is_enforced_while_the_router_is_down_is_validated(testbed):
+    alpha = testbed.add_site("alpha", testbed.west)
+    beta = testbed.add_site("beta", testbed.east, testbed.east)
+    non_member, uplink = testbed.add_host("non-member", testbed.west), beta.gateway.uplink
+    host = Host(uplink.host.namespace, uplink.addresses.values())
+    alliance = testbed.create_alliance("federation", testbed.west)
+    alliance.enrol(alpha, beta)
+    wait_for_deliveries(non_member, host, count=5)
+    beta.gateway.router.kill()
+
+    alliance.administer("prefix", "add", beta.name, uplink.networks[4])
 
     check_spoofing(non_member, alpha.host.addresses[4], host)

@@ -6,11 +6,12 @@ import socket
 
 import pytest
 
+from carrier.deliveries import count_deliveries, wait_for_deliveries
 from carrier.host_traffic import (TcpConnection, check_flows, check_tcp, create_flows,
                                   create_forbidden_flows, create_two_way_flows, open_socket)
-from carrier.network import parse_networks
+from carrier.network import VERSIONS, parse_networks
 from support.hosts import Host
-from support.waiting import DEFAULT_TIMEOUT_S
+from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 BGP_PORT = 179
 NODE_PORT = 65_000
@@ -77,15 +78,31 @@ def test_inbound_connections_take_no_entry_from_the_routers_own(pair):
         assert f"{pair.non_member.addresses[4]} ." not in connect_to(NODE_PORT)
 
 
-def test_unprotected_loopback_address_needs_no_router(testbed):
-    pair = testbed.prepare_pair()
-    loopback = add_loopback_addresses(pair.beta.gateway, "203.0.113.1", "2001:db8:eeee::1")
-    pair.enrol()
+def test_unprotected_loopback_address_outlasts_the_lease_only_for_routing_and_nodes(testbed):
+    alpha, beta = (testbed.add_site(name, testbed.east) for name in ("alpha", "beta"))
+    non_member = testbed.add_host("non-member", testbed.west)
+    open_host = add_loopback_addresses(alpha.gateway, "203.0.113.2", "2001:db8:eeee::2")
+    host = add_loopback_addresses(beta.gateway, "203.0.113.1", "2001:db8:eeee::1")
+    alpha.configure_routers(deliver_bare_without_lease=True)
+    alliance = testbed.create_alliance("federation", testbed.west,
+                                       [host, testbed.add_host("replica", testbed.west), open_host])
+    alliance.enrol(alpha, beta)
 
-    pair.beta.gateway.router.kill()
+    for site in alpha, beta:
+        site.gateway.router.kill()
 
-    check_flows(create_two_way_flows(pair.non_member, loopback))
-    check_tcp(pair.non_member, loopback)
+    assert count_deliveries(non_member, host) == 50
+    wait_until(lambda: all(count_deliveries(non_member, host, version, count=5) == 0
+                           for version in VERSIONS), "the lease has ended")
+    check_flows(create_two_way_flows(non_member, open_host)
+                + create_two_way_flows(beta.host, host))
+    check_tcp(non_member, open_host)
+    with TcpConnection(non_member, host, 6, BGP_PORT):
+        # The replica on `host` is now part of every majority.
+        alliance.replicas[2].kill()
+        beta.gateway.router.start()
+        beta.wait_until_ready()
+    wait_for_deliveries(non_member, host)
 
 
 def test_unlisted_link_reaches_its_own_address_but_no_inside_address(testbed, pair):

@@ -1,5 +1,6 @@
 """A router validates a packet for the address to which it was sent, whatever NAT makes of that."""
 
+import itertools
 import socket
 import time
 
@@ -157,3 +158,34 @@ def test_gateway_tracks_connections_only_while_the_host_has_nat_rules(pair):
 
     gateway.host.run("nft", "flush", "table", "ip", "operator")
     wait_until(lambda: not has_tracking_rules(), "the watcher has removed its rules")
+
+
+def check_refusal(client, client_address, server_address):
+    family = socket.AF_INET6 if ":" in client_address else socket.AF_INET
+    with open_socket(client, family) as connector, pytest.raises(ConnectionRefusedError):
+        connector.settimeout(TIMEOUT_S)
+        connector.bind((client_address, 0))
+        connector.connect((server_address, PUBLIC_PORT))
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_connection_tracking_passes_the_reset_of_a_closed_port(private_pair, version):
+    pair, gateway = private_pair, private_pair.beta.gateway
+    private_address, public_address = PRIVATE_ADDRESSES[version], PUBLIC_ADDRESSES[version]
+    inner_hosts = pair.beta.host, gateway.get_inside_host()
+    outer_hosts = pair.non_member, pair.alpha.host
+    for hook in "forward", "input":
+        add_filter(gateway.host, hook, "ct state invalid drop",
+                   "tcp flags rst ct state != established drop")
+    for inner, outer in itertools.product(inner_hosts, outer_hosts):
+        wait_for_deliveries(outer, inner, version, count=5)
+        check_refusal(inner, inner.addresses[version], outer.addresses[version])
+        check_refusal(outer, outer.addresses[version], inner.addresses[version])
+
+    add_rule(gateway, version, "postrouting",
+             f"{FAMILY_NAMES[version]} saddr {private_address} snat to {public_address}")
+    add_rule(gateway, version, "prerouting",
+             f"{FAMILY_NAMES[version]} daddr {public_address} dnat to {private_address}")
+    for outer in outer_hosts:
+        check_refusal(pair.beta.host, private_address, outer.addresses[version])
+        check_refusal(outer, outer.addresses[version], public_address)
