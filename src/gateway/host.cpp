@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "gateway/constants.h"
 #include "gateway/guard.h"
+#include "gateway/nat_conflict.h"
 #include "gateway/route_lookup.h"
 #include "gateway/routing.h"
 #include "gateway/sysctls.h"
@@ -102,6 +103,9 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
   sysctls.enable_forwarding();
   if (auto fault = find_policy_conflict(xfrm_socket_, addresses); !fault.empty())
     status.fault = std::move(fault);
+  if (status.fault.empty())
+    status.fault =
+        find_nat_conflict(route_socket_, firewall_.list_nat_tables(), settings, links, addresses);
   status.routes = survey_routes(route_socket_, settings, links, ignores_route_copies);
   if (firewall_probe_.is_traffic_blocked(firewall_, settings.router, links)) {
     status.fault = fmt::format(
@@ -123,7 +127,11 @@ void Host::check_conflicts(const Settings& previous, const Settings& settings) {
       if (auto conflict = find_rule_conflict(route_socket_, family, candidate); !conflict.empty())
         return conflict;
     }
-    return find_policy_conflict(xfrm_socket_, classify_addresses(route_socket_, links, candidate));
+    const HostAddresses addresses = classify_addresses(route_socket_, links, candidate);
+    if (auto conflict = find_policy_conflict(xfrm_socket_, addresses); !conflict.empty())
+      return conflict;
+    return find_nat_conflict(route_socket_, firewall_.list_nat_tables(), candidate, links,
+                             addresses);
   };
   if (const std::string conflict = find_conflict(settings);
       !conflict.empty() && (previous.inside_links.empty() || find_conflict(previous).empty()))

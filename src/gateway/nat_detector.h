@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "gateway/netlink.h"
+#include "gateway/nat_rules.h"
 
 namespace zanmere::gateway {
 
@@ -12,12 +12,14 @@ class NatDetector {
  public:
   /// `generation` is that of nftables. Throws `std::system_error`.
   [[nodiscard]] bool has_nat_rules(std::uint32_t generation);
+  /// Likewise. The result is valid until the next call of a method.
+  [[nodiscard]] const std::vector<NatTable>& list_tables(std::uint32_t generation);
 
  private:
   NetlinkSocket socket_{NETLINK_NETFILTER};
-  /// The generation to which `has_nftables_rules_` applies.
+  /// The generation to which `tables_` applies.
   std::optional<std::uint32_t> generation_;
-  bool has_nftables_rules_ = false;
+  std::vector<NatTable> tables_;
 };
 
 }  // namespace zanmere::gateway

@@ -34,6 +34,18 @@ NetlinkAttributes NetlinkAttributes::get_nested(int type) const {
   return {payload.data(), payload.size()};
 }
 
+std::vector<NetlinkAttributes> NetlinkAttributes::get_list(int type) const {
+  const auto add_element = [](const nlattr* element, void* elements) {
+    static_cast<std::vector<NetlinkAttributes>*>(elements)->emplace_back(
+        mnl_attr_get_payload(element), mnl_attr_get_payload_len(element));
+    return MNL_CB_OK;
+  };
+  const std::string_view payload = get_payload(type);
+  std::vector<NetlinkAttributes> elements;
+  mnl_attr_parse_payload(payload.data(), payload.size(), add_element, &elements);
+  return elements;
+}
+
 NetlinkMessage::NetlinkMessage(const nlmsghdr* received) : buffer_(received->nlmsg_len) {
   std::memcpy(buffer_.data(), received, buffer_.size());
 }

@@ -42,6 +42,8 @@ class NetlinkAttributes {
   [[nodiscard]] std::string get_string(int type) const;
   [[nodiscard]] Address get_address(int type, Family family) const;
   [[nodiscard]] NetlinkAttributes get_nested(int type) const;
+  /// Returns the attributes of each element of a nested list.
+  [[nodiscard]] std::vector<NetlinkAttributes> get_list(int type) const;
 
  private:
   std::map<int, std::string_view> attributes_;

@@ -113,7 +113,7 @@ def test_redirect_admits_no_spoofed_packet(pair):
         address = PUBLIC_ADDRESSES[version]
         wait_for_deliveries(client, pair.beta.host, version, count=5)
         add_rule(gateway, version, "prerouting",
-                 f"iifname {gateway.uplink.name} {family} daddr {address} "
+                 f'iifname {{ {gateway.uplink.name}, "zm-inside" }} {family} daddr {address} '
                  f"meta l4proto {{ tcp, udp }} redirect to :{SERVICE_PORT}")
 
         check_validation(pair, version, address, gateway.host)
@@ -153,7 +153,7 @@ def test_gateway_tracks_connections_only_while_the_host_has_nat_rules(pair):
     def has_tracking_rules():
         return "ct" in gateway.host.run("nft", "list", "table", "ip", "zanmere").split()
 
-    add_rule(gateway, 4, "postrouting", "ip saddr 192.168.7.1 masquerade")
+    add_rule(gateway, 4, "postrouting", f"ip saddr 192.168.7.1 snat to {PUBLIC_ADDRESSES[4]}")
     assert has_tracking_rules()
 
     gateway.host.run("nft", "flush", "table", "ip", "operator")

@@ -1,0 +1,224 @@
+#include "gateway/nat_rules.h"
+
+#include <endian.h>
+#include <fmt/core.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nf_tables_compat.h>
+#include <linux/netfilter/nfnetlink.h>
+#include <net/if.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+namespace zanmere::gateway {
+namespace {
+
+using Action = NatRule::Action;
+
+struct TableName {
+  std::uint8_t family = 0;
+  std::string name;
+
+  auto operator<=>(const TableName&) const = default;
+};
+
+struct Expression {
+  std::string name;
+  std::string_view payload;
+  NetlinkAttributes attributes{payload.data(), payload.size()};
+
+  [[nodiscard]] std::uint32_t get_number(int type) const {
+    return be32toh(attributes.get_value(type));
+  }
+  [[nodiscard]] bool is_meta_key(std::initializer_list<std::uint32_t> keys) const {
+    return name == "meta" && attributes.contains(NFTA_META_DREG) &&
+           std::ranges::count(keys, get_number(NFTA_META_KEY)) > 0;
+  }
+};
+
+NetlinkMessage make_query(int type, std::uint8_t family) {
+  return {static_cast<std::uint16_t>(NFNL_SUBSYS_NFTABLES << 8 | type),
+          nfgenmsg{.nfgen_family = family}};
+}
+
+void set_verdict(NatRule& rule, const NetlinkAttributes& data) {
+  const NetlinkAttributes verdict = data.get_nested(NFTA_DATA_VERDICT);
+  const auto code = static_cast<std::int32_t>(be32toh(verdict.get_value(NFTA_VERDICT_CODE)));
+  rule.target_chain = verdict.get_string(NFTA_VERDICT_CHAIN);
+  if (code == NFT_JUMP) rule.action = Action::kJump;
+  if (code == NFT_GOTO) rule.action = Action::kGoto;
+  if (code == NFT_RETURN) rule.action = Action::kReturn;
+  if (code >= 0) rule.action = Action::kEnd;
+}
+
+/// Returns false if `expression` is a condition.
+bool parse_statement(const Expression& expression, NatRule& rule) {
+  const std::string name = expression.name == "target"
+                               ? expression.attributes.get_string(NFTA_TARGET_NAME)
+                               : expression.name;
+  static const std::set<std::string> translations{"nat",  "redir",  "SNAT",
+                                                  "DNAT", "NETMAP", "REDIRECT"};
+  if (name == "masq" || name == "MASQUERADE") {
+    rule.action = Action::kMasquerade;
+  } else if (translations.contains(name)) {
+    rule.action = Action::kTranslate;
+  } else if (name == "immediate") {
+    if (expression.get_number(NFTA_IMMEDIATE_DREG) == NFT_REG_VERDICT)
+      set_verdict(rule, expression.attributes.get_nested(NFTA_IMMEDIATE_DATA));
+  } else {
+    return name == "counter" || name == "log" ||
+           (name == "match" && expression.attributes.get_string(NFTA_MATCH_NAME) == "comment");
+  }
+  return true;
+}
+
+/// `expressions` starts with a load from the packet.
+void parse_address_match(std::span<const Expression> expressions, NatRule& rule) {
+  const Expression& load = expressions[0];
+  const bool has_mask = expressions.size() > 1 && expressions[1].name == "bitwise";
+  const auto rest = expressions.subspan(has_mask ? 2 : 1);
+  if (load.get_number(NFTA_PAYLOAD_BASE) != NFT_PAYLOAD_NETWORK_HEADER || rest.empty() ||
+      rest[0].name != "cmp" || rest[0].get_number(NFTA_CMP_OP) != NFT_CMP_EQ)
+    return;
+  const NetlinkAttributes data = rest[0].attributes.get_nested(NFTA_CMP_DATA);
+  const std::uint32_t offset = load.get_number(NFTA_PAYLOAD_OFFSET);
+  const std::uint32_t size = load.get_number(NFTA_PAYLOAD_LEN);
+  if (offset == 12) rule.source = data.get_address(NFTA_DATA_VALUE, Family::kIpv4);
+  // One byte at this offset is the TTL of IPv4.
+  if (offset == 8 && size > 1) rule.source = data.get_address(NFTA_DATA_VALUE, Family::kIpv6);
+  if (!has_mask && ((offset == 16 && size == 4) || (offset == 24 && size == 16)))
+    rule.destination = data.get_address(NFTA_DATA_VALUE, size == 4 ? Family::kIpv4 : Family::kIpv6);
+}
+
+std::string parse_link_pattern(const Expression& load, const NetlinkAttributes& data) {
+  if (load.is_meta_key({NFT_META_IIFNAME, NFT_META_OIFNAME}))
+    return std::string(data.get_payload(NFTA_DATA_VALUE));
+  std::array<char, IF_NAMESIZE> name{'/'};
+  if_indextoname(data.get_value(NFTA_DATA_VALUE), name.data());
+  return {name.begin(), name.end()};
+}
+
+class RuleParser {
+ public:
+  RuleParser(NetlinkSocket& socket, const TableName& table) : socket_(socket), table_(table) {}
+
+  /// A verdict map of links gives one rule for each element.
+  std::vector<NatRule> parse_rule(const NetlinkAttributes& attributes) {
+    NatRule rule{fmt::format("the NAT rule with handle {} in chain {} of table {}",
+                             be64toh(attributes.get_value<std::uint64_t>(NFTA_RULE_HANDLE)),
+                             attributes.get_string(NFTA_RULE_CHAIN), table_.name)};
+    std::vector<Expression> expressions;
+    for (const NetlinkAttributes& element : attributes.get_list(NFTA_RULE_EXPRESSIONS))
+      expressions.push_back(
+          {element.get_string(NFTA_EXPR_NAME), element.get_payload(NFTA_EXPR_DATA)});
+    branches_.clear();
+    for (std::span rest = expressions; !rest.empty(); rest = rest.subspan(1)) {
+      if (rest.size() > 1 && parse_link_match(rest[0], rest[1], rule)) {
+        rest = rest.subspan(1);
+      } else if (!parse_statement(rest[0], rule)) {
+        parse_condition(rest, rule);
+      }
+    }
+    return branches_.empty() ? std::vector{rule} : branches_;
+  }
+
+ private:
+  static void parse_condition(std::span<const Expression> expressions, NatRule& rule) {
+    const Expression& expression = expressions[0];
+    if (expression.name == "payload") parse_address_match(expressions, rule);
+    static const std::set<std::string> header_expressions{"payload", "bitwise", "cmp", "range",
+                                                          "lookup"};
+    rule.has_stateful_condition |= !header_expressions.contains(expression.name) &&
+                                   !expression.is_meta_key({NFT_META_NFPROTO, NFT_META_L4PROTO});
+    rule.conditions += expression.name;
+    // Equal anonymous sets have different names.
+    if (expression.name != "lookup" ||
+        !expression.attributes.get_string(NFTA_LOOKUP_SET).starts_with("__"))
+      rule.conditions += expression.payload;
+  }
+
+  /// Returns false unless the two expressions compare a link, and nothing else, with constants.
+  bool parse_link_match(const Expression& load, const Expression& test, NatRule& rule) {
+    if (!load.is_meta_key({NFT_META_IIF, NFT_META_OIF, NFT_META_IIFNAME, NFT_META_OIFNAME}))
+      return false;
+    LinkMatch match{load.is_meta_key({NFT_META_IIF, NFT_META_IIFNAME})};
+    if (test.name == "cmp") {
+      match.is_inverted = test.get_number(NFTA_CMP_OP) == NFT_CMP_NEQ;
+      match.patterns = {parse_link_pattern(load, test.attributes.get_nested(NFTA_CMP_DATA))};
+      rule.link_matches.push_back(match);
+      return true;
+    }
+    if (test.name != "lookup" ||
+        test.get_number(NFTA_LOOKUP_SREG) != load.get_number(NFTA_META_DREG))
+      return false;
+    match.is_inverted = (test.get_number(NFTA_LOOKUP_FLAGS) & NFT_LOOKUP_F_INV) != 0;
+    std::vector<NatRule> branches;
+    for (const NetlinkMessage& reply : list_set_elements(test)) {
+      for (const NetlinkAttributes& element :
+           reply.parse_payload<nfgenmsg>().second.get_list(NFTA_SET_ELEM_LIST_ELEMENTS)) {
+        // A set with wildcards holds intervals.
+        if (element.contains(NFTA_SET_ELEM_FLAGS)) return false;
+        match.patterns.push_back(parse_link_pattern(load, element.get_nested(NFTA_SET_ELEM_KEY)));
+        const NetlinkAttributes data = element.get_nested(NFTA_SET_ELEM_DATA);
+        if (!data.contains(NFTA_DATA_VERDICT)) continue;
+        NatRule& branch = branches.emplace_back(rule);
+        branch.link_matches.push_back({match.is_input, false, {match.patterns.back()}});
+        set_verdict(branch, data);
+      }
+    }
+    branches_ = std::move(branches);
+    rule.link_matches.push_back(match);
+    return true;
+  }
+
+  std::vector<NetlinkMessage> list_set_elements(const Expression& lookup) {
+    NetlinkMessage query = make_query(NFT_MSG_GETSETELEM, table_.family);
+    query.add_string(NFTA_SET_ELEM_LIST_TABLE, table_.name);
+    query.add_string(NFTA_SET_ELEM_LIST_SET, lookup.attributes.get_string(NFTA_LOOKUP_SET));
+    return socket_.list_entries(query, "an nftables set");
+  }
+
+  NetlinkSocket& socket_;
+  const TableName& table_;
+  std::vector<NatRule> branches_;
+};
+
+}  // namespace
+
+bool LinkMatch::matches_link(const std::string& name) const {
+  const std::string padded_name = name + std::string(IF_NAMESIZE, '\0');
+  return is_inverted != std::ranges::any_of(patterns, [&](const std::string& pattern) {
+           return padded_name.starts_with(pattern);
+         });
+}
+
+std::vector<NatTable> list_nat_tables(NetlinkSocket& socket) {
+  std::map<TableName, NatTable> tables_by_name;
+  for (const NetlinkMessage& chain :
+       socket.list_entries(make_query(NFT_MSG_GETCHAIN, 0), "the nftables chains")) {
+    const auto [header, attributes] = chain.parse_payload<nfgenmsg>();
+    if (attributes.get_string(NFTA_CHAIN_TYPE) != "nat" ||
+        attributes.get_value(NFTA_CHAIN_USE) == 0)
+      continue;
+    tables_by_name[{header.nfgen_family, attributes.get_string(NFTA_CHAIN_TABLE)}]
+        .base_chains.emplace(
+            be32toh(attributes.get_nested(NFTA_CHAIN_HOOK).get_value(NFTA_HOOK_HOOKNUM)),
+            attributes.get_string(NFTA_CHAIN_NAME));
+  }
+  std::vector<NatTable> tables;
+  for (auto& [name, table] : tables_by_name) {
+    NetlinkMessage query = make_query(NFT_MSG_GETRULE, name.family);
+    query.add_string(NFTA_RULE_TABLE, name.name);
+    RuleParser parser(socket, name);
+    for (const NetlinkMessage& entry : socket.list_entries(query, "the NAT rules")) {
+      const NetlinkAttributes attributes = entry.parse_payload<nfgenmsg>().second;
+      for (NatRule& rule : parser.parse_rule(attributes))
+        table.rules_by_chain[attributes.get_string(NFTA_RULE_CHAIN)].push_back(std::move(rule));
+    }
+    tables.push_back(std::move(table));
+  }
+  return tables;
+}
+
+}  // namespace zanmere::gateway
