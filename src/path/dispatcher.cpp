@@ -22,6 +22,8 @@ constexpr Duration kMaxSpeculationTime = 1s;
 constexpr Duration kMaxDecisionWaitTime = 750ms;
 /// Once half of the memory for waiting packets is in use, a route gets no more than this.
 constexpr std::size_t kGuaranteedWaitSize = std::size_t{4} << 20;
+/// A sibling that has a limit itself may pass an excess packet on once more.
+constexpr unsigned kMaxExcessRelayCount = 2;
 constexpr RateLimit kRepeatedReturnLimit{.burst_count = 256, .interval = 1ms};
 constexpr RateLimit kIdleResendLimit{.burst_count = 4, .interval = kReleaseInterval};
 constexpr RateLimit kMtuReportLimit{.burst_count = 100, .interval = 1ms};
@@ -71,6 +73,12 @@ StampedPacket make_onward_packet(const Neighbor& router, StampedPacket packet) {
   if (packet.stamp.is_returning() && !router.get_route().is_sibling())
     packet.stamp.set_relay_count(Stamp::kMaxRelayCount - 1);
   return packet;
+}
+
+bool may_offload_packet(const BatchContext& context, const Neighbor& router,
+                        const StampedPacket& packet) {
+  return context.table.is_border() && is_recent(packet.stamp, context.now.wall) &&
+         context.rules.may_relay_packet(router.get_peer().side, packet.bytes, packet.stamp);
 }
 
 /// Returns the participant from which a border gets a packet that leaves on `next_side`, or
@@ -138,9 +146,32 @@ bool Dispatcher::admit_packet(const BatchContext& context, Neighbor& router,
   // A relayed packet is offloaded again only after a timeout, so that it cannot loop.
   if (!router.limiter.is_limiting() && !is_resend && packet.stamp.get_relay_count() > 0)
     return true;
-  if (router.limiter.is_limiting() || !try_offload_packet(context, router, packet))
-    drop_packet(context, DropReason::kOverload, packet);
+  const bool is_offloaded = router.limiter.is_limiting()
+                                ? try_offload_excess(context, router, packet)
+                                : try_offload_packet(context, router, packet);
+  if (!is_offloaded) drop_packet(context, DropReason::kOverload, packet);
   return false;
+}
+
+bool Dispatcher::try_offload_excess(const BatchContext& context, Neighbor& router,
+                                    StampedPacket packet) {
+  const BootTime now = context.now.boot;
+  const std::span siblings = neighbors_.get_siblings();
+  const unsigned relay_count = packet.stamp.get_relay_count();
+  if (!context.table.is_border() || siblings.empty() || router.get_route().is_sibling() ||
+      relay_count >= kMaxExcessRelayCount) {
+    return false;
+  }
+  const Neighbor* sibling = router.offloader.select_sibling(router, siblings, packet, now);
+  // Samples tell the siblings that this border has no spare capacity.
+  if (sibling == nullptr) {
+    const std::optional<unsigned> sample_number = router.get_route().relay_limiter.take_sample(now);
+    if (!sample_number) return false;
+    sibling = siblings[*sample_number % siblings.size()];
+  }
+  if (!may_offload_packet(context, router, packet)) return false;
+  packet.stamp.set_relay_count(relay_count + 1);
+  return try_redirect_packet(context, *sibling, packet);
 }
 
 // The validated source address determines the previous participant. If that is a member, the stamp
@@ -201,10 +232,7 @@ bool Dispatcher::try_redirect_packet(const BatchContext& context, const Neighbor
 
 bool Dispatcher::try_offload_packet(const BatchContext& context, const Neighbor& router,
                                     StampedPacket packet) {
-  if (!context.table.is_border() || !is_recent(packet.stamp, context.now.wall) ||
-      !context.rules.may_relay_packet(router.get_peer().side, packet.bytes, packet.stamp)) {
-    return false;
-  }
+  if (!may_offload_packet(context, router, packet)) return false;
   const Neighbor* sibling =
       select_offload_sibling(neighbors_, router.get_route(), packet.flow_hash, context.now.boot);
   packet.stamp.set_relay_count(1);

@@ -50,6 +50,8 @@ class Dispatcher {
   /// Tries the steps 2 and 3 for a packet whose next hop is `router`.
   bool try_relay_packet(const BatchContext& context, const Neighbor& router, StampedPacket packet,
                         unsigned path_offset);
+  /// Tries only step 3, whether or not the siblings answer.
+  bool try_return_packet(const BatchContext& context, Side next_side, StampedPacket packet);
 
   /// Relays a packet that a border could also send itself, if a sibling may have a better link.
   bool try_offload_packet(const BatchContext& context, const Neighbor& router,
@@ -110,7 +112,8 @@ class Dispatcher {
 
   bool try_detour_packet(const BatchContext& context, const Route& route,
                          const StampedPacket& packet);
-  bool try_return_packet(const BatchContext& context, Side next_side, StampedPacket packet);
+  /// Relays a packet that the limit of `router` has refused, if a sibling may have capacity.
+  bool try_offload_excess(const BatchContext& context, Neighbor& router, StampedPacket packet);
   /// Sends `packet` to `router` although that is down, or else holds it.
   void handle_missing_path(const BatchContext& context, const Neighbor& router,
                            StampedPacket packet);

@@ -6,6 +6,7 @@
 #include "path/channel.h"
 #include "path/class_streams.h"
 #include "path/detour.h"
+#include "path/excess_offloader.h"
 #include "path/next_hop_selector.h"
 #include "path/overload_limiter.h"
 #include "rules/forwarding_table.h"
@@ -100,6 +101,7 @@ class Neighbor {
 
   PathQuality quality;
   OverloadLimiter limiter;
+  ExcessOffloader offloader;
   SiblingReports sibling_reports;
   ClassStreams class_streams;
   KeyCache keys;

@@ -52,9 +52,12 @@ void NextHopSelector::update_candidates(std::span<const Candidate> candidates, B
       return other.health == candidate.health &&
              quality.get_loss_ratio(now) > 4 * other.quality->get_loss_ratio(now) + 0.1;
     });
+    rating.is_lossier |= quality.has_reported_congestion(now);
     rating.shed_threshold = quality.get_shedder().get_shed_threshold();
     // Halving the weight of a router that is merely full would overload its siblings in turn.
-    if (quality.get_shedder().is_active(now)) rating.weight = kFullWeight;
+    // The shedder does not see the congestion of a link beyond that router.
+    if (quality.get_shedder().is_active(now) && !quality.has_reported_congestion(now))
+      rating.weight = kFullWeight;
     has_changed |= std::exchange(ratings_[index], rating) != rating;
   }
   if (!has_changed) return;

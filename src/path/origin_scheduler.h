@@ -17,11 +17,15 @@ using OriginKey = std::uint32_t;
 /// follows the heaviest origin while the rate allows. A lighter origin therefore never has a lead.
 class OriginScheduler {
  public:
+  [[nodiscard]] static constexpr std::int64_t compute_cost(std::size_t size) noexcept {
+    return kPacketCost + size;
+  }
+
   /// Returns false if the packet must be dropped. Only an origin that has used its burst needs
   /// `has_tokens`.
   [[nodiscard]] bool admit_packet(OriginKey origin, std::size_t size, bool has_tokens) {
     std::int64_t& finish_time = finish_times_[origin];
-    const std::int64_t cost = kPacketCost + size;
+    const std::int64_t cost = compute_cost(size);
     const std::int64_t next_finish_time = std::max(finish_time, virtual_time_) + cost;
     if (next_finish_time > virtual_time_ + burst_cost_ && !has_tokens) return false;
     finish_time = next_finish_time;

@@ -22,6 +22,7 @@ constexpr Duration kMaxTargetQueueDelay = 5ms;
 /// `kFullWindowRatio` of the limit applies, which is left for the light origins.
 constexpr Duration kWindowDelay = 50ms;
 constexpr double kFullWindowRatio = 0.25;
+constexpr double kRecentPacketCount = 64;
 /// The window drains any longer queue within this time. A delay that outlasts it is distance.
 constexpr Duration kMaxDrainTime = 2s;
 /// A longer queue or a higher loss means congestion.
@@ -73,6 +74,7 @@ constexpr double kUnsaturatedRatio = 0.83;
 constexpr double kDrainingRatio = 0.5;
 /// A delay or a loss counts only beyond these multiples of its usual variation.
 constexpr int kJitterFactor = 3;
+constexpr int kJitterIntervalCount = 8;
 constexpr double kLossDeviationCount = 4;
 /// An increase is this part of the unlimited rate at first, and grows in each following interval.
 constexpr double kMinIncreaseRatio = 0.005;
@@ -108,8 +110,14 @@ bool OverloadLimiter::admit_packet(OriginKey origin, std::size_t size, bool is_r
   // The loss that a heavy origin causes must not make a light one heavy too.
   const bool is_admitted = is_exempt || (is_resend && !origins_.is_heavy(origin)) ||
                            origins_.admit_packet(origin, size, token_count_ > 0);
-  if (is_admitted) classes_.record_transmission(traffic_class);
-  token_count_ -= is_admitted;
+  if (is_admitted) {
+    classes_.record_transmission(traffic_class);
+    const double cost = OriginScheduler::compute_cost(size);
+    token_count_ -= cost / mean_cost_;
+    admitted_cost_ += cost;
+    ++admitted_count_;
+    recent_cost_ += (cost - recent_cost_) / kRecentPacketCount;
+  }
   counts_.offered += !is_resend;
   has_dropped_ |= !is_admitted;
   return is_admitted;
@@ -117,7 +125,10 @@ bool OverloadLimiter::admit_packet(OriginKey origin, std::size_t size, bool is_r
 
 void OverloadLimiter::refill_tokens(BootTime now) noexcept {
   if (is_limiting()) {
-    const double rate = has_queue(limit_, kWindowDelay) ? kFullWindowRatio * limit_ : limit_;
+    // The window counts packets, so it must follow at once when they become smaller.
+    const double packet_rate = limit_ * std::max(mean_cost_ / recent_cost_, 1.0);
+    const bool is_window_full = has_queue(packet_rate, tolerated_delay_ + kWindowDelay);
+    const double rate = is_window_full ? kFullWindowRatio * limit_ : limit_;
     const double burst_count = 1 + limit_ * to_seconds(kBurstTime);
     token_count_ = std::max(token_count_, -burst_count) + rate * to_seconds(now - refill_time_);
     token_count_ = std::min(token_count_, burst_count);
@@ -171,7 +182,9 @@ bool OverloadLimiter::record_deliveries(std::uint32_t packet_count, const PathQu
                                                 : kMaxMinRttIncrease;
   min_rtt_ = std::clamp(quality.get_min_rtt(), min_rtt_, min_rtt_ + max_increase);
   previous_queue_delay_ = std::exchange(queue_delay_, *round_trip - min_rtt_);
-  jitter_ = quality.get_sample_variation();
+  // An estimate that is briefly too low would make the jitter pass for a queue.
+  jitter_ = std::max(quality.get_sample_variation(),
+                     jitter_ + (quality.get_sample_variation() - jitter_) / kJitterIntervalCount);
   peak_rate_ = std::max(kPeakDecayFactor * peak_rate_,
                         (counts_.delivered + counts_.lost) / to_seconds(elapsed));
   if (!is_active(now)) {
@@ -190,6 +203,7 @@ bool OverloadLimiter::record_deliveries(std::uint32_t packet_count, const PathQu
   counts_ = {};
   classes_.compare_classes();
   const double origin_cost_rate = origins_.finish_interval() / to_seconds(elapsed);
+  update_mean_cost();
   if (is_limiting()) {
     adjust_limit(rates, elapsed, now);
   } else {
@@ -198,6 +212,17 @@ bool OverloadLimiter::record_deliveries(std::uint32_t packet_count, const PathQu
   const bool is_overloaded = has_dropped_ || congestion_start_time_ != now;
   has_dropped_ = false;
   return is_overloaded;
+}
+
+void OverloadLimiter::update_mean_cost() noexcept {
+  if (admitted_count_ == 0) return;
+  const double mean_cost = std::exchange(admitted_cost_, 0) / std::exchange(admitted_count_, 0);
+  const double factor = std::exchange(mean_cost_, mean_cost) / mean_cost;
+  if (!is_limiting()) return;
+  for (double* rate : {&limit_, &limit_increase_, &saturated_rate_, &smoothed_rates_.delivered})
+    *rate *= factor;
+  // The bottleneck may limit either bytes or packets, so only the lower rate is certain.
+  unlimited_rate_ = std::min(unlimited_packet_rate_, unlimited_cost_rate_ / mean_cost);
 }
 
 void OverloadLimiter::measure_overload(const Counts& rates, double origin_cost_rate,
@@ -222,6 +247,8 @@ void OverloadLimiter::measure_overload(const Counts& rates, double origin_cost_r
   if (unlimited_rate_ <= std::max(smoothed_rates_.offered / kMaxOverloadFactor, kMinLimitedRate))
     return enter_phase(Phase::kMeasuring, now);
   enter_phase(Phase::kReducing, now);
+  unlimited_packet_rate_ = unlimited_rate_;
+  unlimited_cost_rate_ = unlimited_rate_ * mean_cost_;
   full_queue_delay_ = queue_delay_;
   saturated_rate_ = unlimited_rate_;
   delayed_count_ = 0;
@@ -275,6 +302,8 @@ bool OverloadLimiter::check_queue_delay(const Counts& rates) noexcept {
   if (std::min(constant_count_ + 1, delayed_count_) < kMinDelayedCount ||
       rates.delivered > kUnsaturatedRatio * unlimited_rate_)
     return true;
+  // As above, the window may have held the sent rate far below the limit.
+  limit_ = std::min(limit_, kReducedRatio * unlimited_rate_);
   tolerated_delay_ = queue_delay_;
   delayed_count_ = 0;
   limit_increase_ = (1 - kReducedRatio) * limit_;
@@ -288,10 +317,12 @@ bool OverloadLimiter::check_loss(const Counts& rates, Duration elapsed, bool is_
       is_delayed ? 0 : expected_count + kLossDeviationCount * std::sqrt(expected_count);
   const bool is_lossy =
       rates.lost * to_seconds(elapsed) > kMaxLossRatio * delivered_count + tolerated_count;
-  const bool is_below_capacity =
-      rates.delivered < kUnsaturatedRatio * unlimited_rate_ ||
-      (!is_lossy && kUnsaturatedRatio * rates.delivered > saturated_rate_);
-  if (!is_delayed && is_below_capacity && rates.lost < kSlightLossRatio * rates.delivered)
+  // Only a rate near the known capacity, or just above it, can cause a loss without a queue.
+  const bool is_near_capacity =
+      rates.delivered > kUnsaturatedRatio * unlimited_rate_ &&
+      rates.delivered + rates.lost > kCongestionDecreaseFactor * unlimited_rate_ &&
+      kUnsaturatedRatio * rates.delivered < unlimited_cost_rate_ / mean_cost_;
+  if (!is_delayed && !is_near_capacity && rates.lost < kSlightLossRatio * rates.delivered)
     random_loss_ratio_ =
         std::lerp(random_loss_ratio_, rates.lost / rates.delivered, 1.0 / kSmoothedIntervalCount);
   return is_lossy;
@@ -361,7 +392,8 @@ void OverloadLimiter::raise_limit(const Counts& rates, Duration elapsed) noexcep
           ? kIncreaseFactor * std::pow(kFastIncreaseFactor, std::max(interval_count - 1.5, 0.0))
           : kIncreaseFactor;
   // However low the limit is, it reaches the offered rate within seconds.
-  const double base_rate = std::max(unlimited_rate_, rates.offered / kMaxOverloadFactor);
+  const double base_rate =
+      std::max({unlimited_rate_, rates.delivered, rates.offered / kMaxOverloadFactor});
   limit_increase_ =
       std::max(std::min(factor * limit_increase_, limit_), kMinIncreaseRatio * base_rate);
   const double unused_rate = kQueueDecreaseFactor * saturated_rate_ - limit_;

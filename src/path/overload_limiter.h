@@ -27,6 +27,11 @@ class OverloadLimiter {
   /// Returns whether it has dropped a packet in the current interval.
   [[nodiscard]] bool has_dropped() const noexcept { return has_dropped_; }
   [[nodiscard]] bool is_heavy(OriginKey origin) const noexcept { return origins_.is_heavy(origin); }
+  [[nodiscard]] BootTime get_interval_start_time() const noexcept { return interval_start_time_; }
+  /// In the costs of `OriginScheduler` per second.
+  [[nodiscard]] double get_delivered_cost_rate() const noexcept {
+    return smoothed_rates_.delivered * mean_cost_;
+  }
 
   /// Follows each resend that exceeds the budget. A limit starts only if that continues.
   void record_budget_exhaustion(BootTime now) {
@@ -83,6 +88,8 @@ class OverloadLimiter {
   /// Returns whether the deliveries fall short of the offered packets.
   [[nodiscard]] bool has_deficit() const noexcept;
   void refill_tokens(BootTime now) noexcept;
+  /// Converts the rates of a limit to the packet sizes of the latest interval.
+  void update_mean_cost() noexcept;
   /// `rates` are those of the latest interval.
   void measure_overload(const Counts& rates, double origin_cost_rate, Duration elapsed,
                         BootTime now) noexcept;
@@ -100,8 +107,15 @@ class OverloadLimiter {
   Phase phase_ = Phase::kMeasuring;
   bool has_dropped_ = false;
   bool has_unreported_timeout_ = false;
-  /// Rates are in packets per second.
+  /// Rates are in packets of `mean_cost_` per second. The limit thus has the unit in which
+  /// `origins_` divides it, and small packets do not use it up.
   double limit_ = 0;
+  double mean_cost_ = OriginScheduler::compute_cost(0);
+  /// The mean cost of the latest few packets.
+  double recent_cost_ = mean_cost_;
+  /// The sums of the current interval.
+  double admitted_cost_ = 0;
+  double admitted_count_ = 0;
   double token_count_ = 0;
   BootTime refill_time_;
   OriginScheduler origins_;
@@ -114,6 +128,9 @@ class OverloadLimiter {
   double peak_rate_ = 0;
   /// The mean delivery rate of the overload before the limit started.
   double unlimited_rate_ = 0;
+  /// The same as it was measured, in packets and in costs per second.
+  double unlimited_packet_rate_ = 0;
+  double unlimited_cost_rate_ = 0;
   double limit_increase_ = 0;
   /// The delivery rate of the latest interval with a queue or a loss.
   double saturated_rate_ = 0;

@@ -104,6 +104,7 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
     neighbor.record_acknowledgement_delay(*progress.oldest_send_time, now.boot);
   neighbor.record_delivered_bytes(progress.byte_count);
   congestion_detector_.record_deliveries(progress.datagram_count, now.boot);
+  if (header.is_congested != 0) neighbor.quality.record_congestion_report(now.boot);
   const bool has_become_congested =
       header.is_congested != 0 && neighbor.quality.clear_weight(now.boot);
   if (has_become_congested) route.request_check();

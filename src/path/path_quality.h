@@ -31,6 +31,12 @@ class PathQuality {
   [[nodiscard]] bool is_own_worker_starved() const noexcept { return is_own_worker_starved_; }
   /// Sets the weight to 0, as after heavy loss. Returns whether that changes it.
   bool clear_weight(BootTime now) noexcept;
+  /// Follows each report of the peer that its own link is congested.
+  void record_congestion_report(BootTime now) noexcept { congestion_report_time_ = now; }
+  /// Returns whether the weight is still recovering from such a report.
+  [[nodiscard]] bool has_reported_congestion(BootTime now) const noexcept {
+    return get_weight(now) < kFullWeight && now < congestion_report_time_ + kMaxWeightRecoveryTime;
+  }
   /// `mean_load` is that of the participant's ready routers.
   void update_shed_flows(float mean_load, BootTime now) noexcept;
 
@@ -62,6 +68,8 @@ class PathQuality {
   [[nodiscard]] const LoadShedder& get_shedder() const noexcept { return shedder_; }
 
  private:
+  static constexpr Duration kMaxWeightRecoveryTime = std::chrono::seconds(4);
+
   struct Sample {
     Duration round_trip{};
     BootTime time = BootTime::min();
@@ -90,6 +98,7 @@ class PathQuality {
   BootTime decay_time_;
   unsigned reduced_weight_ = kFullWeight;
   BootTime reduction_time_;
+  BootTime congestion_report_time_ = BootTime::min();
   bool is_own_worker_starved_ = false;
   LoadShedder shedder_;
 };

@@ -133,6 +133,10 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
 
   // A rewind is paced instead of charged, so it displaces no packet that is known to be lost.
   const bool has_attempt = lost.was_acknowledged || try_count_resend(context, lost.time, stamp);
+  if (has_attempt && !lost.was_acknowledged && !was_returning &&
+      try_avoid_own_link(context, *route, packet)) {
+    return;
+  }
   const bool has_budget = lost.was_acknowledged ||
                           (has_attempt && try_charge_resend(context, *route, receiver, packet));
   // A backlog would prolong a lasting overload or a lack of CPU time. For a participant that
@@ -197,6 +201,22 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
     // Flows move between the full links as often as resends do, so each attempt can hit the fuller.
     dispatcher_.send_redundant_copy(context, *receiver, packet, path_offset);
   }
+}
+
+// The siblings are behind the congested link too, but the previous hop may not be.
+bool Resender::try_avoid_own_link(const BatchContext& context, const Route& route,
+                                  StampedPacket packet) {
+  const BootTime now = context.now.boot;
+  const Neighbor& router = route.select_router(packet.flow_hash);
+  if (!context.table.is_border() || !congestion_detector_.is_congested(now) ||
+      packet.stamp.get_resend_count() < kMaxPromptResendCount ||
+      neighbors_.get_siblings().empty() || router.limiter.has_lasting_overload(now)) {
+    return false;
+  }
+  packet.stamp.bits |= Stamp::kResent | Stamp::kDiverted;
+  if (!dispatcher_.try_return_packet(context, router.get_peer().side, packet)) return false;
+  counters_.resent_count.add(1);
+  return true;
 }
 
 bool Resender::try_count_resend(const BatchContext& context, BootTime send_time,

@@ -70,6 +70,31 @@ INSTANTIATE_TEST_SUITE_P(
                     LinkProperties{.jitter = 10ms, .loss_percent = 1},
                     LinkProperties{.delay = 15ms, .jitter = 5ms, .loss_percent = 1}));
 
+/// The parameters are the round trip in milliseconds, the random loss in percent, and the length of
+/// the bottleneck's queue in milliseconds.
+class LossyLinkRepairTest : public testing::TestWithParam<std::tuple<int, unsigned, int>> {};
+
+TEST_P(LossyLinkRepairTest, LimitEndsWithinEightSeconds) {
+  const auto [round_trip_ms, loss_percent, queue_delay_ms] = GetParam();
+  LinkedNetwork network(take_random_seed(), kSingleRouters);
+  const LinkProperties link{.delay = round_trip_ms * 500us, .loss_percent = loss_percent};
+  LinkProperties congested_link = link;
+  congested_link.capacity = 750;
+  congested_link.max_queue_delay = queue_delay_ms * 1ms;
+  network.set_hop(2, link);
+  network.send_load(3s, 3000);
+  network.set_hop(2, congested_link);
+  network.send_load(network.scheduler.draw_duration(6s, 9s), 3000);
+  network.set_hop(2, link);
+  const Duration repair_time = network.scheduler.get_time();
+  network.send_load(16s, 3000);
+  EXPECT_EQ(network.describe_losses(repair_time + 8s), "") << "repair_ms=" << repair_time / 1ms;
+}
+
+INSTANTIATE_TEST_SUITE_P(LinkChanges, LossyLinkRepairTest,
+                         testing::Combine(testing::Values(20, 80, 200), testing::Values(2, 5),
+                                          testing::Values(3, 20)));
+
 TEST(LinkChangeTest, DrainingQueueLosesNothing) {
   LinkedNetwork network(take_random_seed(), kSingleRouters);
   network.set_hop(2, {.delay = 10ms, .capacity = 4200, .max_queue_delay = 2s});
@@ -119,6 +144,36 @@ TEST_P(LongLinkTest, LightMemberWithSmallerPacketsLosesNothing) {
 
 INSTANTIATE_TEST_SUITE_P(LinkChanges, LongLinkTest, testing::Range(0, 8));
 
+/// The parameters are whether CPU time limits the packets instead of a link the bytes, and the
+/// light member's rate in packets per millisecond.
+class SmallPacketsTest : public testing::TestWithParam<std::pair<bool, int>> {};
+
+TEST_P(SmallPacketsTest, LightMemberThatStartsUnderALimitLosesNothing) {
+  const auto [is_cpu_bound, light_rate] = GetParam();
+  LinkedNetwork network(take_random_seed(),
+                        {.router_counts = {1, 1, 1, 1, 1, 1}, .other_member_count = 1});
+  PathRouter& light_router = network.get_router(0, 1);
+  network.packet_sizes = {1200};
+  network.set_hop(2, {.delay = 40ms, .capacity = is_cpu_bound ? 0.0 : 2400});
+  if (is_cpu_bound) network.get_router(3, 0).processing_time = 250us;
+  network.send_load(8s, 200);
+  const int heavy_rate_pps = is_cpu_bound ? 8000 : 4000;
+  network.send_load(12s, heavy_rate_pps);
+  for (int count = 0; count < 15'000; ++count) {
+    for (int index = 0; index < light_rate; ++index) network.send_packet(light_router, 64);
+    network.send_load(1ms, heavy_rate_pps);
+  }
+  network.scheduler.run_for(5s);
+  const auto is_light_loss = [&](const auto& packet) {
+    return !packet.delay && packet.sender == &light_router;
+  };
+  EXPECT_EQ(std::ranges::count_if(network.packets, is_light_loss), 0) << network.describe_drops();
+}
+
+INSTANTIATE_TEST_SUITE_P(LinkChanges, SmallPacketsTest,
+                         testing::Values(std::pair(false, 3), std::pair(true, 1),
+                                         std::pair(true, 2)));
+
 /// The parameter is the number of seconds of traffic before the round trips rise.
 class EqualRiseTest : public testing::TestWithParam<int> {};
 
@@ -150,6 +205,48 @@ TEST(LinkChangeTest, ShorterDetourWithoutTheCapacityLosesNothing) {
                    {.delay = 10ms, .capacity = 1500});
   network.send_load(2s, 270);
   network.send_load(30s, 2700);
+  EXPECT_EQ(network.describe_losses(), "");
+}
+
+/// The parameter is the capacity of each border's link to the last member, in packets per second.
+class UnequalLinksTest : public testing::TestWithParam<std::array<double, 3>> {};
+
+TEST_P(UnequalLinksTest, LimitFromABurstDropsNothingWhileSiblingsHaveCapacity) {
+  LinkedNetwork network(take_random_seed(), {.router_counts = {1, 1, 1, 3, 3, 1}});
+  network.set_hop(3, {.delay = 10ms});
+  for (std::size_t index = 0; index < 3; ++index) {
+    network.set_link(network.get_router(4, index), network.routers.back(),
+                     {.capacity = GetParam()[index]});
+  }
+  network.send_load(4s, 600);
+  network.send_load(6s, 12'000);
+  const Duration end_time = network.scheduler.get_time();
+  network.send_load(25s, 3600);
+  EXPECT_EQ(network.describe_losses(end_time + 10s), "") << "end_ms=" << end_time / 1ms;
+}
+
+INSTANTIATE_TEST_SUITE_P(LinkChanges, UnequalLinksTest,
+                         testing::Values(std::array{600.0, 3000.0, 3000.0},
+                                         std::array{1000.0, 2000.0, 2000.0},
+                                         std::array{600.0, 600.0, 5000.0}));
+
+// The rise of the round trips sheds flows, which must not keep them from leaving the capped border.
+TEST(LinkChangeTest, CapOnOneSideOfABorderLosesNothing) {
+  LinkedNetwork network(take_random_seed(), {.router_counts = {1, 1, 1, 3, 3, 1}});
+  network.set_hop(3, {.delay = 40ms});
+  network.packet_sizes = {500};
+  network.send_load(3s, 500);
+  network.send_load(4s, 5000);
+  // The output to the member and the siblings shares 2 Mbit/s, and a queue of 50 ms.
+  Duration idle_time{};
+  network.faults.emplace_back([&](Transmission& sent) {
+    if (&sent.sender != &network.get_router(4, 0) || sent.receiver.stage < 4) return;
+    const Duration now = network.scheduler.get_time();
+    if (idle_time > now + 50ms) return sent.delays.clear();
+    idle_time = std::max(idle_time, now) + 4us * (std::ssize(sent.datagram.bytes) + 28);
+    sent.delays[0] += idle_time - now;
+  });
+  network.send_load(10s, 5000);
   EXPECT_EQ(network.describe_losses(), "");
 }
 

@@ -1,0 +1,17 @@
+# A cap on one side of a border lost packets for seconds
+
+**Found by.** An independent tester (a model) of paths and congestion. Release 0.3.0 passed the tester's case.
+
+**Symptom.** One border's output to its members and siblings was capped at 2 Mbit/s, and its senders were 80 ms away. About 1,000 of
+90,000 packets were lost in 5 s.
+
+**Causes.** The senders ignored the border's report of congestion, because they had shed flows from all borders in the previous 20 s.
+The shedder then replaces the weights, but does not see that link. The border also sent its resends and relays into the same full
+queue, although the way back to its senders was free.
+
+**Fix.** For 4 s after such a report, the weight applies, and shed flows prefer the other borders. A congested border returns a packet
+to the previous hop at its second loss.
+
+**Cost.** None measured.
+
+**Tests.** `LinkChangeTest.CapOnOneSideOfABorderLosesNothing`.
