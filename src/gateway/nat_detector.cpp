@@ -1,35 +1,40 @@
 #include "gateway/nat_detector.h"
 
 #include <algorithm>
-#include <fstream>
-#include <iterator>
 
+#include "gateway/legacy_nat_rules.h"
 #include "gateway/sysctls.h"
+#include "platform/clock.h"
 
 namespace zanmere::gateway {
-namespace {
 
-bool has_legacy_nat_table(const char* path) {
-  std::ifstream file(path);
-  const std::istream_iterator<std::string> end;
-  return std::find({file}, end, "nat") != end;
+/// iptables-legacy has no generation, and its table can have megabytes.
+constexpr std::chrono::seconds kLegacyReadInterval{1};
+
+void NatDetector::update_nftables(std::uint32_t generation) {
+  if (generation == generation_) return;
+  tables_ = list_nat_tables(socket_);
+  nftables_count_ = tables_.size();
+  generation_ = generation;
+  next_legacy_read_time_ = {};
 }
 
-}  // namespace
-
 const std::vector<NatTable>& NatDetector::list_tables(std::uint32_t generation) {
-  if (generation != generation_) {
-    tables_ = list_nat_tables(socket_);
-    generation_ = generation;
+  update_nftables(generation);
+  if (const BootTime now = read_clocks().boot; now >= next_legacy_read_time_) {
+    tables_.resize(nftables_count_);
+    for (const Family family : list_kernel_families()) {
+      if (has_legacy_nat_table(family)) tables_.push_back(read_legacy_nat_table(family));
+    }
+    next_legacy_read_time_ = now + kLegacyReadInterval;
   }
   return tables_;
 }
 
 bool NatDetector::has_nat_rules(std::uint32_t generation) {
-  // A table of iptables-legacy also exists if somebody has only listed it.
-  return !list_tables(generation).empty() ||
-         (has_tracked_connections() && (has_legacy_nat_table("/proc/net/ip_tables_names") ||
-                                        has_legacy_nat_table("/proc/net/ip6_tables_names")));
+  update_nftables(generation);
+  return nftables_count_ > 0 || (has_tracked_connections() &&
+                                 std::ranges::any_of(list_kernel_families(), has_legacy_nat_table));
 }
 
 }  // namespace zanmere::gateway

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/time.h"
 #include "gateway/nat_rules.h"
 
 namespace zanmere::gateway {
@@ -16,10 +17,14 @@ class NatDetector {
   [[nodiscard]] const std::vector<NatTable>& list_tables(std::uint32_t generation);
 
  private:
+  void update_nftables(std::uint32_t generation);
+
   NetlinkSocket socket_{NETLINK_NETFILTER};
-  /// The generation to which `tables_` applies.
+  /// The generation to which the first `nftables_count_` of `tables_` apply. The others are legacy.
   std::optional<std::uint32_t> generation_;
   std::vector<NatTable> tables_;
+  std::size_t nftables_count_ = 0;
+  BootTime next_legacy_read_time_;
 };
 
 }  // namespace zanmere::gateway

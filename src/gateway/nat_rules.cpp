@@ -57,12 +57,8 @@ bool parse_statement(const Expression& expression, NatRule& rule) {
   const std::string name = expression.name == "target"
                                ? expression.attributes.get_string(NFTA_TARGET_NAME)
                                : expression.name;
-  static const std::set<std::string> translations{"nat",  "redir",  "SNAT",
-                                                  "DNAT", "NETMAP", "REDIRECT"};
-  if (name == "masq" || name == "MASQUERADE") {
-    rule.action = Action::kMasquerade;
-  } else if (translations.contains(name)) {
-    rule.action = Action::kTranslate;
+  if (const Action action = parse_nat_action(name); action != Action::kNone) {
+    rule.action = action;
   } else if (name == "immediate") {
     if (expression.get_number(NFTA_IMMEDIATE_DREG) == NFT_REG_VERDICT)
       set_verdict(rule, expression.attributes.get_nested(NFTA_IMMEDIATE_DATA));
@@ -191,6 +187,13 @@ bool LinkMatch::matches_link(const std::string& name) const {
   return is_inverted != std::ranges::any_of(patterns, [&](const std::string& pattern) {
            return padded_name.starts_with(pattern);
          });
+}
+
+Action parse_nat_action(const std::string& name) {
+  static const std::set<std::string> translations{"nat",  "redir",  "SNAT",
+                                                  "DNAT", "NETMAP", "REDIRECT"};
+  if (name == "masq" || name == "MASQUERADE") return Action::kMasquerade;
+  return translations.contains(name) ? Action::kTranslate : Action::kNone;
 }
 
 std::vector<NatTable> list_nat_tables(NetlinkSocket& socket) {

@@ -20,7 +20,7 @@ struct LinkMatch {
 struct NatRule {
   enum class Action : std::uint8_t { kNone, kTranslate, kMasquerade, kJump, kGoto, kReturn, kEnd };
 
-  /// Identifies the rule in `nft --handle list ruleset`.
+  /// Identifies the rule for the operator.
   std::string description;
   std::vector<LinkMatch> link_matches;
   /// All other conditions, in a form that is only good for comparisons.
@@ -42,6 +42,9 @@ struct NatTable {
   std::multimap<std::uint32_t, std::string> base_chains;
   std::map<std::string, std::vector<NatRule>> rules_by_chain;
 };
+
+/// `name` is that of an nftables expression or an iptables target. Returns `kNone` for most.
+[[nodiscard]] NatRule::Action parse_nat_action(const std::string& name);
 
 /// Throws `std::system_error`.
 [[nodiscard]] std::vector<NatTable> list_nat_tables(NetlinkSocket& socket);

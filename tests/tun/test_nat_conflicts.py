@@ -1,9 +1,15 @@
 """A NAT rule of the host works on a gateway, or the gateway names it."""
 
+import ctypes
+import errno
+import socket
+import struct
+
 import pytest
 
 from carrier.deliveries import count_deliveries, wait_for_deliveries
 from carrier.gateways import SETUP_COMMAND
+from carrier.host_traffic import open_socket
 from carrier.network import enable_forwarding
 from support.hosts import Host
 from support.waiting import wait_until
@@ -15,6 +21,7 @@ DESTINATION_NAT = f"ip daddr {PUBLIC_ADDRESSES[4]} dnat ip to 10.2.0.1"
 OUTPUT_REMEDY, INPUT_REMEDY = "match oifname zm-inside", "match iifname zm-inside"
 MASQUERADE_REMEDY, INBOUND_REMEDY = "has no address; use snat", "restrict it to inside sources"
 CLOSED_PORT = 81
+IPT_SO_SET_REPLACE = 64
 
 
 def set_nat_rules(host, prerouting="", postrouting=""):
@@ -114,3 +121,46 @@ def test_status_names_only_the_nat_rules_that_a_gateway_breaks(testbed, pair):
             else:
                 check_status("in force")
             check_status(remedy or "in force", **{hook: rules})
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="the match is not examined")
+def test_conversion_is_refused_for_a_link_in_a_concatenation(testbed):
+    gateway = testbed.add_site("alpha", testbed.west).gateway
+    enable_forwarding(gateway.host)
+    set_nat_rules(gateway.host, postrouting='oifname . ip saddr { "uplink" . 10.1.0.1 } '
+                                            "snat ip to 10.1.9.9")
+
+    with pytest.raises(AssertionError, match=OUTPUT_REMEDY):
+        gateway.set_up()
+
+
+def set_legacy_masquerade_rule(host, output_link):
+    """Does what `iptables-legacy -t nat -A POSTROUTING -o output_link -j MASQUERADE` does."""
+    def pack_entry(target_name, data, link=b""):
+        selector = struct.pack("32x16s16x16s4x", link, b"\xff" * len(link))
+        target = struct.pack("H29sx", 32 + len(data), target_name) + data
+        return selector + struct.pack("4xHH20x", 112, 112 + len(target)) + target
+
+    policy = pack_entry(b"", struct.pack("i4x", -2))
+    rule = pack_entry(b"MASQUERADE", struct.pack("I20x", 1), output_link.encode() + b"\0")
+    entries = policy * 3 + rule + policy + pack_entry(b"ERROR", b"ERROR".ljust(32, b"\0"))
+    offsets = [index * len(policy) for index in (0, 1, 0, 2, 3)]
+    old_entry_count = 5
+    counters = ctypes.create_string_buffer(16 * old_entry_count)
+    header = struct.pack("32s14IP", b"nat", 0b11011, 6, len(entries), *offsets, *offsets[:4],
+                         offsets[4] + len(rule), old_entry_count, ctypes.addressof(counters))
+    with open_socket(host, socket.AF_INET, socket.SOCK_DGRAM) as control_socket:
+        control_socket.setsockopt(socket.SOL_IP, IPT_SO_SET_REPLACE, header + entries)
+
+
+def test_status_names_a_rule_of_iptables_legacy(pair):
+    gateway = pair.beta.gateway
+    try:
+        set_legacy_masquerade_rule(gateway.host, gateway.uplink.name)
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ENOPROTOOPT):
+            raise
+        pytest.skip("the kernel has no legacy NAT table")
+
+    wait_until(lambda: "number 1 in chain POSTROUTING of iptables-legacy applies to packets for "
+               "uplink" in gateway.router.fetch_page("/readyz")[1], "the rule is named")
