@@ -7,6 +7,8 @@ namespace {
 
 /// After this long in true time, a timestamp is out of tolerance on every correct clock.
 constexpr Duration kTagLifetime = kTimestampTolerance + 2 * Host::kMaxClockSkew;
+/// A router queues a packet behind those that it is resending, and releases them at a limited rate.
+constexpr Duration kMaxHoldTime = 100ms;
 
 Bytes make_packet(std::uint16_t identifier, const Address& source, const Address& destination) {
   Bytes packet{0x45, 0, 0, 20, 0, 0, 0, 0, 64, 253};
@@ -73,12 +75,24 @@ void Traffic::check_connectivity() {
 
 const RouterHost* Traffic::send_packet(RouterHost& sender, const Address& source,
                                        const Address& destination, RouterHost& native_receiver) {
-  const auto output =
-      forward_packet(sender, Origin::kInside, make_packet(++packet_count_, source, destination));
+  const Bytes packet = make_packet(++packet_count_, source, destination);
+  auto output = forward_packet(sender, Origin::kInside, packet);
+  if (!output) output = wait_for_release(sender, packet);
   if (output && output->exit == Exit::kUpstream)
     return accepts_untagged(native_receiver, source, destination) ? &native_receiver : nullptr;
-  const auto path = follow_datagram(sender, output);
+  const auto path = follow_datagram(sender, output, /*awaits_release=*/true);
   return path.empty() ? nullptr : path.back();
+}
+
+std::optional<PortOutput> Traffic::wait_for_release(RouterHost& router, ByteView datagram) {
+  const ByteView packet = datagram.last(kIpv4HeaderSize);
+  held_packet_ = {&router, Bytes(packet.begin(), packet.end())};
+  for (Duration time{}; time < kMaxHoldTime && !held_packet_.output; time += 1ms) {
+    scheduler_.run_for(1ms);
+    // A simulated router handles its timeouts only when it gets input.
+    forward_packet(router, Origin::kOutside, Bytes(kIpv4HeaderSize));
+  }
+  return std::exchange(held_packet_, {}).output;
 }
 
 bool Traffic::accepts_untagged(RouterHost& receiver, const Address& source,
@@ -100,6 +114,9 @@ std::optional<PortOutput> Traffic::forward_packet(RouterHost& router, Origin ori
   };
   for (pass_input(router, origin, input); !outputs.empty(); outputs.pop_front()) {
     const auto& [sender, output] = outputs.front();
+    if (sender == held_packet_.router && !held_packet_.output && output.has_packets() &&
+        std::ranges::equal(ByteView(output.bytes).last(kIpv4HeaderSize), held_packet_.bytes))
+      held_packet_.output = output;
     if (!output.has_packets()) {
       pass_input(federation_.get_router(output.destination), Origin::kOutside, output.bytes);
     } else if (sender == &router && std::ranges::equal(ByteView(output.bytes).last(kIpv4HeaderSize),
@@ -113,7 +130,8 @@ std::optional<PortOutput> Traffic::forward_packet(RouterHost& router, Origin ori
 }
 
 std::vector<const RouterHost*> Traffic::follow_datagram(const RouterHost& sender,
-                                                        std::optional<PortOutput> datagram) {
+                                                        std::optional<PortOutput> datagram,
+                                                        bool awaits_release) {
   // A packet can be returned once by each border of an alliance, and pass their ring every time.
   // So this limit applies to the hops outside the rings.
   constexpr std::size_t kMaxHopCount = 23;
@@ -133,6 +151,7 @@ std::vector<const RouterHost*> Traffic::follow_datagram(const RouterHost& sender
                  "a packet from {} is in a loop", sender.name);
     path.push_back(&router);
     auto next_datagram = forward_packet(router, Origin::kOutside, datagram->bytes);
+    if (!next_datagram && awaits_release) next_datagram = wait_for_release(router, datagram->bytes);
     if (next_datagram)
       expect_drop(*datagram, scheduler_.draw_duration(0s, kTagLifetime), "replayed datagrams");
     datagram = std::move(next_datagram);

@@ -22,6 +22,12 @@ class Traffic {
   bool accepts_untagged(RouterHost& receiver, const Address& source, const Address& destination);
 
  private:
+  struct HeldPacket {
+    const RouterHost* router = nullptr;
+    Bytes bytes;
+    std::optional<PortOutput> output;
+  };
+
   /// Returns the output of `router` that has the packet at the end of `input`. Tests and
   /// acknowledgements are exchanged at once. Other output is lost, because its packet is from an
   /// earlier moment.
@@ -29,7 +35,10 @@ class Traffic {
                                            bool ignores_lease = false);
   /// Returns the routers that have forwarded the packet, or none if it was not delivered.
   std::vector<const RouterHost*> follow_datagram(const RouterHost& sender,
-                                                 std::optional<PortOutput> datagram);
+                                                 std::optional<PortOutput> datagram,
+                                                 bool awaits_release = false);
+  /// Runs the scheduler until `router` sends the packet of `datagram`, which it may have queued.
+  std::optional<PortOutput> wait_for_release(RouterHost& router, ByteView datagram);
   void send_bare_packet(RouterHost& receiver, const Address& source, ByteView packet);
   void send_late_packet(RouterHost& sender, ByteView packet);
   /// Requires that the receiver of `datagram` drops it after `delay`.
@@ -48,6 +57,7 @@ class Traffic {
   Federation& federation_;
   Scheduler& scheduler_;
   std::uint16_t packet_count_ = 0;
+  HeldPacket held_packet_;
 };
 
 }  // namespace zanmere::simulation
