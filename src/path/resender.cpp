@@ -6,6 +6,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr unsigned kMaxResendCount = 6;
+constexpr float kMaxRandomLossRatio = 0.35;
 /// Later resends wait for `kResendBackoff`, which gives the traffic time to leave a congested link.
 constexpr unsigned kMaxPromptResendCount = 2;
 constexpr Duration kResendBackoff = 200ms;
@@ -132,7 +133,8 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
   if (route == nullptr) return;
 
   // A rewind is paced instead of charged, so it displaces no packet that is known to be lost.
-  const bool has_attempt = lost.was_acknowledged || try_count_resend(context, lost.time, stamp);
+  const bool has_attempt =
+      lost.was_acknowledged || try_count_resend(context, receiver, lost.time, stamp);
   if (has_attempt && !lost.was_acknowledged && !was_returning &&
       try_avoid_own_link(context, *route, packet)) {
     return;
@@ -219,13 +221,18 @@ bool Resender::try_avoid_own_link(const BatchContext& context, const Route& rout
   return true;
 }
 
-bool Resender::try_count_resend(const BatchContext& context, BootTime send_time,
-                                Stamp& stamp) const {
+bool Resender::try_count_resend(const BatchContext& context, const Neighbor* receiver,
+                                BootTime send_time, Stamp& stamp) const {
   const unsigned count = stamp.get_resend_count();
   // Congestion of a border ends when its flows have moved, so further attempts can succeed. The
   // age of the stamp limits those, and the attempts of a rewound packet, which has no count.
-  const bool is_limited_by_age =
-      count == kRewoundResendCount || congestion_detector_.is_congested(context.now.boot);
+  // So can those on a path that delivers most packets, and is not overloaded.
+  const bool has_random_loss =
+      receiver != nullptr && receiver->get_health() == Health::kReady &&
+      !receiver->limiter.has_limit(context.now.boot) &&
+      receiver->quality.get_loss_ratio(context.now.boot) < kMaxRandomLossRatio;
+  const bool is_limited_by_age = has_random_loss || count == kRewoundResendCount ||
+                                 congestion_detector_.is_congested(context.now.boot);
   const bool has_attempts =
       count < kMaxResendCount || (is_limited_by_age && is_recent(stamp, context.now.wall));
   if (!has_attempts || context.now.boot > send_time + kMaxResendAge) return false;

@@ -66,6 +66,12 @@ TEST_P(IsolationTest, OnlyHeavySendersLosePackets) {
   expect_isolation(congested);
 }
 
+// An open bug, which tests/failures/test_path_known_issues.py runs.
+TEST_P(IsolationTest, DISABLED_LightSenderLosesNothingBeforeTheLimitStarts) {
+  CongestedNetwork congested(take_random_seed(), GetParam());
+  EXPECT_EQ(congested.measure_load(5s).light_lost_count, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Congestion, IsolationTest, testing::ValuesIn(kOverloads),
                          get_scenario_name);
 

@@ -95,6 +95,15 @@ INSTANTIATE_TEST_SUITE_P(LinkChanges, LossyLinkRepairTest,
                          testing::Combine(testing::Values(20, 80, 200), testing::Values(2, 5),
                                           testing::Values(3, 20)));
 
+// An open bug, which tests/failures/test_path_known_issues.py runs.
+TEST(LinkChangeTest, DISABLED_RandomLossOnAVeryLongLinkLosesNothing) {
+  LinkedNetwork network(take_random_seed(), kSingleRouters);
+  network.packet_sizes = {200};
+  network.set_hop(2, {.delay = 300ms, .loss_percent = 10});
+  network.send_load(45s, 3000);
+  EXPECT_EQ(network.describe_losses(), "");
+}
+
 TEST(LinkChangeTest, DrainingQueueLosesNothing) {
   LinkedNetwork network(take_random_seed(), kSingleRouters);
   network.set_hop(2, {.delay = 10ms, .capacity = 4200, .max_queue_delay = 2s});

@@ -92,8 +92,11 @@ TEST_P(BusyBorderTest, RandomLossAtABusyBorderStartsNoLimit) {
 // With 23 and 47, the stall leaves a queue that causes false timeouts.
 INSTANTIATE_TEST_SUITE_P(OverlappingFaults, BusyBorderTest, testing::Values(0, 23, 47));
 
-TEST(OverlappingFaultsTest, TwoLossyLinksOnTheOnlyPathLoseNothing) {
-  FaultyFederation network(take_random_seed(), 3);
+/// The parameter is added to the random seed.
+class LossyLinksTest : public testing::TestWithParam<int> {};
+
+TEST_P(LossyLinksTest, TwoLossyLinksOnTheOnlyPathLoseNothing) {
+  FaultyFederation network(GetParam() + take_random_seed(), 3);
   network.senders = {&network.get_router(0, 2)};
   network.receivers = {&network.get_router(0, 3)};
   network.send_load(1s, 10'000);
@@ -103,6 +106,9 @@ TEST(OverlappingFaultsTest, TwoLossyLinksOnTheOnlyPathLoseNothing) {
 
   EXPECT_EQ(network.describe_losses(), "");
 }
+
+// With 143, one packet is lost seven times.
+INSTANTIATE_TEST_SUITE_P(OverlappingFaults, LossyLinksTest, testing::Values(0, 143));
 
 /// The parameters are the rate in packets per second, and whether the member also sends.
 class LostLeaseTest : public testing::TestWithParam<std::tuple<int, bool>> {};
