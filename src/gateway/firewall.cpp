@@ -154,6 +154,7 @@ table {ip} zanmere {{
   chain redirect_input {{
     jump to_router_sockets
     {ip} daddr {upstream_addresses} jump accept_link_protocols
+    {ip} daddr {upstream_addresses} jump accept_local_translations
     dup to {unused_address} device {upstream_device}
     drop
   }}
@@ -165,6 +166,9 @@ table {ip} zanmere {{
     # EIGRP, OSPF, VRRP and neighbour discovery
     meta l4proto {{ 88, 89, 112 }} accept
     meta l4proto icmpv6 @th,0,8 133-137 accept
+  }}
+  # Only a host with NAT rules fills it.
+  chain accept_local_translations {{
   }}
   # No chain of another program sees or overwrites this mark.
   chain after_prerouting {{
@@ -208,6 +212,7 @@ table {ip} zanmere {{
   chain redirect_output {{
     jump from_router_sockets
     {ip} saddr {upstream_addresses} jump accept_link_protocols
+    {ip} saddr {upstream_addresses} jump accept_local_translations
     meta mark set meta mark | {redirect_mark}
   }}
 
@@ -253,56 +258,47 @@ table {ip} zanmere {{
 )";
 
 // The host's NAT applies before a packet from an upstream link enters the router, which would then
-// validate it for the wrong destination. These chains give the router a packet for the member as it
-// has arrived. Connection tracking repeats the translation when the packet returns.
-//
-// A translated packet that passes the host again gets a second connection, with another source
-// port. The replies to a connection with the label therefore enter the router untranslated too. The
-// second connection of outbound source NAT has an own source, and is left alone.
+// validate it for the wrong destination. A forwarded packet therefore gets the hop limit 0 as a
+// flag. Undoing its translation would not work: each pass needs a connection of its own.
 constexpr const char* kNatTableFormat = R"(
 table {ip} zanmere {{
-  chain before_nat {{
-    type filter hook prerouting priority dstnat - 1
-    meta l4proto {{ icmp, icmpv6 }} ct status snat,dnat goto bypass_nat
+  chain after_nat {{
+    type filter hook postrouting priority 2147483646
+    oif {upstream_device} ct status snat,dnat {ip} daddr != {own} goto flag_translation
   }}
-  # NAT also changes the identifier of an echo, and the packet that an error quotes.
-  chain bypass_nat {{
-    iifname {inside_links} ct direction reply ct state related ct label {nat_label} \
-      dup to {unused_address} device {inside_device} drop
-    iifname != {upstream_links} accept
-    {ip} daddr != {own} accept
-    ct direction original ct status dnat goto redirect_input
-    ct direction reply ct status snat ct original {ip} saddr != {own} goto redirect_input
+  chain flag_translation {{
+    ct direction original ct original {ip} daddr {own} {hop_limit} set 0
+    ct direction reply ct reply {ip} daddr {own} {hop_limit} set 0
   }}
+  chain clear_flag {{
+    type filter hook prerouting priority -402
+    iif {inside_device} {hop_limit} 0 {hop_limit} set 64
+  }}
+
+  # A packet that NAT has given a local address enters the router as it has arrived. Connection
+  # tracking repeats the translation when it returns.
   chain before_local_delivery {{
     type filter hook prerouting priority filter + 9
     ct status snat,dnat iifname {upstream_links} fib daddr type local goto select_local_input
   }}
   chain select_local_input {{
     jump to_router_sockets
-    ct direction original ct original {ip} daddr != {native} goto select_inbound_packets
-    ct direction reply ct reply {ip} daddr != {native} goto select_inbound_packets
-  }}
-  chain after_nat {{
-    type filter hook postrouting priority 2147483646
-    oif {upstream_device} ct status snat,dnat goto select_inbound_packets
-    oif {inside_device} ct direction reply ct state established ct label {nat_label} goto undo_nat
-  }}
-  chain select_inbound_packets {{
-    ct direction reply ct status snat ct reply {ip} daddr {own} {ip} daddr != {own} goto undo_nat
-    ct direction original ct status dnat ct original {ip} daddr {own} goto label_connection
-  }}
-  # A spoofed packet must not change a connection that tagged packets have opened.
-  chain label_connection {{
-    ct status & confirmed == 0 ct label set {nat_label}
-    goto undo_nat
+    # NAT has also changed the packet that an ICMP error quotes.
+    ct state related meta l4proto {{ icmp, icmpv6 }} accept
+    ct direction original ct original {ip} daddr {own} \
+      ct original {ip} daddr != {upstream_addresses} goto undo_nat
+    ct direction reply ct reply {ip} daddr {own} {ip} daddr != {own} \
+      ct reply {ip} daddr != {upstream_addresses} meta l4proto {{ tcp, udp }} goto undo_nat
   }}
   chain undo_nat {{
     {undo_nat_rules}
   }}
+  # The pass through the router would lose the connection of such a packet.
+  chain accept_local_translations {{
+    ct status dnat accept
+  }}
 }}
 )";
-constexpr int kNatLabel = 127;
 
 /// `direction` is that of connection tracking.
 constexpr const char* kUndoNatFormat = R"(
@@ -521,7 +517,8 @@ std::string format_firewall_table(Family family, const Settings& settings, const
   const std::string format = std::string(kTableFormat) + (has_nat_rules ? kNatTableFormat : "");
   return fmt::format(
       fmt::runtime(format), "own"_a = format_set(family, settings.router.own_prefixes),
-      "nat_label"_a = kNatLabel, "undo_nat_rules"_a = undo_nat_rules, "ip"_a = syntax.name,
+      "hop_limit"_a = family == Family::kIpv4 ? "ip ttl" : "ip6 hoplimit",
+      "undo_nat_rules"_a = undo_nat_rules, "ip"_a = syntax.name,
       "address_type"_a = syntax.address_type, "link_scope"_a = syntax.link_scope,
       "unused_address"_a = syntax.unused_address, "inside_device"_a = links.at(kInsideDevice).index,
       "upstream_device"_a = links.at(kUpstreamDevice).index,

@@ -39,7 +39,7 @@ struct RouterReport {
   std::set<Address> own_upstream_addresses;
   /// The sources whose packets from an interior link enter the inside device.
   std::vector<Prefix> interior_prefixes;
-  /// A few prefixes that cover the member's own addresses.
+  /// A few prefixes that cover the member's enforced addresses.
   std::vector<Prefix> own_prefixes;
   /// Whether another router can take over the member's traffic if this one stops.
   bool has_siblings = false;

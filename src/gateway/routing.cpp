@@ -121,14 +121,13 @@ std::string configure_routing(NetlinkSocket& socket, Family family, const Settin
   std::string fault = configure_marked_copies(socket, family);
   const std::vector<NetlinkMessage> entries = list_rules(socket, family);
   const std::uint32_t priority = choose_priority(entries);
-  // The first three rules serve the packets that the firewall selects, such as the host's own.
+  // The first two rules serve the host's own traffic, which the firewall selects.
   std::set<Rule> rules{
       {.priority = priority,
        .table = kInsideTable,
        .input_link = "lo",
        .mark = kRedirectMark,
        .mark_mask = kRedirectMark},
-      {.priority = priority, .table = kInsideTable, .output_link = kInsideDevice},
       {.priority = priority, .table = kUpstreamTable, .output_link = kUpstreamDevice}};
   for (const auto& link : settings.inside_links) rules.insert(Rule{priority, kInsideTable, link});
   for (const auto& link : settings.upstream_links) {

@@ -84,6 +84,7 @@ Bytes make_empty_packet(const Address& source, const Address& destination) {
   const bool is_ipv4 = source.family == Family::kIpv4;
   Bytes packet(is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize);
   packet[0] = is_ipv4 ? 0x45 : 0x60;
+  packet[is_ipv4 ? 8 : 7] = 1;  // The hop limit
   if (is_ipv4) {
     packet[3] = kIpv4HeaderSize;
   } else {

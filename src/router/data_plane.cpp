@@ -5,6 +5,7 @@
 #include "platform/log.h"
 #include "platform/memory_limit.h"
 #include "platform/random.h"
+#include "router/host_monitor.h"
 
 namespace zanmere {
 namespace {
@@ -99,7 +100,8 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const RuleOptions& options,
                   .process_start_time = read_clocks().boot,
                   .is_withdrawn = &is_withdrawn_}),
       counters_(config.worker_count),
-      outside_(config.outside) {
+      outside_(config.outside),
+      is_gateway_(uses_gateway_devices(config)) {
   ports_->set_withdrawn(is_withdrawn);
   for (std::size_t index = 0; index < config.worker_count; ++index) {
     workers_.emplace_back(
@@ -133,7 +135,14 @@ void DataPlane::install_state(Side side, const SignedStatePointer& state,
   inputs_.exchange_keys = keys;
   if (!inputs_.is_border) {
     const auto own = state->state.find_router(inputs_.signing_key);
-    route_tracker_.set_own_addresses(own ? own->participant->owned : RangeSet());
+    const RangeSet owned = own ? own->participant->owned : RangeSet();
+    route_tracker_.set_own_addresses(owned);
+    if (RangeSet enforced = is_gateway_ ? owned - state->state.stages.unenforced : RangeSet();
+        enforced != enforced_addresses_) {
+      constexpr std::size_t kMaxPrefixCount = 256;
+      covering_prefixes_ = compute_covering_prefixes(enforced, kMaxPrefixCount);
+      enforced_addresses_ = std::move(enforced);
+    }
   }
   publish_snapshot(get_snapshot(), /*has_new_inputs=*/true);
 }
@@ -151,6 +160,7 @@ void DataPlane::advance_keys() {
 
 void DataPlane::set_options(const RuleOptions& options) {
   inputs_.rule_options = options;
+  inputs_.rule_options.are_translations_flagged = is_gateway_;
   station_tracker_.set_unlisted_addresses(options.unused_link_addresses);
   inputs_.rule_options.unused_link_addresses = station_tracker_.get_unused_addresses();
   publish_snapshot(get_snapshot(), /*has_new_inputs=*/true);

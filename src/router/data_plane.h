@@ -57,9 +57,9 @@ class DataPlane {
   /// A non-empty `reason` makes the router unready. It keeps forwarding what still reaches it.
   /// Unless `can_deliver`, a sibling delivers its tagged packets.
   void set_host_fault(std::string reason, bool can_deliver);
-  /// Returns a few prefixes that cover the member's addresses.
+  /// Returns a few prefixes that cover the member's enforced addresses, on a TUN gateway.
   [[nodiscard]] const std::vector<Prefix>& get_covering_prefixes() const {
-    return route_tracker_.get_covering_prefixes();
+    return covering_prefixes_;
   }
   /// Returns the member's addresses whose routes `set_route_survey` is about.
   [[nodiscard]] const std::vector<Address>& get_sample_addresses() const {
@@ -113,6 +113,9 @@ class DataPlane {
   /// By worker index.
   std::vector<ForwardingCounters> counters_;
   Endpoint outside_;
+  bool is_gateway_;
+  RangeSet enforced_addresses_;
+  std::vector<Prefix> covering_prefixes_;
   InsideRouteTracker route_tracker_;
   DestinationTracker destination_tracker_;
   LinkStationTracker station_tracker_;

@@ -4,7 +4,6 @@ namespace zanmere {
 namespace {
 
 constexpr std::size_t kSampleCountPerFamily = 8;
-constexpr std::size_t kMaxCoveringPrefixCount = 256;
 /// The subnet of an inside link keeps its route, and may contain a sample.
 constexpr std::uint32_t kMaxConnectedCount = 1;
 /// Lets a sibling that has lost the same routes earlier see that this router is unready too.
@@ -51,17 +50,14 @@ std::vector<Prefix> compute_covering_prefixes(const RangeSet& addresses, std::si
 }
 
 void InsideRouteTracker::set_own_addresses(const RangeSet& addresses) {
-  if (addresses == own_addresses_) return;
-  if (std::vector<Address> samples = select_sample_addresses(addresses); samples != samples_) {
-    std::set answered_samples = std::move(answered_samples_);
-    std::erase_if(answered_samples,
-                  [&](const Address& sample) { return std::ranges::count(samples, sample) == 0; });
-    *this = {};
-    answered_samples_ = std::move(answered_samples);
-    samples_ = std::move(samples);
-  }
-  own_addresses_ = addresses;
-  covering_prefixes_ = compute_covering_prefixes(addresses, kMaxCoveringPrefixCount);
+  std::vector<Address> samples = select_sample_addresses(addresses);
+  if (samples == samples_) return;
+  std::set answered_samples = std::move(answered_samples_);
+  std::erase_if(answered_samples,
+                [&](const Address& sample) { return std::ranges::count(samples, sample) == 0; });
+  *this = {};
+  answered_samples_ = std::move(answered_samples);
+  samples_ = std::move(samples);
 }
 
 bool InsideRouteTracker::have_answers_stopped(Family family, std::uint32_t expired_count) {

@@ -26,9 +26,6 @@ class InsideRouteTracker {
   /// Forgets the earlier surveys if that changes the samples.
   void set_own_addresses(const RangeSet& addresses);
   [[nodiscard]] const std::vector<Address>& get_samples() const { return samples_; }
-  [[nodiscard]] const std::vector<Prefix>& get_covering_prefixes() const {
-    return covering_prefixes_;
-  }
   /// The samples of each family whose probes an edge router has answered with Time Exceeded.
   [[nodiscard]] const std::set<Address>& get_answered_samples() const { return answered_samples_; }
   void set_answered_samples(std::set<Address> samples) { answered_samples_ = std::move(samples); }
@@ -40,8 +37,6 @@ class InsideRouteTracker {
   /// Returns whether the edge router has stopped answering the probes of `family`.
   bool have_answers_stopped(Family family, std::uint32_t expired_count);
 
-  RangeSet own_addresses_;
-  std::vector<Prefix> covering_prefixes_;
   std::vector<Address> samples_;
   /// By `Family`.
   std::array<std::uint32_t, 2> max_inside_counts_{};

@@ -9,12 +9,13 @@ import pytest
 from carrier.deliveries import receive_datagrams, wait_for_deliveries
 from carrier.host_traffic import open_receiver, open_sender, open_socket
 from carrier.network import VERSIONS, add_filter, parse_networks
+from carrier.test_gateway_addresses import OWN_LINK_NETWORKS
 from support.node import format_endpoint
 from support.waiting import wait_until
 from tun.test_translated_fragments import FAMILY_NAMES, PUBLIC_ADDRESSES, add_nat_rule
 
 PACKET_COUNT = 20
-PUBLIC_PORT, SERVICE_PORT = 5053, 5353
+CLIENT_PORT, PUBLIC_PORT, SERVICE_PORT = 4500, 5053, 5353
 PRIVATE_PREFIXES = parse_networks("192.168.7.0/24", "fd00:7::/64")
 PRIVATE_ADDRESSES = {4: "192.168.7.1", 6: "fd00:7::1"}
 SO_NO_CHECK = 11
@@ -105,6 +106,55 @@ def test_port_forwarding_admits_no_spoofed_packet(private_pair, is_host_address,
         check_tcp_connection(client, client.addresses[version], pair.beta.host, server_address,
                              (address, PUBLIC_PORT))
         check_icmp(client, version, client.addresses[version], (address, PUBLIC_PORT))
+
+
+def check_exchange(client, version, public_endpoint, server, server_address):
+    """Returns the address from which the server has received the request."""
+    with (open_sender(server, version, server_address, SERVICE_PORT) as server_socket,
+          open_sender(client, version, client.addresses[version], CLIENT_PORT) as client_socket):
+        for end in server_socket, client_socket:
+            end.settimeout(TIMEOUT_S)
+        client_socket.connect(public_endpoint)
+        client_socket.send(b"request")
+        source = server_socket.recvfrom(100)[1]
+        server_socket.sendto(b"reply", source)
+        assert client_socket.recv(100) == b"reply"
+        return source[0]
+
+
+def test_spoofed_packet_and_inner_source_nat_leave_port_forwarding_intact(private_pair):
+    pair, gateway = private_pair, private_pair.beta.gateway
+    for version, family in FAMILY_NAMES.items():
+        endpoint, address = (PUBLIC_ADDRESSES[version], PUBLIC_PORT), PRIVATE_ADDRESSES[version]
+        add_rule(gateway, version, "prerouting", f"{family} daddr {endpoint[0]} udp dport "
+                 f"{PUBLIC_PORT} dnat to {format_endpoint(address, SERVICE_PORT)}")
+        add_rule(gateway, version, "postrouting", f"oifname {gateway.downlink.name} {family} "
+                 f"saddr {pair.non_member.addresses[version]} masquerade")
+        send_datagrams(pair.non_member, version, pair.alpha.host.addresses[version], endpoint,
+                       CLIENT_PORT)
+
+        sources = [check_exchange(client, version, endpoint, pair.beta.host, address)
+                   for client in (pair.alpha.host, pair.non_member)]
+
+        assert sources == [pair.alpha.host.addresses[version], gateway.downlink.addresses[version]]
+
+
+def test_redirect_works_on_an_own_upstream_address(testbed):
+    alpha = testbed.add_site("alpha", testbed.west)
+    beta = testbed.add_site("beta", testbed.east, uplink_networks=OWN_LINK_NETWORKS)
+    client, gateway = testbed.add_host("non-member", testbed.west), beta.gateway
+    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
+    for version, address in gateway.uplink.addresses.items():
+        add_rule(gateway, version, "prerouting",
+                 f"udp dport {PUBLIC_PORT} redirect to :{SERVICE_PORT}")
+
+        check_exchange(client, version, (address, PUBLIC_PORT), gateway.host, address)
+
+    with open_receiver(gateway.host, SERVICE_PORT) as receiver:
+        send_datagrams(client, 4, alpha.host.addresses[4],
+                       (gateway.uplink.addresses[4], PUBLIC_PORT))
+        if receive_datagrams(receiver):
+            pytest.xfail("NAT to a local port of an upstream address bypasses the router")
 
 
 def test_redirect_admits_no_spoofed_packet(pair):

@@ -207,7 +207,7 @@ void increment_hop_limit(std::span<std::uint8_t> packet) noexcept {
   const bool has_ipv4_header = is_ipv4(packet.data());
   std::uint8_t& hop_limit =
       packet[has_ipv4_header ? offsetof(iphdr, ttl) : offsetof(ip6_hdr, ip6_hlim)];
-  if (hop_limit == MAXTTL) return;
+  if (hop_limit == 0 || hop_limit == MAXTTL) return;
   ++hop_limit;
   if (!has_ipv4_header) return;
   // RFC 1624, for a change of the high byte of one word.
