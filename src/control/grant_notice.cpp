@@ -18,8 +18,11 @@ GrantNotice derive_grant_notice(const AllianceState& lower, const AllianceState&
   if (!lower.delegation || !own ||
       (own->participant->admission_revision == 0 && !upper_notice.awaits_admission))
     return {};
-  RangeSet missed = (get_enforced_ranges(upper) | upper_notice.missed_ranges) -
-                    get_enforced_ranges(lower) - lower.delegation->ranges;
+  // The outdated grant can have addresses that are another participant's by now.
+  const RangeSet kept =
+      lower.delegation->ranges & (own->participant->owned | own->participant->pending);
+  RangeSet missed = ((get_enforced_ranges(upper) - kept) | upper_notice.missed_ranges) -
+                    get_enforced_ranges(lower);
   if (missed.get_range_count() > kMaxMissedRangeCount)
     missed = RangeSet(std::array{Prefix{{Family::kIpv4, 0}, 0}, Prefix{{Family::kIpv6, 0}, 0}});
   return {.awaits_admission = true, .missed_ranges = std::move(missed)};

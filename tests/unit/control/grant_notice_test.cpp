@@ -26,6 +26,7 @@ struct GrantNoticeTest : testing::Test {
   GrantNoticeTest() {
     upper.participants.push_back({.routers = {{.descriptor = make_router("border", true)}}});
     lower.delegation.emplace().ranges = RangeSet(parse_prefix("10.0.0.0/8"));
+    upper.participants.front().owned = lower.delegation->ranges;
     upper.protected_ranges = lower.delegation->ranges | RangeSet(parse_prefix("192.0.2.0/23"));
     upper.stages.unenforced = RangeSet(parse_prefix("192.0.3.0/24"));
   }
@@ -44,6 +45,14 @@ TEST_F(GrantNoticeTest, ListsOtherAlliancesEnforcedAddressesOnlyDuringAnAdmissio
   EXPECT_EQ(derive_notice(), make_notice("192.0.2.0/24"));
   lower.delegation.reset();
   EXPECT_EQ(derive_notice(), GrantNotice());
+}
+
+TEST_F(GrantNoticeTest, ListsAddressesThatHaveLeftTheAlliance) {
+  lower.delegation->ranges = lower.delegation->ranges | RangeSet(parse_prefix("192.0.2.0/24"));
+  upper.participants.front().admission_revision = 1;
+  EXPECT_EQ(derive_notice(), make_notice("192.0.2.0/24"));
+  EXPECT_TRUE(
+      derive_notice(make_notice("10.1.0.0/16")).missed_ranges.contains(parse_address("10.1.0.1")));
 }
 
 TEST_F(GrantNoticeTest, FitsARoutersMessageForAnyNumberOfRanges) {
