@@ -336,6 +336,9 @@ std::optional<Revocation> Replica::find_revocation(const PublicKey& key) const {
   // `revoked_keys` is bounded, and a recovery restores it only from a backup.
   if (has_departed(state, key))
     return Revocation{.version = state.version, .is_participant_removed = true, .has_left = true};
+  if (const PassingRouter* router = find_by(state.passing_routers, &PassingRouter::key, key);
+      router != nullptr && revoked == nullptr)
+    return Revocation{state.version, state.find_participant(router->participant) == nullptr};
   if (revoked == nullptr) return std::nullopt;
   return Revocation{state.version,
                     find_by(state.participants, &Participant::id, revoked->participant) == nullptr,

@@ -1,5 +1,6 @@
 """A router's verdicts on bare packets depend on no outdated state."""
 
+import shutil
 import signal
 import time
 
@@ -9,7 +10,7 @@ from support.administration import Alliance, create_identity
 from support.node import format_endpoint
 from support.packets import build_udp_packet
 from support.program import run_zanmere
-from support.promises import MEMBERSHIP_DEADLINE_S
+from support.promises import MEMBERSHIP_DEADLINE_S, RECOVERY_DEADLINE_S
 from support.verdicts import (assert_dropped, assert_passed, build_udp_packets,
                               reload_member_settings)
 from support.waiting import DEFAULT_TIMEOUT_S, wait_until
@@ -110,6 +111,10 @@ def start_enrolling_router(lab):
     return member, router, build_udp_packets(spoofed_member.get_address(), member.get_address())
 
 
+def list_passing_routers(lab, member):
+    return Alliance(lab, REGION).read_members()[member.name].get("passing_routers", [])
+
+
 def enforce_member(lab, member):
     """Returns false if the registry refuses that for a revoked router's setting."""
     result = lab.administer(REGION, "prefix", "enforce", member, "--timeout", DEFAULT_TIMEOUT_S,
@@ -136,11 +141,37 @@ def test_enforcement_waits_for_a_router_that_missed_its_revocation(lab, firewall
     lab.administer(REGION, "router", "revoke", router, "--timeout", DEFAULT_TIMEOUT_S)
 
     assert not enforce_member(lab, member)
+    assert list_passing_routers(lab, member) == [router.name]
 
     if fault == "down":
         lab.start(router)
     else:
         firewall.remove_rules()
+    wait_until(lambda: enforce_member(lab, member), f"{member} is enforced")
+    assert_dropped(router, router.outside, packets, "no_lease")
+
+
+def test_router_learns_of_its_revocation_after_a_recovery(lab, tmp_path):
+    member, router, packets = start_enrolling_router(lab)
+    region = Alliance(lab, REGION)
+    replicas = region.list_nodes("replica")
+    region.run("registry", "backup", tmp_path / "backup")
+    lab.kill(router, signal_number=signal.SIGTERM)
+    region.run("router", "revoke", router, "--timeout", DEFAULT_TIMEOUT_S)
+    # A recovery restores the revoked keys of the witnesses that its state still lists.
+    region.run("member", "add", "later")
+    region.run("seed", "rotate", "--all", "--timeout", DEFAULT_TIMEOUT_S)
+    lab.kill(*replicas)
+    for replica in replicas:
+        shutil.rmtree(replica.data_directory)
+    region.run("registry", "recover", "--backup", tmp_path / "backup",
+               "--data-directory", replicas[0].data_directory, "--output", tmp_path / "new.toml")
+    shutil.copy(tmp_path / "new.toml", region.get_descriptor_file())
+    lab.start(*replicas)
+    lab.wait_until_ready(*replicas)
+
+    lab.start(router)
+
     wait_until(lambda: enforce_member(lab, member), f"{member} is enforced")
     assert_dropped(router, router.outside, packets, "no_lease")
 
@@ -161,7 +192,9 @@ def test_forgotten_router_does_not_prevent_the_enforcement(lab):
 def test_revocation_ends_pass_until_enrolled(lab):
     member, router, packets = start_enrolling_router(lab)
     lab.administer(REGION, "router", "revoke", router, "--timeout", DEFAULT_TIMEOUT_S)
-    wait_until(lambda: enforce_member(lab, member), f"{member} is enforced")
+    wait_until(lambda: not list_passing_routers(lab, member),
+               f"the registry has saved the acknowledgement of {router}", RECOVERY_DEADLINE_S)
+    assert enforce_member(lab, member)
 
     wait_for_unready_reason(router, "no lease")
     assert_dropped(router, router.outside, packets, "no_lease")
