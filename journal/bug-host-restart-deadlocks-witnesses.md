@@ -21,6 +21,10 @@ there, so none can be granted here.
 | A restarted witness trusts its disk | A restored disk readmits a removed member. |
 | Either of two remaining borders is a quorum | One border's key can keep a removed member. |
 | A confirmation needs both remaining borders, and either may vouch for restarted witnesses | No change completes after the second border's failure. One faulty border and old disks can undo a confirmed removal. |
+| A confirmation needs both remaining replicas, and the one that has not restarted vouches for restarted witnesses | That is free while the third replica is down. But one faulty replica and old disks can then undo a confirmed removal without the leader's role. |
 | The leader appoints no member on a border's host | It does not know which nodes share a host. |
+
+Every option that keeps the leases lets one host decide what is newest, and so lets a confirmed removal be missed. P4 takes
+precedence over P2, so the outage stays.
 
 **Tests.** The case with two members in `tests/failures/test_second_host_restart.py` is expected to fail.

@@ -74,7 +74,7 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 | Case | Outcome |
 |---|---|
 | A router stalled for 45 s in a rolling upgrade | Its probable cause, a blocked log file, is fixed. |
-| A join finds no leader among 3,000 busy members | Open |
+| A join finds no leader among 3,000 busy members | [No broken promise](bug-join-finds-no-leader.md), as reproduced with 375 members. The message of `lab join` misleads. |
 | An uncertified snapshot, and three deadlocks of a replacement | Fixed |
 | A replica restarts while another is down | [No fix](bug-restart-with-replica-down-stops-changes.md) |
 | A removal stays unconfirmed after two failures | [Open](bug-removal-stays-unconfirmed.md) in part |

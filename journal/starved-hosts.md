@@ -30,7 +30,7 @@ the others five of 10 s.
 | 70,000 | 20% to 23% | 436 to 604 | 0, 0, 0.4%, 13%, 15% | 63 to 231 |
 
 The 3,000-member lab then lost 0 of 6 million packets at 100,000 packets/s with churn, at a 99th percentile of 1.24 s. The run before it ended
-without a report, because a join found no registry leader. That cause is not known.
+without a report, because a join found no registry leader. The [probable cause](bug-join-finds-no-leader.md) is the join's own timeout.
 
 ## The price
 
