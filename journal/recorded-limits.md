@@ -98,7 +98,7 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 | Signing keys of small order | Fixed |
 | A gateway's first IPsec policy applies late | Fixed |
 | A trial behind a firewall | Fixed, except for a known issue |
-| A join races with a withdrawal | Fixed, unless the parent takes over 7 s to commit |
+| A join races with a withdrawal | Fixed |
 | AF_XDP does not count a full ring | Fixed |
 | `unacknowledged` counts delivered packets | Open |
 | A follower names the old leader | No broken promise |

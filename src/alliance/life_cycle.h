@@ -68,6 +68,9 @@ enum class AddressAction : std::uint8_t {
   /// Since version 4: as `kLimitShares`, for a covering prefix that has no holder in the child. It
   /// applies only to a prefix that belongs to another alliance (see `select_foreign_prefixes`).
   kLimitForeignShares,
+  /// Since version 4, and never sent to a parent: the receiver of a transfer gets no right for the
+  /// addresses until their holder has reported its obstacles.
+  kCheckTransfer,
 };
 
 /// What ends a `Transition`.

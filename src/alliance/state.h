@@ -257,10 +257,12 @@ struct Delegation {
   /// The prefixes that the administrators above have named for `outgoing` and for unchecked shares.
   PrefixList outgoing_prefixes;
   PrefixList edge_shared_prefixes;
-  /// The part of `shared` that a share of a covering prefix does not include.
+  /// The addresses that a share of a covering prefix does not include.
   RangeSet nested_shares;
   /// Changes with each new share, also if `edge_shared_prefixes` already has its prefix.
   Revision share_check_revision = 0;
+  /// The part of `outgoing` that its receiver has accepted, and that this alliance may not change.
+  RangeSet departing;
 
   bool operator==(const Delegation&) const = default;
 };
@@ -269,7 +271,7 @@ constexpr std::array kDelegatedSets{
     &Delegation::ranges,     &Delegation::assignable,    &Delegation::sendable,
     &Delegation::receivable, &Delegation::edge_sendable, &Delegation::unsettled,
     &Delegation::withheld,   &Delegation::shared,        &Delegation::incoming,
-    &Delegation::outgoing,   &Delegation::nested_shares};
+    &Delegation::outgoing,   &Delegation::nested_shares, &Delegation::departing};
 constexpr std::array kDelegatedPrefixLists{&Delegation::outgoing_prefixes,
                                            &Delegation::edge_shared_prefixes};
 

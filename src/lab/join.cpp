@@ -195,11 +195,15 @@ class Join {
     };
     try {
       submit_plan();
-    } catch (const InputError&) {
+    } catch (const InputError& refusal) {
       // The root refuses new address space while a registry is unreachable. Wait for that one.
       const std::string root(kRootAlliance);
       if (!plan.contains(root) || !enforces_new_addresses(states.at(root), plan.at(root))) throw;
-      std::ignore = registries_.read_states(lab_.manifest.alliances, RangeSet());
+      try {
+        std::ignore = registries_.read_states(lab_.manifest.alliances, RangeSet());
+      } catch (const IncompleteError& error) {
+        throw InputError("{} ({})", refusal.what(), error.what());
+      }
       submit_plan();
     }
   }

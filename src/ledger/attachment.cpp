@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ledger/claims.h"
+#include "ledger/departed_keys.h"
 #include "ledger/ownership.h"
 #include "ledger/stages.h"
 #include "ledger/transitions.h"
@@ -46,6 +47,14 @@ std::optional<std::string> describe_attachment_conflict(const AllianceState& sta
         parent.name, remedy, describe_ranges(ranges), child.name, effect);
   }
   return std::nullopt;
+}
+
+bool adds_removed_child(const Ledger& ledger, const Change& change) {
+  const auto* addition = std::get_if<AddParticipant>(&change);
+  return addition != nullptr &&
+         std::ranges::any_of(addition->replica_keys, [&](const PublicKey& key) {
+           return std::ranges::count(ledger.state.removed_child_keys, truncate_key(key)) > 0;
+         });
 }
 
 void mark_unattached_child(const Ledger& ledger, const AllianceState& next, Participant& child) {

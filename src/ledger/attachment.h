@@ -27,6 +27,9 @@ void mark_unattached_child(const Ledger& ledger, const AllianceState& next, Part
 [[nodiscard]] bool awaits_removal_quarantine(const AllianceState& state,
                                              const AllianceState& parent, const Participant& child);
 
+/// Returns whether `change` adds a child alliance that was removed after it had attached.
+[[nodiscard]] bool adds_removed_child(const Ledger& ledger, const Change& change);
+
 /// Returns the target stages of `state` as a root, including its requests to the parent.
 [[nodiscard]] StageMap compute_detached_target(const AllianceState& state);
 

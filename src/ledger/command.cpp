@@ -7,8 +7,10 @@
 #include "alliance/witnesses.h"
 #include "base/error.h"
 #include "base/search.h"
+#include "ledger/attachment.h"
 #include "ledger/departed_keys.h"
 #include "ledger/departures.h"
+#include "ledger/disconnection.h"
 #include "ledger/endpoint_approval.h"
 #include "ledger/hierarchy.h"
 #include "ledger/migration.h"
@@ -68,14 +70,6 @@ Completion get_completion(const AllianceState& previous, const Change& change) {
   return takes_nothing_from_routers ? Completion::kSaved : Completion::kConfirmed;
 }
 
-bool adds_removed_child(const Ledger& ledger, const Change& change) {
-  const auto* addition = std::get_if<AddParticipant>(&change);
-  return addition != nullptr &&
-         std::ranges::any_of(addition->replica_keys, [&](const PublicKey& key) {
-           return std::ranges::count(ledger.state.removed_child_keys, truncate_key(key)) > 0;
-         });
-}
-
 bool has_new_pending_ranges(const AllianceState& previous, const AllianceState& state) {
   return std::ranges::any_of(state.participants, [&](const Participant& participant) {
     if (participant.pending.empty()) return false;
@@ -111,6 +105,7 @@ AuditEntry save_request(Ledger& ledger, const SubmitRequest& command, const Dige
   }
   const std::string actor =
       authorize_request(ledger.state, command.actor_key, request, command.router_scope).name;
+  refuse_late_cancellation(ledger.state, request.changes, command.context.cancelled_prefixes);
   AllianceState next = edit_state(ledger, request.changes, command.context);
   record_endpoint_approvals(ledger.state, next, command.actor_key, request.changes);
   track_self_relaxation(ledger.state, next, command.actor_key, request.changes);

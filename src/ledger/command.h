@@ -105,6 +105,7 @@ struct ApplyGrant {
   PrefixListDelta edge_shared_prefixes;
   RangeSetDelta nested_shares;
   Revision share_check_revision = 0;
+  RangeSetDelta departing;
 };
 
 /// Stands for a large request that the leader has found invalid, so that no follower receives it.

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/search.h"
+#include "ledger/attachment.h"
 #include "ledger/claims.h"
 #include "ledger/command.h"
 #include "ledger/transitions.h"
@@ -112,7 +113,8 @@ void track_self_relaxation(const AllianceState& previous, AllianceState& next,
       if (stage->participant.value_or(member.name) != member.name) continue;
       RangeSet& relaxed = member.self_relaxed;
       if (actor->participant) {
-        relaxed = relaxed | (member.owned - previous.stages.unenforced);
+        relaxed =
+            relaxed | (get_held_ranges(member) - compute_detached_target(previous).unenforced);
       } else {
         relaxed = ranges.empty() ? RangeSet() : relaxed - ranges;
       }

@@ -32,12 +32,26 @@ RangeSet apply_guarded_changes(AllianceState& state, const std::vector<Change>& 
   return merge_sets(sets);
 }
 
+/// Calls `visit` with each child alliance and the prefixes that a guarded change removes from it.
+void visit_guarded_removals(const AllianceState& state, const std::vector<Change>& changes,
+                            const auto& visit) {
+  if (!has_corrected_rules(state)) return;
+  for (const auto& [name, action, prefixes, options] : list_prefix_updates(changes)) {
+    if (action != PrefixAction::kRemove || !options.refuses_disconnection) continue;
+    const Participant* child = state.find_participant(name);
+    if (child != nullptr && child->kind == ParticipantKind::kAlliance)
+      visit(*child, sort_prefixes(prefixes));
+  }
+}
+
 }  // namespace
 
 AddressUsage find_local_usage(const Ledger& ledger, const RangeSet& addresses) {
   AddressUsage usage;
   for (const Participant& participant : ledger.state.participants) {
     const RangeSet owned = participant.owned & addresses;
+    // The parent may have moved these already.
+    if (!participant.accepted.empty()) usage.used = usage.used | (participant.accepted & addresses);
     if (participant.kind == ParticipantKind::kMember) {
       usage.used = usage.used | owned | (participant.pending & addresses);
     } else if (!owned.empty() && ledger.children.contains(participant.id)) {
@@ -59,6 +73,36 @@ RangeSet find_guarded_losses(const Ledger& ledger, const std::vector<Change>& ch
   return losses;
 } catch (const InputError&) {
   return {};
+}
+
+PrefixList list_cancelled_prefixes(const AllianceState& state, const std::vector<Change>& changes) {
+  PrefixList cancelled;
+  visit_guarded_removals(state, changes, [&](const Participant& child, const PrefixList& prefixes) {
+    cancelled = cancelled.add_elements(
+        prefixes.subtract_elements(prefixes.subtract_elements(child.incoming_prefixes)));
+  });
+  return cancelled;
+}
+
+void refuse_late_cancellation(const AllianceState& state, const std::vector<Change>& changes,
+                              const PrefixList& examined_prefixes) {
+  visit_guarded_removals(state, changes, [&](const Participant& child, const PrefixList& prefixes) {
+    const PrefixList examined =
+        prefixes.subtract_elements(prefixes.subtract_elements(examined_prefixes));
+    const PrefixList moved = examined.subtract_elements(examined.subtract_elements(child.prefixes));
+    if (!moved.empty())
+      throw InputError("the transfer of {} to {} has just completed", to_string(*moved.begin()),
+                       child.name);
+    if (!state.delegation || child.accepted.empty()) return;
+    const RangeSet accepted = predict_claim(state, prefixes.subtract_elements(child.prefixes)) &
+                              child.accepted & state.delegation->incoming;
+    if (accepted.empty()) return;
+    throw InputError(
+        "a member below {} has accepted {}, which may have moved already; first cancel the "
+        "transfer "
+        "in the parent, or add --disconnect-members",
+        child.name, describe_ranges(accepted));
+  });
 }
 
 void refuse_disconnection(const AllianceState& state, const AddressUsage& usage) {

@@ -24,6 +24,17 @@ struct AddressUsage {
 [[nodiscard]] RangeSet find_guarded_losses(const Ledger& ledger,
                                            const std::vector<Change>& changes);
 
+/// Returns the incoming prefixes that those `changes` remove which have `refuses_disconnection`.
+/// The leader asks no child about them.
+[[nodiscard]] PrefixList list_cancelled_prefixes(const AllianceState& state,
+                                                 const std::vector<Change>& changes);
+
+/// Throws `InputError` if a transfer has moved one of `examined_prefixes`, which is an earlier
+/// result of `list_cancelled_prefixes`, or if the parent may have moved a prefix that `changes`
+/// cancel.
+void refuse_late_cancellation(const AllianceState& state, const std::vector<Change>& changes,
+                              const PrefixList& examined_prefixes);
+
 /// Throws `InputError` unless `usage` shows that no member owns the addresses.
 void refuse_disconnection(const AllianceState& state, const AddressUsage& usage);
 

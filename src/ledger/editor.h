@@ -30,6 +30,9 @@ struct ChangeContext {
   /// release that lacks the field applies that entry.
   Since<kRollingUpgradeVersion> since_version_3;
   std::vector<SelfRelaxation> self_relaxations;
+  Since<kCorrectedRulesVersion> since_version_4;
+  /// See `list_cancelled_prefixes`.
+  PrefixList cancelled_prefixes;
 };
 
 /// Returns a copy of `state` with the next revision number.

@@ -18,7 +18,7 @@ constexpr std::array kDelegatedDeltas{
     &ApplyGrant::ranges,     &ApplyGrant::assignable,    &ApplyGrant::sendable,
     &ApplyGrant::receivable, &ApplyGrant::edge_sendable, &ApplyGrant::unsettled,
     &ApplyGrant::withheld,   &ApplyGrant::shared,        &ApplyGrant::incoming,
-    &ApplyGrant::outgoing,   &ApplyGrant::nested_shares};
+    &ApplyGrant::outgoing,   &ApplyGrant::nested_shares, &ApplyGrant::departing};
 /// Corresponds to `kDelegatedPrefixLists`.
 constexpr std::array kPrefixListDeltas{&ApplyGrant::outgoing_prefixes,
                                        &ApplyGrant::edge_shared_prefixes};

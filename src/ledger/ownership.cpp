@@ -7,6 +7,7 @@
 #include "ledger/hosted_nodes.h"
 #include "ledger/senders.h"
 #include "ledger/stages.h"
+#include "ledger/transfer_restrictions.h"
 #include "ledger/transitions.h"
 
 namespace zanmere {
@@ -126,7 +127,7 @@ RangeSet find_changed_addresses(const AllianceState& previous, const AllianceSta
     }
     for (const auto set :
          {&Participant::reported_exclusions, &Participant::shared, &Participant::accepted,
-          &Participant::outgoing, &Participant::nested_shares})
+          &Participant::outgoing, &Participant::nested_shares, &Participant::unchecked_shares})
       compare_sets(before.*set, after.*set);
     if (has_corrected_rules(next) && before.reported_restrictions != after.reported_restrictions) {
       for (const auto set :
@@ -209,15 +210,24 @@ void delegate_holdings(const AllianceState& state, const Participant& child,
   }
   delegation.incoming = incoming - select_held(incoming);
   const RangeSet rights = child.shared | child.receivable | delegation.incoming;
-  delegation.nested_shares = rights & child.nested_shares;
+  delegation.nested_shares = child.nested_shares;
   for (const Participant& other : state.participants) {
     if (other.id != child.id && !other.incoming_prefixes.empty())
       add_outgoing(predict_claim(state, other.incoming_prefixes), other.incoming_prefixes);
+    if (other.id != child.id && !other.accepted.empty()) {
+      // An obstacle stays open to the changes that remove it.
+      for (const PrefixList& prefixes : partition_by_nesting(state, other.incoming_prefixes)) {
+        delegation.departing =
+            delegation.departing | (select_held(predict_claim(state, prefixes) & other.accepted) -
+                                    collect_reported_obstacles(state, prefixes));
+      }
+    }
     if (!other.shared_prefixes.empty()) add_edge_shares(other.shared, other.shared_prefixes);
   }
   if (const auto& own = state.delegation) {
     add_outgoing(has_corrected_parent(state) ? own->outgoing : own->receivable & own->ranges,
                  own->outgoing_prefixes);
+    delegation.departing = delegation.departing | select_held(own->departing);
     delegation.nested_shares = delegation.nested_shares | (rights & own->nested_shares);
     add_edge_shares(RangeSet(own->edge_shared_prefixes), own->edge_shared_prefixes);
   }

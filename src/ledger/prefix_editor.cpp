@@ -39,6 +39,16 @@ void validate_delegated(const AllianceState& state, const Delegation& delegation
   }
 }
 
+/// The parent may already have moved the addresses, and would discard the change.
+void refuse_departing_ranges(const AllianceState& state, const RangeSet& ranges) {
+  const RangeSet departing = state.delegation ? ranges & state.delegation->departing : RangeSet();
+  if (departing.empty()) return;
+  throw InputError(
+      "{} is moving out of alliance {}; repeat the command when that transfer has ended or is "
+      "cancelled",
+      describe_ranges(departing), state.name);
+}
+
 void add_exclusions(const AllianceState& next, Participant& member, const PrefixList& prefixes) {
   if (const PrefixList uncovered = select_uncovered(member, prefixes); !uncovered.empty())
     throw InputError("{} is not inside a prefix of {}", to_string(*uncovered.begin()), member.name);
@@ -94,7 +104,7 @@ void request_share_check(AllianceState& next, Participant& sender, const PrefixL
 }
 
 /// The parent may already have moved an outgoing prefix, and would not wait for a new sender.
-void refuse_departing_ranges(const AllianceState& state, const RangeSet& ranges) {
+void refuse_outgoing_share(const AllianceState& state, const RangeSet& ranges) {
   if (!state.delegation || !has_corrected_parent(state)) return;
   const Delegation& delegation = *state.delegation;
   const RangeSet departed =
@@ -112,7 +122,7 @@ void share_prefixes(AllianceState& next, Participant& sender, const PrefixList& 
   if (next.delegation) sharable = sharable | (next.delegation->sendable & ranges);
   if (has_corrected_rules(next)) {
     sharable = find_sharable_ranges(next, prefixes);
-    refuse_departing_ranges(next, sharable - sender.shared);
+    refuse_outgoing_share(next, sharable - sender.shared);
     request_share_check(next, sender, prefixes, sharable);
   }
   for (const Prefix& prefix : prefixes) {
@@ -162,8 +172,15 @@ void transfer_prefixes(AllianceState& next, Participant& receiver, const PrefixL
   check_limit(receiver.incoming_prefixes.size(), kMaxRequestedRangeCount, "incoming prefixes");
   const RangeSet ranges = predict_claim(next, incoming);
   // No right changes for excluded addresses, but a child may report them as another member's.
-  for (const Participant& holder : next.participants)
+  for (const Participant& holder : next.participants) {
     start_transition(next, {.ranges = ranges & holder.withheld, .participant = holder.id});
+    if (has_corrected_rules(next) && holder.kind == ParticipantKind::kAlliance &&
+        holder.id != receiver.id) {
+      start_transition(next, {.ranges = (ranges & holder.owned) - receiver.receivable,
+                              .participant = holder.id,
+                              .action = AddressAction::kCheckTransfer});
+    }
+  }
   if (receiver.kind != ParticipantKind::kMember) return;
 
   validate_enforceable(next, receiver, (ranges & next.protected_ranges) - next.stages.unenforced);
@@ -216,11 +233,22 @@ RangeSet find_sharable_ranges(const AllianceState& state, const PrefixList& pref
   const RangeSet named = resolve_nesting(state, prefixes, ranges).named;
   RangeSet sharable = named | resolve_nesting(state, local, ranges).aggregated;
   if (!state.delegation || external.empty()) return sharable;
-  RangeSet unnamed = select_unnamed_ranges(state.delegation->nested_shares, prefixes, external);
-  for (const Participant& member : state.participants) {
-    if (member.kind == ParticipantKind::kMember && !named.empty())
-      unnamed =
-          unnamed | select_unnamed_ranges(external, prefixes, named & get_held_ranges(member));
+  const Delegation& delegation = *state.delegation;
+  RangeSet unnamed = select_unnamed_ranges(delegation.nested_shares & external, prefixes, external);
+  for (const Participant& holder : state.participants) {
+    if (named.empty()) break;
+    RangeSet held = named & get_held_ranges(holder);
+    // A child's block can also cover the prefix of another alliance that was shared above.
+    if (holder.kind != ParticipantKind::kMember) held = held - delegation.nested_shares;
+    unnamed = unnamed | select_unnamed_ranges(external, prefixes, held);
+  }
+  if (has_corrected_parent(state)) {
+    // The parent has shared only other prefixes inside such a prefix.
+    const RangeSet unshared = (ranges & state.protected_ranges) - delegation.ranges -
+                              delegation.withheld - external - delegation.nested_shares;
+    const PrefixList covering = unshared.select_overlapping(prefixes);
+    unnamed = unnamed | (RangeSet(covering) - RangeSet(prefixes.subtract_elements(covering)) -
+                         delegation.incoming);
   }
   return sharable | (external - unnamed);
 }
@@ -230,6 +258,8 @@ void add_prefixes(const AllianceState& previous, const AllianceState& next,
   const PrefixList added = sort_prefixes(prefixes).subtract_elements(participant.prefixes);
   if (next.delegation && !added.empty())
     validate_delegated(next, *next.delegation, added, previous.version.revision == 0);
+  if (next.delegation && !next.delegation->departing.empty())
+    refuse_departing_ranges(next, predict_claim(next, added));
   participant.prefixes = participant.prefixes.add_elements(added);
   participant.incoming_prefixes = participant.incoming_prefixes.subtract_elements(added);
   participant.accepted = participant.accepted & RangeSet(participant.incoming_prefixes);
@@ -242,6 +272,8 @@ void update_prefixes(const AllianceState& previous, AllianceState& next, Partici
   if (change.action == PrefixAction::kAdd)
     return add_prefixes(previous, next, participant, change.prefixes);
   const PrefixList prefixes = sort_prefixes(change.prefixes);
+  if (change.action == PrefixAction::kExclude || change.action == PrefixAction::kInclude)
+    refuse_departing_ranges(next, RangeSet(prefixes) & get_held_ranges(participant));
   switch (change.action) {
     case PrefixAction::kRemove:
       return remove_prefixes(previous, next, participant, prefixes);
@@ -293,11 +325,10 @@ void release_prefix(AllianceState& next, const Prefix& prefix) {
 
   // An enforced participant must not get a part that is open to spoofing.
   const bool is_corrected = has_corrected_rules(next);
-  RangeSet unenforced = released & next.stages.unenforced;
+  const StageMap stages = is_corrected ? compute_detached_target(next) : next.stages;
+  RangeSet unenforced = released & stages.unenforced;
   if (is_corrected) unenforced = unenforced | (released - next.protected_ranges);
   if (unenforced.empty() && !is_corrected) return;
-  // A change of stage that is already saved does not include the released addresses.
-  const StageMap stages = is_corrected ? compute_detached_target(next) : next.stages;
   const auto claims = resolve_claims(next, next, is_corrected ? released : unenforced);
   for (auto claim = claims.begin(); const Participant& holder : next.participants) {
     const RangeSet& gained = claim++->ranges;
@@ -315,6 +346,7 @@ void release_prefix(AllianceState& next, const Prefix& prefix) {
 void set_stage(AllianceState& next, const Participant* participant, const SetStage& change) {
   const RangeSet ranges = select_addresses(next, participant, change.prefixes);
   check_limit(ranges.get_range_count(), kMaxRequestedRangeCount, "address ranges in one request");
+  refuse_departing_ranges(next, ranges);
   if (change.stage == Stage::kAnnounced)
     return perform_action(next, AddressAction::kStopTagging, ranges);
   if (change.stage == Stage::kTrial) return perform_action(next, AddressAction::kRelax, ranges);
@@ -330,6 +362,16 @@ void set_stage(AllianceState& next, const Participant* participant, const SetSta
         owner.kind == ParticipantKind::kMember
             ? "has not started its trial"
             : "has a member that has not started its trial, or that sets pass_until_enrolled");
+  }
+  // Only that alliance knows whether the receiver sets `pass_until_enrolled`.
+  if (const RangeSet outgoing = next.delegation
+                                    ? ranges & next.delegation->outgoing & next.stages.unenforced
+                                    : RangeSet();
+      !outgoing.empty()) {
+    throw InputError(
+        "{} is being transferred out of alliance {}; enforce it in the alliance where the transfer "
+        "began",
+        describe_ranges(outgoing), next.name);
   }
   perform_action(next, AddressAction::kEnforce, ranges);
 }

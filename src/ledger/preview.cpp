@@ -22,6 +22,30 @@ std::map<std::string, std::vector<Prefix>> collect_trial_prefixes(
   return prefixes;
 }
 
+/// Returns the withdrawn and unenforced addresses in the prefixes of `change`, if it adds a child
+/// alliance. A removed child's members on trial may still use them.
+RangeSet find_withdrawn_trials(const AllianceState& state, const Change& change) {
+  const auto* addition = std::get_if<AddParticipant>(&change);
+  if (addition == nullptr || addition->replica_keys.empty()) return {};
+  return RangeSet(addition->prefixes) & state.orphaned & state.stages.unenforced;
+}
+
+void refuse_enforced_readdition(const Ledger& ledger, const std::vector<Change>& changes) {
+  for (const Change& change : changes) {
+    const RangeSet ranges = find_withdrawn_trials(ledger.state, change);
+    if (ranges.empty()) continue;
+    const auto& addition = std::get<AddParticipant>(change);
+    // Only version 4 records the keys of a removed child.
+    if (addition.options.is_trial ||
+        (has_corrected_rules(ledger.state) && !adds_removed_child(ledger, change)))
+      continue;
+    throw InputError(
+        "the addition would enforce {}, which a member of {} may have on trial; add --trial, with "
+        "which each address keeps its stage",
+        describe_ranges(ranges), addition.name);
+  }
+}
+
 /// Only an explicit command lowers a stage, so an addition cannot put enforced addresses on trial.
 void refuse_enforced_trials(const AllianceState& previous, const AllianceState& next,
                             const std::vector<Change>& changes) {
@@ -32,6 +56,11 @@ void refuse_enforced_trials(const AllianceState& previous, const AllianceState& 
         child != nullptr && child->kind == ParticipantKind::kAlliance) {
       const RangeSet kept = previous.orphaned & previous.stages.unenforced;
       enforced = enforced - RangeSet(kept.select_overlapping(sort_prefixes(prefixes)));
+      for (const Change& change : changes) {
+        if (!find_withdrawn_trials(previous, change).empty() &&
+            std::get<AddParticipant>(change).name == name)
+          enforced = enforced - previous.orphaned;
+      }
     }
     const auto select_held = [&](const Participant* holder) {
       return holder == nullptr ? RangeSet()
@@ -117,6 +146,9 @@ RangeSet find_shared_exclusions(const AllianceState& state, const std::vector<Ch
 
 bool needs_preview(const AllianceState& state, const std::vector<Change>& changes) {
   return (state.active_version < kCorrectedRulesVersion && !list_prefix_updates(changes).empty()) ||
+         std::ranges::any_of(
+             changes,
+             [&](const Change& change) { return !find_withdrawn_trials(state, change).empty(); }) ||
          !collect_trial_prefixes(changes).empty() || find_unroutable_prefix(changes) ||
          discards_stage_request(state, changes) ||
          !find_leftover_transfers(state, changes).empty() ||
@@ -151,6 +183,7 @@ void preview_changes(const Ledger& ledger, const std::vector<Change>& changes,
   update_ownership(ledger.state, next);
   validate_growth(ledger.state, next);
   refuse_enforced_trials(ledger.state, next, changes);
+  refuse_enforced_readdition(ledger, changes);
   if (next.active_version < kCorrectedRulesVersion)
     refuse_uncorrected_effects(ledger.state, next, changes);
 }

@@ -35,6 +35,23 @@ PrefixList select_accepted_prefixes(const Participant& receiver) {
       (RangeSet(incoming) - receiver.accepted).select_overlapping(incoming));
 }
 
+/// Returns those `candidates` that the parent has moved here, and that have no owner until they
+/// move on. They do not wait for the transfer of a prefix that is nested in them.
+PrefixList select_arrived_prefixes(const AllianceState& next, const Participant& receiver,
+                                   const PrefixList& candidates, const RangeSet& arrived,
+                                   const RangeSet& awaited) {
+  PrefixList::Builder selected;
+  for (const Prefix& prefix : candidates) {
+    const RangeSet claim = predict_claim(next, {prefix});
+    RangeSet own = claim;
+    for (const Prefix& other : claim.select_overlapping(receiver.incoming_prefixes)) {
+      if (other.length > prefix.length) own = own - RangeSet(other);
+    }
+    if (own.overlaps(arrived) && !claim.overlaps(awaited)) selected.append_element(prefix);
+  }
+  return selected.finish_list();
+}
+
 PrefixList select_movable_prefixes(const AllianceState& previous, const AllianceState& next,
                                    const Participant& receiver) {
   const PrefixList accepted = select_accepted_prefixes(receiver);
@@ -44,7 +61,7 @@ PrefixList select_movable_prefixes(const AllianceState& previous, const Alliance
   // The others are leaving this alliance in another transfer.
   if (next.delegation && has_corrected_parent(next))
     external = external & next.delegation->incoming;
-  RangeSet awaited = (ranges & (find_blocked_transfers(next, accepted) | external)) |
+  RangeSet awaited = (ranges & find_blocked_transfers(next, accepted)) |
                      find_unprepared_transfers(previous, next, receiver, ranges);
   if (has_corrected_rules(next)) {
     // An acceptance does not apply to addresses that arrive after their offer has ended.
@@ -52,9 +69,15 @@ PrefixList select_movable_prefixes(const AllianceState& previous, const Alliance
                                         collect_transferable_ranges(previous, present)
                                   : find_owned_ranges(previous, present);
     awaited = awaited | find_unreported_exclusions(next, receiver, ranges);
+    if (next.delegation) awaited = awaited | (ranges & next.delegation->departing);
   }
-  return present.select_overlapping(accepted).subtract_elements(
-      awaited.select_overlapping(accepted));
+  PrefixList waiting = (awaited | (ranges & external)).select_overlapping(accepted);
+  if (has_corrected_parent(next) && !waiting.empty()) {
+    const RangeSet arrived = present - find_held_ranges(previous, present) - previous.orphaned;
+    waiting = waiting.subtract_elements(select_arrived_prefixes(
+        next, receiver, arrived.select_overlapping(waiting), arrived, awaited));
+  }
+  return present.select_overlapping(accepted).subtract_elements(waiting);
 }
 
 RangeSet move_accepted_prefixes(const AllianceState& previous, AllianceState& next,
@@ -75,9 +98,13 @@ RangeSet move_accepted_prefixes(const AllianceState& previous, AllianceState& ne
   receiver.prefixes = receiver.prefixes.add_elements(moved);
   receiver.exclusions = exclusions;
   // A covering prefix that is only prepared must not keep the acceptance, which a request awaits.
-  if (has_corrected_rules(next))
+  // A nested prefix of another holder here needs its own acceptance.
+  if (has_corrected_rules(next)) {
+    const RangeSet ranges(moved);
+    const RangeSet remaining = find_held_ranges(previous, ranges - predict_claim(next, moved));
     receiver.accepted =
-        receiver.accepted - (RangeSet(moved) - RangeSet(select_accepted_prefixes(receiver)));
+        receiver.accepted - (ranges - RangeSet(select_accepted_prefixes(receiver))) - remaining;
+  }
   return predict_claim(next, moved);
 }
 
@@ -208,7 +235,11 @@ void update_outgoing(const AllianceState& previous, AllianceState& next,
 
 void derive_rights(AllianceState& next, const RangeSet& owned) {
   const Delegation delegation = next.delegation.value_or(Delegation{});
-  const RangeSet transferable = owned | delegation.receivable;
+  RangeSet transferable = owned | delegation.receivable;
+  for (const Transition& transition : next.transitions) {
+    if (transition.action == AddressAction::kCheckTransfer && has_corrected_rules(next))
+      transferable = transferable - transition.ranges;
+  }
   for (Participant& participant : next.participants) {
     participant.receivable = participant.outgoing;
     for (const PrefixList& prefixes : partition_by_nesting(next, participant.incoming_prefixes)) {
@@ -223,7 +254,8 @@ void derive_rights(AllianceState& next, const RangeSet& owned) {
   const RangeSet sharable = owned | delegation.sendable;
   for (Participant& participant : next.participants) {
     participant.receivable = participant.receivable | (participant.owned & in_transfer);
-    participant.sendable = participant.receivable | (participant.shared & sharable);
+    participant.sendable =
+        participant.receivable | ((participant.shared - participant.unchecked_shares) & sharable);
   }
   edge.sendable = edge.sendable | delegation.edge_sendable;
 }

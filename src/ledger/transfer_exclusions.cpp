@@ -38,7 +38,8 @@ RangeSet find_unreported_exclusions(const AllianceState& state, const Participan
   if (receiver.kind == ParticipantKind::kMember) return {};
   const RangeSet begun = (ranges & merge_field(state.participants, &Participant::withheld)) -
                          receiver.reported_exclusions;
-  return (begun & collect_unsettled_ranges(state)) |
+  // The revision that ends their quarantine has yet to start the end of their protection.
+  return (begun & collect_unsettled_ranges(state)) | (begun & state.protected_ranges) |
          find_owned_ranges(state, ranges & receiver.reported_exclusions);
 }
 

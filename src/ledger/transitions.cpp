@@ -28,9 +28,11 @@ void end_shares(AllianceState& next, const RangeSet& ranges) {
   if (!next.delegation) return;
   const Delegation& delegation = *next.delegation;
   RangeSet shared = ranges & delegation.edge_sendable;
-  // `edge_sendable` lacks the rights for excluded addresses, and those of this alliance.
+  // `edge_sendable` lacks the rights for excluded addresses, unchecked ones and those of this
+  // alliance.
   if (has_corrected_parent(next)) {
-    shared = shared | (ranges & delegation.withheld) | (ranges & delegation.shared);
+    shared = shared | (ranges & delegation.withheld) | (ranges & delegation.shared) |
+             (ranges & RangeSet(delegation.edge_shared_prefixes));
   } else if (has_corrected_rules(next)) {
     shared = shared | ((ranges & delegation.assignable) - next.protected_ranges);
   }
@@ -52,14 +54,27 @@ void limit_shares(AllianceState& next, AddressAction action, const RangeSet& ran
     request_from_parent(next, action, ranges);
 }
 
+/// Delays the move of the newly accepted `ranges` until each child that holds them has reported
+/// the changes that it has saved before it has learnt of `Delegation::departing`.
+void await_holder_reports(AllianceState& next, const Participant& receiver,
+                          const RangeSet& ranges) {
+  if (ranges.empty() || !has_corrected_rules(next)) return;
+  const RangeSet moving = ranges & predict_claim(next, receiver.incoming_prefixes);
+  for (const Participant& child : next.participants) {
+    if (child.kind == ParticipantKind::kAlliance && child.id != receiver.id)
+      start_transition(next, {.ranges = moving & get_held_ranges(child), .participant = child.id});
+  }
+}
+
 /// `receiver` is absent for every participant.
 void accept_transfer(AllianceState& next, const RangeSet& ranges,
                      std::optional<ParticipantId> receiver = std::nullopt) {
   RangeSet requested = ranges;
   for (Participant& participant : next.participants) {
     if (receiver.value_or(participant.id) != participant.id) continue;
-    participant.accepted =
-        participant.accepted | (ranges & RangeSet(participant.incoming_prefixes));
+    const RangeSet accepted = ranges & RangeSet(participant.incoming_prefixes);
+    await_holder_reports(next, participant, accepted - participant.accepted);
+    participant.accepted = participant.accepted | accepted;
     requested = requested - find_nested_arrivals(next, participant.incoming_prefixes);
   }
   if (next.delegation &&
@@ -131,6 +146,7 @@ void perform_action(AllianceState& next, AddressAction action, const RangeSet& r
   if (action == AddressAction::kEndShares) return end_shares(next, ranges);
   if (action == AddressAction::kAcceptTransfer) return accept_transfer(next, ranges);
   if (has_corrected_rules(next)) {
+    if (action == AddressAction::kCheckTransfer) return;
     if (action == AddressAction::kCancelTransfer) return cancel_transfers(next, next, ranges);
     if (action == AddressAction::kLimitShares || action == AddressAction::kLimitForeignShares)
       return limit_shares(next, action, ranges);
@@ -180,7 +196,8 @@ void cancel_trial_start(AllianceState& next, const RangeSet& ranges) {
 RangeSet collect_unsettled_ranges(const AllianceState& state) {
   if (state.active_version < kLifeCycleVersion) return {};
   RangeSet ranges = merge_field(state.transitions, &Transition::ranges) |
-                    merge_field(state.quarantines, &Quarantine::ranges);
+                    merge_field(state.quarantines, &Quarantine::ranges) |
+                    merge_field(state.participants, &Participant::unchecked_shares);
   if (!state.delegation) return ranges;
   // A parent also acknowledges the report of exclusions that exceed its limit and stay delegated.
   return ranges | state.delegation->unsettled |
@@ -224,7 +241,12 @@ RangeSet find_unenforceable_ranges(const AllianceState& state, const Participant
                         ? state.stages.unenforced
                         : state.stages.unenforced & participant.reported_unenforceable;
   ranges = ranges | collect_awaited_ranges(state, participant, AddressAction::kStartTrial);
-  return (ranges & participant.owned) | (ranges & participant.pending);
+  RangeSet unenforceable = (ranges & participant.owned) | (ranges & participant.pending);
+  // The receiver of a transfer already forwards its addresses.
+  if (has_corrected_rules(state) && !participant.incoming_prefixes.empty())
+    unenforceable =
+        unenforceable | (ranges & participant.receivable & RangeSet(participant.incoming_prefixes));
+  return unenforceable;
 }
 
 RangeSet collect_unenforceable_ranges(const AllianceState& state) {

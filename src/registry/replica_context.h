@@ -56,6 +56,16 @@ struct ReplicaContext {
   /// The answer to a request that needs the leader, while `is_leader` is false.
   Redirect redirect;
   std::uint64_t completed_read_id = 0;
+  /// The term and log index of the last proposal that relies on an answer to `UsageProbe`.
+  std::pair<std::uint64_t, std::uint64_t> withdrawal_position;
+
+  /// Returns whether this leader has yet to apply that proposal.
+  [[nodiscard]] bool is_withdrawing() const {
+    const auto& [term, log_index] = withdrawal_position;
+    if (!is_leader || log_index == 0) return false;
+    const ConsensusStatus& status = consensus.get_status();
+    return status.term == term && status.commit_index < log_index;
+  }
 
   [[nodiscard]] std::optional<ClientRole> find_role(const PublicKey& key) const {
     const auto entry = roles.find(key);

@@ -196,6 +196,9 @@ void RequestService::examine_request(const PublicKey& client_key, RequestSession
   if (!question && (!list_offline_routers(verified.request, now.boot).empty() || barrier))
     question = RequestSession::Question::kPresence;
   const RangeSet losses = find_guarded_losses(context_.ledger, verified.request.changes);
+  verified.has_guarded_losses = !losses.empty();
+  verified.cancelled_prefixes =
+      list_cancelled_prefixes(context_.ledger.state, verified.request.changes);
   const bool probes_witnesses =
       WitnessProbe::is_required(context_.ledger, verified.request.changes);
   if (probes_witnesses) context_.witness_probe.start_probe(context_.ledger, now.boot);
@@ -309,8 +312,13 @@ void RequestService::conclude_request(const PublicKey& client_key, RequestSessio
         RecordRefusal{{digest, *refusal}, client_key, request.idempotency_key});
   }
   replacements_.record_proposal(request.changes, digest);
+  change_context.cancelled_prefixes = std::move(verified.cancelled_prefixes);
   context_.propose_command(
       RequestProposal{std::move(*verified.signed_request), std::move(change_context)});
+  if (verified.has_guarded_losses) {
+    const ConsensusStatus& status = context_.consensus.get_status();
+    context_.withdrawal_position = {status.term, status.proposed_index};
+  }
 }
 
 void RequestService::handle_outcome(RequestSession& session, const RequestOutcome& outcome) {

@@ -15,6 +15,9 @@ struct VerifiedRequest {
   /// Absent for a preview, which is examined like a change but never proposed.
   std::optional<SignedRequest> signed_request;
   ReplacementGuard::Barrier barrier;
+  /// What `find_guarded_losses` and `list_cancelled_prefixes` have returned at the examination.
+  bool has_guarded_losses = false;
+  PrefixList cancelled_prefixes;
 };
 
 struct RequestSession {

@@ -167,6 +167,8 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
     if (session.lease) witnesses_.record_lease_request(client_key, now.boot);
   }
   if (session.lease && !session.lease->read_id) session.lease->read_id = round_read_id_;
+  // A child's read ends its reservation of the addresses (see `UsageProbe`).
+  if (role == ClientRole::kChildReplica && context_.is_withdrawing()) return;
   if (session.lease && session.lease->read_id.value_or(UINT64_MAX) <= context_.completed_read_id) {
     LeaseReply reply{session.lease->nonce, now.wall};
     reply.repeated_time_end = context_.clock_history.get_repeated_time_end();

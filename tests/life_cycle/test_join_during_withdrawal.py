@@ -52,3 +52,17 @@ def test_reservation_outlasts_a_restart_and_an_outage_of_the_root(lab, alliances
 
     lab.start(*root_replicas)
     region.run("member", "add", "later", "--prefix", BLOCK, "--timeout", DEFAULT_TIMEOUT_S)
+
+
+def test_reservation_outlasts_a_slow_commit_of_the_withdrawal(lab, alliances):
+    _, parent, region = alliances
+    time.sleep(3)  # The parent writes its last certificates meanwhile.
+    with ThreadPoolExecutor() as executor:
+        with delay_syncs(parent.list_nodes("replica"), QUERY_LIFETIME_S + 4):
+            withdrawal = executor.submit(parent.run, "prefix", "remove", "r0", BLOCK,
+                                         "--timeout", DEFAULT_TIMEOUT_S, expected_status=None)
+            time.sleep(2)
+            join = executor.submit(region.run, *JOIN_COMMAND, "--timeout", DEFAULT_TIMEOUT_S,
+                                   expected_status=None)
+            time.sleep(QUERY_LIFETIME_S + 2)
+    assert sorted([join.result().returncode, withdrawal.result().returncode]) == [0, 1]

@@ -6,6 +6,7 @@ import signal
 import time
 
 from support.administration import Alliance
+from support.disks import delay_syncs
 from support.firewall import format_set, run_nft
 from support.flows import create_bare_flow
 from support.link_faults import TABLE, drop_datagrams
@@ -67,10 +68,13 @@ def test_sibling_reverses_no_packet_while_its_alliances_disagree(lab, firewall):
     flows = [create_bare_flow(far.inside, far.get_address(), PREFIX[1], owner.name)
              ._replace(other_receivers=(receiver.name,)) for _ in range(32)]
 
-    lab.kill(*lab.list_nodes("replica", "/t0"))
-    lab.administer(*transfer_command, "--timeout", 2, expected_status=3)
-    wait_until(lambda: str(PREFIX) in Alliance(lab, "/").read_members()["t1"]["prefixes"],
-               "the root has moved the prefix")
+    # The move needs a report of /t0, whose replicas then stop before they have saved its grant.
+    replicas = lab.list_nodes("replica", "/t0")
+    with delay_syncs(replicas, 2):
+        lab.administer(*transfer_command, "--timeout", 2, expected_status=3)
+        wait_until(lambda: str(PREFIX) in Alliance(lab, "/").read_members()["t1"]["prefixes"],
+                   "the root has moved the prefix")
+        lab.kill(*replicas)
     with Traffic([*members, receiver], flows, 2000) as traffic, drop_datagrams(onward_match):
         # Unlike a list of source ports, the group also matches those that the border opens later.
         run_nft(f"""table {TABLE} {{ chain output {{ type filter hook output priority 0

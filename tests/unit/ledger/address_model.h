@@ -166,8 +166,14 @@ struct AddressModel {
   }
 
   [[nodiscard]] bool is_refused(const Operation& operation) const {
-    return operation.action == Action::kLeave && prepared && prepared->member == operation.member &&
-           (select_named(prepared->prefix) & select_protected()) != 0;
+    if (!prepared) return false;
+    const Mask moving = select_named(prepared->prefix) & select_protected();
+    if (operation.action == Action::kLeave)
+      return prepared->member == operation.member && moving != 0;
+    // Only the alliance where the transfer began can enforce its addresses.
+    return operation.action == Action::kEnforce &&
+           get_region(prepared->member) != get_region(operation.member) &&
+           (moving & select_held(operation.member) & ~select_enforced()) != 0;
   }
 
   void apply_operation(const Operation& operation) {

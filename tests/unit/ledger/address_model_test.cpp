@@ -163,7 +163,11 @@ class Scenario {
     if (model_.is_refused(operation)) {
       const std::string& region = kRegions[get_region(operation.member)];
       const AllianceState before = federation_.get_state(region);
-      run_command(region, StartDeparture{.name = {operation.member}}, {1});
+      const std::string name{operation.member};
+      run_command(region,
+                  operation.action == Action::kLeave ? Change(StartDeparture{.name = name})
+                                                     : SetStage{name},
+                  {1});
       require_condition(federation_.get_state(region) == before, "a refusal has changed the state");
       return;
     }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "alliance/state_limits.h"
+#include "ledger/disconnection.h"
 #include "ledger/preview.h"
 #include "support/input_error.h"
 #include "unit/ledger/test_federation.h"
@@ -339,6 +340,203 @@ TEST_F(ThreeLevelTest, ShareOfAnotherAlliancesPrefixInsideABlockNeedsARight) {
   EXPECT_EQ(update_prefix("south", "d", kShare, kBlock), 0);
   EXPECT_EQ(describe_address("10.1.16.0/24"), "owner=a senders=a,d enforced");
   EXPECT_EQ(describe_address(), "owner=b senders=b enforced");
+}
+
+TEST_F(ThreeLevelTest, ShareOmitsACustomerThatHasSharedItsPrefixWithTheSameRegion) {
+  add_member("north", "a", kBlock);
+  add_member("east", "c", kPart);
+  federation.run_command("south", AddParticipant{"d"});
+  update_prefix("root", "europe", kShare, kPart);
+  update_prefix("europe", "south", kShare, kPart);
+  EXPECT_EQ(update_prefix("south", "d", kShare, kBlock), 1);
+  EXPECT_EQ(update_prefix("europe", "south", kShare, kBlock), 0);
+  EXPECT_EQ(update_prefix("south", "d", kShare, kBlock), 0);
+  EXPECT_EQ(describe_address(kBlock), "owner=a senders=a,d enforced");
+  EXPECT_EQ(describe_address(), "owner=c senders=c enforced");
+}
+
+/// The transfer of `kBlock` from a, which is on trial, to c in east is prepared.
+class PreparedTransferTest : public ThreeLevelTest {
+ protected:
+  PreparedTransferTest() {
+    add_member("north", "a", kBlock);
+    federation.run_command("north", AddParticipant{"b"});
+    federation.run_command("east", AddParticipant{"c"});
+    federation.run_command("north", SetStage{"a", {}, Stage::kTrial});
+  }
+
+  void prepare_transfer() {
+    EXPECT_EQ(update_prefix("root", "east", kTransfer, kBlock), 0);
+    EXPECT_EQ(update_prefix("east", "c", kPrepareTransfer, kBlock), 0);
+  }
+
+  /// Only the `alliances` communicate afterwards.
+  RequestOutcome save_change(const char* alliance, const Change& change,
+                             std::initializer_list<const char*> alliances = {}) {
+    RequestOutcome outcome = federation.alliances.at(alliance).submit_change(change);
+    for (int round = 0; round < 10; ++round) {
+      for (const char* name : alliances) federation.advance_alliance(name);
+    }
+    return outcome;
+  }
+
+  const UpdatePrefixes acceptance{"c", kTransfer, {parse_prefix(kBlock)}};
+  const UpdatePrefixes cancellation{
+      "east", kRemove, {parse_prefix(kBlock)}, {.refuses_disconnection = true}};
+};
+
+TEST_F(PreparedTransferTest, MoveWaitsForTheChangesThatACutOffRegionHasSaved) {
+  prepare_transfer();
+  const TestFederation prepared = federation;
+  const std::vector<std::pair<Change, std::string>> cases{
+      {UpdatePrefixes{"b", kAdd, {parse_prefix(kPart)}, {.is_trial = true}},
+       "owner=b senders=b trial"},
+      {UpdatePrefixes{"a", kExclude, {parse_prefix(kPart)}}, "unprotected"},
+      {SetStage{"a", {}, Stage::kAnnounced}, "owner=c senders=c announced"}};
+  for (const auto& [change, expected] : cases) {
+    federation = prepared;
+    EXPECT_FALSE(save_change("north", change).refusal);
+    save_change("east", acceptance, {"east", "root", "europe"});
+    federation.settle_changes();
+    EXPECT_EQ(describe_address(), expected);
+  }
+}
+
+TEST_F(PreparedTransferTest, RegionRefusesChangesOnceItKnowsOfTheAcceptance) {
+  prepare_transfer();
+  save_change("east", acceptance, {"east", "root", "europe"});
+  federation.advance_alliance("north");
+  for (const Change& change :
+       std::vector<Change>{UpdatePrefixes{"b", kAdd, {parse_prefix(kPart)}},
+                           UpdatePrefixes{"a", kExclude, {parse_prefix(kPart)}}, SetStage{"a"}})
+    EXPECT_THAT(save_change("north", change).refusal,
+                testing::Optional(testing::HasSubstr("is moving out")));
+  federation.settle_changes();
+  EXPECT_EQ(describe_address(), "owner=c senders=c trial");
+}
+
+TEST_F(PreparedTransferTest, RightWaitsUntilTheHoldersRegionHasCheckedIt) {
+  update_prefix("north", "b", kAdd, kPart);
+  const TestFederation initial = federation;
+  for (const PrefixAction action : {kShare, kPrepareTransfer}) {
+    federation = initial;
+    save_change("root", UpdatePrefixes{"east", action, {parse_prefix(kBlock)}},
+                {"east", "root", "europe"});
+    save_change("east", UpdatePrefixes{"c", action, {parse_prefix(kBlock)}},
+                {"east", "root", "europe"});
+    EXPECT_EQ(describe_address(), "owner=b senders=b enforced");
+  }
+}
+
+TEST_F(PreparedTransferTest, CancellationIsRefusedAfterTheMove) {
+  prepare_transfer();
+  const Ledger& root = federation.get_ledger("root");
+  const PrefixList examined = list_cancelled_prefixes(root.state, {cancellation});
+  refuse_late_cancellation(root.state, {cancellation}, examined);
+  save_change("east", acceptance, {"east"});
+  for (int round = 0; round < 10; ++round) {
+    for (const char* name : {"root", "europe", "north"}) federation.advance_alliance(name);
+  }
+  const RangeSet ranges(parse_prefix(kBlock));
+  ASSERT_EQ(root.state.find_participant("east")->owned, ranges);
+
+  EXPECT_THROW(refuse_late_cancellation(root.state, {cancellation}, examined), InputError);
+  ASSERT_TRUE(federation.get_state("east").find_participant("c")->owned.empty());
+  EXPECT_EQ(find_local_usage(federation.get_ledger("east"), ranges).used, ranges);
+}
+
+TEST_F(ThreeLevelTest, ArrivedPrefixDoesNotWaitForABlockedTransferNestedInIt) {
+  add_member("east", "c", kBlock);
+  add_member("south", "d", kForeignPrefix);
+  federation.run_command("south", AddParticipant{"b", {parse_prefix(kPart)}});
+  federation.run_command("north", AddParticipant{"a"});
+  EXPECT_EQ(update_prefix("europe", "north", kTransfer, kForeignPrefix), 3);
+  update_prefix("root", "europe", kTransfer, kBlock);
+  update_prefix("europe", "north", kTransfer, kBlock);
+  update_prefix("north", "a", kTransfer, kBlock);
+  EXPECT_EQ(describe_address("10.1.64.0/24"), "owner=a senders=a enforced");
+  update_prefix("europe", "south", kAdd, kPart);
+  EXPECT_EQ(describe_address(kForeignPrefix), "owner=d senders=d enforced");
+  EXPECT_EQ(describe_address(), "owner=b senders=b enforced");
+  EXPECT_EQ(update_prefix("north", "a", kTransfer, kForeignPrefix), 0);
+  EXPECT_EQ(describe_address(kForeignPrefix), "owner=a senders=a enforced");
+}
+
+TEST_F(ThreeLevelTest, AcceptedTransferIsCancelledFromTheTop) {
+  add_member("east", "c", kBlock);
+  federation.run_command("east", AddParticipant{"d", {parse_prefix(kPart)}});
+  federation.run_command("north", AddParticipant{"a"});
+  update_prefix("root", "europe", kTransfer, kBlock);
+  update_prefix("europe", "north", kTransfer, kBlock);
+  EXPECT_EQ(update_prefix("north", "a", kTransfer, kBlock), 3);
+  UpdatePrefixes cancellation{
+      "north", kRemove, {parse_prefix(kBlock)}, {.refuses_disconnection = true}};
+  EXPECT_EQ(federation.run_command("europe", cancellation), 1);
+  EXPECT_EQ(update_prefix("root", "europe", kRemove, kBlock), 0);
+  EXPECT_EQ(federation.run_command("europe", cancellation), 0);
+}
+
+TEST_F(PreparedTransferTest, EnforcementWaitsForAReceiverThatPassesUntilEnrolled) {
+  federation.run_command("east", AddRouter{"c", make_router("c", false)});
+  const RouterId router = federation.get_state("east").find_participant("c")->routers.front().id;
+  const auto report_setting = [&](bool passes_until_enrolled) {
+    apply_command(federation.get_ledger("east"),
+                  RecordObservations{{{router, passes_until_enrolled}}});
+    federation.settle_changes();
+  };
+  report_setting(true);
+  prepare_transfer();
+  const SetStage enforcement{{}, {parse_prefix(kBlock)}};
+  EXPECT_EQ(federation.run_command("north", enforcement), 1);
+  EXPECT_EQ(federation.run_command("root", enforcement), 1);
+  report_setting(false);
+  EXPECT_EQ(federation.run_command("root", enforcement), 0);
+}
+
+TEST_F(ThreeLevelTest, ExpulsionEnforcesWhatTheMemberHasRelaxedWhileExcludedOrUnenforced) {
+  for (const bool is_excluded : {false, true}) {
+    federation = make_federation();
+    add_member("north", "a", kBlock);
+    federation.run_command("north", AddAdministrator{{"own", get_key("own"), "a"}});
+    TestAlliance& north = federation.alliances.at("north");
+    if (is_excluded) {
+      update_prefix("north", "a", kExclude, kPart);
+    } else {
+      federation.run_command("north", SetStage{"a", {}, Stage::kTrial});
+      north.submit_change(SetStage{"a"});
+    }
+    EXPECT_FALSE(north.submit_change(SetStage{"a", {}, Stage::kAnnounced}, "own").refusal);
+    federation.settle_changes();
+    if (is_excluded) update_prefix("north", "a", kInclude, kPart);
+    federation.run_command("north", RemoveParticipant{"a"});
+    EXPECT_EQ(describe_address(), "owner= senders= enforced");
+  }
+}
+
+TEST_F(HolderTest, ReleaseEnforcesAddressesWhoseRelaxationIsOnlySaved) {
+  update_prefix("b", kAdd, kPart);
+  TestAlliance& north = federation.alliances.at("north");
+  north.submit_change(SetStage{"b", {}, Stage::kTrial});
+  north.submit_change(RemoveParticipant{"b"});
+  complete_change("north", ReleasePrefix{parse_prefix(kPart)});
+  EXPECT_EQ(describe_part(), "owner=a senders=a enforced");
+}
+
+TEST_F(HolderTest, RemovedAllianceWithATrialIsAddedAgainOnlyWithItsStages) {
+  constexpr const char* kTrialPrefix = "10.2.0.0/16";
+  for (const char* name : {"north", "b"})
+    update_prefix(name, kAdd, kTrialPrefix, 0, {.is_trial = true});
+  complete_change("root", RemoveParticipant{"north"});
+  AddParticipant addition{
+      "north", {parse_prefix(kBlock), parse_prefix(kTrialPrefix)}, {}, list_replica_keys("north")};
+  EXPECT_TRUE(needs_preview(federation.get_state("root"), {addition}));
+  EXPECT_THROW(preview_changes(federation.get_ledger("root"), {addition}, {}), InputError);
+
+  addition.options.is_trial = true;
+  preview_changes(federation.get_ledger("root"), {addition}, {});
+  federation.alliances.at("root").submit_change(addition);
+  const StageMap& target = federation.get_state("root").target_stages;
+  EXPECT_EQ(target, (StageMap{RangeSet(parse_prefix(kTrialPrefix)), {}}));
 }
 
 TEST_F(ThreeLevelTest, TransfersOfTwoLevelsGiveRightsOnlyForTheirOwnPrefixes) {

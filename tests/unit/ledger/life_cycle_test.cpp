@@ -177,6 +177,8 @@ TEST_F(LifeCycleTest, ChildReportsATransferOnceItsParentMayStartTheGracePeriod) 
   synchronize_children({&east, &west});
   west.submit_change(UpdatePrefixes{"b", PrefixAction::kTransfer, {owned}});
   synchronize_children({&west});
+  // The move follows the holder's report on the acceptance.
+  east.synchronize_with(root);
   east.synchronize_with(root);
   const Ledger before = east.ledger;
   const auto is_reported = [&] {
@@ -224,6 +226,9 @@ TEST_F(LifeCycleTest, TransferredAddressesStayProtectedUntilTheirOldOwnerHasLost
   root.submit_change(UpdatePrefixes{"west", PrefixAction::kTransfer, {owned}});
   synchronize_children({&east, &west});
   const auto transfer = west.submit_change(UpdatePrefixes{"b", PrefixAction::kTransfer, {owned}});
+  synchronize_children({&west});
+  // The holder reports on the acceptance, and does not learn of the move.
+  east.synchronize_with(root);
   synchronize_children({&west});
   EXPECT_EQ(west.get_owner("10.1.0.1"), "b");
   EXPECT_FALSE(is_complete(west, transfer));
