@@ -119,6 +119,9 @@ Ledger recover_ledger(Ledger backup, const AllianceState& newest_state, const Re
                 .revoked_keys = std::move(backup.revoked_keys),
                 .audit_log = std::move(backup.audit_log),
                 .pending_transfers = std::move(backup.pending_transfers)};
+  ledger.reserved_ranges = backup.reserved_ranges;
+  // The removals of an older backup may have been confirmed, or undone by an addition.
+  if (backup.state.version >= newest_state.version) ledger.removals = std::move(backup.removals);
   AllianceState& state = ledger.state;
   ++state.version.incarnation;
   if (state.active_version >= kCorrectedRulesVersion) {

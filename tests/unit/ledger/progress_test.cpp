@@ -60,6 +60,19 @@ TEST_F(ProgressTest, NewWitnessesCannotConfirmForEarlierOnes) {
   EXPECT_EQ(get_acknowledged_revision(), 3U);
 }
 
+TEST(RecoveredLedgerTest, KeepsUnconfirmedRemovalsAndReservations) {
+  TestAlliance root("root", {add_member("a", "10.1.0.0/16")});
+  root.submit_change(RemoveParticipant{"a"});
+  const RangeSet reserved = root.ledger.reserved_ranges = RangeSet(parse_prefix("10.2.0.0/16"));
+
+  root.ledger = recover_ledger(root.ledger, root.ledger.state, root.ledger.state.replicas, {});
+
+  EXPECT_EQ(root.ledger.reserved_ranges, reserved);
+  EXPECT_EQ(root.ledger.removals.size(), 1U);
+  root.settle_revision();
+  EXPECT_TRUE(root.ledger.removals.empty());
+}
+
 TEST_F(ProgressTest, RecoveryKeepsUnconfirmedWitnessSets) {
   alliance.submit_request({"addition", {add_border("w3"), add_border("w4"), add_border("w5")}});
   ledger = recover_ledger({}, ledger.state, ledger.state.replicas, {});
