@@ -11,7 +11,7 @@ from support.node import format_endpoint
 from support.packets import build_udp_packet
 from support.program import run_zanmere
 from support.promises import MEMBERSHIP_DEADLINE_S, RECOVERY_DEADLINE_S
-from support.verdicts import (assert_dropped, assert_passed, build_udp_packets,
+from support.verdicts import (assert_dropped, assert_passed, build_udp_packets, count_delivered,
                               reload_member_settings)
 from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 
@@ -174,6 +174,26 @@ def test_router_learns_of_its_revocation_after_a_recovery(lab, tmp_path):
 
     wait_until(lambda: enforce_member(lab, member), f"{member} is enforced")
     assert_dropped(router, router.outside, packets, "no_lease")
+
+
+@pytest.mark.parametrize("has_new_name", [False, pytest.param(True, marks=pytest.mark.xfail(
+    raises=pytest.fail.Exception, reason="the registry has only the member's name"))])
+def test_addresses_behind_a_passing_router_are_not_enforced_after_a_removal(
+        lab, firewall, has_new_name):
+    member, router, packets = start_enrolling_router(lab)
+    region = Alliance(lab, REGION)
+    firewall.track(router)
+    firewall.isolate(router)
+    region.run("member", "remove", member, "--timeout", DEFAULT_TIMEOUT_S)
+
+    result = region.run("member", "add", "renamed" if has_new_name else member,
+                        *(f"--prefix={prefix}" for prefix in member.prefixes),
+                        "--timeout", DEFAULT_TIMEOUT_S, expected_status=None)
+
+    if result.returncode != 0:
+        assert result.returncode == 1 and REVOKED_CAUSE in result.stderr
+    elif count_delivered(router.outside, router.deliver, packets) > 0:
+        pytest.fail(f"{router} has delivered spoofed packets to enforced addresses")
 
 
 def test_forgotten_router_does_not_prevent_the_enforcement(lab):
