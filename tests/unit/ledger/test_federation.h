@@ -97,7 +97,8 @@ struct TestFederation {
     if (ledger.state.parent) {
       Ledger& parent = get_ledger(ledger.state.parent->name);
       if (const Participant* child = parent.state.find_participant(ledger.state.name)) {
-        if (child->grant_revision > ledger.state.get_grant_version().revision)
+        if (Version{parent.state.version.incarnation, child->grant_revision} >
+            ledger.state.get_grant_version())
           apply_command(ledger, make_grant(ledger.state, parent.state,
                                            derive_delegation(parent.state, *child)));
         if (ledger.state.delegation != derive_delegation(parent.state, *child))
