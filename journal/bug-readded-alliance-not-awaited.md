@@ -17,6 +17,7 @@
   routers the enforced addresses that the child's state lacks (`GrantNotice`), and borders further down pass that on. A member
   router drops bare packets from the addresses that most borders list. That starts when the borders reconnect, within about 3 s.
   Ending the members' leases instead was rejected, because one command in the parent would stop all of the child's traffic.
+  An independent tester (a model) found that the first notice omitted a prefix that had moved out of the child meanwhile.
 - **Its cost:** Most borders together can block untagged sources at their members. Beyond 512 ranges, the notice covers all addresses.
   A notice lasts only as long as its connection, so a router that starts in this state can have its lease slightly earlier.
 - **No fix without borders:** Take two runs in which the child's registry works, and none of its nodes reaches the parent. In the

@@ -1,4 +1,4 @@
-# A revoked router with `pass_until_enrolled` passed spoofed packets
+# A revoked router with `pass_until_enrolled` passed spoofed packets (partly open)
 
 **Found by** an independent tester (a model) of the forwarding rules.
 
@@ -15,8 +15,17 @@ registered router, until the router acknowledges its revocation. For a router th
 statement that it carries no traffic. The registry cannot check that, as it cannot know of a router that was never registered. A revoked
 router that later loses its disk is such a router. `prefix add --force` had skipped the check of the setting for new address space, and no longer does.
 
+Another independent tester (a model) found that a recovery from an older backup never told such a router of its revocation. Replicas now
+also take its key from the state.
+
+**Still open.** That tester also removed the member, and added its prefixes under another name, or in another region. The old router passed
+50 of 50 spoofed packets, because the record has the member's name and not its addresses. Recording the addresses would close the first case,
+and we have not tried that. The second would let a child veto its parent's `prefix add --force`.
+
 **Cost.** A member that is expelled during its trial loses its inbound traffic at once, like any expelled member. Enforcing a member
 whose router has died with the setting takes one more command. The state keeps the last 1,024 such routers.
 
 **Test.** In `federation/test_stale_states.py`, `test_revocation_ends_pass_until_enrolled`,
 `test_enforcement_waits_for_a_router_that_missed_its_revocation` and `test_forgotten_router_does_not_prevent_the_enforcement`.
+`test_router_learns_of_its_revocation_after_a_recovery`, `PassingRouterTest`, and
+`test_addresses_behind_a_passing_router_are_not_enforced_after_a_removal` with an expected failure.
