@@ -86,6 +86,8 @@ table {ip} zanmere {{
     {is_fragment} goto separate_fragments
   }}
   chain separate_fragments {{
+    # While the tables are replaced, a packet can pass both the old and the new chain.
+    meta priority & ffff:0 == 7301:0 {ip} saddr {aliases} accept
     # Local delivery reassembles too, after the alias has been removed.
     iifname != {inside_links} iifname != {upstream_links} {ip} daddr {guarded} counter drop
     meta priority set 7301:0

@@ -3,8 +3,10 @@
 import pytest
 
 from carrier.deliveries import count_deliveries, wait_for_deliveries
-from carrier.network import VERSIONS
+from carrier.host_traffic import HostTraffic, create_flows
+from carrier.network import VERSIONS, add_filter
 from support.hosts import Host
+from support.waiting import wait_until
 
 PUBLIC_ADDRESSES = {4: "10.2.9.9", 6: "2001:db8:2:9::9"}
 FAMILY_NAMES = {4: "ip", 6: "ip6"}
@@ -45,3 +47,16 @@ def test_destination_nat_translates_fragmented_requests(pair, version):
         for size in 100, 3000:
             assert count_deliveries(client, Host(server.namespace, [address] * 2), version,
                                     size=size) == 50, (address, size)
+
+
+def test_replacement_of_the_tables_loses_no_fragment(pair):
+    gateway = pair.beta.gateway
+    add_filter(gateway.host, "forward", "ct state invalid drop")
+
+    with HostTraffic(create_flows(pair.non_member, pair.beta.host, size=3000), 500) as traffic:
+        for _ in range(20):
+            gateway.host.run("nft", "add chain ip zanmere foreign")
+            wait_until(lambda: "foreign" not in gateway.host.run("nft", "list chains ip"),
+                       "the watcher has replaced the tables")
+
+    traffic.assert_delivered()
