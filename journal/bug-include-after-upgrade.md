@@ -7,6 +7,8 @@
   corrected it.
 - **Fix:** The activation of an alliance, and again that of its parent, gives each excluded range the stage of its member's
   nearest other addresses. It waits while an alliance above is still changing that stage.
-- **Cost and limits:** A range that was relaxed on purpose and then excluded also gets that stage. A change of stage that an
-  alliance two levels up makes under version 3, after both levels below it have activated, still omits excluded addresses.
-- **Test:** `ExcludedStageTest` in `tests/unit/ledger/migration_test.cpp`, and `tests/upgrade/test_version_3.py`.
+- **Cost and limits:** A range that was relaxed on purpose and then excluded also gets that stage. No activation would correct
+  a change of stage that an alliance two levels up makes under version 3. So an upgraded leader of version 3 refuses one that omits a
+  child's excluded addresses.
+- **Test:** `ExcludedStageTest` in `tests/unit/ledger/migration_test.cpp`, `tests/upgrade/test_version_3.py`, and
+  `ThreeLevelTest.RootOfVersion3RefusesAChangeOfStageThatOmitsAnExclusion`.

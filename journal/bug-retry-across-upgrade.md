@@ -5,5 +5,6 @@
   their idempotency key "was used for another request".
 - **Cause:** The same command line now makes a request with another digest.
 - **Fix:** If the refusal quotes the same command, the command sends its earlier form. That can only return the saved outcome.
-- **Cost and limits:** One more request. A command of 0.3.0 cannot repeat an exclusion of 0.4.0.
+- **Cost and limits:** One more request. A command of 0.3.0 cannot repeat an exclusion of 0.4.0, because it lacks that
+  request's form. The changelog says to repeat it with 0.4.0.
 - **Test:** `tests/upgrade/test_version_3.py`.

@@ -13,4 +13,8 @@ is needed only if the alliance has a border, or another member's router is a wit
 **Cost.** In an alliance with borders, a trial also waits while all other routers are down. A firewall that blocks only
 some peers is not detected.
 
+**Still open.** A fix for that case was designed, but not written. A router cannot tell a blocked peer from a stopped one, so it
+would report its silent peers, and the leader would suspend the trial if one of them runs. A member's router does not probe idle
+members, so that would take a probe of every peer during a trial. Any member could then also hold up another's trial by not answering.
+
 **Test.** `life_cycle/test_blocked_trial.py`.

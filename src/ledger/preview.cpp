@@ -142,6 +142,34 @@ RangeSet find_shared_exclusions(const AllianceState& state, const std::vector<Ch
   return merge_sets(excluded) & shared;
 }
 
+/// Returns the excluded addresses of children whose stage `changes` would leave outdated. Before
+/// `kCorrectedRulesVersion`, a change of stage omits them, and an activation corrects that only in
+/// their member's alliance and its parent.
+RangeSet find_omitted_exclusions(const AllianceState& state, const std::vector<Change>& changes) {
+  if (has_corrected_rules(state)) return {};
+  RangeSet omitted;
+  for (const Change& change : changes) {
+    const auto* setting = std::get_if<SetStage>(&change);
+    if (setting == nullptr) continue;
+    for (const Participant& child : state.participants) {
+      if (child.kind != ParticipantKind::kAlliance ||
+          setting->participant.value_or(child.name) != child.name)
+        continue;
+      RangeSet ranges = get_excluded_ranges(child) - state.protected_ranges;
+      if (!setting->prefixes.empty()) ranges = ranges & RangeSet(setting->prefixes);
+      // Only the root knows their target stage.
+      const StageMap& target = state.target_stages;
+      if (!state.delegation && setting->stage == Stage::kEnforced)
+        ranges = ranges & target.unenforced;
+      if (!state.delegation && setting->stage == Stage::kTrial) ranges = ranges - target.unenforced;
+      if (!state.delegation && setting->stage == Stage::kAnnounced)
+        ranges = ranges - target.untagged;
+      omitted = omitted | find_claim(state, child.id, ranges);
+    }
+  }
+  return omitted;
+}
+
 }  // namespace
 
 bool needs_preview(const AllianceState& state, const std::vector<Change>& changes) {
@@ -152,7 +180,8 @@ bool needs_preview(const AllianceState& state, const std::vector<Change>& change
          !collect_trial_prefixes(changes).empty() || find_unroutable_prefix(changes) ||
          discards_stage_request(state, changes) ||
          !find_leftover_transfers(state, changes).empty() ||
-         !find_shared_exclusions(state, changes).empty();
+         !find_shared_exclusions(state, changes).empty() ||
+         !find_omitted_exclusions(state, changes).empty();
 }
 
 void preview_changes(const Ledger& ledger, const std::vector<Change>& changes,
@@ -178,6 +207,12 @@ void preview_changes(const Ledger& ledger, const std::vector<Change>& changes,
     throw InputError(
         "before protocol version {}, a right to send from {} would outlive its owner; run `prefix "
         "unshare` where the share began, or `alliance activate` up to there",
+        kCorrectedRulesVersion, describe_ranges(ranges));
+  }
+  if (const RangeSet ranges = find_omitted_exclusions(ledger.state, changes); !ranges.empty()) {
+    throw InputError(
+        "before protocol version {}, the change of stage would omit the excluded {}; run it in the "
+        "member's alliance, or `alliance activate` first",
         kCorrectedRulesVersion, describe_ranges(ranges));
   }
   update_ownership(ledger.state, next);

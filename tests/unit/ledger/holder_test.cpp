@@ -462,6 +462,23 @@ TEST_F(ThreeLevelTest, ArrivedPrefixDoesNotWaitForABlockedTransferNestedInIt) {
   EXPECT_EQ(describe_address(kForeignPrefix), "owner=a senders=a enforced");
 }
 
+TEST_F(ThreeLevelTest, RootOfVersion3RefusesAChangeOfStageThatOmitsAnExclusion) {
+  federation = make_federation(kRollingUpgradeVersion);
+  for (const char* name : {"north", "south", "europe"})
+    federation.run_command(name, ActivateVersion{.version = kCorrectedRulesVersion});
+  add_member("north", "a", kBlock);
+  federation.run_command("north", SetStage{"a", {}, Stage::kTrial});
+  update_prefix("north", "a", kExclude, kPart);
+  const std::vector<Change> changes{SetStage{{}, {parse_prefix(kBlock)}}};
+  EXPECT_TRUE(needs_preview(federation.get_state("root"), changes));
+  EXPECT_THROW(preview_changes(federation.get_ledger("root"), changes, {}), InputError);
+
+  EXPECT_EQ(federation.run_command("north", SetStage{"a"}), 0);
+  preview_changes(federation.get_ledger("root"), changes, {});
+  update_prefix("north", "a", kInclude, kPart);
+  EXPECT_EQ(describe_address(), "owner=a senders=a enforced");
+}
+
 TEST_F(ThreeLevelTest, AcceptedTransferIsCancelledFromTheTop) {
   add_member("east", "c", kBlock);
   federation.run_command("east", AddParticipant{"d", {parse_prefix(kPart)}});
