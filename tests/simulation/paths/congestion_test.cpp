@@ -25,6 +25,11 @@ void expect_isolation(CongestedNetwork& congested) {
   EXPECT_EQ(congested.network.reported_mtus.size(), 0);
 }
 
+void expect_counted_losses(PathNetwork& network) {
+  const std::size_t lost_count = network.count_lost_packets();
+  EXPECT_GE(network.sum_drop_counts(), lost_count) << network.describe_drops();
+}
+
 const CongestionScenario kOverloads[] = {
     {.name = "FirstBorder", .stage = 1, .is_cpu_bound = true, .queue_delay = 100ms},
     {.name = "FirstBorderWithDeepQueue", .stage = 1, .is_cpu_bound = true, .queue_delay = 3s},
@@ -64,6 +69,7 @@ class IsolationTest : public testing::TestWithParam<CongestionScenario> {};
 TEST_P(IsolationTest, OnlyHeavySendersLosePackets) {
   CongestedNetwork congested(take_random_seed(), GetParam());
   expect_isolation(congested);
+  expect_counted_losses(congested.network);
 }
 
 // An open bug, which tests/failures/test_path_known_issues.py runs.
@@ -121,6 +127,7 @@ TEST_P(NativeFloodTest, TaggedTrafficKeepsItsPartAndItsMtu) {
   const double native_goodput = load / (load + GetParam().native_load);
 
   const double goodput = congested.measure_load(15s).goodput;
+  expect_counted_losses(congested.network);
   EXPECT_GT(goodput, 0.85 * native_goodput);
   EXPECT_EQ(congested.network.reported_mtus.size(), 0);
 }

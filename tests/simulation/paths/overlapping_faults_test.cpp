@@ -130,6 +130,15 @@ TEST_P(LostLeaseTest, OnlyRouterLosesNothingAfterItsRenewalEvenOnALossyLink) {
 INSTANTIATE_TEST_SUITE_P(OverlappingFaults, LostLeaseTest,
                          testing::Combine(testing::Values(200, 2000), testing::Bool()));
 
+TEST(OverlappingFaultsTest, RestartOfAnOnlyRouterBesideALossyBorderLosesNothingAfterwards) {
+  FaultyFederation network(take_random_seed(), 2);
+  network.add_fault(kTenPercentLoss, network.get_router(3, 0), 0s, 1h);
+  network.add_fault(kKill, network.get_router(kLastStage, 2), 1s, 2s);
+  network.send_load(10s, 3000);
+
+  EXPECT_EQ(network.describe_losses(), "");
+}
+
 TEST(OverlappingFaultsTest, BorderThatReachesOnlyAnUnreadyRouterRelays) {
   FaultyFederation network(take_random_seed(), 2);
   network.send_load(1s, 1000);

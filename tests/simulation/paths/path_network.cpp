@@ -152,6 +152,14 @@ std::uint64_t PathNetwork::sum_counters(Counter ForwardingCounters::*counter) co
   return sum;
 }
 
+std::uint64_t PathNetwork::sum_drop_counts() const {
+  std::uint64_t sum = 0;
+  for (const PathRouter& router : routers) {
+    for (const Counter& counter : router.counters.drop_counts) sum += counter.get_value();
+  }
+  return sum;
+}
+
 std::string PathNetwork::describe_drops() const {
   std::string text;
   for (const PathRouter& router : routers) {

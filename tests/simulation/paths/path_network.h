@@ -122,6 +122,7 @@ class PathNetwork {
   [[nodiscard]] std::size_t count_lost_packets();
   [[nodiscard]] Duration get_max_delay(Duration first_send_time) const;
   [[nodiscard]] std::uint64_t sum_counters(Counter ForwardingCounters::*counter) const;
+  [[nodiscard]] std::uint64_t sum_drop_counts() const;
   [[nodiscard]] std::string describe_drops() const;
 
   EventCounts event_counts;
