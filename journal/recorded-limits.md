@@ -36,22 +36,22 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 
 | Case | Outcome |
 |---|---|
-| 3 packets before the end of a leave, in three sites | Open |
-| 4 packets when a border dies 0.2 s after a member's router | Open |
+| 3 packets before the end of a leave, in three sites | Not reproduced on one machine, in two runs of the history checker with 24 million packets. Three sites were not run again. |
+| 4 packets when a border dies 0.2 s after a member's router | Not reproduced by `DoubleFaultTest` on 12 new seeds, or by 180 s of the same history seed |
 | A starved border fails after another fault | Fixed |
 | A second border fails after a rewind | Fixed |
-| 14 packets after an only router's restart, with 10% loss on a link | Open |
-| Rare losses in simulated overlapping faults, capped links and overloads | Open |
+| 14 packets after an only router's restart, with 10% loss on a link | Not reproduced in the simulation on 101 seeds |
+| Rare losses in simulated overlapping faults, capped links and overloads | Fixed for [busy borders](bug-busy-border-with-loss-and-stall.md) and [lossy links](bug-seven-losses-in-a-row.md). Open for three borders that share an overloaded link: a light member lost 3 packets on 1 of 48 seeds. Bounds on delay and on a border's share still fail on some seeds. |
 | Routers with one worker lack the speed for 2 Mpps, or beside a flood of 10 Mpps | Open. It needs faster code. |
-| Six socket routers lose packets at 2 Mpps | Open |
+| Six socket routers lose packets at 2 Mpps | Open. It needs more CPU time: see [below](#where-six-socket-routers-lose-packets). |
 | Four DPDK borders lose packets just above their limit | Open |
 | Hundreds of routers on a few CPUs lose packets | Open |
-| A light member loses packets in an overload's first seconds, or behind a long queue | Open |
-| Flows oscillate between borders | Fixed for full links with a long round trip. Open for single large flows. |
+| A light member loses packets in an overload's first seconds, or behind a long queue | [Open](bug-light-member-loses-before-limit.md) for the first seconds. Behind a long queue, `IsolationTest` lost nothing on 12 new seeds. |
+| Flows oscillate between borders | Fixed for full links with a long round trip. With three flows of 30% of a border's capacity, 2 of 24 seeds exceeded the target load. Larger flows are open. |
 | A stall on a one-CPU host moves flows for 20 s | Open |
 | More workers lose more behind a one-thread tunnel | Open |
-| One packet after a host of each alliance and a second border fail | Open |
-| Packets vanish on narrow paths at 30,000 packets/s, and one earlier run broke the loss bound | Open |
+| One packet after a host of each alliance and a second border fail | Not reproduced by `PowerLossTest` and `SecondRewindTest` on 12 new seeds. The lab was not run again. |
+| Packets vanish on narrow paths at 30,000 packets/s, and one earlier run broke the loss bound | Not reproduced in 100 s of random faults at that rate. A [lossy narrow path](bug-mtu-black-hole-on-lossy-path.md) did lose packets, and is fixed. |
 | An isolated router stops forwarding | No fix. It cannot tell a partition from a partition with a removal. |
 | A router with an empty disk needs its registry | [Open](bug-empty-disk-needs-a-replica.md) only while all three replicas are down |
 | New address space waits for every alliance | No fix, because an unreachable one would accept spoofed packets. Fixed for borders that are only cut off from their registry. |
@@ -67,7 +67,7 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 | Slow withdrawal, and 5 lost packets in a DPDK restart, with 28 testbeds at once | Not reproduced in 14 runs at a load average of 22 |
 | A set-up under FRR invalidates a next hop | Not reproduced by `test_set_up_under_running_frr_keeps_its_next_hops` |
 | Member routers of 0.2.0 beside upgraded borders; the old address of `zm-inside` | Fixed |
-| No rewind when both ends lack CPU time | Open |
+| No rewind when both ends lack CPU time | Fixed. The rewind follows 1 s of silence (`StarvedRoutersStillRewindAfterAPowerLoss`). |
 
 ## Crashes and waits
 
@@ -100,7 +100,7 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 | A trial behind a firewall | Fixed, except for a known issue |
 | A join races with a withdrawal | Fixed |
 | AF_XDP does not count a full ring | Fixed |
-| `unacknowledged` counts delivered packets | Open |
+| `unacknowledged` counts delivered packets | No fix. A sender without acknowledgements cannot tell a lost packet from a delivered one, and leaving it uncounted would hide losses. |
 | A follower names the old leader | No broken promise |
 | A wrong `outside`; a truncated members file | Fixed |
 
@@ -116,3 +116,18 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 | Loss became a skip after a clock step; the life-cycle test allowed loss | Restored |
 | Failing long tests at high rates | Marked as expected failures |
 | The history checker keeps border faults 3 s apart | Open |
+
+## Where six socket routers lose packets
+
+These runs of 12 s had two workers per router, on 15 CPUs that other programs kept busy.
+
+| Packets/s | Not delivered | Dropped by the first router's sockets | Other drops |
+|---|---|---|---|
+| 300,000 | 0 | 0 | None |
+| 800,000 | 0 | 0 | None |
+| 800,000 | 23,328 | 23,328 | None |
+| 800,000 | 832,658 | Not recorded | 41,307 `expired_timestamp` at the last router |
+| 2,000,000 | 4,382,545 | 4,359,456 | 23,089 `unacknowledged` at the first router |
+
+The first router's input overflows while it waits for a CPU, and no router has a copy of those packets. Resends recovered the overflows at the
+later routers. They were 15% of the first router's output at 2 Mpps, so they add to the shortage. An idle machine was not available.
