@@ -9,10 +9,13 @@
   [rules for an input link](bug-fragments-bypass-nat.md) would no longer match.
 - **A wrong fix:** We first undid every translation. Both passes then shared one connection, whose replies needed a label. An independent tester
   (a model) showed that source NAT on the inside link no longer applied, and that one bare packet cost a connection all its tagged replies.
+  Another tester (a model) found that `member leave` outran the watcher and lost 9 packets. A router without an enforced address now ignores the flag.
 - **Cost and limits:** Three more hooks, not measured, and only on a host with NAT rules, because they turn connection tracking on. They follow
   the host's first NAT rule and a change of stage within a few tenths of a second. A flagged packet loses its hop limit. Over 256 enforced prefixes are
   approximated by shorter ones, so NAT from an address between them can drop members' packets. An ICMP error that NAT gives a local address
   keeps its source.
 - **Still open:** NAT to a local port of an [own upstream address](bug-own-upstream-address-not-validated.md) bypasses the router. A packet
-  for a local address reaches the router only as a copy, which loses its connection, and `redirect` cannot apply when it returns.
-- **Test:** `tests/tun/test_nat.py`. `test_redirect_works_on_an_own_upstream_address` ends in an expected failure.
+  for a local address reaches the router only as a copy, which loses its connection, and `redirect` cannot apply when it returns. Its replies bypass
+  the router too, so members drop them.
+- **Test:** `tests/tun/test_nat.py`. `test_redirect_works_on_an_own_upstream_address` ends in an expected failure, and
+  `test_member_gets_the_reply_of_a_redirect_on_an_own_upstream_address` is expected to fail.

@@ -7,9 +7,11 @@ import time
 import pytest
 
 from carrier.deliveries import receive_datagrams, wait_for_deliveries
-from carrier.host_traffic import open_receiver, open_sender, open_socket
+from carrier.host_traffic import (HostTraffic, Route, create_flow, open_receiver, open_sender,
+                                  open_socket)
 from carrier.network import VERSIONS, add_filter, parse_networks
 from carrier.test_gateway_addresses import OWN_LINK_NETWORKS
+from support.hosts import Host
 from support.node import format_endpoint
 from support.waiting import wait_until
 from tun.test_translated_fragments import FAMILY_NAMES, PUBLIC_ADDRESSES, add_nat_rule
@@ -155,6 +157,32 @@ def test_redirect_works_on_an_own_upstream_address(testbed):
                        (gateway.uplink.addresses[4], PUBLIC_PORT))
         if receive_datagrams(receiver):
             pytest.xfail("NAT to a local port of an upstream address bypasses the router")
+
+
+@pytest.mark.xfail(raises=TimeoutError, reason="the reply bypasses the router, and gets no tag")
+def test_member_gets_the_reply_of_a_redirect_on_an_own_upstream_address(testbed):
+    alpha = testbed.add_site("alpha", testbed.west)
+    beta = testbed.add_site("beta", testbed.east, uplink_networks=OWN_LINK_NETWORKS)
+    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
+    address = beta.gateway.uplink.addresses[4]
+
+    add_rule(beta.gateway, 4, "prerouting", f"udp dport {PUBLIC_PORT} redirect to :{SERVICE_PORT}")
+
+    check_exchange(alpha.host, 4, (address, PUBLIC_PORT), beta.gateway.host, address)
+
+
+def test_leave_loses_no_translated_packet(private_pair):
+    pair = private_pair
+    add_rule(pair.beta.gateway, 4, "prerouting",
+             f"ip daddr {PUBLIC_ADDRESSES[4]} dnat to {PRIVATE_ADDRESSES[4]}")
+    server = Host(pair.beta.host.namespace, [PUBLIC_ADDRESSES[4]])
+    flow = create_flow(Route(pair.alpha.host, server, 4, pair.alpha.host.addresses[4]))
+
+    with HostTraffic([flow], rate_per_flow=1000) as traffic:
+        pair.alliance.administer("member", "leave", pair.beta.name)
+        time.sleep(1)
+
+    traffic.assert_delivered()
 
 
 def test_redirect_admits_no_spoofed_packet(pair):
