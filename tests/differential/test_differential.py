@@ -42,12 +42,7 @@ class Comparison:
         """Acts as the peers until `predicate` is true or the default timeout has expired."""
         deadline = time.monotonic() + DEFAULT_TIMEOUT_S
         while True:
-            for target, data, traffic_class in self._driver.receive_outputs(timeout_s=0.005):
-                if target in self._peers:
-                    for stamp, packet in self._peers[target].receive_datagram(data, traffic_class):
-                        self._record_tagged_packet(target, stamp, packet)
-                elif not is_packet_too_big(data):
-                    self._outputs.append(Output(target, data))
+            self._receive_outputs(timeout_s=0.005)
             for peer in self._peers.values():
                 for datagram in peer.build_acknowledgements():
                     self._driver.send_input(Input(OUTSIDE, datagram))
@@ -78,6 +73,19 @@ class Comparison:
             assert group_by_flow(self._outputs) == group_by_flow(expected_outputs)
         self._recovery_count = recovery_count
         self._outputs, self._model.outputs = [], []
+
+    def check_remaining_outputs(self):
+        """Follows the end of the process, which may have sent only copies since the last burst."""
+        self._receive_outputs(timeout_s=0.1)
+        assert self._outputs == []
+
+    def _receive_outputs(self, timeout_s):
+        for target, data, traffic_class in self._driver.receive_outputs(timeout_s):
+            if target in self._peers:
+                for stamp, packet in self._peers[target].receive_datagram(data, traffic_class):
+                    self._record_tagged_packet(target, stamp, packet)
+            elif not is_packet_too_big(data):
+                self._outputs.append(Output(target, data))
 
     def _record_tagged_packet(self, target, stamp, packet):
         """A late acknowledgement causes further copies, which must equal the first."""
@@ -164,3 +172,4 @@ def test_router_agrees_with_the_model(require_namespaces, lab, monkeypatch, name
                     print(f"{vector_bit_count=} {worker_count=} {size=} origin={burst[0].origin}")
                     comparison.compare_burst(burst)
             lab.kill(router)
+            comparison.check_remaining_outputs()
