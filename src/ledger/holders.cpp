@@ -176,8 +176,11 @@ void conclude_share_checks(AllianceState& next) {
     if (sender.shared_prefixes.empty()) continue;
     RangeSet unsettled;
     for (const Transition& transition : next.transitions) {
-      if (transition.participant && transition.end == TransitionEnd::kSettlement)
-        unsettled = unsettled | transition.ranges;
+      const Participant* holder =
+          next.find_participant(transition.participant.value_or(ParticipantId{}));
+      if (holder != nullptr && holder->kind == ParticipantKind::kAlliance &&
+          transition.end == TransitionEnd::kSettlement)
+        unsettled = unsettled | (transition.ranges & get_held_ranges(*holder));
     }
     sender.shared_prefixes = unsettled.select_overlapping(sender.shared_prefixes);
     sender.unchecked_shares = sender.unchecked_shares & RangeSet(sender.shared_prefixes);

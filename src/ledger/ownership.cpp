@@ -307,7 +307,8 @@ Delegation derive_delegation(const AllianceState& state, const Participant& chil
       .sendable = child.sendable,
       .receivable = child.receivable,
       .unsettled = collect_unsettled_ranges(state) &
-                   (registered | RangeSet(child.incoming_prefixes) | child.sendable),
+                   (registered | RangeSet(child.incoming_prefixes) | child.sendable |
+                    (has_corrected_rules(state) ? child.shared : RangeSet())),
       .request_version = child.request_version,
       .node_endpoints = list_hosted_nodes(state, child),
       .parent_active_version = std::max(state.active_version, kLifeCycleVersion)};

@@ -9,6 +9,7 @@
 #include "ledger/departures.h"
 #include "ledger/nesting.h"
 #include "ledger/ownership.h"
+#include "ledger/transfer_restrictions.h"
 #include "ledger/transitions.h"
 
 namespace zanmere {
@@ -197,6 +198,16 @@ void transfer_prefixes(AllianceState& next, Participant& receiver, const PrefixL
                           .action = AddressAction::kAcceptTransfer});
 }
 
+/// Returns the part of `ranges` that a receiver outside the alliance may use.
+RangeSet select_offered_ranges(const AllianceState& state, const RangeSet& ranges) {
+  const RangeSet outgoing = state.delegation ? ranges & state.delegation->outgoing : RangeSet();
+  if (outgoing.empty()) return {};
+  const TransferRestrictions restrictions = collect_transfer_restrictions(state);
+  const RangeSet nested = RangeSet(restrictions.nested_prefixes) -
+                          (restrictions.nested_blocked - restrictions.nested_shared);
+  return outgoing - (restrictions.blocked - restrictions.shared - nested);
+}
+
 RangeSet select_addresses(const AllianceState& state, const Participant* participant,
                           const std::vector<Prefix>& prefixes) {
   RangeSet held = state.delegation ? state.delegation->ranges : state.protected_ranges;
@@ -346,9 +357,10 @@ void release_prefix(AllianceState& next, const Prefix& prefix) {
 void set_stage(AllianceState& next, const Participant* participant, const SetStage& change) {
   const RangeSet ranges = select_addresses(next, participant, change.prefixes);
   check_limit(ranges.get_range_count(), kMaxRequestedRangeCount, "address ranges in one request");
-  refuse_departing_ranges(next, ranges);
+  // This is the remedy for a member without a running router, which a move makes unnecessary.
   if (change.stage == Stage::kAnnounced)
     return perform_action(next, AddressAction::kStopTagging, ranges);
+  refuse_departing_ranges(next, ranges);
   if (change.stage == Stage::kTrial) return perform_action(next, AddressAction::kRelax, ranges);
   if (change.stage != Stage::kEnforced)
     throw InputError("unknown stage {}", static_cast<int>(change.stage));
@@ -364,9 +376,7 @@ void set_stage(AllianceState& next, const Participant* participant, const SetSta
             : "has a member that has not started its trial, or that sets pass_until_enrolled");
   }
   // Only that alliance knows whether the receiver sets `pass_until_enrolled`.
-  if (const RangeSet outgoing = next.delegation
-                                    ? ranges & next.delegation->outgoing & next.stages.unenforced
-                                    : RangeSet();
+  if (const RangeSet outgoing = select_offered_ranges(next, ranges & next.stages.unenforced);
       !outgoing.empty()) {
     throw InputError(
         "{} is being transferred out of alliance {}; enforce it in the alliance where the transfer "

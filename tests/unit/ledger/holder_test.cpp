@@ -428,6 +428,34 @@ TEST_F(PreparedTransferTest, RightWaitsUntilTheHoldersRegionHasCheckedIt) {
   }
 }
 
+TEST_F(PreparedTransferTest, ShareBelowAnUncheckedOneIsIncomplete) {
+  save_change("root", UpdatePrefixes{"east", kShare, {parse_prefix(kBlock)}}, {"east", "root"});
+  const RequestOutcome outcome =
+      save_change("east", UpdatePrefixes{"c", kShare, {parse_prefix(kBlock)}}, {"east", "root"});
+  EXPECT_FALSE(federation.is_complete("east", outcome));
+  federation.settle_changes();
+  EXPECT_TRUE(federation.is_complete("east", outcome));
+  EXPECT_EQ(describe_address(), "owner=a senders=a,c trial");
+}
+
+TEST_F(PreparedTransferTest, RightDoesNotWaitForAnUnreachableFormerSender) {
+  federation.run_command("europe", AddParticipant{"d"});
+  update_prefix("europe", "south", kShare, kBlock);
+  save_change("europe", UpdatePrefixes{"south", kUnshare, {parse_prefix(kBlock)}});
+  save_change("europe", UpdatePrefixes{"d", kShare, {parse_prefix(kBlock)}}, {"europe", "north"});
+  EXPECT_EQ(describe_address(), "owner=a senders=a,d trial");
+}
+
+TEST_F(PreparedTransferTest, BlockedTransferAllowsAFallbackAndTheEnforcementOfItsObstacle) {
+  EXPECT_EQ(federation.run_command(
+                "north", UpdatePrefixes{"b", kAdd, {parse_prefix(kPart)}, {.is_trial = true}}),
+            0);
+  EXPECT_EQ(update_prefix("root", "east", kTransfer, kBlock), 3);
+  EXPECT_EQ(update_prefix("east", "c", kTransfer, kBlock), 3);
+  EXPECT_EQ(federation.run_command("north", SetStage{"b"}), 0);
+  EXPECT_EQ(federation.run_command("north", SetStage{"a", {}, Stage::kAnnounced}), 0);
+}
+
 TEST_F(PreparedTransferTest, CancellationIsRefusedAfterTheMove) {
   prepare_transfer();
   const Ledger& root = federation.get_ledger("root");
