@@ -478,6 +478,17 @@ TEST(AddressModelTest, ConcurrentProceduresOfEarlierBugsAgree) {
   }
 }
 
+// Expected to fail: see the README's known issues.
+TEST(AddressModelTest, ShareDuringAChangeOfOwnerIsCompleteOrEnded) {
+  EXPECT_THAT(
+      [] {
+        std::mt19937 random(4374);
+        run_concurrent_pairs(random);
+      },
+      testing::ThrowsMessage<Mismatch>(
+          testing::HasSubstr("are\n'owner=b senders=b enforced; owner=b senders=b,c enforced; ")));
+}
+
 TEST(AddressModelTest, SequencesAgreeBeforeAndAfterTheRootActivates) {
   expect_agreement(200, [](std::mt19937& random) {
     Scenario scenario(kTopologies[1], kRegistrations[random() % kRegistrations.size()],
