@@ -74,7 +74,13 @@ void check_seeds(const RouterHost& router, const AllianceState& state,
   if (state.id != other_state.id || state.version <= other_state.version) return;
   const auto location = state.find_router(router.key.public_key);
   if (!location || !location->router->is_settled()) return;
-  if (!state.find_router(other_router.key.public_key)) return;
+  const auto peer = state.find_router(other_router.key.public_key);
+  if (!peer) return;
+  // A recovery has lost the unconfirmed addition of that router, and its repetition is not settled.
+  const auto own = other_state.find_router(other_router.key.public_key);
+  if (state.version.incarnation != other_state.version.incarnation && !peer->router->is_settled() &&
+      own && !own->router->is_settled())
+    return;
   const auto other_location = other_state.find_router(router.key.public_key);
   require_that(other_location && find_by(other_location->router->seeds, &Seed::salt,
                                          location->router->get_sending_seed().salt) != nullptr,
