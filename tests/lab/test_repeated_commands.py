@@ -16,7 +16,8 @@ def test_join_can_be_repeated(lab, is_announced):
                "--prefix", departed.prefixes[0] if is_announced else PREFIX)
     replicas = lab.list_nodes("replica", "/t0/r1")
     lab.kill(*replicas)
-    lab.run(*command, "--timeout", 5, expected_status=3)
+    # The root refuses new address space after 3 s. An earlier timeout is an unknown outcome.
+    lab.run(*command, "--timeout", 15, expected_status=3 if is_announced else 1)
     lab.start(*replicas)
 
     lab.run(*command)
