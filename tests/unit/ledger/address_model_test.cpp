@@ -489,6 +489,17 @@ TEST(AddressModelTest, ShareDuringAChangeOfOwnerIsCompleteOrEnded) {
           testing::HasSubstr("are\n'owner=b senders=b enforced; owner=b senders=b,c enforced; ")));
 }
 
+// Expected to fail: see the README's known issues.
+TEST(AddressModelTest, CancelledTransferDoesNotRefuseALeave) {
+  EXPECT_THAT(
+      [] {
+        std::mt19937 random(9580);
+        Scenario scenario = make_random_scenario(random);
+        run_random_operations(scenario, 24, random);
+      },
+      testing::ThrowsMessage<Mismatch>(testing::EndsWith("member leave c: exit 1\n")));
+}
+
 TEST(AddressModelTest, SequencesAgreeBeforeAndAfterTheRootActivates) {
   expect_agreement(200, [](std::mt19937& random) {
     Scenario scenario(kTopologies[1], kRegistrations[random() % kRegistrations.size()],
