@@ -632,10 +632,6 @@ void Firewall::delete_tables() {
   loaded_tables_.clear();
 }
 
-std::uint32_t Firewall::read_generation() {
-  const NetlinkMessage reply = socket_.read_entry(
-      {NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETGEN, nfgenmsg{}}, "the nftables generation");
-  return be32toh(reply.parse_payload<nfgenmsg>().second.get_value(NFTA_GEN_ID));
-}
+std::uint32_t Firewall::read_generation() { return read_nftables_generation(socket_); }
 
 }  // namespace zanmere::gateway

@@ -45,9 +45,6 @@ class Firewall {
   void delete_tables();
 
   [[nodiscard]] bool has_nat_rules() { return nat_detector_.has_nat_rules(read_generation()); }
-  [[nodiscard]] const std::vector<NatTable>& list_nat_tables() {
-    return nat_detector_.list_tables(read_generation());
-  }
 
   /// Returns the counts since the previous call. Requires that `load_tables` has just succeeded.
   [[nodiscard]] ForwardCounts take_new_counts();

@@ -103,9 +103,6 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
   sysctls.enable_forwarding();
   if (auto fault = find_policy_conflict(xfrm_socket_, addresses); !fault.empty())
     status.fault = std::move(fault);
-  if (status.fault.empty())
-    status.fault =
-        find_nat_conflict(route_socket_, firewall_.list_nat_tables(), settings, links, addresses);
   status.routes = survey_routes(route_socket_, settings, links, ignores_route_copies);
   if (firewall_probe_.is_traffic_blocked(firewall_, settings.router, links)) {
     status.fault = fmt::format(
@@ -122,6 +119,7 @@ void Host::check_conflicts(const Settings& previous, const Settings& settings) {
       (previous.inside_links.empty() && is_forwarding_blocked(xfrm_socket_)))
     return;
   const Links links = list_links(route_socket_);
+  NatDetector nat_detector;
   const auto find_conflict = [&](const Settings& candidate) {
     for (const Family family : list_kernel_families()) {
       if (auto conflict = find_rule_conflict(route_socket_, family, candidate); !conflict.empty())
@@ -130,7 +128,7 @@ void Host::check_conflicts(const Settings& previous, const Settings& settings) {
     const HostAddresses addresses = classify_addresses(route_socket_, links, candidate);
     if (auto conflict = find_policy_conflict(xfrm_socket_, addresses); !conflict.empty())
       return conflict;
-    return find_nat_conflict(route_socket_, firewall_.list_nat_tables(), candidate, links,
+    return find_nat_conflict(route_socket_, nat_detector.list_tables(), candidate, links,
                              addresses);
   };
   if (const std::string conflict = find_conflict(settings);

@@ -76,10 +76,13 @@ void parse_selector(Family family, const auto& selector, NatRule& rule) {
       fmt::format("{} {} {} {} {} {}", to_string(parse_field(selector.src)), to_string(source_mask),
                   to_string(parse_field(selector.dst)), to_string(destination_mask), selector.proto,
                   selector.invflags & ~(IPT_INV_VIA_IN | IPT_INV_VIA_OUT));
-  if (source_mask.value != 0 && (selector.invflags & IPT_INV_SRCIP) == 0)
-    rule.source = parse_field(selector.src);
-  if ((destination_mask.value & 1) != 0 && (selector.invflags & IPT_INV_DSTIP) == 0)
-    rule.destination = parse_field(selector.dst);
+  if ((selector.invflags & IPT_INV_SRCIP) != 0) {
+    rule.has_opaque_condition = true;
+  } else if (source_mask.value != 0) {
+    rule.sources = std::vector{apply_mask(parse_field(selector.src), source_mask)};
+  }
+  if (destination_mask.value != 0 && (selector.invflags & IPT_INV_DSTIP) == 0)
+    rule.destinations = std::vector{apply_mask(parse_field(selector.dst), destination_mask)};
 }
 
 void parse_matches(std::string_view matches, NatRule& rule) {
@@ -87,7 +90,7 @@ void parse_matches(std::string_view matches, NatRule& rule) {
     const auto header = load_value<xt_entry_match>(matches, 0).u.user;
     if (std::string_view(header.name) != "comment") {
       rule.conditions += matches.substr(0, header.match_size);
-      rule.has_stateful_condition = true;
+      rule.has_opaque_condition = true;
     }
     matches = matches.substr(header.match_size);
   }

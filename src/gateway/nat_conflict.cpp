@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <unordered_map>
 
 #include "gateway/constants.h"
 #include "gateway/route_lookup.h"
@@ -24,7 +25,7 @@ struct Translation {
   const NatRule* rule = nullptr;
   /// Both include the rules that lead to it.
   bool has_condition = false;
-  bool has_stateful_condition = false;
+  bool has_opaque_condition = false;
 };
 
 /// Follows the chains of one hook for the packets between two links.
@@ -58,7 +59,7 @@ class ChainWalker {
           !can_match_(rule))
         continue;
       const Translation step{&rule, caller.has_condition || !rule.conditions.empty(),
-                             caller.has_stateful_condition || rule.has_stateful_condition};
+                             caller.has_opaque_condition || rule.has_opaque_condition};
       if (rule.action == Action::kTranslate || rule.action == Action::kMasquerade)
         translations_.push_back(step);
       if (rule.action == Action::kJump || rule.action == Action::kGoto)
@@ -77,14 +78,62 @@ class ChainWalker {
   std::vector<Translation> translations_;
 };
 
-/// Returns the first of `candidates` that takes all packets of `translation`, or null.
-const Translation* find_counterpart(const Translation& translation,
-                                    const std::vector<Translation>& candidates) {
-  const auto counterpart = std::ranges::find_if(candidates, [&](const Translation& candidate) {
-    const std::string& conditions = candidate.rule->conditions;
-    return conditions.empty() || conditions == translation.rule->conditions;
-  });
-  return counterpart == candidates.end() ? nullptr : &*counterpart;
+class CandidateIndex {
+ public:
+  /// `candidates` must outlive this object.
+  explicit CandidateIndex(const std::vector<Translation>& candidates) {
+    for (const Translation& candidate : candidates) {
+      candidates_by_conditions_.emplace(candidate.rule->conditions, &candidate);
+      if (candidate.rule->conditions.empty()) break;
+    }
+  }
+
+  /// Returns the first candidate that takes all packets of `translation`, or null.
+  [[nodiscard]] const Translation* find_counterpart(const Translation& translation) const {
+    auto entry = candidates_by_conditions_.find(translation.rule->conditions);
+    if (entry == candidates_by_conditions_.end()) entry = candidates_by_conditions_.find("");
+    return entry == candidates_by_conditions_.end() ? nullptr : entry->second;
+  }
+
+ private:
+  std::unordered_map<std::string_view, const Translation*> candidates_by_conditions_;
+};
+
+/// The addresses that are known to be behind some links. A default route is no evidence, because it
+/// also covers the addresses of an unlisted link that is down.
+struct LinkScope {
+  std::set<int> link_indices;
+  /// A prefix that contains one of these counts, wherever its first address is routed.
+  std::set<Address> known_addresses;
+
+  [[nodiscard]] bool can_match(NetlinkSocket& route_socket,
+                               const std::optional<std::vector<Prefix>>& prefixes) const {
+    const auto is_specific_route = [&](const NetlinkMessage& route) {
+      const rtmsg header = route.parse_payload<rtmsg>().first;
+      return header.rtm_type != RTN_LOCAL && header.rtm_dst_len > 0 &&
+             uses_links(route, link_indices);
+    };
+    return !prefixes || std::ranges::any_of(*prefixes, [&](const Prefix& prefix) {
+      const auto next_address = known_addresses.upper_bound(prefix.address);
+      return (next_address != known_addresses.end() && prefix.contains(*next_address)) ||
+             std::ranges::any_of(find_routes(route_socket, {prefix.address}), is_specific_route);
+    });
+  }
+};
+
+LinkScope make_inside_scope(NetlinkSocket& route_socket, const Settings& settings,
+                            const Links& links) {
+  const std::vector<Address>& samples = settings.router.sample_addresses;
+  LinkScope scope{find_link_indices(links, settings.inside_links),
+                  {samples.begin(), samples.end()}};
+  for (const int index : scope.link_indices) {
+    for (const NetlinkMessage& entry : list_link_addresses(route_socket, index)) {
+      const auto [header, attributes] = entry.parse_payload<ifaddrmsg>();
+      scope.known_addresses.insert(
+          attributes.get_address(IFA_ADDRESS, from_socket_family(header.ifa_family)));
+    }
+  }
+  return scope;
 }
 
 std::string find_destination_nat_conflict(const std::vector<NatTable>& tables,
@@ -92,12 +141,15 @@ std::string find_destination_nat_conflict(const std::vector<NatTable>& tables,
                                           const HostAddresses& addresses) {
   // No tagged packet has a native address.
   ChainWalker walker(tables, NF_INET_PRE_ROUTING, [&](const NatRule& rule) {
-    return !rule.destination || !addresses.native.contains(*rule.destination);
+    return !rule.destinations || std::ranges::any_of(*rule.destinations, [&](const Prefix& prefix) {
+      return !addresses.native.contains(prefix.address);
+    });
   });
   const std::vector candidates = walker.list_translations({kInsideDevice});
+  const CandidateIndex index(candidates);
   for (const std::string& link : settings.upstream_links) {
     for (const Translation& translation : walker.list_translations({link})) {
-      if (find_counterpart(translation, candidates) != nullptr) continue;
+      if (index.find_counterpart(translation) != nullptr) continue;
       return fmt::format(
           "{} applies to packets from {}, but misses those of members; let it match iifname {} too",
           translation.rule->description, link, kInsideDevice);
@@ -109,16 +161,18 @@ std::string find_destination_nat_conflict(const std::vector<NatTable>& tables,
 /// `walker` is for packets from the inside.
 std::string find_outbound_conflict(ChainWalker& walker, const LinkPair& links) {
   const std::vector candidates = walker.list_translations({links.input, kInsideDevice});
+  const CandidateIndex index(candidates);
   for (const Translation& translation : walker.list_translations(links)) {
-    const Translation* counterpart = find_counterpart(translation, candidates);
+    // Container and VPN software has such rules on every host, for the packets that it has marked.
+    if (translation.has_opaque_condition) continue;
+    const Translation* counterpart = index.find_counterpart(translation);
     if (counterpart == nullptr) {
       return fmt::format(
           "{} applies to packets for {}, but misses those that enter the router; let it match "
           "oifname {} too, and use snat instead of masquerade",
           translation.rule->description, links.output, kInsideDevice);
     }
-    // Container and VPN software has such rules on every host, for the packets that it has marked.
-    if (counterpart->rule->action == Action::kMasquerade && !counterpart->has_stateful_condition) {
+    if (counterpart->rule->action == Action::kMasquerade && !counterpart->has_opaque_condition) {
       return fmt::format("{} masquerades packets for {}, which has no address; use snat",
                          counterpart->rule->description, kInsideDevice);
     }
@@ -142,8 +196,10 @@ std::string find_inbound_conflict(ChainWalker& walker, const LinkPair& links) {
   std::ranges::copy_if(walker.list_translations({links.output, kInsideDevice}),
                        std::back_inserter(candidates),
                        [](const Translation& other) { return !other.rule->conditions.empty(); });
+  const CandidateIndex index(candidates);
   for (const Translation& translation : walker.list_translations(links)) {
-    if (find_counterpart(translation, candidates) == nullptr) return describe_rule(translation);
+    if (!translation.has_opaque_condition && index.find_counterpart(translation) == nullptr)
+      return describe_rule(translation);
   }
   return {};
 }
@@ -154,22 +210,19 @@ std::string find_nat_conflict(NetlinkSocket& route_socket, const std::vector<Nat
                               const Settings& settings, const Links& links,
                               const HostAddresses& addresses) {
   std::string conflict = find_destination_nat_conflict(tables, settings, addresses);
+  const LinkScope inside_scope = make_inside_scope(route_socket, settings, links);
+  const LinkScope upstream_scope{find_link_indices(links, settings.upstream_links)};
+  const LinkScope transit_scope{find_link_indices(links, list_transit_links(settings)),
+                                inside_scope.known_addresses};
   // A rule for the host's own packets, or for those of an unlisted link, meets no transit packet.
-  const auto create_walker = [&](const std::set<std::string>& source_links) {
-    const auto can_match = [&route_socket,
-                            indices = find_link_indices(links, source_links)](const NatRule& rule) {
-      if (!rule.source) return true;
-      return std::ranges::all_of(
-          find_routes(route_socket, {*rule.source}), [&](const NetlinkMessage& route) {
-            return route.parse_payload<rtmsg>().first.rtm_type != RTN_LOCAL &&
-                   uses_links(route, indices);
-          });
-    };
-    return ChainWalker(tables, NF_INET_POST_ROUTING, can_match);
+  const auto create_walker = [&](const LinkScope& source_scope) {
+    return ChainWalker(tables, NF_INET_POST_ROUTING, [&](const NatRule& rule) {
+      return source_scope.can_match(route_socket, rule.sources) &&
+             transit_scope.can_match(route_socket, rule.destinations);
+    });
   };
-  // A prefix whose first address is routed upstream can still contain inside ones.
-  ChainWalker outbound_walker = create_walker(list_transit_links(settings));
-  ChainWalker inbound_walker = create_walker(settings.upstream_links);
+  ChainWalker outbound_walker = create_walker(inside_scope);
+  ChainWalker inbound_walker = create_walker(upstream_scope);
   for (const std::string& inside : settings.inside_links) {
     for (const std::string& upstream : settings.upstream_links) {
       if (conflict.empty()) conflict = find_inbound_conflict(inbound_walker, {upstream, inside});

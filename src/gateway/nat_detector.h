@@ -13,15 +13,16 @@ class NatDetector {
  public:
   /// `generation` is that of nftables. Throws `std::system_error`.
   [[nodiscard]] bool has_nat_rules(std::uint32_t generation);
-  /// Likewise. The result is valid until the next call of a method.
-  [[nodiscard]] const std::vector<NatTable>& list_tables(std::uint32_t generation);
+  /// Throws `std::system_error`. The result is valid until the next call.
+  [[nodiscard]] const std::vector<NatTable>& list_tables();
 
  private:
-  void update_nftables(std::uint32_t generation);
-
   NetlinkSocket socket_{NETLINK_NETFILTER};
+  /// The generation to which `has_nat_chains_` applies.
+  std::optional<std::uint32_t> chains_generation_;
+  bool has_nat_chains_ = false;
   /// The generation to which the first `nftables_count_` of `tables_` apply. The others are legacy.
-  std::optional<std::uint32_t> generation_;
+  std::optional<std::uint32_t> tables_generation_;
   std::vector<NatTable> tables_;
   std::size_t nftables_count_ = 0;
   BootTime next_legacy_read_time_;

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <span>
 
 namespace zanmere::gateway {
@@ -69,24 +70,6 @@ bool parse_statement(const Expression& expression, NatRule& rule) {
   return true;
 }
 
-/// `expressions` starts with a load from the packet.
-void parse_address_match(std::span<const Expression> expressions, NatRule& rule) {
-  const Expression& load = expressions[0];
-  const bool has_mask = expressions.size() > 1 && expressions[1].name == "bitwise";
-  const auto rest = expressions.subspan(has_mask ? 2 : 1);
-  if (load.get_number(NFTA_PAYLOAD_BASE) != NFT_PAYLOAD_NETWORK_HEADER || rest.empty() ||
-      rest[0].name != "cmp" || rest[0].get_number(NFTA_CMP_OP) != NFT_CMP_EQ)
-    return;
-  const NetlinkAttributes data = rest[0].attributes.get_nested(NFTA_CMP_DATA);
-  const std::uint32_t offset = load.get_number(NFTA_PAYLOAD_OFFSET);
-  const std::uint32_t size = load.get_number(NFTA_PAYLOAD_LEN);
-  if (offset == 12) rule.source = data.get_address(NFTA_DATA_VALUE, Family::kIpv4);
-  // One byte at this offset is the TTL of IPv4.
-  if (offset == 8 && size > 1) rule.source = data.get_address(NFTA_DATA_VALUE, Family::kIpv6);
-  if (!has_mask && ((offset == 16 && size == 4) || (offset == 24 && size == 16)))
-    rule.destination = data.get_address(NFTA_DATA_VALUE, size == 4 ? Family::kIpv4 : Family::kIpv6);
-}
-
 std::string parse_link_pattern(const Expression& load, const NetlinkAttributes& data) {
   if (load.is_meta_key({NFT_META_IIFNAME, NFT_META_OIFNAME}))
     return std::string(data.get_payload(NFTA_DATA_VALUE));
@@ -120,18 +103,65 @@ class RuleParser {
   }
 
  private:
-  static void parse_condition(std::span<const Expression> expressions, NatRule& rule) {
+  void parse_condition(std::span<const Expression> expressions, NatRule& rule) {
     const Expression& expression = expressions[0];
     if (expression.name == "payload") parse_address_match(expressions, rule);
     static const std::set<std::string> header_expressions{"payload", "bitwise", "cmp", "range",
                                                           "lookup"};
-    rule.has_stateful_condition |= !header_expressions.contains(expression.name) &&
-                                   !expression.is_meta_key({NFT_META_NFPROTO, NFT_META_L4PROTO});
+    rule.has_opaque_condition |= !header_expressions.contains(expression.name) &&
+                                 !expression.is_meta_key({NFT_META_NFPROTO, NFT_META_L4PROTO});
     rule.conditions += expression.name;
     // Equal anonymous sets have different names.
     if (expression.name != "lookup" ||
         !expression.attributes.get_string(NFTA_LOOKUP_SET).starts_with("__"))
       rule.conditions += expression.payload;
+  }
+
+  /// `expressions` starts with a load from the packet.
+  void parse_address_match(std::span<const Expression> expressions, NatRule& rule) {
+    const Expression& load = expressions[0];
+    const std::uint32_t offset = load.get_number(NFTA_PAYLOAD_OFFSET);
+    const std::uint32_t size = load.get_number(NFTA_PAYLOAD_LEN);
+    // One byte at offset 8 is the TTL of IPv4.
+    const bool is_source = offset == 12 || (offset == 8 && size > 1);
+    const bool has_mask = expressions.size() > 1 && expressions[1].name == "bitwise";
+    const auto rest = expressions.subspan(has_mask ? 2 : 1);
+    if (load.get_number(NFTA_PAYLOAD_BASE) != NFT_PAYLOAD_NETWORK_HEADER || rest.empty() ||
+        (!is_source && offset != 16 && offset != 24))
+      return;
+    const Family family = offset == 12 || offset == 16 ? Family::kIpv4 : Family::kIpv6;
+    const unsigned bit_count = get_bit_count(family);
+    const auto get_value = [&](const NetlinkAttributes& attributes, int type) {
+      return attributes.get_nested(type).get_address(NFTA_DATA_VALUE, family);
+    };
+    const Expression& test = rest[0];
+    std::vector<Prefix> prefixes;
+    const auto add_address = [&](const NetlinkAttributes& attributes, int type) {
+      prefixes.push_back(make_prefix(get_value(attributes, type), bit_count));
+    };
+    if (test.name == "cmp" && test.get_number(NFTA_CMP_OP) == NFT_CMP_EQ) {
+      const Address address = get_value(test.attributes, NFTA_CMP_DATA);
+      prefixes = {has_mask
+                      ? apply_mask(address, get_value(expressions[1].attributes, NFTA_BITWISE_MASK))
+                      : make_prefix(address, std::min(size * 8, bit_count))};
+    } else if (test.name == "cmp" && test.get_number(NFTA_CMP_OP) == NFT_CMP_GTE) {
+      add_address(test.attributes, NFTA_CMP_DATA);
+    } else if (test.name == "range" && test.get_number(NFTA_RANGE_OP) == NFT_RANGE_EQ) {
+      add_address(test.attributes, NFTA_RANGE_FROM_DATA);
+    } else if (test.name == "lookup" && test.get_number(NFTA_LOOKUP_FLAGS) == 0 &&
+               test.get_number(NFTA_LOOKUP_SREG) == load.get_number(NFTA_PAYLOAD_DREG)) {
+      for (const NetlinkMessage& reply : list_set_elements(test)) {
+        for (const NetlinkAttributes& element :
+             reply.parse_payload<nfgenmsg>().second.get_list(NFTA_SET_ELEM_LIST_ELEMENTS)) {
+          if (element.get_value(NFTA_SET_ELEM_FLAGS) == 0) add_address(element, NFTA_SET_ELEM_KEY);
+        }
+      }
+    } else {
+      // Most destinations remain after an exclusion, but possibly no source.
+      rule.has_opaque_condition |= is_source || (test.name != "cmp" && test.name != "lookup");
+      return;
+    }
+    (is_source ? rule.sources : rule.destinations) = std::move(prefixes);
   }
 
   /// Returns false unless the two expressions compare a link, and nothing else, with constants.
@@ -180,6 +210,23 @@ class RuleParser {
   std::vector<NatRule> branches_;
 };
 
+/// Returns the tables without their rules.
+std::map<TableName, NatTable> list_base_chains(NetlinkSocket& socket) {
+  std::map<TableName, NatTable> tables_by_name;
+  for (const NetlinkMessage& chain :
+       socket.list_entries(make_query(NFT_MSG_GETCHAIN, 0), "the nftables chains")) {
+    const auto [header, attributes] = chain.parse_payload<nfgenmsg>();
+    if (attributes.get_string(NFTA_CHAIN_TYPE) != "nat" ||
+        attributes.get_value(NFTA_CHAIN_USE) == 0)
+      continue;
+    tables_by_name[{header.nfgen_family, attributes.get_string(NFTA_CHAIN_TABLE)}]
+        .base_chains.emplace(
+            be32toh(attributes.get_nested(NFTA_CHAIN_HOOK).get_value(NFTA_HOOK_HOOKNUM)),
+            attributes.get_string(NFTA_CHAIN_NAME));
+  }
+  return tables_by_name;
+}
+
 }  // namespace
 
 bool LinkMatch::matches_link(const std::string& name) const {
@@ -196,18 +243,30 @@ Action parse_nat_action(const std::string& name) {
   return translations.contains(name) ? Action::kTranslate : Action::kNone;
 }
 
+Prefix apply_mask(const Address& address, const Address& mask) {
+  const unsigned bit_count = get_bit_count(address.family);
+  const Uint128 bits = mask.value << (128 - bit_count);
+  int length = std::countl_one(static_cast<std::uint64_t>(bits >> 64));
+  if (length == 64) length += std::countl_one(static_cast<std::uint64_t>(bits));
+  const unsigned shift = bit_count - length;
+  return make_prefix({address.family, length == 0 ? 0 : address.value >> shift << shift}, length);
+}
+
+std::uint32_t read_nftables_generation(NetlinkSocket& socket) {
+  const NetlinkMessage reply =
+      socket.read_entry(make_query(NFT_MSG_GETGEN, 0), "the nftables generation");
+  return be32toh(reply.parse_payload<nfgenmsg>().second.get_value(NFTA_GEN_ID));
+}
+
+bool has_nat_chains(NetlinkSocket& socket) { return !list_base_chains(socket).empty(); }
+
 std::vector<NatTable> list_nat_tables(NetlinkSocket& socket) {
-  std::map<TableName, NatTable> tables_by_name;
-  for (const NetlinkMessage& chain :
-       socket.list_entries(make_query(NFT_MSG_GETCHAIN, 0), "the nftables chains")) {
-    const auto [header, attributes] = chain.parse_payload<nfgenmsg>();
-    if (attributes.get_string(NFTA_CHAIN_TYPE) != "nat" ||
-        attributes.get_value(NFTA_CHAIN_USE) == 0)
-      continue;
-    tables_by_name[{header.nfgen_family, attributes.get_string(NFTA_CHAIN_TABLE)}]
-        .base_chains.emplace(
-            be32toh(attributes.get_nested(NFTA_CHAIN_HOOK).get_value(NFTA_HOOK_HOOKNUM)),
-            attributes.get_string(NFTA_CHAIN_NAME));
+  std::map<TableName, NatTable> tables_by_name = list_base_chains(socket);
+  for (const NetlinkMessage& entry :
+       socket.list_entries(make_query(NFT_MSG_GETTABLE, 0), "the nftables tables")) {
+    const auto [header, attributes] = entry.parse_payload<nfgenmsg>();
+    if ((be32toh(attributes.get_value(NFTA_TABLE_FLAGS)) & NFT_TABLE_F_DORMANT) != 0)
+      tables_by_name.erase({header.nfgen_family, attributes.get_string(NFTA_TABLE_NAME)});
   }
   std::vector<NatTable> tables;
   for (auto& [name, table] : tables_by_name) {

@@ -25,12 +25,13 @@ struct NatRule {
   std::vector<LinkMatch> link_matches;
   /// All other conditions, in a form that is only good for comparisons.
   std::string conditions;
-  /// Whether a condition depends on more than the packet's headers, for example on its mark.
-  bool has_stateful_condition = false;
-  /// The first address of the one prefix that the source must be in.
-  std::optional<Address> source;
-  /// The one destination that the rule requires.
-  std::optional<Address> destination;
+  /// Whether a condition may exclude all transit packets in a way that is not examined, for example
+  /// by their mark or their socket's owner.
+  bool has_opaque_condition = false;
+  /// The prefixes that the address must be in, or absent for any. Of a range or an element of a
+  /// set, only the first address is included.
+  std::optional<std::vector<Prefix>> sources;
+  std::optional<std::vector<Prefix>> destinations;
   Action action = Action::kNone;
   /// For `kJump` and `kGoto`.
   std::string target_chain;
@@ -43,10 +44,19 @@ struct NatTable {
   std::map<std::string, std::vector<NatRule>> rules_by_chain;
 };
 
+/// Returns the prefix of the addresses that equal `address` in the leading bits that `mask` has.
+[[nodiscard]] Prefix apply_mask(const Address& address, const Address& mask);
+
 /// `name` is that of an nftables expression or an iptables target. Returns `kNone` for most.
 [[nodiscard]] NatRule::Action parse_nat_action(const std::string& name);
 
-/// Throws `std::system_error`.
+// These throw `std::system_error`.
+
+/// Returns a counter of the nftables transactions of all programs.
+[[nodiscard]] std::uint32_t read_nftables_generation(NetlinkSocket& socket);
+/// Reads no rules, so that its cost does not depend on their number.
+[[nodiscard]] bool has_nat_chains(NetlinkSocket& socket);
+/// Omits dormant tables.
 [[nodiscard]] std::vector<NatTable> list_nat_tables(NetlinkSocket& socket);
 
 }  // namespace zanmere::gateway

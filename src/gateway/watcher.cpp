@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "gateway/host.h"
+#include "gateway/nat_monitor.h"
 #include "gateway/route_lookup.h"
 #include "gateway/status_server.h"
 #include "gateway/withdrawal.h"
@@ -67,6 +68,10 @@ class Watcher {
         status_.destination_routes =
             survey_destinations(store_.load_settings(), router.report->destinations);
     });
+    run_step([&] {
+      std::string conflict = nat_monitor_.poll_conflict(store_.load_settings());
+      if (status_.fault.empty()) status_.fault = std::move(conflict);
+    });
     if (!first_error.empty()) status_.fault = first_error;
     server_.publish_status(status_, blockable_links_);
     if (const Changes changes = host_.take_changes(); !changes.empty())
@@ -111,6 +116,7 @@ class Watcher {
 
   SettingsStore& store_;
   Host host_;
+  NatMonitor nat_monitor_;
   Withdrawal withdrawal_;
   StatusServer server_;
   std::array<NetlinkSocket, 3> event_sockets_{

@@ -2,8 +2,12 @@
 
 import ctypes
 import errno
+import ipaddress
+import os
+import pathlib
 import socket
 import struct
+import time
 
 import pytest
 
@@ -93,6 +97,20 @@ def test_status_names_only_the_nat_rules_that_a_gateway_breaks(testbed, pair):
         'oifname { "uplink", "zm-inside" } masquerade': MASQUERADE_REMEDY,
         f"ip6 saddr {pair.beta.prefixes[1]} masquerade": MASQUERADE_REMEDY,
         "ip saddr 172.17.0.0/16 oifname != containers masquerade": None,
+        # No link has this prefix, as when a VPN has stopped.
+        "ip saddr 172.19.0.0/16 oifname != vpn masquerade": None,
+        "ip saddr { 172.17.0.0/16, 172.19.0.0/16 } oifname != containers masquerade": None,
+        f"ip saddr {{ 172.17.0.0/16, {PRIVATE_PREFIXES[0]} }} masquerade": MASQUERADE_REMEDY,
+        "ip saddr 172.17.0.2-172.17.0.9 masquerade": None,
+        "ip saddr 192.168.7.2-192.168.7.9 masquerade": MASQUERADE_REMEDY,
+        "ip saddr 172.16.0.0/12 oifname uplink masquerade": None,
+        "ip saddr 10.0.0.0/7 oifname uplink masquerade": OUTPUT_REMEDY,
+        "ip saddr != 172.17.0.0/16 return; masquerade": None,
+        "ip daddr 172.17.0.2 masquerade": None,
+        "ip daddr 172.17.0.0/16 masquerade": None,
+        "ip daddr != 172.17.0.0/16 oifname uplink masquerade": OUTPUT_REMEDY,
+        "fib saddr type local oifname uplink udp dport 123 snat ip to 10.2.1.1": None,
+        "meta skuid 1234 oifname uplink snat ip to 10.2.1.1": None,
         "iifname containers oifname uplink masquerade": None,
         "meta mark 0x4000 masquerade": None,
         "meta mark != 0x4000 return; masquerade": None,
@@ -122,6 +140,37 @@ def test_status_names_only_the_nat_rules_that_a_gateway_breaks(testbed, pair):
                 check_status("in force")
             check_status(remedy or "in force", **{hook: rules})
 
+    check_status(OUTPUT_REMEDY, postrouting="oifname uplink masquerade")
+    gateway.host.run("nft", "add table inet operator { flags dormant; }")
+    wait_until(lambda: gateway.router.fetch_page("/readyz")[0] == 200,
+               "the dormant table is ignored")
+
+
+def test_many_nat_rules_leave_the_watcher_idle(pair, tmp_path):
+    gateway, prefix = pair.beta.gateway, ipaddress.ip_network("100.64.0.0/10")
+    gateway.downlink.add_route(prefix)
+    rules = "\n".join(f"ip saddr {prefix[index + 1]} snat to 10.2.9.{index // 64 + 1}"
+                      for index in range(16_000))
+    path = tmp_path / "rules.nft"
+    # The last rule is a conflict, so that the status shows the end of the first check.
+    path.write_text(f"""table ip operator {{ chain postrouting {{
+        type nat hook postrouting priority srcnat
+        {rules}
+        oifname {gateway.downlink.name} ip daddr {pair.beta.prefixes[0]} snat to 10.2.9.9
+        }}; }}\n""")
+    gateway.host.run("nft", "-f", path)
+    wait_until(lambda: INBOUND_REMEDY in gateway.router.fetch_page("/readyz")[1],
+               "the last rule is named")
+    watcher_pid = gateway.find_watchers()[0]
+
+    def read_cpu_time_s():
+        fields = pathlib.Path(f"/proc/{watcher_pid}/stat").read_text().split()
+        return sum(map(int, fields[13:15])) / os.sysconf("SC_CLK_TCK")
+
+    start_cpu_time_s = read_cpu_time_s()
+    time.sleep(5)
+    assert read_cpu_time_s() - start_cpu_time_s < 0.5
+
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="the match is not examined")
 def test_conversion_is_refused_for_a_link_in_a_concatenation(testbed):
@@ -129,6 +178,16 @@ def test_conversion_is_refused_for_a_link_in_a_concatenation(testbed):
     enable_forwarding(gateway.host)
     set_nat_rules(gateway.host, postrouting='oifname . ip saddr { "uplink" . 10.1.0.1 } '
                                             "snat ip to 10.1.9.9")
+
+    with pytest.raises(AssertionError, match=OUTPUT_REMEDY):
+        gateway.set_up()
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="the rule may be harmless")
+def test_conversion_is_refused_for_source_nat_by_connection_state(testbed):
+    gateway = testbed.add_site("alpha", testbed.west).gateway
+    enable_forwarding(gateway.host)
+    set_nat_rules(gateway.host, postrouting="ct state new oifname uplink snat ip to 10.1.9.9")
 
     with pytest.raises(AssertionError, match=OUTPUT_REMEDY):
         gateway.set_up()

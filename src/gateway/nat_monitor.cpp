@@ -1,0 +1,54 @@
+#include "gateway/nat_monitor.h"
+
+#include <ctime>
+
+#include "gateway/nat_conflict.h"
+#include "platform/clock.h"
+
+namespace zanmere::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The check of a few rules ends within this time, so the same status has its result.
+constexpr auto kResultTimeout = 20ms;
+/// The pause after a check, as a multiple of its CPU time.
+constexpr int kPauseFactor = 25;
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
+
+std::string NatMonitor::poll_conflict(const Settings& settings) {
+  const auto collect_result = [&](Duration timeout) {
+    if (pending_check_.valid() && pending_check_.wait_for(timeout) == std::future_status::ready)
+      conflict_ = pending_check_.get();
+  };
+  collect_result(0ms);
+  if (!pending_check_.valid() && read_boot_clock() >= next_check_time_) {
+    pending_check_ = std::async(std::launch::async, &NatMonitor::run_check, this, settings);
+    collect_result(kResultTimeout);
+  }
+  return conflict_;
+}
+
+std::string NatMonitor::run_check(const Settings& settings) {
+  std::string conflict;
+  try {
+    if (const std::vector<NatTable>& tables = detector_.list_tables(); !tables.empty()) {
+      const Links links = list_links(route_socket_);
+      conflict = find_nat_conflict(route_socket_, tables, settings, links,
+                                   classify_addresses(route_socket_, links, settings));
+    }
+  } catch (const std::exception& error) {
+    conflict = error.what();
+  }
+  next_check_time_ = read_boot_clock() + kPauseFactor * read_thread_cpu_time();
+  return conflict;
+}
+
+}  // namespace zanmere::gateway
