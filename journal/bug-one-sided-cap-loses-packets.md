@@ -12,6 +12,9 @@ queue, although the way back to its senders was free.
 **Fix.** For 4 s after such a report, the weight applies, and shed flows prefer the other borders. A congested border returns a packet
 to the previous hop at its second loss.
 
-**Cost.** None measured.
+**Regression (open in part).** In `bench.congestion overloaded-link --hop later --borders 3 --workers 2`, the light member then lost 0.03%, 0.2%, 0% and 0.7%
+after the first 5 s, against nothing in three earlier runs. A full link into a border loses its acknowledgements, so it probably reported congestion too.
+A report now counts only while the sender's own link to the border works, and a return needs reported losses. One run then lost 0.05%.
+The rest is untraced. The relays of excess packets and the limiter's estimate of random loss changed at the same time.
 
 **Tests.** `LinkChangeTest.CapOnOneSideOfABorderLosesNothing`.

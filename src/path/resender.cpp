@@ -211,6 +211,7 @@ bool Resender::try_avoid_own_link(const BatchContext& context, const Route& rout
   const BootTime now = context.now.boot;
   const Neighbor& router = route.select_router(packet.flow_hash);
   if (!context.table.is_border() || !congestion_detector_.is_congested(now) ||
+      !router.quality.has_heavy_loss(now) ||
       packet.stamp.get_resend_count() < kMaxPromptResendCount ||
       neighbors_.get_siblings().empty() || router.limiter.has_lasting_overload(now)) {
     return false;
