@@ -5,6 +5,7 @@
 - **Cause:** The watcher kept the router's last report of unprotected addresses for ever.
 - **Fix:** The report carries the end of the lease. One second before that, the watcher leads the input of those addresses from upstream links into the
   router, like transit traffic. Routing protocols, replicas and control connections still bypass it, because the next lease depends on them.
+  So do [all other nodes of the host](bug-hosted-node-cut-off.md), since a later fix.
   Dropping only the sources that were last known as protected was rejected: it would pass packets that spoof a new member.
 - **Cost and limits:** Without a lease, such an address takes no login and no DNS or NTP reply through an upstream link, unless
   `deliver_bare_without_lease` is on. The watcher saves its settings at each renewal. The expiry needs a running watcher, and leaves out unlisted links.

@@ -145,10 +145,12 @@ table {ip} zanmere {{
     {ip} daddr {expired} iifname {upstream_links} goto redirect_expired_input
     iifname {interior_links} {ip} saddr {interior} meta mark set meta mark | {redirect_mark}
   }}
-  # The next lease depends on routing sessions, replicas and control connections.
+  # The next lease depends on routing sessions, replicas and control connections, and other members
+  # depend on the nodes of this host.
   chain redirect_expired_input {{
     jump accept_link_protocols
-    {ip} daddr . tcp dport {replica_endpoints} accept
+    {ip} daddr . tcp dport {node_tcp_endpoints} accept
+    {ip} daddr . udp dport {node_udp_endpoints} accept
     tcp dport {control_ports} tcp flags & (syn | ack) != syn accept
     goto redirect_input
   }}
@@ -531,7 +533,8 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "listed_links"_a = format_set(listed_links),
       "is_refusal"_a = "tcp flags == rst | ack tcp sequence 0 tcp urgptr 0",
       "expired"_a = format_set(family, addresses.expired),
-      "replica_endpoints"_a = format_set(family, settings.router.replica_endpoints),
+      "node_tcp_endpoints"_a = format_set(family, addresses.expired_nodes.tcp),
+      "node_udp_endpoints"_a = format_set(family, addresses.expired_nodes.udp),
       "validated"_a = format_set(family, addresses.validated),
       "guarded"_a = format_set(family, addresses.guarded),
       "udp_endpoints"_a = format_set(family, settings.router.udp_endpoints),

@@ -156,6 +156,10 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
       if (link.is_loopback || settings.inside_links.contains(name)) result.guarded.insert(address);
     }
   }
+  result.expired_nodes = list_node_endpoints(result.expired);
+  // A replica of release 0.3.0 announces nothing.
+  result.expired_nodes.tcp.insert(settings.router.replica_endpoints.begin(),
+                                  settings.router.replica_endpoints.end());
   return result;
 }
 

@@ -4,6 +4,7 @@
 
 #include "gateway/netlink.h"
 #include "gateway/settings.h"
+#include "platform/node_endpoints.h"
 
 // The host's links and addresses, and the two TUN devices among them.
 
@@ -48,6 +49,8 @@ struct HostAddresses {
   /// The unprotected ones outside upstream links, once the router's lease has ended. They may be
   /// protected by now, so their input from upstream links passes the router.
   std::set<Address> expired;
+  /// Where replicas and routers listen at those. That input still bypasses the router.
+  NodeEndpoints expired_nodes;
   /// All that are not native. Their upstream traffic passes the router.
   std::set<Address> validated;
   /// The validated addresses of inside and loopback links. An unlisted link cannot reach them.

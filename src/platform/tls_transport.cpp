@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "platform/admission_queue.h"
 #include "platform/clock.h"
+#include "platform/node_endpoints.h"
 #include "platform/tls_connection.h"
 
 namespace zanmere {
@@ -48,6 +49,7 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
 
   void listen(const Endpoint& endpoint) override {
     listener_.emplace(loop_, endpoint);
+    announcement_ = announce_tcp_endpoint(endpoint);
     for (int count = 0; count < kPendingAcceptCount; ++count) accept_connections();
   }
 
@@ -264,6 +266,7 @@ class AsioTransport final : public TlsTransport, private TlsConnection::Observer
   EventLoop::Handler after_poll_;
   TransportStatistics statistics_;
   std::optional<StreamListener> listener_;
+  FileDescriptor announcement_;
   /// Identifiers increase, so the oldest connection is first.
   Entries entries_;
   RateLimiter<PublicKey> admissions_;

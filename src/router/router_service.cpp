@@ -5,6 +5,7 @@
 #include "config/public_files.h"
 #include "platform/clock.h"
 #include "platform/http_server.h"
+#include "platform/node_endpoints.h"
 #include "platform/random.h"
 #include "router/answered_sample_file.h"
 #include "router/diagnosis.h"
@@ -188,6 +189,7 @@ class RouterService final : public Service {
   PublicKey signing_key_;
   AllianceDescriptor alliance_;
   DataPlane data_plane_;
+  FileDescriptor announcement_ = announce_udp_endpoint(config_.data_plane.outside);
   TopReport top_report_;
   std::unique_ptr<HostMonitor> host_monitor_;
   std::vector<TunStatistics> device_statistics_;

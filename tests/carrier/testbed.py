@@ -101,9 +101,9 @@ class CarrierTestbed(contextlib.ExitStack):
             replicas.append(replica)
         return Alliance(self._directory / name, replicas, upstream.host)
 
-    def create_border(self, name, host):
-        border = self._create_node(name, host, "router", OUTSIDE_PORT)
-        outside, control = (self._get_endpoint(host, port) for port in (OUTSIDE_PORT, WITNESS_PORT))
+    def create_border(self, name, host, outside_port=OUTSIDE_PORT):
+        border = self._create_node(name, host, "router", outside_port)
+        outside, control = (self._get_endpoint(host, port) for port in (outside_port, WITNESS_PORT))
         border.settings |= {"outside": outside, "border": {"control": control}}
         border.export_identity("--name", name, "--outside", outside, "--control", control)
         return border

@@ -1,0 +1,60 @@
+"""Nodes on an unprotected address of a gateway do not depend on the lease of its router."""
+
+import pytest
+
+from carrier.deliveries import count_deliveries, wait_for_deliveries
+from carrier.network import VERSIONS
+from support.waiting import wait_until
+from tun.test_host_addresses import add_loopback_addresses
+
+ADDRESSES = "203.0.113.1", "2001:db8:eeee::1"
+BORDER_PORT = 7150
+
+
+def end_lease(gateway, sender, host):
+    """Kills the router of `gateway`, and waits until an ordinary port of `host` is closed."""
+    wait_for_deliveries(sender, host, count=5)
+    gateway.router.kill()
+    wait_until(lambda: count_deliveries(sender, host, count=5) == 0, "the lease has ended")
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_replica_of_the_parent_alliance_outlasts_the_lease(testbed, version):
+    testbed.outer_version = version
+    beta = testbed.add_site("beta", testbed.east)
+    host = add_loopback_addresses(beta.gateway, *ADDRESSES)
+    other_host = testbed.add_host("replica", testbed.west)
+    root = testbed.create_alliance("federation", testbed.west, [host, other_host, other_host])
+    testbed.add_child_alliance("region", root, testbed.west).enrol(beta)
+
+    end_lease(beta.gateway, other_host, host)
+
+    root.replicas[0].kill()
+    root.replicas[0].start()
+    root.replicas[0].wait_until_ready()
+    # The replica on `host` has started during the outage, and is now part of every majority.
+    root.replicas[2].kill()
+    assert "region" in root.administer("member", "list").stdout
+    assert count_deliveries(other_host, host, version) == 0
+
+
+def test_border_outlasts_the_lease(testbed):
+    alpha = testbed.add_site("alpha", testbed.west)
+    beta, gamma = (testbed.add_site(name, testbed.east) for name in ("beta", "gamma"))
+    non_member = testbed.add_host("non-member", testbed.west)
+    host = add_loopback_addresses(gamma.gateway, *ADDRESSES)
+    root = testbed.create_alliance("federation", testbed.west)
+    region = testbed.create_alliance("region", testbed.east)
+    border = testbed.create_border("border", host, BORDER_PORT)
+    region.attach(root, [border])
+    root.enrol(alpha)
+    region.enrol(beta, gamma)
+    wait_for_deliveries(alpha.host, beta.host)
+
+    end_lease(gamma.gateway, non_member, host)
+
+    assert count_deliveries(alpha.host, beta.host) == 50
+    assert count_deliveries(beta.host, alpha.host) == 50
+    border.kill()
+    wait_until(lambda: count_deliveries(non_member, host, count=5, port=BORDER_PORT) == 0,
+               "the port of the border is closed")
