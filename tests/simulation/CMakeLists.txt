@@ -17,15 +17,6 @@ add_executable(simulation EXCLUDE_FROM_ALL main.cpp)
 target_link_libraries(simulation simulation_core)
 add_dependencies(unit_tests simulation)
 
-# Lets CTest run the cases of one GoogleTest program in parallel.
-function(add_sharded_test program)
-  foreach(shard RANGE 15)
-    add_test(NAME ${program}_${shard} COMMAND ${program})
-    set_tests_properties(${program}_${shard} PROPERTIES ENVIRONMENT
-                         "GTEST_TOTAL_SHARDS=16;GTEST_SHARD_INDEX=${shard}")
-  endforeach()
-endfunction()
-
 file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cpp)
 add_executable(scenario_test EXCLUDE_FROM_ALL ${scenario_sources})
 target_link_libraries(scenario_test simulation_core GTest::gmock_main)
