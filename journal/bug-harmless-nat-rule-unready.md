@@ -8,4 +8,5 @@
   or must contain an inside link's address or a sample of the member's. A rule behind a condition that is not examined is harmless, and so is a dormant table.
 - **Cost:** Source NAT behind such a condition (a mark, a connection's state, an iptables match extension, an excluded source, a concatenation), or for an address that only the default route covers,
   can again stop working without a fault. The README lists this.
+- **Still open:** A link's rule counts if its counterpart for `zm-inside` has broader conditions, which an expected failure shows. By reading, so does destination NAT behind a condition that is not examined.
 - **Test:** `test_status_names_only_the_nat_rules_that_a_gateway_breaks` in `tests/tun/test_nat_conflicts.py`, and an expected failure there for the cost.

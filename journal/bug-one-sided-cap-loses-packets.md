@@ -17,4 +17,4 @@ after the first 5 s, against nothing in three earlier runs. A full link into a b
 A report now counts only while the sender's own link to the border works, and a return needs reported losses. Three runs then lost 0.05%, 0% and 0%.
 The rest is untraced. The relays of excess packets and the limiter's estimate of random loss changed at the same time.
 
-**Tests.** `LinkChangeTest.CapOnOneSideOfABorderLosesNothing`.
+**Tests.** `LinkChangeTest.CapOnOneSideOfABorderLosesNothing`. `test_light_member_loses_nothing_behind_three_overloaded_links` is expected to fail.

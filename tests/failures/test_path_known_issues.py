@@ -1,6 +1,7 @@
-"""Open bugs of recovery, as the path simulation shows them in disabled tests or on other seeds."""
+"""Open bugs of recovery, as a benchmark or further runs of the path simulation show them."""
 
 import subprocess
+import sys
 
 import pytest
 
@@ -22,3 +23,17 @@ def test_simulated_path_loses_nothing(name, first_seed, seed_count):
                             capture_output=True, text=True)
 
     assert result.stdout.count("[       OK ]") == seed_count, result.stdout
+
+
+@pytest.mark.long
+@pytest.mark.timeout(900)
+@pytest.mark.xfail(reason="about one run in three loses packets", raises=AssertionError,
+                   strict=False)
+def test_light_member_loses_nothing_behind_three_overloaded_links(require_namespaces):
+    for _ in range(3):
+        output = subprocess.check_output(
+            [sys.executable, "-m", "bench.congestion", "overloaded-link", "--hop", "later",
+             "--borders", "3", "--workers", "2"], cwd=REPOSITORY_ROOT, text=True)
+        values = dict(field.split("=") for field in output.splitlines()[-1].split())
+
+        assert float(values["lost_percent"]) == 0, output

@@ -193,6 +193,16 @@ def test_conversion_is_refused_for_source_nat_by_connection_state(testbed):
         gateway.set_up()
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the conditions must be equal")
+def test_conversion_accepts_a_broader_rule_for_the_device(testbed):
+    gateway = testbed.add_site("alpha", testbed.west).gateway
+    enable_forwarding(gateway.host)
+    set_nat_rules(gateway.host, prerouting="iifname uplink tcp dport 80 dnat ip to 10.1.0.1; "
+                                           "iifname zm-inside ip protocol tcp dnat ip to 10.1.0.1")
+
+    gateway.set_up()
+
+
 def set_legacy_masquerade_rule(host, output_link):
     """Does what `iptables-legacy -t nat -A POSTROUTING -o output_link -j MASQUERADE` does."""
     def pack_entry(target_name, data, link=b""):
