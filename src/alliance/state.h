@@ -333,6 +333,8 @@ struct PassingRouter {
   /// By name, because a removed member can be added again.
   std::string participant;
   Revision revocation_revision = 0;
+  /// The addresses of its member at the removal, which can be assigned under another name.
+  RangeSet ranges;
 
   bool operator==(const PassingRouter&) const = default;
 };
@@ -451,6 +453,7 @@ void visit_address_lists(auto& state, const auto& visit) {
   for (auto& transition : state.transitions) visit(transition.ranges);
   for (auto& request : state.unfinished_requests)
     visit_each(request.unsettled, request.unprotected, request.incoming);
+  for (auto& router : state.passing_routers) visit(router.ranges);
 }
 
 /// Throws `InputError` unless `name` matches `[A-Za-z0-9][A-Za-z0-9._-]*` and has at most 64 bytes.

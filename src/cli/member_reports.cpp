@@ -88,7 +88,8 @@ Json format_member(const AllianceState& state, const ListedMember& member, bool 
   result["incoming"] = format_prefixes(participant.incoming_prefixes.to_vector());
   result["routers"] = transform_elements(participant.routers, format_router);
   for (const PassingRouter& router : state.passing_routers) {
-    if (router.participant == participant.name) result["passing_routers"].push_back(router.name);
+    if (router.participant == participant.name || router.ranges.overlaps(participant.owned))
+      result["passing_routers"].push_back(router.name);
   }
   return result;
 }

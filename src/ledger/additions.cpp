@@ -122,8 +122,9 @@ void apply_additions(const AllianceState& previous, AllianceState& next,
     const RangeSet ranges(prefixes);
     if (options.refuses_takeover) refuse_excluded_prefixes(previous.find_participant(name), ranges);
     const Participant* participant = next.find_participant(name);
-    const bool is_unenforceable = has_corrected_rules(next) && participant != nullptr &&
-                                  has_passing_router(next, *participant);
+    const bool is_unenforceable =
+        has_corrected_rules(next) && participant != nullptr &&
+        (has_passing_router(next, *participant) || !select_passing_ranges(next, ranges).empty());
     const bool checks_all = options.is_trial || options.refuses_takeover || is_unenforceable;
     scopes.push_back(checks_all ? ranges : ranges & weakened);
   }
@@ -143,6 +144,8 @@ void apply_additions(const AllianceState& previous, AllianceState& next,
 
     const AdditionOptions& options = additions[index].options;
     if (options.refuses_takeover) refuse_takeover(previous, previous_claims, *participant, gained);
+    if (participant->kind != ParticipantKind::kMember)
+      refuse_passing_ranges(next, *participant, gained);
     validate_enforceable(
         next, *participant,
         options.is_trial ? (gained & next.protected_ranges) - next.stages.unenforced : gained);

@@ -4,6 +4,7 @@
 #include "base/search.h"
 #include "ledger/claims.h"
 #include "ledger/prefix_editor.h"
+#include "ledger/transitions.h"
 
 namespace zanmere {
 namespace {
@@ -47,7 +48,8 @@ void visit_guarded_removals(const AllianceState& state, const std::vector<Change
 }  // namespace
 
 AddressUsage find_local_usage(const Ledger& ledger, const RangeSet& addresses) {
-  AddressUsage usage;
+  // Another alliance would enforce the addresses behind a `PassingRouter`.
+  AddressUsage usage{.used = select_passing_ranges(ledger.state, addresses)};
   for (const Participant& participant : ledger.state.participants) {
     const RangeSet owned = participant.owned & addresses;
     // The parent may have moved these already.
@@ -111,7 +113,8 @@ void refuse_disconnection(const AllianceState& state, const AddressUsage& usage)
       throw InputError(
           "members in or below alliance {0} own {1}, and would be cut off; first register their "
           "prefixes with `prefix add {0}`, move them with `prefix transfer` or withdraw them "
-          "there, or add --disconnect-members",
+          "there, or add --disconnect-members (a removed member counts until its routers with "
+          "pass_until_enrolled have reached their registry, or `router forget` has run there)",
           child.name, describe_ranges(used, kMaxListedPrefixCount));
     }
     if (usage.unanswered_children.contains(child.id)) {

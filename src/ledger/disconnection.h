@@ -8,7 +8,7 @@
 namespace zanmere {
 
 struct AddressUsage {
-  /// The addresses that members are known to own.
+  /// The addresses that members are known to own, and those behind a `PassingRouter`.
   RangeSet used;
   /// The addresses about which only a child can tell.
   std::map<ParticipantId, RangeSet> unanswered_children;

@@ -65,6 +65,7 @@ class Editor {
       }
     } else {
       for (const Router& router : member.routers) record_passing_router(member, router);
+      record_passing_ranges(member);
     }
     const ParticipantId id = member.id;
     std::erase_if(state_.participants, [&](const auto& entry) { return entry.id == id; });
@@ -279,6 +280,21 @@ class Editor {
     if (routers.size() == kMaxPassingRouterCount) routers.erase(routers.begin());
     routers.push_back({router.id, router.descriptor.name, router.descriptor.signing_key,
                        member.name, state_.version.revision});
+  }
+
+  void record_passing_ranges(const Participant& removed_member) {
+    // A removal must never be refused either, so the oldest entries lose their ranges.
+    constexpr std::size_t kMaxPassingRangeCount = 100'000;
+    std::size_t range_count = 0;
+    for (auto router = state_.passing_routers.rbegin(); router != state_.passing_routers.rend();
+         ++router) {
+      if (router->participant == removed_member.name &&
+          removed_member.kind == ParticipantKind::kMember)
+        router->ranges = router->ranges | removed_member.owned | removed_member.pending;
+      if (range_count + router->ranges.get_range_count() > kMaxPassingRangeCount)
+        router->ranges = {};
+      range_count += router->ranges.get_range_count();
+    }
   }
 
   void rotate_seed(Participant& participant) {

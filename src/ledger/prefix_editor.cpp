@@ -346,9 +346,11 @@ void release_prefix(AllianceState& next, const Prefix& prefix) {
     if (gained.empty()) continue;
     validate_enforceable(next, holder, gained - unenforced);
     if (is_corrected && holder.kind == ParticipantKind::kAlliance) {
+      refuse_passing_ranges(next, holder, gained);
       // The member's own alliance chooses the stage (see `respond_to_grant`).
       start_transition(next, {.ranges = gained & unenforced, .participant = holder.id});
     } else if (!(holder.owned - stages.unenforced).empty()) {
+      refuse_passing_ranges(next, holder, gained);
       perform_action(next, AddressAction::kEnforce, gained & unenforced);
     }
   }

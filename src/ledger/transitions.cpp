@@ -83,6 +83,17 @@ void accept_transfer(AllianceState& next, const RangeSet& ranges,
     request_from_parent(next, AddressAction::kAcceptTransfer, requested);
 }
 
+[[noreturn]] void refuse_enforcement(const RangeSet& ranges, const Participant& participant,
+                                     const PassingRouter& router) {
+  throw InputError(
+      "{0} cannot be {1} {2}: router {3} of {4} sets pass_until_enrolled, and has not learned that "
+      "it is revoked; let it reach the registry, or take it out of service and run `router forget "
+      "{3}`",
+      describe_ranges(ranges),
+      participant.kind == ParticipantKind::kMember ? "enforced for" : "delegated to",
+      participant.name, router.name, router.participant);
+}
+
 }  // namespace
 
 void start_transition(AllianceState& next, Transition transition) {
@@ -236,10 +247,29 @@ bool has_passing_router(const AllianceState& state, const Participant& member) {
           find_by(state.passing_routers, &PassingRouter::participant, member.name) != nullptr);
 }
 
+RangeSet select_passing_ranges(const AllianceState& state, const RangeSet& scope) {
+  RangeSet ranges;
+  for (const PassingRouter& router : state.passing_routers)
+    ranges = ranges | (router.ranges & scope);
+  return ranges;
+}
+
+void refuse_passing_ranges(const AllianceState& state, const Participant& participant,
+                           const RangeSet& ranges) {
+  for (const PassingRouter& router : state.passing_routers) {
+    if (router.ranges.overlaps(ranges))
+      refuse_enforcement(router.ranges & ranges, participant, router);
+  }
+}
+
 RangeSet find_unenforceable_ranges(const AllianceState& state, const Participant& participant) {
   RangeSet ranges = has_passing_router(state, participant)
                         ? state.stages.unenforced
                         : state.stages.unenforced & participant.reported_unenforceable;
+  if (!state.passing_routers.empty()) {
+    ranges = ranges | (select_passing_ranges(state, participant.owned | participant.pending) &
+                       state.stages.unenforced);
+  }
   ranges = ranges | collect_awaited_ranges(state, participant, AddressAction::kStartTrial);
   RangeSet unenforceable = (ranges & participant.owned) | (ranges & participant.pending);
   // The receiver of a transfer already forwards its addresses.
@@ -269,15 +299,12 @@ void validate_requested_stages(const AllianceState& previous, const AllianceStat
 
 void validate_enforceable(const AllianceState& state, const Participant& member,
                           const RangeSet& ranges) {
+  refuse_passing_ranges(state, member, ranges);
   if (ranges.empty() || !has_passing_router(state, member)) return;
   const Router* router = find_by(member.routers, &Router::passes_until_enrolled, true);
   if (router == nullptr) {
-    throw InputError(
-        "{0} cannot be enforced for {1}: its router {2} sets pass_until_enrolled, and has not "
-        "learned that it is revoked; let it reach the registry, or take it out of service and run "
-        "`router forget {2}`",
-        describe_ranges(ranges), member.name,
-        find_by(state.passing_routers, &PassingRouter::participant, member.name)->name);
+    refuse_enforcement(ranges, member,
+                       *find_by(state.passing_routers, &PassingRouter::participant, member.name));
   }
   throw InputError(
       "{} cannot be enforced for {} while its router {} sets pass_until_enrolled; remove that "

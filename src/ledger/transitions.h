@@ -58,9 +58,16 @@ void suspend_trial(const AllianceState& previous, AllianceState& next, Participa
 void validate_requested_stages(const AllianceState& previous, const AllianceState& next);
 
 /// Throws `InputError` if `ranges` has an address and a router of `member` has
-/// `pass_until_enrolled`.
+/// `pass_until_enrolled`, and like `refuse_passing_ranges`.
 void validate_enforceable(const AllianceState& state, const Participant& member,
                           const RangeSet& ranges);
+
+/// Returns the part of `scope` that is in any `PassingRouter::ranges`.
+[[nodiscard]] RangeSet select_passing_ranges(const AllianceState& state, const RangeSet& scope);
+/// Throws `InputError` if `ranges` overlaps any `PassingRouter::ranges`. A member may get those
+/// only on trial. A child may not get them at all, because it does not know that router.
+void refuse_passing_ranges(const AllianceState& state, const Participant& participant,
+                           const RangeSet& ranges);
 
 /// Returns whether a router of `member` sets `pass_until_enrolled`, including a `PassingRouter`.
 [[nodiscard]] bool has_passing_router(const AllianceState& state, const Participant& member);

@@ -97,9 +97,9 @@ def test_provider_without_a_lease_keeps_its_own_sources_from_its_customer(lab, f
                   build_udp_packets(NON_MEMBER_ADDRESS, customer.get_address()))
 
 
-def start_enrolling_router(lab):
+def start_enrolling_router(lab, shape="1x1x2"):
     """Returns a member on trial, its second router, and spoofed packets to it."""
-    lab.up("--shape", "1x1x2", "--borders", 1)
+    lab.up("--shape", shape, "--borders", 1)
     member, spoofed_member = lab.list_nodes("member")
     router = lab.add_second_router(member)
     lab.wait_until_ready(router)
@@ -176,8 +176,7 @@ def test_router_learns_of_its_revocation_after_a_recovery(lab, tmp_path):
     assert_dropped(router, router.outside, packets, "no_lease")
 
 
-@pytest.mark.parametrize("has_new_name", [False, pytest.param(True, marks=pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="the registry has only the member's name"))])
+@pytest.mark.parametrize("has_new_name", [False, True])
 def test_addresses_behind_a_passing_router_are_not_enforced_after_a_removal(
         lab, firewall, has_new_name):
     member, router, packets = start_enrolling_router(lab)
@@ -194,6 +193,19 @@ def test_addresses_behind_a_passing_router_are_not_enforced_after_a_removal(
         assert result.returncode == 1 and REVOKED_CAUSE in result.stderr
     elif count_delivered(router.outside, router.deliver, packets) > 0:
         pytest.fail(f"{router} has delivered spoofed packets to enforced addresses")
+
+
+def test_addresses_behind_a_passing_router_stay_in_its_alliance(lab):
+    member, router, _ = start_enrolling_router(lab, "1x2x1")
+    region, parent = Alliance(lab, REGION), Alliance(lab, "/t0")
+    lab.kill(router, signal_number=signal.SIGTERM)
+    region.run("member", "remove", member, "--timeout", DEFAULT_TIMEOUT_S)
+    takeover = ("prefix", "add", "r1", *member.prefixes, "--force", "--timeout", DEFAULT_TIMEOUT_S)
+
+    parent.assert_refused("router forget", *takeover)
+
+    region.run("router", "forget", router)
+    parent.run(*takeover)
 
 
 def test_forgotten_router_does_not_prevent_the_enforcement(lab):

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "ledger/disconnection.h"
 #include "unit/ledger/ledger_fixture.h"
 
 namespace zanmere {
@@ -18,18 +19,70 @@ struct PassingRouterTest : testing::Test {
         .refusal;
   }
 
+  void remove_member() {
+    ASSERT_FALSE(root.submit_change(RemoveParticipant{"member"}).refusal);
+    root.settle_revision();
+  }
+
+  const Prefix prefix = parse_prefix("10.1.0.0/16");
   TestAlliance root{"root", {add_member("member", "10.1.0.0/16")}};
   RouterId router_id = root.ledger.state.find_participant("member")->routers[0].id;
 };
 
 TEST_F(PassingRouterTest, BlocksAMemberThatIsAddedAgainUntilItAcknowledges) {
-  ASSERT_FALSE(root.submit_change(RemoveParticipant{"member"}).refusal);
-  root.settle_revision();
+  remove_member();
   ASSERT_FALSE(root.submit_change(AddParticipant{"member"}).refusal);
   EXPECT_THAT(add_enforced_prefix(), Optional(HasSubstr("router forget member")));
 
   apply_command(root.ledger, RecordObservations{{{router_id, false}}});
   EXPECT_EQ(add_enforced_prefix(), std::nullopt);
+}
+
+TEST_F(PassingRouterTest, BlocksOnlyTheAddressesOfItsRemovedMemberUnderAnotherName) {
+  ASSERT_FALSE(root.submit_change(RevokeRouter{"member"}).refusal);
+  remove_member();
+
+  for (const Change change : {add_member("other", "10.1.2.0/24"), add_member("other", "10.0.0.0/8"),
+                              add_child("child", "10.1.0.0/16")})
+    EXPECT_THAT(root.submit_change(change).refusal, Optional(HasSubstr("router forget member")));
+  EXPECT_EQ(root.submit_change(add_member("unrelated", "10.2.0.0/16")).refusal, std::nullopt);
+  EXPECT_EQ(find_local_usage(root.ledger, RangeSet(prefix)).used, RangeSet(prefix));
+
+  apply_command(root.ledger, RecordObservations{{{router_id, false}}});
+  EXPECT_TRUE(find_local_usage(root.ledger, RangeSet(prefix)).used.empty());
+  EXPECT_EQ(root.submit_change(add_member("other", "10.1.2.0/24")).refusal, std::nullopt);
+}
+
+TEST_F(PassingRouterTest, PermitsOnlyATrialOfItsAddressesUnderAnotherName) {
+  ASSERT_FALSE(root.submit_change(SetStage{"member", {}, Stage::kTrial}).refusal);
+  root.settle_revision();
+  remove_member();
+  ASSERT_FALSE(root.submit_change(AddParticipant{"other"}).refusal);
+  ASSERT_FALSE(root.submit_change(add_child("child", "10.2.0.0/16")).refusal);
+  const auto add_trial = [&](const char* name) {
+    return root
+        .submit_change(UpdatePrefixes{name, PrefixAction::kAdd, {prefix}, {.is_trial = true}})
+        .refusal;
+  };
+
+  EXPECT_THAT(add_trial("child"), Optional(HasSubstr("cannot be delegated to child")));
+  ASSERT_EQ(add_trial("other"), std::nullopt);
+  root.settle_revision();
+  const SetStage enforcement{"other", {}, Stage::kEnforced};
+  EXPECT_THAT(root.submit_change(enforcement).refusal, Optional(HasSubstr("router forget member")));
+
+  ASSERT_FALSE(root.submit_change(RevokeRouter{.name = "member", .forgets_router = true}).refusal);
+  EXPECT_EQ(root.submit_change(enforcement).refusal, std::nullopt);
+}
+
+TEST_F(PassingRouterTest, BlocksTheReleaseOfItsAddressesToAnEnforcedMember) {
+  ASSERT_FALSE(root.submit_change(SetStage{"member", {}, Stage::kTrial}).refusal);
+  ASSERT_FALSE(root.submit_change(add_member("provider", "10.0.0.0/8")).refusal);
+  root.settle_revision();
+  remove_member();
+
+  EXPECT_THAT(root.submit_change(ReleasePrefix{prefix}).refusal,
+              Optional(HasSubstr("router forget member")));
 }
 
 TEST_F(PassingRouterTest, KeepsItsSettingIfItsKeyIsRegisteredAgain) {
