@@ -8,9 +8,8 @@
   an upstream link, because the next lease depends on them. Another network's address is not this router's to validate.
 - **Cost and limits:** Such an address no longer works for SSH, DNS or NTP while the router is down or has no lease. After a boot, it bypasses the
   router until that has a state.
-- **Still open, with no attempt yet:** A DPDK router gives its `host_device` all frames before the rules apply. The host's output gets no tag
-  either, so a fix needs a further path through the forwarder in each direction.
+- **DPDK:** The host of a DPDK router had [the same bug](bug-host-device-not-validated.md).
 - **Still open, by a choice:** An address of a TUN gateway's upstream link stays open if it is enforced while that router is down or has no lease.
   Nothing else on the host can learn of the change. The host's [other addresses](bug-unprotected-address-outlasts-lease.md) close with the lease. Closing these
   too would leave a host without a management link no login, DNS or NTP in any outage.
-- **Test:** `tests/carrier/test_gateway_addresses.py`. Two of its tests are expected to fail.
+- **Test:** `tests/carrier/test_gateway_addresses.py`. One of its tests is expected to fail.

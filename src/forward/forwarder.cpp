@@ -163,9 +163,11 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
   const Verdict verdict =
       details.is_tagged()
           ? rules.classify_tagged_packet(details.sender_owner, bytes, labels_[index], details.stamp)
-      : origin == Origin::kInside   ? rules.classify_inside_packet(bytes, labels_[index])
-      : origin == Origin::kInterior ? rules.classify_interior_packet(bytes, labels_[index])
-                                    : rules.classify_bare_packet(bytes, labels_[index]);
+      : origin == Origin::kInside     ? rules.classify_inside_packet(bytes, labels_[index])
+      : origin == Origin::kInterior   ? rules.classify_interior_packet(bytes, labels_[index])
+      : origin == Origin::kHostInput  ? rules.classify_host_input(bytes, labels_[index])
+      : origin == Origin::kHostOutput ? rules.classify_host_output(bytes, labels_[index])
+                                      : rules.classify_bare_packet(bytes, labels_[index]);
   if ((verdict.action == Action::kDrop || verdict.would_drop || verdict.must_replace_source) &&
       !apply_exceptional_verdict(context, origin, index, verdict)) {
     return kNoOwner;
@@ -173,7 +175,9 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
   if (verdict.action == Action::kTag) return verdict.next_owner;
   if (verdict.action == Action::kDeliver && details.is_tagged()) return kOwnParticipant;
   const Exit exit = verdict.action == Action::kDeliver ? Exit::kInside : Exit::kUpstream;
-  bare_packets_[static_cast<std::size_t>(exit)].append_item() = {
+  const bool is_host_packet =
+      origin == Origin::kHostInput || (origin == Origin::kHostOutput && exit == Exit::kUpstream);
+  (is_host_packet ? host_packets_ : bare_packets_[static_cast<std::size_t>(exit)]).append_item() = {
       bytes.data(), static_cast<std::uint32_t>(bytes.size()), details.frame_index};
   return kNoOwner;
 }
@@ -277,6 +281,10 @@ void Forwarder::send_batch(const BatchContext& context) {
     counters_.forwarded_count.add(sent_count);
     counters_.count_drops(DropReason::kSendFailed, packets.size() - sent_count);
     packets.clear();
+  }
+  if (!host_packets_.empty()) [[unlikely]] {
+    port_.send_host_packets(host_packets_.get_items());
+    host_packets_.clear();
   }
   paths_.send_batch(context);
 }

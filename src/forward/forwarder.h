@@ -97,6 +97,7 @@ class Forwarder {
   bool tags_inside_packets_ = true;
   /// By `Exit`.
   std::array<BatchArray<BarePacket>, 2> bare_packets_;
+  BatchArray<BarePacket> host_packets_;
 
   std::optional<Duration> wall_offset_;
   bool is_ready_ = false;

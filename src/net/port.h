@@ -14,10 +14,12 @@
 namespace zanmere {
 
 enum class Origin : std::uint8_t {
-  kInside,    ///< Bare IP packets from the member's own network.
-  kUpstream,  ///< Bare IP packets from other networks.
-  kInterior,  ///< The same from a link on which the sources in `interior_prefixes` are genuine.
-  kOutside,   ///< Payloads of UDP datagrams for the router's `outside` endpoint.
+  kInside,      ///< Bare IP packets from the member's own network.
+  kUpstream,    ///< Bare IP packets from other networks.
+  kInterior,    ///< The same from a link on which the sources in `interior_prefixes` are genuine.
+  kOutside,     ///< Payloads of UDP datagrams for the router's `outside` endpoint.
+  kHostInput,   ///< Bare IP packets from other networks for a DPDK router's host device.
+  kHostOutput,  ///< Bare IP packets of that host, from one of its own addresses.
 };
 
 /// One received packet or UDP payload, without link-layer padding. The worker may modify it.
@@ -112,6 +114,9 @@ class PacketPort {
   /// Passes IP packets to the kernel or device, and returns how many it accepted. The packets of
   /// each flow stay in order.
   virtual std::size_t send_packets(Exit exit, std::span<const BarePacket> packets) = 0;
+  /// Passes packets of the current batch in their own frames, to the host device for
+  /// `Origin::kHostInput` and to its link for `Origin::kHostOutput`.
+  virtual void send_host_packets(std::span<const BarePacket> /*packets*/) {}
 };
 
 struct PortStatistics {

@@ -35,6 +35,13 @@ bool is_connection_request(const PacketFields& fields) {
   return (fields.payload[kFlagsOffset] & (TH_SYN | TH_ACK)) == TH_SYN;
 }
 
+/// The source port alone must not open a connection to another service.
+bool is_routing_message(const PacketFields& fields) {
+  return is_routing_protocol(fields) &&
+         (fields.protocol != IPPROTO_TCP || fields.destination.port == kBgpPort ||
+          !is_connection_request(fields));
+}
+
 bool contains_address(const std::vector<Endpoint>& endpoints, const Address& address) {
   return std::ranges::binary_search(endpoints, address, {}, &Endpoint::address);
 }
@@ -163,14 +170,10 @@ bool NodeTrafficFilter::is_node_address(const Address& address) const noexcept {
 }
 
 bool NodeTrafficFilter::is_routing_session(const PacketFields& fields) const noexcept {
-  if (!is_routing_protocol(fields)) return false;
+  if (!is_routing_message(fields)) return false;
   // A router addresses a BFD echo to itself, and its neighbour returns it.
   if (fields.source.address == fields.destination.address &&
       (fields.protocol != IPPROTO_UDP || fields.destination.port != kBfdEchoPort))
-    return false;
-  // The source port alone must not open a connection to another service.
-  if (fields.protocol == IPPROTO_TCP && fields.destination.port != kBgpPort &&
-      is_connection_request(fields))
     return false;
   return is_between_routing_peers(fields);
 }
@@ -184,6 +187,14 @@ bool may_be_node_traffic(const PacketFields& fields, WallTime now) noexcept {
   return is_routing_protocol(fields) || contains_tagged_datagram(fields, now) ||
          (fields.protocol == IPPROTO_TCP &&
           std::max(fields.source.port, fields.destination.port) >= kFirstNodePort);
+}
+
+bool is_host_session(const PacketFields& fields, Direction direction) noexcept {
+  if (is_routing_message(fields)) return true;
+  const bool is_inbound = direction == Direction::kInbound;
+  return fields.protocol == IPPROTO_TCP &&
+         (is_inbound ? fields.destination : fields.source).port >= kFirstNodePort &&
+         !(is_inbound && is_connection_request(fields));
 }
 
 }  // namespace zanmere

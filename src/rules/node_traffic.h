@@ -61,4 +61,9 @@ class NodeTrafficFilter {
 /// the router of its customer, whose nodes it need not know.
 [[nodiscard]] bool may_be_node_traffic(const PacketFields& fields, WallTime now) noexcept;
 
+/// Returns whether a packet of a DPDK router's host belongs to a routing session, or to a
+/// connection from one of its node ports. The next lease can depend on both, at any of its
+/// addresses.
+[[nodiscard]] bool is_host_session(const PacketFields& fields, Direction direction) noexcept;
+
 }  // namespace zanmere

@@ -139,6 +139,27 @@ Verdict Rules::classify_interior_packet(ByteView packet, PacketLabels labels) co
   return classify_bare_packet(packet, labels);
 }
 
+Verdict Rules::classify_host_input(ByteView packet, PacketLabels labels) const noexcept {
+  const AddressClass& destination = table_.get_class(labels.destination);
+  // Another network's address is not this router's to validate.
+  if (!destination.is_own_destination || destination.protection == kNone ||
+      is_host_session(parse_packet_fields(packet), Direction::kInbound))
+    return Action::kDeliver;
+  return classify_bare_packet(packet, labels);
+}
+
+Verdict Rules::classify_host_output(ByteView packet, PacketLabels labels) const noexcept {
+  const AddressClass& source = table_.get_class(labels.source);
+  if (!source.is_own_source || source.protection == kNone ||
+      is_host_session(parse_packet_fields(packet), Direction::kOutbound))
+    return Action::kUpstream;
+  // This packet would return from the upstream without a tag.
+  if (table_.get_class(labels.destination).is_own_destination && !must_cross_link(packet))
+    return Action::kDeliver;
+  const Verdict verdict = classify_inside_packet(packet, labels);
+  return verdict.action == Action::kTag ? verdict : Action::kUpstream;
+}
+
 Verdict Rules::classify_bare_packet(ByteView packet, PacketLabels labels) const noexcept {
   const AddressClass& destination = table_.get_class(labels.destination);
   if (is_withdrawn_ && is_neighbor_session(packet, destination)) [[unlikely]]

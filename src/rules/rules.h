@@ -58,6 +58,10 @@ class Rules {
   /// For a bare packet from an interior link of a provider.
   [[nodiscard]] Verdict classify_interior_packet(ByteView packet,
                                                  PacketLabels labels) const noexcept;
+  /// For a bare packet from the outside to a DPDK router's host. `kDeliver` gives it to that host.
+  [[nodiscard]] Verdict classify_host_input(ByteView packet, PacketLabels labels) const noexcept;
+  /// For a packet of that host. It is never dropped: `kUpstream` leaves it in its own frame.
+  [[nodiscard]] Verdict classify_host_output(ByteView packet, PacketLabels labels) const noexcept;
   /// Requires that the packet came in a datagram with a valid tag of a router of `sender`. That is
   /// `kOwnParticipant` for a packet that a sibling has validated and relays. In a transfer, the
   /// time in `stamp` selects the owner. An empty `stamp` stands for the current time.

@@ -5,11 +5,12 @@ import pytest
 from carrier.back_ends import DpdkGateway
 from carrier.deliveries import count_deliveries, wait_for_deliveries
 from carrier.gateways import TunGateway
-from carrier.host_traffic import (TcpConnection, check_flows, check_tcp, create_forbidden_flows,
-                                  create_two_way_flows)
-from carrier.network import VERSIONS, add_filter, parse_networks
+from carrier.host_traffic import (TcpConnection, check_flows, check_tcp, create_flows,
+                                  create_forbidden_flows, create_two_way_flows)
+from carrier.network import VERSIONS, add_filter, parse_networks, remove_filters
 from carrier.test_infrastructure import BGP_PORT
 from support.hosts import Host
+from support.waiting import wait_until
 
 OWN_LINK_NETWORKS = parse_networks("10.2.9.0/24", "2001:db8:2:9::/64")
 LOOPBACK_ADDRESS = "10.9.0.1"
@@ -29,6 +30,8 @@ def sites(testbed):
     """Returns alpha, beta and a non-member. Beta's upstream link has addresses of beta."""
     alpha = testbed.add_site("alpha", testbed.west)
     beta = testbed.add_site("beta", testbed.east, uplink_networks=OWN_LINK_NETWORKS)
+    for network in OWN_LINK_NETWORKS:
+        beta.gateway.downlink.peer.add_route(network)
     testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
     return alpha, beta, testbed.add_host("non-member", testbed.west)
 
@@ -57,13 +60,40 @@ def test_own_address_of_an_upstream_link_is_validated(testbed, sites):
     gateway.router.wait_until_ready()
 
 
-@pytest.mark.xfail(raises=SpoofingError, reason="the host gets its frames before the rules apply")
 @pytest.mark.parametrize("gateway_class", [DpdkGateway])
-def test_own_address_of_a_host_device_is_validated(sites):
+@pytest.mark.parametrize("outer_version", VERSIONS)
+def test_own_address_of_a_host_device_is_validated(sites, outer_version):
     alpha, beta, non_member = sites
-    wait_for_deliveries(non_member, beta.gateway.router.host, count=5)
+    host = beta.gateway.router.host
+    wait_for_deliveries(non_member, host, count=5)
 
-    check_spoofing(non_member, alpha.host.addresses[4], beta.gateway.router.host)
+    check_spoofing(non_member, alpha.host.addresses[4], host)
+
+    wait_for_deliveries(alpha.host, host, outer_version, count=5)
+    check_flows(create_two_way_flows(non_member, host) + create_flows(host, alpha.host)
+                + create_two_way_flows(alpha.host, beta.host)
+                + create_forbidden_flows(non_member, host, alpha.host.addresses))
+    for client in alpha.host, beta.host, non_member:
+        check_tcp(client, host, [outer_version])
+
+
+@pytest.mark.parametrize("gateway_class", [DpdkGateway])
+def test_host_device_keeps_its_sessions_without_a_lease(testbed, sites):
+    alpha, beta, non_member = sites
+    router, upstream = beta.gateway.router, beta.gateway.uplink.peer
+    neighbor = Host(upstream.host.namespace, upstream.addresses.values())
+    add_filter(testbed.west.host, "forward",
+               *(f"ip {field} {router.host.addresses[4]} ip protocol tcp drop"
+                 for field in ("saddr", "daddr")))
+    wait_until(lambda: "no lease" in router.fetch_page("/readyz")[1], "the lease has ended")
+
+    check_spoofing(non_member, alpha.host.addresses[4], router.host)
+
+    with (TcpConnection(router.host, neighbor, 4, BGP_PORT),
+          TcpConnection(neighbor, router.host, 6, BGP_PORT)):
+        check_tcp(beta.host, router.host, [4])
+    remove_filters(testbed.west.host)
+    router.wait_until_ready()
 
 
 @pytest.mark.parametrize("gateway_class", [TunGateway])

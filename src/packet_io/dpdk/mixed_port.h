@@ -18,6 +18,9 @@ class MixedPort final : public PacketPort {
   void allocate_datagrams(std::span<OutgoingDatagram> datagrams) override;
   void send_datagrams(std::span<const OutgoingDatagram> datagrams) override;
   std::size_t send_packets(Exit exit, std::span<const BarePacket> packets) override;
+  void send_host_packets(std::span<const BarePacket> packets) override {
+    links_.send_host_packets(packets);
+  }
 
  private:
   /// One port's share of the datagrams of a call.

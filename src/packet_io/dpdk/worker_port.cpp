@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "net/packet_fields.h"
 #include "packet_io/dpdk/grace_period.h"
 #include "packet_io/dpdk/memif.h"
 
@@ -93,12 +94,17 @@ void DpdkWorkerPort::release_current_batch() noexcept {
 }
 
 void DpdkWorkerPort::prepare_batches() noexcept {
+  if (!host_output_.empty() && ready_count_ < 2) [[unlikely]]
+    receive_host_packets(host_output_, Origin::kHostOutput);
   const std::span interfaces = table_.get_interfaces();
   // Each source is polled twice, because a single busy source must yield both batches.
   const std::size_t poll_count = 2 * (interfaces.size() + 1);
   for (std::size_t poll_index = 0; poll_index < poll_count && ready_count_ < 2; ++poll_index) {
     if (poll_index == poll_count / 2 && budget_.used_count == 0) break;
-    if (source_index_ < interfaces.size()) {
+    // The next interface can yield a whole batch for the host.
+    if (!host_input_.empty()) [[unlikely]] {
+      receive_host_packets(host_input_, Origin::kHostInput);
+    } else if (source_index_ < interfaces.size()) {
       receive_from_interface(*interfaces[source_index_++]);
     } else {
       source_index_ = 0;
@@ -129,6 +135,13 @@ void DpdkWorkerPort::receive_mtu_reports() noexcept {
   for (rte_mbuf* buffer : reports) packets.add_frame(buffer, get_frame(*buffer), 0);
   reports.clear();
   commit_batch(packets, Origin::kInside, nullptr);
+}
+
+void DpdkWorkerPort::receive_host_packets(HostPackets& packets, Origin origin) noexcept {
+  Batch& batch = *batches_[ready_count_];
+  for (const auto& [buffer, bytes] : packets) batch.add_frame(buffer, bytes, 0);
+  packets.clear();
+  commit_batch(batch, origin, nullptr);
 }
 
 [[gnu::flatten]] void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept {
@@ -182,6 +195,9 @@ void DpdkWorkerPort::receive_mtu_reports() noexcept {
   } else if (parsed.kind == FrameKind::kDatagram) {
     add_datagram(receive_queues_[interface.index], *batches_[ready_count_], buffer, payload,
                  parsed.traffic_class);
+  } else if (parsed.kind == FrameKind::kHost && interface.side == Exit::kUpstream) {
+    buffer->hash.usr = interface.index;
+    host_input_.push_back({buffer, payload});
   } else {
     handle_control_frame(interface, buffer, parsed);
   }
@@ -203,7 +219,7 @@ void DpdkWorkerPort::add_datagram(ReceiveQueue& queue, Batch& batch, rte_mbuf* b
   if (parsed.kind == FrameKind::kUnsupported) {
     ++unsupported_count_;
   } else if (parsed.kind == FrameKind::kHost) {
-    send_to_host(interface, frame, parsed);
+    send_to_host(interface, frame, parsed.offset);
   } else {
     if (parsed.kind == FrameKind::kNeighbor) monitor_.submit_frame(interface, frame);
     Device* host_device = interface.host_device;
@@ -224,8 +240,29 @@ void DpdkWorkerPort::add_datagram(ReceiveQueue& queue, Batch& batch, rte_mbuf* b
   rte_pktmbuf_free(buffer);
 }
 
+void DpdkWorkerPort::send_host_packets(std::span<const BarePacket> packets) {
+  for (const BarePacket& packet : packets) {
+    rte_mbuf*& buffer = current_buffers_.buffers[packet.frame_index];
+    const Interface& interface = *table_.get_interfaces()[buffer->hash.usr];
+    if (batches_[0]->origin == Origin::kHostOutput) {
+      send_from_host(interface, std::exchange(buffer, nullptr));
+    } else {
+      const std::span frame = get_frame(*buffer);
+      send_to_host(interface, frame, packet.data - frame.data());
+    }
+  }
+}
+
+void DpdkWorkerPort::send_from_host(const Interface& interface, rte_mbuf* buffer) noexcept {
+  auto member = std::ranges::find_if(interface.aggregate, &Interface::is_working);
+  if (member == interface.aggregate.end())
+    member = std::ranges::find_if(interface.aggregate, &Interface::is_usable);
+  Device& device = member != interface.aggregate.end() ? (*member)->device : interface.device;
+  if (device.transmit_frames(0, {&buffer, 1}) == 0) ++overflow_count_;
+}
+
 void DpdkWorkerPort::send_to_host(const Interface& interface, std::span<std::uint8_t> frame,
-                                  ParsedFrame parsed) noexcept {
+                                  std::size_t packet_offset) noexcept {
   if (interface.host_device != nullptr) {
     // A routed address has the MAC address of the router on the other side.
     std::ranges::copy(interface.host_device->get_mac_address(), frame.begin());
@@ -234,7 +271,7 @@ void DpdkWorkerPort::send_to_host(const Interface& interface, std::span<std::uin
     // Any link can carry a routed address. The kernel expects it in the VLAN of its own link.
     const EthernetHeader header{other->host_device->get_mac_address(),
                                 load_mac_address(&frame[ETH_ALEN]), other->link.vlan};
-    const std::span packet = frame.subspan(parsed.offset);
+    const std::span packet = frame.subspan(packet_offset);
     send_copy(*other->host_device, {header.prepend_to(packet.data(), get_ether_type(packet)),
                                     header.get_size() + packet.size()});
   }
@@ -249,15 +286,25 @@ void DpdkWorkerPort::transmit_foreign_frames() noexcept {
   for (const auto& device : table_.get_devices()) has_worked_ |= device->transmit_deferred_frames();
   for (const auto& interface : table_.get_interfaces()) {
     if (interface->link.host_device.empty() || interface->side != Exit::kUpstream) continue;
-    std::array<rte_mbuf*, kBurstSize> storage;
-    const std::span buffers = interface->host_device->receive_frames(0, storage);
-    if (buffers.empty()) continue;
-    has_worked_ = true;
-    auto member = std::ranges::find_if(interface->aggregate, &Interface::is_working);
-    if (member == interface->aggregate.end())
-      member = std::ranges::find_if(interface->aggregate, &Interface::is_usable);
-    Device& device = member != interface->aggregate.end() ? (*member)->device : interface->device;
-    overflow_count_ += buffers.size() - device.transmit_frames(0, buffers);
+    std::array<rte_mbuf*, kBatchSize> storage;
+    const std::span free_storage = std::span(storage).subspan(host_output_.size());
+    if (free_storage.empty()) return;
+    for (rte_mbuf* buffer : interface->host_device->receive_frames(0, free_storage)) {
+      has_worked_ = true;
+      const bool is_usable =
+          rte_pktmbuf_linearize(buffer) == 0 && reserve_headroom(*buffer, kMaxEncapsulationSize);
+      const std::span frame = get_frame(*buffer);
+      const ParsedFrame parsed = is_usable ? interface->parser.parse_frame(frame) : ParsedFrame{};
+      const std::span packet = frame.subspan(parsed.offset, parsed.size);
+      // A packet that the kernel has forwarded from another link gets no tag.
+      if (parsed.kind == FrameKind::kPacket && !packet.empty() && !is_multicast_frame(frame) &&
+          interface->parser.is_host_address(parse_packet_fields(packet).source.address)) {
+        buffer->hash.usr = interface->index;
+        host_output_.push_back({buffer, packet});
+      } else {
+        send_from_host(*interface, buffer);
+      }
+    }
   }
 }
 

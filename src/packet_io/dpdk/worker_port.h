@@ -15,7 +15,7 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
  public:
   /// The most buffers that a port holds beyond `DpdkConfig::backlog_size`.
   static constexpr std::size_t kMaxBufferCount =
-      HandoffRings::kCapacity + Backlog::kMaxExcessCount + kMaxCachedBufferCount;
+      HandoffRings::kCapacity + Backlog::kMaxExcessCount + kMaxCachedBufferCount + 2 * kBatchSize;
 
   /// `handoff_rings` has an element for each worker.
   DpdkWorkerPort(const InterfaceTable& table, LinkMonitor& monitor, std::size_t worker_index,
@@ -37,6 +37,7 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   std::size_t send_packets(Exit exit, std::span<const BarePacket> packets) override {
     return transmitter_.send_packets(exit, packets, current_buffers_);
   }
+  void send_host_packets(std::span<const BarePacket> packets) override;
 
   /// Drops the frames that the devices have received so far. Those from before a worker's start can
   /// be seconds old, and a stale BFD packet would confuse the neighboring routers.
@@ -68,6 +69,14 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
     }
   };
 
+  /// A packet to or from a host device that waits for its batch. `hash.usr` of its buffer is the
+  /// index of its interface.
+  struct HostPacket {
+    rte_mbuf* buffer;
+    std::span<std::uint8_t> bytes;
+  };
+  using HostPackets = boost::container::static_vector<HostPacket, kBatchSize>;
+
   /// Polls the sources round-robin until two batches are ready, or the sources yield too little.
   void prepare_batches() noexcept;
   /// Handles a frame that the two shortcuts for common frames do not recognize.
@@ -79,13 +88,17 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   void release_current_batch() noexcept;
   void receive_from_workers() noexcept;
   void receive_mtu_reports() noexcept;
+  void receive_host_packets(HostPackets& packets, Origin origin) noexcept;
   void receive_from_interface(const Interface& interface) noexcept;
   void handle_control_frame(const Interface& interface, rte_mbuf* buffer,
                             ParsedFrame parsed) noexcept;
   void send_to_host(const Interface& interface, std::span<std::uint8_t> frame,
-                    ParsedFrame parsed) noexcept;
+                    std::size_t packet_offset) noexcept;
+  /// Takes `buffer`, which came from the host device of `interface`.
+  void send_from_host(const Interface& interface, rte_mbuf* buffer) noexcept;
   void send_copy(Device& device, ByteView frame) noexcept;
-  /// For worker 0: transmits the frames of the kernel and of threads without a queue.
+  /// For worker 0: transmits the frames of the kernel and of threads without a queue. Those that
+  /// could need a tag go to `host_output_` instead.
   void transmit_foreign_frames() noexcept;
 
   const InterfaceTable& table_;
@@ -110,6 +123,8 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   std::size_t pass_batch_count_ = 0;
   /// Those of the first batch, while the worker has it.
   BatchBuffers current_buffers_;
+  HostPackets host_input_;
+  HostPackets host_output_;
   /// Bundles are faster on sockets, and on a memif that copies, which takes as long for a frame as
   /// the worker does.
   bool prefers_bundles_;

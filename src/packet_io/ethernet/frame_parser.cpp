@@ -53,8 +53,11 @@ bool is_on_link(const Address& address, std::span<const Prefix> link_prefixes) n
 FrameKind FrameParser::classify_host_packet(ByteView packet) const noexcept {
   if (packet.empty() || has_source_route(packet)) return FrameKind::kPacket;
   const Address destination = parse_packet_fields(packet).destination.address;
-  const bool is_local = destination == outside_.address || is_on_link(destination, link_prefixes_);
-  return is_local ? FrameKind::kHost : FrameKind::kPacket;
+  return is_host_address(destination) ? FrameKind::kHost : FrameKind::kPacket;
+}
+
+bool FrameParser::is_host_address(const Address& address) const noexcept {
+  return address == outside_.address || is_on_link(address, link_prefixes_);
 }
 
 bool is_routing_frame(ByteView frame, const ParsedFrame& parsed) noexcept {

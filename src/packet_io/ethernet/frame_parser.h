@@ -69,6 +69,8 @@ class FrameParser {
   /// For a packet that is addressed to the router's host, by its IP or MAC address. Returns
   /// `kPacket` instead of `kHost` if the kernel could forward the packet past the rules.
   [[nodiscard]] FrameKind classify_host_packet(ByteView packet) const noexcept;
+  /// Returns whether the router's host can have `address` on this link.
+  [[nodiscard]] bool is_host_address(const Address& address) const noexcept;
 
  private:
   [[nodiscard]] static ParsedFrame make_result(FrameKind kind, ByteView payload) noexcept {
