@@ -1,4 +1,4 @@
-# NAT on a TUN gateway delivered spoofed packets (partly open)
+# NAT on a TUN gateway delivered spoofed packets
 
 - **Found by:** An independent tester (a model) of the gateways.
 - **Symptom:** A port of an enforced address was forwarded to a private address, or redirected to the gateway itself. 50 of 50 spoofed
@@ -14,8 +14,7 @@
   the host's first NAT rule and a change of stage within a few tenths of a second. A flagged packet loses its hop limit. Over 256 enforced prefixes are
   approximated by shorter ones, so NAT from an address between them can drop members' packets. An ICMP error that NAT gives a local address
   keeps its source.
-- **Still open:** NAT to a local port of an [own upstream address](bug-own-upstream-address-not-validated.md) bypasses the router. A packet
-  for a local address reaches the router only as a copy, which loses its connection, and `redirect` cannot apply when it returns. Its replies bypass
-  the router too, so members drop them.
-- **Test:** `tests/tun/test_nat.py`. `test_redirect_works_on_an_own_upstream_address` ends in an expected failure, and
-  `test_member_gets_the_reply_of_a_redirect_on_an_own_upstream_address` is expected to fail.
+- **A later fix:** NAT to a local port of an [own upstream address](bug-own-upstream-address-not-validated.md) still bypassed the router. A packet for a local address
+  reached the router only as a copy, which loses its connection, and `redirect` cannot apply when it returns. Such a packet is now forwarded into the router instead. It has an
+  alias as its destination from before routing until just before its connection is confirmed. [The replies](bug-local-nat-replies-lack-tag.md) pass the router too. Such a port now needs the lease.
+- **Test:** `tests/tun/test_nat.py`. The later fix has `test_redirect_on_an_own_upstream_address_admits_no_spoofed_packet`.

@@ -266,9 +266,17 @@ table {ip} zanmere {{
 // flag. Undoing its translation would not work: each pass needs a connection of its own.
 constexpr const char* kNatTableFormat = R"(
 table {ip} zanmere {{
+  set translated_services {{
+    type {address_type} . inet_proto . inet_service; flags dynamic, timeout; timeout 2s; size 262144
+  }}
+
   chain after_nat {{
     type filter hook postrouting priority 2147483646
+    {ip} daddr {transit_alias} ct status dnat ct direction original \
+      {ip} daddr set ct original {ip} daddr accept
     oif {upstream_device} ct status snat,dnat {ip} daddr != {own} goto flag_translation
+    iif 0 oif {inside_device} ct status dnat ct direction reply \
+      update @translated_services {{ {ip} saddr . meta l4proto . th sport }}
   }}
   chain flag_translation {{
     ct direction original ct original {ip} daddr {own} {hop_limit} set 0
@@ -289,17 +297,35 @@ table {ip} zanmere {{
     jump to_router_sockets
     # NAT has also changed the packet that an ICMP error quotes.
     ct state related meta l4proto {{ icmp, icmpv6 }} accept
-    ct direction original ct original {ip} daddr {own} \
-      ct original {ip} daddr != {upstream_addresses} goto undo_nat
+    ct original {ip} daddr {upstream_addresses} jump accept_link_protocols
+    ct direction original ct original {ip} daddr {own} ct original {ip} daddr != {native} \
+      goto forward_request
     ct direction reply ct reply {ip} daddr {own} {ip} daddr != {own} \
       ct reply {ip} daddr != {upstream_addresses} meta l4proto {{ tcp, udp }} goto undo_nat
   }}
   chain undo_nat {{
     {undo_nat_rules}
   }}
-  # The pass through the router would lose the connection of such a packet.
+  # A copy would lose the new connection, and `redirect` cannot create it on a device without an
+  # address. Until `after_nat`, the packet therefore has a destination that is forwarded.
+  chain forward_request {{
+    jump undo_nat
+    fib daddr type local {ip} daddr set {transit_alias}
+  }}
+  # The copy for the router would lose the connection of a packet that needs no validation.
   chain accept_local_translations {{
-    ct status dnat accept
+    ct status dnat ct original {ip} daddr != {own} accept
+    ct status dnat ct original {ip} daddr {native} accept
+  }}
+
+  # The reply may need a tag for its translated source.
+  chain output {{
+    ct status dnat ct direction reply ct original {ip} daddr {own} \
+      ct original {ip} daddr != {native} oifname {upstream_links} goto redirect_output
+  }}
+  # In its second pass, it would get a connection of its own, and so another source port.
+  chain before_tracking {{
+    iif {upstream_device} {ip} saddr . meta l4proto . th sport @translated_services notrack
   }}
 }}
 )";
@@ -312,7 +338,7 @@ ct direction {direction} meta l4proto tcp tcp sport set ct {direction} proto-src
   tcp dport set ct {direction} proto-dst
 # Setting a port would give a datagram without a checksum a wrong one.
 ct direction {direction} udp checksum 0 udp sport set ct {direction} proto-src \
-  udp dport set ct {direction} proto-dst udp checksum set 0 accept
+  udp dport set ct {direction} proto-dst udp checksum set 0 return
 ct direction {direction} meta l4proto udp udp sport set ct {direction} proto-src \
   udp dport set ct {direction} proto-dst
 )";
@@ -522,6 +548,7 @@ std::string format_firewall_table(Family family, const Settings& settings, const
   return fmt::format(
       fmt::runtime(format), "own"_a = format_set(family, settings.router.own_prefixes),
       "hop_limit"_a = family == Family::kIpv4 ? "ip ttl" : "ip6 hoplimit",
+      "transit_alias"_a = family == Family::kIpv4 ? "192.0.0.254" : "100::1",
       "undo_nat_rules"_a = undo_nat_rules, "ip"_a = syntax.name,
       "address_type"_a = syntax.address_type, "link_scope"_a = syntax.link_scope,
       "unused_address"_a = syntax.unused_address, "inside_device"_a = links.at(kInsideDevice).index,

@@ -11,6 +11,7 @@ from carrier.host_traffic import (HostTraffic, Route, create_flow, open_receiver
                                   open_socket)
 from carrier.network import VERSIONS, add_filter, parse_networks
 from carrier.test_gateway_addresses import OWN_LINK_NETWORKS
+from carrier.testbed import Pair
 from support.hosts import Host
 from support.node import format_endpoint
 from support.waiting import wait_until
@@ -141,34 +142,67 @@ def test_spoofed_packet_and_inner_source_nat_leave_port_forwarding_intact(privat
         assert sources == [pair.alpha.host.addresses[version], gateway.downlink.addresses[version]]
 
 
-def test_redirect_works_on_an_own_upstream_address(testbed):
+def build_pair(testbed, uplink_networks):
     alpha = testbed.add_site("alpha", testbed.west)
-    beta = testbed.add_site("beta", testbed.east, uplink_networks=OWN_LINK_NETWORKS)
-    client, gateway = testbed.add_host("non-member", testbed.west), beta.gateway
-    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
+    beta = testbed.add_site("beta", testbed.east, uplink_networks=uplink_networks)
+    pair = Pair(testbed.create_alliance("federation", testbed.west), alpha, beta,
+                testbed.add_host("non-member", testbed.west))
+    pair.enrol()
+    return pair
+
+
+def test_redirect_on_an_own_upstream_address_admits_no_spoofed_packet(testbed):
+    pair = build_pair(testbed, OWN_LINK_NETWORKS)
+    client, gateway = pair.non_member, pair.beta.gateway
     for version, address in gateway.uplink.addresses.items():
-        add_rule(gateway, version, "prerouting",
-                 f"udp dport {PUBLIC_PORT} redirect to :{SERVICE_PORT}")
+        add_rule(gateway, version, "prerouting", "meta l4proto { tcp, udp } "
+                 f"th dport {PUBLIC_PORT} redirect to :{SERVICE_PORT}")
+
+        check_validation(pair, version, address, gateway.host)
 
         check_exchange(client, version, (address, PUBLIC_PORT), gateway.host, address)
-
-    with open_receiver(gateway.host, SERVICE_PORT) as receiver:
-        send_datagrams(client, 4, alpha.host.addresses[4],
-                       (gateway.uplink.addresses[4], PUBLIC_PORT))
-        if receive_datagrams(receiver):
-            pytest.xfail("NAT to a local port of an upstream address bypasses the router")
+        check_tcp_connection(client, client.addresses[version], gateway.host, address,
+                             (address, PUBLIC_PORT))
 
 
-@pytest.mark.xfail(raises=TimeoutError, reason="the reply bypasses the router, and gets no tag")
-def test_member_gets_the_reply_of_a_redirect_on_an_own_upstream_address(testbed):
-    alpha = testbed.add_site("alpha", testbed.west)
-    beta = testbed.add_site("beta", testbed.east, uplink_networks=OWN_LINK_NETWORKS)
-    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
-    address = beta.gateway.uplink.addresses[4]
+@pytest.mark.parametrize("version", VERSIONS)
+@pytest.mark.parametrize("uplink_networks, public_owner, server_owner", [
+    (OWN_LINK_NETWORKS, "uplink", "uplink"), (OWN_LINK_NETWORKS, "site", "uplink"),
+    (None, "site", "uplink"), (None, "downlink", "downlink")])
+def test_destination_nat_to_a_local_port_serves_all_genuine_clients(
+        testbed, uplink_networks, public_owner, server_owner, version):
+    pair = build_pair(testbed, uplink_networks)
+    gateway = pair.beta.gateway
+    owners = {"site": pair.beta.host, "uplink": gateway.uplink, "downlink": gateway.downlink}
+    address, server_address = (owners[name].addresses[version]
+                               for name in (public_owner, server_owner))
+    endpoint = address, PUBLIC_PORT
+    add_rule(gateway, version, "prerouting", f"meta l4proto {{ tcp, udp }} th dport {PUBLIC_PORT} "
+             f"dnat to {format_endpoint(server_address, SERVICE_PORT)}")
+    for hook in "forward", "input":
+        add_filter(gateway.host, hook, "ct state invalid drop")
 
-    add_rule(beta.gateway, 4, "prerouting", f"udp dport {PUBLIC_PORT} redirect to :{SERVICE_PORT}")
+    check_validation(pair, version, address, gateway.host)
 
-    check_exchange(alpha.host, 4, (address, PUBLIC_PORT), beta.gateway.host, address)
+    send_datagrams(pair.non_member, version, pair.alpha.host.addresses[version], endpoint,
+                   CLIENT_PORT)
+    for client in pair.non_member, pair.alpha.host:
+        client_address = client.addresses[version]
+        assert check_exchange(client, version, endpoint, gateway.host,
+                              server_address) == client_address
+        check_tcp_connection(client, client_address, gateway.host, server_address, endpoint)
+        check_refusal(client, client_address, address)
+
+
+@pytest.mark.xfail(raises=TimeoutError, reason="the device has no address to redirect to")
+def test_redirect_applies_to_the_packets_of_members(testbed):
+    pair = build_pair(testbed, OWN_LINK_NETWORKS)
+    gateway = pair.beta.gateway
+    address = gateway.uplink.addresses[4]
+
+    add_rule(gateway, 4, "prerouting", f"udp dport {PUBLIC_PORT} redirect to :{SERVICE_PORT}")
+
+    check_exchange(pair.alpha.host, 4, (address, PUBLIC_PORT), gateway.host, address)
 
 
 def test_leave_loses_no_translated_packet(private_pair):
