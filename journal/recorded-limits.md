@@ -13,7 +13,7 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 | A gateway loses its filters | Fixed for one filter beside an IPsec policy. No fix if root removes both. |
 | A hypervisor stops a router's clocks | No fix. Until the first lease reply, its inputs equal those of a run without a pause. |
 | Forged sources reach node ports and routing sessions | Narrowed to listed and approved endpoints. No fix for those, because a first lease needs them. |
-| A gateway's upstream addresses and a DPDK host device are not validated | [Fixed](bug-own-upstream-address-not-validated.md) on TUN gateways, and open for host devices. Another network's address is no destination of the member. |
+| A gateway's upstream addresses and a DPDK host device are not validated | [Fixed](bug-own-upstream-address-not-validated.md) on TUN gateways and [host devices](bug-host-device-not-validated.md). Another network's address is no destination of the member. |
 | A provider's sources on an interior link are not validated | No fix. The provider's hosts reach that link without passing any router that could tag their packets. |
 | Tunnels are not inspected | No fix for one that ends behind the router, because it can be encrypted. A tunnel that ends on a TUN gateway is validated if it is a listed link, and is not forwarded otherwise. |
 | An inside host sends with a DPDK link's address | [Fixed](bug-inside-host-uses-link-address.md) |
