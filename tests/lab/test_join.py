@@ -85,7 +85,7 @@ def test_unreachable_alliance_delays_only_new_address_space(federation):
     replicas = federation.list_nodes("replica", "/t1/r0")
     federation.pause(*replicas)
     result = run_join(federation, "portable", "/t0/r0", "--prefix", PORTABLE_PREFIXES[0],
-                      "--timeout", "15", expected_status=1)
+                      "--timeout", "8", expected_status=1)
     assert "/t1/r0" in result.stderr
     run_join(federation, "delegated", "/t0/r0")
     names = {member["name"] for member in federation.read_registry("/t0/r0")["members"]}

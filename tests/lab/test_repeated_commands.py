@@ -17,7 +17,8 @@ def test_join_can_be_repeated(lab, is_announced):
     replicas = lab.list_nodes("replica", "/t0/r1")
     lab.kill(*replicas)
     # The root refuses new address space after 3 s. An earlier timeout is an unknown outcome.
-    lab.run(*command, "--timeout", 15, expected_status=3 if is_announced else 1)
+    timeout_s, expected_status = (5, 3) if is_announced else (8, 1)
+    lab.run(*command, "--timeout", timeout_s, expected_status=expected_status)
     lab.start(*replicas)
 
     lab.run(*command)
