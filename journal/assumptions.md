@@ -12,7 +12,7 @@ Linux 6.1.176, and against the headers of Zstandard 1.5.4 and msgpack-cxx. Measu
 |---|---|---|---|
 | An IPv6 source is never an IPv4 address | Linux gives a UDP datagram from `::ffff:a.b.c.d` to a dual-stack socket, and sends the reply to `a.b.c.d` | A bare IPv6 packet could claim a member's IPv4 address, against P1 | That /96 is always protected. `SpoofedIpv4Mapped` |
 | An ICMP error fails one send | `sock_dequeue_err_skb` sets the pending error again whenever the queue is read | With one dead peer and a second thread reading errors, a live peer lost 4,229 and 4,428 of 160,000 datagrams | Only the prober's socket queues errors; then 0 and 0. `UnreachablePeerLeavesNoErrorThatCouldFailAnotherSend` |
-| A queued error means unreachable | Path MTU errors are queued too | A healthy peer became suspect | `OversizedDatagramMakesNoEndpointUnreachable` |
+| A queued error means unreachable | Path MTU errors are queued too | A healthy peer became suspect | Only other errors counted, until [recovery](recovery.md) replaced that check and its test |
 | A sent datagram leaves the socket's buffer | Up to 208 KiB per unresolved neighbour stay charged to it | With `wmem_max=212992`, three dead peers on the link cost a live one 939 of 1,000 datagrams; two cost none, nor did three at 4 MiB | The package raises the limit |
 | An append request may be shortened | libraft counts all of its entries as sent | Five entries of 1 MiB took 610 ms to commit at a 2 ms round trip | Each acknowledgement sends the next part: 10 ms. `BatchOfSeveralRequestsCommitsWithoutWaitingForHeartbeat` |
 | SQLite's message names the cause | Only for `ENOSPC` in a write; otherwise it is "disk I/O error" | A quota looked like a failed device | `FailedWriteNamesItsCauseChangesNothingAndCanBeRepeated` |

@@ -8,7 +8,3 @@
 - **Cost and limits:** Across alliances the transfer is cancelled, and its last step keeps exiting 3 until `prefix
   remove`.
 - **Test:** `tests/life_cycle/test_cancelled_transfer_status.py`.
-
-Concurrent procedures in the address model then showed the same status after a cancellation on the receiver's side. Nothing
-was left to wait for. The ledger now remembers up to 1,024 transfers that have not moved their prefixes. A cancelled one exits 3
-and says so (`HolderTest.CancelledTransferIsNotComplete`). It does not exit 1, because its request was saved.

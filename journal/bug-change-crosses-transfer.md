@@ -9,8 +9,6 @@
   waits until that grant is settled below the holder, whose reports then have every earlier change.
 - **Cost:** It needs protocol version 4. Step 4 takes one more settlement, and the prefix stays with its owner while the
   owner's registry is unreachable.
-- **Regression:** Another independent tester (a model) found that a blocked transfer refused `prefix relax --announced`, and the
-  enforcement of the nested member that blocked it. Both are accepted again
-  (`BlockedTransferAllowsAFallbackAndTheEnforcementOfItsObstacle`). A move can overtake that relaxation, and the new owner keeps the stage.
+- **Regression:** A blocked transfer [refused two changes of stage](bug-blocked-transfer-refuses-stages.md).
 - **Tests:** `MoveWaitsForTheChangesThatACutOffRegionHasSaved` and `RegionRefusesChangesOnceItKnowsOfTheAcceptance` in
   `tests/unit/ledger/holder_test.cpp`.

@@ -8,16 +8,13 @@ router.
 **Cause.** Every member's address in `customer_prefixes` was taken to have its own router behind the provider.
 
 **Fix.** We first required the provider to list one of the member's routers. That could not cover another alliance, whose routers
-are not in the provider's state. A second independent tester (a model) also showed two more ways through, with 50 of 50 packets each:
-
-- The subnet's owner had a router in `routing_peers`, which also names the outer end of a session.
-- A provider had moved to another region. Its old gateway passed the provider's spoofed sources to every host of a customer that
-  trusts them on its interior link.
+are not in the provider's state. It also left open a [routing peer's subnet](bug-routing-peer-admits-spoofing.md) and a
+[moved provider's customers](bug-moved-provider-passes-spoofed.md).
 
 All three need an exception that covers a customer's ordinary hosts. From protocol version 4 on, it covers only the addresses that
-`customer_prefixes` has as a /32 or /128. `routing_peers` no longer makes a member a customer.
+`customer_prefixes` has as a /32 or /128.
 
 **Cost.** A provider must list the nodes of a customer in another alliance before the activation. Otherwise that customer can lose its lease.
 
 **Test.** `carrier/test_foreign_addresses.py::test_provider_validates_for_a_members_subnet_without_a_router`,
-`carrier/test_customers.py::test_old_gateway_of_a_moved_provider_passes_no_spoofed_packet_to_the_customer`, `RuleEnumerationTest`.
+`RuleEnumerationTest`.

@@ -16,6 +16,4 @@ A leader confirms its term with a read before it denies a key.
 **Tests.** `RegistryClientTest`, and `test_deposed_leader_does_not_deny_a_new_administrator` in
 `tests/failures/test_registry_procedures.py`.
 
-**A regression.** During that read the connection is not admitted, so a message over 4 KiB reset it before the denial.
-The simulation found that. The replica now discards such a client's input, which
-`test_unknown_key_is_denied_even_after_a_large_request` checks.
+**A regression.** That read [kept a large request from its denial](bug-large-request-gets-no-denial.md).

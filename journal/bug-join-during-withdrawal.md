@@ -1,11 +1,10 @@
 # A join during a withdrawal was cut off
 
-- **Found by:** It was a known limit. An independent tester (a model) of address administration reproduced it, and
-  another one (a model) broke the first fix with slow disks.
+- **Found by:** It was a known limit. An independent tester (a model) of address administration reproduced it.
 - **Symptom:** Both commands exited 0, and the member's packets were dropped.
-- **Cause:** The region assigned addresses after it had answered that they were unused, or answered while a join was
-  still being written.
-- **Fix:** The leader answers only once its earlier proposals are applied. It first reserves unused addresses, and
+- **Cause:** The region assigned addresses after it had answered that they were unused. The
+  [opposite order](bug-join-commits-after-usage-reply.md) had the same effect.
+- **Fix:** Before the leader answers, it reserves unused addresses, and
   delays their assignment. The reservation ends with the withdrawal, or with a read of the parent at least 10 s after
   the question. An alliance that cannot read its parent renews the reservations of its children. From protocol version
   4, the reservation is in the log. A leader answers no child's read while it is writing such a withdrawal.

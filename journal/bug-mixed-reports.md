@@ -9,5 +9,6 @@
 - **Cost and limits:** The two corrections apply only once no replica of 0.3.0 runs in the alliance. An attachment that waits for
   a conflict still has no agreed report until two upgraded replicas run. A replica of 0.3.0 reports only a grant that it has applied, which is
   what the attachment must not do, so the changelog has the remedy.
-- **Test:** The `ReportedAsByAReplicaOfVersion3` tests in `tests/unit/ledger/migration_test.cpp`. The tester's case passes with
+- **Test:** `ExclusionsAreReportedAsByAReplicaOfVersion3` and `RestrictionsAreReportedAsByAReplicaOfVersion3` in
+  `tests/unit/ledger/migration_test.cpp`. The tester's case passes with
   the program of 0.3.0.

@@ -10,12 +10,3 @@
 - **Cost and limits:** `member list` shows no pending addresses for a member that is being removed. No digest covers the
   changed field.
 - **Test:** `UnconfirmedRemovalAtMostDoublesTheLedger` and `SnapshotAboveTheMessageLimitIsRenewedForATransfer` in `tests/unit`.
-
-## A parent's grants
-
-- **Found by:** An independent tester (a model) of the registry.
-- **Symptom:** A region with 684,000 IPv6 prefixes was delegated 409,000 more. Its listings and backups then exited 1.
-- **Cause:** The limit on addresses applies to requests. A child cannot refuse a grant, and its parent cannot see its size.
-- **Fix:** A message may have 128 MiB instead of 64, which holds a full alliance, a removal and the largest grant.
-- **Cost:** A server may buffer 256 MiB for a known key. Nodes of 0.3.0 keep the old limit.
-- **Test:** `FullLedgerFitsIntoAMessageAfterTheLargestGrant`, at a thousandth of that size.

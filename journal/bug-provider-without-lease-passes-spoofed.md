@@ -8,8 +8,8 @@
 **Cause.** The rules left every packet for a member customer to that customer's router, which trusts the provider for
 such sources.
 
-**Fix.** Without a lease, the provider treats a member customer like any other. A first fix dropped only the sources behind its
-own router. Another independent tester (a model) then passed 50 of 50 packets with a prefix that the provider had gained meanwhile.
+**Fix.** Without a lease, the provider treats a member customer like any other. A first fix
+[dropped too little](bug-stale-provider-passes-spoofed.md).
 `deliver_bare_without_lease` had the same flaw for a trial that had ended, and now covers only packets without a stage.
 
 **Cost.** A member customer loses its native inbound traffic while its provider has no lease, unless that setting is on.

@@ -5,7 +5,7 @@
 - **Cause:** A child repeats a request until a grant acknowledges it. That grant could come from an unconfirmed revision, which a
   recovery may lose.
 - **Fix:** A replica sends a child only confirmed states while the revision that applied its last request is unconfirmed. The first
-  fix sent none, and an independent tester (a model) showed that a stream of requests then kept every grant from the child.
+  fix [sent none](bug-request-stream-starves-grants.md).
 - **Cost:** That child's grants wait for one confirmation, or for as long as the parent cannot confirm. A forced recovery that loses
   a confirmed revision can still lose the request.
-- **Tests:** `tests/failures/test_request_stream.py` and `test_request_of_a_child_survives_the_loss_of_an_unconfirmed_revision`.
+- **Test:** `test_request_of_a_child_survives_the_loss_of_an_unconfirmed_revision`.

@@ -6,8 +6,7 @@
 - **Fix:** The command takes the median of the attesting witnesses' clocks. A forced recovery may have none. So the leader sends its
   certificate to a client whose time it may refuse. The client verifies it, and signs that revision with the request, which
   proves that the request is later than the recovery.
-- **Regression:** An independent tester (a model) found that a command which outlasted a recovery dated its saved request again, and
-  so repeated it. Only a request of which no copy has been sent is now dated (`test_command_that_outlasts_a_recovery_is_not_saved_again`).
+- **Regression:** A command that outlasted a recovery [repeated its change](bug-request-repeated-across-recovery.md).
 - **Rejected:** Taking the first leader's clock would let one faulty replica replay old requests.
 - **Cost:** Such a request is about 15 bytes longer. It needs protocol version 4; before that, a second recovery ends the refusals.
 - **Tests:** `test_recovery_on_a_host_whose_clock_is_ahead_blocks_no_change`,

@@ -11,10 +11,8 @@ but exited 3, and the removed member's traffic still passed after 33 s.
 arrival and has signed the current state. A replica that fails in the round trip after that check still delays the changes until
 it returns, like any second failure.
 
-The first fix accepted any signature of the last 4 s, and examined only new keys. An independent tester (a model) of the
-registry showed that a full disk, a recent hang and a change of only the endpoint passed it.
+The first fix [missed three kinds of fault](bug-replacement-beside-faulty-replica.md).
 
 **Cost.** A replacement takes one more log entry.
 
-**Tests.** `test_running_replica_is_not_replaced_while_another_is_down`, and
-`test_replacement_is_refused_beside_a_faulty_replica` in `tests/failures/test_replacement_guard.py`.
+**Test.** `test_running_replica_is_not_replaced_while_another_is_down`.

@@ -7,7 +7,6 @@
 - **Fix:** A right takes effect once the check is settled below the holder.
 - **Cost:** It needs protocol version 4. The command takes one more settlement. Until the check, the next level refuses
   its step of a transfer.
-- **Regressions:** Another independent tester (a model) found that the next level's share then exited 0 before the right was in
-  force, and that the check also waited for an unreachable former sender. A grant now lists an unchecked right as unsettled, and
-  only holders delay the check (`ShareBelowAnUncheckedOneIsIncomplete`, `RightDoesNotWaitForAnUnreachableFormerSender`).
+- **Regressions:** The next level's share [completed early](bug-unchecked-share-exits-0.md), and the check
+  [waited for a former sender](bug-share-waits-for-third-alliance.md).
 - **Test:** `RightWaitsUntilTheHoldersRegionHasCheckedIt` in `tests/unit/ledger/holder_test.cpp`.

@@ -158,6 +158,8 @@ Replacing the steering program takes 0.15 ms for 32 cookies and 0.8 ms for 512.
 
 ## Tests
 
+These tests were removed with the design.
+
 Without the reports, three tests of `peer_monitor_test.cpp` fail. Without the extension after a
 stall, `SchedulingDelaysCauseNoFailover` fails. Without admitted cookies,
 `test_probe_flood_does_not_delay_failover` fails; its first version flooded only the siblings, and

@@ -102,7 +102,7 @@ share a datagram. With rings of 1,024 slots as well it forwards 3.1, but such ri
 
 The host matters more than any of these. One binary saturated between 1.3 and 2.3 Mpps within a minute. Beside other
 tenants, even the untagged baseline fell to 2.6 Mpps, and no role held 2 Mpps for 22 s. In three alternating runs there,
-this round raised the median saturation from 1.28 to 2.62 Mpps at ingress, from 0.66 to 1.46 at a border, and from 1.01
+this tuning raised the median saturation from 1.28 to 2.62 Mpps at ingress, from 0.66 to 1.46 at a border, and from 1.01
 to 1.90 at egress.
 
 ## Targets
