@@ -270,6 +270,8 @@ Ledger make_recovered_ledger(Ledger backup, const RecoveredState& newest,
   state.version.incarnation =
       std::max<std::int64_t>({state.version.incarnation, descriptor.version.incarnation,
                               std::min(unix_time, kMaxTimedIncarnation)});
+  // The higher version must not make a current backup look outdated.
+  if (backup.state.version == newest.state.version) backup.state.version = state.version;
   Ledger ledger = recover_ledger(std::move(backup), state, replicas, time);
   for (const WitnessSet& set : ledger.witness_sets) record_revoked_witnesses(ledger, set);
   ledger.proof.chain.successions = newest.successions;

@@ -374,3 +374,26 @@ def test_revocation_of_an_administrator_completes_only_once_a_recovery_keeps_it(
     recovery.run_command()
     recovery.start_replicas()
     region.run("member", "remove", "as64501", "--identity", tmp_path / "second", expected_status=1)
+
+
+def is_removing(alliance, name):
+    return alliance.read_members().get(name, {}).get("state") == "removing"
+
+
+def test_unconfirmed_removal_is_listed_after_a_recovery(lab, tmp_path):
+    region = start_lab(lab, tmp_path, a="/north", b="/north", c="/north")
+    recovery, borders = Recovery(region, tmp_path), region.list_nodes("border")
+    lab.pause(*borders)
+    region.run("member", "remove", "c", "--timeout", 2, expected_status=3)
+    wait_until(lambda: is_removing(region, "c"), "the removal is saved")
+    recovery.destroy_replicas()
+    recovery.run_command("--force", *(f"--backup={replica.data_directory.with_name('lost')}"
+                                      for replica in recovery.replicas))
+    recovery.start_replicas()
+
+    assert is_removing(region, "c")
+    region.assert_refused("not yet confirmed", "member", "add", "c")
+
+    lab.resume(*borders)
+    wait_until(lambda: "c" not in region.read_members(), "the removal is confirmed")
+    region.run("member", "add", "c")
