@@ -74,7 +74,7 @@ def test_upgraded_border_fails_beside_member_routers_of_0_2_0(previous_lab):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="a state of protocol version 2 has no switch time")
+@pytest.mark.xfail(raises=AssertionError, reason="a state of protocol version 2 has no switch time")
 def test_transfer_during_failovers_delivers_to_one_owner(lab):
     sender = lab.join("sender", "/t0/r1")
     for path, participant in ("/", "t0"), ("/t0", "r0"), (REGION, "t0-r0-m0"):
