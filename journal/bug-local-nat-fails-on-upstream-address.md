@@ -6,6 +6,7 @@
 - **Cause:** From reading: [such an address](bug-own-upstream-address-not-validated.md) had begun to pass the router,
   which gets only a copy of a local packet. The copy has no connection, and returns on a device without an address to
   redirect to.
-- **Fix:** A packet that NAT sends to a local port of an upstream address bypasses the router, and so does its reply.
-- **Cost:** After this fix, such a port [took spoofed packets](bug-nat-admits-spoofing.md), and members dropped its replies, as under 0.3.0.
-- **Test:** `test_redirect_works_on_an_own_upstream_address` in `tests/tun/test_nat.py`.
+- **Fix:** At first, such packets and their replies bypassed the router. The port then [took spoofed packets](bug-nat-admits-spoofing.md),
+  and [members dropped its replies](bug-local-nat-replies-lack-tag.md). Since the fixes of those two bugs, both directions pass the router.
+- **Cost:** See there.
+- **Test:** `test_redirect_on_an_own_upstream_address_admits_no_spoofed_packet` in `tests/tun/test_nat.py`.

@@ -15,22 +15,12 @@ registered router, until the router acknowledges its revocation. For a router th
 statement that it carries no traffic. The registry cannot check that, as it cannot know of a router that was never registered. A revoked
 router that later loses its disk is such a router. `prefix add --force` had skipped the check of the setting for new address space, and no longer does.
 
-Another independent tester (a model) found that a recovery from an older backup never told such a router of its revocation. Replicas now
-also take its key from the state.
-
-That tester also removed the member, and added its prefixes under another name, or in another region. The old router passed
-50 of 50 spoofed packets, because the record had the member's name and not its addresses. A removal now records the addresses too. Any
-member gets them only on trial, and no child alliance gets them. When a parent asks before it takes addresses from a child, they count as a
-member's. That gives the child no veto, because `--disconnect-members` skips the question.
-
-**Limits.** Like `router forget`, these are the administrator's statement that the router no longer carries the addresses, which no registry can check:
-`--disconnect-members`, the removal of the router's whole alliance, a transfer, and `prefix remove` before the member's removal.
+That record had two gaps: [after a recovery](bug-recover-hides-revocation.md), and when the
+[addresses got another owner](bug-passing-routers-addresses-change-owner.md).
 
 **Cost.** A member that is expelled during its trial loses its inbound traffic at once, like any expelled member. Enforcing a member
 whose router has died with the setting takes one more command. The state keeps the last 1,024 such routers, with at most 100,000 address ranges.
 
 **Test.** In `federation/test_stale_states.py`, `test_revocation_ends_pass_until_enrolled`,
 `test_enforcement_waits_for_a_router_that_missed_its_revocation` and `test_forgotten_router_does_not_prevent_the_enforcement`.
-`test_router_learns_of_its_revocation_after_a_recovery`, `PassingRouterTest`,
-`test_addresses_behind_a_passing_router_are_not_enforced_after_a_removal` and
-`test_addresses_behind_a_passing_router_stay_in_its_alliance`.
+`PassingRouterTest`.
