@@ -1,10 +1,8 @@
 """Gateways and borders on the packet back ends other than TUN devices."""
 
 import contextlib
-import fcntl
 import itertools
 import selectors
-import struct
 
 from carrier.gateways import OUTSIDE_PORT, Gateway
 from carrier.host_traffic import FAMILIES
@@ -12,13 +10,11 @@ from carrier.network import VERSIONS, enable_forwarding, parse_networks
 from carrier.testbed import CarrierTestbed
 from support.dpdk import add_tap_device, prepare_veth_end
 from support.hosts import create_host
-from support.namespaces import enter_network_namespace
+from support.namespaces import create_tun_device, enter_network_namespace
 from support.node import format_endpoint
 from support.sockets import MAX_DATAGRAM_SIZE, bind_receiver
 from support.traffic import BackgroundTask
 
-TUNSETIFF = 0x400454CA
-IFF_TUN_WITHOUT_HEADER = 0x1001
 INSIDE_PORT, DELIVER_PORT, UPSTREAM_PORT = range(OUTSIDE_PORT + 10, OUTSIDE_PORT + 13)
 
 
@@ -126,9 +122,7 @@ class PacketRelay(BackgroundTask):
 
     def add_device(self, host, name, version, local_endpoint, router_endpoint):
         with enter_network_namespace(host.namespace):
-            device = open("/dev/net/tun", "r+b", buffering=0)
-            fcntl.ioctl(device, TUNSETIFF,
-                        struct.pack("16sH", name.encode(), IFF_TUN_WITHOUT_HEADER))
+            device = create_tun_device(name)
             udp = bind_receiver(local_endpoint, FAMILIES[version])
         host.run("ip", "link", "set", name, "txqueuelen", 10_000, "up")
         self._selector.register(device, selectors.EVENT_READ,

@@ -2,10 +2,14 @@
 
 import contextlib
 import ctypes
+import fcntl
+import struct
 import subprocess
 
 CLONE_NEWNS = 0x00020000
 CLONE_NEWNET = 0x40000000
+TUNSETIFF = 0x400454CA
+IFF_TUN_WITHOUT_HEADER = 0x1001
 
 
 def enter_private_namespaces():
@@ -29,3 +33,10 @@ def enter_network_namespace(name):
             yield
         finally:
             assert ctypes.CDLL(None).setns(original.fileno(), CLONE_NEWNET) == 0
+
+
+def create_tun_device(name):
+    """Returns the unbuffered file of a new TUN device in this thread's network namespace."""
+    device = open("/dev/net/tun", "r+b", buffering=0)
+    fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TUN_WITHOUT_HEADER))
+    return device
