@@ -96,6 +96,7 @@ def upgrade_in_maintenance_window():
     run_changelog_step("systemctl restart 'zanmere-router@*'")
     run_changelog_step("nft delete table inet zanmere")
     wait_until_ready()
+    run_changelog_step("ip address flush dev zm-inside")
 
 
 def upgrade_node_by_node():
@@ -105,8 +106,20 @@ def upgrade_node_by_node():
         wait_for_status(unit)
 
 
+def upgrade_from_0_2_0():
+    upgrade_node_by_node()
+    run_changelog_step("ip address flush dev zm-inside")
+
+
+def upgrade_from_0_3_0():
+    upgrade_node_by_node()
+    run_changelog_step("systemctl restart zanmere-gateway")
+    wait_until_ready()
+
+
 UPGRADE_PROCEDURES = {"zanmere 0.1.0": upgrade_in_maintenance_window,
-                      "zanmere 0.2.0": upgrade_node_by_node}
+                      "zanmere 0.2.0": upgrade_from_0_2_0,
+                      "zanmere 0.3.0": upgrade_from_0_3_0}
 
 
 def test_previous_release_is_installed_and_filled(previous):
@@ -132,7 +145,6 @@ def test_upgrade_passes_nothing_spoofed(previous):
 
     with assert_nothing_spoofed_passes():
         UPGRADE_PROCEDURES[previous["version"]]()
-        run_changelog_step("ip address flush dev zm-inside")
         run_changelog_step("zanmere-gateway --status")
 
     assert run_shell("zanmere --version") not in UPGRADE_PROCEDURES
