@@ -29,6 +29,18 @@ void balance_load(std::span<const NextHopSelector::Candidate> candidates, BootTi
     candidate.quality->update_shed_flows(ready_count > 0 ? load_sum / ready_count : 1, now);
 }
 
+/// Returns whether `candidate` has reported congestion, and another router can take its flows. If
+/// all are affected, the one whose report was ignored or came first would get every flow.
+bool should_follow_report(const NextHopSelector::Candidate& candidate,
+                          std::span<const NextHopSelector::Candidate> candidates, BootTime now) {
+  return candidate.quality->has_reported_congestion(now) &&
+         std::ranges::any_of(candidates, [&](const NextHopSelector::Candidate& other) {
+           return other.health == candidate.health &&
+                  !other.quality->has_reported_congestion(now) &&
+                  other.quality->get_weight(now) > candidate.quality->get_weight(now);
+         });
+}
+
 }  // namespace
 
 void NextHopSelector::update_candidates(std::span<const Candidate> candidates, BootTime now) {
@@ -52,12 +64,12 @@ void NextHopSelector::update_candidates(std::span<const Candidate> candidates, B
       return other.health == candidate.health &&
              quality.get_loss_ratio(now) > 4 * other.quality->get_loss_ratio(now) + 0.1;
     });
-    rating.is_lossier |= quality.has_reported_congestion(now);
+    const bool follows_report = should_follow_report(candidate, candidates, now);
+    rating.is_lossier |= follows_report;
     rating.shed_threshold = quality.get_shedder().get_shed_threshold();
     // Halving the weight of a router that is merely full would overload its siblings in turn.
     // The shedder does not see the congestion of a link beyond that router.
-    if (quality.get_shedder().is_active(now) && !quality.has_reported_congestion(now))
-      rating.weight = kFullWeight;
+    if (quality.get_shedder().is_active(now) && !follows_report) rating.weight = kFullWeight;
     has_changed |= std::exchange(ratings_[index], rating) != rating;
   }
   if (!has_changed) return;

@@ -75,6 +75,8 @@ constexpr double kDrainingRatio = 0.5;
 /// A delay or a loss counts only beyond these multiples of its usual variation.
 constexpr int kJitterFactor = 3;
 constexpr int kJitterIntervalCount = 8;
+/// With more jitter, the growing queue of an overload could pass for a constant delay.
+constexpr Duration kMaxDistanceJitter = 10ms;
 constexpr double kLossDeviationCount = 4;
 /// An increase is this part of the unlimited rate at first, and grows in each following interval.
 constexpr double kMinIncreaseRatio = 0.005;
@@ -137,8 +139,9 @@ void OverloadLimiter::refill_tokens(BootTime now) noexcept {
     // Stalls lengthen a queue only briefly, so it counts only while acknowledgements are regular.
     const bool is_regular = interval_start_time_ >= stall_time_ + kSmoothingTime &&
                             now < interval_start_time_ + 2 * kInterval;
-    // The rate lags behind flows that have just moved here, so the round trip must confirm a queue.
-    const bool is_too_long = queue_delay_ > 2 * kMaxQueueDelay &&
+    // The rate lags behind flows that have just moved here, so a growing round trip must confirm a
+    // queue.
+    const bool is_too_long = queue_delay_ > 2 * kMaxQueueDelay && constant_count_ == 0 &&
                              unacknowledged_count_ > kMinBoundedCount &&
                              has_queue(peak_rate_, kMaxUnlimitedQueueDelay);
     // A longer path or a draining queue delivers all that is offered.
@@ -172,6 +175,7 @@ bool OverloadLimiter::record_deliveries(std::uint32_t packet_count, const PathQu
   const Duration elapsed = now - interval_start_time_;
   if (elapsed < kInterval + (has_limit(now) ? min_rtt_ + *round_trip : 0s)) return false;
   interval_start_time_ = now;
+  const bool has_timeout = std::exchange(has_timeout_, false);
   // The packets of a false timeout have arrived, but count as no deliveries.
   if (std::exchange(has_unreported_timeout_, false)) timeout_time_ = now;
   const bool is_distorted = now < timeout_time_ + *round_trip + kInterval;
@@ -207,6 +211,7 @@ bool OverloadLimiter::record_deliveries(std::uint32_t packet_count, const PathQu
   if (is_limiting()) {
     adjust_limit(rates, elapsed, now);
   } else {
+    detect_longer_path(has_timeout);
     measure_overload(rates, origin_cost_rate, elapsed, now);
   }
   const bool is_overloaded = has_dropped_ || congestion_start_time_ != now;
@@ -223,6 +228,23 @@ void OverloadLimiter::update_mean_cost() noexcept {
     *rate *= factor;
   // The bottleneck may limit either bytes or packets, so only the lower rate is certain.
   unlimited_rate_ = std::min(unlimited_packet_rate_, unlimited_cost_rate_ / mean_cost);
+}
+
+void OverloadLimiter::update_constant_count() noexcept {
+  const bool is_constant =
+      std::chrono::abs(queue_delay_ - constant_delay_) <= kMinTargetQueueDelay / 2 + jitter_;
+  constant_count_ = is_constant ? constant_count_ + 1 : 0;
+  if (!is_constant) constant_delay_ = queue_delay_;
+}
+
+void OverloadLimiter::detect_longer_path(bool has_timeout) noexcept {
+  update_constant_count();
+  // Only a loss or a drop keeps the length of a queue constant.
+  if (has_dropped_ || has_timeout || queue_delay_ <= kMaxQueueDelay || jitter_ > kMaxDistanceJitter)
+    constant_count_ = 0;
+  if (constant_count_ < kMinDelayedCount) return;
+  min_rtt_ += std::exchange(queue_delay_, {});
+  has_longer_path_ = true;
 }
 
 void OverloadLimiter::measure_overload(const Counts& rates, double origin_cost_rate,
@@ -274,10 +296,7 @@ bool OverloadLimiter::check_queue_delay(const Counts& rates) noexcept {
                                      ? Duration()
                                      : kJitterFactor * jitter_;
   tolerated_delay_ = std::min(tolerated_delay_, queue_delay_ + jitter_);
-  const bool is_constant =
-      std::chrono::abs(queue_delay_ - constant_delay_) <= kMinTargetQueueDelay / 2 + jitter_;
-  constant_count_ = is_constant ? constant_count_ + 1 : 0;
-  if (!is_constant) constant_delay_ = queue_delay_;
+  update_constant_count();
   if (queue_delay_ <= tolerated_delay_ + std::max(target_delay, jitter_margin)) {
     delayed_count_ = 0;
     return false;

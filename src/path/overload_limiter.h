@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "path/class_losses.h"
 #include "path/origin_scheduler.h"
 #include "path/path_quality.h"
@@ -57,6 +59,7 @@ class OverloadLimiter {
                        bool is_silent = false) noexcept {
     unacknowledged_count_ -= packet_count;
     if (is_reported) counts_.lost += packet_count;
+    has_timeout_ |= packet_count > 0;
     has_unreported_timeout_ |= is_silent && packet_count > 0;
   }
   /// These packets have arrived after their timeout. They remain a sign of congestion, but have
@@ -66,6 +69,8 @@ class OverloadLimiter {
   }
   /// Returns true once for each interval in which the peer was overloaded.
   bool record_deliveries(std::uint32_t packet_count, const PathQuality& quality, BootTime now);
+  /// Returns true once after a rise of the round trip has proved to be distance, and no queue.
+  [[nodiscard]] bool take_path_change() noexcept { return std::exchange(has_longer_path_, false); }
 
  private:
   enum class Phase : std::uint8_t {
@@ -90,6 +95,9 @@ class OverloadLimiter {
   void refill_tokens(BootTime now) noexcept;
   /// Converts the rates of a limit to the packet sizes of the latest interval.
   void update_mean_cost() noexcept;
+  void update_constant_count() noexcept;
+  /// Adds a long and constant `queue_delay_` to `min_rtt_`, unless the interval `has_timeout`.
+  void detect_longer_path(bool has_timeout) noexcept;
   /// `rates` are those of the latest interval.
   void measure_overload(const Counts& rates, double origin_cost_rate, Duration elapsed,
                         BootTime now) noexcept;
@@ -106,7 +114,9 @@ class OverloadLimiter {
   BootTime activation_time_;
   Phase phase_ = Phase::kMeasuring;
   bool has_dropped_ = false;
+  bool has_timeout_ = false;
   bool has_unreported_timeout_ = false;
+  bool has_longer_path_ = false;
   /// Rates are in packets of `mean_cost_` per second. The limit thus has the unit in which
   /// `origins_` divides it, and small packets do not use it up.
   double limit_ = 0;

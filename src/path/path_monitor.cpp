@@ -101,6 +101,7 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
       neighbor.quality.clear_weight(now.boot)) {
     route.request_check();
   }
+  if (neighbor.limiter.take_path_change()) neighbor.quality.reset_min_rtt();
   if (progress.oldest_send_time)
     neighbor.record_acknowledgement_delay(*progress.oldest_send_time, now.boot);
   neighbor.record_delivered_bytes(progress.byte_count);

@@ -21,6 +21,8 @@ class PathQuality {
  public:
   /// `utilization` is that of the peer's worker, from 0 to 1.
   void record_round_trip(Duration sample, float utilization, BootTime now) noexcept;
+  /// Makes the min_rtt forget all but the recent samples. Requires a sample.
+  void reset_min_rtt() noexcept { min_round_trips_.fill(*find_recent_round_trip()); }
   void record_deliveries(std::uint32_t datagram_count, BootTime now) noexcept;
   /// A loss that a known failure explains does not reduce the weight.
   void record_loss(bool is_unexpected, BootTime now) noexcept;

@@ -13,6 +13,7 @@ from support.program import REPOSITORY_ROOT
 @pytest.mark.parametrize("name, first_seed, seed_count", [
     ("DISABLED_LightSenderLosesNothingBeforeTheLimitStarts/FirstBorder", 0, 3),
     ("DISABLED_RandomLossOnAVeryLongLinkLosesNothing", 0, 3),
+    ("DISABLED_LargeRiseOfRoundTripsUnderLoadLosesNothing", 0, 3),
     ("OnlyHeavySendersLosePackets/LastLinkBehindThreeBorders", 2036, 1),
     ("LimitEndsWithinEightSeconds/10", 0, 20),
     ("LosesAndDuplicatesNothing/LowCapacity20", 100, 60)])

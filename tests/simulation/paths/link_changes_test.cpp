@@ -207,6 +207,42 @@ TEST_P(EqualRiseTest, CausesNoDetourAndNoLoss) {
 
 INSTANTIATE_TEST_SUITE_P(LinkChanges, EqualRiseTest, testing::Values(0, 3, 20));
 
+// An open bug, which tests/failures/test_path_known_issues.py runs.
+TEST(LinkChangeTest, DISABLED_LargeRiseOfRoundTripsUnderLoadLosesNothing) {
+  LinkedNetwork network(take_random_seed(), {.router_counts = {1, 1, 3, 3, 1, 1}});
+  for (const Duration delay : {10ms, 120ms}) {
+    network.set_hop(2, {.delay = delay, .jitter = 200us, .capacity = 500});
+    network.send_load(12s, 2700);
+  }
+  EXPECT_EQ(network.describe_losses(), "");
+}
+
+/// The parameters are the new round trip of all links, and the time from that change to the rise of
+/// the traffic, both in milliseconds.
+class LoadStepTest : public testing::TestWithParam<std::pair<int, int>> {};
+
+// The idle member has polled one border, so only that border's min_rtt is outdated. The timeouts of
+// the first packets make all three report congestion.
+TEST_P(LoadStepTest, TenfoldTrafficAfterARiseOfRoundTripsLosesNothing) {
+  LinkedNetwork network(take_random_seed(), {.router_counts = {1, 3, 1, 1, 1, 1}});
+  network.scheduler.run_for(1500ms);
+  const Duration delay = GetParam().first * 500us;
+  network.set_hop(0, {.delay = delay, .jitter = 200us, .capacity = 3333});
+  network.set_hop(1, {.delay = delay});
+  for (std::size_t index = 0; index < 3; ++index) {
+    network.set_link(network.get_router(1, index), network.get_router(1, (index + 1) % 3),
+                     {.delay = delay});
+  }
+  network.send_load(GetParam().second * 1ms, 600);
+  network.send_load(5s, 6000);
+  EXPECT_EQ(network.describe_losses(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(LinkChanges, LoadStepTest,
+                         testing::Values(std::pair(200, 1000), std::pair(200, 2000),
+                                         std::pair(210, 500), std::pair(300, 2000),
+                                         std::pair(300, 4000)));
+
 TEST(LinkChangeTest, ShorterDetourWithoutTheCapacityLosesNothing) {
   LinkedNetwork network(take_random_seed(), {.router_counts = {1, 1, 3, 1, 1, 1}});
   network.set_hop(2, {.delay = 20ms, .capacity = 1500});
