@@ -60,11 +60,17 @@ table {ip} zanmere {{
   chain to_router_sockets {{
     {ip} daddr . udp dport {udp_endpoints} goto admit
     {ip} saddr . tcp sport . tcp dport @control_connections goto admit
+    {ip} daddr . tcp dport {unclassified_tcp_endpoints} goto admit
+    {ip} daddr . udp dport {unclassified_udp_endpoints} goto admit
   }}
   chain from_router_sockets {{
     {ip} saddr . udp sport {udp_endpoints} accept
     # Other programs may have the router's user, so a datagram must also look like a tagged one.
     meta skuid {router_user} udp sport {ephemeral_ports} udp dport {peer_ports} \
+      @th,64,8 & {type_mask} == {data_type} accept
+    {ip} saddr . tcp sport {unclassified_tcp_endpoints} accept
+    {ip} saddr . udp sport {unclassified_udp_endpoints} accept
+    {ip} saddr {unclassified_routers} udp sport {ephemeral_ports} \
       @th,64,8 & {type_mask} == {data_type} accept
     # Anyone can provoke a reset or a SYN-ACK, and `update` fails once the set has 65,535 entries.
     tcp sport {control_ports} tcp flags & rst == 0 tcp flags & (syn | ack) != syn | ack \
@@ -539,6 +545,9 @@ std::string format_firewall_table(Family family, const Settings& settings, const
     withdrawn_links = list_transit_links(settings);
   std::set<std::string> listed_links = settings.inside_links;
   listed_links.insert(settings.upstream_links.begin(), settings.upstream_links.end());
+  std::set<Address> unclassified_routers;
+  for (const Endpoint& endpoint : addresses.unclassified_nodes.udp)
+    unclassified_routers.insert(endpoint.address);
   std::string undo_nat_rules;
   for (const char* direction : {"original", "reply"}) {
     undo_nat_rules +=
@@ -562,6 +571,9 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "expired"_a = format_set(family, addresses.expired),
       "node_tcp_endpoints"_a = format_set(family, addresses.expired_nodes.tcp),
       "node_udp_endpoints"_a = format_set(family, addresses.expired_nodes.udp),
+      "unclassified_tcp_endpoints"_a = format_set(family, addresses.unclassified_nodes.tcp),
+      "unclassified_udp_endpoints"_a = format_set(family, addresses.unclassified_nodes.udp),
+      "unclassified_routers"_a = format_set(family, unclassified_routers),
       "validated"_a = format_set(family, addresses.validated),
       "guarded"_a = format_set(family, addresses.guarded),
       "udp_endpoints"_a = format_set(family, settings.router.udp_endpoints),

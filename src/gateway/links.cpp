@@ -156,6 +156,8 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
       if (link.is_loopback || settings.inside_links.contains(name)) result.guarded.insert(address);
     }
   }
+  if (!settings.router.has_state || settings.router.udp_endpoints.empty())
+    result.unclassified_nodes = list_node_endpoints(result.non_upstream);
   result.expired_nodes = list_node_endpoints(result.expired);
   // A replica of release 0.3.0 announces nothing.
   result.expired_nodes.tcp.insert(settings.router.replica_endpoints.begin(),

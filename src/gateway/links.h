@@ -51,6 +51,9 @@ struct HostAddresses {
   std::set<Address> expired;
   /// Where replicas and routers listen at those. That input still bypasses the router.
   NodeEndpoints expired_nodes;
+  /// The same for the addresses outside upstream links, while no router has a state to classify
+  /// them. The traffic of those nodes bypasses the router in both directions.
+  NodeEndpoints unclassified_nodes;
   /// All that are not native. Their upstream traffic passes the router.
   std::set<Address> validated;
   /// The validated addresses of inside and loopback links. An unlisted link cannot reach them.

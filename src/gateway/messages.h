@@ -32,6 +32,8 @@ struct RouterReport {
   std::set<Endpoint> udp_endpoints;
   /// Those of `HostStatus::addresses` whose packets need no validation.
   std::set<Address> unprotected_addresses;
+  /// If false, the router cannot tell which addresses those are. Release 0.3.0 does not report it.
+  bool has_state = true;
   /// The `BootTime`, in nanoseconds, after which any of those may be protected. A router of release
   /// 0.3.0 reports none.
   std::int64_t expiry_time_ns = INT64_MAX;
@@ -63,7 +65,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RouterReport, user_id, udp_endpo
                                                 interior_prefixes, own_prefixes, has_siblings,
                                                 replica_addresses, peer_addresses, peer_ports,
                                                 sample_addresses, destinations, expiry_time_ns,
-                                                replica_endpoints)
+                                                replica_endpoints, has_state)
 
 /// What a router's heartbeat asks of its host. A silent router counts as failed.
 enum class RoutingRequest : std::uint8_t { kAnnounce, kWithdrawPlanned, kWithdrawFailed };

@@ -43,6 +43,7 @@ gateway::RouterReport HostMonitor::make_report(const gateway::HostStatus& status
   gateway::RouterReport report{
       .user_id = geteuid(),
       .udp_endpoints = {outside_},
+      .has_state = table.has_states(),
       .interior_prefixes = table.get_interior_addresses().to_prefixes(),
       .own_prefixes = data_plane_.get_covering_prefixes(),
       .has_siblings = is_revoked_ && !data_plane_.get_snapshot().authorization.is_removed,

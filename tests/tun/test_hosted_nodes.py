@@ -1,5 +1,7 @@
 """Nodes on an unprotected address of a gateway do not depend on the lease of its router."""
 
+import shutil
+
 import pytest
 
 from carrier.deliveries import count_deliveries, wait_for_deliveries
@@ -38,7 +40,8 @@ def test_replica_of_the_parent_alliance_outlasts_the_lease(testbed, version):
     assert count_deliveries(other_host, host, version) == 0
 
 
-def test_border_outlasts_the_lease(testbed):
+@pytest.mark.parametrize("event", ["none", "empty_disk", "boot"])
+def test_border_outlasts_the_lease(testbed, event):
     alpha = testbed.add_site("alpha", testbed.west)
     beta, gamma = (testbed.add_site(name, testbed.east) for name in ("beta", "gamma"))
     non_member = testbed.add_host("non-member", testbed.west)
@@ -52,6 +55,16 @@ def test_border_outlasts_the_lease(testbed):
     wait_for_deliveries(alpha.host, beta.host)
 
     end_lease(gamma.gateway, non_member, host)
+    if event == "empty_disk":
+        region.administer("member", "remove", gamma.name)
+        shutil.rmtree(gamma.gateway.router.data_directory)
+        gamma.gateway.router.start()
+        # The watcher guards an address that it does not know to be unprotected.
+        wait_until(lambda: ADDRESSES[0] in host.run("ip", "xfrm", "policy"),
+                   "the router has reported that it has no state")
+    elif event == "boot":
+        gamma.gateway.run_setup_command("--undo")
+        gamma.gateway.set_up()
 
     assert count_deliveries(alpha.host, beta.host) == 50
     assert count_deliveries(beta.host, alpha.host) == 50
