@@ -71,11 +71,23 @@ void parse_selector(Family family, const auto& selector, NatRule& rule) {
   };
   const Address source_mask = parse_field(selector.smsk);
   const Address destination_mask = parse_field(selector.dmsk);
-  if (source_mask.value == 0 && destination_mask.value == 0 && selector.proto == 0) return;
-  rule.conditions =
-      fmt::format("{} {} {} {} {} {}", to_string(parse_field(selector.src)), to_string(source_mask),
-                  to_string(parse_field(selector.dst)), to_string(destination_mask), selector.proto,
-                  selector.invflags & ~(IPT_INV_VIA_IN | IPT_INV_VIA_OUT));
+  const auto add_condition = [&](const char* field, const auto& value, const auto& mask, int flag) {
+    const auto get_bits = [](const auto& bytes) {
+      return make_interval({reinterpret_cast<const char*>(&bytes), sizeof bytes}).first;
+    };
+    if (get_bits(mask) == 0) return;
+    const bool is_inverted = (selector.invflags & flag) != 0;
+    const Uint128 host_bits = ~get_bits(mask);
+    const bool is_interval = !is_inverted && (host_bits & (host_bits + 1)) == 0;
+    rule.conditions.push_back(
+        {fmt::format("{} {} {} {}", field, get_bits(value), host_bits, is_inverted),
+         is_interval ? field : "",
+         {{get_bits(value), get_bits(value) | host_bits}}});
+  };
+  add_condition("source", selector.src, selector.smsk, IPT_INV_SRCIP);
+  add_condition("destination", selector.dst, selector.dmsk, IPT_INV_DSTIP);
+  if (selector.proto != 0)
+    add_condition("protocol", std::uint8_t(selector.proto), std::uint8_t{UINT8_MAX}, XT_INV_PROTO);
   if ((selector.invflags & IPT_INV_SRCIP) != 0) {
     rule.has_opaque_condition = true;
   } else if (source_mask.value != 0) {
@@ -89,8 +101,8 @@ void parse_matches(std::string_view matches, NatRule& rule) {
   while (!matches.empty()) {
     const auto header = load_value<xt_entry_match>(matches, 0).u.user;
     if (std::string_view(header.name) != "comment") {
-      rule.conditions += matches.substr(0, header.match_size);
-      rule.has_opaque_condition = true;
+      rule.conditions.push_back({std::string(matches.substr(0, header.match_size))});
+      rule.has_opaque_condition |= !is_header_match(header.name);
     }
     matches = matches.substr(header.match_size);
   }

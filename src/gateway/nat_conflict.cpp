@@ -78,25 +78,36 @@ class ChainWalker {
   std::vector<Translation> translations_;
 };
 
+std::string join_conditions(const NatRule& rule) {
+  std::string text;
+  for (const NatCondition& condition : rule.conditions) text += condition.text;
+  return text;
+}
+
 class CandidateIndex {
  public:
   /// `candidates` must outlive this object.
-  explicit CandidateIndex(const std::vector<Translation>& candidates) {
+  explicit CandidateIndex(const std::vector<Translation>& candidates) : candidates_(candidates) {
     for (const Translation& candidate : candidates) {
-      candidates_by_conditions_.emplace(candidate.rule->conditions, &candidate);
+      candidates_by_conditions_.emplace(join_conditions(*candidate.rule), &candidate);
       if (candidate.rule->conditions.empty()) break;
     }
   }
 
-  /// Returns the first candidate that takes all packets of `translation`, or null.
+  /// Returns a candidate that takes all packets of `translation`, or null.
   [[nodiscard]] const Translation* find_counterpart(const Translation& translation) const {
-    auto entry = candidates_by_conditions_.find(translation.rule->conditions);
+    auto entry = candidates_by_conditions_.find(join_conditions(*translation.rule));
     if (entry == candidates_by_conditions_.end()) entry = candidates_by_conditions_.find("");
-    return entry == candidates_by_conditions_.end() ? nullptr : entry->second;
+    if (entry != candidates_by_conditions_.end()) return entry->second;
+    const auto broader = std::ranges::find_if(candidates_, [&](const Translation& candidate) {
+      return implies_conditions(translation.rule->conditions, candidate.rule->conditions);
+    });
+    return broader == candidates_.end() ? nullptr : &*broader;
   }
 
  private:
-  std::unordered_map<std::string_view, const Translation*> candidates_by_conditions_;
+  const std::vector<Translation>& candidates_;
+  std::unordered_map<std::string, const Translation*> candidates_by_conditions_;
 };
 
 /// The addresses that are known to be behind some links. A default route is no evidence, because it

@@ -2,6 +2,7 @@
 
 #include <endian.h>
 #include <fmt/core.h>
+#include <linux/netfilter/nf_conntrack_common.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nf_tables_compat.h>
 #include <linux/netfilter/nfnetlink.h>
@@ -78,6 +79,38 @@ std::string parse_link_pattern(const Expression& load, const NetlinkAttributes& 
   return {name.begin(), name.end()};
 }
 
+/// Returns whether `expressions` start with a test that every new connection passes. A NAT chain
+/// sees no other packets that it would translate.
+bool starts_with_new_state_test(std::span<const Expression> expressions) {
+  if (expressions.size() < 3 || expressions[0].name != "ct" || expressions[1].name != "bitwise" ||
+      expressions[2].name != "cmp")
+    return false;
+  const auto get_value = [&](std::size_t index, int type) {
+    return expressions[index].attributes.get_nested(type).get_value(NFTA_DATA_VALUE);
+  };
+  return expressions[0].get_number(NFTA_CT_KEY) == NFT_CT_STATE &&
+         (get_value(1, NFTA_BITWISE_MASK) & NF_CT_STATE_BIT(IP_CT_NEW)) != 0 &&
+         expressions[2].get_number(NFTA_CMP_OP) == NFT_CMP_NEQ && get_value(2, NFTA_CMP_DATA) == 0;
+}
+
+/// Returns an empty string unless `load` reads a header field.
+std::string get_field_name(const Expression& load) {
+  if (load.is_meta_key({NFT_META_NFPROTO})) return kFamilyField;
+  if (load.is_meta_key({NFT_META_L4PROTO})) return "protocol";
+  if (load.name != "payload") return {};
+  const std::uint32_t base = load.get_number(NFTA_PAYLOAD_BASE);
+  const std::uint32_t offset = load.get_number(NFTA_PAYLOAD_OFFSET);
+  // The protocol of IPv4, and the next header of IPv6.
+  if (base == NFT_PAYLOAD_NETWORK_HEADER && load.get_number(NFTA_PAYLOAD_LEN) == 1 &&
+      (offset == 9 || offset == 6))
+    return "protocol";
+  return fmt::format("{} {}", base, offset);
+}
+
+NatCondition::Interval get_interval(const NetlinkAttributes& attributes, int type) {
+  return make_interval(attributes.get_nested(type).get_payload(NFTA_DATA_VALUE));
+}
+
 class RuleParser {
  public:
   RuleParser(NetlinkSocket& socket, const TableName& table) : socket_(socket), table_(table) {}
@@ -92,29 +125,96 @@ class RuleParser {
       expressions.push_back(
           {element.get_string(NFTA_EXPR_NAME), element.get_payload(NFTA_EXPR_DATA)});
     branches_.clear();
-    for (std::span rest = expressions; !rest.empty(); rest = rest.subspan(1)) {
+    for (std::span<const Expression> rest = expressions; !rest.empty();) {
+      std::size_t count = 1;
       if (rest.size() > 1 && parse_link_match(rest[0], rest[1], rule)) {
-        rest = rest.subspan(1);
+        count = 2;
+      } else if (starts_with_new_state_test(rest)) {
+        count = 3;
       } else if (!parse_statement(rest[0], rule)) {
-        parse_condition(rest, rule);
+        count = parse_condition(rest, rule);
       }
+      rest = rest.subspan(count);
     }
     return branches_.empty() ? std::vector{rule} : branches_;
   }
 
  private:
-  void parse_condition(std::span<const Expression> expressions, NatRule& rule) {
-    const Expression& expression = expressions[0];
-    if (expression.name == "payload") parse_address_match(expressions, rule);
-    static const std::set<std::string> header_expressions{"payload", "bitwise", "cmp", "range",
-                                                          "lookup"};
-    rule.has_opaque_condition |= !header_expressions.contains(expression.name) &&
-                                 !expression.is_meta_key({NFT_META_NFPROTO, NFT_META_L4PROTO});
-    rule.conditions += expression.name;
-    // Equal anonymous sets have different names.
-    if (expression.name != "lookup" ||
-        !expression.attributes.get_string(NFTA_LOOKUP_SET).starts_with("__"))
-      rule.conditions += expression.payload;
+  /// Takes the first of `expressions` and those that mask or test its value. Returns their number.
+  std::size_t parse_condition(std::span<const Expression> expressions, NatRule& rule) {
+    static const std::set<std::string> operations{"bitwise", "cmp", "range", "lookup"};
+    const Expression& load = expressions[0];
+    if (load.name == "payload") parse_address_match(expressions, rule);
+    rule.has_opaque_condition |=
+        get_field_name(load).empty() && !operations.contains(load.name) &&
+        !(load.name == "match" && is_header_match(load.attributes.get_string(NFTA_MATCH_NAME)));
+    std::size_t count = 1;
+    while (count < expressions.size() && operations.contains(expressions[count].name)) ++count;
+    NatCondition& condition = rule.conditions.emplace_back();
+    for (const Expression& expression : expressions.first(count)) {
+      condition.text += expression.name;
+      // Equal anonymous sets have different names.
+      if (expression.name != "lookup" ||
+          !expression.attributes.get_string(NFTA_LOOKUP_SET).starts_with("__"))
+        condition.text += expression.payload;
+    }
+    if (const std::string field = get_field_name(load); !field.empty()) {
+      condition.intervals = parse_intervals(load, expressions.subspan(1, count - 1));
+      if (!condition.intervals.empty()) condition.field = field;
+    }
+    return count;
+  }
+
+  /// Returns the values of `load` that pass `tests`, or none if those are not examined.
+  std::vector<NatCondition::Interval> parse_intervals(const Expression& load,
+                                                      std::span<const Expression> tests) {
+    const auto is_comparison = [&](std::size_t index, std::uint32_t operation) {
+      return tests[index].name == "cmp" && tests[index].get_number(NFTA_CMP_OP) == operation;
+    };
+    const auto get_operand = [&](std::size_t index) {
+      return get_interval(tests[index].attributes, NFTA_CMP_DATA);
+    };
+    if (tests.size() == 2 && is_comparison(0, NFT_CMP_GTE) && is_comparison(1, NFT_CMP_LTE))
+      return {{get_operand(0).first, get_operand(1).last}};
+    if (tests.size() == 2 && tests[0].name == "bitwise" && is_comparison(1, NFT_CMP_EQ)) {
+      const Uint128 host_bits = ~get_interval(tests[0].attributes, NFTA_BITWISE_MASK).first;
+      if ((host_bits & (host_bits + 1)) != 0) return {};
+      return {{get_operand(1).first, get_operand(1).first | host_bits}};
+    }
+    if (tests.size() != 1) return {};
+    if (is_comparison(0, NFT_CMP_EQ)) return {get_operand(0)};
+    const Expression& test = tests[0];
+    if (test.name == "range" && test.get_number(NFTA_RANGE_OP) == NFT_RANGE_EQ) {
+      return {{get_interval(test.attributes, NFTA_RANGE_FROM_DATA).first,
+               get_interval(test.attributes, NFTA_RANGE_TO_DATA).last}};
+    }
+    const int register_type = load.name == "meta" ? int{NFTA_META_DREG} : int{NFTA_PAYLOAD_DREG};
+    const bool is_set = test.name == "lookup" && test.get_number(NFTA_LOOKUP_FLAGS) == 0 &&
+                        test.get_number(NFTA_LOOKUP_SREG) == load.get_number(register_type);
+    return is_set ? list_set_intervals(test) : std::vector<NatCondition::Interval>();
+  }
+
+  /// In a set of intervals, an element with a flag is the first value after one.
+  std::vector<NatCondition::Interval> list_set_intervals(const Expression& lookup) {
+    std::vector<NatCondition::Interval> intervals;
+    std::set<Uint128> ends;
+    for (const NetlinkMessage& reply : list_set_elements(lookup)) {
+      for (const NetlinkAttributes& element :
+           reply.parse_payload<nfgenmsg>().second.get_list(NFTA_SET_ELEM_LIST_ELEMENTS)) {
+        const NatCondition::Interval key = get_interval(element, NFTA_SET_ELEM_KEY);
+        if (element.get_value(NFTA_SET_ELEM_FLAGS) == 0) {
+          intervals.push_back(key);
+        } else {
+          ends.insert(key.first);
+        }
+      }
+    }
+    if (ends.empty()) return intervals;
+    for (NatCondition::Interval& interval : intervals) {
+      const auto end = ends.upper_bound(interval.first);
+      interval.last = end == ends.end() ? ~Uint128{0} : *end - 1;
+    }
+    return intervals;
   }
 
   /// `expressions` starts with a load from the packet.
@@ -241,6 +341,10 @@ Action parse_nat_action(const std::string& name) {
                                                   "DNAT", "NETMAP", "REDIRECT"};
   if (name == "masq" || name == "MASQUERADE") return Action::kMasquerade;
   return translations.contains(name) ? Action::kTranslate : Action::kNone;
+}
+
+bool is_header_match(std::string_view name) {
+  return name == "tcp" || name == "udp" || name == "multiport";
 }
 
 Prefix apply_mask(const Address& address, const Address& mask) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "gateway/nat_condition.h"
 #include "gateway/netlink.h"
 
 // Reads the host's nftables rules for NAT, including those of iptables-nft.
@@ -23,8 +24,8 @@ struct NatRule {
   /// Identifies the rule for the operator.
   std::string description;
   std::vector<LinkMatch> link_matches;
-  /// All other conditions, in a form that is only good for comparisons.
-  std::string conditions;
+  /// All other conditions.
+  std::vector<NatCondition> conditions;
   /// Whether a condition may exclude all transit packets in a way that is not examined, for example
   /// by their mark or their socket's owner.
   bool has_opaque_condition = false;
@@ -49,6 +50,9 @@ struct NatTable {
 
 /// `name` is that of an nftables expression or an iptables target. Returns `kNone` for most.
 [[nodiscard]] NatRule::Action parse_nat_action(const std::string& name);
+
+/// Returns whether the iptables match extension `name` tests only the transport header.
+[[nodiscard]] bool is_header_match(std::string_view name);
 
 // These throw `std::system_error`.
 

@@ -113,6 +113,11 @@ def test_status_names_only_the_nat_rules_that_a_gateway_breaks(testbed, pair):
         "meta skuid 1234 oifname uplink snat ip to 10.2.1.1": None,
         "iifname containers oifname uplink masquerade": None,
         "meta mark 0x4000 masquerade": None,
+        "ct state new oifname uplink snat ip to 10.2.9.9": OUTPUT_REMEDY,
+        "ct state new oifname uplink snat ip to 10.2.9.9; oifname zm-inside snat ip to 10.2.9.9":
+            None,
+        "ip saddr 192.168.7.9 oifname uplink tcp dport 25 snat ip to 10.2.9.9; "
+        f"oifname zm-inside {SOURCE_NAT}": None,
         "meta mark != 0x4000 return; masquerade": None,
         f"ip saddr {upstream_address} oifname uplink snat ip to 10.2.9.9": None,
         f"oifname {inside} snat ip to 10.2.9.9": INBOUND_REMEDY,
@@ -124,7 +129,20 @@ def test_status_names_only_the_nat_rules_that_a_gateway_breaks(testbed, pair):
         f"iifname {inside} {DESTINATION_NAT}": None,
         f"iifname != containers {DESTINATION_NAT}": None,
         "iifname uplink tcp dport 80 redirect to :8080": INPUT_REMEDY,
-        f"iifname uplink ip daddr {upstream_address} tcp dport 80 dnat ip to 10.2.0.1": None}
+        f"iifname uplink ip daddr {upstream_address} tcp dport 80 dnat ip to 10.2.0.1": None,
+        f"iifname uplink ct mark 0 {DESTINATION_NAT}": INPUT_REMEDY}
+    for link_match, device_match, remedy in (
+            ("tcp dport 80", "meta l4proto { tcp, udp }", None),
+            ("tcp dport 80", "tcp dport 81", INPUT_REMEDY),
+            ("tcp dport 80", "udp dport 80", INPUT_REMEDY),
+            ("tcp dport { 80, 443 }", "tcp dport 1-1023", None),
+            ("tcp dport 80-90", "tcp dport { 22, 70-89 }", INPUT_REMEDY),
+            ("ip daddr 10.2.9.0/25 meta mark 1", "meta mark 1 ip daddr 10.2.0.0/16", None),
+            ("ip daddr 10.2.9.0/25", "meta mark 1 ip daddr 10.2.0.0/16", INPUT_REMEDY),
+            ("ip daddr 10.2.9.0/24", "ip daddr { 10.2.0.0/20, 10.3.0.1 }", None),
+            ("ip daddr 10.2.9.0/24", "ip daddr 10.2.9.0/25", INPUT_REMEDY)):
+        destination_cases[f"iifname uplink {link_match} dnat ip to 10.2.0.1; "
+                          f"iifname zm-inside {device_match} dnat ip to 10.2.0.1"] = remedy
 
     def check_status(expected, **rules_by_hook):
         set_nat_rules(gateway.host, **rules_by_hook)
@@ -184,16 +202,15 @@ def test_conversion_is_refused_for_a_link_in_a_concatenation(testbed):
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="the rule may be harmless")
-def test_conversion_is_refused_for_source_nat_by_connection_state(testbed):
+def test_conversion_is_refused_for_source_nat_by_mark(testbed):
     gateway = testbed.add_site("alpha", testbed.west).gateway
     enable_forwarding(gateway.host)
-    set_nat_rules(gateway.host, postrouting="ct state new oifname uplink snat ip to 10.1.9.9")
+    set_nat_rules(gateway.host, postrouting="meta mark 0 oifname uplink snat ip to 10.1.9.9")
 
     with pytest.raises(AssertionError, match=OUTPUT_REMEDY):
         gateway.set_up()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the conditions must be equal")
 def test_conversion_accepts_a_broader_rule_for_the_device(testbed):
     gateway = testbed.add_site("alpha", testbed.west).gateway
     enable_forwarding(gateway.host)
@@ -201,6 +218,8 @@ def test_conversion_accepts_a_broader_rule_for_the_device(testbed):
                                            "iifname zm-inside ip protocol tcp dnat ip to 10.1.0.1")
 
     gateway.set_up()
+
+    assert "NAT rule" not in gateway.host.run(SETUP_COMMAND, "--status", check=False)
 
 
 def set_legacy_masquerade_rule(host, output_link):
