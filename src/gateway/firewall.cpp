@@ -165,6 +165,7 @@ table {ip} zanmere {{
     jump to_router_sockets
     {ip} daddr {upstream_addresses} jump accept_link_protocols
     {ip} daddr {upstream_addresses} jump accept_local_translations
+    iifname {interior_links} {ip} saddr {interior} dup to {unused_address} device {inside_device} drop
     dup to {unused_address} device {upstream_device}
     drop
   }}

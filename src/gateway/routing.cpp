@@ -129,6 +129,8 @@ std::string configure_routing(NetlinkSocket& socket, Family family, const Settin
        .mark = kRedirectMark,
        .mark_mask = kRedirectMark},
       {.priority = priority, .table = kUpstreamTable, .output_link = kUpstreamDevice}};
+  if (!settings.interior_links.empty())
+    rules.insert({.priority = priority, .table = kInsideTable, .output_link = kInsideDevice});
   for (const auto& link : settings.inside_links) rules.insert(Rule{priority, kInsideTable, link});
   for (const auto& link : settings.upstream_links) {
     const std::uint32_t mask = settings.interior_links.contains(link) ? kRedirectMark : 0;

@@ -34,6 +34,20 @@ def test_customer_of_a_member_exchanges_traffic(testbed, partner_name, is_link_i
     check_tcp(customer.host, partners[partner_name])
 
 
+def test_provider_reaches_the_gateway_of_its_customer(testbed):
+    provider = testbed.add_site("provider", testbed.west)
+    customer = testbed.add_customer("customer", provider)
+    non_member = testbed.add_host("non-member", testbed.west)
+    testbed.create_alliance("federation", testbed.west).enrol(provider, customer)
+    host = customer.gateway.get_inside_host()
+
+    check_flows(create_two_way_flows(provider.host, host) + create_two_way_flows(non_member, host)
+                + create_forbidden_flows(non_member, host, provider.host.addresses)
+                + create_forbidden_flows(provider.host, host, customer.host.addresses),
+                rate_per_flow=20)
+    check_tcp(provider.host, host)
+
+
 def add_first_site_with_own_uplink_addresses(testbed, name):
     """The tagged datagrams of its router thus have an enforced source."""
     return testbed.add_site(name, testbed.west,
