@@ -107,9 +107,11 @@ Verdict Rules::classify_foreign_source(ByteView packet, PacketLabels labels) con
   if (!is_permitted && source.protection != kTrial && !is_on_trial_)
     return DropReason::kSourceNotOwned;
   // The packet stays bare, so its destination's router decides, which may be this one.
-  const Verdict verdict = destination.is_own_destination && source.protection != kNone
-                              ? classify_bare_packet(packet, labels)
-                              : Action::kUpstream;
+  Verdict verdict = destination.is_own_destination && source.protection != kNone
+                        ? classify_bare_packet(packet, labels)
+                        : Action::kUpstream;
+  if (verdict.action == Action::kDeliver && must_cross_link(packet))
+    verdict.action = Action::kUpstream;
   return is_permitted ? verdict : add_would_drop(verdict, DropReason::kSourceNotOwned);
 }
 

@@ -96,6 +96,30 @@ def test_host_device_keeps_its_sessions_without_a_lease(testbed, sites):
     router.wait_until_ready()
 
 
+class PacketLossError(AssertionError):
+    """A genuine packet has not arrived."""
+
+
+@pytest.mark.parametrize("gateway_class", [DpdkGateway])
+@pytest.mark.parametrize("is_on_trial", [True, pytest.param(False, marks=pytest.mark.xfail(
+    raises=PacketLossError, reason="the packet returns from the edge router without a tag"))])
+def test_member_reaches_an_upstream_router_with_an_own_address(testbed, is_on_trial):
+    alpha = testbed.add_site("alpha", testbed.west)
+    beta = testbed.add_site("beta", testbed.east, uplink_networks=OWN_LINK_NETWORKS)
+    upstream = Host(testbed.east.host.namespace, beta.gateway.uplink.peer.addresses.values())
+    alliance = testbed.create_alliance("federation", testbed.west)
+    alliance.enrol(alpha)
+    beta.configure_routers(pass_until_enrolled=is_on_trial)
+    beta.start_routers(alliance)
+    alliance.add_member(beta, *["--trial"] * is_on_trial)
+    beta.wait_until_ready()
+
+    for version in VERSIONS:
+        wait_for_deliveries(alpha.host, beta.host, version, count=5)
+        if (count := count_deliveries(alpha.host, upstream, version)) != 50:
+            raise PacketLossError(f"{count} of 50 packets arrived")
+
+
 @pytest.mark.parametrize("gateway_class", [TunGateway])
 @pytest.mark.parametrize("is_killed", [True, False])
 def test_address_that_is_enforced_while_the_router_has_no_lease_is_validated(testbed, is_killed):
