@@ -243,7 +243,8 @@ void Forwarder::add_departure(const BatchContext& context, ByteView bytes,
     // Only a packet that goes on to a sibling needs the hash, to select a path. Its lane suffices.
     const StampedPacket packet{packets_.bytes[index], stamp, stamp.get_lane() * 0x0101'0101U,
                                details.frame_index};
-    if (paths_.accept_delivery(context, packet, details.is_from_sibling())) deliver_packet(packet);
+    const Neighbor* sibling = details.is_from_sibling() ? details.sender : nullptr;
+    if (paths_.accept_delivery(context, packet, sibling)) deliver_packet(packet);
   });
 }
 

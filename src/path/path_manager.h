@@ -119,8 +119,8 @@ class PathManager {
   }
   /// Returns true if the caller must deliver the tagged `packet` to the own member.
   [[nodiscard]] bool accept_delivery(const BatchContext& context, const StampedPacket& packet,
-                                     bool is_from_sibling) {
-    return ring_.accept_packet(context, packet, is_from_sibling);
+                                     const Neighbor* sending_sibling) {
+    return ring_.accept_packet(context, packet, sending_sibling);
   }
 
   /// Must follow each group of frames.

@@ -9,18 +9,25 @@ namespace {
 
 constexpr std::chrono::seconds kMaxStallDuration{2};
 
+bool is_unrouted(const InsideRoutes& routes, ByteView packet) {
+  return routes.unrouted_addresses &&
+         routes.unrouted_addresses->contains(parse_packet_fields(packet).destination.address);
+}
+
 }  // namespace
 
 bool SiblingRing::accept_skipped_packet(const BatchContext& context, SkippedPacket skipped) {
   const Link* link = skipped.sibling != nullptr ? &skipped.sibling->get_peer().link : nullptr;
   const bool was_for_successor = link != nullptr && link->peer_id > link->own_id;
   skipped.packet.stamp.set_resend_count(0);
-  return accept_exceptional_packet(context, skipped.packet, was_for_successor);
+  return accept_exceptional_packet(context, skipped.packet, was_for_successor,
+                                   /*sending_sibling=*/nullptr);
 }
 
 bool SiblingRing::accept_exceptional_packet(const BatchContext& context,
                                             const StampedPacket& packet,
-                                            bool has_passed_predecessors) {
+                                            bool has_passed_predecessors,
+                                            const Neighbor* sending_sibling) {
   const std::span siblings = neighbors_.get_siblings();
   const std::size_t position = neighbors_.count_preceding_siblings();
   const bool is_delegated = packet.stamp.get_relay_count() > 0;
@@ -33,7 +40,7 @@ bool SiblingRing::accept_exceptional_packet(const BatchContext& context,
   }
   // The previous process of this router may have delivered the packet, so only a sibling may.
   if (context.header_checker.is_before_restart(packet.stamp)) {
-    if (!try_delegate_packet(context, packet)) {
+    if (!try_delegate_packet(context, packet, sending_sibling)) {
       counters_.record_drop(DropReason::kBeforeRestart, /*is_from_inside=*/false, context.now,
                             packet.bytes);
     }
@@ -49,7 +56,7 @@ bool SiblingRing::accept_exceptional_packet(const BatchContext& context,
   const bool can_deliver = context.can_deliver && check_inside_route(context, packet.bytes);
   const bool is_passed =
       (is_in_ring && try_pass_packet(context, siblings.subspan(position), packet)) ||
-      (!can_deliver && try_delegate_packet(context, packet));
+      (!can_deliver && try_delegate_packet(context, packet, sending_sibling));
   if (is_passed) duplicate_filter_.mark_passed_packet(packet.stamp, packet.bytes, context.now.wall);
   return !is_passed;
 }
@@ -59,14 +66,12 @@ bool SiblingRing::check_inside_route(const BatchContext& context, ByteView packe
   constexpr std::size_t kSampleCountPerInterval = 16;
   constexpr std::chrono::milliseconds kSampleInterval{10};
   const InsideRoutes& routes = context.inside_routes;
-  const Address destination = parse_packet_fields(packet).destination.address;
   if (is_sample_due(context)) {
-    routes.destination_sampler->add_address(destination);
+    routes.destination_sampler->add_address(parse_packet_fields(packet).destination.address);
     if (++sample_count_ % kSampleCountPerInterval == 0)
       next_sample_time_ = context.now.boot + kSampleInterval;
   }
-  return !routes.is_missing[get_ipv6_bit(packet)] &&
-         !(routes.unrouted_addresses && routes.unrouted_addresses->contains(destination));
+  return !routes.is_missing[get_ipv6_bit(packet)] && !is_unrouted(routes, packet);
 }
 
 bool SiblingRing::try_pass_packet(const BatchContext& context, std::span<Neighbor* const> siblings,
@@ -79,15 +84,28 @@ bool SiblingRing::try_pass_packet(const BatchContext& context, std::span<Neighbo
 }
 
 // The packet keeps its identity, because the sibling may also get a copy that skips this router.
-bool SiblingRing::try_delegate_packet(const BatchContext& context, StampedPacket packet) {
+bool SiblingRing::try_delegate_packet(const BatchContext& context, StampedPacket packet,
+                                      const Neighbor* sending_sibling) {
   const std::span siblings = neighbors_.get_siblings();
   const unsigned relay_count = packet.stamp.get_relay_count();
-  if (relay_count >= std::min<std::size_t>(siblings.size(), Stamp::kMaxRelayCount)) return false;
+  // The first router may have taken unused addresses for lost routes. It therefore gets the packet
+  // back from a router that is known to lack the route.
+  const std::size_t max_relay_count =
+      siblings.size() + (is_unrouted(context.inside_routes, packet.bytes) ? 1 : 0);
+  if (relay_count >= std::min<std::size_t>(max_relay_count, Stamp::kMaxRelayCount)) return false;
   packet.stamp.set_relay_count(relay_count + 1);
   packet.stamp.bits = (packet.stamp.bits | Stamp::kResent) & ~Stamp::kDiverted;
   // The last router of the ring also gets the diverted copies, and so delivers only one of all.
-  for (std::size_t index = siblings.size(); index-- > 0;) {
-    if (try_pass_packet(context, siblings.subspan(index, 1), packet)) return true;
+  // A delegated packet descends the ring from this router. The sibling that has just delegated it
+  // is the last choice.
+  const bool is_passed_on = relay_count > 0 && sending_sibling != nullptr;
+  const std::size_t position = is_passed_on ? neighbors_.count_preceding_siblings() : 0;
+  for (const bool skips_sender : {is_passed_on, false}) {
+    for (std::size_t offset = siblings.size(); offset-- > 0;) {
+      const std::span sibling = siblings.subspan((position + offset) % siblings.size(), 1);
+      if (skips_sender && sibling[0] == sending_sibling) continue;
+      if (try_pass_packet(context, sibling, packet)) return true;
+    }
   }
   if (!context.requires_sibling(packet.stamp)) return false;
   // Delivery by this router would lose the packet, so it waits for a sibling that may only stall.

@@ -27,14 +27,15 @@ class SiblingRing {
         duplicate_filter_(filter_secret, max_stamp_count) {}
 
   /// Returns true if the caller must deliver `packet`. Otherwise it has been passed to a sibling,
-  /// or discarded and counted.
+  /// or discarded and counted. `sending_sibling` is null for a packet from another participant.
   [[nodiscard]] bool accept_packet(const BatchContext& context, const StampedPacket& packet,
-                                   bool is_from_sibling) {
+                                   const Neighbor* sending_sibling) {
+    const bool is_from_sibling = sending_sibling != nullptr;
     if (is_from_sibling || packet.stamp.has_flag(Stamp::kDiverted) || !context.can_deliver ||
         context.inside_routes.is_any_missing() || context.inside_routes.unrouted_addresses ||
         is_sample_due(context) || context.header_checker.is_before_restart(packet.stamp))
         [[unlikely]] {
-      return accept_exceptional_packet(context, packet, is_from_sibling);
+      return accept_exceptional_packet(context, packet, is_from_sibling, sending_sibling);
     }
     return record_packet(context, packet);
   }
@@ -66,11 +67,12 @@ class SiblingRing {
   void count_discarded_packet(const BatchContext& context, const StampedPacket& packet,
                               StampStatus status);
   bool accept_exceptional_packet(const BatchContext& context, const StampedPacket& packet,
-                                 bool has_passed_predecessors);
+                                 bool has_passed_predecessors, const Neighbor* sending_sibling);
   /// Sends `packet` to the first available one of `siblings`. Returns false if there is none.
   bool try_pass_packet(const BatchContext& context, std::span<Neighbor* const> siblings,
                        const StampedPacket& packet);
-  bool try_delegate_packet(const BatchContext& context, StampedPacket packet);
+  bool try_delegate_packet(const BatchContext& context, StampedPacket packet,
+                           const Neighbor* sending_sibling);
 
   const NeighborTable& neighbors_;
   PathMonitor& monitor_;

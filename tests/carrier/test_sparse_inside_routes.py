@@ -37,6 +37,12 @@ def replace_aggregates(site, *command):
             gateway.host.run("ip", "route", *command, prefix)
 
 
+def wait_for_log_count(gateway, text, count):
+    log_path = gateway.router.config_path.with_name("node.log")
+    wait_until(lambda: log_path.read_text().count(text) >= count,
+               f"{gateway.router} has logged '{text}' {count} times")
+
+
 @pytest.fixture
 def sites(testbed):
     return (testbed.add_site("alpha", testbed.west),
@@ -72,15 +78,41 @@ def test_router_delivers_a_sparse_family_after_its_siblings_death(testbed, sites
     replace_aggregates(beta, "delete")
     testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
     for gateway in beta.gateways:
-        log_path = gateway.router.config_path.with_name("node.log")
-        wait_until(lambda: log_path.read_text().count("prefixes have no route") >= 2,
-                   "the router delegates both families")
+        wait_for_log_count(gateway, "prefixes have no route", 2)
 
     with HostTraffic(create_flows(alpha.host, beta.host, count=8)) as traffic:
         beta.gateway.router.kill()
         time.sleep(SURVEY_TIME_S)
 
     assert traffic.report.count_lost(None, traffic.start_time) == 0
+
+
+@pytest.mark.parametrize("gateway_class", [TunGateway, DpdkGateway])
+def test_sparse_router_delivers_what_its_sibling_cannot_route(testbed, sites):
+    alpha, beta = sites
+    replace_aggregates(beta, "delete")
+    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
+    for gateway in beta.gateways:
+        wait_for_log_count(gateway, "prefixes have no route", 2)
+
+    beta.gateway.host.run("ip", "route", "delete", beta.get_subnets(0)[0])
+
+    wait_for_deliveries(alpha.host, beta.host)
+    assert count_deliveries(alpha.host, beta.host, count=200) == 200
+
+
+def test_third_router_delivers_what_both_siblings_cannot_route(testbed):
+    alpha = testbed.add_site("alpha", testbed.west)
+    beta = testbed.add_site("beta", testbed.east, testbed.east, testbed.east)
+    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
+
+    for working_gateway in beta.gateways:
+        working_gateway.downlink.add_route(beta.prefixes[1])
+        for gateway in beta.gateways:
+            if gateway is not working_gateway:
+                gateway.host.run("ip", "route", "replace", "unreachable", beta.prefixes[1])
+
+        wait_for_deliveries(alpha.host, beta.host, version=6)
 
 
 @pytest.mark.parametrize("gateway_class", [DpdkGateway])
