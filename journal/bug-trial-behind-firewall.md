@@ -13,8 +13,16 @@ is needed only if the alliance has a border, or another member's router is a wit
 **Cost.** In an alliance with borders, a trial also waits while all other routers are down. A firewall that blocks only
 some peers is not detected.
 
-**Still open.** A fix for that case was designed, but not written. A router cannot tell a blocked peer from a stopped one, so it
-would report its silent peers, and the leader would suspend the trial if one of them runs. A member's router does not probe idle
-members, so that would take a probe of every peer during a trial. Any member could then also hold up another's trial by not answering.
+**Still open.** A firewall that drops datagrams sends nothing, so the only evidence of it is that one peer and the member do not hear
+each other. Others can produce the same evidence, and no rule can tell the cases apart. Three rules were examined, and none was written:
+
+| Suspend the trial if | Who else can suspend it |
+|---|---|
+| The member's routers hear nothing from a peer that renews its lease | That peer, by not answering. Also an outsider who floods that peer's UDP port, or the path between the two. |
+| A peer reports that it does not reach the member, while both reach others | That peer, with a false report. Also an outsider who floods the path, or whose spoofed packets make a firewall ban the peer's address. |
+| The member's routers reach no border | An outsider who floods the borders. This rule would also miss every blocked member. |
+
+`prefix enforce` is refused during a suspension. Each rule would thus let a third party keep a network open to spoofing, and the first
+two would let one flooded router do that to every trial of its region. The present loss ends with one command of the member's own administrator.
 
 **Test.** `life_cycle/test_blocked_trial.py`.

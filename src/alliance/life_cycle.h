@@ -71,6 +71,9 @@ enum class AddressAction : std::uint8_t {
   /// Since version 4, and never sent to a parent: the receiver of a transfer gets no right for the
   /// addresses until their holder has reported its obstacles.
   kCheckTransfer,
+  /// Since version 4: as `kEndShares`, but not for `Participant::unchecked_shares`. The child has
+  /// not received those shares yet, so it will check them against the new holder.
+  kEndCheckedShares,
 };
 
 /// What ends a `Transition`.

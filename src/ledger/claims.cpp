@@ -21,6 +21,11 @@ RangeSet predict_longest_match(const AllianceState& state, const PrefixList& pre
   return resolve_longest_match(candidates, 2).front();
 }
 
+void remove_incoming_prefixes(Participant& receiver, const PrefixList& prefixes) {
+  receiver.incoming_prefixes = receiver.incoming_prefixes.subtract_elements(prefixes);
+  receiver.accepted = receiver.accepted & RangeSet(receiver.incoming_prefixes);
+}
+
 }  // namespace
 
 std::vector<Claim> resolve_claims(const AllianceState& state, const AllianceState& compared_state,
@@ -129,16 +134,25 @@ PrefixList subtract_ranges(const PrefixList& prefixes, const RangeSet& ranges) {
       .add_elements(PrefixList((RangeSet(overlapping) - ranges).to_prefixes()));
 }
 
-void cancel_incoming_prefixes(Participant& receiver, const PrefixList& prefixes) {
-  withdraw_prefixes(receiver, prefixes.subtract_elements(receiver.prefixes));
-  receiver.incoming_prefixes = receiver.incoming_prefixes.subtract_elements(prefixes);
-  receiver.accepted = receiver.accepted & RangeSet(receiver.incoming_prefixes);
+void trim_exclusions(Participant& member) {
+  const PrefixList uncovered = select_uncovered(member, member.exclusions);
+  if (uncovered.empty()) return;
+  const RangeSet ranges(uncovered);
+  const RangeSet kept = ranges & RangeSet(ranges.select_overlapping(member.prefixes));
+  member.exclusions =
+      member.exclusions.subtract_elements(uncovered).add_elements(PrefixList(kept.to_prefixes()));
 }
 
-void withdraw_prefixes(Participant& member, const PrefixList& prefixes) {
+void cancel_incoming_prefixes(Participant& receiver, const PrefixList& prefixes) {
+  remove_incoming_prefixes(receiver, prefixes);
+  trim_exclusions(receiver);
+}
+
+void withdraw_prefixes(const AllianceState& state, Participant& member,
+                       const PrefixList& prefixes) {
   member.prefixes = member.prefixes.subtract_elements(prefixes);
-  member.incoming_prefixes = member.incoming_prefixes.subtract_elements(prefixes);
-  member.accepted = member.accepted & RangeSet(member.incoming_prefixes);
+  remove_incoming_prefixes(member, prefixes);
+  if (has_corrected_rules(state)) return trim_exclusions(member);
   member.exclusions =
       member.exclusions.subtract_elements(select_uncovered(member, member.exclusions));
 }

@@ -67,10 +67,14 @@ struct Claim {
 /// Returns `prefixes` with those that overlap `ranges` replaced by their parts outside `ranges`.
 [[nodiscard]] PrefixList subtract_ranges(const PrefixList& prefixes, const RangeSet& ranges);
 
-/// Removes those registered and incoming `prefixes` that `member` has, with their exclusions.
-void withdraw_prefixes(Participant& member, const PrefixList& prefixes);
+/// Replaces each uncovered exclusion of `member` by its parts inside registered prefixes.
+void trim_exclusions(Participant& member);
 
-/// Removes those `prefixes` that are being transferred to `receiver`.
+/// Removes those registered and incoming `prefixes` that `member` has, with their exclusions.
+void withdraw_prefixes(const AllianceState& state, Participant& member, const PrefixList& prefixes);
+
+/// Removes those `prefixes` that are being transferred to `receiver`. Requires
+/// `kCorrectedRulesVersion`.
 void cancel_incoming_prefixes(Participant& receiver, const PrefixList& prefixes);
 
 /// Returns the union of `field` over `elements`.

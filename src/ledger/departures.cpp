@@ -44,7 +44,10 @@ std::optional<AllianceState> make_departure_step(const Ledger& ledger, const Par
 
 void validate_departure_start(const Participant& member) {
   require_member(member);
-  const PrefixList incoming = member.receivable.select_overlapping(member.incoming_prefixes);
+  // `receivable` also has the member's own addresses in a transfer, which a cancelled one can
+  // cover.
+  const PrefixList incoming =
+      (member.receivable - member.owned).select_overlapping(member.incoming_prefixes);
   if (incoming.empty()) return;
   throw InputError(
       "{} cannot leave while {} is being transferred to it; `prefix remove` cancels that",
@@ -61,7 +64,7 @@ void start_departure(AllianceState& next, Participant& member) {
                      member.name, describe_ranges(moving), receiver.name, receiver.name);
   }
   member.departure_requests.push_back(next.version.revision);
-  withdraw_prefixes(member, PrefixList(member.incoming_prefixes));
+  withdraw_prefixes(next, member, PrefixList(member.incoming_prefixes));
   const RangeSet held = get_held_ranges(member);
   // The receiver of a transfer would otherwise get the addresses as announced.
   perform_action(next, AddressAction::kCancelTransfer, held);

@@ -77,7 +77,7 @@ void remove_prefixes(const AllianceState& previous, AllianceState& next, Partici
   require_listed(member.prefixes, prefixes.subtract_elements(member.incoming_prefixes),
                  "prefixes of " + member.name);
   const PrefixList exclusions = member.exclusions;
-  withdraw_prefixes(member, prefixes);
+  withdraw_prefixes(next, member, prefixes);
   // A later change of the same request may cover them again.
   if (next.active_version >= kCorrectedRulesVersion) member.exclusions = exclusions;
   const RangeSet in_transition =
@@ -313,9 +313,7 @@ void remove_uncovered_exclusions(const AllianceState& previous, AllianceState& n
     if (before == nullptr || (before->prefixes == member.prefixes &&
                               before->incoming_prefixes == member.incoming_prefixes))
       continue;
-    const RangeSet uncovered(select_uncovered(member, member.exclusions));
-    member.exclusions = subtract_ranges(
-        member.exclusions, uncovered - RangeSet(uncovered.select_overlapping(member.prefixes)));
+    trim_exclusions(member);
   }
 }
 

@@ -94,7 +94,7 @@ RangeSet move_accepted_prefixes(const AllianceState& previous, AllianceState& ne
       receiver.shared = receiver.shared - collect_transferable_ranges(previous, ranges);
   }
   const PrefixList exclusions = receiver.exclusions;
-  for (Participant& participant : next.participants) withdraw_prefixes(participant, moved);
+  for (Participant& participant : next.participants) withdraw_prefixes(next, participant, moved);
   receiver.prefixes = receiver.prefixes.add_elements(moved);
   receiver.exclusions = exclusions;
   // A covering prefix that is only prepared must not keep the acceptance, which a request awaits.
@@ -146,7 +146,8 @@ void withdraw_departed_prefixes(AllianceState& next, const Delegation& delegatio
     if (!ranges.overlaps(departed) || ranges.overlaps(held)) kept.append_element(prefix);
   }
   const PrefixList withdrawn = candidates.subtract_elements(kept.finish_list());
-  for (Participant& participant : next.participants) withdraw_prefixes(participant, withdrawn);
+  for (Participant& participant : next.participants)
+    withdraw_prefixes(next, participant, withdrawn);
 }
 
 /// A trial that has waited for a router of the previous owner starts, because the new owner has

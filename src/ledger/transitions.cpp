@@ -22,20 +22,24 @@ void cancel_action(AllianceState& next, AddressAction action, const RangeSet& ra
   std::erase_if(next.transitions, [](const Transition& other) { return other.ranges.empty(); });
 }
 
-void end_shares(AllianceState& next, const RangeSet& ranges) {
-  for (Participant& participant : next.participants)
-    participant.shared = participant.shared - ranges;
+/// `action` is `kEndShares` or `kEndCheckedShares`.
+void end_shares(AllianceState& next, AddressAction action, const RangeSet& ranges) {
+  const bool ends_unchecked = action == AddressAction::kEndShares;
+  for (Participant& sender : next.participants)
+    sender.shared = sender.shared - (ends_unchecked ? ranges : ranges - sender.unchecked_shares);
   if (!next.delegation) return;
   const Delegation& delegation = *next.delegation;
   RangeSet shared = ranges & delegation.edge_sendable;
   // `edge_sendable` lacks the rights for excluded addresses, unchecked ones and those of this
   // alliance.
   if (has_corrected_parent(next)) {
-    shared = shared | (ranges & delegation.withheld) | (ranges & delegation.shared) |
-             (ranges & RangeSet(delegation.edge_shared_prefixes));
-  } else if (has_corrected_rules(next)) {
-    shared = shared | ((ranges & delegation.assignable) - next.protected_ranges);
+    shared = shared | (ranges & delegation.withheld) | (ranges & delegation.shared);
+    const RangeSet unchecked = ranges & RangeSet(delegation.edge_shared_prefixes);
+    request_from_parent(next, action, unchecked);
+    return request_from_parent(next, AddressAction::kEndCheckedShares, shared - unchecked);
   }
+  if (has_corrected_rules(next))
+    shared = shared | ((ranges & delegation.assignable) - next.protected_ranges);
   request_from_parent(next, AddressAction::kEndShares, shared);
 }
 
@@ -154,10 +158,11 @@ void cancel_transfers(const AllianceState& previous, AllianceState& next, const 
 void perform_action(AllianceState& next, AddressAction action, const RangeSet& ranges) {
   if (action == AddressAction::kNone || ranges.empty()) return;
   if (action == AddressAction::kSuspendTrial && !can_suspend_trials(next)) return;
-  if (action == AddressAction::kEndShares) return end_shares(next, ranges);
+  if (action == AddressAction::kEndShares) return end_shares(next, action, ranges);
   if (action == AddressAction::kAcceptTransfer) return accept_transfer(next, ranges);
   if (has_corrected_rules(next)) {
     if (action == AddressAction::kCheckTransfer) return;
+    if (action == AddressAction::kEndCheckedShares) return end_shares(next, action, ranges);
     if (action == AddressAction::kCancelTransfer) return cancel_transfers(next, next, ranges);
     if (action == AddressAction::kLimitShares || action == AddressAction::kLimitForeignShares)
       return limit_shares(next, action, ranges);

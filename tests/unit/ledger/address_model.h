@@ -100,6 +100,11 @@ struct AddressModel {
     return select_addresses([&](const Entry& entry, Mask) { return entry.holder == member; });
   }
 
+  [[nodiscard]] Mask select_shared(Member sender) const {
+    return select_addresses(
+        [&](const Entry& entry, Mask) { return entry.senders.contains(sender); });
+  }
+
   [[nodiscard]] Mask select_protected() const {
     return select_addresses([](const Entry& entry, Mask) { return !entry.is_excluded; });
   }
@@ -141,9 +146,7 @@ struct AddressModel {
       case Action::kInclude:
         return exclusions.contains(member) && exclusions.at(member) != 0;
       case Action::kUnshare:
-        return select_addresses([&](const Entry& entry, Mask) {
-                 return entry.senders.contains(operation.member);
-               }) != 0;
+        return (select_shared(member) & prefix) != 0;
       case Action::kRelax:
       case Action::kEnforce:
         return (select_held(member) & select_protected()) != 0;
@@ -202,7 +205,7 @@ struct AddressModel {
         });
         break;
       case Action::kUnshare:
-        end_shares(member);
+        end_shares(member, prefix);
         break;
       case Action::kPrepare:
         prepared = operation;
@@ -308,8 +311,8 @@ struct AddressModel {
     update_entries(mask, [&](Entry& entry) { entry.stage = stage; });
   }
 
-  void end_shares(Member sender) {
-    for (Entry& entry : entries) entry.senders.erase(sender);
+  void end_shares(Member sender, Mask mask) {
+    update_entries(mask, [&](Entry& entry) { entry.senders.erase(sender); });
   }
 
   void replace_holder(Mask mask, Member member) {
@@ -361,7 +364,7 @@ struct AddressModel {
       if (registrations.contains(prefix) && registrations.at(prefix) == member)
         withdraw_prefix(prefix);
     }
-    end_shares(member);
+    end_shares(member, kPrefixes[0]);
     if (prepared && prepared->member == member) prepared.reset();
   }
 };

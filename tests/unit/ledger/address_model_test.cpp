@@ -99,6 +99,10 @@ class Scenario {
       Scenario copy = *this;
       copy.run_operation(operations[index]);
       administrators[index] = {operations[index], copy.procedure_};
+      // The command names the rights that exist now, and not those of the other operation.
+      if (Operation& operation = administrators[index].operation;
+          operation.action == Action::kUnshare)
+        operation.prefix = model_.select_shared(operation.member);
     }
     history_ += "  concurrently:\n";
     const AddressModel initial_model = model_;
@@ -471,33 +475,21 @@ TEST(AddressModelTest, ConcurrentProceduresAgreeWithOneOrder) {
 }
 
 TEST(AddressModelTest, ConcurrentProceduresOfEarlierBugsAgree) {
-  // 712 has crossing transfers with an exclusion, and 2114 a release during a change of stage.
-  for (const unsigned random_seed : {712, 2114}) {
+  // 712 has crossing transfers with an exclusion, 2114 a release during a change of stage, 4374 a
+  // share during a change of owner, and 6876 a share during an unshare.
+  for (const unsigned random_seed : {712, 2114, 4374, 6876}) {
     std::mt19937 random(random_seed);
     EXPECT_NO_THROW(run_concurrent_pairs(random)) << "random_seed=" << random_seed;
   }
 }
 
-// Expected to fail: see the README's known issues.
-TEST(AddressModelTest, ShareDuringAChangeOfOwnerIsCompleteOrEnded) {
-  EXPECT_THAT(
-      [] {
-        std::mt19937 random(4374);
-        run_concurrent_pairs(random);
-      },
-      testing::ThrowsMessage<Mismatch>(
-          testing::HasSubstr("are\n'owner=b senders=b enforced; owner=b senders=b,c enforced; ")));
-}
-
-// Expected to fail: see the README's known issues.
-TEST(AddressModelTest, CancelledTransferDoesNotRefuseALeave) {
-  EXPECT_THAT(
-      [] {
-        std::mt19937 random(9580);
-        Scenario scenario = make_random_scenario(random);
-        run_random_operations(scenario, 24, random);
-      },
-      testing::ThrowsMessage<Mismatch>(testing::EndsWith("member leave c: exit 1\n")));
+TEST(AddressModelTest, SequencesOfEarlierBugsAgree) {
+  // 9580 has a leave after a cancelled transfer, and 15387 an exclusion that two prefixes share.
+  for (const unsigned random_seed : {9580, 15387}) {
+    std::mt19937 random(random_seed);
+    Scenario scenario = make_random_scenario(random);
+    EXPECT_NO_THROW(run_random_operations(scenario, 24, random)) << "random_seed=" << random_seed;
+  }
 }
 
 TEST(AddressModelTest, SequencesAgreeBeforeAndAfterTheRootActivates) {

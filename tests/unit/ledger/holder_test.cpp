@@ -456,6 +456,38 @@ TEST_F(PreparedTransferTest, BlockedTransferAllowsAFallbackAndTheEnforcementOfIt
   EXPECT_EQ(federation.run_command("north", SetStage{"a", {}, Stage::kAnnounced}), 0);
 }
 
+TEST_F(PreparedTransferTest, HoldersParentCannotEnforceAnOfferedPrefixThatHasAFurtherSender) {
+  update_prefix("north", "b", kShare, kPart);
+  EXPECT_EQ(update_prefix("root", "east", kTransfer, kBlock), 3);
+  EXPECT_THAT(save_change("europe", SetStage{{}, {parse_prefix(kPart)}}).refusal,
+              testing::Optional(testing::HasSubstr("is being transferred out")));
+}
+
+TEST_F(PreparedTransferTest, RegionCannotEnforceAnObstacleThatIsOfferedItself) {
+  federation.run_command("north",
+                         UpdatePrefixes{"b", kAdd, {parse_prefix(kPart)}, {.is_trial = true}});
+  EXPECT_EQ(update_prefix("root", "east", kTransfer, kPart), 0);
+  EXPECT_EQ(update_prefix("root", "east", kTransfer, kBlock), 3);
+  EXPECT_THAT(save_change("north", SetStage{"b"}).refusal,
+              testing::Optional(testing::HasSubstr("is being transferred out")));
+}
+
+TEST_F(PreparedTransferTest, ChangeOfOwnerEndsOnlyTheSharesThatItsRegionHasReceived) {
+  prepare_transfer();
+  federation.run_command("east", AddParticipant{"d"});
+  const TestFederation prepared = federation;
+  for (const bool has_received_share : {false, true}) {
+    federation = prepared;
+    save_change("root", UpdatePrefixes{"east", kShare, {parse_prefix(kPart)}}, {"europe", "east"});
+    EXPECT_FALSE(save_change("east", UpdatePrefixes{"d", kShare, {parse_prefix(kPart)}}).refusal);
+    if (has_received_share) federation.advance_alliance("north");
+    save_change("north", UpdatePrefixes{"b", kAdd, {parse_prefix(kPart)}});
+    federation.settle_changes();
+    EXPECT_EQ(describe_address(),
+              has_received_share ? "owner=b senders=b enforced" : "owner=b senders=b,d enforced");
+  }
+}
+
 TEST_F(PreparedTransferTest, CancellationIsRefusedAfterTheMove) {
   prepare_transfer();
   const Ledger& root = federation.get_ledger("root");
@@ -468,7 +500,11 @@ TEST_F(PreparedTransferTest, CancellationIsRefusedAfterTheMove) {
   const RangeSet ranges(parse_prefix(kBlock));
   ASSERT_EQ(root.state.find_participant("east")->owned, ranges);
 
-  EXPECT_THROW(refuse_late_cancellation(root.state, {cancellation}, examined), InputError);
+  EXPECT_THAT(
+      federation.alliances.at("root")
+          .submit_request({"late", {cancellation}}, "admin", {.cancelled_prefixes = examined})
+          .refusal,
+      testing::Optional(testing::HasSubstr("has just completed")));
   ASSERT_TRUE(federation.get_state("east").find_participant("c")->owned.empty());
   EXPECT_EQ(find_local_usage(federation.get_ledger("east"), ranges).used, ranges);
 }
@@ -682,6 +718,34 @@ TEST_F(HolderTest, ExclusionOutlastsTheReplacementOfItsPrefix) {
         UpdatePrefixes{"a", kAdd, {parse_prefix("10.1.0.0/17")}}}});
   federation.settle_changes();
   EXPECT_EQ(describe_part(), "unprotected");
+}
+
+TEST_F(HolderTest, ExclusionOfANestedPrefixOutlastsTheTransferOfTheCoveringOne) {
+  update_prefix("a", kAdd, kPart);
+  update_prefix("a", kExclude, "10.1.4.0/23");
+  const TestFederation initial = federation;
+  update_prefix("b", kTransfer, kBlock);
+  EXPECT_EQ(describe_part(), "unprotected");
+
+  federation = initial;
+  update_prefix("north", kAdd, kPart);
+  for (const char* name : {"east", "c"}) update_prefix(name, kTransfer, kBlock);
+  EXPECT_EQ(federation.describe_address(parse_address("10.1.0.1")), "owner=c senders=c enforced");
+  EXPECT_EQ(describe_part(), "unprotected");
+}
+
+TEST_F(HolderTest, ExclusionOfANestedPrefixOutlastsTheCancellationOfTheCoveringOne) {
+  update_prefix("b", kAdd, kPart);
+  update_prefix("a", kExclude, "10.1.4.0/24");
+  update_prefix("b", kPrepareTransfer, kBlock);
+  update_prefix("b", kExclude, "10.1.4.0/23");
+  const TestFederation prepared = federation;
+  for (const Change& change :
+       std::vector<Change>{RemoveParticipant{"a"}, StartDeparture{.name = "a"}}) {
+    federation = prepared;
+    complete_change("north", change);
+    EXPECT_EQ(describe_part(), "unprotected");
+  }
 }
 
 TEST_F(HolderTest, AddressesThatTheRootReleasesAreEnforcedOnlyForAnEnforcedMember) {

@@ -56,10 +56,11 @@ struct TestAlliance {
                             .parent = parent != nullptr ? &parent->ledger.state : nullptr});
   }
 
-  RequestOutcome submit_request(const ChangeRequest& request, const std::string& actor = "admin") {
+  RequestOutcome submit_request(const ChangeRequest& request, const std::string& actor = "admin",
+                                const ChangeContext& context = {}) {
     const WallTime time(std::chrono::seconds(ledger.state.version.revision));
     const RequestProposal proposal{
-        sign_request(request, ledger.state.id, time, make_named_key(actor))};
+        sign_request(request, ledger.state.id, time, make_named_key(actor)), context};
     return *apply_proposal(ledger, std::get<Proposal>(decode_log_entry(encode_proposal(proposal))));
   }
 
