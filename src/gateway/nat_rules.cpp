@@ -302,7 +302,7 @@ class RuleParser {
     NetlinkMessage query = make_query(NFT_MSG_GETSETELEM, table_.family);
     query.add_string(NFTA_SET_ELEM_LIST_TABLE, table_.name);
     query.add_string(NFTA_SET_ELEM_LIST_SET, lookup.attributes.get_string(NFTA_LOOKUP_SET));
-    return socket_.list_entries(query, "an nftables set");
+    return socket_.list_entries_weakly(query, "an nftables set");
   }
 
   NetlinkSocket& socket_;
@@ -377,7 +377,7 @@ std::vector<NatTable> list_nat_tables(NetlinkSocket& socket) {
     NetlinkMessage query = make_query(NFT_MSG_GETRULE, name.family);
     query.add_string(NFTA_RULE_TABLE, name.name);
     RuleParser parser(socket, name);
-    for (const NetlinkMessage& entry : socket.list_entries(query, "the NAT rules")) {
+    for (const NetlinkMessage& entry : socket.list_entries_weakly(query, "the NAT rules")) {
       const NetlinkAttributes attributes = entry.parse_payload<nfgenmsg>().second;
       for (NatRule& rule : parser.parse_rule(attributes))
         table.rules_by_chain[attributes.get_string(NFTA_RULE_CHAIN)].push_back(std::move(rule));

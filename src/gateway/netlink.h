@@ -101,8 +101,13 @@ class NetlinkSocket {
                          std::initializer_list<int> groups = {});
 
   /// Ends early once it has `max_count` entries, and the socket is unusable afterwards.
-  std::vector<NetlinkMessage> list_entries(NetlinkMessage request, const std::string& subject,
+  std::vector<NetlinkMessage> list_entries(const NetlinkMessage& request,
+                                           const std::string& subject,
                                            std::size_t max_count = SIZE_MAX);
+  /// For a long list that the kernel may interrupt at every attempt, because other objects change.
+  /// After a few attempts it returns the last result, which can be inconsistent.
+  std::vector<NetlinkMessage> list_entries_weakly(const NetlinkMessage& request,
+                                                  const std::string& subject);
   NetlinkMessage read_entry(NetlinkMessage request, const std::string& subject);
   void apply_change(NetlinkMessage request, const std::string& subject, std::uint16_t flags = 0);
   /// Deletes the object that `list_entries` has returned as `entry`, with a request of `type`.
@@ -112,9 +117,14 @@ class NetlinkSocket {
   void discard_notifications() const;
 
  private:
-  std::vector<NetlinkMessage> send_request(NetlinkMessage request, std::uint16_t flags,
-                                           const std::string& context,
-                                           std::size_t max_reply_count = SIZE_MAX);
+  struct Response {
+    std::vector<NetlinkMessage> replies;
+    /// A change has interrupted the dump.
+    bool is_interrupted = false;
+  };
+
+  Response send_request(NetlinkMessage request, std::uint16_t flags, const std::string& context,
+                        std::size_t max_reply_count = SIZE_MAX);
 
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
   Changes* changes_;

@@ -5,8 +5,10 @@ import errno
 import ipaddress
 import os
 import pathlib
+import re
 import socket
 import struct
+import sys
 import time
 
 import pytest
@@ -26,6 +28,15 @@ OUTPUT_REMEDY, INPUT_REMEDY = "match oifname zm-inside", "match iifname zm-insid
 MASQUERADE_REMEDY, INBOUND_REMEDY = "has no address; use snat", "restrict it to inside sources"
 CLOSED_PORT = 81
 IPT_SO_SET_REPLACE = 64
+SET_UPDATE_PROGRAM = """
+import ctypes, itertools, time
+library = ctypes.CDLL("libnftables.so.1")
+library.nft_ctx_new.restype = ctypes.c_void_p
+context = ctypes.c_void_p(library.nft_ctx_new(0))
+for index in itertools.count(1):
+    time.sleep(0.002)
+    library.nft_run_cmd_from_buffer(context, b"add element ip blocklist sources { %d }" % index)
+"""
 
 
 def set_nat_rules(host, prerouting="", postrouting=""):
@@ -164,7 +175,8 @@ def test_status_names_only_the_nat_rules_that_a_gateway_breaks(testbed, pair):
                "the dormant table is ignored")
 
 
-def test_many_nat_rules_leave_the_watcher_idle(pair, tmp_path):
+def load_many_nat_rules(pair, tmp_path):
+    """Returns when the watcher has checked them."""
     gateway, prefix = pair.beta.gateway, ipaddress.ip_network("100.64.0.0/10")
     gateway.downlink.add_route(prefix)
     rules = "\n".join(f"ip saddr {prefix[index + 1]} snat to 10.2.9.{index // 64 + 1}"
@@ -179,7 +191,22 @@ def test_many_nat_rules_leave_the_watcher_idle(pair, tmp_path):
     gateway.host.run("nft", "-f", path)
     wait_until(lambda: INBOUND_REMEDY in gateway.router.fetch_page("/readyz")[1],
                "the last rule is named")
-    watcher_pid = gateway.find_watchers()[0]
+
+
+def test_nat_check_ends_while_another_program_updates_a_set(pair, tmp_path):
+    gateway = pair.beta.gateway
+    gateway.host.run("nft", "table ip blocklist { set sources { type ipv4_addr; }; }")
+
+    with gateway.host.start(sys.executable, "-c", SET_UPDATE_PROGRAM):
+        load_many_nat_rules(pair, tmp_path)
+
+    status = pathlib.Path(f"/proc/{gateway.find_watchers()[0]}/status").read_text()
+    assert int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) < 200 * 1024
+
+
+def test_many_nat_rules_leave_the_watcher_idle(pair, tmp_path):
+    load_many_nat_rules(pair, tmp_path)
+    watcher_pid = pair.beta.gateway.find_watchers()[0]
 
     def read_cpu_time_s():
         fields = pathlib.Path(f"/proc/{watcher_pid}/stat").read_text().split()
