@@ -50,6 +50,15 @@ std::optional<Policy> parse_own_policy(const NetlinkMessage& entry) {
                 mark.v == kIngressMark};
 }
 
+bool has_required_template(const NetlinkAttributes& attributes) {
+  const std::string_view templates = attributes.get_payload(XFRMA_TMPL);
+  for (std::size_t offset = offsetof(xfrm_user_tmpl, optional); offset < templates.size();
+       offset += sizeof(xfrm_user_tmpl)) {
+    if (templates[offset] == 0) return true;
+  }
+  return false;
+}
+
 std::vector<NetlinkMessage> list_policies(NetlinkSocket& socket) {
   return socket.list_entries({XFRM_MSG_GETPOLICY, xfrm_userpolicy_id{}}, kSubject);
 }
@@ -106,7 +115,7 @@ std::string find_policy_conflict(NetlinkSocket& socket, const HostAddresses& add
   for (const NetlinkMessage& entry : list_policies(socket)) {
     const auto [header, attributes] = entry.parse_payload<xfrm_userpolicy_info>();
     if (header.dir != XFRM_POLICY_IN || header.priority != kBlockPriority ||
-        header.action != XFRM_POLICY_ALLOW || attributes.contains(XFRMA_TMPL) ||
+        header.action != XFRM_POLICY_ALLOW || has_required_template(attributes) ||
         attributes.contains(XFRMA_IF_ID))
       continue;
     const Address destination = get_destination(header.sel);

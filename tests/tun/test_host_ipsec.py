@@ -87,3 +87,18 @@ def test_policy_added_and_removed_later_costs_other_traffic_nothing(pair):
         check_flows(create_flows(sender, receiver))
 
     traffic.assert_delivered()
+
+
+def test_policy_with_an_optional_template_counts_as_cleartext(pair):
+    gateway = pair.beta.gateway
+
+    def set_policy(level):
+        gateway.host.run("ip", "xfrm", "policy", "update", "dst", gateway.downlink.networks[4],
+                         *f"dir in tmpl proto esp mode transport level {level}".split())
+
+    set_policy("use")
+    wait_until(lambda: "allows cleartext" in gateway.router.fetch_page("/readyz")[1],
+               "the policy is named")
+
+    set_policy("required")
+    gateway.router.wait_until_ready()
