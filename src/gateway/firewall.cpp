@@ -575,8 +575,10 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "unclassified_tcp_endpoints"_a = format_set(family, addresses.unclassified_nodes.tcp),
       "unclassified_udp_endpoints"_a = format_set(family, addresses.unclassified_nodes.udp),
       "unclassified_routers"_a = format_set(family, unclassified_routers),
-      "validated"_a = format_set(family, addresses.validated),
-      "guarded"_a = format_set(family, addresses.guarded),
+      "validated"_a =
+          format_set(family, merge_addresses(addresses.validated, addresses.guarded_routes)),
+      "guarded"_a =
+          format_set(family, merge_addresses(addresses.guarded, addresses.guarded_routes)),
       "udp_endpoints"_a = format_set(family, settings.router.udp_endpoints),
       "control_ports"_a = fmt::format("{}-{}", kFirstNodePort, UINT16_MAX),
       "interior_links"_a = format_set(settings.interior_links),

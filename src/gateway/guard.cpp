@@ -19,9 +19,9 @@ constexpr std::uint32_t kObsoletePriority = 7301;
 constexpr const char* kSubject = "the XFRM policies";
 
 /// By default it lets packets be forwarded into a device or, if `device_index` is 0, with
-/// `kAdmitMark`. With `kBlockPriority`, it blocks input for `address` without that mark.
+/// `kAdmitMark`. With `kBlockPriority`, it blocks input for `destination` without that mark.
 struct Policy {
-  Address address;
+  Prefix destination;
   int device_index = 0;
   std::uint32_t priority = kAllowPriority;
   /// Makes a block match the input with `kIngressMark` for every address instead.
@@ -30,9 +30,11 @@ struct Policy {
   auto operator<=>(const Policy&) const = default;
 };
 
-Address get_destination(const xfrm_selector& selector) {
-  return load_address(from_socket_family(selector.family),
-                      reinterpret_cast<const std::uint8_t*>(&selector.daddr));
+/// The address can have bits beyond the length.
+Prefix get_destination(const xfrm_selector& selector) {
+  return {load_address(from_socket_family(selector.family),
+                       reinterpret_cast<const std::uint8_t*>(&selector.daddr)),
+          selector.prefixlen_d};
 }
 
 /// Returns nothing for a policy of another program.
@@ -71,16 +73,16 @@ xfrm_userpolicy_default read_default_policy(NetlinkSocket& socket) {
 }
 
 void add_policy(NetlinkSocket& socket, const Policy& policy) {
-  xfrm_userpolicy_info header{
-      .sel = {.family = to_socket_family(policy.address.family), .ifindex = policy.device_index},
-      .lft = {XFRM_INF, XFRM_INF, XFRM_INF, XFRM_INF},
-      .priority = policy.priority,
-      .dir = XFRM_POLICY_FWD,
-      .action = XFRM_POLICY_ALLOW};
+  xfrm_userpolicy_info header{.sel = {.family = to_socket_family(policy.destination.address.family),
+                                      .ifindex = policy.device_index},
+                              .lft = {XFRM_INF, XFRM_INF, XFRM_INF, XFRM_INF},
+                              .priority = policy.priority,
+                              .dir = XFRM_POLICY_FWD,
+                              .action = XFRM_POLICY_ALLOW};
   xfrm_mark mark{.m = policy.device_index == 0 ? kAdmitMark : 0};
   if (policy.priority == kBlockPriority) {
-    store_address(policy.address, reinterpret_cast<std::uint8_t*>(&header.sel.daddr));
-    header.sel.prefixlen_d = policy.matches_ingress_mark ? 0 : get_bit_count(policy.address.family);
+    store_address(policy.destination.address, reinterpret_cast<std::uint8_t*>(&header.sel.daddr));
+    header.sel.prefixlen_d = policy.destination.length;
     if (policy.matches_ingress_mark) mark = {kIngressMark, UINT32_MAX};
     header.dir = XFRM_POLICY_IN;
     header.action = XFRM_POLICY_BLOCK;
@@ -118,12 +120,13 @@ std::string find_policy_conflict(NetlinkSocket& socket, const HostAddresses& add
         header.action != XFRM_POLICY_ALLOW || has_required_template(attributes) ||
         attributes.contains(XFRMA_IF_ID))
       continue;
-    const Address destination = get_destination(header.sel);
-    for (const Address& address : addresses.guarded) {
-      const unsigned length = header.sel.prefixlen_d;
-      if (address.family == destination.family &&
-          (length == 0 ||
-           (address.value ^ destination.value) >> (get_bit_count(address.family) - length) == 0)) {
+    const Prefix destination = get_destination(header.sel);
+    for (const Prefix& prefix : merge_addresses(addresses.guarded, addresses.guarded_routes)) {
+      const Address& address = prefix.address;
+      const unsigned length = std::min(destination.length, prefix.length);
+      const Uint128 difference = address.value ^ destination.address.value;
+      if (address.family == destination.address.family &&
+          (length == 0 || difference >> (get_bit_count(address.family) - length) == 0)) {
         return "an IPsec policy with priority 0 allows cleartext for " + to_string(address) +
                "; give it a priority above 0";
       }
@@ -141,12 +144,13 @@ void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked) {
 
 void configure_policies(NetlinkSocket& socket, const Links& links, const HostAddresses& addresses) {
   std::set<Policy> policies;
-  for (const Address& address : addresses.guarded) policies.insert({address, 0, kBlockPriority});
+  for (const Prefix& prefix : merge_addresses(addresses.guarded, addresses.guarded_routes))
+    policies.insert({prefix, 0, kBlockPriority});
   for (const Family family : list_kernel_families()) {
-    policies.insert({Address{family}});
-    policies.insert({Address{family}, 0, kBlockPriority, /*matches_ingress_mark=*/true});
+    policies.insert({Prefix{{family}}});
+    policies.insert({Prefix{{family}}, 0, kBlockPriority, /*matches_ingress_mark=*/true});
     for (const char* device : {kInsideDevice, kUpstreamDevice}) {
-      policies.insert({Address{family}, links.at(device).index});
+      policies.insert({Prefix{{family}}, links.at(device).index});
     }
   }
   set_policies(socket, std::move(policies));

@@ -10,7 +10,6 @@
 #include "base/error.h"
 #include "gateway/constants.h"
 #include "gateway/sysctls.h"
-#include "net/range_set.h"
 #include "platform/clock.h"
 
 namespace zanmere::gateway {
@@ -46,11 +45,54 @@ struct AddressEntry {
   NetlinkMessage message;
 };
 
-/// The scope alone omits no address, because in IPv4 it does not limit who reaches it.
-std::vector<AddressEntry> list_global_addresses(NetlinkSocket& socket) {
+bool is_host_or_link_scope(const Address& address) {
   static const RangeSet local_ranges(
       std::vector{parse_prefix("127.0.0.0/8"), parse_prefix("169.254.0.0/16"),
                   parse_prefix("::1/128"), parse_prefix("fe80::/10")});
+  return local_ranges.contains(address);
+}
+
+/// Returns the prefixes for which the kernel delivers packets locally, including its addresses.
+std::vector<Prefix> list_local_routes(NetlinkSocket& socket) {
+  std::vector<Prefix> prefixes;
+  for (const Family family : list_kernel_families()) {
+    const rtmsg filter{
+        .rtm_family = to_socket_family(family), .rtm_table = RT_TABLE_LOCAL, .rtm_type = RTN_LOCAL};
+    for (const auto& entry : socket.list_entries({RTM_GETROUTE, filter}, "the local routes")) {
+      const auto [header, attributes] = entry.parse_payload<rtmsg>();
+      const Address address = attributes.get_address(RTA_DST, family);
+      if (header.rtm_type == RTN_LOCAL && header.rtm_table == RT_TABLE_LOCAL &&
+          !is_host_or_link_scope(address))
+        prefixes.push_back(make_prefix(address, header.rtm_dst_len));
+    }
+  }
+  return prefixes;
+}
+
+/// Requires that `addresses` has the host's assigned addresses.
+void classify_local_routes(NetlinkSocket& socket, const RouterReport& report,
+                           HostAddresses& addresses) {
+  std::vector<Prefix> guarded_prefixes;
+  std::set<Address> first_addresses;
+  for (const Prefix& prefix : list_local_routes(socket)) {
+    // Such a route is an address itself, or would take that address's treatment away.
+    const auto has_address = [&](const std::set<Address>& candidates) {
+      const auto candidate = candidates.lower_bound(prefix.address);
+      return candidate != candidates.end() && prefix.contains(*candidate);
+    };
+    if (has_address(addresses.upstream) || has_address(addresses.native) ||
+        (prefix.length == get_bit_count(prefix.address.family) &&
+         addresses.non_upstream.contains(prefix.address)))
+      continue;
+    first_addresses.insert(prefix.address);
+    if (!report.unprotected_addresses.contains(prefix.address)) guarded_prefixes.push_back(prefix);
+  }
+  addresses.non_upstream.merge(first_addresses);
+  addresses.guarded_routes = RangeSet(guarded_prefixes);
+}
+
+/// The scope alone omits no address, because in IPv4 it does not limit who reaches it.
+std::vector<AddressEntry> list_global_addresses(NetlinkSocket& socket) {
   std::vector<AddressEntry> entries;
   for (const auto& entry : socket.list_entries({RTM_GETADDR, ifaddrmsg{}}, "the addresses")) {
     const auto [header, attributes] = entry.parse_payload<ifaddrmsg>();
@@ -59,7 +101,7 @@ std::vector<AddressEntry> list_global_addresses(NetlinkSocket& socket) {
     const Address address =
         attributes.get_address(attributes.contains(IFA_LOCAL) ? IFA_LOCAL : IFA_ADDRESS,
                                from_socket_family(header.ifa_family));
-    if (header.ifa_scope < RT_SCOPE_LINK || !local_ranges.contains(address))
+    if (header.ifa_scope < RT_SCOPE_LINK || !is_host_or_link_scope(address))
       entries.push_back({static_cast<int>(header.ifa_index), address, entry});
   }
   return entries;
@@ -156,6 +198,7 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
       if (link.is_loopback || settings.inside_links.contains(name)) result.guarded.insert(address);
     }
   }
+  classify_local_routes(socket, settings.router, result);
   if (!settings.router.has_state || settings.router.udp_endpoints.empty())
     result.unclassified_nodes = list_node_endpoints(result.non_upstream);
   result.expired_nodes = list_node_endpoints(result.expired);
@@ -163,6 +206,15 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
   result.expired_nodes.tcp.insert(settings.router.replica_endpoints.begin(),
                                   settings.router.replica_endpoints.end());
   return result;
+}
+
+std::vector<Prefix> merge_addresses(const std::set<Address>& addresses, const RangeSet& routes) {
+  std::vector<Prefix> prefixes = routes.to_prefixes();
+  for (const Address& address : addresses) {
+    if (!routes.contains(address))
+      prefixes.push_back(make_prefix(address, get_bit_count(address.family)));
+  }
+  return prefixes;
 }
 
 FileDescriptor open_detached_queue(const std::string& device) {

@@ -4,6 +4,7 @@
 
 #include "gateway/netlink.h"
 #include "gateway/settings.h"
+#include "net/range_set.h"
 #include "platform/node_endpoints.h"
 
 // The host's links and addresses, and the two TUN devices among them.
@@ -58,10 +59,17 @@ struct HostAddresses {
   std::set<Address> validated;
   /// The validated addresses of inside and loopback links. An unlisted link cannot reach them.
   std::set<Address> guarded;
+  /// The prefixes of `local` routes, unless their first address is unprotected. They are treated
+  /// like `guarded`, and `non_upstream` has that first address.
+  RangeSet guarded_routes;
 };
 
 [[nodiscard]] HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
                                                const Settings& settings);
+
+/// Returns the prefixes that cover `addresses` and `routes` exactly.
+[[nodiscard]] std::vector<Prefix> merge_addresses(const std::set<Address>& addresses,
+                                                  const RangeSet& routes);
 
 /// Returns the entries of the global addresses of one link.
 [[nodiscard]] std::vector<NetlinkMessage> list_link_addresses(NetlinkSocket& socket,

@@ -312,3 +312,37 @@ def test_address_of_an_earlier_release_leaves_the_inside_device(pair):
                "the watcher has deleted the addresses")
     wait_until_in_force(gateway.host)
     check_flows(pair.create_flows())
+
+
+def add_local_routes(gateway, prefixes):
+    """Returns the gateway's host with an address of each of `prefixes`."""
+    for prefix in prefixes:
+        gateway.host.run("ip", "route", "add", "local", prefix, "dev", "lo")
+    gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
+    return Host(gateway.host.namespace, [prefix[1] for prefix in prefixes])
+
+
+def test_addresses_of_a_local_route_are_validated_behind_both_filters(pair):
+    gateway = pair.beta.gateway
+    service = add_local_routes(gateway, pair.beta.get_subnets(254))
+    spoofed_flows = create_forbidden_flows(pair.non_member, service, pair.alpha.host.addresses)
+
+    check_flows(create_two_way_flows(pair.non_member, service)
+                + create_two_way_flows(pair.alpha.host, service) + spoofed_flows)
+
+    gateway.signal_watcher(signal.SIGKILL)
+    gateway.host.run("nft", "flush", "ruleset")
+    check_flows(create_flows(pair.non_member, pair.beta.host) + spoofed_flows)
+
+
+@pytest.mark.xfail(raises=PacketLossError, reason="the router classifies only single addresses")
+def test_unprotected_addresses_of_a_local_route_are_reachable(pair):
+    prefix = ipaddress.ip_network("203.0.113.0/24")
+    pair.beta.announce_prefix(prefix)
+    pair.beta.gateway.host.run("ip", "route", "delete", prefix)
+    service = add_local_routes(pair.beta.gateway, [prefix])
+    wait_until(lambda: str(prefix) not in service.run("ip", "xfrm", "policy"),
+               "the router has reported that the prefix is unprotected")
+
+    if (count := count_deliveries(pair.non_member, service)) != 50:
+        raise PacketLossError(f"{count} of 50 packets arrived")
