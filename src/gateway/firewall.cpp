@@ -363,7 +363,20 @@ table bridge zanmere {{
   }}
 }}
 )";
-constexpr const char* kListBridgeTableCommand = "list table bridge zanmere";
+
+// Proxy ARP answers for each address whose route leaves through another link, as the routes into
+// the devices all do.
+constexpr const char* kArpTableFormat = R"(
+table arp zanmere {{
+  chain input {{
+    type filter hook input priority 2147483647
+    iifname {} meta mark set meta mark | {}
+  }}
+}}
+)";
+
+/// The kernel can lack these families.
+constexpr std::array kOptionalFamilies{"bridge", "arp"};
 
 struct FamilySyntax {
   const char* name;
@@ -486,6 +499,10 @@ CommandResult run_commands(const std::string& commands) {
   return {false, nft_ctx_get_output_buffer(context.get())};
 }
 
+CommandResult list_table(std::string_view family) {
+  return run_commands(fmt::format("list table {} zanmere", family));
+}
+
 /// Repeats `format` for each family, whose name is its first argument.
 std::string format_for_families(std::string_view format, std::string_view argument = {}) {
   std::string text;
@@ -497,9 +514,10 @@ std::string format_for_families(std::string_view format, std::string_view argume
 void replace_tables(const std::string& tables) {
   // Deleting an absent table would fail.
   std::string commands = format_for_families("add table {0} zanmere\ndelete table {0} zanmere\n");
-  // A kernel without bridges can lack this family.
-  if (!run_commands(kListBridgeTableCommand).has_failed)
-    commands += "add table bridge zanmere\ndelete table bridge zanmere\n";
+  for (const char* family : kOptionalFamilies) {
+    if (!list_table(family).has_failed)
+      commands += fmt::format("add table {0} zanmere\ndelete table {0} zanmere\n", family);
+  }
   if (const auto [has_failed, text] = run_commands(commands + tables); has_failed) {
     throw std::runtime_error("cannot load the nftables tables: " + text.substr(0, text.find('\n')));
   }
@@ -507,10 +525,10 @@ void replace_tables(const std::string& tables) {
 
 /// Omits counters and the elements that packets have added to sets.
 std::string list_tables() {
-  std::string listing = run_commands(kListBridgeTableCommand).text;
-  for (const Family family : list_kernel_families()) {
-    listing += run_commands(fmt::format("list table {} zanmere", get_syntax(family).name)).text;
-  }
+  std::string listing;
+  for (const char* family : kOptionalFamilies) listing += list_table(family).text;
+  for (const Family family : list_kernel_families())
+    listing += list_table(get_syntax(family).name).text;
   return listing;
 }
 
@@ -526,6 +544,11 @@ std::string format_bridge_table(const Links& links) {
   if (std::ranges::none_of(links, [](const auto& entry) { return entry.second.is_bridge; }))
     return {};
   return fmt::format(kBridgeTableFormat, kAdmitMark, ~kAdmitMark);
+}
+
+std::string format_arp_table(const Settings& settings) {
+  const std::set<std::string> links = list_proxy_arp_links(settings);
+  return links.empty() ? "" : fmt::format(kArpTableFormat, format_set(links), kAdmitMark);
 }
 
 std::string format_firewall_table(Family family, const Settings& settings, const Links& links,

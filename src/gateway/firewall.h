@@ -16,6 +16,9 @@ namespace zanmere::gateway {
 /// Returns the table that marks bridged frames, or an empty string if `links` has no bridge.
 [[nodiscard]] std::string format_bridge_table(const Links& links);
 
+/// Returns the table that marks ARP packets, or an empty string if no listed link has proxy ARP.
+[[nodiscard]] std::string format_arp_table(const Settings& settings);
+
 /// A UDP datagram or TCP SYN from a device that the chains of other programs have accepted.
 struct PassedFlow {
   int device_index = 0;

@@ -89,7 +89,7 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
       settings.routing_state == RoutingState::kRestoring && settings.bgp_connection_count > 0};
   status.upstream_addresses = addresses.upstream;
   const bool has_nat_rules = firewall_.has_nat_rules();
-  std::string tables = format_bridge_table(links);
+  std::string tables = format_bridge_table(links) + format_arp_table(settings);
   for (const Family family : list_kernel_families()) {
     const auto fault = configure_routing(route_socket_, family, settings, links);
     if (!fault.empty()) status.fault = fault;

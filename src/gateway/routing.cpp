@@ -4,6 +4,7 @@
 
 #include "gateway/marked_copies.h"
 #include "gateway/routing_rule.h"
+#include "gateway/sysctls.h"
 
 namespace zanmere::gateway {
 namespace {
@@ -131,10 +132,16 @@ std::string configure_routing(NetlinkSocket& socket, Family family, const Settin
       {.priority = priority, .table = kUpstreamTable, .output_link = kUpstreamDevice}};
   if (!settings.interior_links.empty())
     rules.insert({.priority = priority, .table = kInsideTable, .output_link = kInsideDevice});
-  for (const auto& link : settings.inside_links) rules.insert(Rule{priority, kInsideTable, link});
+  // The firewall marks the ARP requests of these links, so that the host's own routes apply.
+  const std::set<std::string> proxy_arp_links = list_proxy_arp_links(settings);
+  const auto get_arp_mask = [&](const std::string& link) {
+    return family == Family::kIpv4 && proxy_arp_links.contains(link) ? kAdmitMark : 0;
+  };
+  for (const auto& link : settings.inside_links)
+    rules.insert(Rule{priority, kInsideTable, link, "", 0, get_arp_mask(link)});
   for (const auto& link : settings.upstream_links) {
     const std::uint32_t mask = settings.interior_links.contains(link) ? kRedirectMark : 0;
-    rules.insert(Rule{priority, kUpstreamTable, link, "", 0, mask});
+    rules.insert(Rule{priority, kUpstreamTable, link, "", 0, mask | get_arp_mask(link)});
     if (mask != 0) rules.insert(Rule{priority, kInsideTable, link, "", mask, mask});
   }
 

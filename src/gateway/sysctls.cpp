@@ -54,6 +54,16 @@ std::vector<Family> list_kernel_families() {
 
 bool has_tracked_connections() { return read_sysctl("netfilter/nf_conntrack_count") > 0; }
 
+std::set<std::string> list_proxy_arp_links(const Settings& settings) {
+  std::set<std::string> links = list_transit_links(settings);
+  const bool is_on_for_all = read_sysctl(make_name(4, "all", "proxy_arp")) > 0;
+  std::erase_if(links, [&](const std::string& link) {
+    return is_device_name(link) ||
+           (!is_on_for_all && read_sysctl(make_name(4, link, "proxy_arp")).value_or(0) == 0);
+  });
+  return links;
+}
+
 std::string read_ephemeral_ports() {
   int first_port = 0;
   int last_port = 0;

@@ -12,6 +12,9 @@ namespace zanmere::gateway {
 
 [[nodiscard]] bool has_tracked_connections();
 
+/// Returns the inside and upstream links on which the kernel answers ARP for routed addresses.
+[[nodiscard]] std::set<std::string> list_proxy_arp_links(const Settings& settings);
+
 /// Keeps the kernel from sending router solicitations into `device` when it comes up.
 void disable_link_local_address(const std::string& device);
 

@@ -346,3 +346,22 @@ def test_unprotected_addresses_of_a_local_route_are_reachable(pair):
 
     if (count := count_deliveries(pair.non_member, service)) != 50:
         raise PacketLossError(f"{count} of 50 packets arrived")
+
+
+@pytest.mark.parametrize("link_name", ["uplink", "downlink"])
+def test_proxy_arp_answers_only_for_addresses_behind_another_link(pair, link_name):
+    gateway = pair.beta.gateway
+    link = getattr(gateway, link_name)
+    neighbor = link.peer.host
+    remote_host = pair.beta.host if link is gateway.uplink else pair.non_member
+    remote_address, unused_address = remote_host.addresses[4], link.networks[4][5]
+    gateway.host.run("sysctl", f"net.ipv4.conf.{link.name}.proxy_arp=1",
+                     f"net.ipv4.neigh.{link.name}.proxy_delay=0")
+    gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
+    neighbor.run("ip", "route", "add", remote_address, "dev", link.peer.name)
+
+    neighbor.ping(unused_address, check=False)
+
+    assert "lladdr" not in neighbor.run("ip", "neighbor", "show", unused_address)
+    check_flows(pair.create_genuine_flows() + pair.create_spoofed_flows())
+    assert "lladdr" in neighbor.run("ip", "neighbor", "show", remote_address)
