@@ -52,7 +52,8 @@ bool is_host_or_link_scope(const Address& address) {
   return local_ranges.contains(address);
 }
 
-/// Returns the prefixes for which the kernel delivers packets locally, including its addresses.
+/// Returns the prefixes for which the kernel delivers packets locally, other than assigned
+/// addresses.
 std::vector<Prefix> list_local_routes(NetlinkSocket& socket) {
   std::vector<Prefix> prefixes;
   for (const Family family : list_kernel_families()) {
@@ -61,7 +62,9 @@ std::vector<Prefix> list_local_routes(NetlinkSocket& socket) {
     for (const auto& entry : socket.list_entries({RTM_GETROUTE, filter}, "the local routes")) {
       const auto [header, attributes] = entry.parse_payload<rtmsg>();
       const Address address = attributes.get_address(RTA_DST, family);
-      if (header.rtm_type == RTN_LOCAL && header.rtm_table == RT_TABLE_LOCAL &&
+      const bool is_assigned =
+          header.rtm_protocol == RTPROT_KERNEL && header.rtm_dst_len == get_bit_count(family);
+      if (header.rtm_type == RTN_LOCAL && header.rtm_table == RT_TABLE_LOCAL && !is_assigned &&
           !is_host_or_link_scope(address))
         prefixes.push_back(make_prefix(address, header.rtm_dst_len));
     }
@@ -75,15 +78,12 @@ void classify_local_routes(NetlinkSocket& socket, const RouterReport& report,
   std::vector<Prefix> guarded_prefixes;
   std::set<Address> first_addresses;
   for (const Prefix& prefix : list_local_routes(socket)) {
-    // Such a route is an address itself, or would take that address's treatment away.
+    // Guarding the route would also cut off an address within it that bypasses the router.
     const auto has_address = [&](const std::set<Address>& candidates) {
       const auto candidate = candidates.lower_bound(prefix.address);
       return candidate != candidates.end() && prefix.contains(*candidate);
     };
-    if (has_address(addresses.upstream) || has_address(addresses.native) ||
-        (prefix.length == get_bit_count(prefix.address.family) &&
-         addresses.non_upstream.contains(prefix.address)))
-      continue;
+    if (has_address(addresses.upstream) || has_address(addresses.native)) continue;
     first_addresses.insert(prefix.address);
     if (!report.unprotected_addresses.contains(prefix.address)) guarded_prefixes.push_back(prefix);
   }

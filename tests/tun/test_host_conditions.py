@@ -1,6 +1,7 @@
 """A gateway on a host with its own rules, policies and bridges, or with scarce resources."""
 
 import contextlib
+import ipaddress
 import os
 import resource
 import shutil
@@ -12,9 +13,10 @@ import pytest
 
 from carrier.deliveries import connect_neighbor, count_deliveries, wait_for_deliveries
 from carrier.gateways import SETUP_COMMAND
-from carrier.host_traffic import (HostTraffic, check_flows, create_forbidden_flows,
+from carrier.host_traffic import (HostTraffic, check_flows, create_flows, create_forbidden_flows,
                                   create_two_way_flows)
 from carrier.network import VERSIONS, add_filter, enable_forwarding, parse_networks
+from carrier.test_gateway_addresses import PacketLossError
 from support.gateways import wait_until_in_force
 from support.hosts import Host
 from support.tools import run_tool

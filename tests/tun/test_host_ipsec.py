@@ -7,6 +7,7 @@ import pytest
 from carrier.host_traffic import (HostTraffic, check_flows, create_flows, create_forbidden_flows,
                                   create_two_way_flows)
 from carrier.network import VERSIONS
+from support.waiting import wait_until
 
 # They are the defaults of `ip xfrm` and strongSwan, and the value of the gateway's own blocks.
 PRIORITIES = (0, 375_423, 7301)
