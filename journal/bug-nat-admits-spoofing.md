@@ -12,8 +12,8 @@
   Another tester (a model) found that `member leave` outran the watcher and lost 9 packets. A router without an enforced address now ignores the flag.
 - **Cost and limits:** Three more hooks, not measured, and only on a host with NAT rules, because they turn connection tracking on. They follow
   the host's first NAT rule and a change of stage within a few tenths of a second. A flagged packet loses its hop limit. Over 256 enforced prefixes are
-  approximated by shorter ones, so NAT from an address between them can drop members' packets. An ICMP error that NAT gives a local address
-  keeps its source.
+  approximated by shorter ones, so NAT from an address between them can drop members' packets. An ICMP error that the reversal of source NAT gives a local
+  address keeps its source.
 - **A later fix:** NAT to a local port of an [own upstream address](bug-own-upstream-address-not-validated.md) still bypassed the router. A packet for a local address
   reached the router only as a copy, which loses its connection, and `redirect` cannot apply when it returns. Such a packet is now forwarded into the router instead. It has an
   alias as its destination from before routing until just before its connection is confirmed. [The replies](bug-local-nat-replies-lack-tag.md) pass the router too. Such a port now needs the lease.

@@ -13,6 +13,7 @@
 #include "gateway/firewall_probe.h"
 #include "gateway/ingress_mark.h"
 #include "gateway/sysctls.h"
+#include "net/icmp_error.h"
 #include "net/ip_packet.h"
 #include "net/packet_fields.h"
 #include "tag/header.h"
@@ -305,8 +306,7 @@ table {ip} zanmere {{
     # NAT has also changed the packet that an ICMP error quotes.
     ct state related meta l4proto {{ icmp, icmpv6 }} accept
     ct original {ip} daddr {upstream_addresses} jump accept_link_protocols
-    ct direction original ct original {ip} daddr {own} ct original {ip} daddr != {native} \
-      goto forward_request
+    ct direction original ct original {ip} daddr {public} goto forward_request
     ct direction reply ct reply {ip} daddr {own} {ip} daddr != {own} \
       ct reply {ip} daddr != {upstream_addresses} meta l4proto {{ tcp, udp }} goto undo_nat
   }}
@@ -321,14 +321,33 @@ table {ip} zanmere {{
   }}
   # The copy for the router would lose the connection of a packet that needs no validation.
   chain accept_local_translations {{
-    ct status dnat ct original {ip} daddr != {own} accept
-    ct status dnat ct original {ip} daddr {native} accept
+    ct status dnat ct original {ip} daddr != {public} accept
+  }}
+  # An unprivileged routing daemon listens at another port.
+  chain accept_translated_sessions {{
+    ct original {ip} daddr != {upstream_addresses} return
+    meta l4proto tcp ct original proto-dst {bgp_port} goto admit
+    meta l4proto udp ct original proto-dst {{ {routing_ports} }} goto admit
+  }}
+  # The quote in a copy of such an error would match no connection. The error bypasses the router,
+  # and gets the source that the router gives to those that it cannot validate.
+  chain to_router_sockets {{
+    ct status dnat jump accept_translated_sessions
+    ct status dnat ct state related ct direction original {icmp_errors} goto admit
+  }}
+  chain before_input {{
+    type filter hook input priority 199
+    ct status dnat ct state related {icmp_errors} iifname {upstream_links} \
+      ct original {ip} daddr {public} {ip} saddr set {dummy_source}
+  }}
+  chain from_router_sockets {{
+    ct status dnat jump accept_translated_sessions
   }}
 
   # The reply may need a tag for its translated source.
   chain output {{
-    ct status dnat ct direction reply ct original {ip} daddr {own} \
-      ct original {ip} daddr != {native} oifname {upstream_links} goto redirect_output
+    ct status dnat ct direction reply ct original {ip} daddr {public} \
+      oifname {upstream_links} goto redirect_output
   }}
   # In its second pass, it would get a connection of its own, and so another source port.
   chain before_tracking {{
@@ -470,6 +489,14 @@ std::string format_bridge_pairs(const Settings& settings, const Links& links) {
   return "{ " + pairs + " }";
 }
 
+/// Returns the destinations for which NAT to a local port leads through the router.
+std::vector<Prefix> list_public_prefixes(const RouterReport& router,
+                                         const HostAddresses& addresses) {
+  const RangeSet validated(merge_addresses(addresses.validated, addresses.guarded_routes));
+  const RangeSet native(merge_addresses(addresses.native, {}));
+  return ((RangeSet(router.own_prefixes) - native) | validated).to_prefixes();
+}
+
 /// A router of release 0.3.0 reports no ports.
 std::string format_peer_ports(const RouterReport& router) {
   if (router.peer_ports.empty()) return "1-65535";
@@ -582,9 +609,11 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       fmt::runtime(format), "own"_a = format_set(family, settings.router.own_prefixes),
       "hop_limit"_a = family == Family::kIpv4 ? "ip ttl" : "ip6 hoplimit",
       "transit_alias"_a = family == Family::kIpv4 ? "192.0.0.254" : "100::1",
-      "undo_nat_rules"_a = undo_nat_rules, "ip"_a = syntax.name,
-      "address_type"_a = syntax.address_type, "link_scope"_a = syntax.link_scope,
-      "unused_address"_a = syntax.unused_address, "inside_device"_a = links.at(kInsideDevice).index,
+      "public"_a = format_set(family, list_public_prefixes(settings.router, addresses)),
+      "dummy_source"_a = to_string(get_dummy_address(family)), "undo_nat_rules"_a = undo_nat_rules,
+      "ip"_a = syntax.name, "address_type"_a = syntax.address_type,
+      "link_scope"_a = syntax.link_scope, "unused_address"_a = syntax.unused_address,
+      "inside_device"_a = links.at(kInsideDevice).index,
       "upstream_device"_a = links.at(kUpstreamDevice).index,
       "inside_links"_a = format_set(settings.inside_links),
       "upstream_links"_a = format_set(settings.upstream_links),

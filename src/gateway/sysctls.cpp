@@ -131,6 +131,11 @@ void SysctlEditor::configure_devices() {
     set_value(make_name(4, device, "accept_local"), 1);
     set_value(make_name(6, device, "disable_ipv6"), 0);
   }
+  // A packet that NAT has given a loopback address returns on the device.
+  const bool routes_loopback = std::ranges::any_of(settings_.upstream_links, [](const auto& link) {
+    return read_sysctl(make_name(4, link, "route_localnet")) > 0;
+  });
+  if (routes_loopback) set_value(make_name(4, kInsideDevice, "route_localnet"), 1);
   // The host's answers to a packet, such as Time Exceeded, inherit its `kRedirectMark`.
   set_value("ipv4/fwmark_reflect", 1);
   set_value("ipv6/fwmark_reflect", 1);

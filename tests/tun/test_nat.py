@@ -11,6 +11,7 @@ from carrier.host_traffic import (HostTraffic, Route, create_flow, open_receiver
                                   open_socket)
 from carrier.network import VERSIONS, add_filter, parse_networks
 from carrier.test_gateway_addresses import OWN_LINK_NETWORKS
+from carrier.test_infrastructure import BGP_PORT
 from carrier.testbed import Pair
 from support.hosts import Host
 from support.node import format_endpoint
@@ -192,6 +193,62 @@ def test_destination_nat_to_a_local_port_serves_all_genuine_clients(
                               server_address) == client_address
         check_tcp_connection(client, client_address, gateway.host, server_address, endpoint)
         check_refusal(client, client_address, address)
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+@pytest.mark.parametrize("link_name", ["uplink", "downlink"])
+def test_local_service_behind_nat_discovers_the_path_mtu(testbed, link_name, version):
+    pair = build_pair(testbed, OWN_LINK_NETWORKS)
+    gateway, client, transit = pair.beta.gateway, pair.non_member, testbed.west.host
+    address = getattr(gateway, link_name).addresses[version]
+    client_address = client.addresses[version]
+    add_rule(gateway, version, "prerouting",
+             f"tcp dport {PUBLIC_PORT} dnat to {format_endpoint(address, SERVICE_PORT)}")
+    add_filter(gateway.host, "input", "ct state invalid drop")
+    route = transit.run("ip", "route", "get", client_address).split()
+    transit.run("ip", "route", "add", client_address, "dev", route[route.index("dev") + 1],
+                "mtu", "lock", 1300)
+
+    check_tcp_connection(client, client_address, gateway.host, address, (address, PUBLIC_PORT))
+
+
+def test_routing_session_behind_nat_needs_no_router(testbed):
+    gateway = build_pair(testbed, OWN_LINK_NETWORKS).beta.gateway
+    neighbor = gateway.uplink.peer
+    for version, address in gateway.uplink.addresses.items():
+        add_rule(gateway, version, "prerouting",
+                 f"tcp dport {BGP_PORT} dnat to {format_endpoint(address, SERVICE_PORT)}")
+    gateway.router.kill()
+
+    for version, address in gateway.uplink.addresses.items():
+        check_tcp_connection(neighbor.host, neighbor.addresses[version], gateway.host, address,
+                             (address, BGP_PORT))
+
+
+def test_local_service_behind_nat_gets_a_tag_on_trial(testbed):
+    pair = build_pair(testbed, OWN_LINK_NETWORKS)
+    gateway = pair.beta.gateway
+    address = gateway.uplink.addresses[4]
+    pair.alliance.administer("prefix", "relax", pair.beta.name)
+    add_rule(gateway, 4, "prerouting", f"udp dport {PUBLIC_PORT} dnat to {address}:{SERVICE_PORT}")
+    wait_until(lambda: str(pair.beta.prefixes[0])
+               not in gateway.host.run("nft", "list", "table", "ip", "zanmere"),
+               "the watcher has no enforced prefix")
+    add_filter(testbed.west.host, "forward", f"ip daddr {pair.alpha.host.addresses[4]} drop")
+
+    for client in pair.alpha.host, pair.non_member:
+        check_exchange(client, 4, (address, PUBLIC_PORT), gateway.host, address)
+
+
+def test_nat_to_the_loopback_address_follows_the_setting_of_the_upstream_link(testbed):
+    pair = build_pair(testbed, OWN_LINK_NETWORKS)
+    gateway = pair.beta.gateway
+    gateway.host.run("sysctl", f"net.ipv4.conf.{gateway.uplink.name}.route_localnet=1")
+    add_rule(gateway, 4, "prerouting", f"udp dport {PUBLIC_PORT} dnat to 127.0.0.1:{SERVICE_PORT}")
+
+    for client in pair.non_member, pair.alpha.host:
+        check_exchange(client, 4, (gateway.uplink.addresses[4], PUBLIC_PORT), gateway.host,
+                       "127.0.0.1")
 
 
 @pytest.mark.xfail(raises=TimeoutError, reason="the device has no address to redirect to")
