@@ -8,4 +8,7 @@
   `lab join` has one timeout for all of its steps. A read that starts after that timeout gets no time, and blames the registry. By
   reading, the time goes into the wait for the lab's lock, which each join holds while it starts a process on the starved CPUs.
   That wait was not measured.
-- **Outcome:** No promise of the registry is broken. The command exits 3, and can be repeated. Its message still names the wrong cause.
+- **Outcome:** No promise of the registry is broken. The command exits 3, and can be repeated.
+- **Fix:** A call that fails with almost none of the timeout left now says that earlier steps have used it up.
+- **Test:** `test_timeout_behind_the_lab_lock_blames_no_registry` in `tests/lab/test_refused_join.py` holds the lock, which gave the
+  same message on an idle host.

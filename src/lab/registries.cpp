@@ -10,10 +10,17 @@
 #include "platform/clock.h"
 
 namespace zanmere {
+namespace {
+
+constexpr std::string_view kExhaustedTimeoutCause =
+    "earlier steps of the command, or a wait for the lab's lock, have used up --timeout";
+
+}  // namespace
 
 Registries::Registries(const Lab& lab, Duration timeout)
     : lab_{.directory = lab.directory},
       key_(read_identity(lab.get_administrator_directory()).signing_key),
+      timeout_(timeout),
       deadline_(read_clocks().boot + timeout) {}
 
 Duration Registries::get_remaining_time() const {
@@ -21,12 +28,18 @@ Duration Registries::get_remaining_time() const {
 }
 
 AllianceState Registries::read_state(const std::string& alliance,
-                                     const std::optional<RangeSet>& address_scope) const try {
-  return make_client(alliance)
-      .read_ledger({.address_scope = address_scope}, get_remaining_time())
-      .ledger.state;
-} catch (const RegistryUnavailableError& error) {
-  throw IncompleteError(fmt::format("alliance {} is unreachable: {}", alliance, error.what()));
+                                     const std::optional<RangeSet>& address_scope) const {
+  const Duration timeout = get_remaining_time();
+  try {
+    return make_client(alliance)
+        .read_ledger({.address_scope = address_scope}, timeout)
+        .ledger.state;
+  } catch (const RegistryUnavailableError& error) {
+    throw IncompleteError(fmt::format("alliance {} {}", alliance,
+                                      is_exhausted(timeout)
+                                          ? fmt::format("was not read: {}", kExhaustedTimeoutCause)
+                                          : fmt::format("is unreachable: {}", error.what())));
+  }
 }
 
 AllianceStates Registries::read_states(const std::vector<std::string>& alliances,
@@ -81,18 +94,25 @@ void Registries::wait_until_settled(const std::string& alliance, const RangeSet&
 void Registries::submit_changes(const std::string& alliance, std::vector<Change> changes,
                                 ChangeOutcome required_outcome) const {
   const ChangeRequest request{generate_idempotency_key(), std::move(changes)};
-  const ChangeResult result = make_client(alliance).submit_change(
-      request, get_remaining_time(),
+  const Duration timeout = get_remaining_time();
+  ChangeResult result = make_client(alliance).submit_change(
+      request, timeout,
       [&](const ChangeResult& progress) { return progress.outcome != required_outcome; });
   if (result.outcome == required_outcome || result.outcome == ChangeOutcome::kComplete) return;
   if (result.outcome == ChangeOutcome::kRefused) {
     throw InputError("refused by alliance {}: {}", alliance, result.detail);
   }
+  if (result.outcome == ChangeOutcome::kUnknown && is_exhausted(timeout))
+    result.detail = kExhaustedTimeoutCause;
   throw IncompleteError(
       fmt::format("in alliance {}, `{}` {}: {}", alliance, describe_changes(request.changes),
                   result.outcome == ChangeOutcome::kSaved ? "is saved but unconfirmed"
                                                           : "has an unknown outcome",
                   result.detail));
+}
+
+bool Registries::is_exhausted(Duration remaining_time) const {
+  return remaining_time < std::min<Duration>(std::chrono::milliseconds(500), timeout_ / 10);
 }
 
 RegistryClient Registries::make_client(const std::string& alliance) const {

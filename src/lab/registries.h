@@ -54,10 +54,13 @@ class Registries {
                       ChangeOutcome required_outcome) const;
 
  private:
+  /// Returns whether a call with `remaining_time` can time out although its registry works.
+  [[nodiscard]] bool is_exhausted(Duration remaining_time) const;
   [[nodiscard]] RegistryClient make_client(const std::string& alliance) const;
 
   Lab lab_;
   SigningKey key_;
+  Duration timeout_;
   BootTime deadline_;
 };
 

@@ -1,5 +1,10 @@
 """A `lab join`, `lab attach` or `lab transfer` that exits 1 changes nothing."""
 
+import fcntl
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from support.administration import Alliance
@@ -46,3 +51,27 @@ def test_refused_transfer_leaves_no_incoming_prefix(lab):
     lab.run("transfer", lab.get_node("t0-r0-m0").prefixes[0], "--to", receiver, expected_status=1)
 
     assert parent.read_audit_log() == audit_log
+
+
+def test_timeout_behind_the_lab_lock_blames_no_registry(lab):
+    lab.up("--shape", "1x1x1", "--borders", 1)
+    timeout_s = 1
+    lock = os.open(lab.directory, os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+
+    with ThreadPoolExecutor() as executor:
+        join = executor.submit(lab.run, "join", "new", "--alliance", "/t0/r0",
+                               "--timeout", timeout_s, expected_status=3)
+        try:
+            wait_until(lambda: has_lock_waiter(lock), "the join waits for the lab's lock")
+            time.sleep(timeout_s)
+        finally:
+            os.close(lock)
+
+    assert "have used up --timeout" in join.result().stderr
+    assert "no leader" not in join.result().stderr
+
+
+def has_lock_waiter(descriptor):
+    with open("/proc/locks") as locks:
+        return any("->" in line and f":{os.fstat(descriptor).st_ino} " in line for line in locks)
