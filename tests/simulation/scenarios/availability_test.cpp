@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "registry/consensus/peer_messages.h"
 #include "simulation/federation.h"
 
 namespace zanmere::simulation {
@@ -158,6 +159,53 @@ TEST_P(AvailabilityTest, SettlementWaitsForALeaseFromThePreviousLeaderAndAnyFoll
     federation.network.cut_links.clear();
     scheduler.run_for(2 * kLeaseDuration);
   }
+}
+
+TEST_P(AvailabilityTest, RestartedFollowerSupportsNoLeaseUntilItHasCaughtUp) {
+  const ReplicaHost& leader = find_leader();
+  ReplicaHost& follower = *alliance.replicas[alliance.replicas[0] == &leader ? 1 : 0];
+  // Routers ask only one follower for their leases.
+  for (const ReplicaHost* replica : alliance.replicas) {
+    if (replica != &leader && replica != &follower) cut_off(*replica, routers);
+  }
+  const DiskImage old_disk = follower.store.log;
+  measure_settlement();
+  const Version previous_version = follower.get_replica().get_ledger().state.version;
+  follower.stop_process();
+  follower.store.log = old_disk;
+
+  // The follower is in contact with a leader, but gets none of the entries that it lacks.
+  bool withholds_entries = true;
+  std::size_t reply_count = 0;
+  std::set<Version> supported_versions;
+  federation.network.filter_message = [&](const Host& sender, const Host& receiver,
+                                          const Bytes& bytes) -> std::vector<Bytes> {
+    if (&sender != &follower && &receiver != &follower) return {bytes};
+    const Message message = decode_message(bytes);
+    if (const auto* reply = std::get_if<LeaseReply>(&message); reply && &sender == &follower) {
+      reply_count += follower.get_replica().get_status().unready_reason.empty();
+      if (reply->applied_version) supported_versions.insert(*reply->applied_version);
+    }
+    const auto* envelope = std::get_if<ConsensusMessage>(&message);
+    if (envelope == nullptr || &receiver != &follower || !withholds_entries) return {bytes};
+    consensus::PeerMessage peer_message = consensus::decode_peer_message(envelope->payload);
+    if (std::holds_alternative<consensus::SnapshotRequest>(peer_message.body)) return {};
+    auto* request = std::get_if<consensus::AppendRequest>(&peer_message.body);
+    if (request == nullptr) return {bytes};
+    *request = {.previous_position = old_disk.snapshot_position};
+    return {encode_message(ConsensusMessage{encode_peer_message(peer_message)})};
+  };
+  follower.start_process();
+  scheduler.run_for(2 * kLeaseDuration);
+  ASSERT_LT(follower.get_replica().get_ledger().state.version, previous_version);
+  EXPECT_GT(reply_count, 0);
+  EXPECT_TRUE(supported_versions.empty());
+
+  withholds_entries = false;
+  scheduler.run_for(kLeaseDuration);
+  ASSERT_FALSE(supported_versions.empty());
+  EXPECT_GE(*supported_versions.begin(), previous_version);
+  federation.network.filter_message = {};
 }
 
 TEST_P(AvailabilityTest, RouterWithALeaseFromWitnessesAcknowledgesThroughThem) {
