@@ -113,8 +113,10 @@ class Replica final : public ControlNode, private ConsensusHost {
   /// These return false if the connection is to be closed.
   bool serve_client(ConnectionId connection, Client& client, Instant now);
   bool deny_access(ConnectionId connection, Client& client);
-  /// Without data, a replica has only its descriptor, whose other two replicas may be replaced.
-  [[nodiscard]] bool may_lack_peers() const { return context_.ledger.state.version == Version{}; }
+  /// With an empty or old disk, both other replicas that this one knows may have been replaced.
+  [[nodiscard]] bool may_lack_peers() const {
+    return context_.ledger.state.version == Version{} || consensus_.get_status().is_gated;
+  }
   /// Returns false unless `bytes` is a `Succession` that the replica has now followed or passed.
   bool follow_succession(ByteView bytes);
   /// Tells a node that gets no state which replicas have been replaced, if any.

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from support.administration import create_identity
+from support.disks import back_up_disk, restore_disk
 from support.program import run_zanmere
 from support.traffic import Traffic
 from support.waiting import wait_until
@@ -67,12 +68,18 @@ def test_router_with_an_empty_disk_and_an_old_descriptor_follows_two_replacement
     lab.wait_until_ready(member)
 
 
-def test_replica_with_an_empty_disk_and_an_old_descriptor_follows_two_replacements(region):
+@pytest.mark.parametrize("has_old_disk", [False, True], ids=["empty_disk", "old_disk"])
+def test_replica_with_an_old_descriptor_follows_two_replacements(region, has_old_disk):
     replica = region.list_nodes("replica")[2]
     old_descriptor = region.get_descriptor_file().read_text()
+    region.lab.kill(replica)
+    old_disk = back_up_disk(replica)
+    region.lab.start(replica)
+    region.lab.wait_until_ready(replica)
     for slot in range(2):
         replace_replica(region, slot)
-    destroy_data(region, replica)
+    region.lab.kill(replica)
+    restore_disk(replica, old_disk if has_old_disk else {})
     region.get_descriptor_file().write_text(old_descriptor)
     region.lab.start(replica)
     region.lab.wait_until_ready(replica)
