@@ -30,4 +30,5 @@ an election.
 `test_old_seed_expires_while_a_router_has_its_lease_from_witnesses` in `tests/failures/test_relayed_changes.py`,
 `tests/failures/test_seed_expiry_after_election.py` and `AvailabilityTest.RouterWithoutALeaseDelaysNoSettlementAfterAnElection`.
 `AvailabilityTest.SettlementWaitsForALeaseFromThePreviousLeaderAndAnyFollower` fails on 4 of 9 seeds if the leader ignores the
-report's times, and on 4 if a start does not count. No test covers the rule for a restarted follower.
+report's times, and on 4 if a start does not count.
+`AvailabilityTest.RestartedFollowerSupportsNoLeaseUntilItHasCaughtUp` fails on all 9 without the rule for a restarted follower.

@@ -106,8 +106,10 @@ Verdict Rules::classify_foreign_source(ByteView packet, PacketLabels labels) con
                             source.protection == kAnnounced;
   if (!is_permitted && source.protection != kTrial && !is_on_trial_)
     return DropReason::kSourceNotOwned;
-  // The packet stays bare, so its destination's router decides, which may be this one.
-  Verdict verdict = destination.is_own_destination && source.protection != kNone
+  // The packet stays bare, so its destination's router decides, which may be this one. Without a
+  // lease, any source may be enforced by now.
+  const bool may_be_protected = source.protection != kNone || !may_deliver_non_members_;
+  Verdict verdict = destination.is_own_destination && may_be_protected
                         ? classify_bare_packet(packet, labels)
                         : Action::kUpstream;
   if (verdict.action == Action::kDeliver && must_cross_link(packet))

@@ -97,6 +97,22 @@ def test_provider_without_a_lease_keeps_its_own_sources_from_its_customer(lab, f
                   build_udp_packets(NON_MEMBER_ADDRESS, customer.get_address()))
 
 
+def test_provider_without_a_lease_drops_the_source_of_a_customer_that_has_joined(lab, firewall):
+    lab.up("--shape", "1x1x2")
+    provider = lab.list_nodes("member")[0]
+    reload_member_settings(lab, provider, customer_prefixes=["203.0.113.0/24"])
+    packets = build_udp_packets(UNREGISTERED_ADDRESS, provider.get_address())
+    assert_passed(provider.inside, provider.upstream, packets)
+    firewall.track(provider)
+    firewall.isolate(provider)
+
+    lab.run("join", "customer", "--alliance", REGION, "--prefix", "203.0.113.0/24",
+            "--timeout", DEFAULT_TIMEOUT_S)
+
+    wait_for_unready_reason(provider, "no lease")
+    assert_dropped(provider, provider.inside, packets, "no_lease")
+
+
 def start_enrolling_router(lab, shape="1x1x2"):
     """Returns a member on trial, its second router, and spoofed packets to it."""
     lab.up("--shape", shape, "--borders", 1)

@@ -149,6 +149,17 @@ TEST_F(RulesTest, ProviderWithoutALeasePassesOnlyTheOutboundTrafficOfAMember) {
   EXPECT_EQ(classify_bare(make_packet("192.0.2.1", "10.1.1.1")), "no_lease");
 }
 
+TEST_F(RulesTest, ProviderWithoutALeasePassesNoCustomerToItsOwnHosts) {
+  options.customer_prefixes = {parse_prefix("192.0.2.0/24")};
+  const Bytes to_provider = make_packet("192.0.2.1", "10.1.1.1");
+  EXPECT_EQ(classify_inside(to_provider), "upstream");
+  end_lease();
+  EXPECT_EQ(classify_inside(to_provider), "no_lease");
+  EXPECT_EQ(classify_inside(make_packet("192.0.2.1", "10.1.2.1")), "upstream");
+  options.deliver_bare_without_lease = true;
+  EXPECT_EQ(classify_inside(to_provider), "upstream");
+}
+
 TEST_F(RulesTest, CustomerAcceptsItsProvidersSourcesFromTheInsideOnly) {
   options.interior_prefixes = {parse_prefix("10.1.0.0/22")};
   EXPECT_EQ(classify_inside(from_bob), "deliver");
