@@ -9,7 +9,7 @@
   leader lacks a certified revision after a linearizable read, it is unready, proposes nothing and grants no lease. An
   acknowledgement counts only once the ledger has that revision with that digest.
 - **Rejected:** Believing a router's bare version would let one member stop its registry. Halting the replicas would also end
-  the listings, which the operator needs.
+  the reads of the audit log, which the operator needs.
 - **Cost:** A `Watch` grows by one certificate. Routers of 0.3.0 send none, so at least one must be upgraded for the detection.
 - **Tests:** `test_second_recovery_with_the_same_files_reaches_the_routers`,
   `test_registry_that_has_lost_history_confirms_nothing_until_its_recovery`.

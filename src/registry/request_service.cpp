@@ -64,6 +64,11 @@ bool exceeds_delegation(const AllianceState& state, const ChangeRequest& request
          std::ranges::any_of(list_prefix_updates(request.changes), exceeds_ranges);
 }
 
+/// The other reads serve a recovery: they fetch the audit log, a backup or the descriptor.
+bool is_listing(const LedgerRequest& request) {
+  return !request.include_audit_log && !request.audit_index && !request.needs_certificate;
+}
+
 template <typename ChangeType>
 bool has_change(const ChangeRequest& request) {
   return std::ranges::any_of(request.changes, [](const Change& change) {
@@ -120,7 +125,8 @@ bool RequestService::handle_message(ConnectionId connection, const PublicKey& cl
   if (change == nullptr && read == nullptr) return false;
   if (!std::holds_alternative<std::monostate>(session.phase))
     throw InputError("a request is already in progress");
-  if (!context_.is_leader || (change != nullptr && context_.has_lost_history) ||
+  if (!context_.is_leader ||
+      (context_.has_lost_history && (read == nullptr || is_listing(*read))) ||
       (read != nullptr && !context_.certifier.is_verified())) {
     // See `RegistryClient::read_descriptor`.
     if (read != nullptr && read->needs_certificate) {

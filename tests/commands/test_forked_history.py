@@ -16,8 +16,8 @@ def read_revision(region):
     return region.read_json("registry", "status")["revision"]
 
 
-def fetch_router_revision(member):
-    [revision] = [value for series, value in member.fetch_metrics().items()
+def fetch_revision(node):
+    [revision] = [value for series, value in node.fetch_metrics().items()
                   if series.startswith("zanmere_state_revision")]
     return revision
 
@@ -38,7 +38,7 @@ def fork_history(region, removed_member, revision_difference):
         wipe_disk(replica)
     # The last revision may still be on its way to the router.
     time.sleep(1)
-    router_revision = fetch_router_revision(region.list_nodes("member")[0])
+    router_revision = fetch_revision(region.list_nodes("member")[0])
     routers = region.list_nodes("member") + region.list_nodes("border")
     lab.pause(*routers)
     lab.start(*replicas)
@@ -49,7 +49,9 @@ def fork_history(region, removed_member, revision_difference):
     time.sleep(1)
     lab.resume(*routers)
     time.sleep(RECONNECTION_TIME_S)
-    return router_revision, read_revision(region) > common_revision
+    # A registry that has detected the loss answers no listing.
+    revision = max(map(fetch_revision, replicas))
+    return router_revision, revision > common_revision
 
 
 @pytest.mark.parametrize("revision_difference", [-1, 0, 1], ids=["behind", "equal", "ahead"])
@@ -83,5 +85,5 @@ def test_routers_without_borders_do_not_follow_a_fork(lab, tmp_path):
     lab.up("--members", path)
     destination, _, member = lab.list_nodes("member")
     expected_revision, _ = fork_history(Alliance(lab, "/"), member, 1)
-    assert fetch_router_revision(destination) == expected_revision
+    assert fetch_revision(destination) == expected_revision
     assert not is_delivered(lab, member.inside, member.get_address(), destination)

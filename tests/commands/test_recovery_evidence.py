@@ -273,6 +273,9 @@ def test_registry_that_has_lost_history_confirms_nothing_until_its_recovery(lab,
     for _ in range(3):
         assert "has lost" in root.run("seed", "rotate", "a", "--timeout", 2,
                                       expected_status=3).stderr
+    assert "has lost" in root.run("member", "list", "--timeout", 2, expected_status=1).stderr
+    assert "has lost" in root.run("registry", "status", "--timeout", 2, expected_status=1).stdout
+    assert "alliance init" in root.run("registry", "audit").stdout
     recovery.destroy_replicas()
     lab.kill("a", signal_number=signal.SIGTERM)
     lab.start("a")
