@@ -160,12 +160,14 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
     return kNoOwner;
   }
   const Rules& rules = context.rules;
+  const bool is_host_input = origin == Origin::kHostInput || origin == Origin::kInteriorHostInput;
   const Verdict verdict =
       details.is_tagged()
           ? rules.classify_tagged_packet(details.sender_owner, bytes, labels_[index], details.stamp)
-      : origin == Origin::kInside     ? rules.classify_inside_packet(bytes, labels_[index])
-      : origin == Origin::kInterior   ? rules.classify_interior_packet(bytes, labels_[index])
-      : origin == Origin::kHostInput  ? rules.classify_host_input(bytes, labels_[index])
+      : origin == Origin::kInside   ? rules.classify_inside_packet(bytes, labels_[index])
+      : origin == Origin::kInterior ? rules.classify_interior_packet(bytes, labels_[index])
+      : is_host_input
+          ? rules.classify_host_input(bytes, labels_[index], origin == Origin::kInteriorHostInput)
       : origin == Origin::kHostOutput ? rules.classify_host_output(bytes, labels_[index])
                                       : rules.classify_bare_packet(bytes, labels_[index]);
   if ((verdict.action == Action::kDrop || verdict.would_drop || verdict.must_replace_source) &&
@@ -176,7 +178,7 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
   if (verdict.action == Action::kDeliver && details.is_tagged()) return kOwnParticipant;
   const Exit exit = verdict.action == Action::kDeliver ? Exit::kInside : Exit::kUpstream;
   const bool is_host_packet =
-      origin == Origin::kHostInput || (origin == Origin::kHostOutput && exit == Exit::kUpstream);
+      is_host_input || (origin == Origin::kHostOutput && exit == Exit::kUpstream);
   (is_host_packet ? host_packets_ : bare_packets_[static_cast<std::size_t>(exit)]).append_item() = {
       bytes.data(), static_cast<std::uint32_t>(bytes.size()), details.frame_index};
   return kNoOwner;

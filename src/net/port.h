@@ -14,12 +14,13 @@
 namespace zanmere {
 
 enum class Origin : std::uint8_t {
-  kInside,      ///< Bare IP packets from the member's own network.
-  kUpstream,    ///< Bare IP packets from other networks.
-  kInterior,    ///< The same from a link on which the sources in `interior_prefixes` are genuine.
-  kOutside,     ///< Payloads of UDP datagrams for the router's `outside` endpoint.
-  kHostInput,   ///< Bare IP packets from other networks for a DPDK router's host device.
-  kHostOutput,  ///< Bare IP packets of that host, from one of its own addresses.
+  kInside,     ///< Bare IP packets from the member's own network.
+  kUpstream,   ///< Bare IP packets from other networks.
+  kInterior,   ///< The same from a link on which the sources in `interior_prefixes` are genuine.
+  kOutside,    ///< Payloads of UDP datagrams for the router's `outside` endpoint.
+  kHostInput,  ///< Bare IP packets from other networks for a DPDK router's host device.
+  kInteriorHostInput,  ///< The same from an interior link.
+  kHostOutput,         ///< Bare IP packets of that host, from one of its own addresses.
 };
 
 /// One received packet or UDP payload, without link-layer padding. The worker may modify it.
@@ -114,8 +115,8 @@ class PacketPort {
   /// Passes IP packets to the kernel or device, and returns how many it accepted. The packets of
   /// each flow stay in order.
   virtual std::size_t send_packets(Exit exit, std::span<const BarePacket> packets) = 0;
-  /// Passes packets of the current batch in their own frames, to the host device for
-  /// `Origin::kHostInput` and to its link for `Origin::kHostOutput`.
+  /// Passes packets of the current batch in their own frames, to the host's link for
+  /// `Origin::kHostOutput` and otherwise to the host device.
   virtual void send_host_packets(std::span<const BarePacket> /*packets*/) {}
 };
 

@@ -143,13 +143,15 @@ Verdict Rules::classify_interior_packet(ByteView packet, PacketLabels labels) co
   return classify_bare_packet(packet, labels);
 }
 
-Verdict Rules::classify_host_input(ByteView packet, PacketLabels labels) const noexcept {
+Verdict Rules::classify_host_input(ByteView packet, PacketLabels labels,
+                                   bool is_interior) const noexcept {
   const AddressClass& destination = table_.get_class(labels.destination);
   // Another network's address is not this router's to validate.
   if (!destination.is_own_destination || destination.protection == kNone ||
       is_host_session(parse_packet_fields(packet), Direction::kInbound))
     return Action::kDeliver;
-  return classify_bare_packet(packet, labels);
+  return is_interior ? classify_interior_packet(packet, labels)
+                     : classify_bare_packet(packet, labels);
 }
 
 Verdict Rules::classify_host_output(ByteView packet, PacketLabels labels) const noexcept {

@@ -59,7 +59,8 @@ class Rules {
   [[nodiscard]] Verdict classify_interior_packet(ByteView packet,
                                                  PacketLabels labels) const noexcept;
   /// For a bare packet from the outside to a DPDK router's host. `kDeliver` gives it to that host.
-  [[nodiscard]] Verdict classify_host_input(ByteView packet, PacketLabels labels) const noexcept;
+  [[nodiscard]] Verdict classify_host_input(ByteView packet, PacketLabels labels,
+                                            bool is_interior) const noexcept;
   /// For a packet of that host. It is never dropped: `kUpstream` leaves it in its own frame.
   [[nodiscard]] Verdict classify_host_output(ByteView packet, PacketLabels labels) const noexcept;
   /// Requires that the packet came in a datagram with a valid tag of a router of `sender`. That is

@@ -5,10 +5,12 @@ import itertools
 import pytest
 
 from carrier.alliances import list_public_files
+from carrier.back_ends import DpdkGateway
 from carrier.deliveries import count_deliveries
 from carrier.host_traffic import (check_flows, check_tcp, create_forbidden_flows,
                                   create_two_way_flows)
 from carrier.network import parse_networks
+from carrier.test_gateway_addresses import OWN_LINK_NETWORKS
 from support.hosts import Host
 
 RIP_PORT = 520
@@ -46,6 +48,21 @@ def test_provider_reaches_the_gateway_of_its_customer(testbed):
                 + create_forbidden_flows(provider.host, host, customer.host.addresses),
                 rate_per_flow=20)
     check_tcp(provider.host, host)
+
+
+@pytest.mark.parametrize("gateway_class", [DpdkGateway])
+def test_provider_reaches_the_host_device_of_its_customer(testbed):
+    provider = testbed.add_site("provider", testbed.east)
+    customer = testbed.add_customer("customer", provider, OWN_LINK_NETWORKS)
+    non_member, host = testbed.add_host("non-member", testbed.west), customer.gateway.router.host
+    alliance = testbed.create_alliance("federation", testbed.west)
+    alliance.enrol(provider)
+    alliance.enrol(customer)
+
+    check_flows(create_two_way_flows(provider.host, host)
+                + create_forbidden_flows(non_member, host, provider.host.addresses)
+                + create_forbidden_flows(provider.host, host, customer.host.addresses),
+                rate_per_flow=20)
 
 
 def add_first_site_with_own_uplink_addresses(testbed, name):

@@ -101,9 +101,11 @@ void DpdkWorkerPort::prepare_batches() noexcept {
   const std::size_t poll_count = 2 * (interfaces.size() + 1);
   for (std::size_t poll_index = 0; poll_index < poll_count && ready_count_ < 2; ++poll_index) {
     if (poll_index == poll_count / 2 && budget_.used_count == 0) break;
-    // The next interface can yield a whole batch for the host.
+    // These packets are of one interface, because they precede the next one's poll.
     if (!host_input_.empty()) [[unlikely]] {
-      receive_host_packets(host_input_, Origin::kHostInput);
+      const bool is_interior = interfaces[host_input_[0].buffer->hash.usr]->link.is_interior;
+      receive_host_packets(host_input_,
+                           is_interior ? Origin::kInteriorHostInput : Origin::kHostInput);
     } else if (source_index_ < interfaces.size()) {
       receive_from_interface(*interfaces[source_index_++]);
     } else {
