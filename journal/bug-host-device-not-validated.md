@@ -9,4 +9,6 @@
   a management port does not.
 - **Cost and limits:** Without a lease, such an address takes no login and no DNS or NTP reply from the upstream. The address of `outside` stays reachable from the inside.
   Tagged packets reach the host through the edge router, which can resolve only that address. The effect on the rate was not measured.
+- **A regression:** An independent tester (a model) found that this fix ignored `is_interior`, so the host got no packet from its provider. The batch now carries that property of its link.
+  `test_provider_reaches_the_host_device_of_its_customer` in `tests/carrier/test_customers.py` shows it.
 - **Test:** `test_own_address_of_a_host_device_is_validated` and `test_host_device_keeps_its_sessions_without_a_lease` in `tests/carrier/test_gateway_addresses.py`.

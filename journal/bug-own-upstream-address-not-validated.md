@@ -9,7 +9,9 @@
 - **Cost and limits:** Such an address no longer works for SSH, DNS or NTP while the router is down or has no lease. After a boot, it bypasses the
   router until that has a state.
 - **DPDK:** The host of a DPDK router had [the same bug](bug-host-device-not-validated.md).
-- **Still open, by a choice:** An address of a TUN gateway's upstream link stays open if it is enforced while that router is down or has no lease.
-  Nothing else on the host can learn of the change. The host's [other addresses](bug-unprotected-address-outlasts-lease.md) close with the lease. Closing these
-  too would leave a host without a management link no login, DNS or NTP in any outage.
+- **Still open:** An address of a TUN gateway's upstream link stays open if it is enforced while that router is down or has no lease. By reading, so does one of a DPDK router's host.
+  The host cannot tell that from an outage in which nothing has changed, so the only fix is to close such addresses in every outage, like its [other ones](bug-unprotected-address-outlasts-lease.md).
+- **A failed attempt:** A build did so, with the exemptions for routing protocols and nodes, and passed the test. It also made an outage permanent. A gateway reached its registry through a VXLAN link
+  that ended at such an address. After its lease had ended, the restarted router still had none 30 s later, because the tunnel's packets were dropped. The unchanged build was ready.
+  A host without a management link would have no login to repair that. Exempting tunnels, logins and replies leaves the address open to the spoofed ones among them.
 - **Test:** `tests/carrier/test_gateway_addresses.py`. One of its tests is expected to fail.
