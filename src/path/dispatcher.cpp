@@ -91,6 +91,11 @@ OwnerIndex find_previous_owner(const BatchContext& context, Side next_side, Byte
 
 }  // namespace
 
+bool is_passing_member_ring(const BatchContext& context, const Neighbor& router, Stamp stamp) {
+  return !context.table.is_border() && router.get_route().is_sibling() &&
+         stamp.get_relay_count() == 0;
+}
+
 void Dispatcher::dispatch_packet(const BatchContext& context, Route& route,
                                  const StampedPacket& packet) {
   if (!route.has_routers()) return drop_packet(context, DropReason::kNoRoute, packet);
@@ -135,6 +140,8 @@ bool Dispatcher::admit_packet(const BatchContext& context, Neighbor& router,
                                   is_resend, now, get_traffic_class(packet.bytes))) {
     return true;
   }
+  // These packets are resends, which the budgets of their senders limit.
+  if (is_passing_member_ring(context, router, packet.stamp)) return true;
   // Until a limit starts, the flows of one slow router can still move to the others.
   const auto has_capacity = [&](const Neighbor* other) {
     return other->get_health() == Health::kReady && !other->limiter.is_full(now);

@@ -30,6 +30,12 @@ bool needs_relay(const Neighbor& router, unsigned resend_count, BootTime now) {
           std::ranges::any_of(router.get_route().get_routers(), is_down));
 }
 
+/// Returns whether a member's `router` should get the packets that its `sibling` has lost.
+bool is_better_router(const Neighbor& router, const Neighbor& sibling, BootTime now) {
+  return std::pair(router.get_health(), !router.quality.has_heavy_loss(now)) >
+         std::pair(sibling.get_health(), !sibling.quality.has_heavy_loss(now));
+}
+
 Duration compute_spacing(const Neighbor* receiver) {
   if (receiver == nullptr) return {};
   const Duration packet_interval = receiver->get_route().estimate_packet_interval(*receiver);
@@ -168,13 +174,13 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
     if (!lost.was_for_sibling) stamp.bits &= ~Stamp::kReturned;
   }
   if (!has_budget) return dispatcher_.defer_resend(context, *route, packet, get_priority(stamp));
-  // A copy for another router of a member must pass all of them, so an equally healthy one keeps
+  // A copy for another router of a member must pass all of them, so an equally good one keeps
   // it. A border keeps a returned packet, because the other may be the one that has returned it.
   Neighbor& other_router = route->select_other_router(packet.flow_hash, receiver);
   const bool keeps_router =
       previous_route == route && !lost.was_acknowledged &&
       receiver->find_usable_channel(stamp.get_lane()) != nullptr &&
-      (route->is_member() ? receiver->get_health() >= other_router.get_health()
+      (route->is_member() ? !is_better_router(other_router, *receiver, context.now.boot)
                           : stamp.has_flag(Stamp::kReturned) && receiver->is_ready());
   Neighbor& router = keeps_router ? *receiver : other_router;
   stamp.bits |= keeps_router ? Stamp::kResent : Stamp::kResent | Stamp::kDiverted;
@@ -236,6 +242,13 @@ bool Resender::try_count_resend(const BatchContext& context, const Neighbor* rec
                                  congestion_detector_.is_congested(context.now.boot);
   const bool has_attempts =
       count < kMaxResendCount || (is_limited_by_age && is_recent(stamp, context.now.wall));
+  // The stamp must not expire on the way to a congested sibling, because this router can deliver
+  // the packet. Without congestion, an old packet is usually a rewound copy of a delivered one.
+  if (receiver != nullptr && is_passing_member_ring(context, *receiver, stamp) &&
+      receiver->limiter.is_active(context.now.boot) &&
+      !is_recent(stamp, context.now.wall + receiver->quality.get_timeout())) {
+    return false;
+  }
   if (!has_attempts || context.now.boot > send_time + kMaxResendAge) return false;
   if (count < kMaxResendCount) stamp.set_resend_count(count + 1);
   return true;

@@ -295,6 +295,48 @@ TEST(LinkChangeTest, CapOnOneSideOfABorderLosesNothing) {
   EXPECT_EQ(network.describe_losses(), "");
 }
 
+struct SlowLinkScenario {
+  int capacity_mbps;
+  Duration max_queue_delay;
+  /// The datagrams from the router's sibling share the link.
+  bool includes_sibling;
+  std::size_t border_count;
+};
+
+class SlowMemberLinkTest : public testing::TestWithParam<SlowLinkScenario> {};
+
+TEST_P(SlowMemberLinkTest, LosesNothingWhileTheOtherRouterHasCapacity) {
+  const SlowLinkScenario& scenario = GetParam();
+  LinkedNetwork network(take_random_seed(),
+                        {.router_counts = {1, 1, 1, 1, scenario.border_count, 2}});
+  network.set_hop(4, {.delay = 10ms});
+  network.send_load(6s, 4000);
+  PathRouter& slow_router = network.get_router(5, network.scheduler.draw_number(2));
+  // A link that loses most datagrams can cut the router off.
+  network.allow_copies(slow_router, 1h);
+  Duration idle_time{};
+  network.faults.emplace_back([&](Transmission& sent) {
+    if (&sent.receiver != &slow_router || (sent.sender.stage == 5 && !scenario.includes_sibling))
+      return;
+    const Duration now = network.scheduler.get_time();
+    if (idle_time > now + scenario.max_queue_delay) return sent.delays.clear();
+    idle_time = std::max(idle_time, now) +
+                8000ns * std::ssize(sent.datagram.bytes) / scenario.capacity_mbps;
+    sent.delays[0] += idle_time - now;
+  });
+  network.send_load(10s, 4000);
+  EXPECT_EQ(network.describe_losses(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(LinkChanges, SlowMemberLinkTest,
+                         testing::Values(SlowLinkScenario{2, 20ms, false, 1},
+                                         SlowLinkScenario{2, 500ms, false, 3},
+                                         SlowLinkScenario{5, 20ms, true, 1},
+                                         SlowLinkScenario{5, 500ms, true, 1}));
+// An open bug, which tests/failures/test_path_known_issues.py runs.
+INSTANTIATE_TEST_SUITE_P(DISABLED_LongQueue, SlowMemberLinkTest,
+                         testing::Values(SlowLinkScenario{2, 500ms, true, 3}));
+
 struct OutageScenario {
   Duration duration;
   Duration round_trip;
