@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 constexpr auto kResultTimeout = 20ms;
 /// The pause after a check, as a multiple of its CPU time.
 constexpr int kPauseFactor = 25;
+/// The same if an nftables transaction has followed, which may have changed the result.
+constexpr int kChangePauseFactor = 3;
 
 Duration read_thread_cpu_time() {
   timespec time{};
@@ -29,7 +31,11 @@ std::string NatMonitor::poll_conflict(const Settings& settings) {
       conflict_ = pending_check_.get();
   };
   collect_result(0ms);
-  if (!pending_check_.valid() && read_boot_clock() >= next_check_time_) {
+  if (pending_check_.valid()) return conflict_;
+  const std::uint32_t generation = read_nftables_generation(netfilter_socket_);
+  const int factor = generation == checked_generation_ ? kPauseFactor : kChangePauseFactor;
+  if (read_boot_clock() >= check_end_time_ + factor * check_cpu_time_) {
+    checked_generation_ = generation;
     pending_check_ = std::async(std::launch::async, &NatMonitor::run_check, this, settings);
     collect_result(kResultTimeout);
   }
@@ -47,7 +53,8 @@ std::string NatMonitor::run_check(const Settings& settings) {
   } catch (const std::exception& error) {
     conflict = error.what();
   }
-  next_check_time_ = read_boot_clock() + kPauseFactor * read_thread_cpu_time();
+  check_end_time_ = read_boot_clock();
+  check_cpu_time_ = read_thread_cpu_time();
   return conflict;
 }
 

@@ -18,11 +18,14 @@ class NatMonitor {
  private:
   std::string run_check(const Settings& settings);
 
-  /// While `pending_check_` is valid, these three belong to its thread.
+  /// While `pending_check_` is valid, these four belong to its thread.
   NetlinkSocket route_socket_{NETLINK_ROUTE};
   NatDetector detector_;
-  BootTime next_check_time_;
+  BootTime check_end_time_;
+  Duration check_cpu_time_{};
 
+  NetlinkSocket netfilter_socket_{NETLINK_NETFILTER};
+  std::uint32_t checked_generation_ = 0;
   std::string conflict_;
   /// Must be the last member, because its destructor joins the thread.
   std::future<std::string> pending_check_;

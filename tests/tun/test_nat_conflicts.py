@@ -204,17 +204,36 @@ def test_nat_check_ends_while_another_program_updates_a_set(pair, tmp_path):
     assert int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) < 200 * 1024
 
 
+def read_watcher_cpu_time_s(gateway):
+    fields = pathlib.Path(f"/proc/{gateway.find_watchers()[0]}/stat").read_text().split()
+    return sum(map(int, fields[13:15])) / os.sysconf("SC_CLK_TCK")
+
+
 def test_many_nat_rules_leave_the_watcher_idle(pair, tmp_path):
     load_many_nat_rules(pair, tmp_path)
-    watcher_pid = pair.beta.gateway.find_watchers()[0]
 
-    def read_cpu_time_s():
-        fields = pathlib.Path(f"/proc/{watcher_pid}/stat").read_text().split()
-        return sum(map(int, fields[13:15])) / os.sysconf("SC_CLK_TCK")
+    def is_watcher_idle():
+        start_cpu_time_s = read_watcher_cpu_time_s(pair.beta.gateway)
+        time.sleep(5)
+        return read_watcher_cpu_time_s(pair.beta.gateway) - start_cpu_time_s < 0.5
 
-    start_cpu_time_s = read_cpu_time_s()
-    time.sleep(5)
-    assert read_cpu_time_s() - start_cpu_time_s < 0.5
+    # One more check follows if a transaction has overlapped the first.
+    assert any(is_watcher_idle() for _ in range(3))
+
+
+def test_change_of_many_nat_rules_shortens_the_pause_between_checks(pair, tmp_path):
+    gateway = pair.beta.gateway
+    start_cpu_time_s = read_watcher_cpu_time_s(gateway)
+    load_many_nat_rules(pair, tmp_path)
+    check_cpu_time_s = read_watcher_cpu_time_s(gateway) - start_cpu_time_s
+
+    gateway.host.run("nft", "flush", "table", "ip", "operator")
+    start_time = time.monotonic()
+    gateway.router.wait_until_ready()
+
+    # The pause is 3 times the CPU time of a check after a change, and otherwise 25 times.
+    print(check_cpu_time_s, time.monotonic() - start_time)
+    assert time.monotonic() - start_time < 12 * check_cpu_time_s + 2
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="the match is not examined")
