@@ -107,14 +107,54 @@ void set_policies(NetlinkSocket& socket, std::set<Policy> expected) {
   for (const Policy& policy : expected) add_policy(socket, policy);
 }
 
+bool matches_all_packets(const xfrm_selector& selector, const NetlinkAttributes& attributes) {
+  return selector.prefixlen_d == 0 && selector.prefixlen_s == 0 && selector.proto == 0 &&
+         selector.dport_mask == 0 && selector.sport_mask == 0 && selector.ifindex == 0 &&
+         attributes.get_value<xfrm_mark>(XFRMA_MARK).m == 0 && !attributes.contains(XFRMA_IF_ID);
+}
+
+/// Returns the families of which the host's `policies` let no packet be forwarded into a device.
+std::set<Family> list_blocked_families(const std::vector<NetlinkMessage>& policies,
+                                       const Links& links) {
+  const std::set<int> device_indices = find_link_indices(links, {kInsideDevice, kUpstreamDevice});
+  // The priority of each policy that blocks all such packets or allows some, and whether it blocks.
+  std::map<Family, std::set<std::pair<std::uint32_t, bool>>> candidates;
+  for (const NetlinkMessage& entry : policies) {
+    const auto [header, attributes] = entry.parse_payload<xfrm_userpolicy_info>();
+    const bool is_block = header.action == XFRM_POLICY_BLOCK;
+    if (header.dir == XFRM_POLICY_FWD &&
+        (is_block ? matches_all_packets(header.sel, attributes)
+                  : header.sel.ifindex == 0 || device_indices.contains(header.sel.ifindex)))
+      candidates[from_socket_family(header.sel.family)].emplace(header.priority, is_block);
+  }
+  std::set<Family> families;
+  for (const auto& [family, actions] : candidates) {
+    if (actions.begin()->second) families.insert(family);
+  }
+  return families;
+}
+
 }  // namespace
 
 bool is_forwarding_blocked(NetlinkSocket& socket) {
   return read_default_policy(socket).fwd == XFRM_USERPOLICY_BLOCK;
 }
 
-std::string find_policy_conflict(NetlinkSocket& socket, const HostAddresses& addresses) {
-  for (const NetlinkMessage& entry : list_policies(socket)) {
+std::string find_policy_conflict(NetlinkSocket& socket, const Settings& settings,
+                                 const Links& links, const HostAddresses& addresses) {
+  const std::vector<NetlinkMessage> policies = list_policies(socket);
+  const std::set<Family> blocked_families = list_blocked_families(policies, links);
+  const auto is_blocked = [&](const Address& address) {
+    return blocked_families.contains(address.family);
+  };
+  // Like a firewall, a policy may block one family while the gateway forwards the other.
+  if (!blocked_families.empty() && std::ranges::all_of(addresses.upstream, is_blocked) &&
+      std::ranges::all_of(addresses.non_upstream, is_blocked) &&
+      std::ranges::all_of(settings.router.sample_addresses, is_blocked)) {
+    return "an IPsec policy with dir fwd blocks every packet for the router; delete it, or precede "
+           "it with policies that allow transit packets without a dev selector";
+  }
+  for (const NetlinkMessage& entry : policies) {
     const auto [header, attributes] = entry.parse_payload<xfrm_userpolicy_info>();
     if (header.dir != XFRM_POLICY_IN || header.priority != kBlockPriority ||
         header.action != XFRM_POLICY_ALLOW || has_required_template(attributes) ||

@@ -13,10 +13,10 @@ namespace zanmere::gateway {
 void set_forwarding_blocked(NetlinkSocket& socket, bool is_blocked);
 [[nodiscard]] bool is_forwarding_blocked(NetlinkSocket& socket);
 
-/// Returns why a policy of the host can override the block of a guarded address, or an empty
-/// string.
-[[nodiscard]] std::string find_policy_conflict(NetlinkSocket& socket,
-                                               const HostAddresses& addresses);
+/// Returns why a policy of the host can override the block of a guarded address, or blocks all
+/// forwarding, or an empty string.
+[[nodiscard]] std::string find_policy_conflict(NetlinkSocket& socket, const Settings& settings,
+                                               const Links& links, const HostAddresses& addresses);
 
 /// Lets packets be forwarded into the devices, and blocks those to a guarded address unless they
 /// have `kAdmitMark`. That mark also lets a packet be forwarded.

@@ -101,7 +101,7 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
   sysctls.remove_policy_exemptions();
   block_forwarding();
   sysctls.enable_forwarding();
-  if (auto fault = find_policy_conflict(xfrm_socket_, addresses); !fault.empty())
+  if (auto fault = find_policy_conflict(xfrm_socket_, settings, links, addresses); !fault.empty())
     status.fault = std::move(fault);
   status.routes = survey_routes(route_socket_, settings, links, ignores_route_copies);
   if (firewall_probe_.is_traffic_blocked(firewall_, settings.router, links)) {
@@ -126,7 +126,8 @@ void Host::check_conflicts(const Settings& previous, const Settings& settings) {
         return conflict;
     }
     const HostAddresses addresses = classify_addresses(route_socket_, links, candidate);
-    if (auto conflict = find_policy_conflict(xfrm_socket_, addresses); !conflict.empty())
+    if (auto conflict = find_policy_conflict(xfrm_socket_, candidate, links, addresses);
+        !conflict.empty())
       return conflict;
     return find_nat_conflict(route_socket_, nat_detector.list_tables(), candidate, links,
                              addresses);

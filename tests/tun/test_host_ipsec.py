@@ -4,6 +4,7 @@ import signal
 
 import pytest
 
+from carrier.deliveries import wait_for_deliveries
 from carrier.host_traffic import (HostTraffic, check_flows, create_flows, create_forbidden_flows,
                                   create_two_way_flows)
 from carrier.network import VERSIONS
@@ -103,3 +104,29 @@ def test_policy_with_an_optional_template_counts_as_cleartext(pair):
 
     set_policy("required")
     gateway.router.wait_until_ready()
+
+
+def test_policies_end_readiness_if_they_block_all_forwarding(pair):
+    gateway = pair.beta.gateway
+
+    def add_policy(version, action, priority, *selector):
+        gateway.host.run("ip", "xfrm", "policy", "add", "dst", {4: "0.0.0.0/0", 6: "::/0"}[version],
+                         *selector, "dir", "fwd", "action", action, "priority", priority)
+
+    add_policy(6, "block", 100)
+    wait_for_deliveries(pair.alpha.host, pair.beta.host)
+    assert gateway.router.is_ready()
+
+    # These allow every packet on a host without a router.
+    for version in VERSIONS:
+        for link in gateway.uplink, gateway.downlink:
+            add_policy(version, "allow", 10, "dev", link.name)
+    add_policy(4, "block", 100)
+    wait_until(lambda: "dir fwd blocks every packet" in gateway.router.fetch_page("/readyz")[1],
+               "the policy is named")
+
+    for version in VERSIONS:
+        add_policy(version, "allow", 10, "proto", "udp")
+    gateway.router.wait_until_ready()
+    for version in VERSIONS:
+        wait_for_deliveries(pair.alpha.host, pair.beta.host, version)
