@@ -56,10 +56,13 @@ bool has_tracked_connections() { return read_sysctl("netfilter/nf_conntrack_coun
 
 std::set<std::string> list_proxy_arp_links(const Settings& settings) {
   std::set<std::string> links = list_transit_links(settings);
-  const bool is_on_for_all = read_sysctl(make_name(4, "all", "proxy_arp")) > 0;
+  const auto has_proxy_arp = [](const std::string& link) {
+    return read_sysctl(make_name(4, link, "proxy_arp")) > 0 ||
+           read_sysctl(make_name(4, link, "proxy_arp_pvlan")) > 0;
+  };
+  const bool is_on_for_all = has_proxy_arp("all");
   std::erase_if(links, [&](const std::string& link) {
-    return is_device_name(link) ||
-           (!is_on_for_all && read_sysctl(make_name(4, link, "proxy_arp")).value_or(0) == 0);
+    return is_device_name(link) || (!is_on_for_all && !has_proxy_arp(link));
   });
   return links;
 }

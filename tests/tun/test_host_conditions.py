@@ -367,3 +367,17 @@ def test_proxy_arp_answers_only_for_addresses_behind_another_link(pair, link_nam
     assert "lladdr" not in neighbor.run("ip", "neighbor", "show", unused_address)
     check_flows(pair.create_genuine_flows() + pair.create_spoofed_flows())
     assert "lladdr" in neighbor.run("ip", "neighbor", "show", remote_address)
+
+
+def test_proxy_arp_for_a_private_vlan_answers_for_the_same_link(pair):
+    gateway = pair.beta.gateway
+    link = gateway.downlink
+    address = link.networks[4][5]
+    gateway.host.run("sysctl", f"net.ipv4.conf.{link.name}.proxy_arp_pvlan=1",
+                     f"net.ipv4.neigh.{link.name}.proxy_delay=0")
+    gateway.run_setup_command(link.name, gateway.uplink.name)
+
+    link.peer.host.ping(address, check=False)
+
+    assert "lladdr" in link.peer.host.run("ip", "neighbor", "show", address)
+    check_flows(pair.create_flows())
