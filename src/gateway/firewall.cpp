@@ -493,7 +493,7 @@ std::string format_bridge_pairs(const Settings& settings, const Links& links) {
 std::vector<Prefix> list_public_prefixes(const RouterReport& router,
                                          const HostAddresses& addresses) {
   const RangeSet validated(merge_addresses(addresses.validated, addresses.guarded_routes));
-  const RangeSet native(merge_addresses(addresses.native, {}));
+  const RangeSet native(merge_addresses(addresses.native, addresses.native_routes));
   return ((RangeSet(router.own_prefixes) - native) | validated).to_prefixes();
 }
 
@@ -618,10 +618,11 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "inside_links"_a = format_set(settings.inside_links),
       "upstream_links"_a = format_set(settings.upstream_links),
       "upstream_addresses"_a = format_set(family, addresses.upstream),
-      "native"_a = format_set(family, addresses.native),
+      "native"_a = format_set(family, merge_addresses(addresses.native, addresses.native_routes)),
       "listed_links"_a = format_set(listed_links),
       "is_refusal"_a = "tcp flags == rst | ack tcp sequence 0 tcp urgptr 0",
-      "expired"_a = format_set(family, addresses.expired),
+      "expired"_a =
+          format_set(family, merge_addresses(addresses.expired, addresses.expired_routes)),
       "node_tcp_endpoints"_a = format_set(family, addresses.expired_nodes.tcp),
       "node_udp_endpoints"_a = format_set(family, addresses.expired_nodes.udp),
       "unclassified_tcp_endpoints"_a = format_set(family, addresses.unclassified_nodes.tcp),

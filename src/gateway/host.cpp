@@ -88,6 +88,7 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
       find_link_fault(settings, links), addresses.non_upstream,
       settings.routing_state == RoutingState::kRestoring && settings.bgp_connection_count > 0};
   status.upstream_addresses = addresses.upstream;
+  status.local_routes = addresses.routes.to_prefixes();
   const bool has_nat_rules = firewall_.has_nat_rules();
   std::string tables = format_bridge_table(links) + format_arp_table(settings);
   for (const Family family : list_kernel_families()) {

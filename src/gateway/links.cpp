@@ -72,23 +72,23 @@ std::vector<Prefix> list_local_routes(NetlinkSocket& socket) {
   return prefixes;
 }
 
-/// Requires that `addresses` has the host's assigned addresses.
+RangeSet make_range_set(const std::set<Address>& addresses) {
+  return RangeSet(merge_addresses(addresses, {}));
+}
+
+/// Requires that `addresses` has the host's assigned addresses, which keep their own class.
 void classify_local_routes(NetlinkSocket& socket, const RouterReport& report,
-                           HostAddresses& addresses) {
-  std::vector<Prefix> guarded_prefixes;
-  std::set<Address> first_addresses;
-  for (const Prefix& prefix : list_local_routes(socket)) {
-    // Guarding the route would also cut off an address within it that bypasses the router.
-    const auto has_address = [&](const std::set<Address>& candidates) {
-      const auto candidate = candidates.lower_bound(prefix.address);
-      return candidate != candidates.end() && prefix.contains(*candidate);
-    };
-    if (has_address(addresses.upstream) || has_address(addresses.native)) continue;
-    first_addresses.insert(prefix.address);
-    if (!report.unprotected_addresses.contains(prefix.address)) guarded_prefixes.push_back(prefix);
-  }
-  addresses.non_upstream.merge(first_addresses);
-  addresses.guarded_routes = RangeSet(guarded_prefixes);
+                           bool has_report_expired, HostAddresses& addresses) {
+  addresses.routes = RangeSet(list_local_routes(socket));
+  if (addresses.routes.empty()) return;
+  const RangeSet guarded = make_range_set(addresses.guarded);
+  const RangeSet validated = make_range_set(addresses.validated);
+  const RangeSet native = make_range_set(addresses.native);
+  addresses.native_routes = (addresses.routes & RangeSet(report.unprotected_routes)) - validated;
+  addresses.guarded_routes =
+      addresses.routes - addresses.native_routes - native - (validated - guarded);
+  if (has_report_expired)
+    addresses.expired_routes = addresses.native_routes - make_range_set(addresses.upstream);
 }
 
 /// The scope alone omits no address, because in IPv4 it does not limit who reaches it.
@@ -198,10 +198,10 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
       if (link.is_loopback || settings.inside_links.contains(name)) result.guarded.insert(address);
     }
   }
-  classify_local_routes(socket, settings.router, result);
+  classify_local_routes(socket, settings.router, has_report_expired, result);
   if (!settings.router.has_state || settings.router.udp_endpoints.empty())
-    result.unclassified_nodes = list_node_endpoints(result.non_upstream);
-  result.expired_nodes = list_node_endpoints(result.expired);
+    result.unclassified_nodes = list_node_endpoints(result.non_upstream, result.guarded_routes);
+  result.expired_nodes = list_node_endpoints(result.expired, result.expired_routes);
   // A replica of release 0.3.0 announces nothing.
   result.expired_nodes.tcp.insert(settings.router.replica_endpoints.begin(),
                                   settings.router.replica_endpoints.end());

@@ -59,8 +59,11 @@ struct HostAddresses {
   std::set<Address> validated;
   /// The validated addresses of inside and loopback links. An unlisted link cannot reach them.
   std::set<Address> guarded;
-  /// The prefixes of `local` routes, unless their first address is unprotected. They are treated
-  /// like `guarded`, and `non_upstream` has that first address.
+  /// The addresses of `local` routes. The router is asked about them too.
+  RangeSet routes;
+  /// The parts of `routes` that are treated like `native`, `expired` and `guarded`.
+  RangeSet native_routes;
+  RangeSet expired_routes;
   RangeSet guarded_routes;
 };
 

@@ -32,6 +32,8 @@ struct RouterReport {
   std::set<Endpoint> udp_endpoints;
   /// Those of `HostStatus::addresses` whose packets need no validation.
   std::set<Address> unprotected_addresses;
+  /// The same for `HostStatus::local_routes`.
+  std::vector<Prefix> unprotected_routes;
   /// If false, the router cannot tell which addresses those are. Release 0.3.0 does not report it.
   bool has_state = true;
   /// The `BootTime`, in nanoseconds, after which any of those may be protected. A router of release
@@ -65,7 +67,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RouterReport, user_id, udp_endpo
                                                 interior_prefixes, own_prefixes, has_siblings,
                                                 replica_addresses, peer_addresses, peer_ports,
                                                 sample_addresses, destinations, expiry_time_ns,
-                                                replica_endpoints, has_state)
+                                                replica_endpoints, has_state, unprotected_routes)
 
 /// What a router's heartbeat asks of its host. A silent router counts as failed.
 enum class RoutingRequest : std::uint8_t { kAnnounce, kWithdrawPlanned, kWithdrawFailed };
@@ -85,8 +87,11 @@ struct HostStatus {
   /// For `RouterReport::destinations`.
   DestinationRoutes destination_routes;
   std::set<Address> upstream_addresses;
+  /// The prefixes that the host receives by a `local` route.
+  std::vector<Prefix> local_routes;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostStatus, fault, addresses, is_awaiting_sessions,
-                                                routes, destination_routes, upstream_addresses)
+                                                routes, destination_routes, upstream_addresses,
+                                                local_routes)
 
 }  // namespace zanmere::gateway

@@ -153,7 +153,8 @@ std::string find_destination_nat_conflict(const std::vector<NatTable>& tables,
   // No tagged packet has a native address.
   ChainWalker walker(tables, NF_INET_PRE_ROUTING, [&](const NatRule& rule) {
     return !rule.destinations || std::ranges::any_of(*rule.destinations, [&](const Prefix& prefix) {
-      return !addresses.native.contains(prefix.address);
+      return !addresses.native.contains(prefix.address) &&
+             !addresses.native_routes.contains(prefix);
     });
   });
   const std::vector candidates = walker.list_translations({kInsideDevice});

@@ -47,6 +47,7 @@ Settings SettingsStore::load_settings() const {
   } else if (lseek(lock_file_.get(), 0, SEEK_END) > 0) {
     // An old report must exempt no address from validation.
     settings.router.unprotected_addresses.clear();
+    settings.router.unprotected_routes.clear();
     settings.router.interior_prefixes.clear();
   }
   return settings;

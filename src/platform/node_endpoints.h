@@ -3,6 +3,7 @@
 #include <set>
 
 #include "net/address.h"
+#include "net/range_set.h"
 #include "platform/file_descriptor.h"
 
 // Tells a gateway's watcher where the replicas and routers of its network namespace listen,
@@ -21,7 +22,9 @@ struct NodeEndpoints {
 [[nodiscard]] FileDescriptor announce_tcp_endpoint(const Endpoint& endpoint);
 [[nodiscard]] FileDescriptor announce_udp_endpoint(const Endpoint& endpoint);
 
-/// Returns the announced endpoints at `addresses`. A wildcard address stands for each of them.
-[[nodiscard]] NodeEndpoints list_node_endpoints(const std::set<Address>& addresses);
+/// Returns the announced endpoints at `addresses` and in `ranges`. A wildcard address stands for
+/// each of `addresses`.
+[[nodiscard]] NodeEndpoints list_node_endpoints(const std::set<Address>& addresses,
+                                                const RangeSet& ranges);
 
 }  // namespace zanmere

@@ -1,6 +1,7 @@
 #include "router/host_monitor.h"
 
 #include "gateway/constants.h"
+#include "net/embedded_address.h"
 #include "rules/forwarding_snapshot.h"
 
 namespace zanmere {
@@ -9,6 +10,18 @@ namespace {
 constexpr std::chrono::milliseconds kRequestInterval{100};
 /// Counting requests instead of time keeps a pause of the router from looking like the watcher's.
 constexpr int kMaxUnansweredCount = 15;
+/// Keeps a report within one datagram. The packets of further prefixes pass the router.
+constexpr std::size_t kMaxUnprotectedRouteCount = 4096;
+
+/// Returns the parts of `routes` that have `Protection::kNone`. Requires `table.has_states()`.
+std::vector<Prefix> select_unprotected_routes(const AddressTable& table, const RangeSet& routes) {
+  const RangeSet& protected_ranges = table.get_states().at(Side::kUpper)->state.protected_ranges;
+  std::vector<Prefix> prefixes =
+      ((routes - protected_ranges) | (routes & get_stageless_addresses(protected_ranges)))
+          .to_prefixes();
+  prefixes.resize(std::min(prefixes.size(), kMaxUnprotectedRouteCount));
+  return prefixes;
+}
 
 }  // namespace
 
@@ -58,6 +71,8 @@ gateway::RouterReport HostMonitor::make_report(const gateway::HostStatus& status
       report.unprotected_addresses.insert(address);
     }
   }
+  if (table.has_states() && !status.local_routes.empty())
+    report.unprotected_routes = select_unprotected_routes(table, RangeSet(status.local_routes));
   const Authorization& authorization = data_plane_.get_snapshot().authorization;
   if (!authorization.has_left && !table.get_options().deliver_bare_without_lease) {
     report.expiry_time_ns =

@@ -1,7 +1,6 @@
 """A gateway on a host with its own rules, policies and bridges, or with scarce resources."""
 
 import contextlib
-import ipaddress
 import os
 import resource
 import shutil
@@ -16,7 +15,6 @@ from carrier.gateways import SETUP_COMMAND
 from carrier.host_traffic import (HostTraffic, check_flows, create_flows, create_forbidden_flows,
                                   create_two_way_flows)
 from carrier.network import VERSIONS, add_filter, enable_forwarding, parse_networks
-from carrier.test_gateway_addresses import PacketLossError
 from support.gateways import wait_until_in_force
 from support.hosts import Host
 from support.tools import run_tool
@@ -337,17 +335,45 @@ def test_addresses_of_a_local_route_are_validated_behind_both_filters(pair):
     check_flows(create_flows(pair.non_member, pair.beta.host) + spoofed_flows)
 
 
-@pytest.mark.xfail(raises=PacketLossError, reason="the router classifies only single addresses")
-def test_unprotected_addresses_of_a_local_route_are_reachable(pair):
-    prefix = ipaddress.ip_network("203.0.113.0/24")
-    pair.beta.announce_prefix(prefix)
-    pair.beta.gateway.host.run("ip", "route", "delete", prefix)
-    service = add_local_routes(pair.beta.gateway, [prefix])
-    wait_until(lambda: str(prefix) not in service.run("ip", "xfrm", "policy"),
-               "the router has reported that the prefix is unprotected")
+def add_unprotected_local_routes(pair):
+    prefixes = parse_networks("203.0.113.0/24", "2001:db8:eeee::/48")
+    for prefix in prefixes:
+        pair.beta.announce_prefix(prefix)
+        pair.beta.gateway.host.run("ip", f"-{prefix.version}", "route", "delete", prefix)
+    service = add_local_routes(pair.beta.gateway, prefixes)
+    wait_until(lambda: "203.0.113." not in service.run("ip", "xfrm", "policy"),
+               "the router has reported that the prefixes are unprotected")
+    return prefixes, service
 
-    if (count := count_deliveries(pair.non_member, service)) != 50:
-        raise PacketLossError(f"{count} of 50 packets arrived")
+
+def test_unprotected_addresses_of_a_local_route_are_reachable_while_the_lease_lasts(pair):
+    _, service = add_unprotected_local_routes(pair)
+    check_flows(create_two_way_flows(pair.non_member, service)
+                + create_two_way_flows(pair.alpha.host, service))
+
+    pair.beta.gateway.router.kill()
+
+    for version in VERSIONS:
+        wait_until(lambda: count_deliveries(pair.non_member, service, version, count=5) == 0,
+                   "the addresses are closed, because they may be protected by now")
+
+
+def test_local_route_can_have_protected_and_unprotected_parts(pair):
+    prefixes, unprotected = add_unprotected_local_routes(pair)
+    parts = [list(prefix.subnets())[1] for prefix in prefixes]
+    protected = Host(unprotected.namespace, [part[1] for part in parts])
+    spoofed_flows = create_forbidden_flows(pair.non_member, protected, pair.alpha.host.addresses)
+
+    pair.alliance.administer("prefix", "add", "beta", *parts)
+
+    wait_until(lambda: all(str(part) in protected.run("ip", "xfrm", "policy") for part in parts),
+               "the protected parts are guarded")
+    check_flows([flow for partner in (pair.non_member, pair.alpha.host)
+                 for service in (protected, unprotected)
+                 for flow in create_two_way_flows(partner, service)] + spoofed_flows)
+    pair.beta.gateway.signal_watcher(signal.SIGKILL)
+    protected.run("nft", "flush", "ruleset")
+    check_flows(create_flows(pair.non_member, unprotected) + spoofed_flows)
 
 
 @pytest.mark.parametrize("link_name", ["uplink", "downlink"])
