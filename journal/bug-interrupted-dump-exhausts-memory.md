@@ -4,5 +4,5 @@
 - **Symptom:** With 20,000 NAT rules and 85 updates per second of an unrelated set, the watcher grew by 70 MiB per second, and its check of the rules never ended.
 - **Cause:** Each transaction interrupts a netlink dump. The watcher repeated it by recursion, and each level kept its replies.
 - **Fix:** A loop repeats it. For NAT rules and their sets, the third result counts even if it was interrupted. It is only wrong if those changed meanwhile, and they are then read again.
-- **Cost and limits:** Such a wrong result lasts until the next check, which the tester saw take 28 to 36 s with 20,000 rules.
+- **Cost and limits:** Such a wrong result lasts until the next check, which [follows within seconds](bug-nat-check-follows-change-late.md).
 - **Test:** `test_nat_check_ends_while_another_program_updates_a_set` in `tests/tun/test_nat_conflicts.py`.
