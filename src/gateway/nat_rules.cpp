@@ -284,7 +284,14 @@ class RuleParser {
       for (const NetlinkAttributes& element :
            reply.parse_payload<nfgenmsg>().second.get_list(NFTA_SET_ELEM_LIST_ELEMENTS)) {
         // A set with wildcards holds intervals.
-        if (element.contains(NFTA_SET_ELEM_FLAGS)) return false;
+        if (element.contains(NFTA_SET_ELEM_FLAGS)) {
+          if (!load.is_meta_key({NFT_META_IIFNAME, NFT_META_OIFNAME}) ||
+              test.attributes.contains(NFTA_LOOKUP_DREG))
+            return false;
+          rule.link_matches.push_back(
+              {match.is_input, match.is_inverted, {}, list_set_intervals(test)});
+          return true;
+        }
         match.patterns.push_back(parse_link_pattern(load, element.get_nested(NFTA_SET_ELEM_KEY)));
         const NetlinkAttributes data = element.get_nested(NFTA_SET_ELEM_DATA);
         if (!data.contains(NFTA_DATA_VERDICT)) continue;
@@ -331,9 +338,15 @@ std::map<TableName, NatTable> list_base_chains(NetlinkSocket& socket) {
 
 bool LinkMatch::matches_link(const std::string& name) const {
   const std::string padded_name = name + std::string(IF_NAMESIZE, '\0');
-  return is_inverted != std::ranges::any_of(patterns, [&](const std::string& pattern) {
-           return padded_name.starts_with(pattern);
-         });
+  const Uint128 value = make_interval(padded_name).first;
+  const auto is_prefix = [&](const std::string& pattern) {
+    return padded_name.starts_with(pattern);
+  };
+  const auto has_value = [&](const NatCondition::Interval& interval) {
+    return interval.first <= value && value <= interval.last;
+  };
+  return is_inverted !=
+         (std::ranges::any_of(patterns, is_prefix) || std::ranges::any_of(intervals, has_value));
 }
 
 Action parse_nat_action(const std::string& name) {

@@ -14,6 +14,8 @@ struct LinkMatch {
   bool is_inverted = false;
   /// Each is a name with a terminating null character, or the prefix of a wildcard.
   std::vector<std::string> patterns;
+  /// The names of a set with wildcards.
+  std::vector<NatCondition::Interval> intervals;
 
   [[nodiscard]] bool matches_link(const std::string& name) const;
 };

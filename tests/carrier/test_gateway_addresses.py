@@ -120,6 +120,17 @@ def test_member_reaches_an_upstream_router_with_an_own_address(testbed, is_on_tr
             raise PacketLossError(f"{count} of 50 packets arrived")
 
 
+@pytest.mark.xfail(raises=PacketLossError, reason="the edge router cannot resolve the address")
+@pytest.mark.parametrize("gateway_class", [DpdkGateway])
+def test_member_reaches_a_further_address_of_a_host_device(sites):
+    alpha, beta, non_member = sites
+    host = beta.gateway.router.host
+    wait_for_deliveries(non_member, host, version=6, count=5)
+
+    if (count := count_deliveries(alpha.host, host, version=6)) != 50:
+        raise PacketLossError(f"{count} of 50 packets arrived")
+
+
 @pytest.mark.parametrize("gateway_class", [TunGateway])
 @pytest.mark.parametrize("is_killed", [True, False])
 def test_address_that_is_enforced_while_the_router_has_no_lease_is_validated(testbed, is_killed):
