@@ -7,7 +7,7 @@
   reaches is a conflict, as for a routing rule with `iif`: the conversion is refused, and a running gateway is not ready. So is `masquerade` into the device,
   which takes an arbitrary address, and source NAT of inbound packets. Translating in the second pass is no way out, because the router must see the public
   source to tag a packet. The JSON listing of nftables 1.0.6 was rejected, because it garbles sets with wildcards.
-- **Cost and limits:** A gateway with such a rule is unready even if the rule harms none of its traffic. Not examined are links in concatenations or in sets with
+- **Cost and limits:** A gateway with such a rule is unready even if the rule harms none of its traffic. Not examined are links in concatenations or in maps with
   wildcards, link groups, and source NAT that [may be harmless](bug-harmless-nat-rule-unready.md). A DPDK router has no NAT.
   The watcher's unit may now open IP sockets, for the legacy tables, but sends and receives nothing on them.
 - **Test:** `tests/tun/test_nat_conflicts.py`. Rules of iptables-nft and iptables-legacy 1.8.9, including some in the form of Docker's and kube-proxy's, were tried by hand.
