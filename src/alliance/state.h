@@ -188,7 +188,8 @@ struct Participant {
   Version request_version;
   Since<kCorrectedRulesVersion> since_version_4;
   /// Addresses that it holds (see claims.h) but does not own, because of an exclusion at any level.
-  /// After an exclusion that has ended within its quarantine, they are also in `pending`.
+  /// After an exclusion that has ended within its quarantine, they are also in `pending`. Until a
+  /// new exclusion has made their traffic native, they are also in `owned`.
   RangeSet withheld;
   /// The prefixes of shares that the alliances of their holders have yet to check for nested
   /// members, and what those shares have added to `shared`.

@@ -10,6 +10,12 @@ namespace {
 /// A removal nearly doubles the size of a ledger until it is confirmed. Later grants, which a child
 /// cannot refuse, add about as much as they take in the parent.
 constexpr std::size_t kMaxAddressSize = kMaxMessageSize / 4;
+/// A child's exclusion adds a range to `reported_exclusions`, `withheld`, `owned` and
+/// `protected_ranges`.
+constexpr std::size_t kCopiesPerExclusion = 4;
+constexpr std::size_t kMaxBacklogSize = kMaxAddressSize / 2;
+/// A request with at most this many ranges is accepted with any backlog.
+constexpr std::size_t kMaxSmallRequestRangeCount = 256;
 
 std::size_t count_prefixes(const AllianceState& state) {
   std::size_t count = 0;
@@ -132,7 +138,27 @@ void validate_growth(const AllianceState& previous, const AllianceState& next) {
   if (std::ranges::none_of(next.participants, has_new_prefix)) return;
   std::size_t size = 0;
   visit_address_lists(next, [&](const auto& list) { size += measure_addresses(list); });
-  check_limit(size, kMaxAddressSize, "bytes of prefixes and address ranges");
+  // The children's exclusions have a limit of their own, and can also arrive after the addition.
+  std::size_t limit = kMaxAddressSize;
+  if (next.active_version >= kCorrectedRulesVersion) {
+    for (const Participant& child : next.participants)
+      limit += kCopiesPerExclusion * measure_addresses(child.reported_exclusions);
+  }
+  check_limit(size, limit, "bytes of prefixes and address ranges");
+}
+
+void validate_backlog(const AllianceState& state, std::size_t range_count) {
+  if (state.active_version < kCorrectedRulesVersion || range_count <= kMaxSmallRequestRangeCount)
+    return;
+  std::size_t size = 0;
+  for (const Transition& transition : state.transitions)
+    size += measure_addresses(transition.ranges);
+  for (const UnfinishedRequest& request : state.unfinished_requests) {
+    size += measure_addresses(request.unsettled) + measure_addresses(request.unprotected) +
+            measure_addresses(request.incoming);
+  }
+  check_limit(size, kMaxBacklogSize,
+              "bytes of address ranges in changes that are not yet in force");
 }
 
 }  // namespace zanmere

@@ -33,4 +33,8 @@ void validate_new_names(const AllianceState& previous, const AllianceState& next
 /// `update_ownership`.
 void validate_growth(const AllianceState& previous, const AllianceState& next);
 
+/// Refuses a large request, of `range_count` ranges or prefixes, while the changes that wait in
+/// `state` take too much of a control message. Each request keeps its own copy of its ranges.
+void validate_backlog(const AllianceState& state, std::size_t range_count);
+
 }  // namespace zanmere

@@ -102,6 +102,14 @@ RangeSet find_held_ranges(const AllianceState& state, const RangeSet& scope) {
   return merge_sets(sets);
 }
 
+RangeSet collect_draining_ranges(const AllianceState& state) {
+  std::vector<RangeSet> sets;
+  for (const Participant& holder : state.participants) {
+    if (!holder.withheld.empty()) sets.push_back(holder.withheld & holder.owned);
+  }
+  return merge_sets(sets);
+}
+
 RangeSet select_held_ranges(const Delegation& delegation, const RangeSet& scope) {
   return (scope & delegation.ranges) | (scope & delegation.withheld);
 }

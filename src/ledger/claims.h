@@ -42,6 +42,9 @@ struct Claim {
 /// Returns the addresses in `scope` that any participant holds.
 [[nodiscard]] RangeSet find_held_ranges(const AllianceState& state, const RangeSet& scope);
 
+/// Returns the excluded addresses that keep their owner until their traffic is native.
+[[nodiscard]] RangeSet collect_draining_ranges(const AllianceState& state);
+
 /// Returns the addresses in `scope` that the alliance with `delegation` holds in its parent.
 [[nodiscard]] RangeSet select_held_ranges(const Delegation& delegation, const RangeSet& scope);
 

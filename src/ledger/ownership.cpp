@@ -84,6 +84,11 @@ void derive_ownership(const AllianceState& previous, AllianceState& next, const 
     participant.owned = claims[index].ranges - get_excluded_ranges(participant) - next.orphaned;
     if (next.delegation) participant.owned = participant.owned & next.delegation->ranges;
     participant.withheld = held - participant.owned;
+    if (const Participant* before =
+            participant.withheld.empty() ? nullptr : previous.find_participant(participant.id)) {
+      participant.owned =
+          participant.owned | select_draining_ranges(next, participant.withheld & before->owned);
+    }
   }
   const RangeSet transferred = find_transferred_ranges(previous, next, moved);
   quarantine_lost_ranges(previous, next, transferred);

@@ -280,6 +280,8 @@ void update_prefixes(const AllianceState& previous, AllianceState& next, Partici
                      const UpdatePrefixes& change) {
   if (change.action == PrefixAction::kAdd || change.action >= PrefixAction::kPrepareTransfer)
     refuse_leaving_member(participant);
+  if (change.action != PrefixAction::kRemove && change.action != PrefixAction::kUnshare)
+    validate_backlog(previous, change.prefixes.size());
   if (change.action == PrefixAction::kAdd)
     return add_prefixes(previous, next, participant, change.prefixes);
   const PrefixList prefixes = sort_prefixes(change.prefixes);
@@ -357,6 +359,7 @@ void release_prefix(AllianceState& next, const Prefix& prefix) {
 void set_stage(AllianceState& next, const Participant* participant, const SetStage& change) {
   const RangeSet ranges = select_addresses(next, participant, change.prefixes);
   check_limit(ranges.get_range_count(), kMaxRequestedRangeCount, "address ranges in one request");
+  validate_backlog(next, ranges.get_range_count());
   // This is the remedy for a member without a running router, which a move makes unnecessary.
   if (change.stage == Stage::kAnnounced)
     return perform_action(next, AddressAction::kStopTagging, ranges);

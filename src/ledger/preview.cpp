@@ -50,6 +50,14 @@ void refuse_enforced_readdition(const Ledger& ledger, const std::vector<Change>&
 void refuse_enforced_trials(const AllianceState& previous, const AllianceState& next,
                             const std::vector<Change>& changes) {
   for (const auto& [name, prefixes] : collect_trial_prefixes(changes)) {
+    // Their stage is lowered only until their exclusion is in force or ends.
+    if (const RangeSet drained = (RangeSet(prefixes) & collect_draining_ranges(previous)) -
+                                 merge_field(next.participants, &Participant::withheld);
+        !drained.empty()) {
+      throw InputError(
+          "{} cannot have {} on trial until the exclusion of those addresses is in force", name,
+          describe_ranges(drained));
+    }
     RangeSet enforced = RangeSet(prefixes) - next.stages.unenforced;
     // The block of a removed alliance can have members in several stages, each of which stays.
     if (const Participant* child = next.find_participant(name);

@@ -68,7 +68,8 @@ PrefixList select_movable_prefixes(const AllianceState& previous, const Alliance
     present = previous.delegation ? (present & previous.delegation->ranges) |
                                         collect_transferable_ranges(previous, present)
                                   : find_owned_ranges(previous, present);
-    awaited = awaited | find_unreported_exclusions(next, receiver, ranges);
+    awaited = awaited | find_unreported_exclusions(next, receiver, ranges) |
+              (ranges & collect_draining_ranges(next));
     if (next.delegation) awaited = awaited | (ranges & next.delegation->departing);
   }
   PrefixList waiting = (awaited | (ranges & external)).select_overlapping(accepted);

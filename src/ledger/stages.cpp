@@ -25,14 +25,22 @@ void protect_new_ranges(AllianceState& root, const RangeSet& added, const RangeS
     root.quarantines.push_back({root.version.revision, {}, std::move(enforced)});
 }
 
-void advance_stages(AllianceState& root) {
-  StageMap& stages = root.stages;
-  const StageMap& target = root.target_stages;
-  if (stages == target) return;
+/// Returns the addresses whose last step is not yet settled everywhere.
+RangeSet collect_blocked_ranges(const AllianceState& root) {
   RangeSet blocked = merge_field(root.quarantines, &Quarantine::ranges);
   for (const Transition& transition : root.transitions) {
     if (!transition.participant) blocked = blocked | transition.ranges;
   }
+  return blocked;
+}
+
+void advance_stages(AllianceState& root) {
+  StageMap& stages = root.stages;
+  StageMap target = root.target_stages;
+  // `target_stages` keeps the stage to which an included address returns.
+  announce_ranges(target, collect_draining_ranges(root));
+  if (stages == target) return;
+  const RangeSet blocked = collect_blocked_ranges(root);
   const RangeSet on_trial = stages.unenforced - stages.untagged - blocked;
   const RangeSet tagged = stages.untagged - target.untagged - blocked;
   const RangeSet enforced = on_trial - target.unenforced;
@@ -62,6 +70,12 @@ void set_target_stage(StageMap& target, const RangeSet& protected_ranges, Addres
   if (action == AddressAction::kRelax) target.unenforced = target.unenforced | ranges;
   if (action == AddressAction::kEnforce)
     target = {target.unenforced - ranges, target.untagged - ranges};
+}
+
+RangeSet select_draining_ranges(const AllianceState& state, const RangeSet& excluded) {
+  if (excluded.empty()) return {};
+  if (state.delegation) return excluded & state.delegation->ranges;
+  return excluded - (state.stages.untagged - collect_blocked_ranges(state));
 }
 
 void update_protection(AllianceState& root, const std::vector<Claim>& claims) {

@@ -214,7 +214,7 @@ RangeSet collect_unsettled_ranges(const AllianceState& state) {
   RangeSet ranges = merge_field(state.transitions, &Transition::ranges) |
                     merge_field(state.quarantines, &Quarantine::ranges) |
                     merge_field(state.participants, &Participant::unchecked_shares);
-  if (!state.delegation) return ranges;
+  if (!state.delegation) return ranges | collect_draining_ranges(state);
   // A parent also acknowledges the report of exclusions that exceed its limit and stay delegated.
   return ranges | state.delegation->unsettled |
          (merge_field(state.participants, &Participant::withheld) & state.delegation->ranges);

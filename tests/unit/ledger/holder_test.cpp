@@ -710,6 +710,46 @@ TEST_F(HolderTest, TransfersOfAdjacentPrefixesAreIndependent) {
   EXPECT_EQ(describe_part(), "owner=c senders=c enforced");
 }
 
+TEST_F(HolderTest, ExcludedAddressKeepsItsOwnerWhileAnyAllianceTagsIt) {
+  const Address address = parse_prefix(kPart).address;
+  const TestFederation initial = federation;
+  for (const std::string unreachable : {"root", "east", ""}) {
+    federation = initial;
+    const RequestOutcome outcome = federation.alliances.at("north").submit_change(
+        UpdatePrefixes{"a", kExclude, {parse_prefix(kPart)}});
+    for (int step = 0; step < 90; ++step) {
+      const std::string name = std::array{"root", "north", "east"}[step % 3];
+      if (name != unreachable && unreachable != "root") federation.advance_alliance(name);
+      const auto is_tagging = [&](const auto& entry) {
+        const AllianceState& state = entry.second.ledger.state;
+        return state.protected_ranges.contains(address) && !state.stages.untagged.contains(address);
+      };
+      if (std::ranges::none_of(federation.alliances, is_tagging)) continue;
+      ASSERT_EQ(federation.alliances.at("root").get_owner("10.1.5.0"), "north");
+      ASSERT_EQ(federation.alliances.at("north").get_owner("10.1.5.0"), "a");
+      ASSERT_FALSE(federation.is_complete("north", outcome));
+    }
+    federation.settle_changes();
+    EXPECT_TRUE(federation.is_complete("north", outcome));
+    EXPECT_EQ(describe_part(), "unprotected");
+    update_prefix("a", kInclude, kPart);
+    EXPECT_EQ(describe_part(), "owner=a senders=a enforced");
+  }
+}
+
+TEST_F(HolderTest, AddressWithAnIncompleteExclusionCannotJoinOnTrial) {
+  federation.alliances.at("north").submit_change(
+      UpdatePrefixes{"a", kExclude, {parse_prefix(kPart)}});
+  for (const char* name : {"north", "root", "north"}) federation.advance_alliance(name);
+  ASSERT_EQ(describe_part(), "owner=a senders=a trial");
+  const UpdatePrefixes join{"b", kAdd, {parse_prefix(kPart)}, {.is_trial = true}};
+  EXPECT_THROW(preview_changes(federation.get_ledger("north"), {join}, {}), InputError);
+  federation.settle_changes();
+  preview_changes(federation.get_ledger("north"), {join}, {});
+  complete_change("north", join);
+  EXPECT_EQ(describe_part(), "owner=b senders=b trial");
+}
+
 TEST_F(HolderTest, ExclusionOutlastsTheReplacementOfItsPrefix) {
   update_prefix("a", kExclude, kPart);
   federation.alliances.at("north").submit_request(

@@ -235,10 +235,26 @@ TEST_F(LifeCycleTest, TransferredAddressesStayProtectedUntilTheirOldOwnerHasLost
 
   west.submit_change(UpdatePrefixes{"b", PrefixAction::kExclude, {owned}});
   synchronize_children({&west});
-  EXPECT_EQ(root.get_owner("10.1.0.1"), "protected");
+  EXPECT_EQ(root.get_owner("10.1.0.1"), "west");
   synchronize_children({&east, &west});
   EXPECT_EQ(root.get_owner("10.1.0.1"), "unprotected");
   EXPECT_TRUE(is_complete(west, transfer));
+}
+
+TEST_F(LifeCycleTest, LargeChangesAreRefusedBeforeTheirBacklogOutgrowsAMessage) {
+  const auto addresses = list_isolated_addresses("10.2.0.0/15", kMaxRequestedRangeCount - 1);
+  ASSERT_FALSE(east.submit_change(UpdatePrefixes{"a", PrefixAction::kAdd, addresses}).refusal);
+  const SetStage relaxation{"a", {}, Stage::kTrial};
+  int saved_count = 0;
+  while (saved_count < 64 && !east.submit_change(relaxation).refusal) ++saved_count;
+  EXPECT_GE(saved_count, 8);
+  for (const Change& change :
+       std::vector<Change>{relaxation, UpdatePrefixes{"a", PrefixAction::kAdd, addresses}})
+    EXPECT_THAT(east.submit_change(change).refusal, Optional(HasSubstr("not yet in force")));
+  EXPECT_FALSE(east.submit_change(SetStage{"a", {owned}, Stage::kAnnounced}).refusal);
+
+  synchronize_children({&east, &west});
+  EXPECT_FALSE(east.submit_change(relaxation).refusal);
 }
 
 TEST_F(LifeCycleTest, NestedTransferDoesNotUseTheAcceptanceOfACoveringOne) {

@@ -40,6 +40,22 @@ TEST(OwnershipTest, EqualPrefixIsRefusedWithoutChange) {
   EXPECT_EQ(root.ledger.state, expected);
 }
 
+TEST(OwnershipTest, ExclusionsOfChildrenLeaveSpaceForNewPrefixes) {
+  std::vector<Change> children;
+  const std::array blocks{"fd00::/16", "fd01::/16", "fd02::/16", "fd03::/16"};
+  for (const char* block : blocks) children.emplace_back(add_child(std::string(block, 4), block));
+  TestAlliance root("root", children);
+  for (const char* block : blocks) {
+    const Participant& child = *root.ledger.state.find_participant(std::string_view(block, 4));
+    apply_command(root.ledger, RecordReport{child.id,
+                                            {.replica_keys = child.replica_keys,
+                                             .exclusions = RangeSet(list_isolated_addresses(
+                                                 block, kMaxReportedExclusionCount))}});
+  }
+  ASSERT_EQ(collect_exclusions(root.ledger.state).get_range_count(), kMaxAcceptedExclusionCount);
+  EXPECT_EQ(root.submit_change(add_member("a", "10.0.0.0/8")).refusal, std::nullopt);
+}
+
 TEST(OwnershipTest, StateThatRoutersCouldNotReceiveIsRefused) {
   const TestAlliance root("root", {add_member("a", "10.0.0.0/8")});
   AllianceState next = root.ledger.state;
@@ -102,9 +118,14 @@ TEST_F(DelegationTest, ExclusionEndsProtectionEverywhereAndOutlivesItsMember) {
   east.submit_change(UpdatePrefixes{"a", PrefixAction::kExclude, {parse_prefix("10.1.0.0/16")}});
   synchronize_children();
   EXPECT_EQ(west.get_owner("10.1.0.1"), "protected");
-  root.settle_revision();
-  synchronize_children();
-  synchronize_children();
+  for (int round = 0; round < 6; ++round) {
+    root.settle_revision();
+    RecordObservations observations;
+    for (const Transition& transition : root.ledger.state.transitions)
+      observations.elapsed_transitions.push_back(transition.get_key());
+    apply_command(root.ledger, observations);
+    synchronize_children();
+  }
   EXPECT_EQ(west.get_owner("10.1.0.1"), "unprotected");
   east.submit_change(RemoveParticipant{"a"});
   synchronize_children();

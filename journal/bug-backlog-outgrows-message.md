@@ -1,0 +1,11 @@
+# Changes of stage during a parent's outage outgrew the message limit
+
+- **Found by:** An independent tester (a model) of the registry and the operator's commands.
+- **Symptom:** `prefix relax` for a member with 65,536 IPv6 ranges was saved 65 times while the root was down. The region could then neither
+  answer a listing nor report, which stopped new address space in the whole federation.
+- **Cause:** Each request keeps its ranges until it is in force, and only a request with a new prefix was checked against the size of the state.
+- **Fix:** While the waiting changes have over 16 MiB of ranges, an alliance refuses requests with more than 256 ranges. It still accepts
+  withdrawals, removals and leaves.
+- **Cost and limits:** It needs protocol version 4. An alliance in between does not limit the sum of its children's requests, because it would have
+  to delay requests that end rights to send. By calculation, about 16 children at their limit exceed its report. That was not tried.
+- **Test:** `LargeChangesAreRefusedBeforeTheirBacklogOutgrowsAMessage` in `tests/unit/ledger/life_cycle_test.cpp`.
