@@ -63,6 +63,8 @@ constexpr Duration kClassDrainTime = 600ms;
 constexpr double kMaxLightExcess = 1.5;
 
 constexpr double kCongestionDecreaseFactor = 0.95;
+/// A rate below this part of an earlier one shows such a decrease.
+constexpr double kBackoffRatio = 0.97;
 /// Each further interval with a queue applies this factor once more.
 constexpr double kQueueDecreaseFactor = 0.99;
 /// A queue of this sender cannot last for this many intervals and down to this part of the
@@ -224,8 +226,10 @@ void OverloadLimiter::update_mean_cost() noexcept {
   const double mean_cost = std::exchange(admitted_cost_, 0) / std::exchange(admitted_count_, 0);
   const double factor = std::exchange(mean_cost_, mean_cost) / mean_cost;
   if (!is_limiting()) return;
-  for (double* rate : {&limit_, &limit_increase_, &saturated_rate_, &smoothed_rates_.delivered})
+  for (double* rate : {&limit_, &limit_increase_, &saturated_rate_, &congested_sent_rate_,
+                       &smoothed_rates_.delivered}) {
     *rate *= factor;
+  }
   // The bottleneck may limit either bytes or packets, so only the lower rate is certain.
   unlimited_rate_ = std::min(unlimited_packet_rate_, unlimited_cost_rate_ / mean_cost);
 }
@@ -274,6 +278,7 @@ void OverloadLimiter::measure_overload(const Counts& rates, double origin_cost_r
   full_queue_delay_ = queue_delay_;
   saturated_rate_ = unlimited_rate_;
   delayed_count_ = 0;
+  congested_sent_rate_ = 0;
   random_loss_ratio_ = 0;
   long_delay_start_time_ = now;
   limit_ = kReducedRatio * unlimited_rate_;
@@ -341,7 +346,13 @@ bool OverloadLimiter::check_loss(const Counts& rates, Duration elapsed, bool is_
       rates.delivered > kUnsaturatedRatio * unlimited_rate_ &&
       rates.delivered + rates.lost > kCongestionDecreaseFactor * unlimited_rate_ &&
       kUnsaturatedRatio * rates.delivered < unlimited_cost_rate_ / mean_cost_;
-  if (!is_delayed && !is_near_capacity && rates.lost < kSlightLossRatio * rates.delivered)
+  // Nor can a rate below the one that has just counted as congested.
+  const double sent_rate = rates.delivered + rates.lost;
+  const bool has_backed_off =
+      phase_ == Phase::kTracking && sent_rate < kBackoffRatio * congested_sent_rate_;
+  if (is_lossy || is_delayed) congested_sent_rate_ = sent_rate;
+  if (!is_delayed && (!is_near_capacity || has_backed_off) &&
+      rates.lost < kSlightLossRatio * rates.delivered)
     random_loss_ratio_ =
         std::lerp(random_loss_ratio_, rates.lost / rates.delivered, 1.0 / kSmoothedIntervalCount);
   return is_lossy;

@@ -144,6 +144,8 @@ class OverloadLimiter {
   double limit_increase_ = 0;
   /// The delivery rate of the latest interval with a queue or a loss.
   double saturated_rate_ = 0;
+  /// The same with the lost packets.
+  double congested_sent_rate_ = 0;
   /// Unlike that of `PathQuality`, it excludes a queue that has lasted for seconds.
   Duration min_rtt_ = kTimestampTolerance;
   Duration queue_delay_{};

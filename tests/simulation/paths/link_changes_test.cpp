@@ -70,13 +70,13 @@ INSTANTIATE_TEST_SUITE_P(
                     LinkProperties{.jitter = 10ms, .loss_percent = 1},
                     LinkProperties{.delay = 15ms, .jitter = 5ms, .loss_percent = 1}));
 
-/// The parameters are the round trip in milliseconds, the random loss in percent, and the length of
-/// the bottleneck's queue in milliseconds.
-class LossyLinkRepairTest : public testing::TestWithParam<std::tuple<int, unsigned, int>> {};
+/// The parameters are the round trip in milliseconds, the random loss in percent, the length of the
+/// bottleneck's queue in milliseconds, and an offset of the seed.
+class LossyLinkRepairTest : public testing::TestWithParam<std::tuple<int, unsigned, int, int>> {};
 
 TEST_P(LossyLinkRepairTest, LimitEndsWithinEightSeconds) {
-  const auto [round_trip_ms, loss_percent, queue_delay_ms] = GetParam();
-  LinkedNetwork network(take_random_seed(), kSingleRouters);
+  const auto [round_trip_ms, loss_percent, queue_delay_ms, seed_offset] = GetParam();
+  LinkedNetwork network(seed_offset + take_random_seed(), kSingleRouters);
   const LinkProperties link{.delay = round_trip_ms * 500us, .loss_percent = loss_percent};
   LinkProperties congested_link = link;
   congested_link.capacity = 750;
@@ -93,7 +93,11 @@ TEST_P(LossyLinkRepairTest, LimitEndsWithinEightSeconds) {
 
 INSTANTIATE_TEST_SUITE_P(LinkChanges, LossyLinkRepairTest,
                          testing::Combine(testing::Values(20, 80, 200), testing::Values(2, 5),
-                                          testing::Values(3, 20)));
+                                          testing::Values(3, 20), testing::Values(0)));
+// On these seeds, the first estimate of the random loss is far too low.
+INSTANTIATE_TEST_SUITE_P(LowEstimate, LossyLinkRepairTest,
+                         testing::Values(std::tuple(80, 5, 20, 7013), std::tuple(80, 5, 3, 7008),
+                                         std::tuple(20, 2, 3, 7015)));
 
 // An open bug, which tests/failures/test_path_known_issues.py runs.
 TEST(LinkChangeTest, DISABLED_RandomLossOnAVeryLongLinkLosesNothing) {
