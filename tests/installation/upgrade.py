@@ -12,7 +12,7 @@ from installation.machine import (GATEWAY_UNIT, assert_gateway_forwards,
                                   assert_nothing_spoofed_passes, convert_member_to_gateway,
                                   create_gateway_links, follow_enrolment_guide, read_property,
                                   run_shell, wait_for_status)
-from support.release_data import LISTING_COMMANDS, assert_preserved
+from support.release_data import LISTING_COMMANDS, assert_preserved, sort_routers
 from support.waiting import wait_until
 
 PREVIOUS_MANUAL_DIRECTORY = Path("build/previous-release/docs")
@@ -152,6 +152,8 @@ def test_upgrade_passes_nothing_spoofed(previous):
 
 
 def test_nothing_stored_is_lost(previous):
+    for alliance in ALLIANCES:
+        sort_routers(previous["listings"][f"{alliance} router list"])
     assert_preserved(previous["listings"], read_listings(), "listings")
     for alliance in ALLIANCES:
         run_shell(f"{alliance} registry audit --verify")

@@ -22,10 +22,14 @@ def extract_files(release, directory):
     with tarfile.open(DATA_DIRECTORY / release / ARCHIVE_NAME) as archive:
         archive.extractall(directory)
     listings = json.loads((directory / "listings.json").read_text())
-    # Releases up to 0.3.0 list an alliance's own borders first.
     for listing in listings.values():
-        listing["router list"]["routers"].sort(key=lambda router: router["participant"] == "@edge")
+        sort_routers(listing["router list"])
     return listings
+
+
+def sort_routers(router_listing):
+    """Moves an alliance's own borders to the end. Releases up to 0.3.0 list them first."""
+    router_listing["routers"].sort(key=lambda router: router["participant"] == "@edge")
 
 
 def read_listings(lab, path):
