@@ -6,6 +6,9 @@
 - **Cause:** Each request keeps its ranges until it is in force, and only a request with a new prefix was checked against the size of the state.
 - **Fix:** While the waiting changes have over 16 MiB of ranges, an alliance refuses requests with more than 256 ranges. It still accepts
   withdrawals, removals and leaves.
-- **Cost and limits:** It needs protocol version 4. An alliance in between does not limit the sum of its children's requests, because it would have
-  to delay requests that end rights to send. By calculation, about 16 children at their limit exceed its report. That was not tried.
+- **Cost:** It needs protocol version 4.
+- **Still open:** An alliance in between does not limit the sum of its children's requests. In a unit test, 13 children at their limit made its
+  report exceed a message. Two fixes were examined, and neither was written. Delaying only a child's requests would complete the check of a share
+  before the request that limits it. Delaying its settlement too can deadlock, because the backlog ends only with settled changes of stage.
 - **Test:** `LargeChangesAreRefusedBeforeTheirBacklogOutgrowsAMessage` in `tests/unit/ledger/life_cycle_test.cpp`.
+  `RequestsOfManyChildrenFitIntoTheirParentsReport` is expected to fail.

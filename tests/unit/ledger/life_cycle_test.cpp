@@ -1,7 +1,9 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "alliance/stage_lookup.h"
+#include "alliance/state_limits.h"
 #include "ledger/progress.h"
 #include "ledger/stages.h"
 #include "unit/ledger/ledger_fixture.h"
@@ -255,6 +257,28 @@ TEST_F(LifeCycleTest, LargeChangesAreRefusedBeforeTheirBacklogOutgrowsAMessage) 
 
   synchronize_children({&east, &west});
   EXPECT_FALSE(east.submit_change(relaxation).refusal);
+}
+
+// Expected to fail: see the README's known issues.
+TEST_F(LifeCycleTest, RequestsOfManyChildrenFitIntoTheirParentsReport) {
+  root.submit_change(
+      UpdatePrefixes{"east", PrefixAction::kAdd, {parse_prefix("fd00::/8")}, {.is_trial = true}});
+  synchronize_children({&east, &west});
+  // One child with 65 requests replaces 13 children with the 5 that each of them can save.
+  ASSERT_FALSE(east.submit_change(add_child("region", "fd00::/16")).refusal);
+  const Participant child = *east.ledger.state.find_participant("region");
+  const RangeSet ranges(list_isolated_addresses("fd00::/16", kMaxRequestedRangeCount));
+  const Version version{1, 1};
+  apply_command(east.ledger,
+                RecordReport{child.id,
+                             {.child_version = version,
+                              .replica_keys = child.replica_keys,
+                              .requests = {65, {version, AddressAction::kRelax, ranges}}}});
+  std::size_t range_count = 0;
+  for (const AddressRequest& request : make_report(east.ledger).requests)
+    range_count += request.ranges.get_range_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(range_count * sizeof(Ipv6Range), kMaxMessageSize),
+                          "range_count");
 }
 
 TEST_F(LifeCycleTest, NestedTransferDoesNotUseTheAcceptanceOfACoveringOne) {
