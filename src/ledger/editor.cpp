@@ -9,6 +9,7 @@
 #include "base/search.h"
 #include "ledger/additions.h"
 #include "ledger/attachment.h"
+#include "ledger/claims.h"
 #include "ledger/departed_keys.h"
 #include "ledger/departures.h"
 #include "ledger/migration.h"
@@ -290,7 +291,7 @@ class Editor {
          ++router) {
       if (router->participant == removed_member.name &&
           removed_member.kind == ParticipantKind::kMember)
-        router->ranges = router->ranges | removed_member.owned | removed_member.pending;
+        router->ranges = router->ranges | get_held_ranges(removed_member);
       if (range_count + router->ranges.get_range_count() > kMaxPassingRangeCount)
         router->ranges = {};
       range_count += router->ranges.get_range_count();

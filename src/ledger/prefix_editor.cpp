@@ -293,6 +293,8 @@ void update_prefixes(const AllianceState& previous, AllianceState& next, Partici
     case PrefixAction::kExclude:
       return add_exclusions(next, participant, prefixes);
     case PrefixAction::kInclude:
+      // The addresses return to their target stage, which only the root knows.
+      refuse_passing_ranges(next, participant, RangeSet(prefixes));
       return remove_exclusions(next, participant, prefixes);
     case PrefixAction::kShare:
       return share_prefixes(next, participant, prefixes);

@@ -85,6 +85,32 @@ TEST_F(PassingRouterTest, BlocksTheReleaseOfItsAddressesToAnEnforcedMember) {
               Optional(HasSubstr("router forget member")));
 }
 
+TEST_F(PassingRouterTest, BlocksTheExcludedAddressesOfItsRemovedMember) {
+  const Prefix excluded = parse_prefix("10.1.2.0/24");
+  ASSERT_FALSE(
+      root.submit_change(UpdatePrefixes{"member", PrefixAction::kExclude, {excluded}}).refusal);
+  for (int count = 0; count < 4; ++count) root.settle_revision();
+  remove_member();
+
+  EXPECT_THAT(root.submit_change(add_member("other", "10.1.2.0/24")).refusal,
+              Optional(HasSubstr("router forget member")));
+}
+
+TEST_F(PassingRouterTest, BlocksTheEndOfAnExclusionOfItsAddresses) {
+  ASSERT_FALSE(root.submit_change(SetStage{"member", {}, Stage::kTrial}).refusal);
+  root.settle_revision();
+  remove_member();
+  ASSERT_FALSE(root.submit_change(AddParticipant{"other"}).refusal);
+  const auto update_prefix = [&](PrefixAction action) {
+    return root.submit_change(UpdatePrefixes{"other", action, {prefix}, {.is_trial = true}})
+        .refusal;
+  };
+  ASSERT_EQ(update_prefix(PrefixAction::kAdd), std::nullopt);
+  ASSERT_EQ(update_prefix(PrefixAction::kExclude), std::nullopt);
+
+  EXPECT_THAT(update_prefix(PrefixAction::kInclude), Optional(HasSubstr("router forget member")));
+}
+
 TEST_F(PassingRouterTest, KeepsItsSettingIfItsKeyIsRegisteredAgain) {
   ASSERT_FALSE(root.submit_change(RevokeRouter{"member"}).refusal);
   ASSERT_FALSE(root.submit_change(AddRouter{"member", make_router("member", false)}).refusal);
