@@ -264,6 +264,8 @@ struct Delegation {
   Revision share_check_revision = 0;
   /// The part of `outgoing` that its receiver has accepted, and that this alliance may not change.
   RangeSet departing;
+  /// The parent has activated version 4, and an alliance above it has not.
+  bool has_uncorrected_ancestor = false;
 
   bool operator==(const Delegation&) const = default;
 };
@@ -405,6 +407,13 @@ struct AllianceState {
   /// Returns the version of `delegation`, or zero if there is none.
   [[nodiscard]] Version get_grant_version() const {
     return delegation ? delegation->version : Version{};
+  }
+  /// Returns whether this alliance and all above it have activated `kCorrectedRulesVersion`. So
+  /// have all others then, because children activate before their parent.
+  [[nodiscard]] bool is_federation_corrected() const {
+    return active_version >= kCorrectedRulesVersion &&
+           (!delegation || (delegation->parent_active_version >= kCorrectedRulesVersion &&
+                            !delegation->has_uncorrected_ancestor));
   }
   [[nodiscard]] const Participant* find_participant(std::string_view participant_name) const;
   [[nodiscard]] const Participant* find_participant(ParticipantId participant_id) const;

@@ -106,6 +106,7 @@ struct ApplyGrant {
   RangeSetDelta nested_shares;
   Revision share_check_revision = 0;
   RangeSetDelta departing;
+  bool has_uncorrected_ancestor = false;
 };
 
 /// Stands for a large request that the leader has found invalid, so that no follower receives it.

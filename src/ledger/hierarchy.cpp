@@ -183,7 +183,8 @@ ApplyGrant make_grant(const AllianceState& state, const AllianceState& parent,
       .request_version = target.request_version,
       .node_endpoints = target.node_endpoints,
       .parent_active_version = target.parent_active_version,
-      .share_check_revision = target.share_check_revision};
+      .share_check_revision = target.share_check_revision,
+      .has_uncorrected_ancestor = target.has_uncorrected_ancestor};
   for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)
     grant.** delta++ = compute_delta(base.delegation.*set, target.*set);
   for (auto delta = kPrefixListDeltas.begin(); const auto list : kDelegatedPrefixLists) {
@@ -200,6 +201,7 @@ AllianceState make_granted_state(const AllianceState& state, const ApplyGrant& g
   delegation.node_endpoints = grant.node_endpoints;
   delegation.parent_active_version = grant.parent_active_version;
   delegation.share_check_revision = grant.share_check_revision;
+  delegation.has_uncorrected_ancestor = grant.has_uncorrected_ancestor;
   for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)
     delegation.*set = apply_delta(delegation.*set, grant.**delta++);
   for (auto delta = kPrefixListDeltas.begin(); const auto list : kDelegatedPrefixLists) {

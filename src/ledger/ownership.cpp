@@ -328,6 +328,8 @@ Delegation derive_delegation(const AllianceState& state, const Participant& chil
       delegation.edge_sendable = delegation.edge_sendable | (sender.sendable & child.owned);
   }
   if (has_corrected_rules(state)) delegate_holdings(state, child, delegation);
+  delegation.has_uncorrected_ancestor =
+      has_corrected_rules(state) && !state.is_federation_corrected();
   return delegation;
 }
 

@@ -128,8 +128,9 @@ void SiblingRing::count_discarded_packet(const BatchContext& context, const Stam
 }
 
 void SiblingRing::update_table(const ForwardingTable& table) {
+  // A border tags an old datagram anew, so every hop of the path must challenge its senders.
   const bool has_challenges = std::ranges::all_of(table.get_states(), [](const auto& entry) {
-    return entry.second->state.active_version >= kCorrectedRulesVersion;
+    return entry.second->state.is_federation_corrected();
   });
   duplicate_filter_.set_challenges_enabled(has_challenges);
 }
