@@ -77,6 +77,7 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
   delete_address_copies(route_socket_, settings, links);
   SysctlEditor sysctls(links, settings, store_, changes_);
   sysctls.distribute_reverse_path_filter();
+  sysctls.configure_source_marks([&] { return has_mark_rules(route_socket_); });
   sysctls.keep_router_advertisements();
   sysctls.configure_devices();
   ingress_mark_.configure_filters(route_socket_, links);

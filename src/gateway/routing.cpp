@@ -132,16 +132,15 @@ std::string configure_routing(NetlinkSocket& socket, Family family, const Settin
       {.priority = priority, .table = kUpstreamTable, .output_link = kUpstreamDevice}};
   if (!settings.interior_links.empty())
     rules.insert({.priority = priority, .table = kInsideTable, .output_link = kInsideDevice});
-  // The firewall marks the ARP requests of these links, so that the host's own routes apply.
-  const std::set<std::string> proxy_arp_links = list_proxy_arp_links(settings);
-  const auto get_arp_mask = [&](const std::string& link) {
-    return family == Family::kIpv4 && proxy_arp_links.contains(link) ? kAdmitMark : 0;
-  };
+  // The firewall marks ARP requests, so that the host's own routes apply. The reverse path filter
+  // looks a request up with the link of its target as the input link.
+  const std::uint32_t arp_mask =
+      family == Family::kIpv4 && !list_proxy_arp_links(settings).empty() ? kAdmitMark : 0;
   for (const auto& link : settings.inside_links)
-    rules.insert(Rule{priority, kInsideTable, link, "", 0, get_arp_mask(link)});
+    rules.insert(Rule{priority, kInsideTable, link, "", 0, arp_mask});
   for (const auto& link : settings.upstream_links) {
     const std::uint32_t mask = settings.interior_links.contains(link) ? kRedirectMark : 0;
-    rules.insert(Rule{priority, kUpstreamTable, link, "", 0, mask | get_arp_mask(link)});
+    rules.insert(Rule{priority, kUpstreamTable, link, "", 0, mask | arp_mask});
     if (mask != 0) rules.insert(Rule{priority, kInsideTable, link, "", mask, mask});
   }
 
@@ -163,6 +162,13 @@ std::string configure_routing(NetlinkSocket& socket, Family family, const Settin
   if (!has_forwarding_rule) rules.insert(Rule{kMainRulePriority, RT_TABLE_MAIN});
   set_rules(socket, family, entries, std::move(rules));
   return fault;
+}
+
+bool has_mark_rules(NetlinkSocket& socket) {
+  return std::ranges::any_of(list_rules(socket, Family::kIpv4), [](const NetlinkMessage& entry) {
+    const Rule rule = parse_rule(entry);
+    return rule.mark_mask != 0 && !rule.is_own() && !rule.is_marked_copy();
+  });
 }
 
 std::string find_rule_conflict(NetlinkSocket& socket, Family family, const Settings& settings) {

@@ -17,4 +17,7 @@ void remove_routing(NetlinkSocket& socket, Family family);
 [[nodiscard]] std::string find_rule_conflict(NetlinkSocket& socket, Family family,
                                              const Settings& settings);
 
+/// Returns whether an IPv4 rule of the host has `fwmark`.
+[[nodiscard]] bool has_mark_rules(NetlinkSocket& socket);
+
 }  // namespace zanmere::gateway

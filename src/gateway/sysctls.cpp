@@ -45,6 +45,21 @@ void write_sysctl(const std::string& name, int value) {
   }
 }
 
+/// The kernel applies the higher of the IPv4 values of `link` and of "all".
+int read_effective_value(const std::string& link, std::string_view key) {
+  return std::max(read_sysctl(make_name(4, link, key)), read_sysctl(make_name(4, "all", key)))
+      .value_or(0);
+}
+
+bool has_proxy_arp(const std::string& link) {
+  return !is_device_name(link) && (read_effective_value(link, "proxy_arp") > 0 ||
+                                   read_effective_value(link, "proxy_arp_pvlan") > 0);
+}
+
+bool has_strict_filter(const std::string& link) {
+  return read_effective_value(link, "rp_filter") == 1;
+}
+
 }  // namespace
 
 std::vector<Family> list_kernel_families() {
@@ -56,13 +71,9 @@ bool has_tracked_connections() { return read_sysctl("netfilter/nf_conntrack_coun
 
 std::set<std::string> list_proxy_arp_links(const Settings& settings) {
   std::set<std::string> links = list_transit_links(settings);
-  const auto has_proxy_arp = [](const std::string& link) {
-    return read_sysctl(make_name(4, link, "proxy_arp")) > 0 ||
-           read_sysctl(make_name(4, link, "proxy_arp_pvlan")) > 0;
-  };
-  const bool is_on_for_all = has_proxy_arp("all");
-  std::erase_if(links, [&](const std::string& link) {
-    return is_device_name(link) || (!is_on_for_all && !has_proxy_arp(link));
+  std::erase_if(links, [](const std::string& link) {
+    return !has_proxy_arp(link) ||
+           (has_strict_filter(link) && read_effective_value(link, "src_valid_mark") == 0);
   });
   return links;
 }
@@ -101,6 +112,18 @@ void SysctlEditor::distribute_reverse_path_filter() {
   }
   set_values(std::move(values));
   set_value(common_name, 0);
+}
+
+void SysctlEditor::configure_source_marks(const std::function<bool()>& has_mark_rules) {
+  for (const std::string& link : list_transit_links(settings_)) {
+    const std::string name = make_name(4, link, "src_valid_mark");
+    if (has_proxy_arp(link) && has_strict_filter(link) && !has_mark_rules()) {
+      set_value(name, 1);
+    } else if (const auto original = settings_.original_sysctls.extract(name)) {
+      write_sysctl(name, original.mapped());
+      store_.save_or_retain_settings(settings_);
+    }
+  }
 }
 
 void SysctlEditor::keep_router_advertisements() {

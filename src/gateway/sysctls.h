@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "gateway/links.h"
 
 namespace zanmere::gateway {
@@ -13,6 +15,7 @@ namespace zanmere::gateway {
 [[nodiscard]] bool has_tracked_connections();
 
 /// Returns the inside and upstream links on which the kernel answers ARP for routed addresses.
+/// Omits those whose reverse path filter would drop a marked request.
 [[nodiscard]] std::set<std::string> list_proxy_arp_links(const Settings& settings);
 
 /// Keeps the kernel from sending router solicitations into `device` when it comes up.
@@ -27,6 +30,9 @@ class SysctlEditor {
   /// The kernel filters by the higher of a link's value and that of "all". The devices need 0,
   /// since the host's own packets pass them, so the value of "all" moves to the other links.
   void distribute_reverse_path_filter();
+  /// A strict filter passes a marked ARP request only if its reverse lookup has the mark too. That
+  /// would change the lookups of a host with `fwmark` rules, so such a host keeps its own value.
+  void configure_source_marks(const std::function<bool()>& has_mark_rules);
   /// With forwarding on, a link accepts router advertisements, and keeps the routes from them, only
   /// if accept_ra is 2. A host that was already forwarding ignored them, and still does.
   void keep_router_advertisements();

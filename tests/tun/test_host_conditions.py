@@ -376,23 +376,38 @@ def test_local_route_can_have_protected_and_unprotected_parts(pair):
     check_flows(create_flows(pair.non_member, unprotected) + spoofed_flows)
 
 
-@pytest.mark.parametrize("link_name", ["uplink", "downlink"])
-def test_proxy_arp_answers_only_for_addresses_behind_another_link(pair, link_name):
+class ProxyArpError(AssertionError):
+    pass
+
+
+@pytest.mark.parametrize("link_name, rp_filter, has_mark_rule", [
+    *((name, value, False) for name in ("uplink", "downlink") for value in (0, 1)),
+    pytest.param("uplink", 1, True, marks=pytest.mark.xfail(
+        raises=ProxyArpError, strict=True, reason="the filter would drop a marked request"))])
+def test_proxy_arp_answers_only_for_addresses_behind_another_link(pair, link_name, rp_filter,
+                                                                  has_mark_rule):
     gateway = pair.beta.gateway
     link = getattr(gateway, link_name)
     neighbor = link.peer.host
     remote_host = pair.beta.host if link is gateway.uplink else pair.non_member
     remote_address, unused_address = remote_host.addresses[4], link.networks[4][5]
     gateway.host.run("sysctl", f"net.ipv4.conf.{link.name}.proxy_arp=1",
+                     f"net.ipv4.conf.{link.name}.rp_filter={rp_filter}",
                      f"net.ipv4.neigh.{link.name}.proxy_delay=0")
     gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
+    if has_mark_rule:
+        gateway.host.run("ip", "rule", "add", "priority", 9000, "fwmark", "1/1", "table", 100)
+        gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
+        assert gateway.host.run("sysctl", "-n", "net.ipv4.conf.uplink.src_valid_mark") == "0\n"
     neighbor.run("ip", "route", "add", remote_address, "dev", link.peer.name)
 
     neighbor.ping(unused_address, check=False)
 
-    assert "lladdr" not in neighbor.run("ip", "neighbor", "show", unused_address)
+    unused_entry = neighbor.run("ip", "neighbor", "show", unused_address)
     check_flows(pair.create_genuine_flows() + pair.create_spoofed_flows())
     assert "lladdr" in neighbor.run("ip", "neighbor", "show", remote_address)
+    if "lladdr" in unused_entry:
+        raise ProxyArpError(unused_entry)
 
 
 def test_proxy_arp_for_a_private_vlan_answers_for_the_same_link(pair):
