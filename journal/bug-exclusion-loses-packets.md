@@ -8,5 +8,5 @@
   owner only when its parent has. The target stage does not change, so `prefix include` still restores it.
 - **Cost:** It needs protocol version 4 up to the root. An exclusion takes two more settlements and 1.5 s. While an alliance is unreachable,
   it waits at the stage that it has reached. Meanwhile, listings show that lower stage, a transfer of the range waits, and its assignment
-  on trial is refused.
+  on trial is refused. The first version of this fix made the lower stage permanent at a detachment, which a developer (a model) found by reading.
 - **Tests:** `life_cycle/test_exclusion_traffic.py`, and `ExcludedAddressKeepsItsOwnerWhileAnyAllianceTagsIt` in `tests/unit/ledger/holder_test.cpp`.

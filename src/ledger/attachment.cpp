@@ -83,6 +83,12 @@ bool awaits_removal_quarantine(const AllianceState& state, const AllianceState& 
 
 StageMap compute_detached_target(const AllianceState& state) {
   StageMap target = state.delegation ? state.stages : state.target_stages;
+  // The root lowers an excluded address without changing its target, which no grant contains.
+  for (const Participant& holder : state.participants) {
+    if (state.delegation && !holder.withheld.empty() &&
+        !(holder.owned - state.stages.unenforced).empty())
+      set_target_stage(target, state.protected_ranges, AddressAction::kEnforce, holder.withheld);
+  }
   for (const Transition& transition : state.transitions) {
     if (transition.end == TransitionEnd::kAcknowledgement)
       set_target_stage(target, state.protected_ranges, transition.action, transition.ranges);

@@ -737,6 +737,17 @@ TEST_F(HolderTest, ExcludedAddressKeepsItsOwnerWhileAnyAllianceTagsIt) {
   }
 }
 
+TEST_F(HolderTest, DetachmentDuringAnExclusionKeepsTheStageOfTheMember) {
+  federation.alliances.at("north").submit_change(
+      UpdatePrefixes{"a", kExclude, {parse_prefix(kPart)}});
+  for (const char* name : {"north", "root", "north"}) federation.advance_alliance(name);
+  ASSERT_EQ(describe_part(), "owner=a senders=a trial");
+  complete_change("north", DetachParent{});
+  update_prefix("a", kInclude, kPart);
+  EXPECT_EQ(find_lowest_stage(federation.get_state("north"), RangeSet(parse_prefix(kPart))),
+            Stage::kEnforced);
+}
+
 TEST_F(HolderTest, AddressWithAnIncompleteExclusionCannotJoinOnTrial) {
   federation.alliances.at("north").submit_change(
       UpdatePrefixes{"a", kExclude, {parse_prefix(kPart)}});
