@@ -317,10 +317,13 @@ bool Dispatcher::accept_returned_packet(const BatchContext& context, const Neigh
   std::size_t candidate_count = 0;
   for (std::size_t offset = 0; offset < routers.size(); ++offset) {
     const std::size_t index = (packet.flow_hash + offset) % routers.size();
-    if (visited_routers[index] || !routers[index]->is_ready() ||
+    if (!routers[index]->is_ready() ||
         routers[index]->find_usable_channel(packet.stamp.get_lane()) == nullptr) {
       continue;
     }
+    // The packet may have been lost on its way to a router that counts as visited.
+    if (router == &sender) router = routers[index];
+    if (visited_routers[index]) continue;
     ++candidate_count;
     if (visited_routers[route.find_index(router)]) router = routers[index];
   }

@@ -244,7 +244,8 @@ TEST_P(ReturnedPacketsTest, AvoidTheirBorderBesideALossySibling) {
   EXPECT_EQ(network.describe_losses(), "");
 }
 
-INSTANTIATE_TEST_SUITE_P(OverlappingFaults, ReturnedPacketsTest, testing::Values(0, 152, 161));
+INSTANTIATE_TEST_SUITE_P(OverlappingFaults, ReturnedPacketsTest,
+                         testing::Values(0, 152, 161, 7174, 7218));
 
 }  // namespace
 }  // namespace zanmere::simulation
