@@ -97,7 +97,10 @@ INSTANTIATE_TEST_SUITE_P(LinkChanges, LossyLinkRepairTest,
 // On these seeds, the first estimate of the random loss is far too low.
 INSTANTIATE_TEST_SUITE_P(LowEstimate, LossyLinkRepairTest,
                          testing::Values(std::tuple(80, 5, 20, 7013), std::tuple(80, 5, 3, 7008),
-                                         std::tuple(20, 2, 3, 7015)));
+                                         std::tuple(20, 2, 3, 7015)),
+                         [](const auto& entry) {
+                           return std::to_string(std::get<3>(entry.param));
+                         });
 
 // An open bug, which tests/failures/test_path_known_issues.py runs.
 TEST(LinkChangeTest, DISABLED_RandomLossOnAVeryLongLinkLosesNothing) {
