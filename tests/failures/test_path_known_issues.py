@@ -15,9 +15,17 @@ from support.program import REPOSITORY_ROOT
     ("DISABLED_RandomLossOnAVeryLongLinkLosesNothing", 0, 3),
     ("DISABLED_LargeRiseOfRoundTripsUnderLoadLosesNothing", 0, 3),
     ("DISABLED_LongQueue/*", 17, 8),
-    ("OnlyHeavySendersLosePackets/LastLinkBehindThreeBorders", 2036, 1),
-    ("LimitEndsWithinEightSeconds/10", 0, 20),
-    ("LosesAndDuplicatesNothing/LowCapacity20", 100, 60)])
+    ("OnlyHeavySendersLosePackets/LastLinkBehindThreeBorders", 7021, 1),
+    ("OnlyHeavySendersLosePackets/FirstLinkWithLargeLightSender", 7037, 1),
+    ("LimitFollowsTheCapacityAndEndsWithTheOverload/0", 7050, 1),
+    ("HeavySenderCostsALightBestEffortSenderNothing/2", 7010, 1),
+    ("LimitEndsWithinEightSeconds/2", 7020, 1),
+    ("LimitEndsWithinSixSecondsOfARepair/7", 7007, 1),
+    ("LimitFromABurstDropsNothingWhileSiblingsHaveCapacity/2", 7025, 1),
+    ("CapOnOneSideOfABorderLosesNothing", 7002, 1),
+    ("LosesAndDuplicatesNothing/CappedLink80", 7027, 1),
+    ("LosesAndDuplicatesNothing/LowCapacity2", 7013, 1),
+    ("RandomFaultsTest.LoseNothing/2", 7080, 1)])
 def test_simulated_path_loses_nothing(name, first_seed, seed_count):
     result = subprocess.run([REPOSITORY_ROOT / "build/bin/path_simulation",
                              "--gtest_also_run_disabled_tests", f"--gtest_random_seed={first_seed}",
