@@ -8,5 +8,9 @@
   owner only when its parent has. The target stage does not change, so `prefix include` still restores it.
 - **Cost:** It needs protocol version 4 up to the root. An exclusion takes two more settlements and 1.5 s. While an alliance is unreachable,
   it waits at the stage that it has reached. Meanwhile, listings show that lower stage, a transfer of the range waits, and its assignment
-  on trial is refused. The first version of this fix made the lower stage permanent at a detachment, which a developer (a model) found by reading.
-- **Tests:** `life_cycle/test_exclusion_traffic.py`, and `ExcludedAddressKeepsItsOwnerWhileAnyAllianceTagsIt` in `tests/unit/ledger/holder_test.cpp`.
+  on trial is refused.
+- **Regressions:** An independent tester (a model) of this fix found three, each while an exclusion waited. A detachment made the lower stage
+  permanent. A withdrawal followed by an addition on trial enforced the range. A transfer of exactly the range was saved and never completed. The
+  last two commands are now refused. A detached alliance gives excluded addresses the highest stage of their holder, so `prefix include` there
+  also no longer enforces a part of a member on trial. If the holder is a child alliance, that is the highest stage of any of its members.
+- **Tests:** `life_cycle/test_exclusion_traffic.py`, and `ExcludedAddressKeepsItsOwnerWhileAnyAllianceTagsIt` and `IncompleteExclusionTest` in `tests/unit/ledger/holder_test.cpp`.

@@ -83,11 +83,16 @@ bool awaits_removal_quarantine(const AllianceState& state, const AllianceState& 
 
 StageMap compute_detached_target(const AllianceState& state) {
   StageMap target = state.delegation ? state.stages : state.target_stages;
-  // The root lowers an excluded address without changing its target, which no grant contains.
+  // No grant has the target of an excluded address, so it gets the highest stage of its holder.
   for (const Participant& holder : state.participants) {
-    if (state.delegation && !holder.withheld.empty() &&
-        !(holder.owned - state.stages.unenforced).empty())
-      set_target_stage(target, state.protected_ranges, AddressAction::kEnforce, holder.withheld);
+    if (!state.delegation || holder.withheld.empty()) continue;
+    const RangeSet others = holder.owned - holder.withheld;
+    set_target_stage(target, state.protected_ranges, AddressAction::kEnforce, holder.withheld);
+    if (others.empty() || !(others - state.stages.unenforced).empty()) continue;
+    const bool is_announced = (others - state.stages.untagged).empty();
+    set_target_stage(target, state.protected_ranges,
+                     is_announced ? AddressAction::kStopTagging : AddressAction::kRelax,
+                     holder.withheld);
   }
   for (const Transition& transition : state.transitions) {
     if (transition.end == TransitionEnd::kAcknowledgement)

@@ -155,7 +155,7 @@ PrefixList select_transferable_prefixes(const AllianceState& next, const Partici
     throw InputError("{} is being transferred to {}; `prefix remove` cancels that",
                      describe_ranges(contested), other.name);
   }
-  RangeSet available = find_owned_ranges(next, ranges);
+  RangeSet available = find_owned_ranges(next, ranges) - collect_draining_ranges(next);
   if (next.delegation) available = available | (next.delegation->receivable & ranges);
   const PrefixList unavailable = prefixes.subtract_elements(available.select_overlapping(prefixes));
   if (unavailable.empty()) return (available - receiver.owned).select_overlapping(prefixes);

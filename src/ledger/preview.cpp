@@ -51,14 +51,20 @@ void refuse_enforced_trials(const AllianceState& previous, const AllianceState& 
                             const std::vector<Change>& changes) {
   for (const auto& [name, prefixes] : collect_trial_prefixes(changes)) {
     // Their stage is lowered only until their exclusion is in force or ends.
-    if (const RangeSet drained = (RangeSet(prefixes) & collect_draining_ranges(previous)) -
-                                 merge_field(next.participants, &Participant::withheld);
-        !drained.empty()) {
-      throw InputError(
-          "{} cannot have {} on trial until the exclusion of those addresses is in force", name,
-          describe_ranges(drained));
+    const RangeSet excluded =
+        RangeSet(prefixes) & (collect_draining_ranges(previous) | previous.orphaned_exclusions);
+    if (const Participant* holder = excluded.empty() ? nullptr : next.find_participant(name)) {
+      const RangeSet included = (excluded & (holder->owned | holder->pending)) - holder->withheld;
+      if (!included.empty()) {
+        throw InputError(
+            "{} cannot have {} on trial until the exclusion of those addresses is in force", name,
+            describe_ranges(included));
+      }
     }
     RangeSet enforced = RangeSet(prefixes) - next.stages.unenforced;
+    // The root is returning these to their target stage.
+    if (!next.delegation && has_corrected_rules(next))
+      enforced = enforced | (RangeSet(prefixes) - next.target_stages.unenforced);
     // The block of a removed alliance can have members in several stages, each of which stays.
     if (const Participant* child = next.find_participant(name);
         child != nullptr && child->kind == ParticipantKind::kAlliance) {

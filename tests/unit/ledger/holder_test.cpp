@@ -737,28 +737,78 @@ TEST_F(HolderTest, ExcludedAddressKeepsItsOwnerWhileAnyAllianceTagsIt) {
   }
 }
 
-TEST_F(HolderTest, DetachmentDuringAnExclusionKeepsTheStageOfTheMember) {
-  federation.alliances.at("north").submit_change(
-      UpdatePrefixes{"a", kExclude, {parse_prefix(kPart)}});
-  for (const char* name : {"north", "root", "north"}) federation.advance_alliance(name);
-  ASSERT_EQ(describe_part(), "owner=a senders=a trial");
-  complete_change("north", DetachParent{});
-  update_prefix("a", kInclude, kPart);
-  EXPECT_EQ(find_lowest_stage(federation.get_state("north"), RangeSet(parse_prefix(kPart))),
-            Stage::kEnforced);
+/// The unreachable alliance east keeps an exclusion at the stage trial.
+class IncompleteExclusionTest : public HolderTest {
+ protected:
+  void start_exclusion(const char* name, const char* prefix) {
+    save_change(find_alliance(name), UpdatePrefixes{name, kExclude, {parse_prefix(prefix)}});
+    EXPECT_EQ(find_stage("north"), Stage::kTrial);
+  }
+
+  void save_change(const std::string& alliance, const Change& change) {
+    EXPECT_EQ(federation.alliances.at(alliance).submit_change(change).refusal, std::nullopt);
+    for (const char* name : {"north", "root", "north"}) federation.advance_alliance(name);
+  }
+
+  [[nodiscard]] std::optional<Stage> find_stage(const char* alliance) const {
+    return find_lowest_stage(federation.get_state(alliance), RangeSet(parse_prefix(kPart)));
+  }
+
+  void preview_change(const char* alliance, const Change& change) {
+    preview_changes(federation.get_ledger(alliance), {change}, {});
+  }
+
+  const UpdatePrefixes trial_join{"b", kAdd, {parse_prefix(kPart)}, {.is_trial = true}};
+};
+
+TEST_F(IncompleteExclusionTest, DetachmentKeepsTheStageOfTheMember) {
+  const TestFederation initial = federation;
+  for (const char* prefix : {kPart, kBlock}) {
+    federation = initial;
+    start_exclusion("a", prefix);
+    complete_change("north", DetachParent{});
+    update_prefix("a", kInclude, prefix);
+    EXPECT_EQ(find_stage("north"), Stage::kEnforced) << prefix;
+  }
+  for (const Stage stage : {Stage::kTrial, Stage::kAnnounced}) {
+    federation = initial;
+    complete_change("north", SetStage{"a", {}, stage});
+    update_prefix("a", kExclude, kPart);
+    complete_change("north", DetachParent{});
+    update_prefix("a", kInclude, kPart);
+    EXPECT_EQ(find_stage("north"), stage);
+  }
 }
 
-TEST_F(HolderTest, AddressWithAnIncompleteExclusionCannotJoinOnTrial) {
-  federation.alliances.at("north").submit_change(
-      UpdatePrefixes{"a", kExclude, {parse_prefix(kPart)}});
-  for (const char* name : {"north", "root", "north"}) federation.advance_alliance(name);
-  ASSERT_EQ(describe_part(), "owner=a senders=a trial");
-  const UpdatePrefixes join{"b", kAdd, {parse_prefix(kPart)}, {.is_trial = true}};
-  EXPECT_THROW(preview_changes(federation.get_ledger("north"), {join}, {}), InputError);
+TEST_F(IncompleteExclusionTest, AddressCannotJoinOnTrial) {
+  start_exclusion("a", kPart);
+  EXPECT_INPUT_ERROR(preview_change("north", trial_join), "until the exclusion");
+  EXPECT_NO_THROW(preview_change(
+      "north", UpdatePrefixes{"a", kAdd, {parse_prefix(kBlock)}, {.is_trial = true}}));
+  save_change("north", UpdatePrefixes{"a", kRemove, {parse_prefix(kBlock)}});
+  EXPECT_INPUT_ERROR(preview_change("north", trial_join), "until the exclusion");
+
   federation.settle_changes();
-  preview_changes(federation.get_ledger("north"), {join}, {});
-  complete_change("north", join);
+  EXPECT_NO_THROW(preview_change("north", trial_join));
+  complete_change("north", trial_join);
   EXPECT_EQ(describe_part(), "owner=b senders=b trial");
+}
+
+TEST_F(IncompleteExclusionTest, AddressThatTheRootHasWithdrawnCannotJoinOnTrial) {
+  start_exclusion("a", kPart);
+  save_change("root", UpdatePrefixes{"north", kRemove, {parse_prefix(kBlock)}});
+  EXPECT_INPUT_ERROR(preview_change("root", AddParticipant{.name = "e",
+                                                           .prefixes = {parse_prefix(kPart)},
+                                                           .options = {.is_trial = true}}),
+                     "already enforced");
+}
+
+TEST_F(IncompleteExclusionTest, AddressCannotBeTransferred) {
+  start_exclusion("a", kPart);
+  update_prefix("b", kTransfer, kPart, 1);
+  update_prefix("east", kTransfer, kPart, 1);
+  update_prefix("b", kTransfer, kBlock);
+  EXPECT_EQ(describe_part(), "unprotected");
 }
 
 TEST_F(HolderTest, ExclusionOutlastsTheReplacementOfItsPrefix) {
