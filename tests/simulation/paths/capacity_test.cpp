@@ -48,6 +48,15 @@ class BorderNetwork : public PathNetwork {
     return measurement_;
   }
 
+  /// Gives three flows `packet_percent` of all packets together.
+  void add_heavy_flows(unsigned packet_percent) {
+    draw_flow_index = [=, this, first_heavy_flow = scheduler.draw_number(kLightFlowCount)] {
+      return 2 * (scheduler.draw_boolean(packet_percent)
+                      ? first_heavy_flow + scheduler.draw_number(3)
+                      : scheduler.draw_number(kLightFlowCount));
+    };
+  }
+
   /// Raises the rate from a quarter of `rate_pps` in 6 s.
   void raise_rate(int rate_pps) {
     for (int step = 5; step <= 20; ++step) measure_traffic(375ms, rate_pps * step / 20);
@@ -102,12 +111,7 @@ TEST(CapacityTest, UnequalBordersEachGetWhatTheyCanCarry) {
 TEST(CapacityTest, LightFlowsAreMovedForHeavyOnes) {
   BorderNetwork network(std::vector(6, 1500));
   // Each of three flows takes 30% of a border's capacity.
-  const std::uint64_t first_heavy_flow = network.scheduler.draw_number(kLightFlowCount);
-  network.draw_flow_index = [&] {
-    Scheduler& random = network.scheduler;
-    return 2 * (random.draw_boolean(20) ? first_heavy_flow + random.draw_number(3)
-                                        : random.draw_number(kLightFlowCount));
-  };
+  network.add_heavy_flows(20);
   network.raise_rate(6750);
   network.measure_traffic(2s, 6750);
   const auto measurement = network.measure_traffic(5s, 6750);
@@ -115,6 +119,16 @@ TEST(CapacityTest, LightFlowsAreMovedForHeavyOnes) {
 
   EXPECT_EQ(network.count_lost_packets(), 0);
   EXPECT_LT(std::ranges::max(measurement.rates_pps), 0.88 * 1500);
+}
+
+// An open bug, which tests/failures/test_path_known_issues.py runs.
+TEST(CapacityTest, DISABLED_FlowsOfHalfABordersCapacityLoseNothing) {
+  BorderNetwork network(std::vector(6, 1500));
+  network.add_heavy_flows(31);
+  network.raise_rate(7200);
+  network.measure_traffic(30s, 7200);
+
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
 }
 
 TEST(CapacityTest, NearBorderKeepsWhatItCanCarryAndRegainsTheRest) {
