@@ -7,7 +7,7 @@
 - **Cause:** The first packets on the longer paths timed out, so all three borders reported congestion. The member ignored the report of
   the one border to which its own packets had timed out too, a [rule](bug-one-sided-cap-loses-packets.md) of commit bbc8850. It followed the
   other two reports, and sent every flow through that one border.
-- **Fix:** A sender follows a report only while another router has a higher weight and has not reported congestion itself.
+- **Fix:** A sender follows a report only while another router has no heavy loss, and has not reported congestion itself, even in an ignored report.
   The same runs had a [smaller loss](bug-longer-path-taken-for-a-queue.md) with another cause.
-- **Cost:** A congested border keeps more of its flows while the links to all of its siblings are lossy too.
+- **Cost:** A congested border keeps more of its flows while the links to all of its siblings lose over 15% too.
 - **Test:** `LoadStepTest`. Its cases at 200 ms failed in 22 of 24 runs before the two fixes, and in none after them.

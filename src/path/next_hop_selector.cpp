@@ -35,9 +35,8 @@ bool should_follow_report(const NextHopSelector::Candidate& candidate,
                           std::span<const NextHopSelector::Candidate> candidates, BootTime now) {
   return candidate.quality->has_reported_congestion(now) &&
          std::ranges::any_of(candidates, [&](const NextHopSelector::Candidate& other) {
-           return other.health == candidate.health &&
-                  !other.quality->has_reported_congestion(now) &&
-                  other.quality->get_weight(now) > candidate.quality->get_weight(now);
+           return other.health == candidate.health && !other.quality->has_any_report(now) &&
+                  !other.quality->has_heavy_loss(now);
          });
 }
 

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 /// Shorter than the time from the last datagram of a failed peer to the first timeout.
 constexpr Duration kRecentReceptionTime = 60ms;
 constexpr Duration kConfirmedFailureTime = 1s;
-constexpr float kMaxWorkingLinkLossRatio = 0.01;
+constexpr float kMaxWorkingLinkLossRatio = 0.1;
 
 /// Longer than the interval of a busy peer's acknowledgements, and shorter than the time from the
 /// last one of a failed peer to the first timeout.
@@ -107,9 +107,10 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
   neighbor.record_delivered_bytes(progress.byte_count);
   congestion_detector_.record_deliveries(progress.datagram_count, now.boot);
   // A full link to the peer also causes reports, because it loses the peer's acknowledgements.
-  if (header.is_congested != 0 && !neighbor.limiter.is_active(now.boot) &&
-      neighbor.quality.get_loss_ratio(now.boot) < kMaxWorkingLinkLossRatio) {
-    neighbor.quality.record_congestion_report(now.boot);
+  if (header.is_congested != 0) {
+    const bool is_credible = !neighbor.limiter.is_active(now.boot) &&
+                             neighbor.quality.get_loss_ratio(now.boot) < kMaxWorkingLinkLossRatio;
+    neighbor.quality.record_congestion_report(is_credible, now.boot);
   }
   const bool has_become_congested =
       header.is_congested != 0 && neighbor.quality.clear_weight(now.boot);

@@ -34,8 +34,15 @@ class PathQuality {
   /// Sets the weight to 0, as after heavy loss. Returns whether that changes it.
   bool clear_weight(BootTime now) noexcept;
   /// Follows each report of the peer that its own link is congested.
-  void record_congestion_report(BootTime now) noexcept { congestion_report_time_ = now; }
-  /// Returns whether the weight is still recovering from such a report.
+  void record_congestion_report(bool is_credible, BootTime now) noexcept {
+    any_report_time_ = now;
+    if (is_credible) congestion_report_time_ = now;
+  }
+  /// Returns whether there is a recent report, credible or not.
+  [[nodiscard]] bool has_any_report(BootTime now) const noexcept {
+    return now < any_report_time_ + kMaxWeightRecoveryTime;
+  }
+  /// Returns whether the weight is still recovering from a credible report.
   [[nodiscard]] bool has_reported_congestion(BootTime now) const noexcept {
     return get_weight(now) < kFullWeight && now < congestion_report_time_ + kMaxWeightRecoveryTime;
   }
@@ -101,6 +108,7 @@ class PathQuality {
   unsigned reduced_weight_ = kFullWeight;
   BootTime reduction_time_;
   BootTime congestion_report_time_ = BootTime::min();
+  BootTime any_report_time_ = BootTime::min();
   bool is_own_worker_starved_ = false;
   LoadShedder shedder_;
 };

@@ -282,10 +282,10 @@ INSTANTIATE_TEST_SUITE_P(LinkChanges, UnequalLinksTest,
                                          std::array{1000.0, 2000.0, 2000.0},
                                          std::array{600.0, 600.0, 5000.0}));
 
-// The rise of the round trips sheds flows, which must not keep them from leaving the capped border.
-TEST(LinkChangeTest, CapOnOneSideOfABorderLosesNothing) {
+/// Caps one border's output, after a hop that loses `loss_percent` of its datagrams at random.
+void expect_lossless_cap(unsigned loss_percent) {
   LinkedNetwork network(take_random_seed(), {.router_counts = {1, 1, 1, 3, 3, 1}});
-  network.set_hop(3, {.delay = 40ms});
+  network.set_hop(3, {.delay = 40ms, .loss_percent = loss_percent});
   network.packet_sizes = {500};
   network.send_load(3s, 500);
   network.send_load(4s, 5000);
@@ -301,6 +301,16 @@ TEST(LinkChangeTest, CapOnOneSideOfABorderLosesNothing) {
   network.send_load(10s, 5000);
   EXPECT_EQ(network.describe_losses(), "");
 }
+
+// The rise of the round trips sheds flows, which must not keep them from leaving the capped border.
+TEST(LinkChangeTest, CapOnOneSideOfABorderLosesNothing) { expect_lossless_cap(0); }
+
+/// The parameter is the random loss in percent, which leaves all borders without weight.
+class CapBehindLossyHopTest : public testing::TestWithParam<unsigned> {};
+
+TEST_P(CapBehindLossyHopTest, FlowsLeaveTheCappedBorder) { expect_lossless_cap(GetParam()); }
+
+INSTANTIATE_TEST_SUITE_P(LinkChanges, CapBehindLossyHopTest, testing::Values(1, 2, 5));
 
 struct SlowLinkScenario {
   int capacity_mbps;
