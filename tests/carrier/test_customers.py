@@ -6,12 +6,13 @@ import pytest
 
 from carrier.alliances import list_public_files
 from carrier.back_ends import DpdkGateway
-from carrier.deliveries import count_deliveries
+from carrier.deliveries import count_deliveries, wait_for_deliveries
 from carrier.host_traffic import (check_flows, check_tcp, create_forbidden_flows,
                                   create_two_way_flows)
-from carrier.network import parse_networks
+from carrier.network import enable_forwarding, parse_networks
 from carrier.test_gateway_addresses import OWN_LINK_NETWORKS
 from support.hosts import Host
+from support.program import BINARY
 
 RIP_PORT = 520
 
@@ -86,6 +87,34 @@ def test_customers_router_has_an_address_of_a_third_member(testbed, is_in_other_
     customer_alliance.enrol(sender, customer)
 
     check_flows(create_two_way_flows(sender.host, customer.host))
+
+
+@pytest.mark.parametrize("is_approved", [True, pytest.param(False, marks=pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="the endpoint may be the provider's host"))])
+def test_customer_has_set_its_endpoint_before_its_provider_joins(testbed, is_approved):
+    alliance = testbed.create_alliance("federation", testbed.west)
+    sender = add_first_site_with_own_uplink_addresses(testbed, "sender")
+    provider = testbed.add_site("provider", testbed.east)
+    subnets = provider.get_subnets(9)
+    customer = testbed.add_customer("customer", provider, subnets)
+    provider.configure_routers(customer_prefixes=customer.prefixes + subnets)
+    enable_forwarding(provider.gateway.host)
+    router = customer.gateway.router
+    router.export_identity("--name", router.name, "--outside", f"{subnets[0][2]}:7999")
+    alliance.enrol(sender)
+    customer.start_routers(alliance)
+    alliance.add_member(customer)
+    update = "router", "update", router, "--outside", router.settings["outside"]
+    testbed.west.host.run(BINARY, *update, "--descriptor", alliance.descriptor_path,
+                          "--identity", router.settings["identity_directory"])
+    wait_for_deliveries(sender.host, customer.host)
+    if is_approved:
+        alliance.administer(*update)
+
+    alliance.enrol(provider)
+
+    if count_deliveries(sender.host, customer.host, count=50) < 50:
+        pytest.fail("the provider drops the tagged datagrams of its customer")
 
 
 def test_share_with_a_provider_keeps_the_owners_traffic_with_its_customer(testbed):
