@@ -7,6 +7,6 @@
   transmissions. Beyond 32 such slots, it also refuses the time between them.
 - **Fix:** The filter forgets a slot 9 s of boot time after its first packet. A datagram from before the step cannot use that for a
   second delivery, because it precedes its stream's [response to a challenge](bug-replay-after-restart-and-clock-step.md).
-- **Cost:** Before protocol version 4 is active, nobody is challenged, so the filter
+- **Cost:** Until [the root](bug-replay-during-activation.md) has activated protocol version 4, some hops challenge nobody, so the filter
   [keeps its slots](bug-replay-before-activation.md) and those packets are still dropped.
 - **Test:** `tests/failures/test_corrected_clock_after_resends.py`, `DuplicateFilterTest`.

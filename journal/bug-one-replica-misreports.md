@@ -22,7 +22,15 @@ a replica of an earlier release, and one that denies access after a request that
 | As the leader, logs a confirmation or a settlement too early | P4, P1, exit status 0 | No fix with three replicas. Followers could demand the witnesses' signatures. But the leader can keep one follower stale, and those two [renew an old revision](signatures.md#what-three-replicas-cannot-give) whatever the witnesses hold. A verified confirmation would thus guarantee nothing more. |
 | As the leader, saves a request that it has refused | Exit status 1 | No fix, for the same reason. It keeps the signed request, and commits it with a follower that has missed the refusal. |
 | As the leader, chooses the witnesses | None of its own | Every replica enforces the limits on a selection. Within them, dropping a witness looks to the followers like a cut between it and the leader. A bad choice can end leases only while the registry is down, and helps no removal to be missed that the first row does not. |
-| Answers a listing with an old or a false state | Reads are current | Open, and not attempted. Certificates could exclude a false whole state, but cover neither a part of one nor its progress, and an old state needs only a stale follower. `member apply` and `prefix import` take their difference from a listing. |
+| Answers a listing with an old or a false state | Reads are current | No fix for an old state, and open for a false one. See below. |
+
+**Listings.** The agreement of two replicas does not make a read current. A faulty leader saves a change with one follower, and keeps the other
+stale. It and the stale follower then answer with the old state, while the third replica is slow. The client gets the same messages as when the
+third is dead and nothing has changed, and must then accept the answer. Requiring all three would end every listing while one replica is down.
+
+A certificate could exclude a false whole state, but covers neither a part of one nor its progress. We did not add that check to `member apply` and
+`prefix import`. Their changes only lead towards their file, so a false listing makes them omit a change or be refused, as an old one can. The check would
+make them wait for a certificate, and fail with a descriptor that can no longer verify one.
 
 **Tests.** `RegistryClientTest.ReportsNoOutcomeThatOneReplicaAloneClaims` and the tests that follow it.
 `RegistryClientTest.ReturnsNoLedgerThatOneReplicaAloneClaims` and `ProposalTest.ConfirmationNeedsMoreThanTheLeadersWord` are expected

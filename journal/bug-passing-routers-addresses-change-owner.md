@@ -14,3 +14,6 @@
 - **Cost:** The state keeps up to 100,000 such address ranges.
 - **Tests:** `test_addresses_behind_a_passing_router_are_not_enforced_after_a_removal` and
   `test_addresses_behind_a_passing_router_stay_in_its_alliance` in `tests/federation/test_stale_states.py`.
+
+Another independent tester (a model) then showed two ways through exclusions, with 50 of 50 spoofed packets each. The record now includes the
+member's excluded addresses, and `prefix include` is refused for recorded ones (`PassingRouterTest`).

@@ -19,8 +19,20 @@ file `clock` too.
 
 **Still open.** If every answering server has lost that file as well, nothing records the step. Compare that run with one in which all
 nodes start for the first time at the repeated time, and a sender sends the captured datagram as a new one. The router has the same disk,
-clocks, replies and datagram in both, and must deliver it only in the second. Only a challenge of every stream after every start separates them. We
-have not tried that. A sender that follows version 2 of the datagram format and answers no challenge could then never deliver a packet.
+clocks, replies and datagram in both, and must deliver it only in the second. Only a challenge of every stream after every start separates them. It cannot end after some time, because the step
+can have any size.
+
+**An attempt.** A build that always challenges refused the replay in the open case. It also lost nothing in 11 process tests of cuts, blocked ports and
+rolling restarts. We rejected it, because these costs would apply to every router at all times:
+
+- It failed 7 of the 494 cases of the path simulation. Without any fault, it refused and resent the first packets of new streams. Other cases reordered
+  packets, or exceeded their bounds on delay, paths and copies.
+- If one of a member's routers shut down 1 s after the first packets, at a round trip of 200 ms, two routers delivered one of them in 24 of 30 schedules.
+  That also happens in a repeated time today, where the promise on copies permits it.
+- It dropped 80 of 80 packets of the tests' second implementation of the protocol, which answers no challenge.
+- Every datagram takes the slower way through the decoder.
+
+A new seed would also make the old datagrams invalid. Changing all seeds automatically after such a start is untried.
 
 **Cost.** A router is unready for up to 10 s if all clocks step back to before its start. In a repeated time, a stream's first packet can
 need a resend, and datagrams take the slower way through the decoder. The same holds for up to 20 minutes after the reboot of the router's host, or
@@ -28,4 +40,4 @@ of a server's if the router starts in that time.
 
 **Test.** In `failures/test_host_clocks.py`, `test_restarted_router_refuses_a_replay_after_all_clocks_step_back` and
 `test_captured_datagram_is_refused_when_its_time_repeats`, with an expected failure for the open case.
-`StreamChallengeTest`, `ClockFileTest`, `ReplicaClockHistoryTest`.
+`StreamChallengeTest`, `RepeatedTimeTest`, `ClockFileTest`, `ReplicaClockHistoryTest`.
