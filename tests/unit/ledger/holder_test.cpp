@@ -803,6 +803,16 @@ TEST_F(IncompleteExclusionTest, AddressThatTheRootHasWithdrawnCannotJoinOnTrial)
                      "already enforced");
 }
 
+TEST_F(IncompleteExclusionTest, ExpulsionUndoesTheMembersOwnRelaxation) {
+  complete_change("north", AddAdministrator{{"own", get_key("own"), "a"}});
+  start_exclusion("a", kPart);
+  federation.alliances.at("north").submit_change(SetStage{"a", {}, Stage::kAnnounced}, "own");
+  federation.settle_changes();
+  update_prefix("a", kInclude, kPart);
+  complete_change("north", RemoveParticipant{"a"});
+  EXPECT_EQ(describe_part(), "owner= senders= enforced");
+}
+
 TEST_F(IncompleteExclusionTest, AddressCannotBeTransferred) {
   start_exclusion("a", kPart);
   update_prefix("b", kTransfer, kPart, 1);
