@@ -14,6 +14,12 @@
 
 The tester's case still dropped 55 packets 6 to 8 s after the repair, and none later. In the simulation, 2 of 96 runs dropped packets beyond 8 s.
 
-**Cost.** None measured.
+New seeds then showed drops up to 16 s after a repair. The first estimate of the random loss can be a third of the true one, and it stayed frozen while the
+limit was near the old capacity. The limiter now also measures it at any rate that is 3% below the latest congested one. On the same 288 runs, 3 instead of 9
+drop packets beyond 8 s. Of 1,200 runs, 15 still do.
+
+A path of 200 ms that becomes 20 ms longer at the repair keeps its limit for up to 6.4 s, on 12 of 100 seeds. The limiter needs seven intervals to accept that delay as distance.
+
+**Cost.** None measured. A light member lost nothing in 32 simulated overloads of links with queues of 1 to 3 ms.
 
 **Tests.** `LossyLinkRepairTest`. The seeds that still fail are an expected failure in `tests/failures/test_path_known_issues.py`.

@@ -41,15 +41,15 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 | A starved border fails after another fault | Fixed |
 | A second border fails after a rewind | Fixed |
 | 14 packets after an only router's restart, with 10% loss on a link | Not reproduced in the simulation on 101 seeds |
-| Rare losses in simulated overlapping faults, capped links and overloads | Fixed for [busy borders](bug-busy-border-with-loss-and-stall.md) and [lossy links](bug-seven-losses-in-a-row.md). Open for three borders that share an overloaded link: a light member lost 3 packets on 1 of 48 seeds. Bounds on delay and on a border's share still fail on some seeds. |
+| Rare losses in simulated overlapping faults, capped links and overloads | Fixed for [busy borders](bug-busy-border-with-loss-and-stall.md) and [lossy links](bug-seven-losses-in-a-row.md). [Open](bug-rare-losses-under-rate-limits.md) for some overloads and caps. Bounds on delay and on a border's share still fail on some seeds. |
 | Routers with one worker lack the speed for 2 Mpps, or beside a flood of 10 Mpps | Open. It needs faster code. |
 | Six socket routers lose packets at 2 Mpps | Open. It needs more CPU time: see [below](#where-six-socket-routers-lose-packets). |
-| Four DPDK borders lose packets just above their limit | Open |
-| Hundreds of routers on a few CPUs lose packets | Open |
+| Four DPDK borders lose packets just above their limit | No broken promise, because that traffic exceeds the capacity. The size of the loss is unexplained, and was not measured again. |
+| Hundreds of routers on a few CPUs lose packets | No broken promise, because that traffic exceeds the host's [reliable capacity](../docs/congestion.md#measurements). |
 | A light member loses packets in an overload's first seconds, or behind a long queue | [Open](bug-light-member-loses-before-limit.md) for the first seconds. Behind a long queue, `IsolationTest` lost nothing on 12 new seeds. |
-| Flows oscillate between borders | Fixed for full links with a long round trip. With three flows of 30% of a border's capacity, 2 of 24 seeds exceeded the target load. Larger flows are open. |
-| A stall on a one-CPU host moves flows for 20 s | Open |
-| More workers lose more behind a one-thread tunnel | Open |
+| Flows oscillate between borders | Fixed for full links with a long round trip. [Open](bug-large-flows-overload-borders.md) for flows of half a border's capacity. |
+| A stall on a one-CPU host moves flows for 20 s | No broken promise. Moving a flow loses no packet, and the manual states the 20 s. |
+| More workers lose more behind a one-thread tunnel | No broken promise. The datagrams exceed that thread's capacity, and [fewer workers](../docs/scale.md#more-workers) send fewer. |
 | One packet after a host of each alliance and a second border fail | Not reproduced by `PowerLossTest` and `SecondRewindTest` on 12 new seeds. The lab was not run again. |
 | Packets vanish on narrow paths at 30,000 packets/s, and one earlier run broke the loss bound | Not reproduced in 100 s of random faults at that rate. A [lossy narrow path](bug-mtu-black-hole-on-lossy-path.md) did lose packets, and is fixed. |
 | An isolated router stops forwarding | No fix. It cannot tell a partition from a partition with a removal. |
@@ -61,7 +61,7 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 | A dead router loses 0.3 to 0.6 s of routed traffic | No fix. Its neighbours need that time to detect it. |
 | Route copies omit metrics and encapsulation | Fixed |
 | Third-party relays, MPLS and PPPoE are dropped | No broken promise. A relayed packet has a member's address without a tag, and an uninspected frame may have one, so the first promise demands the drop. |
-| Tagged TCP gets less of a full link than native TCP | Open |
+| Tagged TCP gets less of a full link than native TCP | No broken promise. None covers the shares of a full link. |
 | One ping after `lab up --tun` | Not reproduced in 12 first pings at a load average of 57 |
 | A node polls in a busy loop without a lease | Not reproduced in 4 variants on 32 seeds |
 | Slow withdrawal, and 5 lost packets in a DPDK restart, with 28 testbeds at once | Not reproduced in 14 runs at a load average of 22 |
@@ -81,7 +81,7 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 | A saved removal does not reach the witnesses | [Fixed](bug-removal-misses-cut-off-borders.md) while any router connects them to the registry |
 | DPDK on a physical card | Open. No card is available. |
 | The watcher exits without file descriptors | Fixed |
-| Probes sustain an overload of busy routers | Open |
+| Probes sustain an overload of busy routers | No loss is known. By the code, a route with traffic probes each failed or unready router at most every 100 ms. Their CPU time was not measured. |
 
 ## Trust and status
 

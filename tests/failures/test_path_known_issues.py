@@ -14,6 +14,7 @@ from support.program import REPOSITORY_ROOT
     ("DISABLED_LightSenderLosesNothingBeforeTheLimitStarts/FirstBorder", 0, 3),
     ("DISABLED_RandomLossOnAVeryLongLinkLosesNothing", 0, 3),
     ("DISABLED_LargeRiseOfRoundTripsUnderLoadLosesNothing", 0, 3),
+    ("DISABLED_FlowsOfHalfABordersCapacityLoseNothing", 6, 1),
     ("DISABLED_LongQueue/*", 17, 8),
     ("OnlyHeavySendersLosePackets/LastLinkBehindThreeBorders", 7021, 1),
     ("OnlyHeavySendersLosePackets/FirstLinkWithLargeLightSender", 7037, 1),
