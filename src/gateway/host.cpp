@@ -84,7 +84,8 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
   // A host that forwards natively keeps doing so until the rules lead into open queues.
   if (is_forwarding_enabled() && !is_forwarding_blocked(xfrm_socket_)) wait_for_router(links);
 
-  const HostAddresses addresses = classify_addresses(route_socket_, links, settings);
+  const HostAddresses addresses = classify_addresses(
+      route_socket_, links, settings, local_route_monitor_.list_addresses(route_socket_, settings));
   HostStatus status{
       find_link_fault(settings, links), addresses.non_upstream,
       settings.routing_state == RoutingState::kRestoring && settings.bgp_connection_count > 0};

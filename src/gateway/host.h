@@ -2,6 +2,7 @@
 
 #include "gateway/firewall_probe.h"
 #include "gateway/ingress_mark.h"
+#include "gateway/local_route_monitor.h"
 
 namespace zanmere::gateway {
 
@@ -39,6 +40,7 @@ class Host {
   Firewall firewall_{changes_};
   FirewallProbe firewall_probe_;
   IngressMark ingress_mark_;
+  LocalRouteMonitor local_route_monitor_;
 };
 
 }  // namespace zanmere::gateway

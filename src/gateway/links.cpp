@@ -52,34 +52,13 @@ bool is_host_or_link_scope(const Address& address) {
   return local_ranges.contains(address);
 }
 
-/// Returns the prefixes for which the kernel delivers packets locally, other than assigned
-/// addresses.
-std::vector<Prefix> list_local_routes(NetlinkSocket& socket) {
-  std::vector<Prefix> prefixes;
-  for (const Family family : list_kernel_families()) {
-    const rtmsg filter{
-        .rtm_family = to_socket_family(family), .rtm_table = RT_TABLE_LOCAL, .rtm_type = RTN_LOCAL};
-    for (const auto& entry : socket.list_entries({RTM_GETROUTE, filter}, "the local routes")) {
-      const auto [header, attributes] = entry.parse_payload<rtmsg>();
-      const Address address = attributes.get_address(RTA_DST, family);
-      const bool is_assigned =
-          header.rtm_protocol == RTPROT_KERNEL && header.rtm_dst_len == get_bit_count(family);
-      if (header.rtm_type == RTN_LOCAL && header.rtm_table == RT_TABLE_LOCAL && !is_assigned &&
-          !is_host_or_link_scope(address))
-        prefixes.push_back(make_prefix(address, header.rtm_dst_len));
-    }
-  }
-  return prefixes;
-}
-
 RangeSet make_range_set(const std::set<Address>& addresses) {
   return RangeSet(merge_addresses(addresses, {}));
 }
 
-/// Requires that `addresses` has the host's assigned addresses, which keep their own class.
-void classify_local_routes(NetlinkSocket& socket, const RouterReport& report,
-                           bool has_report_expired, HostAddresses& addresses) {
-  addresses.routes = RangeSet(list_local_routes(socket));
+/// Requires that `addresses` has `routes` and the assigned addresses, which keep their own class.
+void classify_local_routes(const RouterReport& report, bool has_report_expired,
+                           HostAddresses& addresses) {
   if (addresses.routes.empty()) return;
   const RangeSet guarded = make_range_set(addresses.guarded);
   const RangeSet validated = make_range_set(addresses.validated);
@@ -167,8 +146,25 @@ std::set<int> find_link_indices(const Links& links, const std::set<std::string>&
   return indices;
 }
 
+LocalRoutes list_local_routes(NetlinkSocket& socket, std::uint8_t table) {
+  LocalRoutes routes;
+  for (const Family family : list_kernel_families()) {
+    const rtmsg filter{
+        .rtm_family = to_socket_family(family), .rtm_table = table, .rtm_type = RTN_LOCAL};
+    for (const auto& entry : socket.list_entries({RTM_GETROUTE, filter}, "the local routes")) {
+      const auto [header, attributes] = entry.parse_payload<rtmsg>();
+      const Address address = attributes.get_address(RTA_DST, family);
+      const bool is_assigned =
+          header.rtm_protocol == RTPROT_KERNEL && header.rtm_dst_len == get_bit_count(family);
+      if (header.rtm_type == RTN_LOCAL && !is_assigned && !is_host_or_link_scope(address))
+        routes[attributes.get_value(RTA_TABLE)].push_back(make_prefix(address, header.rtm_dst_len));
+    }
+  }
+  return routes;
+}
+
 HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
-                                 const Settings& settings) {
+                                 const Settings& settings, const RangeSet& further_routes) {
   std::map<int, std::vector<Address>> addresses_by_index;
   for (const AddressEntry& entry : list_global_addresses(socket))
     addresses_by_index[entry.link_index].push_back(entry.address);
@@ -198,7 +194,9 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
       if (link.is_loopback || settings.inside_links.contains(name)) result.guarded.insert(address);
     }
   }
-  classify_local_routes(socket, settings.router, has_report_expired, result);
+  result.routes =
+      RangeSet(list_local_routes(socket, RT_TABLE_LOCAL)[RT_TABLE_LOCAL]) | further_routes;
+  classify_local_routes(settings.router, has_report_expired, result);
   if (!settings.router.has_state || settings.router.udp_endpoints.empty())
     result.unclassified_nodes = list_node_endpoints(result.non_upstream, result.guarded_routes);
   result.expired_nodes = list_node_endpoints(result.expired, result.expired_routes);

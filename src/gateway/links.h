@@ -67,8 +67,16 @@ struct HostAddresses {
   RangeSet guarded_routes;
 };
 
+/// The prefixes of `local` routes, by their routing table.
+using LocalRoutes = std::map<std::uint32_t, std::vector<Prefix>>;
+
+/// Omits the routes of assigned addresses. `RT_TABLE_UNSPEC` selects all tables.
+[[nodiscard]] LocalRoutes list_local_routes(NetlinkSocket& socket, std::uint8_t table);
+
+/// `further_routes` count like the routes of the table `local`.
 [[nodiscard]] HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
-                                               const Settings& settings);
+                                               const Settings& settings,
+                                               const RangeSet& further_routes = {});
 
 /// Returns the prefixes that cover `addresses` and `routes` exactly.
 [[nodiscard]] std::vector<Prefix> merge_addresses(const std::set<Address>& addresses,

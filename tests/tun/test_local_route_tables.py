@@ -3,27 +3,67 @@
 import pytest
 
 from carrier.deliveries import connect_neighbor, count_deliveries, wait_for_deliveries
-from carrier.network import VERSIONS
+from carrier.host_traffic import check_flows
+from carrier.network import VERSIONS, parse_networks
 from support.hosts import Host
+from support.waiting import wait_until
 
 
 class SpoofedDeliveryError(AssertionError):
     pass
 
 
-@pytest.mark.parametrize("table", ["local", pytest.param("main", marks=pytest.mark.xfail(
-    raises=SpoofedDeliveryError, strict=False, reason="the watcher lists only the table local"))])
-def test_unlisted_link_cannot_reach_a_local_route(testbed, pair, table):
+def add_local_routes(gateway, prefixes, table, *selector):
+    for prefix in prefixes:
+        gateway.host.run("ip", "route", "add", "local", prefix, "dev", "lo", "table", table)
+        if selector:
+            gateway.host.run("ip", f"-{prefix.version}", "rule", "add", "priority", 9000,
+                             *(word.format(prefix) for word in selector), "table", table)
+
+
+def is_guarded(gateway, prefix):
+    return f"dst {prefix} " in gateway.host.run("ip", "xfrm", "policy")
+
+
+@pytest.mark.parametrize("table, selector", [("main", ()), (1000, ("to", "{}"))])
+def test_local_route_of_another_table_is_validated(testbed, pair, table, selector):
     gateway, prefixes = pair.beta.gateway, pair.beta.get_subnets(254)
     spoofer = Host(connect_neighbor(testbed, gateway).host.namespace,
                    pair.alpha.host.addresses.values())
-    for prefix in prefixes:
-        gateway.host.run("ip", "route", "add", "local", prefix, "dev", "lo", "table", table)
-    gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
     service = Host(gateway.host.namespace, [prefix[1] for prefix in prefixes])
-    wait_for_deliveries(pair.alpha.host, service, count=5)
+    service.run("sysctl", "net.ipv6.ip_nonlocal_bind=1")
 
-    spoofed_counts = [count_deliveries(spoofer, service, version) for version in VERSIONS]
+    add_local_routes(gateway, prefixes, table, *selector)
 
-    if any(spoofed_counts):
-        raise SpoofedDeliveryError(f"{spoofed_counts} of 50 spoofed packets arrived")
+    wait_until(lambda: all(is_guarded(gateway, prefix) for prefix in prefixes),
+               "the routes are guarded")
+    wait_for_deliveries(service, pair.alpha.host, 6)
+    for version in VERSIONS:
+        wait_for_deliveries(pair.alpha.host, service, version, count=5)
+        assert count_deliveries(spoofer, service, version) == 0
+    gateway.host.run("ip", "route", "replace", "blackhole", prefixes[0], "table", table)
+    wait_until(lambda: not is_guarded(gateway, prefixes[0]), "the replaced route is not guarded")
+
+
+def test_routes_of_a_transparent_proxy_and_an_aggregate_claim_no_address(pair):
+    gateway = pair.beta.gateway
+    policies = gateway.host.run("ip", "xfrm", "policy")
+
+    add_local_routes(gateway, parse_networks("0.0.0.0/0", "::/0"), 100, "fwmark", "1/1")
+    add_local_routes(gateway, [prefix.supernet(1) for prefix in pair.beta.prefixes], "main")
+    gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
+
+    assert gateway.host.run("ip", "xfrm", "policy") == policies
+    check_flows(pair.create_flows())
+
+
+@pytest.mark.xfail(raises=SpoofedDeliveryError, strict=False, reason="the route is conditional")
+def test_unlisted_link_cannot_reach_a_conditional_local_route(testbed, pair):
+    gateway, prefix = pair.beta.gateway, pair.beta.get_subnets(254)[0]
+    spoofer = Host(connect_neighbor(testbed, gateway).host.namespace,
+                   pair.alpha.host.addresses.values())
+    add_local_routes(gateway, [prefix], 100, "to", "{}", "ipproto", "udp")
+    gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
+
+    if count := count_deliveries(spoofer, Host(gateway.host.namespace, [prefix[1]])):
+        raise SpoofedDeliveryError(f"{count} of 50 spoofed packets arrived")
