@@ -1,7 +1,8 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <random>
 
+#include "alliance/stage_lookup.h"
 #include "alliance/state_limits.h"
 #include "ledger/transition_progress.h"
 #include "ledger/witness_sets.h"
@@ -118,7 +119,11 @@ TEST_F(DelegationTest, ExclusionEndsProtectionEverywhereAndOutlivesItsMember) {
   east.submit_change(UpdatePrefixes{"a", PrefixAction::kExclude, {parse_prefix("10.1.0.0/16")}});
   synchronize_children();
   EXPECT_EQ(west.get_owner("10.1.0.1"), "protected");
-  for (int round = 0; round < 6; ++round) {
+  // The owner in east, and the stage in west, before each round.
+  std::vector<std::string> steps;
+  while (steps.size() < 6 && west.get_owner("10.1.0.1") != "unprotected") {
+    const auto stage = find_lowest_stage(west.ledger.state, RangeSet(parse_prefix("10.1.0.0/16")));
+    steps.push_back(fmt::format("{} {}", east.get_owner("10.1.0.1"), to_string(stage.value())));
     root.settle_revision();
     RecordObservations observations;
     for (const Transition& transition : root.ledger.state.transitions)
@@ -126,6 +131,8 @@ TEST_F(DelegationTest, ExclusionEndsProtectionEverywhereAndOutlivesItsMember) {
     apply_command(root.ledger, observations);
     synchronize_children();
   }
+  EXPECT_THAT(steps,
+              testing::ElementsAre("a trial", "a announced", "a announced", "protected announced"));
   EXPECT_EQ(west.get_owner("10.1.0.1"), "unprotected");
   east.submit_change(RemoveParticipant{"a"});
   synchronize_children();
