@@ -179,8 +179,10 @@ table {ip} zanmere {{
     meta l4proto {{ 88, 89, 112 }} accept
     meta l4proto icmpv6 @th,0,8 133-137 accept
   }}
-  # Only a host with NAT rules fills it.
+  # Only a host with NAT rules fills these.
   chain accept_local_translations {{
+  }}
+  chain admit_native_translations {{
   }}
   # No chain of another program sees or overwrites this mark.
   chain after_prerouting {{
@@ -194,6 +196,7 @@ table {ip} zanmere {{
     iifname @blocked_links jump drop_routing_sessions
     iif {{ "lo", {inside_device}, {upstream_device} }} goto from_inside
     iifname {inside_links} goto from_inside
+    jump admit_native_translations
     {ip} daddr {validated} jump to_router_sockets
     {ip} daddr {guarded} counter drop
     iifname != {upstream_links} accept
@@ -333,6 +336,7 @@ table {ip} zanmere {{
   # and gets the source that the router gives to those that it cannot validate.
   chain to_router_sockets {{
     ct status dnat jump accept_translated_sessions
+    jump admit_native_translations
     ct status dnat ct state related ct direction original {icmp_errors} goto admit
   }}
   chain before_input {{
@@ -342,6 +346,20 @@ table {ip} zanmere {{
   }}
   chain from_router_sockets {{
     ct status dnat jump accept_translated_sessions
+    ct status dnat ct direction reply ct original {ip} daddr {native} accept
+  }}
+  # The address to which a packet was sent decides, whichever local one NAT has given it.
+  chain admit_native_translations {{
+    ct status dnat ct direction original iifname {upstream_links} \
+      ct original {ip} daddr {native} ct original {ip} daddr != {expired} goto admit
+  }}
+  # The XFRM block of the original destination applies too.
+  chain from_inside {{
+    ct status dnat goto admit
+  }}
+  chain drop_routing_sessions {{
+    ct status dnat meta l4proto tcp ct original proto-dst {bgp_port} drop
+    ct status dnat meta l4proto udp ct original proto-dst {{ {routing_ports} }} drop
   }}
 
   # The reply may need a tag for its translated source.

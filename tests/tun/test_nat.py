@@ -251,6 +251,43 @@ def test_nat_to_the_loopback_address_follows_the_setting_of_the_upstream_link(te
                        "127.0.0.1")
 
 
+@pytest.mark.parametrize("version", VERSIONS)
+def test_nat_leads_between_a_native_and_a_guarded_address(pair, version):
+    gateway, inside_client = pair.beta.gateway, pair.beta.host
+    native, guarded = gateway.uplink.addresses[version], gateway.downlink.addresses[version]
+    for address, server_address in (native, guarded), (guarded, native):
+        add_rule(gateway, version, "prerouting", f"{FAMILY_NAMES[version]} daddr {address} tcp "
+                 f"dport {PUBLIC_PORT} dnat to {format_endpoint(server_address, SERVICE_PORT)}")
+
+    check_tcp_connection(inside_client, inside_client.addresses[version], gateway.host, native,
+                         (guarded, PUBLIC_PORT))
+    for client in pair.non_member, pair.alpha.host:
+        check_tcp_connection(client, client.addresses[version], gateway.host, guarded,
+                             (native, PUBLIC_PORT))
+
+
+def test_withdrawal_blocks_a_routing_session_behind_nat(testbed):
+    beta = testbed.add_site("beta", testbed.east, testbed.east)
+    testbed.create_alliance("federation", testbed.west).enrol(beta)
+    gateway, neighbor = beta.gateway, beta.gateway.uplink.peer
+    address = gateway.uplink.addresses[4]
+    add_rule(gateway, 4, "prerouting",
+             f"ip daddr {address} tcp dport {BGP_PORT} dnat to {address}:{SERVICE_PORT}")
+    arguments = neighbor.host, neighbor.addresses[4], gateway.host, address, (address, BGP_PORT)
+    check_tcp_connection(*arguments)
+
+    def is_blocked():
+        try:
+            check_tcp_connection(*arguments)
+        except TimeoutError:
+            return True
+        return False
+
+    gateway.router.kill()
+
+    wait_until(is_blocked, "the withdrawal blocks the session")
+
+
 @pytest.mark.xfail(raises=TimeoutError, reason="the device has no address to redirect to")
 def test_redirect_applies_to_the_packets_of_members(testbed):
     pair = build_pair(testbed, OWN_LINK_NETWORKS)
