@@ -1,5 +1,6 @@
 #include "gateway/nat_monitor.h"
 
+#include <algorithm>
 #include <ctime>
 
 #include "gateway/nat_conflict.h"
@@ -36,16 +37,20 @@ std::string NatMonitor::poll_conflict(const Settings& settings) {
   const int factor = generation == checked_generation_ ? kPauseFactor : kChangePauseFactor;
   if (read_boot_clock() >= check_end_time_ + factor * check_cpu_time_) {
     checked_generation_ = generation;
-    pending_check_ = std::async(std::launch::async, &NatMonitor::run_check, this, settings);
+    pending_check_ =
+        std::async(std::launch::async, &NatMonitor::run_check, this, settings, conflict_);
     collect_result(kResultTimeout);
   }
   return conflict_;
 }
 
-std::string NatMonitor::run_check(const Settings& settings) {
+std::string NatMonitor::run_check(const Settings& settings, const std::string& previous_conflict) {
   std::string conflict;
   try {
-    if (const std::vector<NatTable>& tables = detector_.list_tables(); !tables.empty()) {
+    const std::vector<NatTable>& tables = detector_.list_tables();
+    if (std::ranges::any_of(tables, &NatTable::is_inconsistent)) {
+      conflict = previous_conflict;
+    } else if (!tables.empty()) {
       const Links links = list_links(route_socket_);
       conflict = find_nat_conflict(route_socket_, tables, settings, links,
                                    classify_addresses(route_socket_, links, settings));

@@ -16,7 +16,8 @@ class NatMonitor {
   [[nodiscard]] std::string poll_conflict(const Settings& settings);
 
  private:
-  std::string run_check(const Settings& settings);
+  /// Returns `previous_conflict` if the rules have changed while they were read.
+  std::string run_check(const Settings& settings, const std::string& previous_conflict);
 
   /// While `pending_check_` is valid, these four belong to its thread.
   NetlinkSocket route_socket_{NETLINK_ROUTE};

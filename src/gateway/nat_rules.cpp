@@ -390,8 +390,13 @@ std::vector<NatTable> list_nat_tables(NetlinkSocket& socket) {
     NetlinkMessage query = make_query(NFT_MSG_GETRULE, name.family);
     query.add_string(NFTA_RULE_TABLE, name.name);
     RuleParser parser(socket, name);
+    std::uint64_t previous_handle = 0;
     for (const NetlinkMessage& entry : socket.list_entries_weakly(query, "the NAT rules")) {
       const NetlinkAttributes attributes = entry.parse_payload<nfgenmsg>().second;
+      // The position is the handle of the preceding rule in the chain, and absent for the first.
+      const auto position = attributes.get_value<std::uint64_t>(NFTA_RULE_POSITION);
+      table.is_inconsistent |= position != 0 && position != previous_handle;
+      previous_handle = attributes.get_value<std::uint64_t>(NFTA_RULE_HANDLE);
       for (NatRule& rule : parser.parse_rule(attributes))
         table.rules_by_chain[attributes.get_string(NFTA_RULE_CHAIN)].push_back(std::move(rule));
     }

@@ -45,6 +45,8 @@ struct NatTable {
   /// The names of those chains, by their hook, such as `NF_INET_PRE_ROUTING`.
   std::multimap<std::uint32_t, std::string> base_chains;
   std::map<std::string, std::vector<NatRule>> rules_by_chain;
+  /// A change during the listing has skipped or repeated a rule.
+  bool is_inconsistent = false;
 };
 
 /// Returns the prefix of the addresses that equal `address` in the leading bits that `mask` has.

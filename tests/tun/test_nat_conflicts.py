@@ -28,6 +28,17 @@ OUTPUT_REMEDY, INPUT_REMEDY = "match oifname zm-inside", "match iifname zm-insid
 MASQUERADE_REMEDY, INBOUND_REMEDY = "has no address; use snat", "restrict it to inside sources"
 CLOSED_PORT = 81
 IPT_SO_SET_REPLACE = 64
+RULE_UPDATE_PROGRAM = """
+import ctypes, itertools, time
+library = ctypes.CDLL("libnftables.so.1")
+library.nft_ctx_new.restype = ctypes.c_void_p
+for command in itertools.cycle([b"add rule ip operator first tcp dport 9 dnat to 10.2.0.1",
+                                b"flush chain ip operator first"]):
+    context = ctypes.c_void_p(library.nft_ctx_new(0))
+    library.nft_run_cmd_from_buffer(context, command)
+    library.nft_ctx_free(context)
+    time.sleep(0.01)
+"""
 SET_UPDATE_PROGRAM = """
 import ctypes, itertools, time
 library = ctypes.CDLL("libnftables.so.1")
@@ -213,6 +224,24 @@ def test_nat_check_ends_while_another_program_updates_a_set(pair, tmp_path):
 def read_watcher_cpu_time_s(gateway):
     fields = pathlib.Path(f"/proc/{gateway.find_watchers()[0]}/stat").read_text().split()
     return sum(map(int, fields[13:15])) / os.sysconf("SC_CLK_TCK")
+
+
+def test_changes_of_other_nat_rules_cause_no_conflict(pair, tmp_path):
+    gateway, path = pair.beta.gateway, tmp_path / "rules.nft"
+    rules = "\n".join(f'iifname "{link}" tcp dport {10_000 + index} dnat to 10.2.0.1'
+                      for index in range(3000) for link in ("uplink", "zm-inside"))
+    # The last rule has no counterpart, because a listing cannot show that it has skipped it.
+    path.write_text(f"""table ip operator {{ chain first {{ }}
+        chain prerouting {{ type nat hook prerouting priority dstnat
+        {rules}
+        counter
+        }}; }}\n""")
+    gateway.host.run("nft", "-f", path)
+
+    with gateway.host.start(sys.executable, "-c", RULE_UPDATE_PROGRAM):
+        for _ in range(100):
+            assert "NAT rule" not in gateway.router.fetch_page("/readyz")[1]
+            time.sleep(0.1)
 
 
 def test_many_nat_rules_leave_the_watcher_idle(pair, tmp_path):
