@@ -230,7 +230,7 @@ def test_changes_of_other_nat_rules_cause_no_conflict(pair, tmp_path):
     gateway, path = pair.beta.gateway, tmp_path / "rules.nft"
     rules = "\n".join(f'iifname "{link}" tcp dport {10_000 + index} dnat to 10.2.0.1'
                       for index in range(3000) for link in ("uplink", "zm-inside"))
-    # The last rule has no counterpart, because a listing cannot show that it has skipped it.
+    # The last rule is a filler, because a listing cannot show that it has skipped that one.
     path.write_text(f"""table ip operator {{ chain first {{ }}
         chain prerouting {{ type nat hook prerouting priority dstnat
         {rules}
