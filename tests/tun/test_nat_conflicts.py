@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import ipaddress
+import itertools
 import os
 import pathlib
 import re
@@ -253,7 +254,8 @@ def test_many_nat_rules_leave_the_watcher_idle(pair, tmp_path):
         return read_watcher_cpu_time_s(pair.beta.gateway) - start_cpu_time_s < 0.5
 
     # One more check follows if a transaction has overlapped the first.
-    assert any(is_watcher_idle() for _ in range(3))
+    intervals = (is_watcher_idle() for _ in range(5))
+    assert any(first and second for first, second in itertools.pairwise(intervals))
 
 
 def test_change_of_many_nat_rules_shortens_the_pause_between_checks(pair, tmp_path):
