@@ -44,6 +44,7 @@ TEST(OwnershipTest, EqualPrefixIsRefusedWithoutChange) {
 TEST(OwnershipTest, ExclusionsOfChildrenLeaveSpaceForNewPrefixes) {
   std::vector<Change> children;
   const std::array blocks{"fd00::/16", "fd01::/16", "fd02::/16", "fd03::/16"};
+  children.reserve(blocks.size());
   for (const char* block : blocks) children.emplace_back(add_child(std::string(block, 4), block));
   TestAlliance root("root", children);
   for (const char* block : blocks) {
