@@ -9,6 +9,7 @@ from carrier.deliveries import count_deliveries, wait_for_deliveries
 from carrier.gateways import TunGateway
 from carrier.host_traffic import HostTraffic, create_flows
 from carrier.network import parse_networks
+from carrier.test_gateway_addresses import PacketLossError
 from support.hosts import Host
 from support.waiting import wait_until
 
@@ -113,6 +114,26 @@ def test_third_router_delivers_what_both_siblings_cannot_route(testbed):
                 gateway.host.run("ip", "route", "replace", "unreachable", beta.prefixes[1])
 
         wait_for_deliveries(alpha.host, beta.host, version=6)
+
+
+@pytest.mark.xfail(raises=PacketLossError, reason="the working router delegates the packets too")
+def test_sparse_router_delivers_what_both_siblings_cannot_route(testbed):
+    alpha = testbed.add_site("alpha", testbed.west)
+    beta = testbed.add_site("beta", testbed.east, testbed.east, testbed.east)
+    replace_aggregates(beta, "delete")
+    testbed.create_alliance("federation", testbed.west).enrol(alpha, beta)
+    subnet = beta.get_subnets(0)[0]
+
+    for working_gateway in beta.gateways:
+        working_gateway.downlink.add_route(subnet)
+        for gateway in beta.gateways:
+            if gateway is not working_gateway:
+                gateway.host.run("ip", "route", "replace", "unreachable", subnet)
+        # These packets make each router survey their destination.
+        count_deliveries(alpha.host, beta.host, count=200)
+
+        if (count := count_deliveries(alpha.host, beta.host)) != 50:
+            raise PacketLossError(f"{count} of 50 packets arrived")
 
 
 @pytest.mark.parametrize("gateway_class", [DpdkGateway])
