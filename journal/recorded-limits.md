@@ -91,7 +91,7 @@ The manual and this journal admitted the cases below. Each that breaks a promise
 | A modified router poses as many origins | No broken promise. It forges no address, and only gets more of an overloaded hop. Fairness was never promised beside a modified router. |
 | A border forges the addresses that it serves | No broken promise. Tag replacement implies that trust. |
 | One faulty replica halts changes | No fix. Tolerating it takes four replicas. |
-| One faulty replica misreports, chooses witnesses or confirms early | [Fixed](bug-one-replica-misreports.md) for a change that is not saved. No fix for an early confirmation. Open for listings. |
+| One faulty replica misreports, chooses witnesses or confirms early | [Fixed](bug-one-replica-misreports.md) for a change that is not saved. No fix for an early confirmation or an outdated listing. Open for a false one. |
 | A stranger's endpoint gets probes, and metrics are public | No broken promise |
 | Siblings use up the limit on exclusions | Fixed |
 | A flood of the accept queue | Fixed |

@@ -8,6 +8,7 @@ import pytest
 from support.administration import Alliance
 from support.disks import wipe_disk
 from support.internet import is_delivered
+from support.waiting import wait_until
 
 RECONNECTION_TIME_S = 10
 
@@ -20,6 +21,13 @@ def fetch_revision(node):
     [revision] = [value for series, value in node.fetch_metrics().items()
                   if series.startswith("zanmere_state_revision")]
     return revision
+
+
+def fetch_agreed_revision(region):
+    """Returns the leader's revision, or None if any replica has another."""
+    revision = fetch_revision(region.lab.wait_for_leader(region.path))
+    revisions = set(map(fetch_revision, region.list_nodes("replica")))
+    return revision if revisions == {revision} else None
 
 
 def fork_history(region, removed_member, revision_difference):
@@ -50,7 +58,7 @@ def fork_history(region, removed_member, revision_difference):
     lab.resume(*routers)
     time.sleep(RECONNECTION_TIME_S)
     # A registry that has detected the loss answers no listing.
-    revision = max(map(fetch_revision, replicas))
+    revision = wait_until(lambda: fetch_agreed_revision(region), "all replicas have one revision")
     return router_revision, revision > common_revision
 
 
