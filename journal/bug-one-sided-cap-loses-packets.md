@@ -16,5 +16,6 @@ to the previous hop at its second loss.
 after the first 5 s, against nothing in three earlier runs. A full link into a border loses its acknowledgements, so it probably reported congestion too.
 A report now counts only while the sender's own link to the border loses [under 10%](bug-random-loss-hides-congestion-report.md), and a return needs reported losses. Three runs then lost 0.05%, 0% and 0%.
 The rest is untraced. The relays of excess packets and the limiter's estimate of random loss changed at the same time.
+With the final rule, three of four runs lost nothing after the first 5 s. The other, on a host with busy CPUs, lost 1.1%.
 
 **Tests.** `LinkChangeTest.CapOnOneSideOfABorderLosesNothing`. `test_light_member_loses_nothing_behind_three_overloaded_links` is expected to fail.

@@ -19,3 +19,6 @@ shedder once the overflow delay was known did not end the oscillation.
 delivered packets can still count as `unacknowledged`.
 
 **Tests.** `FullLinksTest`, which failed on 4 of 12 seeds and now on none of 60, and `RewindTest`.
+
+After the fix of [a loss before the first stop](bug-load-step-loses-packets.md), seven of eight runs of the tester's script lost nothing. The other lost 491 of 252,000
+packets after a kill, at a load average of about 75 on 20 CPUs. That run was not traced.

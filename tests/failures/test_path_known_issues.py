@@ -15,6 +15,8 @@ from support.program import REPOSITORY_ROOT
     ("DISABLED_RandomLossOnAVeryLongLinkLosesNothing", 0, 3),
     ("DISABLED_LargeRiseOfRoundTripsUnderLoadLosesNothing", 0, 3),
     ("DISABLED_FlowsOfHalfABordersCapacityLoseNothing", 6, 1),
+    ("DISABLED_LightSenderLosesNothingWhileTheCapacityFalls", 0, 1),
+    ("DISABLED_LightSenderLosesNothingBehindAPolicer", 0, 3),
     ("DISABLED_LongQueue/*", 17, 8),
     ("OnlyHeavySendersLosePackets/LastLinkBehindThreeBorders", 7021, 1),
     ("OnlyHeavySendersLosePackets/FirstLinkWithLargeLightSender", 7037, 1),
@@ -38,7 +40,7 @@ def test_simulated_path_loses_nothing(name, first_seed, seed_count):
 
 @pytest.mark.long
 @pytest.mark.timeout(900)
-@pytest.mark.xfail(reason="about one run in three loses packets", raises=AssertionError,
+@pytest.mark.xfail(reason="about one run in four loses packets", raises=AssertionError,
                    strict=False)
 def test_light_member_loses_nothing_behind_three_overloaded_links(require_namespaces):
     for _ in range(3):

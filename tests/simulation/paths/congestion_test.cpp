@@ -91,6 +91,28 @@ TEST(CongestionTest, SendersDoNotTolerateTheirSharedQueue) {
   }
 }
 
+// These two are open bugs, which tests/failures/test_path_known_issues.py runs.
+TEST(CongestionTest, DISABLED_LightSenderLosesNothingWhileTheCapacityFalls) {
+  CongestedNetwork congested(take_random_seed(),
+                             {.name = "FallingCapacity", .hop_delay = 10ms, .light_load = 0.1});
+  congested.send_load(10s);
+  for (int second = 1; second <= 8; ++second)
+    congested.network.scheduler.call_after(second * 1s, [&] { congested.link_capacity -= 0.04; });
+
+  EXPECT_EQ(congested.measure_load(15s).light_lost_count, 0);
+}
+
+TEST(CongestionTest, DISABLED_LightSenderLosesNothingBehindAPolicer) {
+  CongestedNetwork congested(take_random_seed(), {.name = "Policer",
+                                                  .capacity = 2400,
+                                                  .queue_delay = 1ms,
+                                                  .hop_delay = 10ms,
+                                                  .light_load = 0.1});
+  congested.send_load(8s);
+
+  EXPECT_EQ(congested.measure_load(18s).light_lost_count, 0);
+}
+
 /// The parameter is the packet size.
 class CapacityStepTest : public testing::TestWithParam<std::uint16_t> {};
 
