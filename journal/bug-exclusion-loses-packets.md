@@ -11,6 +11,6 @@
   on trial is refused.
 - **Regressions:** An independent tester (a model) of this fix found three, each while an exclusion waited. A detachment made the lower stage
   permanent. A withdrawal followed by an addition on trial enforced the range. A transfer of exactly the range was saved and never completed. The
-  last two commands are now refused. A detached alliance gives excluded addresses the highest stage of their holder, so `prefix include` there
-  also no longer enforces a part of a member on trial. If the holder is a child alliance, that is the highest stage of any of its members.
+  last two commands are now refused. A detached alliance takes enforced for the target of every excluded address, which leaves
+  [an older bug](bug-include-after-detachment.md).
 - **Tests:** `life_cycle/test_exclusion_traffic.py`, and `ExcludedAddressKeepsItsOwnerWhileAnyAllianceTagsIt` and `IncompleteExclusionTest` in `tests/unit/ledger/holder_test.cpp`.

@@ -83,16 +83,10 @@ bool awaits_removal_quarantine(const AllianceState& state, const AllianceState& 
 
 StageMap compute_detached_target(const AllianceState& state) {
   StageMap target = state.delegation ? state.stages : state.target_stages;
-  // No grant has the target of an excluded address, so it gets the highest stage of its holder.
-  for (const Participant& holder : state.participants) {
-    if (!state.delegation || holder.withheld.empty()) continue;
-    const RangeSet others = holder.owned - holder.withheld;
-    set_target_stage(target, state.protected_ranges, AddressAction::kEnforce, holder.withheld);
-    if (others.empty() || !(others - state.stages.unenforced).empty()) continue;
-    const bool is_announced = (others - state.stages.untagged).empty();
-    set_target_stage(target, state.protected_ranges,
-                     is_announced ? AddressAction::kStopTagging : AddressAction::kRelax,
-                     holder.withheld);
+  // No grant has the target of an excluded address, and a lower guess could end its enforcement.
+  if (state.delegation) {
+    set_target_stage(target, state.protected_ranges, AddressAction::kEnforce,
+                     merge_field(state.participants, &Participant::withheld));
   }
   for (const Transition& transition : state.transitions) {
     if (transition.end == TransitionEnd::kAcknowledgement)

@@ -89,6 +89,8 @@ struct TestFederation {
     progress.reserve(alliances.size());
     for (const auto& [name, alliance] : alliances) {
       progress.emplace_back(alliance.ledger.state.version, alliance.ledger.settled_grant);
+      for (const auto& [id, child] : alliance.ledger.children)
+        progress.emplace_back(child.child_version, Version{0, child.settled_grant});
     }
     return progress;
   }
