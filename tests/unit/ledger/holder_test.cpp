@@ -832,6 +832,23 @@ TEST_F(IncompleteExclusionTest, ExpulsionUndoesTheMembersOwnRelaxation) {
   EXPECT_EQ(describe_part(), "owner= senders= enforced");
 }
 
+// Expected to fail: see the README's known issues.
+TEST_F(IncompleteExclusionTest, AddressOfACancelledExclusionCannotJoinOnTrial) {
+  start_exclusion("a", kPart);
+  save_change("north", UpdatePrefixes{"a", kInclude, {parse_prefix(kPart)}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(preview_change("north", trial_join), InputError),
+                          "throws nothing");
+}
+
+// Expected to fail: see the README's known issues.
+TEST_F(HolderTest, SavedTransferEndsIfItsRangeIsExcluded) {
+  const RequestOutcome transfer = federation.alliances.at("north").submit_change(
+      UpdatePrefixes{"b", kTransfer, {parse_prefix(kPart)}});
+  ASSERT_EQ(transfer.refusal, std::nullopt);
+  federation.run_command("north", UpdatePrefixes{"a", kExclude, {parse_prefix(kPart)}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(federation.is_complete("north", transfer)), "is_complete");
+}
+
 TEST_F(IncompleteExclusionTest, AddressCannotBeTransferred) {
   start_exclusion("a", kPart);
   update_prefix("b", kTransfer, kPart, 1);
