@@ -148,7 +148,7 @@ table {ip} zanmere {{
     type filter hook prerouting priority filter + 10
     iif {inside_device} {mark_for_answers} accept
     iif {upstream_device} accept
-    {ip} daddr {validated} iifname {upstream_links} goto redirect_input
+    {ip} daddr {redirected} iifname {upstream_links} goto redirect_input
     {ip} daddr {expired} iifname {upstream_links} goto redirect_expired_input
     iifname {interior_links} {ip} saddr {interior} meta mark set meta mark | {redirect_mark}
   }}
@@ -646,6 +646,9 @@ std::string format_firewall_table(Family family, const Settings& settings, const
       "unclassified_tcp_endpoints"_a = format_set(family, addresses.unclassified_nodes.tcp),
       "unclassified_udp_endpoints"_a = format_set(family, addresses.unclassified_nodes.udp),
       "unclassified_routers"_a = format_set(family, unclassified_routers),
+      "redirected"_a = format_set(
+          family,
+          merge_addresses(addresses.validated, addresses.guarded_routes - addresses.late_routes)),
       "validated"_a =
           format_set(family, merge_addresses(addresses.validated, addresses.guarded_routes)),
       "guarded"_a =

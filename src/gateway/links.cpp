@@ -66,6 +66,7 @@ void classify_local_routes(const RouterReport& report, bool has_report_expired,
   addresses.native_routes = (addresses.routes & RangeSet(report.unprotected_routes)) - validated;
   addresses.guarded_routes =
       addresses.routes - addresses.native_routes - native - (validated - guarded);
+  addresses.native_routes = addresses.native_routes - addresses.late_routes;
   if (has_report_expired)
     addresses.expired_routes = addresses.native_routes - make_range_set(addresses.upstream);
 }
@@ -194,8 +195,9 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
       if (link.is_loopback || settings.inside_links.contains(name)) result.guarded.insert(address);
     }
   }
-  result.routes =
-      RangeSet(list_local_routes(socket, RT_TABLE_LOCAL)[RT_TABLE_LOCAL]) | further_routes;
+  const RangeSet local_routes(list_local_routes(socket, RT_TABLE_LOCAL)[RT_TABLE_LOCAL]);
+  result.routes = local_routes | further_routes;
+  result.late_routes = further_routes - local_routes;
   classify_local_routes(settings.router, has_report_expired, result);
   if (!settings.router.has_state || settings.router.udp_endpoints.empty())
     result.unclassified_nodes = list_node_endpoints(result.non_upstream, result.guarded_routes);

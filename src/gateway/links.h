@@ -65,6 +65,10 @@ struct HostAddresses {
   RangeSet native_routes;
   RangeSet expired_routes;
   RangeSet guarded_routes;
+  /// The part of `routes` outside the table `local`. The gateway's rules precede those routes and
+  /// lead their input to the router, so it is neither native nor moved. Some of it may be
+  /// forwarded.
+  RangeSet late_routes;
 };
 
 /// The prefixes of `local` routes, by their routing table.

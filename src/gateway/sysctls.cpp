@@ -117,7 +117,8 @@ void SysctlEditor::distribute_reverse_path_filter() {
 void SysctlEditor::configure_source_marks(const std::function<bool()>& has_mark_rules) {
   for (const std::string& link : list_transit_links(settings_)) {
     const std::string name = make_name(4, link, "src_valid_mark");
-    if (has_proxy_arp(link) && has_strict_filter(link) && !has_mark_rules()) {
+    if (has_proxy_arp(link) && has_strict_filter(link) &&
+        !settings_.interior_links.contains(link) && !has_mark_rules()) {
       set_value(name, 1);
     } else if (const auto original = settings_.original_sysctls.extract(name)) {
       write_sysctl(name, original.mapped());

@@ -32,6 +32,7 @@ class SysctlEditor {
   void distribute_reverse_path_filter();
   /// A strict filter passes a marked ARP request only if its reverse lookup has the mark too. That
   /// would change the lookups of a host with `fwmark` rules, so such a host keeps its own value.
+  /// So does an interior link, whose packets have `kRedirectMark`.
   void configure_source_marks(const std::function<bool()>& has_mark_rules);
   /// With forwarding on, a link accepts router advertisements, and keeps the routes from them, only
   /// if accept_ra is 2. A host that was already forwarding ignored them, and still does.

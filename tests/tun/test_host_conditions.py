@@ -422,3 +422,18 @@ def test_proxy_arp_for_a_private_vlan_answers_for_the_same_link(pair):
 
     assert "lladdr" in link.peer.host.run("ip", "neighbor", "show", address)
     check_flows(pair.create_flows())
+
+
+def test_proxy_arp_on_an_interior_link_keeps_the_upstream_address_reachable(testbed):
+    provider = testbed.add_site("provider", testbed.west)
+    customer = testbed.add_customer("customer", provider, provider.get_subnets(9))
+    gateway, link = customer.gateway, customer.gateway.uplink
+    gateway.host.run("sysctl", f"net.ipv4.conf.{link.name}.proxy_arp=1",
+                     f"net.ipv4.conf.{link.name}.rp_filter=1")
+    alliance = testbed.create_alliance("federation", testbed.west)
+    alliance.enrol(provider)
+    alliance.enrol(customer)
+    wait_for_deliveries(provider.host, customer.host, count=5)
+
+    wait_for_deliveries(Host(link.peer.host.namespace, link.peer.addresses.values()),
+                        Host(gateway.host.namespace, link.addresses.values()))

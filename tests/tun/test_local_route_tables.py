@@ -3,10 +3,12 @@
 import pytest
 
 from carrier.deliveries import connect_neighbor, count_deliveries, wait_for_deliveries
-from carrier.host_traffic import check_flows
+from carrier.host_traffic import check_flows, create_forbidden_flows
 from carrier.network import VERSIONS, parse_networks
 from support.hosts import Host
 from support.waiting import wait_until
+from tun.test_nat import PUBLIC_PORT, SERVICE_PORT, add_rule, check_tcp_connection
+from tun.test_translated_fragments import PUBLIC_ADDRESSES
 
 
 class SpoofedDeliveryError(AssertionError):
@@ -40,7 +42,10 @@ def test_local_route_of_another_table_is_validated(testbed, pair, table, selecto
     wait_for_deliveries(service, pair.alpha.host, 6)
     for version in VERSIONS:
         wait_for_deliveries(pair.alpha.host, service, version, count=5)
+        wait_for_deliveries(pair.non_member, service, version, count=5)
         assert count_deliveries(spoofer, service, version) == 0
+    check_flows(create_forbidden_flows(pair.non_member, service, pair.alpha.host.addresses)
+                + pair.create_genuine_flows())
     gateway.host.run("ip", "route", "replace", "blackhole", prefixes[0], "table", table)
     wait_until(lambda: not is_guarded(gateway, prefixes[0]), "the replaced route is not guarded")
 
@@ -55,6 +60,22 @@ def test_routes_of_a_transparent_proxy_and_an_aggregate_claim_no_address(pair):
 
     assert gateway.host.run("ip", "xfrm", "policy") == policies
     check_flows(pair.create_flows())
+
+
+def test_port_forwarding_reaches_a_subnet_that_overrides_a_local_route(pair):
+    gateway, subnet = pair.beta.gateway, pair.beta.get_subnets(6)[0]
+    address, endpoint = str(subnet[1]), (PUBLIC_ADDRESSES[4], PUBLIC_PORT)
+    pair.beta.host.run("ip", "address", "add", address, "dev", "lo")
+    gateway.downlink.add_route(subnet)
+    add_local_routes(gateway, [subnet.supernet(2)], "main")
+    add_rule(gateway, 4, "prerouting",
+             f"ip daddr {endpoint[0]} tcp dport {PUBLIC_PORT} dnat to {address}:{SERVICE_PORT}")
+    gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
+    server = Host(pair.beta.host.namespace, [address])
+
+    for client in pair.alpha.host, pair.non_member:
+        wait_for_deliveries(client, server, count=5)
+        check_tcp_connection(client, client.addresses[4], server, address, endpoint)
 
 
 @pytest.mark.xfail(raises=SpoofedDeliveryError, strict=False, reason="the route is conditional")
