@@ -6,4 +6,5 @@
 - **Fix:** Such a link gets `src_valid_mark`, and the rules of all listed links skip marked packets.
 - **Still open:** That sysctl would change the reverse lookups of a host with `fwmark` rules, which could drop its traffic. The watcher therefore leaves it and the link's requests alone,
   and the kernel answers for every address, as in 0.3.0. The `arp` family of nftables cannot look up routes instead.
+  The same holds for an [interior link](bug-interior-link-source-mark.md).
 - **Test:** `test_proxy_arp_answers_only_for_addresses_behind_another_link` in `tests/tun/test_host_conditions.py`. Its case with a `fwmark` rule is an expected failure.
