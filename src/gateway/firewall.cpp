@@ -184,6 +184,8 @@ table {ip} zanmere {{
   }}
   chain admit_native_translations {{
   }}
+  chain drop_unlisted_translations {{
+  }}
   # No chain of another program sees or overwrites this mark.
   chain after_prerouting {{
     type filter hook prerouting priority 2147483647
@@ -199,6 +201,7 @@ table {ip} zanmere {{
     jump admit_native_translations
     {ip} daddr {validated} jump to_router_sockets
     {ip} daddr {guarded} counter drop
+    iifname != {upstream_links} jump drop_unlisted_translations
     iifname != {upstream_links} accept
     {ip} daddr {native} accept
     {ip} daddr {upstream_addresses} accept
@@ -310,6 +313,8 @@ table {ip} zanmere {{
     ct state related meta l4proto {{ icmp, icmpv6 }} accept
     ct original {ip} daddr {upstream_addresses} jump accept_link_protocols
     ct direction original ct original {ip} daddr {public} goto forward_request
+    ct direction original ct original {ip} daddr {expired} {ip} daddr != {expired} \
+      goto forward_expired_request
     ct direction reply ct reply {ip} daddr {own} {ip} daddr != {own} \
       ct reply {ip} daddr != {upstream_addresses} meta l4proto {{ tcp, udp }} goto undo_nat
   }}
@@ -321,6 +326,17 @@ table {ip} zanmere {{
   chain forward_request {{
     jump undo_nat
     fib daddr type local {ip} daddr set {transit_alias}
+  }}
+  chain forward_expired_request {{
+    jump accept_link_protocols
+    meta l4proto tcp ct original proto-dst {bgp_port} accept
+    goto forward_request
+  }}
+  # An unlisted link reaches the host's unguarded addresses, and no other protected one.
+  chain drop_unlisted_translations {{
+    ct status dnat ct direction original ct original {ip} daddr {guarded} drop
+    ct status dnat ct direction original ct original {ip} daddr {public} \
+      ct original {ip} daddr != {validated} drop
   }}
   # The copy for the router would lose the connection of a packet that needs no validation.
   chain accept_local_translations {{
@@ -355,7 +371,7 @@ table {ip} zanmere {{
   }}
   # The XFRM block of the original destination applies too.
   chain from_inside {{
-    ct status dnat goto admit
+    ct status snat,dnat goto admit
   }}
   chain drop_routing_sessions {{
     ct status dnat meta l4proto tcp ct original proto-dst {bgp_port} drop

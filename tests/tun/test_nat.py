@@ -6,7 +6,8 @@ import time
 
 import pytest
 
-from carrier.deliveries import receive_datagrams, wait_for_deliveries
+from carrier.deliveries import (PORT, connect_neighbor, count_deliveries, receive_datagrams,
+                                wait_for_deliveries)
 from carrier.host_traffic import (HostTraffic, Route, create_flow, open_receiver, open_sender,
                                   open_socket)
 from carrier.network import VERSIONS, add_filter, parse_networks
@@ -264,6 +265,37 @@ def test_nat_leads_between_a_native_and_a_guarded_address(pair, version):
     for client in pair.non_member, pair.alpha.host:
         check_tcp_connection(client, client.addresses[version], gateway.host, guarded,
                              (native, PUBLIC_PORT))
+
+
+def test_nat_to_a_native_address_admits_no_spoofed_packet(testbed, pair):
+    gateway, (prefix,) = pair.beta.gateway, parse_networks("10.77.0.1")
+    link = connect_neighbor(testbed, gateway)
+    neighbor = Host(link.host.namespace, link.addresses.values())
+    gateway.host.run("ip", "address", "add", prefix, "dev", "lo")
+    gateway.uplink.peer.add_route(prefix)
+    gateway.upstream.announce_prefix(prefix)
+    enforced, unprotected, management = (
+        Host(gateway.host.namespace, [address])
+        for address in (PUBLIC_ADDRESSES[4], prefix[0], link.peer.addresses[4]))
+    add_rule(gateway, 4, "prerouting", f"udp dport {PORT} dnat to {gateway.uplink.addresses[4]}")
+    for ends in (pair.alpha.host, enforced), (pair.non_member, unprotected), (neighbor, management):
+        wait_for_deliveries(*ends, count=5)
+    source = pair.alpha.host.addresses.values()
+
+    assert count_deliveries(Host(neighbor.namespace, source), enforced) == 0
+
+    gateway.router.kill()
+    pair.alliance.administer("prefix", "add", pair.beta.name, prefix)
+    assert count_deliveries(Host(pair.non_member.namespace, source), unprotected) == 0
+
+
+def test_inside_host_answers_a_translated_source_of_the_gateway(pair):
+    gateway, server = pair.beta.gateway, pair.beta.host
+    native, address = gateway.uplink.addresses[4], server.addresses[4]
+    add_rule(gateway, 4, "postrouting",
+             f"ip saddr {native} ip daddr {address} snat to {gateway.downlink.addresses[4]}")
+
+    check_tcp_connection(gateway.host, native, server, address, (address, SERVICE_PORT))
 
 
 def test_withdrawal_blocks_a_routing_session_behind_nat(testbed):
