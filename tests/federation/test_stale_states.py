@@ -192,13 +192,17 @@ def test_router_learns_of_its_revocation_after_a_recovery(lab, tmp_path):
     assert_dropped(router, router.outside, packets, "no_lease")
 
 
-@pytest.mark.parametrize("has_new_name", [False, True])
+@pytest.mark.parametrize("has_new_name, removes_prefixes_first", [
+    (False, False), (True, False), pytest.param(True, True, marks=pytest.mark.xfail(
+        raises=pytest.fail.Exception, reason="only a member's removal records its addresses"))])
 def test_addresses_behind_a_passing_router_are_not_enforced_after_a_removal(
-        lab, firewall, has_new_name):
+        lab, firewall, has_new_name, removes_prefixes_first):
     member, router, packets = start_enrolling_router(lab)
     region = Alliance(lab, REGION)
     firewall.track(router)
     firewall.isolate(router)
+    if removes_prefixes_first:
+        region.run("prefix", "remove", member, *member.prefixes, "--timeout", DEFAULT_TIMEOUT_S)
     region.run("member", "remove", member, "--timeout", DEFAULT_TIMEOUT_S)
 
     result = region.run("member", "add", "renamed" if has_new_name else member,
