@@ -368,3 +368,10 @@ A reader who had not written the code followed a packet on each back end, a rese
 - One experiment lost 28% of its packets as `unknown_seed`. It had reused the previous lab's keys and ports,
   and its first routers fetched that lab's state from replicas that had not stopped yet. Every run now has
   new keys.
+
+## Three sites in network namespaces
+
+The published runs are of commit 14f8cf3a. An earlier run of the three sites, on 3 cores beside compilers, lost 3.0 of 8.6 million
+packets, and its registries had no leader for minutes. Lack of CPU time is the likely cause, but was not traced. It also reported
+missing members under P3. The checker had given up on 18 steps, and records no removal whose outcome stays unknown for 90 s.
+That explains the one such member that was examined.
