@@ -18,6 +18,8 @@ from support.program import REPOSITORY_ROOT
     ("DISABLED_LightSenderLosesNothingWhileTheCapacityFalls", 0, 1),
     ("DISABLED_LightSenderLosesNothingBehindAPolicer", 0, 3),
     ("DISABLED_LongQueue/*", 17, 8),
+    ("OnlyHeavySendersLosePackets/LastLinkBehindThreeBorders", 2036, 1),
+    ("LimitEndsWithinEightSeconds/10", 0, 20),
     ("OnlyHeavySendersLosePackets/LastLinkBehindThreeBorders", 7021, 1),
     ("OnlyHeavySendersLosePackets/FirstLinkWithLargeLightSender", 7037, 1),
     ("LimitFollowsTheCapacityAndEndsWithTheOverload/0", 7050, 1),
