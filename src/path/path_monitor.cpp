@@ -35,6 +35,10 @@ void publish_peer_state(const Neighbor& neighbor, Duration clock_offset) {
   state.round_trip.store(neighbor.quality.get_round_trip().value_or(0s), std::memory_order_relaxed);
 }
 
+bool is_becoming_unready(const Neighbor& neighbor, const AcknowledgementHeader& header) {
+  return neighbor.is_ready() && header.is_ready == 0;
+}
+
 }  // namespace
 
 void PathMonitor::announce_readiness(BootTime now) {
@@ -58,7 +62,11 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
   const Duration round_trip =
       now.wall - std::clamp(WallTime(Duration(header.echo_ns)),
                             WallTime(now.wall - kTimestampTolerance), now.wall);
-  const Duration lateness = round_trip - std::min(round_trip, neighbor.quality.get_min_rtt());
+  // The answer may come from a new process, whose `retention_time` says nothing about the packets
+  // that the previous one has acknowledged. They must remain for the rewind that follows.
+  const Duration lateness = is_becoming_unready(neighbor, header)
+                                ? Duration(kTimestampTolerance)
+                                : round_trip - std::min(round_trip, neighbor.quality.get_min_rtt());
   // After the peer's worker count has changed, another of its workers answers for the channel.
   for (const auto& channel : neighbor.get_all_channels()) {
     if (!channel) continue;
@@ -116,7 +124,7 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
       header.is_congested != 0 && neighbor.quality.clear_weight(now.boot);
   if (has_become_congested) route.request_check();
   // A peer that has lost its lease, its clock or its link's capacity cannot resend any more.
-  if (has_become_congested || (neighbor.is_ready() && header.is_ready == 0))
+  if (has_become_congested || is_becoming_unready(neighbor, header))
     neighbors_.rewind_neighbor(neighbor, now.boot);
   // An unready peer may have refused every packet, which says nothing about its capacity.
   if (!neighbor.is_ready() && header.is_ready != 0) {
