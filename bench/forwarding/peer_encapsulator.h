@@ -4,9 +4,9 @@
 #include "forwarding/role_topology.h"
 #include "lab/load/scenario.h"
 #include "packet_io/udp/datagram_layout.h"
-#include "path/bundler.h"
-#include "path/incoming_streams.h"
-#include "path/reassembler.h"
+#include "path/delivery/reassembler.h"
+#include "path/encoding/bundler.h"
+#include "path/stream/incoming_streams.h"
 
 namespace zanmere {
 

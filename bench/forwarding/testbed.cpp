@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "lab/load/forked_process.h"
-#include "path/path_quality.h"
+#include "path/stream/path_quality.h"
 #include "platform/clock.h"
 #include "platform/random.h"
 

@@ -1,7 +1,7 @@
 #include "forwarding/untagged_router.h"
 
-#include "path/bundler.h"
-#include "path/outgoing_stream.h"
+#include "path/encoding/bundler.h"
+#include "path/stream/outgoing_stream.h"
 
 namespace zanmere {
 namespace {

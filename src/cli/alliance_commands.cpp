@@ -3,8 +3,8 @@
 #include "cli/registry_group.h"
 #include "cli/registry_reports.h"
 #include "config/public_files.h"
-#include "registry/activation.h"
-#include "registry/enrolment.h"
+#include "registry/recovery/enrolment.h"
+#include "registry/services/activation.h"
 
 namespace zanmere {
 namespace {

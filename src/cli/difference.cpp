@@ -8,9 +8,9 @@
 
 #include "alliance/access.h"
 #include "cli/output.h"
-#include "ledger/claims.h"
-#include "ledger/preview.h"
-#include "ledger/transitions.h"
+#include "ledger/addresses/claims.h"
+#include "ledger/addresses/transitions.h"
+#include "ledger/core/preview.h"
 
 namespace zanmere {
 namespace {

@@ -15,7 +15,7 @@
 #include "lab/processes.h"
 #include "lab/registries.h"
 #include "lab/status.h"
-#include "ledger/prefix_editor.h"
+#include "ledger/addresses/prefix_editor.h"
 #include "router/router_config.h"
 
 namespace zanmere {

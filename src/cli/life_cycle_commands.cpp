@@ -4,7 +4,7 @@
 
 #include "alliance/access.h"
 #include "base/search.h"
-#include "ledger/departures.h"
+#include "ledger/addresses/departures.h"
 
 namespace zanmere {
 namespace {

@@ -7,7 +7,7 @@
 #include "cli/output.h"
 #include "lab/load/lab_scenario.h"
 #include "lab/load/run.h"
-#include "path/duplicate_filter.h"
+#include "path/delivery/duplicate_filter.h"
 #include "platform/random.h"
 
 namespace zanmere {

@@ -7,9 +7,9 @@
 #include "cli/output.h"
 #include "cli/registry_group.h"
 #include "config/public_files.h"
-#include "ledger/claims.h"
-#include "ledger/prefix_editor.h"
-#include "ledger/preview.h"
+#include "ledger/addresses/claims.h"
+#include "ledger/addresses/prefix_editor.h"
+#include "ledger/core/preview.h"
 
 namespace zanmere {
 namespace {

@@ -5,11 +5,11 @@
 #include <nlohmann/json.hpp>
 
 #include "alliance/stage_lookup.h"
-#include "alliance/witnesses.h"
 #include "base/error.h"
 #include "base/search.h"
 #include "cli/output.h"
-#include "ledger/transitions.h"
+#include "lease/witnesses.h"
+#include "ledger/addresses/transitions.h"
 
 namespace zanmere {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "cli/commands.h"
 #include "cli/node_reload.h"
-#include "registry/replica_config.h"
-#include "registry/replica_service.h"
+#include "registry/replica/replica_config.h"
+#include "registry/replica/replica_service.h"
 #include "router/dpdk_config.h"
 #include "router/router_config.h"
 #include "router/router_service.h"

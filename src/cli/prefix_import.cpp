@@ -5,7 +5,7 @@
 #include "cli/member_reports.h"
 #include "cli/output.h"
 #include "cli/registry_group.h"
-#include "ledger/claims.h"
+#include "ledger/addresses/claims.h"
 #include "platform/clock.h"
 
 namespace zanmere {

@@ -8,10 +8,10 @@
 #include "config/identity.h"
 #include "config/public_files.h"
 #include "platform/clock.h"
-#include "registry/backup_file.h"
-#include "registry/enrolment.h"
-#include "registry/recovery.h"
-#include "registry/replica_backup.h"
+#include "registry/recovery/backup_file.h"
+#include "registry/recovery/enrolment.h"
+#include "registry/recovery/recovery.h"
+#include "registry/recovery/replica_backup.h"
 
 namespace zanmere {
 namespace {

@@ -2,8 +2,8 @@
 #include "cli/registry_group.h"
 #include "cli/registry_reports.h"
 #include "config/public_files.h"
-#include "ledger/ledger_encoder.h"
-#include "registry/backup_file.h"
+#include "ledger/core/ledger_encoder.h"
+#include "registry/recovery/backup_file.h"
 
 namespace zanmere {
 namespace {

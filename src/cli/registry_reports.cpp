@@ -2,10 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "alliance/witnesses.h"
 #include "base/error.h"
 #include "cli/output.h"
-#include "ledger/audit_verifier.h"
+#include "lease/witnesses.h"
+#include "ledger/audit/audit_verifier.h"
 
 namespace zanmere {
 namespace {

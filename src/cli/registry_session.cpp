@@ -9,7 +9,7 @@
 #include "config/identity.h"
 #include "config/public_files.h"
 #include "platform/clock.h"
-#include "registry/query.h"
+#include "registry/client/query.h"
 
 namespace zanmere {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "platform/files.h"
-#include "registry/client.h"
+#include "registry/client/client.h"
 
 namespace zanmere {
 

@@ -4,9 +4,9 @@
 #include <string>
 
 #include "alliance/access.h"
-#include "alliance/lease.h"
 #include "control/attestation_collector.h"
 #include "control/subscription.h"
+#include "lease/lease.h"
 
 namespace zanmere {
 

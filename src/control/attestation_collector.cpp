@@ -1,8 +1,8 @@
 #include "control/attestation_collector.h"
 
-#include "alliance/witness_quorum.h"
-#include "alliance/witnesses.h"
 #include "base/search.h"
+#include "lease/witness_quorum.h"
+#include "lease/witnesses.h"
 
 namespace zanmere {
 namespace {

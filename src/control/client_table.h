@@ -3,8 +3,8 @@
 #include <map>
 #include <utility>
 
-#include "alliance/lease.h"
 #include "control/transport.h"
+#include "lease/lease.h"
 
 namespace zanmere {
 

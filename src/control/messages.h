@@ -9,9 +9,9 @@
 #include "alliance/change.h"
 #include "alliance/signed_state.h"
 #include "control/grant_notice.h"
-#include "control/position_query.h"
 #include "control/witness_messages.h"
-#include "ledger/signed_report.h"
+#include "lease/position_query.h"
+#include "ledger/core/signed_report.h"
 
 // The control protocol. Append new fields and alternatives only (see codec.h).
 

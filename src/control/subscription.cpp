@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "alliance/ancestry.h"
-#include "alliance/lease.h"
 #include "alliance/state_encoding.h"
-#include "alliance/witnesses.h"
 #include "base/error.h"
+#include "lease/lease.h"
+#include "lease/witnesses.h"
 
 namespace zanmere {
 namespace {

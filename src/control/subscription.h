@@ -7,12 +7,12 @@
 #include <vector>
 
 #include "control/attestation_collector.h"
-#include "control/clock_reference.h"
 #include "control/messages.h"
 #include "control/offer_queue.h"
-#include "control/renewal_schedule.h"
 #include "control/replica_evidence.h"
 #include "control/state_publisher.h"
+#include "lease/clock_reference.h"
+#include "lease/renewal_schedule.h"
 
 namespace zanmere {
 

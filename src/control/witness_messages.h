@@ -5,7 +5,7 @@
 
 #include "alliance/release.h"
 #include "alliance/state.h"
-#include "ledger/lease_tracker.h"
+#include "ledger/progress/lease_tracker.h"
 
 // The control messages of witnesses. Append new fields only (see codec.h).
 

@@ -2,8 +2,8 @@
 
 #include "forward/packet_group.h"
 #include "forward/stream_index.h"
+#include "path/delivery/reassembler.h"
 #include "path/path_manager.h"
-#include "path/reassembler.h"
 
 namespace zanmere {
 

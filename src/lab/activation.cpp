@@ -5,8 +5,8 @@
 #include "base/error.h"
 #include "lab/registries.h"
 #include "lab/topology.h"
-#include "ledger/claims.h"
-#include "ledger/transitions.h"
+#include "ledger/addresses/claims.h"
+#include "ledger/addresses/transitions.h"
 
 namespace zanmere {
 namespace {

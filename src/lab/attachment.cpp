@@ -7,8 +7,8 @@
 #include "lab/processes.h"
 #include "lab/provisioning.h"
 #include "lab/resources.h"
-#include "ledger/claims.h"
-#include "registry/enrolment.h"
+#include "ledger/addresses/claims.h"
+#include "registry/recovery/enrolment.h"
 
 namespace zanmere {
 namespace {

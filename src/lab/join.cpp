@@ -7,7 +7,7 @@
 #include "lab/processes.h"
 #include "lab/provisioning.h"
 #include "lab/status.h"
-#include "ledger/additions.h"
+#include "ledger/addresses/additions.h"
 
 namespace zanmere {
 namespace {

@@ -7,9 +7,9 @@
 #include "config/prefix_file.h"
 #include "lab/delegation.h"
 #include "lab/topology.h"
-#include "ledger/departures.h"
-#include "ledger/prefix_editor.h"
-#include "ledger/transitions.h"
+#include "ledger/addresses/departures.h"
+#include "ledger/addresses/prefix_editor.h"
+#include "ledger/addresses/transitions.h"
 
 namespace zanmere {
 namespace {

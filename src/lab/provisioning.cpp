@@ -4,9 +4,9 @@
 #include "lab/dpdk_links.h"
 #include "lab/member_namespace.h"
 #include "lab/parallel.h"
-#include "ledger/ledger_encoder.h"
-#include "registry/enrolment.h"
-#include "registry/replica_config.h"
+#include "ledger/core/ledger_encoder.h"
+#include "registry/recovery/enrolment.h"
+#include "registry/replica/replica_config.h"
 #include "router/router_config.h"
 
 namespace zanmere {

@@ -6,7 +6,7 @@
 #include "config/identity.h"
 #include "config/public_files.h"
 #include "lab/topology.h"
-#include "ledger/transitions.h"
+#include "ledger/addresses/transitions.h"
 #include "platform/clock.h"
 
 namespace zanmere {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "lab/manifest.h"
-#include "registry/client.h"
+#include "registry/client/client.h"
 
 namespace zanmere {
 

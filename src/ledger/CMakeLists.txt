@@ -1,1 +1,1 @@
-add_module(ledger zanmere_alliance)
+add_module(ledger zanmere_lease)

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "path/route.h"
+#include "path/selection/route.h"
 
 namespace zanmere {
 namespace {

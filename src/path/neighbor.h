@@ -3,12 +3,12 @@
 #include <boost/container/small_vector.hpp>
 #include <memory>
 
-#include "path/channel.h"
-#include "path/class_streams.h"
-#include "path/detour.h"
-#include "path/excess_offloader.h"
-#include "path/next_hop_selector.h"
-#include "path/overload_limiter.h"
+#include "path/rate/excess_offloader.h"
+#include "path/rate/overload_limiter.h"
+#include "path/selection/detour.h"
+#include "path/selection/next_hop_selector.h"
+#include "path/stream/channel.h"
+#include "path/stream/class_streams.h"
 #include "rules/forwarding_table.h"
 #include "rules/key_cache.h"
 

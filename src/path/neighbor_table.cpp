@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "path/duplicate_filter.h"
+#include "path/delivery/duplicate_filter.h"
 
 namespace zanmere {
 namespace {

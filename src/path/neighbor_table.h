@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "path/forwarder_context.h"
-#include "path/route.h"
+#include "path/selection/route.h"
 
 namespace zanmere {
 

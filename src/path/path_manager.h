@@ -1,7 +1,7 @@
 #pragma once
 
-#include "path/resender.h"
-#include "path/sibling_ring.h"
+#include "path/delivery/sibling_ring.h"
+#include "path/stream/resender.h"
 
 namespace zanmere {
 

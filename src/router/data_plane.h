@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "alliance/lease.h"
 #include "alliance/signed_state.h"
 #include "diagnosis/forwarding_counters.h"
+#include "lease/lease.h"
 #include "router/data_plane_config.h"
 #include "router/destination_tracker.h"
 #include "router/inside_routes.h"

@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "alliance/lease.h"
 #include "alliance/state.h"
+#include "lease/lease.h"
 #include "platform/files.h"
 #include "platform/log.h"
 

@@ -4,7 +4,7 @@
 #include <sstream>
 
 #include "platform/http_client.h"
-#include "registry/replica_service.h"
+#include "registry/replica/replica_service.h"
 #include "router/diagnosis.h"
 #include "router/router_status.h"
 #include "service/service.h"

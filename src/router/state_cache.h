@@ -5,9 +5,9 @@
 #include <mutex>
 #include <thread>
 
-#include "alliance/lease.h"
 #include "alliance/signed_state.h"
 #include "base/time.h"
+#include "lease/lease.h"
 #include "platform/files.h"
 
 namespace zanmere {

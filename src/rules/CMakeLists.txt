@@ -1,1 +1,1 @@
-add_module(rules zanmere_alliance)
+add_module(rules zanmere_lease)

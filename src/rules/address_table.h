@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "alliance/lease.h"
 #include "alliance/signed_state.h"
+#include "lease/lease.h"
 #include "net/membership_table.h"
 #include "rules/node_traffic.h"
 #include "tag/stamp.h"

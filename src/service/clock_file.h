@@ -3,7 +3,7 @@
 #include <future>
 #include <string>
 
-#include "alliance/lease.h"
+#include "lease/lease.h"
 #include "platform/files.h"
 #include "platform/log.h"
 

@@ -4,7 +4,7 @@
 
 #include "config/public_files.h"
 #include "fuzz/fuzzer.h"
-#include "registry/replica_config.h"
+#include "registry/replica/replica_config.h"
 #include "router/router_config.h"
 
 namespace zanmere::fuzz {

@@ -3,8 +3,8 @@
 #include "base/error.h"
 #include "fuzz/example.h"
 #include "fuzz/fuzzer.h"
-#include "ledger/proposal.h"
-#include "registry/backup_file.h"
+#include "ledger/core/proposal.h"
+#include "registry/recovery/backup_file.h"
 #include "support/signing.h"
 
 namespace zanmere::fuzz {

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "registry/replica_node.h"
+#include "registry/replica/replica_node.h"
 #include "simulation/client_host.h"
 #include "simulation/history.h"
 #include "support/memory_log_store.h"

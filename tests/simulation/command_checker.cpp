@@ -1,7 +1,7 @@
 #include "simulation/command_checker.h"
 
-#include "ledger/claims.h"
-#include "ledger/ownership.h"
+#include "ledger/addresses/claims.h"
+#include "ledger/addresses/ownership.h"
 
 namespace zanmere::simulation {
 namespace {

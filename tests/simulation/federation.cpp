@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "ledger/ledger_encoder.h"
+#include "ledger/core/ledger_encoder.h"
 #include "simulation/invariants.h"
 
 namespace zanmere::simulation {

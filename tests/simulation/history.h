@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/ledger.h"
+#include "ledger/core/ledger.h"
 #include "registry/consensus/archive.h"
 #include "simulation/scheduler.h"
 

@@ -1,7 +1,7 @@
 #include "simulation/invariants.h"
 
 #include "base/search.h"
-#include "ledger/ownership.h"
+#include "ledger/addresses/ownership.h"
 
 namespace zanmere::simulation {
 namespace {

@@ -1,7 +1,7 @@
 #include "simulation/next_release.h"
 
 #include "alliance/codec.h"
-#include "ledger/ownership.h"
+#include "ledger/addresses/ownership.h"
 
 namespace zanmere {
 namespace {

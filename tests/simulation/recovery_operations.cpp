@@ -2,8 +2,8 @@
 
 #include "alliance/ancestry.h"
 #include "base/search.h"
-#include "ledger/ledger_encoder.h"
-#include "registry/recovery.h"
+#include "ledger/core/ledger_encoder.h"
+#include "registry/recovery/recovery.h"
 #include "simulation/administration.h"
 
 namespace zanmere::simulation {

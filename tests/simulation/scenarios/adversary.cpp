@@ -1,6 +1,6 @@
 #include "simulation/scenarios/adversary.h"
 
-#include "ledger/ledger_encoder.h"
+#include "ledger/core/ledger_encoder.h"
 
 namespace zanmere::simulation {
 

@@ -1,8 +1,8 @@
 #include "simulation/scenarios/forger.h"
 
 #include "alliance/codec.h"
-#include "ledger/ledger_encoder.h"
-#include "ledger/ownership.h"
+#include "ledger/addresses/ownership.h"
+#include "ledger/core/ledger_encoder.h"
 #include "simulation/federation.h"
 
 namespace zanmere::simulation {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/proposal.h"
+#include "ledger/core/proposal.h"
 #include "simulation/alliance.h"
 
 namespace zanmere::simulation {

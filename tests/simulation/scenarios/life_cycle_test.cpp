@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "ledger/departures.h"
+#include "ledger/addresses/departures.h"
 #include "simulation/command_checker.h"
 #include "simulation/traffic.h"
 

@@ -1,4 +1,4 @@
-#include "control/position_query.h"
+#include "lease/position_query.h"
 
 #include <gtest/gtest.h>
 

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "base/search.h"
-#include "ledger/seed_lifecycle.h"
+#include "ledger/core/seed_lifecycle.h"
 
 namespace zanmere {
 namespace {

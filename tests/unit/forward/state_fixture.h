@@ -1,7 +1,7 @@
 #pragma once
 
-#include "alliance/lease.h"
 #include "alliance/state.h"
+#include "lease/lease.h"
 #include "net/ip_packet.h"
 
 // A region and its parent. Router N has the identifier N in the

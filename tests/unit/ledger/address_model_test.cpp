@@ -7,8 +7,8 @@
 #include <deque>
 #include <random>
 
-#include "ledger/departures.h"
-#include "ledger/transfer_restrictions.h"
+#include "ledger/addresses/departures.h"
+#include "ledger/addresses/transfer_restrictions.h"
 #include "unit/ledger/test_federation.h"
 
 namespace zanmere::model {

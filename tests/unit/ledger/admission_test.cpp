@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
-#include "ledger/attachment.h"
-#include "ledger/preview.h"
+#include "ledger/addresses/attachment.h"
+#include "ledger/core/preview.h"
 #include "unit/ledger/ledger_fixture.h"
 
 namespace zanmere {

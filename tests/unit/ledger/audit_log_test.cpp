@@ -1,4 +1,4 @@
-#include "ledger/audit_log.h"
+#include "ledger/audit/audit_log.h"
 
 #include <gtest/gtest.h>
 

@@ -4,8 +4,8 @@
 #include <gtest/gtest-spi.h>
 
 #include "alliance/state_limits.h"
-#include "ledger/disconnection.h"
-#include "ledger/preview.h"
+#include "ledger/addresses/disconnection.h"
+#include "ledger/core/preview.h"
 #include "support/input_error.h"
 #include "unit/ledger/test_federation.h"
 

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "ledger/ownership.h"
-#include "ledger/proposal.h"
+#include "ledger/addresses/ownership.h"
+#include "ledger/core/proposal.h"
 #include "support/signing.h"
 
 namespace zanmere {

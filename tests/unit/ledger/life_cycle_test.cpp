@@ -4,8 +4,8 @@
 
 #include "alliance/stage_lookup.h"
 #include "alliance/state_limits.h"
-#include "ledger/progress.h"
-#include "ledger/stages.h"
+#include "ledger/addresses/stages.h"
+#include "ledger/progress/progress.h"
 #include "unit/ledger/ledger_fixture.h"
 
 namespace zanmere {

@@ -1,6 +1,6 @@
 // States that protocol version 3 has made, before and after the activation of version 4.
 
-#include "ledger/migration.h"
+#include "ledger/core/migration.h"
 
 #include <gtest/gtest.h>
 

@@ -4,8 +4,8 @@
 
 #include "alliance/stage_lookup.h"
 #include "alliance/state_limits.h"
-#include "ledger/transition_progress.h"
-#include "ledger/witness_sets.h"
+#include "ledger/addresses/transition_progress.h"
+#include "ledger/progress/witness_sets.h"
 #include "support/input_error.h"
 #include "unit/ledger/ledger_fixture.h"
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "ledger/disconnection.h"
+#include "ledger/addresses/disconnection.h"
 #include "unit/ledger/ledger_fixture.h"
 
 namespace zanmere {

@@ -1,10 +1,10 @@
 #include <gtest/gtest.h>
 
-#include "alliance/lease.h"
 #include "base/search.h"
-#include "ledger/lease_tracker.h"
-#include "ledger/progress_tracker.h"
-#include "ledger/witness_sets.h"
+#include "lease/lease.h"
+#include "ledger/progress/lease_tracker.h"
+#include "ledger/progress/progress_tracker.h"
+#include "ledger/progress/witness_sets.h"
 #include "unit/ledger/witness_fixture.h"
 
 namespace zanmere {

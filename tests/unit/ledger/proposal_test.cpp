@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "alliance/ancestry.h"
-#include "ledger/audit_verifier.h"
-#include "ledger/ledger_encoder.h"
+#include "ledger/audit/audit_verifier.h"
+#include "ledger/core/ledger_encoder.h"
 #include "unit/ledger/ledger_fixture.h"
 
 namespace zanmere {

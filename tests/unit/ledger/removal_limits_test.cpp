@@ -1,4 +1,4 @@
-#include "ledger/removal_limits.h"
+#include "ledger/core/removal_limits.h"
 
 #include "alliance/state_limits.h"
 #include "support/input_error.h"

@@ -2,7 +2,7 @@
 
 #include "alliance/access.h"
 #include "base/error.h"
-#include "ledger/preview.h"
+#include "ledger/core/preview.h"
 #include "unit/ledger/ledger_fixture.h"
 
 namespace zanmere {

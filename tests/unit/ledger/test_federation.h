@@ -6,7 +6,7 @@
 #include <set>
 
 #include "alliance/stage_lookup.h"
-#include "ledger/progress.h"
+#include "ledger/progress/progress.h"
 #include "unit/ledger/ledger_fixture.h"
 
 namespace zanmere {

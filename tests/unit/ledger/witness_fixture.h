@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "ledger/progress.h"
+#include "ledger/progress/progress.h"
 #include "unit/ledger/ledger_fixture.h"
 
 namespace zanmere {

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "alliance/witnesses.h"
-#include "ledger/confirmation_tracker.h"
-#include "ledger/lease_tracker.h"
-#include "ledger/witness_sets.h"
+#include "lease/witnesses.h"
+#include "ledger/progress/confirmation_tracker.h"
+#include "ledger/progress/lease_tracker.h"
+#include "ledger/progress/witness_sets.h"
 #include "unit/ledger/witness_fixture.h"
 
 namespace zanmere {

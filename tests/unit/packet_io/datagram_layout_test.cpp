@@ -5,7 +5,7 @@
 #include <numeric>
 #include <random>
 
-#include "path/bundler.h"
+#include "path/encoding/bundler.h"
 
 namespace zanmere {
 namespace {

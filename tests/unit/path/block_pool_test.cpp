@@ -1,4 +1,4 @@
-#include "path/block_pool.h"
+#include "path/stream/block_pool.h"
 
 #include <gtest/gtest.h>
 

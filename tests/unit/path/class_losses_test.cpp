@@ -1,4 +1,4 @@
-#include "path/class_losses.h"
+#include "path/rate/class_losses.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "path/duplicate_filter.h"
+#include "path/delivery/duplicate_filter.h"
 
 #include <gtest/gtest.h>
 

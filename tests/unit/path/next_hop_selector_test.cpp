@@ -1,4 +1,4 @@
-#include "path/next_hop_selector.h"
+#include "path/selection/next_hop_selector.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "path/origin_scheduler.h"
+#include "path/queue/origin_scheduler.h"
 
 #include <gtest/gtest.h>
 

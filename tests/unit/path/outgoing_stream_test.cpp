@@ -1,4 +1,4 @@
-#include "path/outgoing_stream.h"
+#include "path/stream/outgoing_stream.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "path/overload_limiter.h"
+#include "path/rate/overload_limiter.h"
 
 #include <gtest/gtest.h>
 

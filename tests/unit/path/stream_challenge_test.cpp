@@ -1,4 +1,4 @@
-#include "path/stream_challenge.h"
+#include "path/stream/stream_challenge.h"
 
 #include <gtest/gtest.h>
 

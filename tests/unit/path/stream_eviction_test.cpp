@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "path/incoming_streams.h"
+#include "path/stream/incoming_streams.h"
 
 namespace zanmere {
 namespace {

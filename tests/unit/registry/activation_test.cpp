@@ -1,4 +1,4 @@
-#include "registry/activation.h"
+#include "registry/services/activation.h"
 
 #include <gmock/gmock.h>
 

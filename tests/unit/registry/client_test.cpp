@@ -1,4 +1,4 @@
-#include "registry/client.h"
+#include "registry/client/client.h"
 
 #include <gtest/gtest-spi.h>
 

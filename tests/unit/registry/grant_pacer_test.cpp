@@ -1,8 +1,8 @@
-#include "registry/grant_pacer.h"
+#include "registry/services/grant_pacer.h"
 
 #include <gtest/gtest.h>
 
-#include "ledger/lease_tracker.h"
+#include "ledger/progress/lease_tracker.h"
 
 namespace zanmere {
 namespace {

@@ -1,4 +1,4 @@
-#include "registry/recovery.h"
+#include "registry/recovery/recovery.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "registry/replica_clocks.h"
+#include "registry/replica/replica_clocks.h"
 
 #include <gtest/gtest.h>
 

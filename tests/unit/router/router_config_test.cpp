@@ -1,6 +1,6 @@
 #include "router/router_config.h"
 
-#include "registry/replica_config.h"
+#include "registry/replica/replica_config.h"
 #include "support/input_error.h"
 #include "support/temporary_directory.h"
 

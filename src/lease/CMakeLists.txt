@@ -1,0 +1,1 @@
+add_module(lease zanmere_alliance)

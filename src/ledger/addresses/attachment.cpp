@@ -1,0 +1,98 @@
+#include "ledger/addresses/attachment.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "ledger/addresses/claims.h"
+#include "ledger/addresses/ownership.h"
+#include "ledger/addresses/stages.h"
+#include "ledger/addresses/transitions.h"
+#include "ledger/core/departed_keys.h"
+
+namespace zanmere {
+
+std::optional<std::string> describe_attachment_conflict(const AllianceState& state,
+                                                        const AllianceState& parent,
+                                                        const Participant& child) {
+  const Delegation delegation = derive_delegation(parent, child);
+  const RangeSet owned = merge_field(state.participants, &Participant::owned);
+  // The first grant replaces the target stages, and so would discard a saved request.
+  for (const auto set : {&StageMap::unenforced, &StageMap::untagged}) {
+    const auto [added, removed] = compute_delta(state.stages.*set, state.target_stages.*set);
+    if (const RangeSet changing = (added | removed) & owned; !changing.empty()) {
+      return fmt::format("the change of stage of {} in alliance {}", describe_ranges(changing),
+                         state.name);
+    }
+  }
+  const RangeSet kept = owned & delegation.ranges;
+  struct Conflict {
+    RangeSet ranges;
+    std::string_view remedy;
+    std::string_view effect;
+  };
+  const std::array conflicts{
+      // An assignable and protected address outside `ranges` is in another network's longer prefix.
+      Conflict{owned - (delegation.assignable & parent.protected_ranges), "delegate and protect",
+               "cut off"},
+      Conflict{(kept - state.stages.unenforced) & parent.stages.unenforced, "enforce",
+               "end the enforcement of"},
+      Conflict{(kept & collect_unenforceable_ranges(state)) - parent.stages.unenforced, "relax",
+               "enforce"}};
+  for (const auto& [ranges, remedy, effect] : conflicts) {
+    if (ranges.empty()) continue;
+    return fmt::format(
+        "an administrator of alliance {} to {} {} for {}, because the attachment would {} those "
+        "addresses; `alliance detach` cancels it",
+        parent.name, remedy, describe_ranges(ranges), child.name, effect);
+  }
+  return std::nullopt;
+}
+
+bool adds_removed_child(const Ledger& ledger, const Change& change) {
+  const auto* addition = std::get_if<AddParticipant>(&change);
+  return addition != nullptr &&
+         std::ranges::any_of(addition->replica_keys, [&](const PublicKey& key) {
+           return std::ranges::count(ledger.state.removed_child_keys, truncate_key(key)) > 0;
+         });
+}
+
+void mark_unattached_child(const Ledger& ledger, const AllianceState& next, Participant& child) {
+  if (next.active_version >= kCorrectedRulesVersion && child.kind == ParticipantKind::kAlliance &&
+      child.admission_revision == 0 && !ledger.children.contains(child.id))
+    child.admission_revision = child.grant_revision = next.version.revision;
+}
+
+bool awaits_granted_stage(const AllianceState& state, const Transition& request) {
+  if (state.active_version < kCorrectedRulesVersion) return false;
+  StageMap requested = state.stages;
+  set_target_stage(requested, state.protected_ranges, request.action,
+                   request.ranges & state.delegation->unsettled);
+  return requested != state.stages;
+}
+
+bool awaits_removal_quarantine(const AllianceState& state, const AllianceState& parent,
+                               const Participant& child) {
+  if (!state.delegation || child.pending.empty()) return false;
+  const RangeSet used = child.pending & state.delegation->ranges;
+  return std::ranges::any_of(parent.quarantines, [&](const Quarantine& quarantine) {
+    return quarantine.previous_owner && quarantine.ranges.overlaps(used) &&
+           parent.find_participant(*quarantine.previous_owner) == nullptr;
+  });
+}
+
+StageMap compute_detached_target(const AllianceState& state) {
+  StageMap target = state.delegation ? state.stages : state.target_stages;
+  // No grant has the target of an excluded address, and a lower guess could end its enforcement.
+  if (state.delegation) {
+    set_target_stage(target, state.protected_ranges, AddressAction::kEnforce,
+                     merge_field(state.participants, &Participant::withheld));
+  }
+  for (const Transition& transition : state.transitions) {
+    if (transition.end == TransitionEnd::kAcknowledgement)
+      set_target_stage(target, state.protected_ranges, transition.action, transition.ranges);
+  }
+  return target;
+}
+
+}  // namespace zanmere

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "ledger/core/ledger.h"
+
+namespace zanmere {
+
+/// The first grant replaces the protected ranges and the stages that `state` has as a root. Returns
+/// what an administrator must do first, if the grant of `parent` to its participant `child` would
+/// cut off a member or lower an enforced address.
+[[nodiscard]] std::optional<std::string> describe_attachment_conflict(const AllianceState& state,
+                                                                      const AllianceState& parent,
+                                                                      const Participant& child);
+
+/// Sets the `admission_revision` of `child`, a participant of `next`, if it is an alliance that has
+/// not reported to `ledger`.
+void mark_unattached_child(const Ledger& ledger, const AllianceState& next, Participant& child);
+
+/// Returns whether the alliances above are still moving addresses to the stage that `request` asks
+/// for. The child keeps the request until then, because a detachment must not lose it.
+[[nodiscard]] bool awaits_granted_stage(const AllianceState& state, const Transition& request);
+
+/// Returns whether `parent` has removed the alliance of `state` and added it again as `child`, and
+/// the removal still quarantines addresses that it uses. That quarantine ends without the child.
+[[nodiscard]] bool awaits_removal_quarantine(const AllianceState& state,
+                                             const AllianceState& parent, const Participant& child);
+
+/// Returns whether `change` adds a child alliance that was removed after it had attached.
+[[nodiscard]] bool adds_removed_child(const Ledger& ledger, const Change& change);
+
+/// Returns the target stages of `state` as a root, including its requests to the parent.
+[[nodiscard]] StageMap compute_detached_target(const AllianceState& state);
+
+}  // namespace zanmere

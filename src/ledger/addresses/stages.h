@@ -1,0 +1,28 @@
+#pragma once
+
+#include "ledger/addresses/claims.h"
+
+// The root decides which addresses are protected, and in which stage.
+
+namespace zanmere {
+
+/// The limit on `count_ranges`. Every router of the federation holds these ranges.
+constexpr std::size_t kMaxUnenforcedRangeCount = 4 * kMaxRequestedRangeCount;
+
+[[nodiscard]] std::size_t count_ranges(const StageMap& stages);
+
+/// Applies an `action` that concerns stages to `target`, and ignores any other.
+void set_target_stage(StageMap& target, const RangeSet& protected_ranges, AddressAction action,
+                      const RangeSet& ranges);
+
+/// Returns the part of the newly `excluded` addresses that must keep its owner, because a router
+/// may still tag its packets or require a tag. The root lowers it to announced, and the other
+/// alliances follow its grants.
+[[nodiscard]] RangeSet select_draining_ranges(const AllianceState& state, const RangeSet& excluded);
+
+/// Protects the addresses that participants are entitled to, which their `owned` must hold, and
+/// keeps protecting old ones until no router has them as owned. Then moves each address whose last
+/// step is settled everywhere one stage towards its target.
+void update_protection(AllianceState& root, const std::vector<Claim>& claims);
+
+}  // namespace zanmere

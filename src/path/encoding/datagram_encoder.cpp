@@ -1,0 +1,199 @@
+#include "path/encoding/datagram_encoder.h"
+
+namespace zanmere {
+namespace {
+
+/// Keeps the copies of the largest packet within the spare half of a batch.
+constexpr unsigned kMaxRepeatedFragmentCount = PacketPort::kMaxDatagramCount / 2;
+
+}  // namespace
+
+void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channel,
+                                    unsigned path_index, const StampedPacket& packet) {
+  counters_.fragmented_count.add(1);
+  writer_.prepare_channel(context, channel, packet.measure_datagram());
+  const std::size_t size = kStampSize + packet.bytes.size();
+  const PooledBytes copy = writer_.allocate_copy(channel, context.now.boot, size);
+  const std::size_t limit = get_size_limit(channel, packet);
+  if (copy.data != nullptr) [[likely]] {
+    write_stamped_packet(packet, copy.data);
+    // Repetitions would prolong an overload.
+    const unsigned max_copy_count = channel.neighbor.limiter.is_active(context.now.boot)
+                                        ? 1
+                                        : packet.stamp.get_resend_count() % kRewoundResendCount;
+    Plan& first = plan_fragments(channel, path_index, copy.get_bytes(), limit, max_copy_count);
+    first.awaits_acknowledgement = first.is_retained = true;
+  } else {
+    Bytes& whole = unretained_packets_.emplace_back(size);
+    write_stamped_packet(packet, whole.data());
+    plan_fragments(channel, path_index, whole, limit).awaits_acknowledgement = true;
+  }
+  if (bundler_.is_full()) send_batch(context);
+}
+
+void DatagramEncoder::add_redundant_copy(const BatchContext& context, Channel& channel,
+                                         unsigned path_index, const PooledBytes& whole) {
+  plan_fragments(channel, path_index, whole.get_bytes(),
+                 channel.outgoing.get_mtu_search().get_safe_limit());
+  if (bundler_.is_full()) send_batch(context);
+}
+
+DatagramEncoder::Plan& DatagramEncoder::plan_fragments(Channel& channel, unsigned path_index,
+                                                       std::span<std::uint8_t> whole,
+                                                       std::size_t max_datagram_size,
+                                                       unsigned max_copy_count) {
+  const std::size_t max_size = max_datagram_size - kTagHeaderSize - sizeof(FragmentHeader);
+  FragmentHeader fragment{static_cast<std::uint16_t>(whole.size()), 0,
+                          static_cast<std::uint8_t>((whole.size() + max_size - 1) / max_size)};
+  // A packet is lost with any of its fragments. One more copy for each doubling of their count
+  // makes it at least as likely to arrive as a packet of two fragments.
+  const unsigned copy_count =
+      std::max(std::min<unsigned>({max_copy_count, std::bit_width(fragment.count - 1U),
+                                   kMaxRepeatedFragmentCount / fragment.count}),
+               1U);
+  const std::size_t first_index = plans_.size();
+  for (; fragment.index < fragment.count; ++fragment.index) {
+    for (unsigned copy_index = 0; copy_index < copy_count; ++copy_index) {
+      Plan& plan = add_datagram(channel, DatagramType::kFragment, path_index,
+                                sizeof fragment + fragment.get_size(),
+                                get_traffic_class(whole.subspan(kStampSize)));
+      plan.stamped_packet = whole.data();
+      plan.fragment = fragment;
+      plan.is_repetition = copy_index > 0;
+    }
+  }
+  return plans_[first_index];
+}
+
+void DatagramEncoder::add_probe(const BatchContext& context, Channel& channel, unsigned path_index,
+                                std::optional<std::uint16_t> size) {
+  const std::size_t payload_size = size.value_or(kTagHeaderSize) - kTagHeaderSize;
+  add_datagram(channel, DatagramType::kProbe, path_index, payload_size).is_size_probe =
+      size.has_value();
+  if (bundler_.is_full()) send_batch(context);
+}
+
+void DatagramEncoder::add_challenge_record(const BatchContext& context, Channel& channel,
+                                           const ChallengeRecord& record) {
+  // A failure of the usual path may be unknown, so the second copy takes each path successively.
+  for (const unsigned path_index :
+       {channel.outgoing.select_path(0, channel.neighbor.get_path_count()),
+        channel.select_probe_path(kAllPaths)})
+    add_datagram(channel, DatagramType::kProbe, path_index, sizeof record).challenge = record;
+  if (bundler_.is_full()) send_batch(context);
+}
+
+void DatagramEncoder::add_poll(const BatchContext& context, Channel& channel, unsigned path_index) {
+  add_datagram(channel, DatagramType::kAcknowledgement, path_index, 0);
+  if (bundler_.is_full()) send_batch(context);
+}
+
+void DatagramEncoder::add_acknowledgement(const BatchContext& context, Channel& channel,
+                                          IncomingStream& stream, AcknowledgementHeader header,
+                                          unsigned path_rotation) {
+  header.is_ready =
+      context.is_ready ? 1 + counters_.utilization.get_percentage(context.now.boot) : 0;
+  header.worker_count = config_.worker_count;
+  header.clock_step_ms = std::clamp<std::int64_t>(context.clock_step / std::chrono::milliseconds(1),
+                                                  INT16_MIN, INT16_MAX);
+  // The failed paths of a channel without data may be outdated, so some acknowledgements ignore
+  // them. The step of 5 mixes the preferred paths with the spare ones.
+  const unsigned path_index = path_rotation % 3 == 0
+                                  ? 5 * path_rotation % kMaxPathCount
+                                  : channel.outgoing.select_path(5 * path_rotation, kMaxPathCount);
+  std::size_t offset = acknowledgements_.size();
+  stream.write_acknowledgement(header, context.now.boot, acknowledgements_);
+  while (const std::size_t size = measure_record(ByteView(acknowledgements_).subspan(offset))) {
+    add_datagram(channel, DatagramType::kAcknowledgement, path_index, size);
+    offset += size;
+  }
+  if (bundler_.is_full()) send_batch(context);
+}
+
+DatagramEncoder::Plan& DatagramEncoder::add_datagram(Channel& channel, DatagramType type,
+                                                     unsigned path_index, std::size_t payload_size,
+                                                     std::uint8_t traffic_class) {
+  BundlePath& path = channel.paths[path_index];
+  // Segmentation offload would otherwise take an acknowledgement into the peer's data queue.
+  BundlePath separate_path;
+  separate_path.destination = path.destination;
+  separate_path.source_port_index = path.source_port_index;
+  bundler_.add_datagram(type == DatagramType::kAcknowledgement ? separate_path : path,
+                        kTagHeaderSize + payload_size, traffic_class);
+  return add_plan(channel, type, path_index);
+}
+
+[[gnu::flatten, gnu::noinline]] void DatagramEncoder::send_batch(const BatchContext& context) {
+  // A channel's frames precede its planned datagrams.
+  frames_.send_frames(context);
+  if (plans_.empty()) return;
+  const std::span datagrams = bundler_.get_datagrams();
+  port_.allocate_datagrams(datagrams);
+  for (std::size_t first_index = 0; first_index < datagrams.size(); first_index += kPlanGroupSize) {
+    const std::size_t count = std::min(kPlanGroupSize, datagrams.size() - first_index);
+    for (std::size_t index = 0; index < count; ++index) write_payload(first_index + index);
+    const OutgoingDatagram* datagram = &datagrams[first_index];
+    MacJob* job = jobs_.data();
+    context.run_stage(plans_.get_items().subspan(first_index, count), [&](const Plan& plan) {
+      finish_datagram(context, plan, *datagram++, *job++);
+    });
+    context.prefetch_cursor = compute_tags({jobs_.data(), count}, context.prefetch_cursor);
+  }
+  port_.send_datagrams(datagrams);
+  bundler_.clear();
+  plans_.clear();
+  acknowledgements_.clear();
+  acknowledgement_offset_ = 0;
+  unretained_packets_.clear();
+}
+
+void DatagramEncoder::write_payload(std::size_t index) {
+  const OutgoingDatagram& datagram = bundler_.get_datagrams()[index];
+  const Plan& plan = plans_[index];
+  std::uint8_t* output = datagram.data + kTagHeaderSize;
+  if (plan.type == DatagramType::kData) {
+    output += bundler_.write_packets(index).size();
+  } else if (plan.type == DatagramType::kFragment) {
+    const FragmentHeader& fragment = plan.fragment;
+    std::memcpy(output, &fragment, sizeof fragment);
+    output = std::copy_n(plan.stamped_packet + fragment.get_offset(fragment.index),
+                         fragment.get_size(), output + sizeof fragment);
+  } else if (plan.type == DatagramType::kAcknowledgement && datagram.max_size > kTagHeaderSize) {
+    const std::size_t size = datagram.max_size - kTagHeaderSize;
+    output = std::copy_n(&acknowledgements_[acknowledgement_offset_], size, output);
+    acknowledgement_offset_ += size;
+  } else if (plan.challenge.type != ChallengeRecord::Type::kNone) {
+    std::memcpy(output, &plan.challenge, sizeof plan.challenge);
+    output += sizeof plan.challenge;
+  }
+  std::fill(output, datagram.data + datagram.size, std::uint8_t{0});
+}
+
+void DatagramEncoder::finish_datagram(const BatchContext& context, const Plan& plan,
+                                      const OutgoingDatagram& datagram, MacJob& job) {
+  Channel& channel = *plan.channel;
+  const std::span bytes(datagram.data, datagram.size);
+  channel.frame_quota.is_blocked = false;
+  if (plan.type == DatagramType::kAcknowledgement)
+    return writer_.add_acknowledgement(context, channel, bytes, job);
+  if (plan.is_repetition) [[unlikely]]
+    return StreamWriter::repeat_fragment(context, channel, datagram.traffic_class, bytes, job);
+  writer_.prepare_channel(context, channel, datagram.size);
+  SentDatagram& record = StreamWriter::add_datagram(
+      context, channel, plan.type, plan.path_index, datagram.traffic_class,
+      plan.awaits_acknowledgement ? 1 : datagram.packet_count, bytes, job);
+  if (plan.type == DatagramType::kData) {
+    writer_.retain_bundle(channel, context.now.boot, datagram, job, record);
+  } else if (plan.type == DatagramType::kProbe) {
+    record.is_size_probe = plan.is_size_probe;
+  } else if (plan.is_retained) {
+    record.packet_data = plan.stamped_packet;
+    record.packet_data_size = plan.fragment.total_size;
+  } else if (!plan.awaits_acknowledgement) {
+    // The receiver acknowledges only the first fragment, and a redundant copy has no timeout.
+    record.is_acknowledged = true;
+    record.size = 0;
+  }
+}
+
+}  // namespace zanmere

@@ -1,0 +1,123 @@
+#pragma once
+
+#include "path/encoding/frame_encoder.h"
+
+namespace zanmere {
+
+/// Collects one batch of bundles, fragments, probes and acknowledgements. `send_batch` then runs
+/// the pipeline's last stages, which write it into the port's buffers, tag it and retain it.
+class DatagramEncoder {
+ public:
+  /// All arguments must outlive the encoder.
+  DatagramEncoder(const ForwarderConfig& config, StreamWriter& writer, FrameEncoder& frames,
+                  PacketPort& port, ForwardingCounters& counters)
+      : config_(config),
+        writer_(writer),
+        frames_(frames),
+        port_(port),
+        counters_(counters),
+        bundler_(kTagHeaderSize, config.use_bundles) {}
+
+  /// Splits a packet that exceeds the channel's MTU. Its bytes must stay valid until `send_batch`.
+  void add_packet(const BatchContext& context, Channel& channel, unsigned path_index,
+                  const StampedPacket& packet) {
+    if (packet.stamp.get_resend_count() > 0) [[unlikely]] {
+      channel.neighbor.class_streams.record_resend(
+          channel.peer_worker_index, channel.outgoing.get_next_position(), context.now.boot);
+      if (packet.measure_datagram() > get_size_limit(channel, packet))
+        return add_fragments(context, channel, path_index, packet);
+    }
+    if (!channel.can_carry_packet(packet)) [[unlikely]]
+      return add_fragments(context, channel, path_index, packet);
+    const std::uint16_t max_size = channel.outgoing.get_mtu_search().get_limit();
+    if (bundler_.add_packet(channel.paths[path_index], max_size, packet) != plans_.size()) return;
+    add_plan(channel, DatagramType::kData, path_index);
+    if (bundler_.is_full()) [[unlikely]]
+      send_batch(context);
+  }
+  /// Adds the stamped packet `whole` in fragments of `MtuSearch::get_safe_limit`. It is not
+  /// retained, and must follow a packet of the same channel.
+  void add_redundant_copy(const BatchContext& context, Channel& channel, unsigned path_index,
+                          const PooledBytes& whole);
+
+  /// Adds an empty probe or, with a `size`, one of the MTU search.
+  void add_probe(const BatchContext& context, Channel& channel, unsigned path_index,
+                 std::optional<std::uint16_t> size = std::nullopt);
+  /// Adds a probe with `record`.
+  void add_challenge_record(const BatchContext& context, Channel& channel,
+                            const ChallengeRecord& record);
+  /// Unlike a probe, a poll bypasses the peer's data queue, so an overloaded peer answers it too.
+  void add_poll(const BatchContext& context, Channel& channel, unsigned path_index);
+  /// `channel` must record no datagram before `send_batch`. `header` needs only its
+  /// `retention_time`, `sibling_report` and `is_congested`.
+  void add_acknowledgement(const BatchContext& context, Channel& channel, IncomingStream& stream,
+                           AcknowledgementHeader header, unsigned path_rotation);
+
+  void send_batch(const BatchContext& context);
+
+ private:
+  /// The bundles that pass through each stage together. They and their packets fit the level 1
+  /// cache.
+  static constexpr std::size_t kPlanGroupSize = kFrameGroupSize / 2;
+
+  [[nodiscard]] static std::size_t get_size_limit(Channel& channel,
+                                                  const StampedPacket& packet) noexcept {
+    return channel.outgoing.get_mtu_search().get_resend_limit(packet.stamp.get_resend_count() %
+                                                              kRewoundResendCount);
+  }
+
+  /// What the bundler does not know about a datagram.
+  struct Plan {
+    Channel* channel = nullptr;
+    /// For a fragment: the start of the whole stamped packet.
+    std::uint8_t* stamped_packet = nullptr;
+    DatagramType type{};
+    std::uint8_t path_index = 0;
+    bool is_size_probe = false;
+    /// This fragment's record stands for the whole packet.
+    bool awaits_acknowledgement = false;
+    /// That record also owns `stamped_packet`.
+    bool is_retained = false;
+    /// The datagram is identical to the previous one, and has no record.
+    bool is_repetition = false;
+    FragmentHeader fragment;
+    ChallengeRecord challenge;
+  };
+
+  Plan& add_plan(Channel& channel, DatagramType type, unsigned path_index) {
+    channel.frame_quota.datagram_count = 0;
+    channel.frame_quota.is_blocked = true;
+    return plans_.append_item() = {.channel = &channel,
+                                   .type = type,
+                                   .path_index = static_cast<std::uint8_t>(path_index)};
+  }
+  Plan& add_datagram(Channel& channel, DatagramType type, unsigned path_index,
+                     std::size_t payload_size, std::uint8_t traffic_class = 0);
+  void add_fragments(const BatchContext& context, Channel& channel, unsigned path_index,
+                     const StampedPacket& packet);
+  /// Returns the plan of the first fragment. Each fragment is sent up to `max_copy_count` times.
+  Plan& plan_fragments(Channel& channel, unsigned path_index, std::span<std::uint8_t> whole,
+                       std::size_t max_datagram_size, unsigned max_copy_count = 1);
+
+  void write_payload(std::size_t index);
+  /// Writes all of the header but the tag, records the datagram, and fills its `job`.
+  void finish_datagram(const BatchContext& context, const Plan& plan,
+                       const OutgoingDatagram& datagram, MacJob& job);
+
+  const ForwarderConfig& config_;
+  StreamWriter& writer_;
+  FrameEncoder& frames_;
+  PacketPort& port_;
+  ForwardingCounters& counters_;
+  Bundler bundler_;
+  /// By the bundler's datagram index.
+  BatchArray<Plan> plans_;
+  /// The records of the acknowledgements in the order of their plans, and the next one to write.
+  Bytes acknowledgements_;
+  std::size_t acknowledgement_offset_ = 0;
+  /// The split packets of this batch for which the retention pool had no memory.
+  std::vector<Bytes> unretained_packets_;
+  std::array<MacJob, kPlanGroupSize> jobs_;
+};
+
+}  // namespace zanmere
