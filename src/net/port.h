@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "net/address.h"
+#include "net/queue_secrets.h"
 #include "net/route_survey.h"
 
 // The interface between a worker's packet path and the hardware or kernel. The forwarder decides
@@ -156,6 +157,9 @@ class PortGroup {
       std::span<const Address> /*candidates*/) {
     return {};
   }
+  /// For the control thread: from now on, the ports prefer the tagged datagrams that match
+  /// `secrets`. Until the first call they treat all alike, because peers may send no secret.
+  virtual void set_queue_secrets(QueueSecrets /*secrets*/) {}
   /// Thread-safe. While it is set, no routing protocol bypasses the forwarder.
   virtual void set_withdrawn(bool /*is_withdrawn*/) {}
 };
