@@ -8,7 +8,7 @@
 #include <emmintrin.h>
 #endif
 
-// Control of the processor's caches, for the packet path (journal/wire-tuning.md).
+// Control of the processor's caches, for the packet path (journal/design/wire-tuning.md).
 
 namespace zanmere {
 

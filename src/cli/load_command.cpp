@@ -25,7 +25,7 @@ constexpr Duration kProgressInterval = 5s;
 constexpr double kOffloadThreadPps = 1'500'000;
 constexpr double kPlainThreadPps = 100'000;
 /// Divided by the member count, this also limits a generator thread. In a large lab each packet
-/// wakes another router, which preempts the thread (journal/socket-tuning.md).
+/// wakes another router, which preempts the thread (journal/design/socket-tuning.md).
 constexpr double kFanOutThreadPps = 20'000'000;
 constexpr double kGeneratorsPerSinkThread = 8;
 

@@ -26,7 +26,7 @@ struct alignas(kCacheLineSize) StreamRecord {
 /// datagrams add to it, so a forged one can displace nothing.
 ///
 /// It is a sparse table with linear probing, because a general hash map takes three times as many
-/// instructions (journal/pipeline.md).
+/// instructions (journal/design/pipeline.md).
 class StreamIndex {
  public:
   /// `secret` must be random, so that no peer can make its streams collide.

@@ -11,7 +11,7 @@ namespace {
 /// Leaves space for the wraps of a channel's sequence number during a century.
 constexpr std::uint64_t kStreamNumberSpacing = std::uint64_t{1} << 24;
 /// Memory stays for at least this long after its last use. A pool grows whenever a peer stalls, and
-/// the page faults can then stall this worker in turn (journal/starved-hosts.md).
+/// the page faults can then stall this worker in turn (journal/design/starved-hosts.md).
 constexpr Duration kFreeInterval = std::chrono::seconds(4);
 /// The last router still accepts a packet that is resent at this age.
 constexpr Duration kMaxStampAge = DuplicateFilter::kMaxAge - std::chrono::milliseconds(400);

@@ -30,7 +30,7 @@ struct DataPlaneConfig {
   /// If not, `member` has no endpoints, and only tells a member router from a border.
   [[nodiscard]] bool uses_sockets() const noexcept { return !dpdk || dpdk->use_sockets; }
   /// Each source port costs a socket worker a kernel traversal per batch, and such a worker cannot
-  /// fill a link of 10 Gbit/s by itself (journal/starved-hosts.md).
+  /// fill a link of 10 Gbit/s by itself (journal/design/starved-hosts.md).
   [[nodiscard]] std::uint64_t get_multipath_threshold_mbps() const noexcept {
     return multipath_threshold_mbps.value_or(uses_sockets() ? 10'000 : 1000);
   }

@@ -4,7 +4,8 @@
 
 namespace zanmere {
 
-/// Makes a worker wake up less often while its host lacks CPU time (journal/starved-hosts.md).
+/// Makes a worker wake up less often while its host lacks CPU time
+/// (journal/design/starved-hosts.md).
 ///
 /// A wake-up costs as much as dozens of packets. Workers that wake for every few packets therefore
 /// use up any CPU time, and the scheduler leaves a busy worker no more than each of them. A worker

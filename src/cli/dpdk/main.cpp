@@ -20,7 +20,7 @@ std::unique_ptr<PortGroup> open_ports(const DataPlaneConfig& config) {
 }
 
 /// After a device reset, the process executes its program again. The drivers' own procedures to
-/// close and reopen a device differ, and some leak its buffers (journal/dpdk-cards.md).
+/// close and reopen a device differ, and some leak its buffers (journal/design/dpdk-cards.md).
 void run_restartable_router(const Path& config_file) {
   const Path program = canonical(Path("/proc/self/exe"));
   cpu_set_t cpus{};

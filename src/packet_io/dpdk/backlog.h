@@ -15,7 +15,7 @@ struct BacklogBudget {
 
 /// A worker's queue of frames that wait for the worker, for a device or for another worker. It
 /// absorbs the milliseconds in which the consumer is slower than the traffic
-/// (journal/dpdk-port.md).
+/// (journal/design/dpdk-port.md).
 class Backlog {
  public:
   /// The caller enforces `get_limit`, and may exceed it by this many frames.

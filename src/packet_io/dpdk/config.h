@@ -64,7 +64,7 @@ struct DpdkConfig {
   bool use_huge_pages = true;
   /// Also opens the kernel sockets of a router without DPDK, for what no link carries. A lab uses
   /// this for its UDP endpoints and for routers that join later. It is off because it gains no
-  /// speed, and needs the address of `outside` in the kernel (journal/dpdk-back-end.md).
+  /// speed, and needs the address of `outside` in the kernel (journal/design/dpdk-back-end.md).
   bool use_sockets = false;
   /// Appended to the arguments that the router derives for DPDK's environment abstraction layer.
   std::vector<std::string> eal_arguments;

@@ -74,7 +74,7 @@ bool reconnect_memif_client(std::uint16_t port_id) {
 
 /// When a peer disconnects, the driver marks the device as disconnected, calls this function, and
 /// unmaps the rings, although a worker may still be inside a burst. This definition precedes the
-/// library's in symbol lookup, and adds the missing wait (journal/dpdk-back-end.md).
+/// library's in symbol lookup, and adds the missing wait (journal/design/dpdk-back-end.md).
 int rte_intr_callback_unregister(const rte_intr_handle* intr_handle, rte_intr_callback_fn cb,
                                  void* cb_arg) {
   static const auto library_function = reinterpret_cast<decltype(&rte_intr_callback_unregister)>(

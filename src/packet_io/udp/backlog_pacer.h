@@ -9,7 +9,7 @@ namespace zanmere {
 
 /// Limits the reading of a queue to twice the rate at which it was filled. After a stall, a router
 /// would otherwise send its backlog in one burst, which overflows links that others' packets share
-/// (journal/overload.md).
+/// (journal/design/overload.md).
 class BacklogPacer {
  public:
   /// `queue_delay` is how long the last datagram of the batch waited.

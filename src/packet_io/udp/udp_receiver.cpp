@@ -12,7 +12,7 @@ namespace {
 /// A batch of this many bytes stays in the level 2 cache.
 constexpr std::size_t kMinBatchSize = 256 << 10;
 constexpr std::size_t kMaxBatchSize = 1 << 20;
-/// A peer has up to 8 paths, and each costs a kernel traversal (journal/socket-tuning.md).
+/// A peer has up to 8 paths, and each costs a kernel traversal (journal/design/socket-tuning.md).
 constexpr std::size_t kBatchSizePerPath = 32 << 10;
 /// A message counts as at least this many bytes, which bounds the duration of a batch.
 constexpr std::size_t kMinMessageSize = 512;

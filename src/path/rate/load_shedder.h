@@ -8,7 +8,7 @@
 namespace zanmere {
 
 /// Decides which flows one worker withholds from a peer that nears its capacity
-/// (journal/border-selection.md).
+/// (journal/design/border-selection.md).
 ///
 /// A load of 1 means that the peer is at its capacity. The peer reports the utilization of its
 /// workers. A limit outside the workers, such as a link, shows as a standing queue instead.

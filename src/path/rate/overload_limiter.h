@@ -10,8 +10,8 @@
 namespace zanmere {
 
 /// Drops the excess traffic for an overloaded peer at the sender, where the heaviest origins can be
-/// told from the others (journal/congestion.md). It drops little more than the bottleneck would
-/// have, so it does not yield to a native flood that takes whatever capacity is released.
+/// told from the others (journal/design/congestion.md). It drops little more than the bottleneck
+/// would have, so it does not yield to a native flood that takes whatever capacity is released.
 class OverloadLimiter {
  public:
   /// Returns whether each packet for the peer must pass `admit_packet`.

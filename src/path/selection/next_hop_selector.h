@@ -16,8 +16,8 @@ enum class Health : std::uint8_t {
 };
 
 /// Divides flows among the routers of one participant, so that a change moves only the flows that
-/// must move (journal/border-selection.md). It prefers the best health, then a router that has
-/// given up the flow neither for loss nor for load, and then the nearest ones.
+/// must move (journal/design/border-selection.md). It prefers the best health, then a router that
+/// has given up the flow neither for loss nor for load, and then the nearest ones.
 ///
 /// Each router is the primary of an equal number of hash buckets. A tie goes to the bucket's
 /// primary, and otherwise rendezvous hashing decides it.

@@ -1,5 +1,5 @@
 // How the borders of one alliance divide the traffic. Each test records its figures as properties,
-// which --gtest_output=json shows (journal/border-selection.md).
+// which --gtest_output=json shows (journal/design/border-selection.md).
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

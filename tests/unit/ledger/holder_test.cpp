@@ -788,7 +788,7 @@ TEST_F(IncompleteExclusionTest, DetachmentKeepsAnEnforcedStageBesideATrial) {
   }
 }
 
-// Expected to fail: see the README's known issues.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(HolderTest, InclusionAfterADetachmentKeepsATrial) {
   complete_change("north", SetStage{"a", {}, Stage::kTrial});
   update_prefix("a", kExclude, kPart);
@@ -832,7 +832,7 @@ TEST_F(IncompleteExclusionTest, ExpulsionUndoesTheMembersOwnRelaxation) {
   EXPECT_EQ(describe_part(), "owner= senders= enforced");
 }
 
-// Expected to fail: see the README's known issues.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(IncompleteExclusionTest, AddressOfACancelledExclusionCannotJoinOnTrial) {
   start_exclusion("a", kPart);
   save_change("north", UpdatePrefixes{"a", kInclude, {parse_prefix(kPart)}});
@@ -840,7 +840,7 @@ TEST_F(IncompleteExclusionTest, AddressOfACancelledExclusionCannotJoinOnTrial) {
                           "throws nothing");
 }
 
-// Expected to fail: see the README's known issues.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(HolderTest, SavedTransferEndsIfItsRangeIsExcluded) {
   const RequestOutcome transfer = federation.alliances.at("north").submit_change(
       UpdatePrefixes{"b", kTransfer, {parse_prefix(kPart)}});

@@ -259,7 +259,7 @@ TEST_F(LifeCycleTest, LargeChangesAreRefusedBeforeTheirBacklogOutgrowsAMessage) 
   EXPECT_FALSE(east.submit_change(relaxation).refusal);
 }
 
-// Expected to fail: see the README's known issues.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(LifeCycleTest, RequestsOfManyChildrenFitIntoTheirParentsReport) {
   root.submit_change(
       UpdatePrefixes{"east", PrefixAction::kAdd, {parse_prefix("fd00::/8")}, {.is_trial = true}});

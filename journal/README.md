@@ -1,0 +1,99 @@
+# Journal
+
+`design/` has one file for each design decision: the problem, the options with their measurements, and what failed. `bugs/` has one
+file for each bug, named after its effect. An entry describes the code of its time, and the [manual](../docs/README.md) describes today's.
+
+## Design decisions
+
+### The packet path
+
+- [The time of one packet](design/packet-path.md)
+- [The staged pipeline](design/pipeline.md)
+- [The MAC: AES-128-GMAC with our own carry-less multiplication kernel](design/mac.md)
+- [Tag validation: restarts, keys and queues](design/tag-validation.md)
+- [Address lookup: a static B+ tree over intervals](design/address-lookup.md)
+- [Packets per kernel traversal](design/datagram-format.md)
+- [Counting drops by prefix](design/drop-summary.md)
+- [Untagged traffic between members' addresses](design/native-exceptions.md)
+- [A router's work per change](design/table-updates.md)
+
+### Packet I/O
+
+- [recvmmsg and sendmmsg, or io_uring](design/packet-io.md)
+- [The socket path with recovery](design/socket-tuning.md)
+- [Tuning the packet path on `wire`](design/wire-tuning.md)
+- [The DPDK back end: a bump in the wire](design/dpdk-back-end.md)
+- [DPDK on real cards and between real routers](design/dpdk-cards.md)
+- [The DPDK port: lookahead and backlogs](design/dpdk-port.md)
+- [Idle cost of a node](design/idle-cost.md)
+
+### Recovery and overload
+
+- [Recovery instead of detection](design/recovery.md)
+- [Border failover](design/failover.md)
+- [Dividing flows among borders](design/border-selection.md)
+- [A second copy instead of a loss](design/member-routers.md)
+- [Loss under overlapping faults](design/overlapping-faults.md)
+- [Congestion is not failure](design/congestion.md)
+- [Socket routers on a host that lacks CPU time](design/starved-hosts.md)
+
+### Gateways
+
+- [A gateway that fails closed](design/gateway.md)
+- [Real packets through TUN devices](design/tun.md)
+- [Withdrawal from routing](design/routing-withdrawal.md)
+- [Installation and systemd](design/installation.md)
+
+### The registry and leases
+
+- [Consensus on libraft's `raft_step`](design/consensus.md)
+- [Elections on slow disks and starved machines](design/elections.md)
+- [Signatures against one faulty replica](design/signatures.md)
+- [Witnesses that survive a carrier](design/witnesses.md)
+- [The audit log outside the snapshot](design/audit-log.md)
+- [Distributing the alliance state](design/state-distribution.md)
+- [Control transport and administration client](design/control-transport.md)
+- [Recovering from overload](design/overload.md)
+- [Batching a stream of new blocks](design/grant-batches.md)
+- [Seed changes](design/seed-changes.md)
+- [Running the whole federation](design/scale.md)
+- [Versions and rolling upgrades](design/versions.md)
+
+### Addresses and commands
+
+- [The address life cycle](design/address-life-cycle.md)
+- [Delivering once in a transfer](design/transfer-switch.md)
+- [Importing prefixes](design/prefix-import.md)
+- [Administration commands](design/administration-commands.md)
+- [The lab's ports, processes and joins](design/lab.md)
+
+### Tests and measurements
+
+- [Deterministic simulation and fuzzing](design/simulation.md)
+- [Checking the promises from outside](design/history-checker.md)
+- [The differential test](design/differential-test.md)
+- [A testbed that is deployed like a carrier's network](design/carrier-testbed.md)
+- [The duration of `make test`](design/test-duration.md)
+- [Measuring a rate that can be trusted](design/load-measurement.md)
+- [The baseline commit](design/baseline.md)
+- [Figures of release 0.1.0](design/release-figures.md)
+- [Outcomes of the losses and limits that release 0.3.0 had recorded](design/recorded-limits.md)
+- [Assumptions about libraries and the kernel](design/assumptions.md)
+- [Plumbing that stays in the project](design/plumbing.md)
+
+## Bugs
+
+| Directory | Subject |
+|---|---|
+| [addresses](bugs/addresses) | Transfers, shares, trials, exclusions and imports |
+| [clocks](bugs/clocks) | Clock steps and the clock reference |
+| [dpdk](bugs/dpdk) | DPDK routers |
+| [gateway](bugs/gateway) | A Linux gateway's kernel set-up |
+| [operations](bugs/operations) | Commands, input files, the lab and monitoring |
+| [paths](bugs/paths) | Resends, overload, failover and the path MTU |
+| [recovery](bugs/recovery) | Recovery of a registry, and replacement of replicas |
+| [registry](bugs/registry) | Requests, witnesses, leases and storage |
+| [routing](bugs/routing) | Interior routes, siblings and withdrawal from routing |
+| [tests](bugs/tests) | Faults of the tests and load tools |
+| [upgrade](bugs/upgrade) | Activation and mixed releases |
+| [validation](bugs/validation) | Spoofed and replayed packets |
