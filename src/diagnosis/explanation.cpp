@@ -24,6 +24,7 @@ std::string describe_owner(const AddressTable& table, const AddressClass& addres
            (addresses.is_customer ? ", as a customer of this member" : "");
   }
   if (addresses.protection != Protection::kNone) return "nobody, and it is protected";
+  if (addresses.is_excluded) return "nobody, and it passes this member natively";
   if (addresses.is_on_link) return "a non-member on this router's link";
   return addresses.is_customer ? "a customer of this member" : "a non-member";
 }

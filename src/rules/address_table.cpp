@@ -7,6 +7,7 @@ namespace zanmere {
 enum class AddressTable::SetRole : std::uint8_t {
   kCustomer,
   kCustomerNode,
+  kExcluded,
   kInterior,
   kLink,
   kNode,
@@ -48,6 +49,13 @@ Protection find_highest_protection(const AllianceState& state, const Participant
   if (!(tagged - state.stages.unenforced).empty()) return Protection::kEnforced;
   if (!tagged.empty()) return Protection::kTrial;
   return addresses.empty() ? Protection::kNone : Protection::kAnnounced;
+}
+
+/// Returns the addresses that `member` has registered or may send from, and that nobody protects.
+/// Its subscribers may use them, so an exclusion must not end their native traffic.
+RangeSet find_excluded_addresses(const AllianceState& state, const Participant& member) {
+  return (RangeSet(member.prefixes) | RangeSet(member.incoming_prefixes) | member.shared) -
+         state.protected_ranges;
 }
 
 RangeSet collect_host_entries(std::vector<Prefix> prefixes) {
@@ -94,6 +102,7 @@ AddressTable::AddressTable(const PublicKey& signing_key, bool is_border, StatesB
     if (own != nullptr) {
       interior_ranges_ =
           RangeSet(options_.interior_prefixes) - own->owned - own->pending - own->sendable;
+      excluded_ranges_ = find_excluded_addresses(*state, *own);
       // The classes cannot tell, because they include labels that no address has any more.
       own_protection_ = find_highest_protection(*state, *own);
     }
@@ -165,6 +174,7 @@ AddressTable::SetMeanings AddressTable::collect_sets(const PublicKey& signing_ke
   const AllianceState& upper = states_.at(Side::kUpper)->state;
   add_set(kCustomer, customer_ranges_);
   add_set(kCustomerNode, customer_hosts_);
+  add_set(kExcluded, excluded_ranges_);
   add_set(kInterior, interior_ranges_);
   add_set(kLink, options_.link_addresses);
   add_set(kEmbedding, get_embedding_addresses());
@@ -193,7 +203,8 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
                                  : has_role(kUntagged)   ? Protection::kAnnounced
                                  : has_role(kUnenforced) ? Protection::kTrial
                                                          : Protection::kEnforced,
-                   .is_customer = has_role(kCustomer),
+                   .is_customer = has_role(kCustomer) || has_role(kExcluded),
+                   .is_excluded = has_role(kExcluded),
                    .is_interior = has_role(kInterior),
                    .is_on_link = has_role(kLink),
                    .is_node = has_role(kNode),

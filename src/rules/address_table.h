@@ -60,7 +60,10 @@ struct AddressClass {
   bool is_own_source = false;
   /// That network receives the packets to them.
   bool is_own_destination = false;
+  /// Their packets pass natively, because of `RuleOptions::customer_prefixes` or `is_excluded`.
   bool is_customer = false;
+  /// They are unprotected, and this router's member has registered them or may send from them.
+  bool is_excluded = false;
   /// They are a customer's that is a member, and whose own router validates their packets.
   bool is_member_customer = false;
   /// The configuration also says that a node of that customer has the address.
@@ -168,6 +171,7 @@ class AddressTable {
   RangeSet customer_ranges_;
   /// The /32 and /128 entries among them.
   RangeSet customer_hosts_;
+  RangeSet excluded_ranges_;
   RangeSet interior_ranges_;
   NodeTrafficFilter node_filter_;
   /// They point into the fields above.

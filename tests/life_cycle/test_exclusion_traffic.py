@@ -1,7 +1,5 @@
 """`prefix exclude` loses no packet to or from the addresses that it excludes."""
 
-import signal
-
 import pytest
 
 from commands.test_recovery_evidence import start_lab
@@ -17,12 +15,6 @@ ADDRESS = "10.1.0.200"
 def test_exclusion_loses_no_packet_while_a_registry_is_down(lab, tmp_path, paused_alliance):
     region = start_lab(lab, tmp_path, a="/north", b="/north", c="/south")
     owner, *peers = members = [lab.get_node(name) for name in "abc"]
-    config_path = lab.get_config_path(owner)
-    config_path.write_text(config_path.read_text().replace(
-        "customer_prefixes = []", f'customer_prefixes = ["{EXCLUDED_PREFIX}"]'))
-    lab.kill(owner, signal_number=signal.SIGTERM)
-    lab.start(owner)
-    lab.wait_until_ready(owner)
     flows = [create_bare_flow(owner.outside, "192.0.2.1", ADDRESS, "a")]
     for peer in peers:
         flows += [create_bare_flow(owner.inside, ADDRESS, peer.get_address(), peer.name),
@@ -35,5 +27,7 @@ def test_exclusion_loses_no_packet_while_a_registry_is_down(lab, tmp_path, pause
         region.run(*command, "--timeout", 5, expected_status=3)
         lab.resume(*replicas)
         region.run(*command, "--timeout", DEFAULT_TIMEOUT_S)
+        traffic.wait_for_delivery()
+        region.run("prefix", "include", "a", EXCLUDED_PREFIX)
 
     traffic.report.assert_delivered()
