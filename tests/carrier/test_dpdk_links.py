@@ -91,6 +91,18 @@ def test_af_xdp_reads_every_receive_queue(testbed):
     check_flows(flows, rate_per_flow=20)
 
 
+@pytest.mark.skipif(os.cpu_count() < 8, reason="a veth link has at most one queue per CPU")
+def test_af_xdp_starts_with_small_rings_and_many_queues(testbed):
+    pair = testbed.prepare_pair()
+    router = pair.beta.gateway.router
+    router.settings["dpdk"].update(descriptor_count=256, backlog_size=4096)
+    for name in "inside", "outside":
+        router.host.run("ethtool", "--set-channels", name, "rx", 8, "tx", 8)
+    pair.enrol()
+
+    wait_for_deliveries(pair.alpha.host, pair.beta.host, count=5)
+
+
 def test_af_xdp_counts_the_frames_that_find_its_ring_full(testbed):
     pair, ring_size, frame_count = testbed.prepare_pair(), 256, 2000
     router, sender = pair.beta.gateway.router, pair.beta.host

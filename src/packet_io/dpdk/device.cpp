@@ -44,7 +44,12 @@ std::vector<std::string> list_specifications(const DeviceConfig& config) {
 
 std::size_t Device::count_buffers(const DeviceConfig& config) {
   const std::size_t queue_count = config.queue_count + list_specifications(config).size() - 1;
-  return (2 * queue_count + 1) * config.descriptor_count;
+  // Whatever `descriptor_count` is, AF_XDP keeps this many buffers in the fill ring of each receive
+  // queue, and up to as many in the completion ring of each transmit queue.
+  constexpr std::size_t kAfXdpRingSize = 2048;
+  const std::size_t ring_count =
+      is_af_xdp_device(config.specification) ? queue_count + config.queue_count : 0;
+  return (2 * queue_count + 1) * config.descriptor_count + ring_count * kAfXdpRingSize;
 }
 
 Device::Device(const DeviceConfig& config, const BufferPool& pool)
