@@ -165,7 +165,7 @@ void DpdkWorkerPort::receive_host_packets(HostPackets& packets, Origin origin) n
     }
     const std::size_t size = interface.parser.measure_unicast_packet(frame);
     if (!has_headroom || size == 0 || size == RouteProber::kProbeSize ||
-        ExpiryProber::is_answer_size(size) || interface.is_for_host(frame))
+        ExpiryProber::is_icmp(frame.subspan(ETH_HLEN)) || interface.is_for_host(frame))
       return parse_frame(interface, buffer);
     packets.add_frame(buffer, frame.subspan(ETH_HLEN, size), 0);
   });

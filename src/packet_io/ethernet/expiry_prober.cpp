@@ -23,12 +23,18 @@ std::uint8_t get_icmp_protocol(Family family) {
 }  // namespace
 
 bool ExpiryProber::is_answer(ByteView packet) noexcept {
-  if (!is_answer_size(packet.size()) ||
-      boost::endian::load_big_u32(packet.last(sizeof kProbeMarker).data()) != kProbeMarker)
-    return false;
+  if (!is_icmp(packet)) return false;
   const PacketFields fields = parse_packet_fields(packet);
   const Family family = fields.source.address.family;
-  if (fields.protocol != get_icmp_protocol(family) || fields.payload.empty()) return false;
+  // Padding and extensions (RFC 4884) may follow the quoted probe.
+  constexpr std::size_t kErrorHeaderSize = 8;
+  const std::size_t probe_size =
+      (family == Family::kIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize) + kMessageSize;
+  if (fields.payload.size() < kErrorHeaderSize + probe_size) return false;
+  const ByteView probe = fields.payload.subspan(kErrorHeaderSize, probe_size);
+  if (!is_whole_packet(probe) || !is_icmp(probe) ||
+      boost::endian::load_big_u32(probe.last(sizeof kProbeMarker).data()) != kProbeMarker)
+    return false;
   const std::uint8_t type = fields.payload[0];
   return family == Family::kIpv4 ? type == ICMP_TIME_EXCEEDED || type == ICMP_DEST_UNREACH
                                  : type == ICMP6_TIME_EXCEEDED || type == ICMP6_DST_UNREACH;

@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "base/bytes.h"
+#include "net/ip_packet.h"
 #include "net/route_survey.h"
 
 namespace zanmere {
@@ -14,9 +14,11 @@ namespace zanmere {
 /// only if it would otherwise have forwarded it.
 class ExpiryProber {
  public:
-  /// Returns whether an ICMP error that quotes a whole probe has `size` bytes, in IPv4 or IPv6.
-  [[nodiscard]] static constexpr bool is_answer_size(std::size_t size) noexcept {
-    return size == 56 || size == 96;
+  /// A cheap precondition of `is_answer`, with the same requirement.
+  [[nodiscard]] static bool is_icmp(ByteView packet) noexcept {
+    const std::size_t is_ipv6 = get_ipv6_bit(packet);
+    constexpr std::array<std::uint8_t, 2> kProtocols{IPPROTO_ICMP, IPPROTO_ICMPV6};
+    return packet[9 - 3 * is_ipv6] == kProtocols[is_ipv6];
   }
   /// Returns whether `packet` is any ICMP error about a probe. Requires that `measure_packet` has
   /// accepted it.
