@@ -61,8 +61,17 @@ inline constexpr auto kIpHeaderSizes = [] {
          load_packet_size(bytes) == bytes.size();
 }
 
-/// Returns the hash of the packet's addresses and its TCP or UDP ports. The fragments of a packet
-/// have equal hashes, because they leave the ports out.
+/// The UDP ports of the tunnels whose flows share one pair of ports.
+constexpr std::uint16_t kGtpUserPort = 2152;
+constexpr std::uint16_t kIpsecTraversalPort = 4500;
+
+/// Returns the fields that identify the flow of `packet` beside its addresses: its ports, a GRE
+/// key, a security parameter index, an L2TP session or a GTP-U tunnel identifier. Without those, it
+/// returns the IPv6 flow label (RFC 6438) or 0. `protocol` is above 255 for an IPv4 fragment.
+[[nodiscard]] std::uint64_t load_flow_identifier(ByteView packet, std::size_t protocol) noexcept;
+
+/// Returns the hash of the packet's addresses and its `load_flow_identifier`. The fragments of a
+/// packet have equal hashes, because only their IP headers count.
 [[nodiscard]] inline std::uint32_t hash_flow(ByteView packet) noexcept {
   using boost::endian::load_big_u16, boost::endian::load_little_u32, boost::endian::load_little_u64;
   constexpr std::uint16_t kFragmentMask = 0x3fff;
@@ -82,10 +91,14 @@ inline constexpr auto kIpHeaderSizes = [] {
   const std::size_t protocol =
       select_value(packet[9] | (load_big_u16(&packet[6]) & kFragmentMask) << 8, packet[6]);
   const std::size_t header_size = kIpHeaderSizes[packet[0]];
-  const std::size_t has_ports =
+  const bool has_ports =
       ((protocol == IPPROTO_TCP) | (protocol == IPPROTO_UDP)) & (packet.size() >= header_size + 4);
-  const std::uint32_t ports = load_little_u32(&packet[header_size & -has_ports]) & -has_ports;
-  return mix_bits(mix_bits(addresses) + ports);
+  if (has_ports) [[likely]] {
+    const std::uint16_t port = load_big_u16(&packet[header_size + 2]);
+    if (port != kGtpUserPort && port != kIpsecTraversalPort) [[likely]]
+      return mix_bits(mix_bits(addresses) + load_little_u32(&packet[header_size]));
+  }
+  return mix_bits(mix_bits(addresses) + load_flow_identifier(packet, protocol));
 }
 
 /// Returns the hash that selects the router and the path of a stamped packet. The `lane` stands for
