@@ -41,7 +41,7 @@ FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
     const StreamRecord* record = streams_.find_record(header);
     if (record != nullptr && context.header_checker.accepts_timestamp(header.get_timestamp()))
         [[likely]] {
-      record->stream->prefetch_state(header.sequence);
+      record->stream->prefetch_state();
     } else {
       StreamRecord& new_record = new_records_[claim - claims_.data()];
       if (!find_sender(context, bytes, new_record)) return;

@@ -13,31 +13,44 @@ constexpr std::uint32_t kMaxRecordBlockCount =
     (576 - kIpv4HeaderSize - kUdpHeaderSize - kTagHeaderSize - sizeof(AcknowledgementHeader)) /
     sizeof(std::uint64_t);
 
+/// Limits the work that a peer can cause with scattered sequence numbers.
+constexpr std::size_t kMaxAcknowledgementSize = 16 << 10;
+constexpr Duration kRateInterval = std::chrono::milliseconds(250);
+/// The window has this multiple of the datagrams of the last one or two `kRateInterval`. It thus
+/// lasts a second at any rate, or less if the stream skips sequence numbers. The size does not
+/// follow the sequence numbers, because a peer could then occupy memory with a few datagrams.
+constexpr std::uint32_t kWindowFactor = 4;
+
 }  // namespace
 
-std::uint8_t IncomingStream::count_blocks() const noexcept {
-  const std::uint32_t highest = window_.get_highest_sequence();
-  const std::uint32_t lowest = std::min(std::ranges::min(lowest_sequences_), highest);
-  return std::min(
-      highest / ReplayWindow::kBlockBitCount - lowest / ReplayWindow::kBlockBitCount + 1,
-      ReplayWindow::kBlockCount);
+void IncomingStream::append_records(AcknowledgementHeader header, std::uint32_t first_index,
+                                    std::uint32_t last_index, std::size_t max_size,
+                                    Bytes& output) const {
+  for (std::uint32_t end_index = last_index + 1;
+       end_index > first_index && output.size() < max_size;) {
+    const std::uint32_t begin_index =
+        end_index - std::min(end_index - first_index, kMaxRecordBlockCount);
+    std::uint32_t index = std::exchange(end_index, begin_index);
+    while (index > begin_index && window_.get_block(index - 1) == 0) --index;
+    if (index == begin_index) continue;
+    header.block_count = index - begin_index;
+    header.highest_sequence = (index - 1) * ReplayWindow::kBlockBitCount +
+                              std::bit_width(window_.get_block(index - 1)) - 1;
+    output.resize(output.size() + header.get_record_size());
+    std::uint8_t* position = &output[output.size() - header.get_record_size()];
+    std::memcpy(position, &header, sizeof header);
+    for (position += sizeof header; index > begin_index; position += sizeof(std::uint64_t))
+      boost::endian::store_big_u64(position, window_.get_block(--index));
+  }
 }
 
-void IncomingStream::append_record(AcknowledgementHeader header, std::uint32_t first_age,
-                                   std::uint32_t end_age, Bytes& output) const {
-  constexpr std::uint32_t kBitCount = ReplayWindow::kBlockBitCount;
-  while (first_age < end_age && window_.get_block(first_age) == 0) ++first_age;
-  if (first_age == end_age) return;
-  header.block_count = end_age - first_age;
-  header.highest_sequence = (window_.get_highest_sequence() / kBitCount - first_age) * kBitCount +
-                            std::bit_width(window_.get_block(first_age)) - 1;
-  const std::size_t offset = output.size();
-  output.resize(offset + header.get_record_size());
-  std::memcpy(&output[offset], &header, sizeof header);
-  for (std::size_t index = 0; index < header.block_count; ++index) {
-    boost::endian::store_big_u64(&output[offset + sizeof header + index * sizeof(std::uint64_t)],
-                                 window_.get_block(first_age + index));
+void IncomingStream::resize_window(BootTime now) {
+  if (now >= interval_end_time_) {
+    interval_counts_ = {0, now < interval_end_time_ + kRateInterval ? interval_counts_[0] : 0};
+    interval_end_time_ = now + kRateInterval;
   }
+  interval_counts_[0] += unacknowledged_count_;
+  window_.resize(kWindowFactor * (interval_counts_[0] + interval_counts_[1]));
 }
 
 void IncomingStream::write_acknowledgement(AcknowledgementHeader header, BootTime now,
@@ -45,11 +58,18 @@ void IncomingStream::write_acknowledgement(AcknowledgementHeader header, BootTim
   const WallTime echo = latest_timestamp_ + (now - arrival_time_);
   header.stream_id = id_;
   header.echo_ns = echo.time_since_epoch().count();
+  const std::size_t max_size = output.size() + kMaxAcknowledgementSize;
+  const auto append_range = [&](std::uint32_t first_index, std::uint32_t last_index) {
+    append_records(header, first_index, last_index, max_size, output);
+  };
   // A change of `is_ready` takes effect with the first record, so that must cover the newest
   // packets.
-  const std::uint32_t block_count = count_blocks();
-  for (std::uint32_t age = 0; age < block_count; age += kMaxRecordBlockCount)
-    append_record(header, age, std::min(age + kMaxRecordBlockCount, block_count), output);
+  const std::uint32_t highest = window_.get_highest_sequence();
+  const std::uint32_t distance = highest - std::min(std::ranges::min(lowest_sequences_), highest);
+  append_range((highest - std::min(distance, ReplayWindow::kSize)) / ReplayWindow::kBlockBitCount,
+               highest / ReplayWindow::kBlockBitCount);
+  late_blocks_.report_ranges(append_range);
+  resize_window(now);
   unacknowledged_count_ = 0;
   std::shift_right(lowest_sequences_.begin(), lowest_sequences_.end(), 1);
   lowest_sequences_[0] = UINT32_MAX;

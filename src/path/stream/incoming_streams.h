@@ -4,6 +4,7 @@
 #include <list>
 #include <utility>
 
+#include "path/stream/late_blocks.h"
 #include "path/stream/stream_challenge.h"
 #include "tag/payload.h"
 
@@ -28,22 +29,26 @@ class alignas(kCacheLineSize) IncomingStream {
     lowest_sequences_.fill(UINT32_MAX);
   }
 
-  /// Starts to load what `accept_datagram` needs for `sequence`.
-  [[gnu::always_inline]] void prefetch_state(std::uint32_t sequence) const noexcept {
-    __builtin_prefetch(&id_);
-    __builtin_prefetch(window_.locate_block(sequence));
+  /// Starts to load what `accept_datagram` needs.
+  [[gnu::always_inline]] void prefetch_state() const noexcept {
+    __builtin_prefetch(&window_);
+    __builtin_prefetch(&arrival_time_);
   }
   /// Returns whether `accept_datagram` can tell if the datagram is new.
   [[nodiscard]] bool matches_header(const TagHeader& header) const noexcept {
     return header.stream_id == id_ && header.get_timestamp() > evicted_timestamp_;
   }
   /// Returns false if the datagram may have been accepted before.
-  [[nodiscard]] bool accept_datagram(const TagHeader& header, BootTime now,
-                                     bool is_poll = false) noexcept {
+  [[nodiscard]] bool accept_datagram(const TagHeader& header, BootTime now, bool is_poll = false) {
     record_timestamp(header.get_timestamp());
     if (!window_.accept_sequence(header.sequence)) return false;
-    if (header.type != DatagramType::kAcknowledgement || is_poll)
-      record_arrival(header.get_timestamp(), header.sequence, now);
+    if (header.type == DatagramType::kAcknowledgement && !is_poll) return true;
+    record_arrival(header.get_timestamp(), now);
+    if (window_.get_highest_sequence() - header.sequence < kMinLateDistance) [[likely]] {
+      record_sequence(header.sequence);
+    } else {
+      late_blocks_.add_block(header.sequence / ReplayWindow::kBlockBitCount);
+    }
     return true;
   }
   /// Like `matches_header` and `accept_datagram`, for a datagram with packets. It also returns
@@ -56,7 +61,8 @@ class alignas(kCacheLineSize) IncomingStream {
         !matches_header(header) || !window_.accept_nearby_sequence(sequence)) [[unlikely]]
       return false;
     record_timestamp(timestamp);
-    record_arrival(timestamp, sequence, now);
+    record_arrival(timestamp, now);
+    record_sequence(sequence);
     return true;
   }
 
@@ -74,36 +80,40 @@ class alignas(kCacheLineSize) IncomingStream {
   [[nodiscard]] std::uint32_t get_unacknowledged_count() const noexcept {
     return unacknowledged_count_;
   }
-  /// Returns whether the window could soon pass an unacknowledged datagram. The stream of one
+  /// Returns whether an unacknowledged datagram could soon leave the newest blocks. The stream of a
   /// traffic class skips the sequence numbers of the others, so the count alone does not show that.
   [[nodiscard]] bool is_acknowledgement_urgent() const noexcept {
     return unacknowledged_count_ >= kMaxUnacknowledgedCount ||
-           window_.get_highest_sequence() >
-               std::uint64_t{lowest_sequences_[0]} + ReplayWindow::kSize / 2;
+           window_.get_highest_sequence() > std::uint64_t{lowest_sequences_[0]} + kMinLateDistance;
   }
   /// Returns when the latest datagram that needs an acknowledgement arrived, or `BootTime::min()`.
   [[nodiscard]] BootTime get_arrival_time() const noexcept { return arrival_time_; }
 
-  /// Appends the acknowledgement to `output`, as up to three records that each fit the minimum path
-  /// MTU. The newest sequence numbers come first. `header` has the fields about the router.
+  /// Appends the acknowledgement to `output`, as records that each fit the minimum path MTU.
+  /// The newest sequence numbers come first. `header` has the fields about the router.
   void write_acknowledgement(AcknowledgementHeader header, BootTime now, Bytes& output);
 
  private:
+  /// A datagram that arrives this far below the highest sequence number belongs to `late_blocks_`.
+  static constexpr std::uint32_t kMinLateDistance = ReplayWindow::kSize / 2;
+
   void record_timestamp(WallTime timestamp) noexcept {
     newest_timestamp_ns_ = std::max(newest_timestamp_ns_, timestamp.time_since_epoch().count());
   }
-  void record_arrival(WallTime timestamp, std::uint32_t sequence, BootTime now) noexcept {
+  void record_arrival(WallTime timestamp, BootTime now) noexcept {
     latest_timestamp_ = timestamp;
     arrival_time_ = now;
     ++unacknowledged_count_;
+  }
+  void record_sequence(std::uint32_t sequence) noexcept {
     lowest_sequences_[0] = std::min(lowest_sequences_[0], sequence);
   }
-  [[nodiscard]] std::uint8_t count_blocks() const noexcept;
-  /// Appends a record for the blocks with an age in [`first_age`, `end_age`), unless all are empty.
-  void append_record(AcknowledgementHeader header, std::uint32_t first_age, std::uint32_t end_age,
-                     Bytes& output) const;
+  /// Appends the records for the blocks from `last_index` down to `first_index`, but omits empty
+  /// ones, and stops once `output` has `max_size` bytes.
+  void append_records(AcknowledgementHeader header, std::uint32_t first_index,
+                      std::uint32_t last_index, std::size_t max_size, Bytes& output) const;
+  void resize_window(BootTime now);
 
-  /// Its last field shares a cache line with the following ones.
   ReplayWindow window_;
   std::uint64_t id_;
   WallTime evicted_timestamp_;
@@ -116,6 +126,10 @@ class alignas(kCacheLineSize) IncomingStream {
   /// The lowest new sequence number of the next acknowledgement, and those of the previous ones.
   /// Each acknowledgement repeats them all, so a congested reverse path causes no resend.
   std::array<std::uint32_t, 16> lowest_sequences_;
+  LateBlocks late_blocks_;
+  /// The datagrams of the current interval of `resize_window`, and of the previous one.
+  std::array<std::uint32_t, 2> interval_counts_{};
+  BootTime interval_end_time_;
 };
 
 /// The streams from one worker of a peer to one own worker.

@@ -197,6 +197,29 @@ TEST(NeighborTableTest, LimitsTheRetentionTimeThatAPeerCanRequest) {
   }
 }
 
+// The two slower paths lag by 20,000 and 40,000 datagrams.
+TEST_F(DatagramLimitsTest, AcceptsAndAcknowledgesPathsWithUnequalDelays) {
+  constexpr std::size_t kRoundCount = 100;
+  constexpr std::size_t kPacketsPerRound = 2000;
+  constexpr std::size_t kLagRoundCount = 10;
+  std::vector<std::vector<PortOutput>> arrivals(kRoundCount + 2 * kLagRoundCount);
+  std::size_t delivered_count = 0;
+  std::size_t acknowledgement_count = 0;
+  for (std::size_t round = 0; round < arrivals.size(); ++round) {
+    for (std::size_t index = 0; round < kRoundCount && index < kPacketsPerRound; ++index)
+      arrivals[round + index % 3 * kLagRoundCount].push_back(send_packet(64).at(0));
+    delivered_count += deliver_datagrams(arrivals[round]);
+    EXPECT_EQ(deliver_datagrams({arrivals[round].back()}), 0);
+    acknowledgement_count += bob.control_outputs.size();
+    alice.forward_datagrams(kOutside, bob.take_control_datagrams(alice));
+    advance_time(500us);
+  }
+  exchange_acknowledgements();
+  EXPECT_EQ(delivered_count, kRoundCount * kPacketsPerRound);
+  EXPECT_EQ(alice.counters.forwarded_count.get_value(), 1 + delivered_count);
+  EXPECT_LT(acknowledgement_count, delivered_count / 100);
+}
+
 struct DelayedClassTest : DatagramLimitsTest,
                           testing::WithParamInterface<std::tuple<std::pair<int, int>, bool>> {};
 
