@@ -98,18 +98,19 @@ test-dpdk-cards: package
 	@scripts/install-packages.sh scripts/packages-installation.txt
 	tests/installation/run.sh build/installation dpdk build/zanmere_*.deb build/zanmere*.deb
 
-# The earlier release is built from the repository's history. 0.1.0 cannot run beside a later one.
-FROM ?= 0.3.0
+# The earlier release is built from the repository's history. Only 0.4.0 runs beside this one.
+FROM ?= 0.4.0
 COMMIT_0.1.0 := f7c78c7
 COMMIT_0.2.0 := 68a0863
 COMMIT_0.3.0 := 714d095
+COMMIT_0.4.0 := 1590887
 test-upgrade: package setup-test
-	$(if $(COMMIT_$(FROM)),,$(error FROM=$(FROM) must be 0.1.0 or 0.2.0 or 0.3.0))
+	$(if $(COMMIT_$(FROM)),,$(error FROM=$(FROM) must be 0.1.0 or 0.2.0 or 0.3.0 or 0.4.0))
 	@scripts/install-packages.sh scripts/packages-installation.txt
 	rm -rf build/previous-release
 	git archive --prefix=previous-release/ $(COMMIT_$(FROM)) | tar -x -C build
 	$(MAKE) -C build/previous-release package
-ifneq ($(FROM),0.1.0)
+ifeq ($(FROM),0.4.0)
 	ZANMERE_PREVIOUS_BINARY=build/previous-release/build/bin/zanmere \
 		$(PYTEST) -rP -m long tests/upgrade
 endif

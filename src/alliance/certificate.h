@@ -36,7 +36,7 @@ struct StateCertificate {
   std::optional<PublicKey> recovery_key;
   /// Each covers all other fields. A relay may have added invalid ones.
   std::vector<KeySignature> signatures;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// That of the state.
   BranchId branch{};
   UnknownFields unknown_fields;

@@ -78,7 +78,7 @@ struct AddRouter {
 
 struct RevokeRouter {
   std::string name;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// Instead declares that the `PassingRouter` of that name carries no traffic.
   bool forgets_router = false;
 };
@@ -154,7 +154,7 @@ struct ActivateVersion {
 /// Makes the addresses of a member announced, and then removes it as with
 /// `RemoveParticipant::has_left`.
 struct StartDeparture {
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   std::string name;
 };
 
@@ -182,7 +182,7 @@ struct PrefixUpdateView {
 
 [[nodiscard]] std::vector<PrefixUpdateView> list_prefix_updates(const std::vector<Change>& changes);
 
-/// Returns the changes by which `member` leaves without loss before `kCorrectedRulesVersion`. Each
+/// Returns the changes by which `member` leaves without loss before `kProtocolVersion4`. Each
 /// must be complete before the next.
 [[nodiscard]] std::array<Change, 2> list_departure_steps(const std::string& member);
 

@@ -143,7 +143,7 @@ struct TransferRestrictions {
   /// They have a further sender, so the parent must share them with the child. Those that are also
   /// in `blocked` have only one holder, so the receiver may use them while the transfer waits.
   RangeSet shared;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// The outgoing prefixes inside another one. A nested member is an obstacle for the covering
   /// prefix and not for its own, so these have their own values of `blocked` and `shared`.
   PrefixList nested_prefixes;

@@ -17,11 +17,18 @@ using ProtocolVersion = std::uint8_t;
 constexpr ProtocolVersion kLifeCycleVersion = 2;
 /// The version of release 0.3.0, which is the first that an administrator activates.
 constexpr ProtocolVersion kRollingUpgradeVersion = 3;
-/// The version of release 0.4.0, which corrects rules of the registry.
-constexpr ProtocolVersion kCorrectedRulesVersion = 4;
+/// The version of release 0.4.0. This release runs beside no program that lacks it.
+constexpr ProtocolVersion kProtocolVersion4 = 4;
+
+// Release 0.5.0 has version 5. Each of its features has a constant of its own below, which its
+// rules and its `Since` markers use.
+
+/// The state records whether the activation is settled.
+constexpr ProtocolVersion kSettledActivationVersion = 5;
+
 /// The newest version that this release supports. No rule may compare with this constant, because
 /// the next release must replay this release's log with the same results.
-constexpr ProtocolVersion kNewestVersion = 4;
+constexpr ProtocolVersion kNewestVersion = 5;
 
 /// A marker among the fields of an encoded structure: version `kVersion` has added those after it.
 /// The marker is not encoded, and neither are trailing fields after it that have their defaults. As

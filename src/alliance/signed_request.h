@@ -23,7 +23,7 @@ struct RequestStatement {
   /// By the requester's clock (see `ReplayGuard`).
   WallTime time;
   ChangeRequest request;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// A revision that was certified before the request was signed. It dates it without a clock.
   std::optional<HistoryPosition> known_position;
 };

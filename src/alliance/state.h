@@ -123,7 +123,7 @@ struct Router {
   /// The router has reported the setting `pass_until_enrolled`, so its addresses cannot be
   /// enforced.
   bool passes_until_enrolled = false;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// The endpoints of `descriptor` that the router or its participant's administrator has set.
   std::vector<Endpoint> unapproved_endpoints;
 
@@ -186,7 +186,7 @@ struct Participant {
   TransferRestrictions reported_restrictions;
   /// `kAlliance` only: the child's version of the newest `AddressRequest` that has been applied.
   Version request_version;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// Addresses that it holds (see claims.h) but does not own, because of an exclusion at any level.
   /// After an exclusion that has ended within its quarantine, they are also in `pending`. Until a
   /// new exclusion has made their traffic native, they are also in `owned`.
@@ -247,7 +247,7 @@ struct Delegation {
   Since<kRollingUpgradeVersion> since_version_3;
   /// The parent's active version, which limits what this alliance's reports may contain.
   ProtocolVersion parent_active_version = kLifeCycleVersion;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// `Participant::withheld` and `Participant::shared` of this alliance in the parent.
   RangeSet withheld;
   RangeSet shared;
@@ -265,7 +265,7 @@ struct Delegation {
   /// The part of `outgoing` that its receiver has accepted, and that this alliance may not change.
   RangeSet departing;
   /// The parent has activated version 4, and an alliance above it has not.
-  bool has_uncorrected_ancestor = false;
+  bool has_ancestor_below_version_4 = false;
 
   bool operator==(const Delegation&) const = default;
 };
@@ -310,7 +310,7 @@ struct WitnessSelection {
   std::vector<RouterId> auxiliary_routers;
   /// The signing key of a replica that would otherwise be a primary witness.
   std::optional<PublicKey> dropped_replica;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// The replicas stay witnesses although `auxiliary_routers` is empty.
   bool keeps_replicas = false;
   /// New borders that would be a quorum by themselves. They are no witnesses until they run.
@@ -346,6 +346,15 @@ struct PassingRouter {
 struct RouterLocation {
   const Participant* participant;
   const Router* router;
+};
+
+/// An activation that some router with a lease may not have applied yet.
+struct UnsettledActivation {
+  Revision revision = 0;
+  /// The version that all of those routers have applied.
+  ProtocolVersion settled_version = 0;
+
+  bool operator==(const UnsettledActivation&) const = default;
 };
 
 struct AllianceState {
@@ -387,7 +396,7 @@ struct AllianceState {
   /// The first 8 bytes of the signing key of every router that has left, sorted. Such a key is
   /// refused for ever, so the list is part of the state, which every recovery has.
   std::vector<std::uint64_t> departed_keys;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// At the root: the addresses that a request has made announced. No earlier trial may start or
   /// resume for them, because the request cannot cancel one that waits in an alliance below.
   RangeSet stopped_ranges;
@@ -400,6 +409,9 @@ struct AllianceState {
   /// The first 8 bytes of the replica keys of recently removed children that had attached, and may
   /// still have a grant. Oldest first.
   std::vector<std::uint64_t> removed_child_keys;
+  Since<kSettledActivationVersion> since_version_5;
+  /// Present from an activation until its revision is settled.
+  std::optional<UnsettledActivation> unsettled_activation;
 
   bool operator==(const AllianceState&) const = default;
 
@@ -408,12 +420,17 @@ struct AllianceState {
   [[nodiscard]] Version get_grant_version() const {
     return delegation ? delegation->version : Version{};
   }
-  /// Returns whether this alliance and all above it have activated `kCorrectedRulesVersion`. So
+  /// Returns the version that every router with a lease in this alliance has applied. A sender may
+  /// use a format once it is active, and a receiver may require it once it is settled.
+  [[nodiscard]] ProtocolVersion get_settled_version() const {
+    return unsettled_activation ? unsettled_activation->settled_version : active_version;
+  }
+  /// Returns whether this alliance and all above it have activated `kProtocolVersion4`. So
   /// have all others then, because children activate before their parent.
-  [[nodiscard]] bool is_federation_corrected() const {
-    return active_version >= kCorrectedRulesVersion &&
-           (!delegation || (delegation->parent_active_version >= kCorrectedRulesVersion &&
-                            !delegation->has_uncorrected_ancestor));
+  [[nodiscard]] bool has_version_4_everywhere() const {
+    return active_version >= kProtocolVersion4 &&
+           (!delegation || (delegation->parent_active_version >= kProtocolVersion4 &&
+                            !delegation->has_ancestor_below_version_4));
   }
   [[nodiscard]] const Participant* find_participant(std::string_view participant_name) const;
   [[nodiscard]] const Participant* find_participant(ParticipantId participant_id) const;

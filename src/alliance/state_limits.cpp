@@ -130,7 +130,7 @@ void validate_growth(const AllianceState& previous, const AllianceState& next) {
     const Participant* before = previous.find_participant(participant.id);
     if (before == nullptr) return true;
     const PrefixList added = participant.prefixes.subtract_elements(before->prefixes);
-    if (next.active_version < kCorrectedRulesVersion) return !added.empty();
+    if (next.active_version < kProtocolVersion4) return !added.empty();
     // A transfer counts when it is requested, because the revision that moves it must not fail.
     return !added.subtract_elements(before->incoming_prefixes).empty() ||
            !participant.incoming_prefixes.subtract_elements(before->incoming_prefixes).empty();
@@ -140,7 +140,7 @@ void validate_growth(const AllianceState& previous, const AllianceState& next) {
   visit_address_lists(next, [&](const auto& list) { size += measure_addresses(list); });
   // The children's exclusions have a limit of their own, and can also arrive after the addition.
   std::size_t limit = kMaxAddressSize;
-  if (next.active_version >= kCorrectedRulesVersion) {
+  if (next.active_version >= kProtocolVersion4) {
     for (const Participant& child : next.participants)
       limit += kCopiesPerExclusion * measure_addresses(child.reported_exclusions);
   }
@@ -148,8 +148,7 @@ void validate_growth(const AllianceState& previous, const AllianceState& next) {
 }
 
 void validate_backlog(const AllianceState& state, std::size_t range_count) {
-  if (state.active_version < kCorrectedRulesVersion || range_count <= kMaxSmallRequestRangeCount)
-    return;
+  if (state.active_version < kProtocolVersion4 || range_count <= kMaxSmallRequestRangeCount) return;
   std::size_t size = 0;
   for (const Transition& transition : state.transitions)
     size += measure_addresses(transition.ranges);

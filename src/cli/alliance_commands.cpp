@@ -97,8 +97,8 @@ void activate_version(const RegistrySession& session, const ActivateVersion& cha
     // A leader of release 0.3.0 lacks this check.
     if (const std::string error = find_version_error(reply.ledger.state, change); !error.empty())
       throw InputError("refused: {}", error);
-    if (reply.ledger.state.active_version < kCorrectedRulesVersion &&
-        change.version >= kCorrectedRulesVersion)
+    if (reply.ledger.state.active_version < kProtocolVersion4 &&
+        change.version >= kProtocolVersion4)
       require_approved_endpoints(session);
     return session.submit_changes({change});
   }

@@ -34,7 +34,7 @@ void define_stage_change(const RegistryGroup& group, const std::string& name, St
 std::vector<Change> read_departure_plan(const RegistrySession& session,
                                         const std::string& member) try {
   AllianceState state = session.read_ledger({.address_scope = RangeSet()}).ledger.state;
-  if (state.active_version < kCorrectedRulesVersion) state = session.read_ledger().ledger.state;
+  if (state.active_version < kProtocolVersion4) state = session.read_ledger().ledger.state;
   std::vector<Change> steps = plan_departure(state, member);
   authorize_request(state, session.get_signing_key().public_key, {"departure", {steps.back()}});
   return steps;

@@ -29,7 +29,7 @@ std::string_view get_outcome_name(ChangeOutcome outcome) {
   return kNames.at(static_cast<std::size_t>(outcome));
 }
 
-/// Returns what the same command sends before `kCorrectedRulesVersion`, if that differs.
+/// Returns what the same command sends before `kProtocolVersion4`, if that differs.
 std::optional<Change> find_earlier_form(const std::vector<Change>& changes) {
   if (changes.size() != 1) return std::nullopt;
   if (const auto* departure = std::get_if<StartDeparture>(&changes.front()))

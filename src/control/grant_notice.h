@@ -11,7 +11,7 @@ namespace zanmere {
 
 /// Border to the routers of its lower alliance, whenever a field changes.
 struct GrantNotice {
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// This alliance, or one above it, has a `Participant::admission_revision` in its parent.
   bool awaits_admission = false;
   /// The other alliances' addresses that are enforced above, but not in this alliance's state.

@@ -28,7 +28,7 @@ struct Watch {
   bool has_fresh_lease = false;
   Since<kRollingUpgradeVersion> since_version_3;
   Release release;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// That of the sender's state. It proves the loss to a registry that no longer has that revision.
   /// A replica reads it only in a connection's first `Watch`.
   std::optional<StateCertificate> certificate;
@@ -39,13 +39,13 @@ struct Watch {
 /// Precedes a large `StateUpdate`. The answer is a `StateRequest`, or an `Acknowledgement` once the
 /// receiver has the state from another peer.
 struct StateOffer {
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   StateCertificate certificate;
 };
 
 /// Asks for the update from the sender's state to the newest one.
 struct StateRequest {
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   Version version;
   Digest digest{};
 };
@@ -80,7 +80,7 @@ struct LeaseReply {
   std::optional<Version> version;
   /// From a follower that is in contact with a leader: the version that it has applied.
   std::optional<Version> applied_version;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// The highest time before a backward step that the server knows of, or zero.
   WallTime repeated_time_end;
 };
@@ -103,7 +103,7 @@ struct ReplicaHello {
   CertificateChain chain;
   Since<kRollingUpgradeVersion> since_version_3;
   Release release;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// The sender's clock. Only another replica gets it.
   std::optional<WallTime> time;
 };
@@ -147,7 +147,7 @@ struct ChangeReply {
   ChangeStatus status = ChangeStatus::kRefused;
   Revision revision = 0;
   std::string detail;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// The refusal is not in the log, so it holds only for this copy of the request.
   bool is_unrecorded = false;
 
@@ -157,7 +157,7 @@ struct ChangeReply {
 /// Client to follower: asks for a `Receipt` of its request now, and after each change of the
 /// outcome.
 struct ReceiptRequest {
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   std::string idempotency_key;
   Digest request_digest{};
   /// `kComplete` requires this even if the request's audit entry requires less.
@@ -166,7 +166,7 @@ struct ReceiptRequest {
 
 /// The outcome of a request according to the sender's own ledger.
 struct Receipt {
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   ChangeStatus status = ChangeStatus::kRefused;
   Revision revision = 0;
 };
@@ -183,7 +183,7 @@ struct LedgerRequest {
   std::optional<std::uint64_t> audit_index;
   /// Asks whether the leader would refuse these changes. Honoured like `include_audit_log`.
   std::vector<Change> previewed_changes;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// Asks only whether the server leads and knows the key, so the reply may be empty.
   bool is_probe = false;
   /// Unless empty, asks for `LedgerReply::saved_revision`.
@@ -210,7 +210,7 @@ struct LedgerReply {
   Release release;
   /// The last one that each node has reported to this replica, by signing key.
   std::map<PublicKey, Release> node_releases;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// That of the client's request with `LedgerRequest::idempotency_key`, or 0 if none is saved.
   Revision saved_revision = 0;
 };
@@ -221,7 +221,7 @@ struct RouterReport {
   bool passes_until_enrolled = false;
   /// The process has run long enough to accept tagged datagrams.
   bool accepts_tags = false;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// The router is a border, and its lower alliance has no grant from a parent.
   bool is_detached = false;
 

@@ -67,7 +67,7 @@ struct WitnessReport {
 
 /// Follower to a new leader. The sender's later lease replies name no version before `version`.
 struct ReplicaLeaseReport {
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   Version version;
   WitnessReport replies;
 };

@@ -17,7 +17,7 @@ void wait_for_stage_alignment(const Lab& lab, const Registries& registries) {
     std::erase_if(state.transitions, [](const Transition& transition) {
       return transition.end == TransitionEnd::kRouterStart;
     });
-    return has_corrected_parent(state) && collect_unsettled_ranges(state).empty();
+    return has_holder_tracking_parent(state) && collect_unsettled_ranges(state).empty();
   };
   for (const auto& [alliance, state] : registries.read_states(lab.manifest.alliances)) {
     if (!state.delegation) continue;

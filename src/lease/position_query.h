@@ -18,7 +18,7 @@ constexpr std::size_t kMaxQueriedRouterCount = 64;
 /// Leader to witness, which passes it to the listed witness servers. A witness server passes it to
 /// its listed clients.
 struct PositionQuery {
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// Unpredictable, so that a relay cannot obtain the answers in advance.
   Digest challenge{};
   /// The signing keys of the routers that are to answer.
@@ -27,7 +27,7 @@ struct PositionQuery {
 
 /// Answers `PositionQuery` on the reverse path: the router uses nothing older than `version`.
 struct PositionReport {
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   Digest challenge{};
   PublicKey router{};
   /// Differs between the processes of one router.

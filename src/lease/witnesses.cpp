@@ -163,7 +163,7 @@ void apply_selection(AllianceState& state, const WitnessSelection& selection) {
 }
 
 void record_unstarted_borders(const AllianceState& previous, AllianceState& next) {
-  if (next.active_version < kCorrectedRulesVersion || !next.witness_selection ||
+  if (next.active_version < kProtocolVersion4 || !next.witness_selection ||
       next.last_identifier == previous.last_identifier)
     return;
   const auto is_new = [&](const PublicKey& key) { return !previous.find_router(key); };
@@ -214,7 +214,7 @@ WitnessSelection select_witnesses(const AllianceState& state, const RouterPredic
   if (!are_replicas_selected(state, current) || are_replicas_selected(state, selection))
     return selection;
   // The replicas stay witnesses, because routers that are cut off from the leader depend on them.
-  if (state.active_version >= kCorrectedRulesVersion) {
+  if (state.active_version >= kProtocolVersion4) {
     selection.keeps_replicas = true;
   } else {
     selection.auxiliary_routers = {current.auxiliary_routers.front()};

@@ -242,8 +242,7 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
   const Participant& owner = *owners_[receiver].participant;
   // The state does not name the routers of another alliance's members. Until the activation, any
   // address of a customer may be a node's, because release 0.3.0 required no host entry.
-  const bool needs_host_entry =
-      states_.at(Side::kUpper)->state.active_version >= kCorrectedRulesVersion;
+  const bool needs_host_entry = states_.at(Side::kUpper)->state.active_version >= kProtocolVersion4;
   result.is_member_customer =
       has_role(kCustomerNode) ||
       (owner.kind == ParticipantKind::kMember ? has_router_inside(owner) : !needs_host_entry);

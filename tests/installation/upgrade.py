@@ -12,6 +12,7 @@ from installation.machine import (GATEWAY_UNIT, assert_gateway_forwards,
                                   assert_nothing_spoofed_passes, convert_member_to_gateway,
                                   create_gateway_links, follow_enrolment_guide, read_property,
                                   run_shell, wait_for_status)
+from support.control import PROTOCOL_VERSION
 from support.release_data import LISTING_COMMANDS, assert_preserved, sort_routers
 from support.waiting import wait_until
 
@@ -86,17 +87,34 @@ def install_package():
     assert [read_property(unit, "MainPID") for unit in UNITS] == process_ids
 
 
-def upgrade_in_maintenance_window():
+def restart_all_nodes():
+    run_changelog_step("systemctl restart 'zanmere-replica@*'")
+    run_changelog_step("systemctl restart 'zanmere-router@*'")
+    run_changelog_step("systemctl restart zanmere-gateway")
+    wait_until_ready()
+
+
+def upgrade_from_0_1_0():
     run_shell("north alliance export /root/north.toml; cp /root/north.toml /etc/zanmere")
     install_package()
-    run_changelog_step("systemctl restart 'zanmere-replica@*'")
     with open(f"/etc/systemd/system/{GATEWAY_UNIT}.service.d/gateway.conf", "a") as file:
         file.write("[Unit]\nWants=zanmere-gateway.service\n")
     run_changelog_step("systemctl daemon-reload")
+    run_changelog_step("systemctl restart 'zanmere-replica@*'")
     run_changelog_step("systemctl restart 'zanmere-router@*'")
     run_changelog_step("nft delete table inet zanmere")
     wait_until_ready()
     run_changelog_step("ip address flush dev zm-inside")
+
+
+def upgrade_from_0_2_0():
+    upgrade_from_0_3_0()
+    run_changelog_step("ip address flush dev zm-inside")
+
+
+def upgrade_from_0_3_0():
+    install_package()
+    restart_all_nodes()
 
 
 def upgrade_node_by_node():
@@ -104,22 +122,14 @@ def upgrade_node_by_node():
     for unit in UNITS:
         run_shell(f"systemctl restart {unit}")
         wait_for_status(unit)
-
-
-def upgrade_from_0_2_0():
-    upgrade_node_by_node()
-    run_changelog_step("ip address flush dev zm-inside")
-
-
-def upgrade_from_0_3_0():
-    upgrade_node_by_node()
     run_changelog_step("systemctl restart zanmere-gateway")
     wait_until_ready()
 
 
-UPGRADE_PROCEDURES = {"zanmere 0.1.0": upgrade_in_maintenance_window,
+UPGRADE_PROCEDURES = {"zanmere 0.1.0": upgrade_from_0_1_0,
                       "zanmere 0.2.0": upgrade_from_0_2_0,
-                      "zanmere 0.3.0": upgrade_from_0_3_0}
+                      "zanmere 0.3.0": upgrade_from_0_3_0,
+                      "zanmere 0.4.0": upgrade_node_by_node}
 
 
 def test_previous_release_is_installed_and_filled(previous):
@@ -175,7 +185,8 @@ def test_recovery_key_is_registered_and_import_is_repeated():
 def test_alliances_activate_the_new_version():
     for alliance in reversed(ALLIANCES):
         run_shell(f"{alliance} alliance activate")
-        assert json.loads(run_shell(f"{alliance} registry status --json"))["active_version"] == 4
+        status = json.loads(run_shell(f"{alliance} registry status --json"))
+        assert status["active_version"] == PROTOCOL_VERSION
 
 
 def test_previous_commands_options_and_metrics_remain(previous):

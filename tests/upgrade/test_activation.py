@@ -4,6 +4,7 @@ import pytest
 
 from access.test_endpoints import update_own_router
 from support.administration import Alliance, parse_retry_options
+from support.control import PROTOCOL_VERSION
 from support.lab import Lab
 from support.program import run_zanmere
 from support.release_data import ALLIANCE_PATHS, REGION, extract_files
@@ -21,19 +22,23 @@ def lab(tmp_path, require_namespaces):
         yield instance
 
 
+def read_active_version(lab, path):
+    return Alliance(lab, path).read_json("registry", "status")["active_version"]
+
+
 @pytest.mark.asan
 def test_alliances_activate_after_their_children(lab):
     top, region = Alliance(lab, "/t0"), Alliance(lab, "/t0/r1")
-    assert top.read_json("registry", "status")["active_version"] == 2
+    assert read_active_version(lab, "/t0") == 2
     top.assert_refused("child alliance r0", "alliance", "activate", "--force")
     region.assert_refused("router joined (offline", "alliance", "activate")
-    region.assert_refused("replica 0 at", "alliance", "activate", 5, "--force")
+    region.assert_refused("replica 0 at", "alliance", "activate", PROTOCOL_VERSION + 1, "--force")
     region.run("alliance", "activate", "--force")
-    region.assert_refused("below the active version 4", "alliance", "activate", 2)
+    region.assert_refused(f"below the active version {PROTOCOL_VERSION}", "alliance", "activate", 2)
 
     for path in reversed(ALLIANCE_PATHS):
         lab.administer(path, "alliance", "activate")
-        assert Alliance(lab, path).read_json("registry", "status")["active_version"] == 4
+        assert read_active_version(lab, path) == PROTOCOL_VERSION
     lab.wait_until_ready(lab.join("later", REGION, "192.0.2.0/24"))
 
 
@@ -48,7 +53,8 @@ def test_listings_and_metrics_show_releases_and_offline_routers(lab):
     assert [replica["release"] for replica in replicas] == [release] * 3
     for name in "t0-r0-replica0", "t0-r0-m0":
         metrics = lab.get_node(name).fetch_metrics()
-        assert metrics[f'zanmere_build_info{{release="{release}",supported_version="4"}}'] == 1
+        labels = f'release="{release}",supported_version="{PROTOCOL_VERSION}"'
+        assert metrics[f"zanmere_build_info{{{labels}}}"] == 1
         assert [value for series, value in metrics.items()
                 if series.startswith("zanmere_active_version")] == [2]
     wait_until(lambda: not list_offline_routers(), "every router is online")
@@ -87,7 +93,7 @@ def test_lab_up_activates_a_removed_alliance(lab):
     lab.down()
     lab.up()
 
-    assert Alliance(lab, "/t0/r1").read_json("registry", "status")["active_version"] == 4
+    assert read_active_version(lab, "/t0/r1") == PROTOCOL_VERSION
 
 
 def test_activation_does_not_approve_an_endpoint_that_a_border_has_set(lab):

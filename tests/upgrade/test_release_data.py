@@ -6,6 +6,7 @@ import tomllib
 import pytest
 
 from support.administration import Alliance
+from support.control import PROTOCOL_VERSION
 from support.lab import Lab
 from support.program import run_zanmere
 from support.release_data import (ALLIANCE_PATHS, REGION, assert_preserved, extract_files,
@@ -13,7 +14,7 @@ from support.release_data import (ALLIANCE_PATHS, REGION, assert_preserved, extr
 from support.traffic import Traffic
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def release(request):
     return request.param
 
@@ -33,8 +34,9 @@ def lab(tmp_path, listings, require_namespaces):
 def read_upgraded_listings(lab, path):
     """Checks that `lab up` has activated the new version, and omits that entry of the audit log."""
     listings = read_listings(lab, path)
-    assert listings["registry audit"]["entries"].pop()["change"] == "alliance activate 4"
-    assert Alliance(lab, path).read_json("registry", "status")["active_version"] == 4
+    last_entry = listings["registry audit"]["entries"].pop()
+    assert last_entry["change"] == f"alliance activate {PROTOCOL_VERSION}"
+    assert Alliance(lab, path).read_json("registry", "status")["active_version"] == PROTOCOL_VERSION
     return listings
 
 

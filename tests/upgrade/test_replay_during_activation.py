@@ -1,4 +1,4 @@
-"""While a region has activated version 4 and its parent has not, no packet is delivered twice."""
+"""While a region has activated and its parent is at version 3, no packet is delivered twice."""
 
 import contextlib
 import select
@@ -49,7 +49,7 @@ def test_original_of_a_resent_packet_is_not_delivered(tmp_path, require_namespac
         lab.wait_until_ready(*nodes)
         wait_until(lambda: lab.administer("/t0/r1", "alliance", "activate",
                                           expected_status=None).returncode == 0,
-                   "/t0/r1 activates version 4")
+                   "/t0/r1 activates the newest version")
         sender, receiver = map(lab.get_node, ["t0-r0-m0", "t0-r1-m0"])
         time.sleep(2)
         packet, *first_packets = build_udp_packets(sender.get_address(), receiver.get_address())

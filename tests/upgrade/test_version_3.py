@@ -23,7 +23,7 @@ def activate_alliances(lab):
     for path in reversed(ALLIANCE_PATHS):
         wait_until(lambda: lab.administer(path, "alliance", "activate",
                                           expected_status=None).returncode == 0,
-                   f"the leader of {path} knows every release, and activates version 4")
+                   f"the leader of {path} knows every release, and activates the newest version")
 
 
 def list_unenforced_prefixes(region):

@@ -89,7 +89,7 @@ void start_trial(AllianceState& next, const Participant& participant, const Rang
   const bool is_member = participant.kind == ParticipantKind::kMember;
   // The announcement also removes the addresses from the root's `stopped_ranges`.
   perform_action(next, AddressAction::kAnnounce,
-                 is_member && has_corrected_rules(next) ? announced : unprotected);
+                 is_member && tracks_holders(next) ? announced : unprotected);
   if (!is_member) return;
   start_transition(next, {.end = TransitionEnd::kRouterStart,
                           .ranges = announced,
@@ -123,7 +123,7 @@ void apply_additions(const AllianceState& previous, AllianceState& next,
     if (options.refuses_takeover) refuse_excluded_prefixes(previous.find_participant(name), ranges);
     const Participant* participant = next.find_participant(name);
     const bool is_unenforceable =
-        has_corrected_rules(next) && participant != nullptr &&
+        tracks_holders(next) && participant != nullptr &&
         (has_passing_router(next, *participant) || !select_passing_ranges(next, ranges).empty());
     const bool checks_all = options.is_trial || options.refuses_takeover || is_unenforceable;
     scopes.push_back(checks_all ? ranges : ranges & weakened);
@@ -152,7 +152,7 @@ void apply_additions(const AllianceState& previous, AllianceState& next,
     if (options.is_trial) {
       RangeSet ranges = (claim.ranges & scopes[index]) - get_excluded_ranges(*participant);
       // `prefix include` must not enforce a part of a network on trial.
-      if (has_corrected_rules(next)) ranges = ranges | gained;
+      if (tracks_holders(next)) ranges = ranges | gained;
       start_trial(next, *participant, ranges);
     } else {
       perform_action(next, AddressAction::kEnforce, gained & weakened);

@@ -58,13 +58,13 @@ bool adds_removed_child(const Ledger& ledger, const Change& change) {
 }
 
 void mark_unattached_child(const Ledger& ledger, const AllianceState& next, Participant& child) {
-  if (next.active_version >= kCorrectedRulesVersion && child.kind == ParticipantKind::kAlliance &&
+  if (next.active_version >= kProtocolVersion4 && child.kind == ParticipantKind::kAlliance &&
       child.admission_revision == 0 && !ledger.children.contains(child.id))
     child.admission_revision = child.grant_revision = next.version.revision;
 }
 
 bool awaits_granted_stage(const AllianceState& state, const Transition& request) {
-  if (state.active_version < kCorrectedRulesVersion) return false;
+  if (state.active_version < kProtocolVersion4) return false;
   StageMap requested = state.stages;
   set_target_stage(requested, state.protected_ranges, request.action,
                    request.ranges & state.delegation->unsettled);

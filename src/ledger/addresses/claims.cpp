@@ -160,7 +160,7 @@ void withdraw_prefixes(const AllianceState& state, Participant& member,
                        const PrefixList& prefixes) {
   member.prefixes = member.prefixes.subtract_elements(prefixes);
   remove_incoming_prefixes(member, prefixes);
-  if (has_corrected_rules(state)) return trim_exclusions(member);
+  if (tracks_holders(state)) return trim_exclusions(member);
   member.exclusions =
       member.exclusions.subtract_elements(select_uncovered(member, member.exclusions));
 }

@@ -36,7 +36,7 @@ struct Claim {
 /// Returns the addresses in `scope` that any participant owns.
 [[nodiscard]] RangeSet find_owned_ranges(const AllianceState& state, const RangeSet& scope);
 
-/// Before `kCorrectedRulesVersion`, the result lacks the excluded addresses.
+/// Before `kProtocolVersion4`, the result lacks the excluded addresses.
 [[nodiscard]] RangeSet get_held_ranges(const Participant& participant);
 
 /// Returns the addresses in `scope` that any participant holds.
@@ -51,14 +51,15 @@ struct Claim {
 /// Returns the addresses of other alliances in `scope` for which this one may give rights to send.
 [[nodiscard]] RangeSet find_external_rights(const AllianceState& state, const RangeSet& scope);
 
-[[nodiscard]] inline bool has_corrected_rules(const AllianceState& state) {
-  return state.active_version >= kCorrectedRulesVersion;
+/// Returns whether the address rules distinguish the holder of an address from its owner.
+[[nodiscard]] inline bool tracks_holders(const AllianceState& state) {
+  return state.active_version >= kProtocolVersion4;
 }
 
-/// Returns whether the alliance has a parent, and both have `kCorrectedRulesVersion`.
-[[nodiscard]] inline bool has_corrected_parent(const AllianceState& state) {
-  return has_corrected_rules(state) && state.delegation &&
-         state.delegation->parent_active_version >= kCorrectedRulesVersion;
+/// Returns whether the alliance has a parent, and both have `kProtocolVersion4`.
+[[nodiscard]] inline bool has_holder_tracking_parent(const AllianceState& state) {
+  return tracks_holders(state) && state.delegation &&
+         state.delegation->parent_active_version >= kProtocolVersion4;
 }
 
 /// Returns the addresses that `participant`, or an alliance below it, leaves to non-members.
@@ -77,7 +78,7 @@ void trim_exclusions(Participant& member);
 void withdraw_prefixes(const AllianceState& state, Participant& member, const PrefixList& prefixes);
 
 /// Removes those `prefixes` that are being transferred to `receiver`. Requires
-/// `kCorrectedRulesVersion`.
+/// `kProtocolVersion4`.
 void cancel_incoming_prefixes(Participant& receiver, const PrefixList& prefixes);
 
 /// Returns the union of `field` over `elements`.

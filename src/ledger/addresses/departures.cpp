@@ -92,7 +92,7 @@ void record_departure(Ledger& ledger, const Participant* member) {
 void track_self_relaxation(const AllianceState& previous, AllianceState& next,
                            const PublicKey& actor_key, const std::vector<Change>& changes) {
   const Administrator* actor = previous.find_administrator(actor_key);
-  if (actor == nullptr || !has_corrected_rules(next)) return;
+  if (actor == nullptr || !tracks_holders(next)) return;
   for (const Change& change : changes) {
     if (const auto* removal = std::get_if<RemoveParticipant>(&change)) {
       const Participant* member = previous.find_participant(removal->name);
@@ -137,7 +137,7 @@ bool advance_departures(Ledger& ledger) {
 }
 
 std::vector<Change> plan_departure(const AllianceState& state, const std::string& member) {
-  if (state.active_version >= kCorrectedRulesVersion) return {StartDeparture{.name = member}};
+  if (state.active_version >= kProtocolVersion4) return {StartDeparture{.name = member}};
   const auto [stop_tagging, removal] = list_departure_steps(member);
   const Participant* participant = state.find_participant(member);
   if (participant == nullptr) return {removal};

@@ -36,7 +36,7 @@ RangeSet apply_guarded_changes(AllianceState& state, const std::vector<Change>& 
 /// Calls `visit` with each child alliance and the prefixes that a guarded change removes from it.
 void visit_guarded_removals(const AllianceState& state, const std::vector<Change>& changes,
                             const auto& visit) {
-  if (!has_corrected_rules(state)) return;
+  if (!tracks_holders(state)) return;
   for (const auto& [name, action, prefixes, options] : list_prefix_updates(changes)) {
     if (action != PrefixAction::kRemove || !options.refuses_disconnection) continue;
     const Participant* child = state.find_participant(name);

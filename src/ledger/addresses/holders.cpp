@@ -104,7 +104,7 @@ RangeSet select_delegated_ranges(const AllianceState& state, const Participant& 
                                  const RangeSet& claimed) {
   if (!state.delegation || claimed.empty()) return claimed;
   RangeSet held = select_held_ranges(*state.delegation, claimed);
-  if (has_corrected_parent(state)) return held;
+  if (has_holder_tracking_parent(state)) return held;
   // An earlier parent does not tell an exclusion from a withdrawal, but the protected set does once
   // the exclusion is settled.
   const RangeSet missing = (claimed - held) & state.delegation->assignable;
@@ -121,7 +121,7 @@ RangeSet collect_transferable_ranges(const AllianceState& state, const RangeSet&
 }
 
 RangeSet find_remaining_withdrawals(const AllianceState& previous, const RangeSet& moved) {
-  if (!has_corrected_rules(previous)) return {};
+  if (!tracks_holders(previous)) return {};
   RangeSet ranges = previous.orphaned & moved;
   return previous.delegation ? select_held_ranges(*previous.delegation, ranges) : ranges;
 }
@@ -129,7 +129,7 @@ RangeSet find_remaining_withdrawals(const AllianceState& previous, const RangeSe
 bool have_different_rules(const AllianceState& previous, const AllianceState& next) {
   return previous.active_version != next.active_version ||
          (previous.delegation && next.delegation &&
-          has_corrected_parent(previous) != has_corrected_parent(next));
+          has_holder_tracking_parent(previous) != has_holder_tracking_parent(next));
 }
 
 void end_obsolete_rights(const AllianceState& previous, AllianceState& next,
@@ -188,7 +188,7 @@ void conclude_share_checks(AllianceState& next) {
 }
 
 void respond_to_grant(const AllianceState& previous, AllianceState& next) {
-  if (!previous.delegation || !next.delegation || !has_corrected_parent(previous) ||
+  if (!previous.delegation || !next.delegation || !has_holder_tracking_parent(previous) ||
       previous.delegation->version == next.delegation->version)
     return;
   end_revoked_shares(*previous.delegation, *next.delegation, next);

@@ -2,7 +2,7 @@
 
 #include "ledger/addresses/claims.h"
 
-// What follows from the holder of an address (see claims.h), from `kCorrectedRulesVersion` on.
+// What follows from the holder of an address (see claims.h), from `kProtocolVersion4` on.
 
 namespace zanmere {
 

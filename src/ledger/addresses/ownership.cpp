@@ -78,7 +78,7 @@ void derive_ownership(const AllianceState& previous, AllianceState& next, const 
   for (std::size_t index = 0; index < claims.size(); ++index) {
     Participant& participant = next.participants[index];
     const RangeSet held =
-        has_corrected_rules(next)
+        tracks_holders(next)
             ? select_delegated_ranges(next, participant, claims[index].ranges - next.orphaned)
             : RangeSet();
     participant.owned = claims[index].ranges - get_excluded_ranges(participant) - next.orphaned;
@@ -99,12 +99,12 @@ void derive_ownership(const AllianceState& previous, AllianceState& next, const 
     participant.pending = participant.owned & quarantined;
     participant.owned = participant.owned - quarantined;
     // A child does not learn of `pending`, and must not take a quickly ended exclusion for a loss.
-    if (const Participant* before = participant.pending.empty() || !has_corrected_rules(next)
+    if (const Participant* before = participant.pending.empty() || !tracks_holders(next)
                                         ? nullptr
                                         : previous.find_participant(participant.id))
       participant.withheld = participant.withheld | (participant.pending & before->withheld);
   }
-  if (has_corrected_rules(next)) end_obsolete_rights(previous, next, claims, moved);
+  if (tracks_holders(next)) end_obsolete_rights(previous, next, claims, moved);
   update_senders(previous, next, claims, transferred);
   update_exclusions(previous, next);
   update_grant_revisions(previous, next);
@@ -134,7 +134,7 @@ RangeSet find_changed_addresses(const AllianceState& previous, const AllianceSta
          {&Participant::reported_exclusions, &Participant::shared, &Participant::accepted,
           &Participant::outgoing, &Participant::nested_shares, &Participant::unchecked_shares})
       compare_sets(before.*set, after.*set);
-    if (has_corrected_rules(next) && before.reported_restrictions != after.reported_restrictions) {
+    if (tracks_holders(next) && before.reported_restrictions != after.reported_restrictions) {
       for (const auto set :
            {&TransferRestrictions::blocked, &TransferRestrictions::shared,
             &TransferRestrictions::nested_blocked, &TransferRestrictions::nested_shared})
@@ -180,13 +180,13 @@ RangeSet find_changed_addresses(const AllianceState& previous, const AllianceSta
   RangeSet changed = merge_sets(changes);
   // A change of one address can cancel the transfer of a whole prefix.
   for (const Participant& receiver : next.participants) {
-    if (has_corrected_rules(next) && !receiver.incoming_prefixes.empty())
+    if (tracks_holders(next) && !receiver.incoming_prefixes.empty())
       changed = changed | RangeSet(changed.select_overlapping(receiver.incoming_prefixes));
   }
   return changed;
 }
 
-/// Sets the fields of `kCorrectedRulesVersion`.
+/// Sets the fields of `kProtocolVersion4`.
 void delegate_holdings(const AllianceState& state, const Participant& child,
                        Delegation& delegation) {
   const auto select_held = [&](const RangeSet& ranges) {
@@ -208,7 +208,7 @@ void delegate_holdings(const AllianceState& state, const Participant& child,
   const RangeSet predicted = predict_claim(state, child.incoming_prefixes);
   RangeSet incoming = collect_transferable_ranges(state, predicted);
   // The receiver must exclude every unprotected address of an offered prefix.
-  if (!has_corrected_parent(state)) {
+  if (!has_holder_tracking_parent(state)) {
     incoming =
         incoming | ((predicted & RangeSet(incoming.select_overlapping(child.incoming_prefixes))) -
                     state.protected_ranges);
@@ -230,7 +230,7 @@ void delegate_holdings(const AllianceState& state, const Participant& child,
     if (!other.shared_prefixes.empty()) add_edge_shares(other.shared, other.shared_prefixes);
   }
   if (const auto& own = state.delegation) {
-    add_outgoing(has_corrected_parent(state) ? own->outgoing : own->receivable & own->ranges,
+    add_outgoing(has_holder_tracking_parent(state) ? own->outgoing : own->receivable & own->ranges,
                  own->outgoing_prefixes);
     delegation.departing = delegation.departing | select_held(own->departing);
     delegation.nested_shares = delegation.nested_shares | (rights & own->nested_shares);
@@ -313,7 +313,7 @@ Delegation derive_delegation(const AllianceState& state, const Participant& chil
       .receivable = child.receivable,
       .unsettled = collect_unsettled_ranges(state) &
                    (registered | RangeSet(child.incoming_prefixes) | child.sendable |
-                    (has_corrected_rules(state) ? child.shared : RangeSet())),
+                    (tracks_holders(state) ? child.shared : RangeSet())),
       .request_version = child.request_version,
       .node_endpoints = list_hosted_nodes(state, child),
       .parent_active_version = std::max(state.active_version, kLifeCycleVersion)};
@@ -327,9 +327,9 @@ Delegation derive_delegation(const AllianceState& state, const Participant& chil
     if (sender.id != child.id && !sender.sendable.empty())
       delegation.edge_sendable = delegation.edge_sendable | (sender.sendable & child.owned);
   }
-  if (has_corrected_rules(state)) delegate_holdings(state, child, delegation);
-  delegation.has_uncorrected_ancestor =
-      has_corrected_rules(state) && !state.is_federation_corrected();
+  if (tracks_holders(state)) delegate_holdings(state, child, delegation);
+  delegation.has_ancestor_below_version_4 =
+      tracks_holders(state) && !state.has_version_4_everywhere();
   return delegation;
 }
 
@@ -341,7 +341,7 @@ RangeSet collect_exclusions(const AllianceState& state) {
     const RangeSet incoming = predict_claim(state, state.participants[index].incoming_prefixes);
     RangeSet claimed = claims[index].ranges;
     RangeSet copied = incoming - state.protected_ranges;
-    if (has_corrected_rules(state)) {
+    if (tracks_holders(state)) {
       // Only the holder's exclusion has an effect.
       claimed = claimed - state.orphaned;
       copied = copied - find_held_ranges(state, copied);
@@ -352,7 +352,7 @@ RangeSet collect_exclusions(const AllianceState& state) {
                            ? state.orphaned - state.protected_ranges
                            : state.orphaned_exclusions);
   RangeSet ranges = merge_sets(exclusions);
-  if (!state.delegation || !has_corrected_rules(state)) return ranges;
+  if (!state.delegation || !tracks_holders(state)) return ranges;
   // The parent would apply these to the protected addresses that a transfer brings here.
   return ranges - (state.delegation->receivable - state.delegation->ranges);
 }

@@ -10,7 +10,7 @@ constexpr std::size_t kMaxPendingTransferCount = 1'024;
 
 void track_transfers(Ledger& ledger, const std::vector<Change>& changes) {
   const AllianceState& state = ledger.state;
-  if (!has_corrected_rules(state)) return;
+  if (!tracks_holders(state)) return;
   for (const PrefixUpdateView& update : list_prefix_updates(changes)) {
     if (update.action != PrefixAction::kTransfer) continue;
     const Participant* receiver = state.find_participant(update.participant);

@@ -61,7 +61,7 @@ void add_exclusions(const AllianceState& next, Participant& member, const Prefix
 void remove_exclusions(const AllianceState& next, Participant& member, const PrefixList& prefixes) {
   // A transfer carries the excluded addresses, so it merges adjacent and nested exclusions.
   PrefixList parts;
-  if (has_corrected_rules(next)) {
+  if (tracks_holders(next)) {
     parts = prefixes.subtract_elements(member.exclusions);
     parts = parts.subtract_elements(
         (RangeSet(parts) - RangeSet(member.exclusions)).select_overlapping(parts));
@@ -79,7 +79,7 @@ void remove_prefixes(const AllianceState& previous, AllianceState& next, Partici
   const PrefixList exclusions = member.exclusions;
   withdraw_prefixes(next, member, prefixes);
   // A later change of the same request may cover them again.
-  if (next.active_version >= kCorrectedRulesVersion) member.exclusions = exclusions;
+  if (next.active_version >= kProtocolVersion4) member.exclusions = exclusions;
   const RangeSet in_transition =
       RangeSet(prefixes) & merge_field(next.transitions, &Transition::ranges);
   cancel_trial_start(next, find_claim(previous, member.id, in_transition) -
@@ -106,7 +106,7 @@ void request_share_check(AllianceState& next, Participant& sender, const PrefixL
 
 /// The parent may already have moved an outgoing prefix, and would not wait for a new sender.
 void refuse_outgoing_share(const AllianceState& state, const RangeSet& ranges) {
-  if (!state.delegation || !has_corrected_parent(state)) return;
+  if (!state.delegation || !has_holder_tracking_parent(state)) return;
   const Delegation& delegation = *state.delegation;
   const RangeSet departed =
       (ranges & delegation.receivable) - delegation.ranges - delegation.incoming;
@@ -121,7 +121,7 @@ void share_prefixes(AllianceState& next, Participant& sender, const PrefixList& 
   const RangeSet ranges(prefixes);
   RangeSet sharable = find_owned_ranges(next, ranges);
   if (next.delegation) sharable = sharable | (next.delegation->sendable & ranges);
-  if (has_corrected_rules(next)) {
+  if (tracks_holders(next)) {
     sharable = find_sharable_ranges(next, prefixes);
     refuse_outgoing_share(next, sharable - sender.shared);
     request_share_check(next, sender, prefixes, sharable);
@@ -175,7 +175,7 @@ void transfer_prefixes(AllianceState& next, Participant& receiver, const PrefixL
   // No right changes for excluded addresses, but a child may report them as another member's.
   for (const Participant& holder : next.participants) {
     start_transition(next, {.ranges = ranges & holder.withheld, .participant = holder.id});
-    if (has_corrected_rules(next) && holder.kind == ParticipantKind::kAlliance &&
+    if (tracks_holders(next) && holder.kind == ParticipantKind::kAlliance &&
         holder.id != receiver.id) {
       start_transition(next, {.ranges = (ranges & holder.owned) - receiver.receivable,
                               .participant = holder.id,
@@ -187,8 +187,8 @@ void transfer_prefixes(AllianceState& next, Participant& receiver, const PrefixL
   validate_enforceable(next, receiver, (ranges & next.protected_ranges) - next.stages.unenforced);
   // The non-members inside the prefixes are still there after the transfer.
   RangeSet excluded = ranges - next.protected_ranges;
-  if (has_corrected_rules(next)) excluded = excluded - find_held_ranges(next, excluded);
-  if (next.delegation && has_corrected_parent(next))
+  if (tracks_holders(next)) excluded = excluded - find_held_ranges(next, excluded);
+  if (next.delegation && has_holder_tracking_parent(next))
     excluded = excluded & next.delegation->incoming;
   add_exclusions(next, receiver, PrefixList(excluded.to_prefixes()));
   if (prepares_only) return;
@@ -253,7 +253,7 @@ RangeSet find_sharable_ranges(const AllianceState& state, const PrefixList& pref
     if (holder.kind != ParticipantKind::kMember) held = held - delegation.nested_shares;
     unnamed = unnamed | select_unnamed_ranges(external, prefixes, held);
   }
-  if (has_corrected_parent(state)) {
+  if (has_holder_tracking_parent(state)) {
     // The parent has shared only other prefixes inside such a prefix.
     const RangeSet unshared = (ranges & state.protected_ranges) - delegation.ranges -
                               delegation.withheld - external - delegation.nested_shares;
@@ -310,7 +310,7 @@ void update_prefixes(const AllianceState& previous, AllianceState& next, Partici
 }
 
 void remove_uncovered_exclusions(const AllianceState& previous, AllianceState& next) {
-  if (next.active_version < kCorrectedRulesVersion) return;
+  if (next.active_version < kProtocolVersion4) return;
   for (Participant& member : next.participants) {
     const Participant* before =
         member.exclusions.empty() ? nullptr : previous.find_participant(member.id);
@@ -337,17 +337,17 @@ void release_prefix(AllianceState& next, const Prefix& prefix) {
   next.orphaned = next.orphaned - released;
 
   // An enforced participant must not get a part that is open to spoofing.
-  const bool is_corrected = has_corrected_rules(next);
-  const StageMap stages = is_corrected ? compute_detached_target(next) : next.stages;
+  const bool uses_holders = tracks_holders(next);
+  const StageMap stages = uses_holders ? compute_detached_target(next) : next.stages;
   RangeSet unenforced = released & stages.unenforced;
-  if (is_corrected) unenforced = unenforced | (released - next.protected_ranges);
-  if (unenforced.empty() && !is_corrected) return;
-  const auto claims = resolve_claims(next, next, is_corrected ? released : unenforced);
+  if (uses_holders) unenforced = unenforced | (released - next.protected_ranges);
+  if (unenforced.empty() && !uses_holders) return;
+  const auto claims = resolve_claims(next, next, uses_holders ? released : unenforced);
   for (auto claim = claims.begin(); const Participant& holder : next.participants) {
     const RangeSet& gained = claim++->ranges;
     if (gained.empty()) continue;
     validate_enforceable(next, holder, gained - unenforced);
-    if (is_corrected && holder.kind == ParticipantKind::kAlliance) {
+    if (uses_holders && holder.kind == ParticipantKind::kAlliance) {
       refuse_passing_ranges(next, holder, gained);
       // The member's own alliance chooses the stage (see `respond_to_grant`).
       start_transition(next, {.ranges = gained & unenforced, .participant = holder.id});

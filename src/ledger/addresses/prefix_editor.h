@@ -10,7 +10,7 @@ namespace zanmere {
 /// Also removes duplicates.
 [[nodiscard]] PrefixList sort_prefixes(std::vector<Prefix> prefixes);
 
-/// Returns the addresses that `prefix share` of `prefixes` covers from `kCorrectedRulesVersion` on.
+/// Returns the addresses that `prefix share` of `prefixes` covers from `kProtocolVersion4` on.
 [[nodiscard]] RangeSet find_sharable_ranges(const AllianceState& state, const PrefixList& prefixes);
 
 /// Registers `prefixes` for `participant`, which belongs to `next`. See also `apply_additions`.

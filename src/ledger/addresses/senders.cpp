@@ -59,11 +59,11 @@ PrefixList select_movable_prefixes(const AllianceState& previous, const Alliance
   RangeSet present = next.delegation ? ranges & next.delegation->ranges : ranges;
   RangeSet external = get_external_transfers(next);
   // The others are leaving this alliance in another transfer.
-  if (next.delegation && has_corrected_parent(next))
+  if (next.delegation && has_holder_tracking_parent(next))
     external = external & next.delegation->incoming;
   RangeSet awaited = (ranges & find_blocked_transfers(next, accepted)) |
                      find_unprepared_transfers(previous, next, receiver, ranges);
-  if (has_corrected_rules(next)) {
+  if (tracks_holders(next)) {
     // An acceptance does not apply to addresses that arrive after their offer has ended.
     present = previous.delegation ? (present & previous.delegation->ranges) |
                                         collect_transferable_ranges(previous, present)
@@ -73,7 +73,7 @@ PrefixList select_movable_prefixes(const AllianceState& previous, const Alliance
     if (next.delegation) awaited = awaited | (ranges & next.delegation->departing);
   }
   PrefixList waiting = (awaited | (ranges & external)).select_overlapping(accepted);
-  if (has_corrected_parent(next) && !waiting.empty()) {
+  if (has_holder_tracking_parent(next) && !waiting.empty()) {
     const RangeSet arrived = present - find_held_ranges(previous, present) - previous.orphaned;
     waiting = waiting.subtract_elements(select_arrived_prefixes(
         next, receiver, arrived.select_overlapping(waiting), arrived, awaited));
@@ -85,9 +85,9 @@ RangeSet move_accepted_prefixes(const AllianceState& previous, AllianceState& ne
                                 Participant& receiver) {
   const PrefixList moved = select_movable_prefixes(previous, next, receiver);
   if (moved.empty()) return {};
-  if (has_corrected_rules(next)) {
+  if (tracks_holders(next)) {
     RangeSet ranges = predict_claim(next, moved);
-    if (next.delegation && has_corrected_parent(next))
+    if (next.delegation && has_holder_tracking_parent(next))
       ranges = select_held_ranges(*next.delegation, ranges);
     replace_exclusions(next, receiver, ranges - find_remaining_withdrawals(previous, ranges));
     // The right would otherwise outlive the member's ownership.
@@ -100,7 +100,7 @@ RangeSet move_accepted_prefixes(const AllianceState& previous, AllianceState& ne
   receiver.exclusions = exclusions;
   // A covering prefix that is only prepared must not keep the acceptance, which a request awaits.
   // A nested prefix of another holder here needs its own acceptance.
-  if (has_corrected_rules(next)) {
+  if (tracks_holders(next)) {
     const RangeSet ranges(moved);
     const RangeSet remaining = find_held_ranges(previous, ranges - predict_claim(next, moved));
     receiver.accepted =
@@ -141,7 +141,7 @@ void withdraw_departed_prefixes(AllianceState& next, const Delegation& delegatio
   // Of a prefix that is still partly delegated, only other prefixes nested in it may be left.
   PrefixList::Builder kept;
   RangeSet held = select_held_ranges(delegation, RangeSet(candidates));
-  if (has_corrected_rules(next)) held = held - next.orphaned;
+  if (tracks_holders(next)) held = held - next.orphaned;
   for (const Prefix& prefix : held.select_overlapping(candidates)) {
     const RangeSet ranges = predict_claim(next, {prefix});
     if (!ranges.overlaps(departed) || ranges.overlaps(held)) kept.append_element(prefix);
@@ -239,14 +239,14 @@ void derive_rights(AllianceState& next, const RangeSet& owned) {
   const Delegation delegation = next.delegation.value_or(Delegation{});
   RangeSet transferable = owned | delegation.receivable;
   for (const Transition& transition : next.transitions) {
-    if (transition.action == AddressAction::kCheckTransfer && has_corrected_rules(next))
+    if (transition.action == AddressAction::kCheckTransfer && tracks_holders(next))
       transferable = transferable - transition.ranges;
   }
   for (Participant& participant : next.participants) {
     participant.receivable = participant.outgoing;
     for (const PrefixList& prefixes : partition_by_nesting(next, participant.incoming_prefixes)) {
       RangeSet ranges = predict_claim(next, prefixes) & transferable;
-      if (has_corrected_rules(next)) ranges = ranges - collect_reported_obstacles(next, prefixes);
+      if (tracks_holders(next)) ranges = ranges - collect_reported_obstacles(next, prefixes);
       participant.receivable = participant.receivable | ranges;
     }
   }
@@ -285,7 +285,7 @@ void start_right_transitions(const AllianceState& previous, AllianceState& next)
 }  // namespace
 
 RangeSet advance_transfers(const AllianceState& previous, AllianceState& next) {
-  if (has_corrected_parent(next)) {
+  if (has_holder_tracking_parent(next)) {
     const RangeSet revoked = merge_field(previous.participants, &Participant::accepted) -
                              merge_field(next.participants, &Participant::accepted);
     if (next.delegation && revoked.overlaps(next.delegation->incoming))
@@ -293,7 +293,7 @@ RangeSet advance_transfers(const AllianceState& previous, AllianceState& next) {
   }
   RangeSet moved;
   for (Participant& participant : next.participants) {
-    if (has_corrected_rules(next)) {
+    if (tracks_holders(next)) {
       assign_abandoned_prefixes(previous, next, participant);
       copy_external_exclusions(next, participant);
     }
@@ -307,7 +307,7 @@ RangeSet advance_transfers(const AllianceState& previous, AllianceState& next) {
   // The transfer would otherwise stay unsettled until a router of the previous owner starts.
   if (next.active_version >= kRollingUpgradeVersion && !(moved.empty() && departed.empty()))
     cancel_trial_start(next, moved | departed);
-  if (has_corrected_rules(next) && !moved.empty()) start_moved_trials(previous, next, moved);
+  if (tracks_holders(next) && !moved.empty()) start_moved_trials(previous, next, moved);
   return moved;
 }
 
@@ -325,7 +325,7 @@ RangeSet find_transferred_ranges(const AllianceState& previous, const AllianceSt
 void update_senders(const AllianceState& previous, AllianceState& next,
                     const std::vector<Claim>& claims, const RangeSet& transferred) {
   const RangeSet owned = merge_field(next.participants, &Participant::owned);
-  if (!has_corrected_rules(next)) end_obsolete_shares(previous, next, claims, transferred);
+  if (!tracks_holders(next)) end_obsolete_shares(previous, next, claims, transferred);
   update_outgoing(previous, next, transferred, owned);
   derive_rights(next, owned);
   start_right_transitions(previous, next);

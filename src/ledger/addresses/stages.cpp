@@ -84,7 +84,7 @@ void update_protection(AllianceState& root, const std::vector<Claim>& claims) {
   protect_new_ranges(root, required - previous, merge_field(claims, &Claim::changed_ranges));
   const RangeSet withdrawn = root.orphaned & previous;
   // An excluded address must not fall back to a covering prefix either.
-  root.orphaned = has_corrected_rules(root)
+  root.orphaned = tracks_holders(root)
                       ? withdrawn | (root.orphaned & merge_field(claims, &Claim::ranges))
                       : withdrawn;
   root.protected_ranges = required | withdrawn | merge_field(root.quarantines, &Quarantine::ranges);

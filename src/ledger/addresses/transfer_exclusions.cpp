@@ -26,7 +26,7 @@ void copy_external_exclusions(const AllianceState& state, Participant& receiver)
       collect_transferable_ranges(state, predict_claim(state, receiver.incoming_prefixes));
   const RangeSet excluded = find_external_exclusions(state, offered);
   add_member_exclusions(receiver, excluded);
-  if (!state.delegation || !has_corrected_parent(state)) return;
+  if (!state.delegation || !has_holder_tracking_parent(state)) return;
   const RangeSet ended = (RangeSet(receiver.exclusions) & RangeSet(receiver.incoming_prefixes)) -
                          excluded - (state.delegation->withheld - state.orphaned);
   receiver.exclusions = subtract_ranges(

@@ -3,7 +3,7 @@
 #include "alliance/state.h"
 
 // A transfer keeps the exclusions that are in effect when the prefix moves, and gives effect to no
-// other. Each function requires `kCorrectedRulesVersion`, and a state whose holders are still those
+// other. Each function requires `kProtocolVersion4`, and a state whose holders are still those
 // before the move.
 
 namespace zanmere {

@@ -20,7 +20,7 @@ RangeSet find_divided_blocks(const AllianceState& state, const RangeSet& offered
   return divided;
 }
 
-/// An ancestor before `kCorrectedRulesVersion` names no prefixes, so they are inferred from
+/// An ancestor before `kProtocolVersion4` names no prefixes, so they are inferred from
 /// `offered`.
 RangeSet infer_obstacles(const AllianceState& state, const RangeSet& offered) {
   RangeSet obstacles = find_divided_blocks(state, offered);
@@ -31,7 +31,7 @@ RangeSet infer_obstacles(const AllianceState& state, const RangeSet& offered) {
     const RangeSet nested =
         (RangeSet(owned.select_overlapping(participant.prefixes)) & offered) - owned;
     obstacles = obstacles | find_owned_ranges(state, nested);
-    if (has_corrected_rules(state)) obstacles = obstacles | (nested & state.orphaned);
+    if (tracks_holders(state)) obstacles = obstacles | (nested & state.orphaned);
   }
   return obstacles;
 }
@@ -43,7 +43,7 @@ RangeSet find_shared_ranges(const AllianceState& state, const RangeSet& offered)
     RangeSet shared = sender.shared & offered;
     if (shared.empty()) continue;
     if (sender.kind == ParticipantKind::kMember)
-      shared = shared - (has_corrected_rules(state) ? get_held_ranges(sender) : sender.owned);
+      shared = shared - (tracks_holders(state) ? get_held_ranges(sender) : sender.owned);
     ranges = ranges | shared;
   }
   return ranges;
@@ -97,7 +97,7 @@ TransferRestrictions find_restrictions(const AllianceState& state, const Delegat
                                                (find_blocked_transfers(state, prefixes) & offered) |
                                                find_partial_transfers(state, delegation, prefixes)};
   restrictions.shared = find_shared_ranges(state, offered);
-  if (has_corrected_parent(state))
+  if (has_holder_tracking_parent(state))
     restrictions.shared = (restrictions.shared | restrictions.blocked) - foreign;
   return restrictions;
 }
@@ -131,7 +131,7 @@ RangeSet find_blocked_transfers(const AllianceState& state, const PrefixList& pr
     const auto [blocked, shared] = select_restrictions(child.reported_restrictions, prefixes);
     if (blocked.empty() && shared.empty()) continue;
     const RangeSet offered =
-        has_corrected_rules(state) ? get_held_ranges(child) : child.receivable & child.owned;
+        tracks_holders(state) ? get_held_ranges(child) : child.receivable & child.owned;
     ranges = ranges | ((blocked | (shared - child.shared)) & offered);
   }
   return ranges;
@@ -145,12 +145,13 @@ RangeSet select_blocked_ranges(const AllianceState& state, const RangeSet& range
 TransferRestrictions collect_transfer_restrictions(const AllianceState& state) {
   if (!state.delegation) return {};
   const Delegation& delegation = *state.delegation;
-  const RangeSet offered =
-      has_corrected_parent(state) ? delegation.outgoing : delegation.receivable & delegation.ranges;
+  const RangeSet offered = has_holder_tracking_parent(state)
+                               ? delegation.outgoing
+                               : delegation.receivable & delegation.ranges;
   if (offered.empty()) return {};
   TransferRestrictions restrictions =
       find_restrictions(state, delegation, delegation.outgoing_prefixes, offered);
-  if (!has_corrected_parent(state)) return restrictions;
+  if (!has_holder_tracking_parent(state)) return restrictions;
   const PrefixList nested =
       restrictions.blocked.select_overlapping(select_nested_prefixes(delegation.outgoing_prefixes));
   if (nested.empty()) return restrictions;
@@ -162,7 +163,7 @@ TransferRestrictions collect_transfer_restrictions(const AllianceState& state) {
   return restrictions;
 }
 
-TransferRestrictions collect_uncorrected_restrictions(const AllianceState& state) {
+TransferRestrictions collect_version_3_restrictions(const AllianceState& state) {
   if (!state.delegation || state.delegation->receivable.empty()) return {};
   const RangeSet offered = state.delegation->receivable & state.delegation->ranges;
   return {(find_blocked_transfers(state, {}) & offered) | find_divided_blocks(state, offered),

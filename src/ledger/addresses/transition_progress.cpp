@@ -189,7 +189,7 @@ void update_unfinished_requests(AllianceState& next) {
     // Until a transfer is settled, a child can report an obstacle in any part of it. That includes
     // a part whose rights have not changed, because an earlier transfer covers it.
     const RangeSet blocked = select_blocked_ranges(next, request.incoming);
-    if (!has_corrected_rules(next) || (!request.incoming.overlaps(unsettled) && blocked.empty())) {
+    if (!tracks_holders(next) || (!request.incoming.overlaps(unsettled) && blocked.empty())) {
       request.incoming =
           request.incoming &
           (merge_field(next.participants, &Participant::accepted) | blocked | unsettled);
@@ -201,7 +201,7 @@ void update_unfinished_requests(AllianceState& next) {
         merge_field(resolve_claims(next, next, request.unprotected), &Claim::ranges) -
         next.orphaned - collect_exclusions(next);
     if (next.delegation) request.unprotected = request.unprotected & next.delegation->assignable;
-    if (has_corrected_parent(next))
+    if (has_holder_tracking_parent(next))
       request.unprotected = find_held_ranges(next, request.unprotected);
   }
   std::erase_if(next.unfinished_requests, [](const UnfinishedRequest& request) {

@@ -32,13 +32,13 @@ void end_shares(AllianceState& next, AddressAction action, const RangeSet& range
   RangeSet shared = ranges & delegation.edge_sendable;
   // `edge_sendable` lacks the rights for excluded addresses, unchecked ones and those of this
   // alliance.
-  if (has_corrected_parent(next)) {
+  if (has_holder_tracking_parent(next)) {
     shared = shared | (ranges & delegation.withheld) | (ranges & delegation.shared);
     const RangeSet unchecked = ranges & RangeSet(delegation.edge_shared_prefixes);
     request_from_parent(next, action, unchecked);
     return request_from_parent(next, AddressAction::kEndCheckedShares, shared - unchecked);
   }
-  if (has_corrected_rules(next))
+  if (tracks_holders(next))
     shared = shared | ((ranges & delegation.assignable) - next.protected_ranges);
   request_from_parent(next, AddressAction::kEndShares, shared);
 }
@@ -62,7 +62,7 @@ void limit_shares(AllianceState& next, AddressAction action, const RangeSet& ran
 /// the changes that it has saved before it has learnt of `Delegation::departing`.
 void await_holder_reports(AllianceState& next, const Participant& receiver,
                           const RangeSet& ranges) {
-  if (ranges.empty() || !has_corrected_rules(next)) return;
+  if (ranges.empty() || !tracks_holders(next)) return;
   const RangeSet moving = ranges & predict_claim(next, receiver.incoming_prefixes);
   for (const Participant& child : next.participants) {
     if (child.kind == ParticipantKind::kAlliance && child.id != receiver.id)
@@ -113,7 +113,7 @@ void request_from_parent(AllianceState& next, AddressAction action, RangeSet ran
 }
 
 void conclude_transition(AllianceState& next, const Transition& transition) {
-  if (transition.action != AddressAction::kAcceptTransfer || !has_corrected_rules(next))
+  if (transition.action != AddressAction::kAcceptTransfer || !tracks_holders(next))
     return perform_action(next, transition.action, transition.ranges);
   if (const Participant* receiver =
           next.find_participant(transition.participant.value_or(ParticipantId{})))
@@ -160,13 +160,13 @@ void perform_action(AllianceState& next, AddressAction action, const RangeSet& r
   if (action == AddressAction::kSuspendTrial && !can_suspend_trials(next)) return;
   if (action == AddressAction::kEndShares) return end_shares(next, action, ranges);
   if (action == AddressAction::kAcceptTransfer) return accept_transfer(next, ranges);
-  if (has_corrected_rules(next)) {
+  if (tracks_holders(next)) {
     if (action == AddressAction::kCheckTransfer) return;
     if (action == AddressAction::kEndCheckedShares) return end_shares(next, action, ranges);
     if (action == AddressAction::kCancelTransfer) return cancel_transfers(next, next, ranges);
     if (action == AddressAction::kLimitShares || action == AddressAction::kLimitForeignShares)
       return limit_shares(next, action, ranges);
-    if (action == AddressAction::kResumeTrial && !has_corrected_parent(next)) {
+    if (action == AddressAction::kResumeTrial && !has_holder_tracking_parent(next)) {
       if (next.delegation) return;
       return perform_action(next, AddressAction::kStartTrial, ranges & next.awaited_trials);
     }
@@ -177,7 +177,7 @@ void perform_action(AllianceState& next, AddressAction action, const RangeSet& r
   RangeSet& stopped = next.stopped_ranges;
   set_target_stage(next.target_stages, next.protected_ranges, action,
                    action == AddressAction::kStartTrial ? ranges - stopped : ranges);
-  if (!has_corrected_rules(next)) return;
+  if (!tracks_holders(next)) return;
   if (action == AddressAction::kStopTagging) stopped = stopped | ranges;
   if (action == AddressAction::kAnnounce) stopped = stopped - ranges;
   stopped = stopped & next.target_stages.untagged;
@@ -189,7 +189,7 @@ void perform_action(AllianceState& next, AddressAction action, const RangeSet& r
 
 void apply_child_request(AllianceState& next, const Participant& child, AddressAction action,
                          const RangeSet& ranges) {
-  if (action == AddressAction::kRevokeAcceptance && has_corrected_rules(next)) {
+  if (action == AddressAction::kRevokeAcceptance && tracks_holders(next)) {
     find_by(next.participants, &Participant::id, child.id)->accepted = child.accepted - ranges;
     return cancel_action(next, AddressAction::kAcceptTransfer,
                          ranges & predict_claim(next, child.incoming_prefixes));
@@ -198,7 +198,7 @@ void apply_child_request(AllianceState& next, const Participant& child, AddressA
   RangeSet permitted = is_transfer ? ranges & RangeSet(child.incoming_prefixes)
                                    : find_claim(next, child.id, ranges) - next.orphaned;
   if (!is_transfer && action != AddressAction::kStartTrial &&
-      (action != AddressAction::kResumeTrial || !has_corrected_rules(next)))
+      (action != AddressAction::kResumeTrial || !tracks_holders(next)))
     return perform_action(next, action, permitted);
   // These send tagged packets to the child, so every router here must know the route first.
   start_transition(next,
@@ -278,7 +278,7 @@ RangeSet find_unenforceable_ranges(const AllianceState& state, const Participant
   ranges = ranges | collect_awaited_ranges(state, participant, AddressAction::kStartTrial);
   RangeSet unenforceable = (ranges & participant.owned) | (ranges & participant.pending);
   // The receiver of a transfer already forwards its addresses.
-  if (has_corrected_rules(state) && !participant.incoming_prefixes.empty())
+  if (tracks_holders(state) && !participant.incoming_prefixes.empty())
     unenforceable =
         unenforceable | (ranges & participant.receivable & RangeSet(participant.incoming_prefixes));
   return unenforceable;

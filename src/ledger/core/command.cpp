@@ -37,8 +37,7 @@ void record_removals(Ledger& ledger, AllianceState& next) {
     const bool is_removed = next.find_participant(participant.id) == nullptr;
     if (is_removed) {
       ledger.removals.push_back({next.version.revision, participant});
-      if (ledger.children.erase(participant.id) > 0 &&
-          next.active_version >= kCorrectedRulesVersion) {
+      if (ledger.children.erase(participant.id) > 0 && next.active_version >= kProtocolVersion4) {
         for (const PublicKey& key : participant.replica_keys)
           append_bounded(next.removed_child_keys, truncate_key(key), kMaxRevokedKeyCount);
       }
@@ -57,7 +56,7 @@ Completion get_completion(const AllianceState& previous, const Change& change) {
   if (std::holds_alternative<AttachParent>(change)) return Completion::kAttached;
   const auto* update = std::get_if<UpdatePrefixes>(&change);
   const bool adds_prefixes = update != nullptr && update->action == PrefixAction::kAdd;
-  if (adds_prefixes && previous.active_version >= kCorrectedRulesVersion) {
+  if (adds_prefixes && previous.active_version >= kProtocolVersion4) {
     // A participant that has routers may use the prefixes as soon as the request is complete.
     const Participant* participant = previous.find_participant(update->participant);
     if (participant != nullptr && !participant->routers.empty()) return Completion::kSettled;
@@ -176,8 +175,12 @@ void apply_progress(Ledger& ledger, const RecordProgress& progress) {
 
   const bool has_new_selection =
       progress.witness_selection && progress.witness_selection != ledger.state.witness_selection;
-  if (progress.expired_seeds.empty() && !has_new_selection) return;
+  const bool settles_activation =
+      ledger.state.unsettled_activation &&
+      ledger.state.unsettled_activation->revision <= ledger.settled_revision;
+  if (progress.expired_seeds.empty() && !has_new_selection && !settles_activation) return;
   AllianceState next = begin_revision(ledger.state);
+  if (settles_activation) next.unsettled_activation.reset();
   if (has_new_selection) apply_selection(next, *progress.witness_selection);
   std::size_t erased_count = 0;
   visit_routers(next, [&](Router& router) {
@@ -186,7 +189,8 @@ void apply_progress(Ledger& ledger, const RecordProgress& progress) {
              std::ranges::count(progress.expired_seeds, SeedReference{router.id, seed.salt}) > 0;
     });
   });
-  if (erased_count > 0 || has_new_selection) commit_revision(ledger, std::move(next));
+  if (erased_count > 0 || has_new_selection || settles_activation)
+    commit_revision(ledger, std::move(next));
 }
 
 void settle_grants(Ledger& ledger) {

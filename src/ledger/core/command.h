@@ -96,7 +96,7 @@ struct ApplyGrant {
   std::vector<Endpoint> node_endpoints;
   Since<kRollingUpgradeVersion> since_version_3;
   ProtocolVersion parent_active_version = kLifeCycleVersion;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   RangeSetDelta withheld;
   RangeSetDelta shared;
   RangeSetDelta incoming;
@@ -106,7 +106,7 @@ struct ApplyGrant {
   RangeSetDelta nested_shares;
   Revision share_check_revision = 0;
   RangeSetDelta departing;
-  bool has_uncorrected_ancestor = false;
+  bool has_ancestor_below_version_4 = false;
 };
 
 /// Stands for a large request that the leader has found invalid, so that no follower receives it.

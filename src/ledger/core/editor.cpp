@@ -135,7 +135,7 @@ class Editor {
                            (router != nullptr && state_.is_unstarted(*router));
     // A replica's declaration ends with its witness set, so nothing is left to undo.
     const bool restores_replica = !change.is_switched_off &&
-                                  state_.active_version >= kCorrectedRulesVersion &&
+                                  state_.active_version >= kProtocolVersion4 &&
                                   has_replica_witness_name(state_, change.name);
     if (!is_listed && !is_server && !restores_replica &&
         (router == nullptr || !router->is_switched_off)) {
@@ -180,6 +180,8 @@ class Editor {
     }
     if (change.version > get_own_release().supported_version)
       throw UnsupportedVersionError(describe_unsupported_version(change.version));
+    if (change.version > state_.active_version && change.version >= kSettledActivationVersion)
+      state_.unsettled_activation = {state_.version.revision, state_.get_settled_version()};
     state_.active_version = change.version;
     restore_self_relaxations(state_, context_.self_relaxations);
     for (Participant& child : state_.participants) mark_unattached_child(ledger_, state_, child);
@@ -198,7 +200,7 @@ class Editor {
                        state_.parent->name);
     }
     // Grants update the descriptor, so the file may name replicas that have been replaced.
-    if (state_.active_version >= kCorrectedRulesVersion && state_.parent &&
+    if (state_.active_version >= kProtocolVersion4 && state_.parent &&
         change.parent.version < state_.parent->version)
       return;
     state_.parent = change.parent;
@@ -217,7 +219,7 @@ class Editor {
           "alliance {} does not answer, and may still list {}; if it is gone for good, add --force",
           state_.parent->name, state_.name);
     }
-    state_.target_stages = state_.active_version >= kCorrectedRulesVersion
+    state_.target_stages = state_.active_version >= kProtocolVersion4
                                ? compute_detached_target(state_)
                                : state_.stages;
     state_.parent.reset();
@@ -276,7 +278,7 @@ class Editor {
   void record_passing_router(const Participant& member, const Router& router) {
     // A revocation must never be refused, so the oldest entry yields to a new one.
     constexpr std::size_t kMaxPassingRouterCount = 1'024;
-    if (!router.passes_until_enrolled || state_.active_version < kCorrectedRulesVersion) return;
+    if (!router.passes_until_enrolled || state_.active_version < kProtocolVersion4) return;
     std::vector<PassingRouter>& routers = state_.passing_routers;
     if (routers.size() == kMaxPassingRouterCount) routers.erase(routers.begin());
     routers.push_back({router.id, router.descriptor.name, router.descriptor.signing_key,

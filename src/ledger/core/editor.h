@@ -26,11 +26,11 @@ struct ChangeContext {
   std::vector<ParticipantId> unreachable_children;
   /// For `DetachParent`: what the parent's leader says about this alliance.
   ParentStatus parent_status = ParentStatus::kRemoved;
-  /// For the activation of `kCorrectedRulesVersion`, whose log entry has the preceding version. No
+  /// For the activation of `kProtocolVersion4`, whose log entry has the preceding version. No
   /// release that lacks the field applies that entry.
   Since<kRollingUpgradeVersion> since_version_3;
   std::vector<SelfRelaxation> self_relaxations;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// See `list_cancelled_prefixes`.
   PrefixList cancelled_prefixes;
 };

@@ -52,7 +52,7 @@ void refuse_foreign_endpoints(const AllianceState& state, const PublicKey& actor
 
 void record_endpoint_approvals(const AllianceState& previous, AllianceState& next,
                                const PublicKey& actor_key, const std::vector<Change>& changes) {
-  if (previous.active_version < kCorrectedRulesVersion) return;
+  if (previous.active_version < kProtocolVersion4) return;
   const bool is_approved = is_alliance_administrator(previous, actor_key);
   visit_updated_routers(next, changes, [&](Router& router, const UpdateRouter& update) {
     const RouterDescriptor& descriptor = router.descriptor;

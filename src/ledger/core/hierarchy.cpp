@@ -47,7 +47,7 @@ bool are_exclusions_within_limits(const AllianceState& state, const Participant&
   // Siblings cannot use up a child's equal share of the limit, or keep it from ending exclusions.
   const std::size_t child_count =
       std::ranges::count(state.participants, child.kind, &Participant::kind);
-  return has_corrected_rules(state) &&
+  return tracks_holders(state) &&
          exclusions.get_range_count() <= std::max(kMaxAcceptedExclusionCount / child_count,
                                                   child.reported_exclusions.get_range_count());
 }
@@ -70,7 +70,7 @@ void restrict_report(const AllianceState& state, const Participant& child, Child
   if (!are_exclusions_within_limits(state, child, report.exclusions)) {
     report.exclusions = child.reported_exclusions;
     // An acknowledgement would tell an earlier child that its exclusions are in force.
-    if (!has_corrected_rules(state)) report.requests.clear();
+    if (!tracks_holders(state)) report.requests.clear();
   }
   if (report.unenforceable.get_range_count() > kMaxRequestedRangeCount)
     report.unenforceable = state.stages.unenforced & child.owned;
@@ -79,7 +79,7 @@ void restrict_report(const AllianceState& state, const Participant& child, Child
           restrictions.nested_prefixes.size() + restrictions.nested_blocked.get_range_count() +
           restrictions.nested_shared.get_range_count() >
       kMaxRequestedRangeCount)
-    report.restrictions = {.blocked = has_corrected_rules(state)
+    report.restrictions = {.blocked = tracks_holders(state)
                                           ? derive_delegation(state, child).outgoing
                                           : child.receivable};
 }
@@ -97,16 +97,16 @@ bool are_valid_replica_keys(const AllianceState& state, const Participant& child
 
 ChildReport make_report(const Ledger& ledger, ProtocolVersion peer_version) {
   const AllianceState& state = ledger.state;
-  const bool is_corrected = has_corrected_rules(state) || peer_version >= kCorrectedRulesVersion;
+  const bool uses_holders = tracks_holders(state) || peer_version >= kProtocolVersion4;
   ChildReport report{.child_version = state.version,
                      .settled_grant = ledger.settled_grant,
                      .replica_keys = list_replica_keys(state.replicas),
                      .exclusions = collect_exclusions(state),
                      .unenforceable = collect_unenforceable_ranges(state),
-                     .restrictions = is_corrected ? collect_transfer_restrictions(state)
-                                                  : collect_uncorrected_restrictions(state)};
+                     .restrictions = uses_holders ? collect_transfer_restrictions(state)
+                                                  : collect_version_3_restrictions(state)};
   // Earlier rules apply the exclusion of a covering prefix to withdrawn addresses.
-  if (is_corrected && state.delegation && !has_corrected_rules(state))
+  if (uses_holders && state.delegation && !tracks_holders(state))
     report.exclusions = report.exclusions - (state.orphaned & state.delegation->ranges);
   for (const Transition& transition : state.transitions) {
     if (transition.end != TransitionEnd::kAcknowledgement) continue;
@@ -184,7 +184,7 @@ ApplyGrant make_grant(const AllianceState& state, const AllianceState& parent,
       .node_endpoints = target.node_endpoints,
       .parent_active_version = target.parent_active_version,
       .share_check_revision = target.share_check_revision,
-      .has_uncorrected_ancestor = target.has_uncorrected_ancestor};
+      .has_ancestor_below_version_4 = target.has_ancestor_below_version_4};
   for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)
     grant.** delta++ = compute_delta(base.delegation.*set, target.*set);
   for (auto delta = kPrefixListDeltas.begin(); const auto list : kDelegatedPrefixLists) {
@@ -201,7 +201,7 @@ AllianceState make_granted_state(const AllianceState& state, const ApplyGrant& g
   delegation.node_endpoints = grant.node_endpoints;
   delegation.parent_active_version = grant.parent_active_version;
   delegation.share_check_revision = grant.share_check_revision;
-  delegation.has_uncorrected_ancestor = grant.has_uncorrected_ancestor;
+  delegation.has_ancestor_below_version_4 = grant.has_ancestor_below_version_4;
   for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)
     delegation.*set = apply_delta(delegation.*set, grant.**delta++);
   for (auto delta = kPrefixListDeltas.begin(); const auto list : kDelegatedPrefixLists) {

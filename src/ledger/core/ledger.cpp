@@ -124,7 +124,7 @@ Ledger recover_ledger(Ledger backup, const AllianceState& newest_state, const Re
   if (backup.state.version >= newest_state.version) ledger.removals = std::move(backup.removals);
   AllianceState& state = ledger.state;
   ++state.version.incarnation;
-  if (state.active_version >= kCorrectedRulesVersion) {
+  if (state.active_version >= kProtocolVersion4) {
     // Two recoveries from one state have the same incarnation, but not the same time.
     ledger.next_branch = static_cast<BranchId>(time.time_since_epoch().count());
     state.branches.clear();

@@ -127,7 +127,7 @@ struct Ledger {
   /// Up to date only in a snapshot, a backup or a `LedgerReply`.
   LedgerProof proof;
   AuditHead audit_head;
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   /// The branch of the next revision.
   BranchId next_branch{};
   /// Addresses that an alliance above may withdraw, because it was told that no member has them.

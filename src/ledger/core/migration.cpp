@@ -38,9 +38,9 @@ bool has_own_administrator(const AllianceState& state, const Participant& member
 }  // namespace
 
 void start_stage_alignment(const AllianceState& previous, AllianceState& next) {
-  if (!has_corrected_rules(next) ||
-      (has_corrected_rules(previous) &&
-       (!previous.delegation || has_corrected_parent(previous) || !has_corrected_parent(next))))
+  if (!tracks_holders(next) ||
+      (tracks_holders(previous) && (!previous.delegation || has_holder_tracking_parent(previous) ||
+                                    !has_holder_tracking_parent(next))))
     return;
   // This includes the exclusions that alliances above have made.
   const RangeSet scope =
@@ -97,12 +97,12 @@ void align_stages(AllianceState& next, const Transition& transition) {
 }
 
 void discard_unreported_exclusions(const AllianceState& previous, AllianceState& next) {
-  if (previous.delegation && !has_corrected_rules(previous) && has_corrected_rules(next))
+  if (previous.delegation && !tracks_holders(previous) && tracks_holders(next))
     next.orphaned_exclusions = next.orphaned_exclusions - previous.delegation->ranges;
 }
 
 void restore_self_relaxations(AllianceState& next, const std::vector<SelfRelaxation>& relaxations) {
-  if (relaxations.empty() || !has_corrected_rules(next)) return;
+  if (relaxations.empty() || !tracks_holders(next)) return;
   const RangeSet unenforced = find_unenforced_targets(next);
   for (const auto& [id, ranges] : relaxations) {
     if (Participant* member = find_by(next.participants, &Participant::id, id))
@@ -115,7 +115,7 @@ bool SelfRelaxationScanner::is_required(const AllianceState& state,
   const auto* activation =
       changes.empty() ? nullptr : std::get_if<ActivateVersion>(&changes.front());
   return state.active_version == kRollingUpgradeVersion && activation != nullptr &&
-         activation->version >= kCorrectedRulesVersion;
+         activation->version >= kProtocolVersion4;
 }
 
 void SelfRelaxationScanner::scan_entry(const AllianceState& state, const AuditEntry& entry) {

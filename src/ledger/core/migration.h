@@ -2,7 +2,7 @@
 
 #include "ledger/core/editor.h"
 
-// Corrects what the rules before `kCorrectedRulesVersion` have left in a state.
+// Corrects what the rules before `kProtocolVersion4` have left in a state.
 
 namespace zanmere {
 

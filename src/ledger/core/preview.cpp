@@ -37,7 +37,7 @@ void refuse_enforced_readdition(const Ledger& ledger, const std::vector<Change>&
     const auto& addition = std::get<AddParticipant>(change);
     // Only version 4 records the keys of a removed child.
     if (addition.options.is_trial ||
-        (has_corrected_rules(ledger.state) && !adds_removed_child(ledger, change)))
+        (tracks_holders(ledger.state) && !adds_removed_child(ledger, change)))
       continue;
     throw InputError(
         "the addition would enforce {}, which a member of {} may have on trial; add --trial, with "
@@ -63,7 +63,7 @@ void refuse_enforced_trials(const AllianceState& previous, const AllianceState& 
     }
     RangeSet enforced = RangeSet(prefixes) - next.stages.unenforced;
     // The root is returning these to their target stage.
-    if (!next.delegation && has_corrected_rules(next))
+    if (!next.delegation && tracks_holders(next))
       enforced = enforced | (RangeSet(prefixes) - next.target_stages.unenforced);
     // The block of a removed alliance can have members in several stages, each of which stays.
     if (const Participant* child = next.find_participant(name);
@@ -104,18 +104,17 @@ std::optional<Prefix> find_unroutable_prefix(const std::vector<Change>& changes)
   return std::nullopt;
 }
 
-/// Before `kCorrectedRulesVersion`, a detachment discards the requests to the parent.
+/// Before `kProtocolVersion4`, a detachment discards the requests to the parent.
 bool discards_stage_request(const AllianceState& state, const std::vector<Change>& changes) {
   const auto is_detachment = [](const Change& change) {
     return std::holds_alternative<DetachParent>(change);
   };
-  return state.active_version < kCorrectedRulesVersion &&
-         std::ranges::any_of(changes, is_detachment) &&
+  return state.active_version < kProtocolVersion4 && std::ranges::any_of(changes, is_detachment) &&
          compute_detached_target(state) != state.stages;
 }
 
 /// Returns the withdrawn addresses that `changes` assign, although an ancestor before
-/// `kCorrectedRulesVersion` keeps their transfer prepared. Its receiver could spoof the new owner.
+/// `kProtocolVersion4` keeps their transfer prepared. Its receiver could spoof the new owner.
 RangeSet find_leftover_transfers(const AllianceState& state, const std::vector<Change>& changes) {
   if (!state.delegation) return {};
   const Delegation& delegation = *state.delegation;
@@ -138,9 +137,9 @@ RangeSet find_leftover_transfers(const AllianceState& state, const std::vector<C
 }
 
 /// Returns the addresses that `changes` exclude although they have a further sender. Before
-/// `kCorrectedRulesVersion`, that right would pass to their next holder.
+/// `kProtocolVersion4`, that right would pass to their next holder.
 RangeSet find_shared_exclusions(const AllianceState& state, const std::vector<Change>& changes) {
-  if (has_corrected_parent(state) || (has_corrected_rules(state) && !state.delegation)) return {};
+  if (has_holder_tracking_parent(state) || (tracks_holders(state) && !state.delegation)) return {};
   std::vector<RangeSet> excluded;
   for (const PrefixUpdateView& update : list_prefix_updates(changes)) {
     if (update.action != PrefixAction::kExclude) continue;
@@ -151,16 +150,16 @@ RangeSet find_shared_exclusions(const AllianceState& state, const std::vector<Ch
   RangeSet shared = state.delegation
                         ? state.delegation->edge_sendable - state.delegation->receivable
                         : RangeSet();
-  if (!has_corrected_rules(state))
+  if (!tracks_holders(state))
     shared = shared | merge_field(state.participants, &Participant::shared);
   return merge_sets(excluded) & shared;
 }
 
 /// Returns the excluded addresses of children whose stage `changes` would leave outdated. Before
-/// `kCorrectedRulesVersion`, a change of stage omits them, and an activation corrects that only in
+/// `kProtocolVersion4`, a change of stage omits them, and an activation corrects that only in
 /// their member's alliance and its parent.
 RangeSet find_omitted_exclusions(const AllianceState& state, const std::vector<Change>& changes) {
-  if (has_corrected_rules(state)) return {};
+  if (tracks_holders(state)) return {};
   RangeSet omitted;
   for (const Change& change : changes) {
     const auto* setting = std::get_if<SetStage>(&change);
@@ -187,7 +186,7 @@ RangeSet find_omitted_exclusions(const AllianceState& state, const std::vector<C
 }  // namespace
 
 bool needs_preview(const AllianceState& state, const std::vector<Change>& changes) {
-  return (state.active_version < kCorrectedRulesVersion && !list_prefix_updates(changes).empty()) ||
+  return (state.active_version < kProtocolVersion4 && !list_prefix_updates(changes).empty()) ||
          std::ranges::any_of(
              changes,
              [&](const Change& change) { return !find_withdrawn_trials(state, change).empty(); }) ||
@@ -221,19 +220,19 @@ void preview_changes(const Ledger& ledger, const std::vector<Change>& changes,
     throw InputError(
         "before protocol version {}, a right to send from {} would outlive its owner; run `prefix "
         "unshare` where the share began, or `alliance activate` up to there",
-        kCorrectedRulesVersion, describe_ranges(ranges));
+        kProtocolVersion4, describe_ranges(ranges));
   }
   if (const RangeSet ranges = find_omitted_exclusions(ledger.state, changes); !ranges.empty()) {
     throw InputError(
         "before protocol version {}, the change of stage would omit the excluded {}; run it in the "
         "member's alliance, or `alliance activate` first",
-        kCorrectedRulesVersion, describe_ranges(ranges));
+        kProtocolVersion4, describe_ranges(ranges));
   }
   update_ownership(ledger.state, next);
   validate_growth(ledger.state, next);
   refuse_enforced_trials(ledger.state, next, changes);
   refuse_enforced_readdition(ledger, changes);
-  if (next.active_version < kCorrectedRulesVersion)
+  if (next.active_version < kProtocolVersion4)
     refuse_uncorrected_effects(ledger.state, next, changes);
 }
 

@@ -46,13 +46,13 @@ struct CertificateProposal {
 
 /// Sets `Ledger::next_branch`. It precedes all other proposals of a leader's term.
 struct BranchProposal {
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   BranchId branch{};
 };
 
 /// Sets `Ledger::reserved_ranges`.
 struct ReservationProposal {
-  Since<kCorrectedRulesVersion> since_version_4;
+  Since<kProtocolVersion4> since_version_4;
   RangeSet ranges;
 };
 

@@ -11,7 +11,7 @@ namespace {
 void refuse_effect(std::string_view effect, const RangeSet& ranges) {
   if (ranges.empty()) return;
   throw InputError("before protocol version {}, the request would {} {}; see `alliance activate`",
-                   kCorrectedRulesVersion, effect, describe_ranges(ranges));
+                   kProtocolVersion4, effect, describe_ranges(ranges));
 }
 
 /// Returns the withdrawn addresses that have a further sender or a prepared transfer.

@@ -278,7 +278,7 @@ bool Dispatcher::try_return_packet(const BatchContext& context, Side next_side,
   if (packet.stamp.has_flag(Stamp::kReturned)) return false;
   // Before activation, the previous hop may not know `Stamp::is_returning`.
   const AllianceState& state = context.table.get_states().at(get_other_side(next_side))->state;
-  if (state.active_version < kCorrectedRulesVersion &&
+  if (state.active_version < kProtocolVersion4 &&
       !context.rules.may_return_packet(packet.bytes, packet.stamp)) {
     return false;
   }

@@ -30,7 +30,7 @@ void OutcomeCollector::record_message(const PublicKey& replica, const Message& m
   } else if (const auto* receipt = std::get_if<Receipt>(&message)) {
     statements.receipt = *receipt;
   } else if (const auto* redirect = std::get_if<Redirect>(&message)) {
-    statements.waives_receipt = redirect->release.supported_version < kCorrectedRulesVersion;
+    statements.waives_receipt = redirect->release.supported_version < kProtocolVersion4;
   } else if (std::holds_alternative<AccessDenied>(message)) {
     statements.waives_receipt |= may_revoke_own_key_;
   } else if (const auto* probe_reply = std::get_if<LedgerReply>(&message)) {

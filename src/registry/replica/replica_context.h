@@ -98,7 +98,7 @@ struct ReplicaContext {
 
   void propose_command(const Proposal& proposal) {
     if (has_lost_history && !std::holds_alternative<CertificateProposal>(proposal)) return;
-    if (unproposed_branch && ledger.state.active_version >= kCorrectedRulesVersion) {
+    if (unproposed_branch && ledger.state.active_version >= kProtocolVersion4) {
       consensus.propose_command(encode_proposal(BranchProposal{.branch = *unproposed_branch}));
       unproposed_branch.reset();
     }

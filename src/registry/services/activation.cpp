@@ -15,11 +15,10 @@ bool has_child_activated(const Participant& child, const NodeVersions& versions,
   return count >= kRequiredSignatureCount;
 }
 
-/// Before `kCorrectedRulesVersion`, routers also serve a child alliance that has not attached.
+/// Before `kProtocolVersion4`, routers also serve a child alliance that has not attached.
 bool may_carry_traffic(const AllianceState& state, const Participant& child) {
-  return state.active_version < kCorrectedRulesVersion &&
-         child.kind == ParticipantKind::kAlliance && !child.routers.empty() &&
-         !child.prefixes.empty();
+  return state.active_version < kProtocolVersion4 && child.kind == ParticipantKind::kAlliance &&
+         !child.routers.empty() && !child.prefixes.empty();
 }
 
 /// Returns one clause for each node and child that prevents `change`.

@@ -13,7 +13,7 @@ struct NodeVersions {
   std::map<PublicKey, Release> releases;
   /// The active version of the alliance of each child's replica.
   std::map<PublicKey, ProtocolVersion> child_versions;
-  /// Until this time, a replica that lacks `kCorrectedRulesVersion` counts as running.
+  /// Until this time, a replica that lacks `kProtocolVersion4` counts as running.
   BootTime earlier_replica_expiry = BootTime::min();
 };
 

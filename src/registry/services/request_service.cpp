@@ -161,7 +161,7 @@ void RequestService::start_read(ConnectionId connection, const PublicKey& client
   if (request.is_probe) {
     const WallTime signing_time =
         mesh_.get_clocks().get_corrected_time(now) - kToleratedSigningTimeLag;
-    request.needs_certificate = context_.ledger.state.active_version >= kCorrectedRulesVersion &&
+    request.needs_certificate = context_.ledger.state.active_version >= kProtocolVersion4 &&
                                 context_.ledger.guard.may_be_replay({client_key, "", signing_time});
   }
   session.phase = RequestSession::Reading{context_.consensus.request_read(), std::move(request)};

@@ -102,7 +102,7 @@ RangeSet UsageProbe::merge_reservations() const {
 }
 
 void UsageProbe::store_reservations() {
-  if (context_.ledger.state.active_version >= kCorrectedRulesVersion)
+  if (context_.ledger.state.active_version >= kProtocolVersion4)
     context_.propose_command(ReservationProposal{.ranges = merge_reservations()});
 }
 

@@ -26,7 +26,7 @@ void check_first_packets(Duration round_trip) {
   for (PathRouter& router : network.routers) {
     for (auto& [side, pointer] : router.inputs.states) {
       AllianceState state = pointer->state;
-      state.active_version = kCorrectedRulesVersion;
+      state.active_version = kProtocolVersion4;
       pointer = std::make_shared<SignedState>(SignedState{.state = state});
     }
     router.inputs.first_epoch = {};

@@ -105,7 +105,7 @@ TEST_F(NodeTrafficTest, ProviderLeavesUnknownNodesToItsCustomersRouter) {
 }
 
 TEST_F(NodeTrafficTest, NodeOfAnotherAlliancesCustomerNeedsAHostEntryAfterTheActivation) {
-  region.active_version = kCorrectedRulesVersion;
+  region.active_version = kProtocolVersion4;
   options.customer_prefixes = {parse_prefix("10.2.0.0/16"), parse_prefix("10.2.0.1/32")};
   expect_native_connection("10.2.0.1:64512", "10.3.0.1:7000");
   EXPECT_EQ(classify_bare(make_tagged_datagram("10.3.0.1:1", "10.2.0.1:7400")), "deliver");

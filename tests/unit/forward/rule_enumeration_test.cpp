@@ -18,7 +18,7 @@ constexpr int kStateCount = 3 * 3 * 3 * 2;
 
 struct RuleEnumerationTest : RulesFixture {
   RuleEnumerationTest() {
-    region.active_version = kCorrectedRulesVersion;
+    region.active_version = kProtocolVersion4;
     alice.prefixes = PrefixList(alice.owned.to_prefixes());
     region.replicas[0].endpoint = parse_endpoint("10.1.1.9:7000");
     options.routing_peers = {parse_address("10.1.1.2"), parse_address("10.2.0.2")};

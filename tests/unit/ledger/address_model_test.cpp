@@ -86,7 +86,7 @@ class Scenario {
   [[nodiscard]] const AddressModel& get_model() const { return model_; }
 
   void activate_version(const std::string& alliance) {
-    run_command(alliance, ActivateVersion{.version = kCorrectedRulesVersion});
+    run_command(alliance, ActivateVersion{.version = kProtocolVersion4});
     for (unsigned index = 0; index < kAddressCount; ++index) compare_address(index);
   }
 

@@ -530,7 +530,7 @@ TEST_F(ThreeLevelTest, ArrivedPrefixDoesNotWaitForABlockedTransferNestedInIt) {
 TEST_F(ThreeLevelTest, RootOfVersion3RefusesAChangeOfStageThatOmitsAnExclusion) {
   federation = make_federation(kRollingUpgradeVersion);
   for (const char* name : {"north", "south", "europe"})
-    federation.run_command(name, ActivateVersion{.version = kCorrectedRulesVersion});
+    federation.run_command(name, ActivateVersion{.version = kProtocolVersion4});
   add_member("north", "a", kBlock);
   federation.run_command("north", SetStage{"a", {}, Stage::kTrial});
   update_prefix("north", "a", kExclude, kPart);
@@ -651,7 +651,7 @@ TEST_F(ThreeLevelTest, RightForExcludedAddressesEndsWithTheHolderOrTheExclusionI
       SCOPED_TRACE(fmt::format("active_count={}, exclusion in {}", active_count, alliance));
       federation = make_federation(kRollingUpgradeVersion);
       for (const char* active : std::span(activation_order).first(active_count))
-        federation.run_command(active, ActivateVersion{.version = kCorrectedRulesVersion});
+        federation.run_command(active, ActivateVersion{.version = kProtocolVersion4});
       add_member("north", "a", kBlock);
       update_prefix("root", "east", kShare, kPart);
       try {
@@ -1050,7 +1050,7 @@ class HolderUpgradeTest : public HolderTest {
 
   void activate_version(std::initializer_list<const char*> alliances) {
     for (const char* alliance : alliances)
-      complete_change(alliance, ActivateVersion{kCorrectedRulesVersion});
+      complete_change(alliance, ActivateVersion{kProtocolVersion4});
   }
 };
 
@@ -1125,7 +1125,7 @@ TEST(PartialActivationTest, TransferAtAnEarlierRootKeepsNestedMembersAndExclusio
     return federation.run_command(alliance, UpdatePrefixes{name, action, {parse_prefix(prefix)}});
   };
   for (const char* alliance : {"north", "east", "europe", "asia"})
-    federation.run_command(alliance, ActivateVersion{kCorrectedRulesVersion});
+    federation.run_command(alliance, ActivateVersion{kProtocolVersion4});
   update_prefix("root", "europe", kAdd, kBlock);
   update_prefix("europe", "north", kAdd, kBlock);
   federation.run_command("north", AddParticipant{"a", {parse_prefix(kBlock)}});

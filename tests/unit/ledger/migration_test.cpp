@@ -41,13 +41,13 @@ class MigrationTest : public testing::Test {
     SelfRelaxationScanner scanner;
     for (const AuditEntry& entry : ledger.audit_log) scanner.scan_entry(ledger.state, entry);
     const RequestProposal proposal{
-        sign_request({"activation", {ActivateVersion{kCorrectedRulesVersion}}}, ledger.state.id, {},
+        sign_request({"activation", {ActivateVersion{kProtocolVersion4}}}, ledger.state.id, {},
                      make_named_key("admin")),
         {.self_relaxations = scanner.list_relaxations(ledger.state)}};
     if (name == home) before_activation();
     apply_proposal(ledger, std::get<Proposal>(decode_log_entry(encode_proposal(proposal),
                                                                kRollingUpgradeVersion)));
-    ASSERT_EQ(ledger.state.active_version, kCorrectedRulesVersion);
+    ASSERT_EQ(ledger.state.active_version, kProtocolVersion4);
     federation.settle_changes();
   }
 

@@ -26,7 +26,7 @@ TEST(ActivationTest, UnattachedChildWithBordersAndPrefixesIsCutOffOnlyByForce) {
   const NodeVersions versions{.releases = {{PublicKey{}, get_own_release()}}};
   const auto find_error = [&](bool is_forced) {
     return find_activation_error(ledger, versions, {},
-                                 {ActivateVersion{kCorrectedRulesVersion, is_forced}});
+                                 {ActivateVersion{kProtocolVersion4, is_forced}});
   };
   EXPECT_EQ(find_error(false), "");
 
