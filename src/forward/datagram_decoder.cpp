@@ -234,11 +234,7 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
 [[gnu::noinline]] bool DatagramDecoder::check_freshness(const BatchContext& context,
                                                         Channel& channel, const TagHeader& header,
                                                         const ChallengeRecord& record) {
-  // Routers of earlier releases answer no challenge.
-  const Side side = channel.neighbor.get_peer().side;
-  if (context.table.get_states().at(side)->state.active_version < kProtocolVersion4 ||
-      header.type == DatagramType::kAcknowledgement)
-    return true;
+  if (header.type == DatagramType::kAcknowledgement) return true;
   const std::uint64_t nonce = first_nonce_ + context.header_checker.get_clock_step_count();
   StreamChallenge& challenge = channel.incoming.get_challenge();
   if (record.type == ChallengeRecord::Type::kResponse && record.nonce == nonce)

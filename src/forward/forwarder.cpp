@@ -187,15 +187,9 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
 bool Forwarder::apply_exceptional_verdict(const BatchContext& context, Origin origin,
                                           std::size_t index, Verdict verdict) {
   const ByteView bytes = packets_.bytes[index];
-  const PacketGroup::Details& details = packets_.details[index];
   const bool is_from_inside = origin == Origin::kInside;
   if (verdict.action == Action::kDrop) {
-    const bool is_returned =
-        details.stamp.has_flag(Stamp::kReturned) &&
-        paths_.accept_returned_packet(context, *details.sender,
-                                      make_stamped_packet(bytes, details.stamp));
-    if (!is_returned)
-      counters_.record_drop(verdict.drop_reason, is_from_inside, context.now, bytes);
+    counters_.record_drop(verdict.drop_reason, is_from_inside, context.now, bytes);
     return false;
   }
   if (verdict.would_drop)

@@ -35,7 +35,6 @@ class PathManager {
     if (neighbors_.has_table(table)) return;
     neighbors_.update_table(table, now);
     monitor_.update_table(table);
-    ring_.update_table(table);
     writer_.invalidate_header_templates();
   }
   /// Must precede each batch too.

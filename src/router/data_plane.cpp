@@ -14,9 +14,6 @@ using namespace std::chrono_literals;
 
 /// Long enough for every peer to learn of a shutdown and for its packets in flight to arrive.
 constexpr Duration kShutdownDuration = 500ms;
-/// A member router of release 0.2.0 that has just become ready passes its packets through its
-/// siblings for this long.
-constexpr Duration kFencedSiblingShutdownDuration = 3s;
 /// A worker that needs longer for one batch is hung. Its peers recover from a shorter stall.
 constexpr Duration kWorkerTimeout = 1s;
 
@@ -230,15 +227,8 @@ bool DataPlane::has_siblings() const {
 void DataPlane::start_shutdown() {
   ForwardingSnapshot snapshot = get_snapshot();
   snapshot.is_shutting_down = true;
-  const bool may_have_fenced_sibling =
-      has_siblings() && !snapshot.table->is_border() &&
-      std::ranges::any_of(snapshot.table->get_states(), [](const auto& entry) {
-        return entry.second && entry.second->state.active_version < kRollingUpgradeVersion;
-      });
   publish_snapshot(std::move(snapshot));
-  shutdown_deadline_ =
-      read_clocks().boot +
-      (may_have_fenced_sibling ? kFencedSiblingShutdownDuration : kShutdownDuration);
+  shutdown_deadline_ = read_clocks().boot + kShutdownDuration;
 }
 
 bool DataPlane::is_shutdown_complete() const { return read_clocks().boot >= shutdown_deadline_; }

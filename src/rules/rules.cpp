@@ -312,16 +312,6 @@ bool Rules::may_relay_packet(Side next_side, ByteView packet, Stamp stamp) const
          infer_arrival_side(resolve_source(packet, labels), destination, stamp) != next_side;
 }
 
-bool Rules::may_return_packet(ByteView packet, Stamp stamp) const noexcept {
-  if (!stamp.has_flag(Stamp::kResent)) return true;
-  const PacketLabels labels = table_.find_labels(packet);
-  const AddressClass& source = resolve_source(packet, labels);
-  const AddressClass& destination = table_.get_class(labels.destination);
-  return !has_user_on_both_sides(destination, &AddressClass::Users::receiver) ||
-         (source.protection == kEnforced &&
-          !has_user_on_both_sides(source, &AddressClass::Users::sender));
-}
-
 TimeSlot Rules::get_stamp_slot(Stamp stamp) const noexcept {
   const TimeSlot current_slot = compute_time_slot(now_);
   return stamp.bits == 0 ? current_slot : stamp.get_slot(current_slot);

@@ -79,9 +79,6 @@ class Rules {
   /// the side from the addresses. In a transfer, that can lead the packet to the other owner
   /// than an earlier or a later copy.
   [[nodiscard]] bool may_relay_packet(Side next_side, ByteView packet, Stamp stamp) const noexcept;
-  /// Returns whether a border may pass a packet back to the previous hop. A router of release
-  /// 0.3.0 forwards it to the other owner in a transfer if the source is valid in both directions.
-  [[nodiscard]] bool may_return_packet(ByteView packet, Stamp stamp) const noexcept;
 
   /// Returns the class of the source, or that of an IPv4 address in it if that is more protected.
   [[nodiscard]] const AddressClass& resolve_source(ByteView packet,

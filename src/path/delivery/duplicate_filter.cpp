@@ -20,7 +20,7 @@ StampStatus DuplicateFilter::record_entry(TimeSlot number, std::uint64_t entry, 
 
   if (entry_count_ >= max_entry_count_) {
     if (is_resent) return StampStatus::kExpired;
-    incomplete_slots_.insert_slot(number, slot->open_time + slot_lifetime_);
+    incomplete_slots_.insert_slot(number, slot->open_time + kSlotLifetime);
     return StampStatus::kNew;
   }
   if (is_resent || !slot->index.empty()) {
@@ -116,7 +116,7 @@ void DuplicateFilter::expire_slots(TimeSlot end) {
 }
 
 void DuplicateFilter::expire_slot(std::unique_ptr<Slot>& slot) {
-  const BootTime expiry_time = slot->open_time + slot_lifetime_;
+  const BootTime expiry_time = slot->open_time + kSlotLifetime;
   incomplete_slots_.insert_slot(slot->number, expiry_time);
   if (std::exchange(slot->has_copies, false))
     incomplete_slots_with_copies_.insert_slot(slot->number, expiry_time);

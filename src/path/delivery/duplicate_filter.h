@@ -22,9 +22,6 @@ class DuplicateFilter {
   /// A stamp is valid for half of this boot time, unless the clock steps back. A packet that
   /// arrives this long after the first of its slot is from a repetition of that time.
   static constexpr Duration kSlotLifetime = 2 * (kMaxAge + kTimestampTolerance);
-  /// Replaces it while no `StreamChallenge` refuses the old datagrams of a repeated time. Older
-  /// slots are then remembered approximately.
-  static constexpr Duration kUnchallengedSlotLifetime = std::chrono::minutes(20);
 
   /// `secret` must be random, so that no sender can make its entries collide with another's.
   /// At `max_entry_count`, the oldest slots expire early.
@@ -56,13 +53,6 @@ class DuplicateFilter {
   /// Makes `record_packet` return `kNew` once more, if the packet has that mark.
   void erase_passed_packet(Stamp stamp, ByteView packet, WallTime now);
 
-  /// Without challenges, the filter itself must refuse old copies after a backward step of any
-  /// size.
-  void set_challenges_enabled(bool are_enabled) {
-    slot_lifetime_ = are_enabled ? kSlotLifetime : kUnchallengedSlotLifetime;
-    incomplete_slots_.set_permanent(!are_enabled);
-    incomplete_slots_with_copies_.set_permanent(!are_enabled);
-  }
   /// Frees the memory of expired slots.
   void free_idle_slots(Instant now);
   /// Returns the bytes that are allocated for entries, also in spare slots.
@@ -110,7 +100,6 @@ class DuplicateFilter {
   std::uint64_t secret_;
   std::size_t max_entry_count_;
   std::size_t entry_count_ = 0;
-  Duration slot_lifetime_ = kSlotLifetime;
   /// By slot number, modulo `kSlotCount`.
   std::vector<std::unique_ptr<Slot>> slots_{kSlotCount};
   std::vector<std::unique_ptr<Slot>> spare_slots_;

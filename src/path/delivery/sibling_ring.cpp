@@ -127,12 +127,4 @@ void SiblingRing::count_discarded_packet(const BatchContext& context, const Stam
   counters_.record_drop(reason, /*is_from_inside=*/false, context.now, packet.bytes);
 }
 
-void SiblingRing::update_table(const ForwardingTable& table) {
-  // A border tags an old datagram anew, so every hop of the path must challenge its senders.
-  const bool has_challenges = std::ranges::all_of(table.get_states(), [](const auto& entry) {
-    return entry.second->state.has_version_4_everywhere();
-  });
-  duplicate_filter_.set_challenges_enabled(has_challenges);
-}
-
 }  // namespace zanmere

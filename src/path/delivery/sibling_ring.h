@@ -42,7 +42,6 @@ class SiblingRing {
   /// Continues with the router after the skipped one. The result is that of `accept_packet`.
   [[nodiscard]] bool accept_skipped_packet(const BatchContext& context, SkippedPacket skipped);
 
-  void update_table(const ForwardingTable& table);
   /// Call it every few seconds.
   void release_idle_resources(Instant now) { duplicate_filter_.free_idle_slots(now); }
   [[nodiscard]] std::size_t get_memory_size() const noexcept {

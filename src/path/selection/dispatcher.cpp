@@ -38,16 +38,6 @@ WaitQueue& get_deferral_queue(Route& route, ResendPriority priority) {
   return priority == ResendPriority::kLow ? route.rewind_queue : route.resend_queue;
 }
 
-/// During a transfer, a border that retries a packet may send it towards the other owner. Taking
-/// such a packet for a returned one would put it in a loop. Only borders of release 0.3.0 return
-/// packets without `Stamp::mark_returning`.
-bool may_be_reversed(const BatchContext& context, ByteView packet, Side side) {
-  const AddressTable& addresses = context.table.get_addresses();
-  const PacketLabels labels = addresses.find_labels(packet);
-  return addresses.get_class(labels.destination).is_in_transfer &&
-         context.rules.resolve_source(packet, labels).get_users(side).sender != kNoOwner;
-}
-
 /// Returns whether a border may have missed the switch time of a transfer of the packet's
 /// destination. Its siblings may then send another copy to the other owner, so one of them must
 /// select the owner of this copy too. A sibling that knows the time has renewed its lease, and is
@@ -276,12 +266,6 @@ bool Dispatcher::try_relay_packet(const BatchContext& context, const Neighbor& r
 bool Dispatcher::try_return_packet(const BatchContext& context, Side next_side,
                                    StampedPacket packet) {
   if (packet.stamp.has_flag(Stamp::kReturned)) return false;
-  // Before activation, the previous hop may not know `Stamp::is_returning`.
-  const AllianceState& state = context.table.get_states().at(get_other_side(next_side))->state;
-  if (state.active_version < kProtocolVersion4 &&
-      !context.rules.may_return_packet(packet.bytes, packet.stamp)) {
-    return false;
-  }
   const OwnerIndex sender = find_previous_owner(context, next_side, packet.bytes);
   if (sender == kNoOwner) return false;
   Route& route = neighbors_.get_route(sender);
@@ -299,9 +283,7 @@ bool Dispatcher::accept_returned_packet(const BatchContext& context, const Neigh
   const Verdict verdict = context.rules.classify_retained_packet(
       sender.get_peer().owner, context.table.is_border(), packet.bytes, packet.stamp);
   if (verdict.action != Action::kTag || verdict.next_owner != sender.get_peer().owner ||
-      route.is_member() || route.is_sibling() || !route.has_routers() ||
-      (!packet.stamp.is_returning() &&
-       may_be_reversed(context, packet.bytes, sender.get_peer().side))) {
+      route.is_member() || route.is_sibling() || !route.has_routers()) {
     return false;
   }
   packet.stamp.set_relay_count(0);

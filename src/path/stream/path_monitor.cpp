@@ -1,7 +1,5 @@
 #include "path/stream/path_monitor.h"
 
-#include "path/delivery/fence.h"
-
 namespace zanmere {
 namespace {
 
@@ -196,14 +194,9 @@ void PathMonitor::send_acknowledgements(const BatchContext& context, Channel& ch
   if (!sender.get_peer().link.sending_seed_index) return;
 
   prober_.probe_detour_candidates(context, sender);
-  const bool reports_fence = may_need_fence(context.table, sender);
-  // A fence counts only if the workers that send no packets to the member report it too.
-  if (reports_fence) prober_.check_route(context, sender.get_route());
   const AcknowledgementHeader header{
       .retention_time = retention_times_.get_time(sender, now),
-      .sibling_report = reports_fence
-                            ? make_fence_report(sender, timer.get_acknowledgement_count())
-                            : make_sibling_report(sender, timer.get_acknowledgement_count(), now),
+      .sibling_report = make_sibling_report(sender, timer.get_acknowledgement_count(), now),
       .is_congested = context.table.is_border() && is_congested};
   for (IncomingStream& stream : channel.incoming.get_streams()) {
     const bool is_due = is_announcement ? stream.get_arrival_time() != BootTime::min()

@@ -24,12 +24,6 @@ void check_first_packets(Duration round_trip) {
     return delay + network.scheduler.draw_duration({}, delay / 20);
   };
   for (PathRouter& router : network.routers) {
-    for (auto& [side, pointer] : router.inputs.states) {
-      AllianceState state = pointer->state;
-      state.active_version = kProtocolVersion4;
-      pointer = std::make_shared<SignedState>(SignedState{.state = state});
-    }
-    router.inputs.first_epoch = {};
     router.snapshot.authorization.clock_history = {network.read_clock(router).wall + 20min, 1};
   }
   network.scheduler.run_for(7s);

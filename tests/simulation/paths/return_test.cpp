@@ -16,7 +16,6 @@ TEST(ReturnTest, TakesBackAPacketWhoseSourceIsValidInBothDirections) {
   AllianceState lower = inputs.states[Side::kLower]->state;
   upper.participants[2].sendable = lower.participants[1].sendable = upper.participants[1].owned;
   upper.participants[1].receivable = lower.participants[1].owned;
-  lower.active_version = kProtocolVersion4;
   inputs.states[Side::kUpper] = std::make_shared<SignedState>(SignedState{.state = upper});
   inputs.states[Side::kLower] = std::make_shared<SignedState>(SignedState{.state = lower});
   inputs.first_epoch = {};

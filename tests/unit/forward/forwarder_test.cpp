@@ -256,7 +256,9 @@ TEST_F(TaggedDatagramTest, TakesBackOnlyOwnPacketsFromTheirNextAlliance) {
     const Bytes datagram =
         reflector.seal_packet(0, alice.now.wall, make_packet(source, destination));
     Bytes payload(datagram.begin() + kTagHeaderSize, datagram.end());
-    payload[1] |= Stamp::kReturned >> 48;
+    Stamp stamp{boost::endian::load_big_u64(payload.data())};
+    stamp.mark_returning();
+    boost::endian::store_big_u64(payload.data(), stamp.bits);
     return TestRouter(kAlice).get_outcome(
         kOutside, reflector.seal_payload(DatagramType::kData, 0, alice.now.wall, payload));
   };

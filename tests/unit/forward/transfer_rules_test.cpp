@@ -55,7 +55,6 @@ TEST_F(TransferRulesTest, CopyFollowsAnOriginalThatPrecededALateSwitchTime) {
 TEST_F(TransferRulesTest, BorderReversesNoCopyWhoseSourceIsValidOnBothSides) {
   is_border = true;
   EXPECT_TRUE(make_rules().may_relay_packet(Side::kUpper, packet, make_stamp(-1)));
-  EXPECT_TRUE(make_rules().may_return_packet(packet, make_stamp(-1)));
   EXPECT_EQ(classify_copy("bob", make_stamp(-1)), "tag remote");
 
   remote.sendable = remote.sendable | alice.owned;
@@ -65,7 +64,6 @@ TEST_F(TransferRulesTest, BorderReversesNoCopyWhoseSourceIsValidOnBothSides) {
     EXPECT_EQ(classify_copy("remote", stamp), "tag remote");
     EXPECT_EQ(make_rules().may_relay_packet(Side::kLower, packet, stamp), offset < 0);
     EXPECT_EQ(make_rules().may_relay_packet(Side::kUpper, packet, stamp), offset >= 0);
-    EXPECT_FALSE(make_rules().may_return_packet(packet, stamp));
   }
 }
 

@@ -90,37 +90,6 @@ TEST_F(DuplicateFilterTest, AcceptsCurrentStampsAfterAClockThatWasAheadIsCorrect
   EXPECT_EQ(record_current_packet(3680s, 3, 0), kDuplicate);
 }
 
-TEST_F(DuplicateFilterTest, RefusesCopiesInARepeatedTimeWithoutChallenges) {
-  for (const Duration step : {10min, 21min, 100'000min}) {
-    filter = DuplicateFilter(1);
-    filter.set_challenges_enabled(false);
-    EXPECT_EQ(record_packet(1, Stamp::kResent), kNew);
-    EXPECT_EQ(record_packet(2, 0, 1s), kNew);
-    filter.free_idle_slots({boot_time += step, now + step});
-    EXPECT_EQ(record_packet(1), kExpired);
-    EXPECT_EQ(record_packet(2, Stamp::kResent, 1s), kExpired);
-    EXPECT_EQ(record_packet(3, 0, 1s), kNew);
-  }
-  filter.set_challenges_enabled(true);
-  EXPECT_EQ(record_packet(4), kNew);
-}
-
-TEST(SlotHistoryTest, MergesOnlyTheNearestIntervalsOfExpiredSlots) {
-  constexpr TimeSlot kSlotCount = 10 * SlotHistory::kMaxIntervalCount;
-  constexpr TimeSlot kDistantSlot = 1'000'000;
-  SlotHistory history;
-  history.set_permanent(true);
-  for (TimeSlot slot = 0; slot < kSlotCount; slot += 3) {
-    history.insert_slot(slot, {});
-    history.insert_slot(kDistantSlot + slot, {});
-  }
-  history.erase_expired_slots({});
-
-  for (TimeSlot slot = 0; slot < kSlotCount; slot += 3)
-    ASSERT_TRUE(history.contains(slot, {}) && history.contains(kDistantSlot + slot, {})) << slot;
-  EXPECT_FALSE(history.contains(kDistantSlot / 2, {}));
-}
-
 TEST_F(DuplicateFilterTest, FutureStampsAtTheMemoryLimitExpireNoPunctualOriginal) {
   for (const std::uint64_t flags : {std::uint64_t{0}, Stamp::kResent}) {
     filter = DuplicateFilter(1, /*max_entry_count=*/100);
