@@ -36,7 +36,8 @@ void prefetch_bytes(ByteView bytes) noexcept {
 constexpr std::size_t kUncachedCopyUnit = 16;
 
 /// Copies bytes that are unlikely to be read, and so should evict nothing from the caches. `output`
-/// and the size must be multiples of `kUncachedCopyUnit`. Only this thread may read the copy.
+/// and the size must be multiples of `kUncachedCopyUnit`. Only this thread may read the copy, until
+/// `publish_uncached_copies`.
 inline void copy_without_caching(ByteView bytes, std::uint8_t* output) noexcept {
 #ifdef __SSE2__
   for (std::size_t offset = 0; offset < bytes.size(); offset += kUncachedCopyUnit) {
@@ -45,6 +46,13 @@ inline void copy_without_caching(ByteView bytes, std::uint8_t* output) noexcept 
   }
 #else
   std::memcpy(output, bytes.data(), bytes.size());
+#endif
+}
+
+/// Orders this thread's uncached copies before its later stores.
+inline void publish_uncached_copies() noexcept {
+#ifdef __SSE2__
+  _mm_sfence();
 #endif
 }
 

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/time.h"
+#include "net/queue_secrets.h"
 #include "tag/mac.h"
 
 namespace zanmere {
@@ -17,6 +18,11 @@ enum class DatagramType : std::uint8_t {
 };
 /// The bits in which all types agree.
 constexpr std::uint8_t kDatagramTypeMask = 0xfc;
+
+/// Returns the receive queue of a datagram that has the queue secret.
+[[nodiscard]] constexpr QueueClass get_queue_class(DatagramType type) noexcept {
+  return type == DatagramType::kAcknowledgement ? QueueClass::kAcknowledgement : QueueClass::kData;
+}
 
 constexpr std::size_t kMaxWorkerCount = 64;
 

@@ -2,7 +2,7 @@ add_executable(memif-load memif_load.cpp)
 target_link_libraries(memif-load zanmere_lab zanmere_dpdk)
 
 # A process can start DPDK only once, so each of these is a program of its own.
-foreach(name device worker_port)
+foreach(name device memif worker_port)
   add_executable(${name}_test EXCLUDE_FROM_ALL ${name}_test.cpp)
   target_link_libraries(${name}_test zanmere_dpdk GTest::gmock_main)
   add_dependencies(unit_tests ${name}_test)

@@ -1,13 +1,12 @@
-#include "packet_io/dpdk/device.h"
-
 #include <gmock/gmock.h>
 
 #include <map>
 
 #include "packet_io/dpdk/environment.h"
+#include "packet_io/dpdk/ethernet_device.h"
 
-// Runs `Device` on a model of a card, which has the requirements of several physical drivers. The
-// definitions of `rte_eth_*` below precede those of DPDK in symbol lookup.
+// Runs `EthernetDevice` on a model of a card, which has the requirements of several physical
+// drivers. The definitions of `rte_eth_*` below precede those of DPDK in symbol lookup.
 
 namespace {
 
@@ -119,8 +118,8 @@ class DeviceTest : public testing::Test {
   void TearDown() override { card = {}; }
 
   BufferPool pool{2048, kMtu};
-  Device device{{.specification = "0000:03:00.0", .mtu = kMtu, .should_offload_udp_checksum = true},
-                pool};
+  EthernetDevice device{
+      {.specification = "0000:03:00.0", .mtu = kMtu, .should_offload_udp_checksum = true}, pool};
 };
 
 TEST_F(DeviceTest, ReceiveRequestsDoNotOvertakeTheRefill) {

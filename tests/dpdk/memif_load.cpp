@@ -14,8 +14,8 @@
 #include "lab/load/checker.h"
 #include "lab/load/generator.h"
 #include "lab/load/lab_scenario.h"
-#include "packet_io/dpdk/device.h"
 #include "packet_io/dpdk/environment.h"
+#include "packet_io/dpdk/ethernet_device.h"
 #include "platform/clock.h"
 #include "platform/random.h"
 
@@ -38,8 +38,8 @@ constexpr double kRatePerThreadPps = 1.25e6;
 constexpr double kWarmUpRatePps = 100'000;
 constexpr Duration kStartDelay = 10ms;
 
-/// By network index.
-using Devices = std::deque<Device>;
+/// By network index. They use DPDK's memif driver, which thus checks that of the routers.
+using Devices = std::deque<EthernetDevice>;
 
 class FrameWriter final : public Encapsulator {
  public:

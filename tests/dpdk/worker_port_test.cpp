@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <rte_ethdev.h>
 #include <rte_flow.h>
 
 #include <deque>

@@ -3,8 +3,9 @@
 #include <memory>
 #include <string>
 
-#include "forwarding/wire/memif_ring.h"
-#include "platform/file_descriptor.h"
+#include "forwarding/wire/card_ring.h"
+#include "net/queue_secrets.h"
+#include "packet_io/dpdk/memif/handshake.h"
 
 namespace zanmere {
 
@@ -13,8 +14,8 @@ namespace zanmere {
 [[nodiscard]] std::string make_memory_argument(std::size_t worker_count);
 
 /// Stands in for one port of a network card. It is a memif server, and the device under test is its
-/// client, with DPDK's driver. Like a card, and unlike DPDK's server, it lets many threads write
-/// and read the buffers of one queue, so that the load outruns any one core.
+/// client. Like a card, and unlike other servers, it lets many threads write and read the buffers
+/// of one queue, so that the load outruns any one core.
 class VirtualCard {
  public:
   VirtualCard();
@@ -23,8 +24,9 @@ class VirtualCard {
   [[nodiscard]] std::string make_device(std::size_t device_index, unsigned ring_size_exponent,
                                         bool use_zero_copy) const;
 
-  /// Waits for the client and maps its rings. Throws `std::runtime_error` after a timeout.
-  void accept_client();
+  /// Waits for the client and maps its rings. Throws `std::runtime_error` after a timeout. With
+  /// `has_flow_rules`, the card offers a queue for each `QueueClass`.
+  void accept_client(bool has_flow_rules);
   /// Completes the handshake. A client without copies then closes the file of its buffers, so all
   /// its cards must have accepted it before.
   void bring_link_up() const;
@@ -34,18 +36,22 @@ class VirtualCard {
   /// Maps all pages in advance. A forked process inherits no page tables of shared memory.
   void populate_mappings() const;
 
-  /// By queue index. The client receives from the first and transmits to the second.
-  [[nodiscard]] std::span<const MemifRing> get_receive_rings() const { return rings_[0]; }
-  [[nodiscard]] std::span<const MemifRing> get_transmit_rings() const { return rings_[1]; }
+  [[nodiscard]] std::size_t get_queue_count() const { return transmit_rings_.size(); }
+  /// Returns the secrets of the flow rules that the client has installed, if any.
+  [[nodiscard]] std::optional<QueueSecrets> get_queue_secrets() const;
+  /// The client receives from these. They are ordered by class, and then by queue index.
+  [[nodiscard]] std::span<const CardRing> get_receive_rings() const { return receive_rings_; }
+  /// By queue index.
+  [[nodiscard]] std::span<const CardRing> get_transmit_rings() const { return transmit_rings_; }
 
  private:
-  std::string socket_name_;
+  MemifAddress address_;
   FileDescriptor listener_;
-  FileDescriptor connection_;
-  std::vector<std::shared_ptr<void>> mappings_;
-  /// The last one has the buffers.
-  std::vector<std::span<std::uint8_t>> regions_;
-  std::array<std::vector<MemifRing>, 2> rings_;
+  MemifSocket connection_;
+  /// The last region has the buffers.
+  MemifMemory memory_;
+  std::vector<CardRing> receive_rings_;
+  std::vector<CardRing> transmit_rings_;
 };
 
 }  // namespace zanmere

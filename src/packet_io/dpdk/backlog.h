@@ -121,8 +121,6 @@ class InputBacklog : public Backlog {
       if (index + kBatchSize < buffers.size()) {
         rte_prefetch0(get_frame(*buffers[index + kBatchSize]).data());
       }
-      // Freeing the buffer reads its second line, whether it is sent or dropped.
-      rte_mbuf_prefetch_part2(buffers[index]);
       visit(buffers[index]);
     }
   }

@@ -29,6 +29,26 @@ bool has_cards() { return rte_eth_dev_count_avail() > 0; }
 
 }  // namespace
 
+void free_buffers(std::span<rte_mbuf* const> buffers) noexcept {
+  std::array<void*, kBurstSize> objects;
+  while (!buffers.empty()) {
+    const std::span part = buffers.first(std::min(buffers.size(), objects.size()));
+    buffers = buffers.subspan(part.size());
+    rte_mempool* pool = nullptr;
+    std::size_t count = 0;
+    for (rte_mbuf* buffer : part) {
+      if (buffer == nullptr) continue;
+      if (pool == nullptr) pool = buffer->pool;
+      if (buffer->nb_segs == 1 && RTE_MBUF_DIRECT(buffer) && buffer->pool == pool) [[likely]] {
+        objects[count++] = buffer;
+      } else {
+        rte_pktmbuf_free(buffer);
+      }
+    }
+    if (count != 0) rte_mempool_put_bulk(pool, objects.data(), count);
+  }
+}
+
 std::size_t BufferPool::estimate_memory_size(std::size_t buffer_count, std::size_t mtu,
                                              bool uses_af_xdp) {
   // Without huge pages no buffer that is smaller than a page crosses a page boundary.

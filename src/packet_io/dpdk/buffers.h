@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <span>
+#include <utility>
 
 #include "base/cache.h"
 
@@ -43,9 +44,9 @@ inline void set_frame(rte_mbuf& buffer, ByteView frame) noexcept {
   return true;
 }
 
-inline void free_buffers(std::span<rte_mbuf*> buffers) noexcept {
-  if (!buffers.empty()) rte_pktmbuf_free_bulk(buffers.data(), buffers.size());
-}
+/// Frees the buffers that are not null. Each must have one reference. Only a buffer with several
+/// segments or foreign storage costs an access to the second cache line of its mbuf.
+void free_buffers(std::span<rte_mbuf* const> buffers) noexcept;
 
 /// Buffers that each hold a whole frame. Thread-safe.
 class BufferPool {
@@ -57,6 +58,13 @@ class BufferPool {
   BufferPool(std::size_t buffer_count, std::size_t mtu, bool uses_af_xdp = false);
 
   [[nodiscard]] rte_mempool* get_handle() const noexcept { return pool_.get(); }
+
+  [[nodiscard]] std::size_t get_max_frame_size() const noexcept { return max_frame_size_; }
+
+  /// Fills all of `buffers` with empty buffers, or none. Returns whether it has.
+  [[nodiscard]] bool allocate_buffers(std::span<rte_mbuf*> buffers) const noexcept {
+    return rte_pktmbuf_alloc_bulk(pool_.get(), buffers.data(), buffers.size()) == 0;
+  }
 
   /// Both return null if no buffer is free or large enough.
   [[nodiscard]] rte_mbuf* allocate_frame(std::size_t size) const noexcept {

@@ -53,8 +53,7 @@ void redirect_log() {
 std::vector<std::string> list_arguments(const DpdkConfig& config,
                                         std::span<const std::string> devices,
                                         std::size_t memory_size) {
-  std::vector<std::string> arguments{"zanmere-dpdk", "--no-telemetry", "--log-level=lib.*:warning",
-                                     "--log-level=pmd.net.memif:error"};
+  std::vector<std::string> arguments{"zanmere-dpdk", "--no-telemetry", "--log-level=lib.*:warning"};
   if (config.use_huge_pages) {
     arguments.emplace_back("--in-memory");
   } else {

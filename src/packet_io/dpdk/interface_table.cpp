@@ -13,19 +13,23 @@ namespace {
 constexpr std::size_t kBaseMemorySize = 64 << 20;
 constexpr std::uint16_t kHostDescriptorCount = 256;
 
-std::vector<DeviceConfig> list_devices(const DpdkConfig& config, Family family,
+std::vector<DeviceConfig> list_devices(const DpdkConfig& config, const Endpoint& outside,
                                        std::uint16_t worker_count) {
   std::vector<DeviceConfig> devices;
   for (const LinkConfig& link : config.links) {
-    const DeviceConfig device{.queue_count = link.max_queue_count == 0
-                                                 ? worker_count
-                                                 : std::min(link.max_queue_count, worker_count),
-                              .descriptor_count = config.descriptor_count,
-                              .mtu = link.mtu,
-                              .is_promiscuous = link.inside.has_value(),
-                              .should_offload_udp_checksum = family == Family::kIpv6};
-    if (link.outside) devices.emplace_back(device).specification = link.outside->device;
-    if (link.inside) devices.emplace_back(device).specification = link.inside->device;
+    const DeviceConfig device{
+        .queue_count =
+            link.max_queue_count == 0 ? worker_count : std::min(link.max_queue_count, worker_count),
+        .descriptor_count = config.descriptor_count,
+        .mtu = link.mtu,
+        .is_promiscuous = link.inside.has_value(),
+        .should_offload_udp_checksum = outside.address.family == Family::kIpv6};
+    for (const auto& interface : {link.outside, link.inside}) {
+      if (!interface) continue;
+      devices.emplace_back(device).specification = interface->device;
+      if (!interface->routes.empty() && device.queue_count == worker_count)
+        devices.back().steered_endpoint = outside;
+    }
     if (!link.host_device.empty()) {
       // The host device keeps the default MTU, because the driver of TAP devices refuses more.
       devices.push_back(
@@ -48,7 +52,7 @@ bool are_aggregated(const LinkConfig& left, const LinkConfig& right) {
 InterfaceTable::InterfaceTable(DpdkConfig config, const Endpoint& outside, std::size_t worker_count,
                                std::size_t extra_buffer_count)
     : config_(std::move(config)), outside_(outside) {
-  const std::vector devices = list_devices(config_, outside.address.family, worker_count);
+  const std::vector devices = list_devices(config_, outside, worker_count);
   std::vector<std::string> specifications;
   std::size_t buffer_count = extra_buffer_count;
   for (const DeviceConfig& device : devices) {
@@ -62,7 +66,7 @@ InterfaceTable::InterfaceTable(DpdkConfig config, const Endpoint& outside, std::
       kBaseMemorySize + BufferPool::estimate_memory_size(buffer_count, mtu, uses_af_xdp));
   pool_.emplace(buffer_count, mtu, uses_af_xdp);
   for (const DeviceConfig& device : devices) {
-    devices_.push_back(std::make_unique<Device>(device, *pool_));
+    devices_.push_back(Device::open_device(device, *pool_));
   }
   for (const LinkConfig& link : config_.links) add_link(link);
   for (const auto& interface : interfaces_) join_aggregate(*interface);

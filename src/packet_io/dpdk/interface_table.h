@@ -96,6 +96,17 @@ class InterfaceTable {
   /// Returns the first interface with a host device, or null.
   [[nodiscard]] const Interface* find_host_interface() const noexcept;
 
+  /// For the control thread. See `PortGroup::set_queue_secrets`.
+  void set_queue_secrets(QueueSecrets secrets) {
+    for (const auto& device : devices_) device->set_queue_secrets(secrets);
+    queue_secrets_ = secrets.encode_word();
+  }
+  /// Thread-safe. Returns nothing before the first `set_queue_secrets`.
+  [[nodiscard]] std::optional<QueueSecrets> get_queue_secrets() const noexcept {
+    const std::uint64_t word = queue_secrets_.load(std::memory_order_relaxed);
+    return word != 0 ? std::optional(QueueSecrets::decode_word(word)) : std::nullopt;
+  }
+
   /// These two methods are thread-safe. See `PortGroup::set_withdrawn`.
   void set_withdrawn(bool is_withdrawn) noexcept { is_withdrawn_ = is_withdrawn; }
   [[nodiscard]] bool is_withdrawn() const noexcept { return is_withdrawn_; }
@@ -133,6 +144,7 @@ class InterfaceTable {
   std::vector<std::unique_ptr<Interface>> interfaces_;
   /// Longest first.
   std::vector<Route> routes_;
+  std::atomic<std::uint64_t> queue_secrets_ = 0;
   std::atomic<bool> is_withdrawn_ = false;
 };
 

@@ -3,7 +3,6 @@
 #include <malloc.h>
 
 #include "packet_io/dpdk/environment.h"
-#include "packet_io/dpdk/flow_rules.h"
 #include "packet_io/dpdk/grace_period.h"
 #include "packet_io/dpdk/mixed_port.h"
 #include "platform/huge_pages.h"
@@ -35,7 +34,6 @@ class DpdkPortGroup final : public PortGroup {
         handoff_rings_(worker_count),
         sockets_(std::move(sockets)),
         mixed_ports_(worker_count) {
-    install_flow_rules(table_, worker_count);
     for (std::size_t index = 0; index < worker_count; ++index) {
       workers_.push_back(std::make_unique<DpdkWorkerPort>(table_, monitor_, index, handoff_rings_));
     }
@@ -83,6 +81,11 @@ class DpdkPortGroup final : public PortGroup {
       std::span<const Address> candidates) override {
     monitor_.request_solicitations(candidates);
     return monitor_.get_status().inside_stations;
+  }
+
+  void set_queue_secrets(QueueSecrets secrets) override {
+    table_.set_queue_secrets(secrets);
+    if (sockets_ != nullptr) sockets_->set_queue_secrets(secrets);
   }
 
   void set_withdrawn(bool is_withdrawn) override { table_.set_withdrawn(is_withdrawn); }

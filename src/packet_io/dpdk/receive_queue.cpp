@@ -7,72 +7,133 @@ namespace {
 
 constexpr std::size_t kRequestSize = 2 * kBatchSize;
 constexpr std::size_t kMaxFrameCountPerCall = 8 * kBatchSize;
-/// A flood of forged acknowledgements can take no more than this part of a batch.
-constexpr std::size_t kUrgentTokenCountPerCall = kBatchSize / 8;
-constexpr std::size_t kMaxUrgentTokenCount = 256;
+/// A worker is behind once the device has filled its requests for this many frames in a row.
+constexpr std::size_t kMinBehindFrameCount = 4 * kRequestSize;
+/// The most frames that one call filters if no other input waits. They take about 50 us.
+constexpr std::size_t kMaxFilteredFrameCount = 2048;
+/// Forged acknowledgements, or the frames of strangers, can take no more than this part of a batch.
+constexpr std::size_t kTokenCountPerCall = kBatchSize / 8;
+constexpr std::size_t kMaxTokenCount = 256;
 constexpr std::size_t kPrefetchDistance = 32;
+
+void add_tokens(std::size_t& token_count) {
+  token_count = std::min(token_count + kTokenCountPerCall, kMaxTokenCount);
+}
+
+bool try_take_token(std::size_t& token_count) {
+  if (token_count == 0) return false;
+  --token_count;
+  return true;
+}
 
 }  // namespace
 
-std::size_t ReceiveQueue::receive_frames(std::size_t output_count) noexcept {
-  urgent_token_count_ =
-      std::min(urgent_token_count_ + kUrgentTokenCountPerCall, kMaxUrgentTokenCount);
-  Device& device = interface_.device;
-  std::array<rte_mbuf*, kMaxFrameCountPerCall> storage;
+void ReceiveQueue::filter_buffers(std::span<rte_mbuf*> buffers, const auto& should_keep) noexcept {
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < buffers.size() + kPrefetchDistance; ++index) {
+    if (index < buffers.size()) rte_prefetch0(get_frame(*buffers[index]).data());
+    if (index < kPrefetchDistance) continue;
+    rte_mbuf* buffer = buffers[index - kPrefetchDistance];
+    if (should_keep(get_frame(*buffer))) {
+      push_buffer(buffer);
+    } else {
+      buffers[count++] = buffer;
+    }
+  }
+  free_buffers(buffers.first(count));
+  discarded_count_ += count;
+}
+
+std::size_t ReceiveQueue::receive_frames(std::size_t output_count, bool has_other_input) noexcept {
+  add_tokens(urgent_token_count_);
+  add_tokens(stranger_token_count_);
+  discarded_count_ = 0;
   if (get_size() < kLookaheadCount) {
-    const std::span buffers = device.receive_frames(queue_index_, {storage.data(), kRequestSize});
-    push_buffers(buffers);
-    if (get_size() == 0) {
+    std::size_t count = fetch_frames(kRequestSize);
+    if (get_size() == 0 && count == 0) {
       is_overloaded_ = false;
       busy_frame_count_ = 0;
     }
-    if (buffers.size() < kRequestSize) return 0;
+    if (count < kRequestSize) return discarded_count_;
     busy_frame_count_ += kRequestSize;
+    // The filter goes on until it has found enough frames for the worker.
+    while (discarded_count_ != 0 && !has_other_input && get_size() < kLookaheadCount &&
+           count < kMaxFilteredFrameCount) {
+      if (fetch_frames(kBurstSize) < kBurstSize) return discarded_count_;
+      count += kBurstSize;
+    }
+    if (discarded_count_ != 0 && get_size() < kLookaheadCount) return discarded_count_;
   }
+  Device& device = interface_.device;
   // Most virtual devices cannot tell, so a long time without a pause stands for a filling queue.
-  if (!device.is_half_full(queue_index_).value_or(busy_frame_count_ >= get_limit())) return 0;
+  if (!device.is_half_full(queue_index_, queue_class_).value_or(busy_frame_count_ >= get_limit()))
+    return discarded_count_;
   // The rest of the budget remains for output.
   is_overloaded_ |= get_size() >= get_limit() * 3 / 4;
   if (!is_overloaded_) {
-    push_buffers(device.receive_frames(queue_index_, storage));
-    return 0;
+    fetch_frames(kMaxFrameCountPerCall);
+    return discarded_count_;
   }
   // The device drops the excess at no cost if that cannot include an acknowledgement.
+  std::array<rte_mbuf*, kMaxFrameCountPerCall> storage;
   const std::size_t quota = std::min(output_count - discard_output_count_, storage.size());
-  if (!has_acknowledgements_ || quota < kRequestSize) return 0;
+  if (!shares_queue_with_acknowledgements() || quota < kRequestSize) return discarded_count_;
   discard_output_count_ = output_count;
-  return discard_excess(device.receive_frames(queue_index_, {storage.data(), quota}));
+  filter_buffers(
+      device.receive_frames(queue_index_, {storage.data(), quota}, queue_class_),
+      [&](ByteView frame) { return is_urgent(frame) && try_take_token(urgent_token_count_); });
+  return discarded_count_;
 }
 
-[[gnu::flatten]] std::size_t ReceiveQueue::discard_excess(std::span<rte_mbuf*> buffers) noexcept {
-  std::size_t discarded_count = 0;
-  for (std::size_t index = 0; index < buffers.size() + kPrefetchDistance; ++index) {
-    if (index < buffers.size()) {
-      rte_prefetch0(get_frame(*buffers[index]).data());
-      rte_mbuf_prefetch_part2(buffers[index]);
-    }
-    if (index < kPrefetchDistance) continue;
-    rte_mbuf* buffer = buffers[index - kPrefetchDistance];
-    if (urgent_token_count_ != 0 && is_urgent(*buffer)) {
-      --urgent_token_count_;
-      push_buffer(buffer);
-    } else {
-      buffers[discarded_count++] = buffer;
-    }
+[[gnu::flatten]] std::size_t ReceiveQueue::fetch_frames(std::size_t max_count) noexcept {
+  std::array<rte_mbuf*, kMaxFrameCountPerCall> storage;
+  const std::span buffers =
+      interface_.device.receive_frames(queue_index_, {storage.data(), max_count}, queue_class_);
+  const bool is_behind = filled_frame_count_ >= kMinBehindFrameCount;
+  filled_frame_count_ = buffers.size() == max_count ? filled_frame_count_ + max_count : 0;
+  if (buffers.empty()) return 0;
+  const std::optional secrets = table_.get_queue_secrets();
+  if (is_behind && secrets && queue_class_ == QueueClass::kDefault &&
+      !interface_.config.routes.empty()) {
+    filter_buffers(buffers, [&](ByteView frame) {
+      return !is_from_stranger(frame, *secrets) || try_take_token(stranger_token_count_);
+    });
+  } else {
+    push_buffers(buffers);
   }
-  free_buffers(buffers.first(discarded_count));
-  return discarded_count;
+  return buffers.size();
 }
 
-bool ReceiveQueue::is_urgent(const rte_mbuf& buffer) const noexcept {
-  const ByteView frame = get_frame(buffer);
+bool ReceiveQueue::is_from_stranger(ByteView frame, QueueSecrets secrets) const noexcept {
+  const auto lacks_secret = [&](ByteView payload) {
+    return payload.size() < kTagHeaderSize || !secrets.matches_datagram(payload);
+  };
+  if (matcher_.matches_frame(frame)) [[likely]]
+    return lacks_secret(frame.subspan(OuterHeaderMatcher::kPayloadOffset));
+  // A link without an inside carries no bare packet, except for the host.
+  const bool rejects_packets =
+      interface_.opposite == nullptr && frame.size() >= ETH_HLEN && !interface_.is_for_host(frame);
+  if (interface_.parser.measure_unicast_packet(frame) != 0) return rejects_packets;
+  const ParsedFrame parsed = interface_.parser.parse_frame(frame);
+  if (parsed.kind == FrameKind::kDatagram)
+    return lacks_secret(frame.subspan(parsed.offset, parsed.size));
+  return parsed.kind == FrameKind::kUnsupported ||
+         (parsed.kind == FrameKind::kPacket && rejects_packets);
+}
+
+bool ReceiveQueue::is_urgent(ByteView frame) const noexcept {
+  const auto is_urgent_datagram = [&](ByteView payload) {
+    if (!is_tagged_datagram(payload) || !is_acknowledgement(payload)) return false;
+    const std::optional secrets = table_.get_queue_secrets();
+    return !secrets || secrets->matches_datagram(payload);
+  };
   if (matcher_.matches_frame(frame))
-    return is_acknowledgement(frame.subspan(OuterHeaderMatcher::kPayloadOffset));
+    return is_urgent_datagram(frame.subspan(OuterHeaderMatcher::kPayloadOffset));
   if (interface_.parser.measure_unicast_packet(frame) != 0) return false;
   const ParsedFrame parsed = interface_.parser.parse_frame(frame);
   if (parsed.kind == FrameKind::kNeighbor || parsed.kind == FrameKind::kLinkScope) return true;
   return parsed.kind == FrameKind::kDatagram &&
-         is_acknowledgement(frame.subspan(parsed.offset, parsed.size));
+         is_urgent_datagram(frame.subspan(parsed.offset, parsed.size));
 }
 
 }  // namespace zanmere

@@ -39,7 +39,8 @@ Transmitter::Transmitter(const InterfaceTable& table, std::size_t worker_index,
       overflow_count_(overflow_count),
       outer_header_(table.get_outside().address) {
   for (const auto& interface : table.get_interfaces()) {
-    queues_.push_back({*interface, Backlog(budget)});
+    for (const QueueClass queue_class : {QueueClass::kAcknowledgement, QueueClass::kDefault})
+      queues_.push_back({*interface, queue_class, Backlog(budget)});
   }
 }
 
@@ -64,12 +65,19 @@ void Transmitter::send_frames(std::span<const OutgoingDatagram> datagrams,
   if (default_interface_ != nullptr && default_interface_->is_usable()) {
     queue_datagrams(*default_interface_, datagrams, batch.buffers.data());
   } else {
-    for (const OutgoingDatagram& datagram : datagrams) {
-      if (const auto* interface =
-              table_.find_route(*datagram.destination, datagram.source_port_index)) {
-        queue_datagrams(*interface, {&datagram, 1}, batch.buffers.data());
+    // Consecutive datagrams mostly take one path, and share the search for its route.
+    for (std::span rest = datagrams; !rest.empty();) {
+      const OutgoingDatagram& first = rest.front();
+      const std::span run(rest.begin(), std::ranges::find_if(rest, [&](const auto& datagram) {
+                            return datagram.destination != first.destination ||
+                                   datagram.source_port_index != first.source_port_index;
+                          }));
+      rest = rest.subspan(run.size());
+      if (const auto* interface = table_.find_route(*first.destination, first.source_port_index)) {
+        queue_datagrams(*interface, run, batch.buffers.data());
       } else {
-        rte_pktmbuf_free(std::exchange(batch.buffers[datagram.frame_index], nullptr));
+        for (const OutgoingDatagram& datagram : run)
+          free_buffer(std::exchange(batch.buffers[datagram.frame_index], nullptr));
       }
     }
   }
@@ -115,9 +123,14 @@ void Transmitter::queue_datagrams(const Interface& interface,
       buffer->l2_len = packet - frame;
       buffer->l3_len = kIpv6HeaderSize;
     }
-    *output_end++ = mark_buffer(buffer);
+    if (is_acknowledgement({datagram.data, datagram.size})) [[unlikely]] {
+      get_queue(interface, /*is_for_acknowledgements=*/true)
+          .backlog.push_buffer(mark_buffer(buffer));
+    } else {
+      *output_end++ = mark_buffer(buffer);
+    }
   }
-  queues_[interface.index].backlog.push_buffers({output.data(), output_end});
+  get_queue(interface).backlog.push_buffers({output.data(), output_end});
 }
 
 [[gnu::flatten]] std::size_t Transmitter::send_packets(Exit exit,
@@ -127,7 +140,7 @@ void Transmitter::queue_datagrams(const Interface& interface,
   const Interface* interface = is_transit ? batch.opposite : table_.find_exit(exit);
   if (interface == nullptr) return 0;
   const EthernetHeader header = interface->get_header();
-  Queue& queue = queues_[interface->index];
+  Queue& queue = get_queue(*interface);
   const bool is_usable = interface->is_usable();
   const std::size_t mtu = is_usable ? interface->link.mtu : 0;
   std::size_t sent_count = 0;
@@ -201,7 +214,8 @@ void Transmitter::add_mtu_report(ByteView packet, std::size_t mtu) noexcept {
     Backlog& backlog = queue.backlog;
     if (backlog.get_size() < min_frame_count) continue;
     const std::size_t excess_count = backlog.flush_buffers([&](std::span<rte_mbuf*> buffers) {
-      const std::size_t count = queue.interface.device.offer_frames(worker_index_, buffers);
+      const std::size_t count =
+          queue.interface.device.offer_frames(worker_index_, buffers, queue.queue_class);
       output_count_ += count;
       return count;
     });

@@ -51,10 +51,15 @@ class Transmitter {
  private:
   struct Queue {
     const Interface& interface;
+    QueueClass queue_class;
     /// `hash.usr` of each buffer is the value of `now_ms_` at which it was added.
     Backlog backlog;
   };
 
+  [[nodiscard]] Queue& get_queue(const Interface& interface,
+                                 bool is_for_acknowledgements = false) noexcept {
+    return queues_[2 * interface.index + !is_for_acknowledgements];
+  }
   /// Returns `packet` in a frame with `header`, or null if no buffer is free.
   [[nodiscard]] rte_mbuf* make_frame(const EthernetHeader& header, const BarePacket& packet,
                                      BatchBuffers batch) const noexcept;
@@ -77,7 +82,7 @@ class Transmitter {
   OuterHeaderWriter outer_header_;
   std::uint32_t now_ms_ = 0;
   std::size_t output_count_ = 0;
-  /// By interface index.
+  /// Two for each interface: first that of its acknowledgements, which overtake other frames.
   std::vector<Queue> queues_;
   /// By datagram index; null for a datagram in `scratch_`.
   std::array<rte_mbuf*, PacketPort::kMaxDatagramCount> datagram_buffers_{};

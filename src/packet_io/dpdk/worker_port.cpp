@@ -4,7 +4,7 @@
 
 #include "net/packet_fields.h"
 #include "packet_io/dpdk/grace_period.h"
-#include "packet_io/dpdk/memif.h"
+#include "packet_io/dpdk/memif/memif_device.h"
 
 namespace zanmere {
 namespace {
@@ -33,7 +33,9 @@ DpdkWorkerPort::DpdkWorkerPort(const InterfaceTable& table, LinkMonitor& monitor
       handoff_(handoff_rings, worker_index, budget_, overflow_count_),
       prefers_bundles_(table.get_config().use_sockets) {
   for (const auto& interface : table.get_interfaces()) {
-    receive_queues_.emplace_back(*interface, table.get_outside(), worker_index, budget_);
+    for (const QueueClass queue_class :
+         {QueueClass::kAcknowledgement, QueueClass::kData, QueueClass::kDefault})
+      receive_queues_.emplace_back(table, *interface, worker_index, queue_class, budget_);
     prefers_bundles_ |=
         !interface->config.routes.empty() && is_copying_memif(interface->config.device);
   }
@@ -98,7 +100,7 @@ void DpdkWorkerPort::prepare_batches() noexcept {
     receive_host_packets(host_output_, Origin::kHostOutput);
   const std::span interfaces = table_.get_interfaces();
   // Each source is polled twice, because a single busy source must yield both batches.
-  const std::size_t poll_count = 2 * (interfaces.size() + 1);
+  const std::size_t poll_count = 2 * (receive_queues_.size() + 1);
   for (std::size_t poll_index = 0; poll_index < poll_count && ready_count_ < 2; ++poll_index) {
     if (poll_index == poll_count / 2 && budget_.used_count == 0) break;
     // These packets are of one interface, because they precede the next one's poll.
@@ -106,8 +108,8 @@ void DpdkWorkerPort::prepare_batches() noexcept {
       const bool is_interior = interfaces[host_input_[0].buffer->hash.usr]->link.is_interior;
       receive_host_packets(host_input_,
                            is_interior ? Origin::kInteriorHostInput : Origin::kHostInput);
-    } else if (source_index_ < interfaces.size()) {
-      receive_from_interface(*interfaces[source_index_++]);
+    } else if (source_index_ < receive_queues_.size()) {
+      receive_from_queue(receive_queues_[source_index_++]);
     } else {
       source_index_ = 0;
       if (worker_count_ > 1) receive_from_workers();
@@ -146,27 +148,29 @@ void DpdkWorkerPort::receive_host_packets(HostPackets& packets, Origin origin) n
   commit_batch(batch, origin, nullptr);
 }
 
-[[gnu::flatten]] void DpdkWorkerPort::receive_from_interface(const Interface& interface) noexcept {
-  ReceiveQueue& queue = receive_queues_[interface.index];
-  const std::size_t discarded_count = queue.receive_frames(transmitter_.get_output_count());
+[[gnu::flatten]] void DpdkWorkerPort::receive_from_queue(ReceiveQueue& queue) noexcept {
+  const Interface& interface = queue.get_interface();
+  const bool has_other_input = budget_.used_count > queue.get_size();
+  const std::size_t discarded_count =
+      queue.receive_frames(transmitter_.get_output_count(), has_other_input);
+  if (discarded_count == 0 && queue.get_size() == 0) return;
   if (discarded_count != 0) overflow_count_ += discarded_count;
-  if (queue.get_size() == 0) return;
   has_worked_ = true;
   Batch& datagrams = *batches_[ready_count_];
   Batch& packets = *batches_[ready_count_ + 1];
   const OuterHeaderMatcher matcher(table_.get_outside());
   queue.consume_batch([&](rte_mbuf* buffer) {
     const std::span frame = get_frame(*buffer);
-    const bool has_headroom = buffer->data_off >= kMaxEncapsulationSize;
-    if (has_headroom && matcher.matches_frame(frame)) [[likely]] {
+    const bool is_usable = buffer->data_off >= kMaxEncapsulationSize && buffer->nb_segs == 1;
+    if (is_usable && matcher.matches_frame(frame)) [[likely]] {
       return add_datagram(queue, datagrams, buffer,
                           frame.subspan(OuterHeaderMatcher::kPayloadOffset),
                           frame[OuterHeaderMatcher::kTrafficClassOffset]);
     }
     const std::size_t size = interface.parser.measure_unicast_packet(frame);
-    if (!has_headroom || size == 0 || size == RouteProber::kProbeSize ||
+    if (!is_usable || size == 0 || size == RouteProber::kProbeSize ||
         ExpiryProber::is_icmp(frame.subspan(ETH_HLEN)) || interface.is_for_host(frame))
-      return parse_frame(interface, buffer);
+      return parse_frame(queue, buffer);
     packets.add_frame(buffer, frame.subspan(ETH_HLEN, size), 0);
   });
   commit_batch(datagrams, Origin::kOutside, nullptr);
@@ -174,8 +178,9 @@ void DpdkWorkerPort::receive_host_packets(HostPackets& packets, Origin origin) n
   handoff_.flush_outputs(kBatchSize);
 }
 
-[[gnu::flatten, gnu::noinline]] void DpdkWorkerPort::parse_frame(const Interface& interface,
+[[gnu::flatten, gnu::noinline]] void DpdkWorkerPort::parse_frame(ReceiveQueue& queue,
                                                                  rte_mbuf* buffer) noexcept {
+  const Interface& interface = queue.get_interface();
   // Some drivers chain the segments of a jumbo frame. Only one above the MTU cannot be joined.
   const bool is_usable =
       rte_pktmbuf_linearize(buffer) == 0 && reserve_headroom(*buffer, kMaxEncapsulationSize);
@@ -195,8 +200,7 @@ void DpdkWorkerPort::receive_host_packets(HostPackets& packets, Origin origin) n
   } else if (parsed.kind == FrameKind::kPacket) [[likely]] {
     batches_[ready_count_ + 1]->add_frame(buffer, payload, 0);
   } else if (parsed.kind == FrameKind::kDatagram) {
-    add_datagram(receive_queues_[interface.index], *batches_[ready_count_], buffer, payload,
-                 parsed.traffic_class);
+    add_datagram(queue, *batches_[ready_count_], buffer, payload, parsed.traffic_class);
   } else if (parsed.kind == FrameKind::kHost && interface.side == Exit::kUpstream) {
     buffer->hash.usr = interface.index;
     host_input_.push_back({buffer, payload});

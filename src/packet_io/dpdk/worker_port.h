@@ -80,7 +80,7 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   /// Polls the sources round-robin until two batches are ready, or the sources yield too little.
   void prepare_batches() noexcept;
   /// Handles a frame that the two shortcuts for common frames do not recognize.
-  void parse_frame(const Interface& interface, rte_mbuf* buffer) noexcept;
+  void parse_frame(ReceiveQueue& queue, rte_mbuf* buffer) noexcept;
   void add_datagram(ReceiveQueue& queue, Batch& batch, rte_mbuf* buffer,
                     std::span<std::uint8_t> payload, std::uint8_t traffic_class) noexcept;
   /// Makes `batch` the last ready one, unless it is empty.
@@ -89,7 +89,7 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   void receive_from_workers() noexcept;
   void receive_mtu_reports() noexcept;
   void receive_host_packets(HostPackets& packets, Origin origin) noexcept;
-  void receive_from_interface(const Interface& interface) noexcept;
+  void receive_from_queue(ReceiveQueue& queue) noexcept;
   void handle_control_frame(const Interface& interface, rte_mbuf* buffer,
                             ParsedFrame parsed) noexcept;
   void send_to_host(const Interface& interface, std::span<std::uint8_t> frame,
@@ -110,9 +110,9 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   BacklogBudget budget_;
   Transmitter transmitter_;
   Handoff handoff_;
-  /// By interface index.
+  /// For each interface, one of each `QueueClass`.
   std::vector<ReceiveQueue> receive_queues_;
-  /// The next source to poll: an interface, or after them the other workers.
+  /// The next source to poll: a receive queue, or after them the other workers.
   std::size_t source_index_ = 0;
   /// One batch can be ready when an interface yields two more.
   std::array<Batch, 3> batch_storage_;

@@ -1,4 +1,4 @@
-#include "forwarding/wire/memif_ring.h"
+#include "forwarding/wire/card_ring.h"
 
 #include <thread>
 
@@ -6,7 +6,7 @@
 
 namespace zanmere {
 
-void MemifRing::push_frames(std::span<const ByteView> frames) const noexcept {
+void CardRing::push_frames(std::span<const ByteView> frames) const noexcept {
   MemifSlot first_slot = header_->reserved_tail;
   MemifSlot count = 0;
   do {
@@ -16,9 +16,9 @@ void MemifRing::push_frames(std::span<const ByteView> frames) const noexcept {
   // Like a card's writes, these go to memory and not to the cache of this core.
   for (MemifSlot index = 0; index < count; ++index) {
     const ByteView frame = frames[index];
-    copy_without_caching({frame.data(), frame.size() + -frame.size() % kLineSize},
+    copy_without_caching({frame.data(), frame.size() + -frame.size() % kCacheLineSize},
                          get_frame(first_slot + index).data());
-    get_descriptor(first_slot + index).size = frame.size();
+    ring_.get_descriptor(first_slot + index).size = frame.size();
   }
   std::atomic_thread_fence(std::memory_order_seq_cst);
   while (header_->tail != first_slot) std::this_thread::yield();
