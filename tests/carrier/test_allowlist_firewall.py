@@ -8,6 +8,7 @@ from carrier import test_withdrawal
 from carrier.deliveries import PORT, count_deliveries, wait_for_deliveries
 from carrier.host_traffic import open_sender
 from carrier.network import add_filter, remove_filters
+from support.known_issues import ReadinessError, mark_known_issue
 from support.waiting import wait_until
 
 member = test_withdrawal.member
@@ -52,11 +53,7 @@ def test_reason_names_the_rule_that_lets_the_probes_pass(testbed):
     assert gateway.router.is_ready()
 
 
-class FalseFaultError(AssertionError):
-    """A router blames a firewall that passes all permitted traffic."""
-
-
-@pytest.mark.xfail(raises=FalseFaultError, reason="the watcher knows no flow that passes")
+@mark_known_issue("the watcher knows no flow that passes", ReadinessError, is_deterministic=False)
 def test_filtered_packets_before_the_first_permitted_one_leave_a_gateway_ready(testbed):
     pair = testbed.build_pair()
     gateway = pair.beta.gateway
@@ -65,4 +62,4 @@ def test_filtered_packets_before_the_first_permitted_one_leave_a_gateway_ready(t
     assert count_deliveries(pair.non_member, pair.beta.host, port=23) == 0
 
     if "firewall" in (reason := gateway.router.fetch_page("/readyz")[1]):
-        raise FalseFaultError(reason)
+        raise ReadinessError(reason)

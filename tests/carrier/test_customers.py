@@ -12,6 +12,7 @@ from carrier.host_traffic import (check_flows, check_tcp, create_forbidden_flows
 from carrier.network import enable_forwarding, parse_networks
 from carrier.test_gateway_addresses import OWN_LINK_NETWORKS
 from support.hosts import Host
+from support.known_issues import PacketLossError, check_no_loss, mark_known_issue
 from support.program import BINARY
 
 RIP_PORT = 520
@@ -89,8 +90,8 @@ def test_customers_router_has_an_address_of_a_third_member(testbed, is_in_other_
     check_flows(create_two_way_flows(sender.host, customer.host))
 
 
-@pytest.mark.parametrize("is_approved", [True, pytest.param(False, marks=pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="the endpoint may be the provider's host"))])
+@pytest.mark.parametrize("is_approved", [True, pytest.param(False, marks=mark_known_issue(
+    "the endpoint may be the provider's host", PacketLossError))])
 def test_customer_has_set_its_endpoint_before_its_provider_joins(testbed, is_approved):
     alliance = testbed.create_alliance("federation", testbed.west)
     sender = add_first_site_with_own_uplink_addresses(testbed, "sender")
@@ -113,8 +114,7 @@ def test_customer_has_set_its_endpoint_before_its_provider_joins(testbed, is_app
 
     alliance.enrol(provider)
 
-    if count_deliveries(sender.host, customer.host, count=50) < 50:
-        pytest.fail("the provider drops the tagged datagrams of its customer")
+    check_no_loss(count_deliveries(sender.host, customer.host))
 
 
 def test_share_with_a_provider_keeps_the_owners_traffic_with_its_customer(testbed):

@@ -10,19 +10,16 @@ from carrier.host_traffic import (TcpConnection, check_flows, check_tcp, create_
 from carrier.network import VERSIONS, add_filter, parse_networks, remove_filters
 from carrier.test_infrastructure import BGP_PORT
 from support.hosts import Host
+from support.known_issues import (PacketLossError, SpoofedDeliveryError, check_no_loss,
+                                  check_no_spoofing, mark_known_issue)
 from support.waiting import wait_until
 
 OWN_LINK_NETWORKS = parse_networks("10.2.9.0/24", "2001:db8:2:9::/64")
 LOOPBACK_ADDRESS = "10.9.0.1"
 
 
-class SpoofingError(AssertionError):
-    """A packet with a member's enforced address has arrived without a tag."""
-
-
 def check_spoofing(sender, source, receiver):
-    if count := count_deliveries(Host(sender.namespace, [source]), receiver):
-        raise SpoofingError(f"{count} of 50 packets arrived")
+    check_no_spoofing(count_deliveries(Host(sender.namespace, [source]), receiver))
 
 
 @pytest.fixture
@@ -96,13 +93,9 @@ def test_host_device_keeps_its_sessions_without_a_lease(testbed, sites):
     router.wait_until_ready()
 
 
-class PacketLossError(AssertionError):
-    """A genuine packet has not arrived."""
-
-
 @pytest.mark.parametrize("gateway_class", [DpdkGateway])
-@pytest.mark.parametrize("is_on_trial", [True, pytest.param(False, marks=pytest.mark.xfail(
-    raises=PacketLossError, reason="the packet returns from the edge router without a tag"))])
+@pytest.mark.parametrize("is_on_trial", [True, pytest.param(False, marks=mark_known_issue(
+    "the packet returns from the edge router without a tag", PacketLossError))])
 def test_member_reaches_an_upstream_router_with_an_own_address(testbed, is_on_trial):
     alpha = testbed.add_site("alpha", testbed.west)
     beta = testbed.add_site("beta", testbed.east, uplink_networks=OWN_LINK_NETWORKS)
@@ -116,19 +109,17 @@ def test_member_reaches_an_upstream_router_with_an_own_address(testbed, is_on_tr
 
     for version in VERSIONS:
         wait_for_deliveries(alpha.host, beta.host, version, count=5)
-        if (count := count_deliveries(alpha.host, upstream, version)) != 50:
-            raise PacketLossError(f"{count} of 50 packets arrived")
+        check_no_loss(count_deliveries(alpha.host, upstream, version))
 
 
-@pytest.mark.xfail(raises=PacketLossError, reason="the edge router cannot resolve the address")
+@mark_known_issue("the edge router cannot resolve the address", PacketLossError)
 @pytest.mark.parametrize("gateway_class", [DpdkGateway])
 def test_member_reaches_a_further_address_of_a_host_device(sites):
     alpha, beta, non_member = sites
     host = beta.gateway.router.host
     wait_for_deliveries(non_member, host, version=6, count=5)
 
-    if (count := count_deliveries(alpha.host, host, version=6)) != 50:
-        raise PacketLossError(f"{count} of 50 packets arrived")
+    check_no_loss(count_deliveries(alpha.host, host, version=6))
 
 
 @pytest.mark.parametrize("gateway_class", [TunGateway])
@@ -156,7 +147,7 @@ def test_address_that_is_enforced_while_the_router_has_no_lease_is_validated(tes
     check_spoofing(non_member, alpha.host.addresses[4], host)
 
 
-@pytest.mark.xfail(raises=SpoofingError, reason="the addresses of an upstream link do not expire")
+@mark_known_issue("the addresses of an upstream link do not expire", SpoofedDeliveryError)
 @pytest.mark.parametrize("gateway_class", [TunGateway])
 def test_upstream_address_that_is_enforced_while_the_router_is_down_is_validated(testbed):
     alpha = testbed.add_site("alpha", testbed.west)

@@ -14,14 +14,11 @@ from carrier.network import add_filter, parse_networks, remove_filters
 from carrier.routed_site import RoutedSite
 from carrier.routing_daemons import Frr
 from carrier.test_withdrawal import COPY_METRIC, stop_thread
+from support.known_issues import PacketLossError, check_no_loss, mark_known_issue
 from support.waiting import wait_until
 
 use_both_back_ends = pytest.mark.parametrize("gateway_class", [TunGateway, DpdkGateway])
 member = test_withdrawal.member
-
-
-class LossError(AssertionError):
-    """Genuine packets did not arrive."""
 
 
 def read_log(router):
@@ -37,8 +34,7 @@ def is_withdrawn(gateway):
 
 
 def check_tagged_deliveries(member):
-    if (count := count_deliveries(member._alpha.host, member.site.host)) != 50:
-        raise LossError(f"{count} of 50 packets arrived")
+    check_no_loss(count_deliveries(member._alpha.host, member.site.host))
 
 
 def check_traffic(member):
@@ -100,7 +96,8 @@ def test_sibling_delivers_the_addresses_of_one_lost_route(member):
     traffic.assert_delivered(start_time=start_time)
 
 
-@pytest.mark.xfail(raises=LossError, reason="a destination is surveyed after its first packets")
+@mark_known_issue("a destination is surveyed after its first packets", PacketLossError,
+                  is_deterministic=False)
 @use_both_back_ends
 def test_sibling_delivers_the_first_packets_for_a_lost_route(member):
     member.backup.uplink.add_route(member.site.get_subnets(0)[0])
@@ -110,7 +107,7 @@ def test_sibling_delivers_the_first_packets_for_a_lost_route(member):
 
 
 @pytest.mark.parametrize("gateway_class", [TunGateway, pytest.param(DpdkGateway, marks=[
-    pytest.mark.xfail(raises=LossError, reason="a discarded probe looks like a routed one")])])
+    mark_known_issue("a discarded probe looks like a routed one", PacketLossError)])])
 def test_sibling_delivers_the_addresses_of_one_discard_route(member):
     member.backup.host.run("ip", "route", "add", "blackhole", member.site.get_subnets(0)[0])
     count_deliveries(member._alpha.host, member.site.host)

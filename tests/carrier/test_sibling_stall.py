@@ -3,17 +3,16 @@
 import signal
 import time
 
-import pytest
-
 from carrier.host_traffic import HostTraffic, create_flows
-from carrier.test_host_faults import LossError, read_log
+from carrier.test_host_faults import read_log
+from support.known_issues import PacketLossError, mark_known_issue
 from support.waiting import wait_until
 
 STALL_S = 0.3
 
 
-@pytest.mark.xfail(raises=LossError, strict=False,
-                   reason="a packet without a known route waits for no sibling")
+@mark_known_issue("a packet without a known route waits for no sibling", PacketLossError,
+                  is_deterministic=False)
 def test_stall_of_the_only_sibling_loses_no_delegated_packet(testbed):
     alpha = testbed.add_site("alpha", testbed.west)
     beta = testbed.add_site("beta", testbed.east, testbed.east)
@@ -32,5 +31,6 @@ def test_stall_of_the_only_sibling_loses_no_delegated_packet(testbed):
             sibling.send_signal(signal.SIGCONT)
         time.sleep(2)
 
+    traffic.report.assert_no_violation()
     if lost_count := traffic.report.count_lost(None, traffic.start_time):
-        raise LossError(f"{lost_count=}")
+        raise PacketLossError(f"{lost_count=}")

@@ -9,8 +9,8 @@ from carrier.deliveries import count_deliveries, wait_for_deliveries
 from carrier.gateways import TunGateway
 from carrier.host_traffic import HostTraffic, create_flows
 from carrier.network import parse_networks
-from carrier.test_gateway_addresses import PacketLossError
 from support.hosts import Host
+from support.known_issues import PacketLossError, check_no_loss, mark_known_issue
 from support.waiting import wait_until
 
 SURVEY_TIME_S = 3
@@ -116,7 +116,7 @@ def test_third_router_delivers_what_both_siblings_cannot_route(testbed):
         wait_for_deliveries(alpha.host, beta.host, version=6)
 
 
-@pytest.mark.xfail(raises=PacketLossError, reason="the working router delegates the packets too")
+@mark_known_issue("the working router delegates the packets too", PacketLossError)
 def test_sparse_router_delivers_what_both_siblings_cannot_route(testbed):
     alpha = testbed.add_site("alpha", testbed.west)
     beta = testbed.add_site("beta", testbed.east, testbed.east, testbed.east)
@@ -132,8 +132,7 @@ def test_sparse_router_delivers_what_both_siblings_cannot_route(testbed):
         # These packets make each router survey their destination.
         count_deliveries(alpha.host, beta.host, count=200)
 
-        if (count := count_deliveries(alpha.host, beta.host)) != 50:
-            raise PacketLossError(f"{count} of 50 packets arrived")
+        check_no_loss(count_deliveries(alpha.host, beta.host))
 
 
 @pytest.mark.parametrize("gateway_class", [DpdkGateway])

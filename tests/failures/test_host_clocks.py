@@ -8,6 +8,7 @@ import pytest
 
 from support.disks import wipe_disk
 from support.flows import create_mesh_flows
+from support.known_issues import SpoofedDeliveryError, mark_known_issue
 from support.peer import Peer
 from support.promises import RECOVERY_DEADLINE_S, TIMESTAMP_TOLERANCE_S
 from support.sockets import MAX_DATAGRAM_SIZE, Capture, bind_receiver, send_datagrams
@@ -150,8 +151,8 @@ def test_restarted_router_refuses_a_replay_after_all_clocks_step_back(lab, repla
 @pytest.mark.parametrize("events", [
     "restart step", "step restart", "kill step start", "kill wipe step start",
     "kill wipe step stop_servers start_servers start", pytest.param(
-        "kill wipe step stop_servers delete_clocks start_servers start", marks=pytest.mark.xfail(
-            strict=False, raises=pytest.fail.Exception, reason="no node has recorded the step"))])
+        "kill wipe step stop_servers delete_clocks start_servers start", marks=mark_known_issue(
+            "no node has recorded the step", SpoofedDeliveryError))])
 def test_captured_datagram_is_refused_when_its_time_repeats(lab, require_namespaces, events):
     lab.up("--shape", "1x1x2", "--borders", 1)
     sender, receiver = lab.list_nodes("member")
@@ -191,7 +192,7 @@ def test_captured_datagram_is_refused_when_its_time_repeats(lab, require_namespa
         send_datagrams(receiver.outside, datagram)
         send_datagrams(sender.inside, new_packet)
         if listener.recv(MAX_DATAGRAM_SIZE) != new_packet:
-            pytest.fail("the replayed packet was delivered")
+            raise SpoofedDeliveryError("the replayed packet was delivered")
 
 
 def test_step_of_the_only_reachable_host_admits_no_expired_tag(lab):

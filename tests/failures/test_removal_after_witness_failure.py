@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from support.known_issues import IncompleteChangeError, mark_known_issue
 from support.promises import LEASE_S
 
 REGION = "/t0/r0"
@@ -18,8 +19,8 @@ def test_only_member_is_removed_right_after_a_border_fails(lab, fault):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="the failed border and member are a quorum, and may only be cut off")
+@mark_known_issue("the failed border and member are a quorum, and may only be cut off",
+                  IncompleteChangeError, is_deterministic=False)
 def test_only_member_is_removed_after_it_fails_together_with_a_border(lab):
     lab.up("--shape", "1x1x1")
     member = lab.list_nodes("member")[0]
@@ -27,4 +28,9 @@ def test_only_member_is_removed_after_it_fails_together_with_a_border(lab):
     # The leader misses a border's renewal 2 s sooner than a member's.
     time.sleep(1)
     lab.kill(lab.list_nodes("border", REGION)[0])
-    lab.administer(REGION, "member", "remove", member)
+
+    result = lab.administer(REGION, "member", "remove", member, expected_status=None)
+
+    assert result.returncode in (0, 3), result.stderr
+    if result.returncode == 3:
+        raise IncompleteChangeError(result.stderr)

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from support.disks import back_up_disk, corrupt_disk, restore_disk, wipe_disk
+from support.known_issues import ReadinessError, mark_known_issue
 from support.peer import Peer, TaggedSender
 from support.promises import LEASE_S, RECOVERY_DEADLINE_S
 from support.traffic import Traffic
@@ -56,8 +57,8 @@ def test_restart_recovers_in_time_and_readmits_no_member(lab, kind, disk, deadli
     traffic.report.assert_delivered(traffic.flows, start_time=start_time + deadline_s)
 
 
-@pytest.mark.parametrize("stopped_count", [2, pytest.param(3, marks=pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="a router without a state knows no witness"))])
+@pytest.mark.parametrize("stopped_count", [2, pytest.param(3, marks=mark_known_issue(
+    "a router without a state knows no witness", ReadinessError))])
 def test_router_with_an_empty_disk_recovers_during_a_registry_outage(lab, stopped_count):
     _, router, _ = start_lab(lab, "member")
     lab.kill(router, *lab.list_nodes("replica", router.alliance)[:stopped_count])
@@ -67,7 +68,7 @@ def test_router_with_an_empty_disk_recovers_during_a_registry_outage(lab, stoppe
     sleep_until(deadline)
 
     if not router.is_ready():
-        pytest.fail(f"{router} is not ready after {RECOVERY_DEADLINE_S} s")
+        raise ReadinessError(f"{router} is not ready after {RECOVERY_DEADLINE_S} s")
 
 
 @pytest.mark.parametrize("disk", ["intact", "empty"])

@@ -7,6 +7,7 @@ import time
 import pytest
 
 from support.administration import Alliance, create_identity
+from support.known_issues import SpoofedDeliveryError, check_no_spoofing, mark_known_issue
 from support.node import format_endpoint
 from support.packets import build_udp_packet
 from support.program import run_zanmere
@@ -193,8 +194,8 @@ def test_router_learns_of_its_revocation_after_a_recovery(lab, tmp_path):
 
 
 @pytest.mark.parametrize("has_new_name, removes_prefixes_first", [
-    (False, False), (True, False), pytest.param(True, True, marks=pytest.mark.xfail(
-        raises=pytest.fail.Exception, reason="only a member's removal records its addresses"))])
+    (False, False), (True, False), pytest.param(True, True, marks=mark_known_issue(
+        "only a member's removal records its addresses", SpoofedDeliveryError))])
 def test_addresses_behind_a_passing_router_are_not_enforced_after_a_removal(
         lab, firewall, has_new_name, removes_prefixes_first):
     member, router, packets = start_enrolling_router(lab)
@@ -211,8 +212,8 @@ def test_addresses_behind_a_passing_router_are_not_enforced_after_a_removal(
 
     if result.returncode != 0:
         assert result.returncode == 1 and REVOKED_CAUSE in result.stderr
-    elif count_delivered(router.outside, router.deliver, packets) > 0:
-        pytest.fail(f"{router} has delivered spoofed packets to enforced addresses")
+    else:
+        check_no_spoofing(count_delivered(router.outside, router.deliver, packets))
 
 
 def test_addresses_behind_a_passing_router_stay_in_its_alliance(lab):

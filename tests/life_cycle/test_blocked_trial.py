@@ -5,6 +5,7 @@ import contextlib
 import pytest
 
 from support.firewall import run_nft
+from support.known_issues import IncompleteChangeError, convert_timeout, mark_known_issue
 from support.verdicts import assert_passed, build_udp_packets
 from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 
@@ -58,13 +59,14 @@ def test_trial_starts_while_no_other_router_runs(lab, tmp_path):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one answering peer keeps a trial")
+@mark_known_issue("one answering peer keeps a trial", IncompleteChangeError)
 def test_trial_falls_back_if_a_firewall_blocks_one_peer(lab, firewall):
     lab.up("--shape", "1x1x2")
     member, sender = lab.list_nodes("member")
     firewall.track(sender)
     lab.administer(REGION, "prefix", "relax", member, "--timeout", DEFAULT_TIMEOUT_S)
 
-    with block_datagrams(member, f"meta skgid {lab.group_ids[sender.name]}"):
+    with (block_datagrams(member, f"meta skgid {lab.group_ids[sender.name]}"),
+          convert_timeout(IncompleteChangeError)):
         wait_until(lambda: lab.read_members(REGION)[member.name]["stage"] == "announced",
                    "the trial is suspended", timeout_s=35)

@@ -8,6 +8,7 @@ import pytest
 from support.administration import Alliance
 from support.flows import create_mesh_flows
 from support.internet import accepts_untagged, is_delivered
+from support.known_issues import SpoofedDeliveryError, mark_known_issue
 from support.program import run_zanmere
 from support.traffic import Traffic
 from support.verdicts import reload_member_settings
@@ -77,8 +78,8 @@ def test_child_with_an_outdated_grant_gets_no_traffic(lab, tmp_path, change):
 
 
 @pytest.mark.parametrize("fault", ["outage", "partition", pytest.param(
-    "isolation", marks=pytest.mark.xfail(
-        raises=pytest.fail.Exception, reason="no node of the child learns of its addition"))])
+    "isolation", marks=mark_known_issue(
+        "no node of the child learns of its addition", SpoofedDeliveryError))])
 def test_child_with_an_outdated_grant_delivers_no_spoofed_packet(lab, tmp_path, firewall, fault):
     lab.up("--shape", "1x2x1")
     region = Alliance(lab, "/t0/r1")
@@ -98,7 +99,7 @@ def test_child_with_an_outdated_grant_delivers_no_spoofed_packet(lab, tmp_path, 
     add_child_alliance(region, tmp_path, expected_status=3)
     sleep_until(deadline)
     if accepts_untagged(lab, ADDRESS, lab.get_node("t0-r1-m0")):
-        pytest.fail(f"an untagged packet from {ADDRESS} was delivered")
+        raise SpoofedDeliveryError(f"an untagged packet from {ADDRESS} was delivered")
     assert accepts_untagged(lab, NON_MEMBER_ADDRESS, lab.get_node("t0-r1-m0"))
 
     if fault == "outage":

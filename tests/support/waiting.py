@@ -6,12 +6,16 @@ import time
 DEFAULT_TIMEOUT_S = 90
 
 
+class WaitTimeoutError(AssertionError):
+    """The predicate of `wait_until` has stayed false."""
+
+
 def wait_until(predicate, description, timeout_s=DEFAULT_TIMEOUT_S, interval_s=0.05):
     """Returns the first true result of `predicate`, or fails with `description`."""
     deadline = time.monotonic() + timeout_s
     while not (result := predicate()):
         if time.monotonic() > deadline:
-            raise AssertionError(f"timeout_s={timeout_s} expired before: {description}")
+            raise WaitTimeoutError(f"timeout_s={timeout_s} expired before: {description}")
         time.sleep(interval_s)
     return result
 

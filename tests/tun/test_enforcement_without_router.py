@@ -7,11 +7,11 @@ import pytest
 from carrier.deliveries import PORT, connect_neighbor, count_deliveries, wait_for_deliveries
 from carrier.network import parse_networks
 from support.hosts import Host
+from support.known_issues import SpoofedDeliveryError, check_no_spoofing, mark_known_issue
 from tun.test_nat import add_rule
 
 pytestmark = pytest.mark.long
-KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError,
-                                reason="an expired report covers too few paths")
+KNOWN_ISSUE = mark_known_issue("an expired report covers too few paths", SpoofedDeliveryError)
 (PREFIX,) = parse_networks("10.77.0.0/24")
 
 
@@ -31,7 +31,7 @@ def test_nat_from_a_routed_address_admits_no_spoofed_packet(pair, target_link):
     pair.alliance.administer("prefix", "add", pair.beta.name, PREFIX)
 
     spoofer = Host(pair.non_member.namespace, pair.alpha.host.addresses.values())
-    assert count_deliveries(spoofer, service) == 0
+    check_no_spoofing(count_deliveries(spoofer, service))
 
 
 @pytest.mark.parametrize("is_router_down", [pytest.param(False, id="control"),
@@ -52,4 +52,4 @@ def test_unlisted_link_reaches_no_enforced_loopback_address(testbed, pair, is_ro
     time.sleep(1)
 
     spoofer = Host(link.host.namespace, pair.alpha.host.addresses.values())
-    assert count_deliveries(spoofer, service) == 0
+    check_no_spoofing(count_deliveries(spoofer, service))

@@ -17,6 +17,7 @@ from carrier.host_traffic import (HostTraffic, check_flows, create_flows, create
 from carrier.network import VERSIONS, add_filter, enable_forwarding, parse_networks
 from support.gateways import wait_until_in_force
 from support.hosts import Host
+from support.known_issues import HostSetupError, mark_known_issue
 from support.tools import run_tool
 from support.waiting import wait_until
 
@@ -376,14 +377,10 @@ def test_local_route_can_have_protected_and_unprotected_parts(pair):
     check_flows(create_flows(pair.non_member, unprotected) + spoofed_flows)
 
 
-class ProxyArpError(AssertionError):
-    pass
-
-
 @pytest.mark.parametrize("link_name, rp_filter, has_mark_rule", [
     *((name, value, False) for name in ("uplink", "downlink") for value in (0, 1)),
-    pytest.param("uplink", 1, True, marks=pytest.mark.xfail(
-        raises=ProxyArpError, strict=True, reason="the filter would drop a marked request"))])
+    pytest.param("uplink", 1, True, marks=mark_known_issue(
+        "the filter would drop a marked request", HostSetupError))])
 def test_proxy_arp_answers_only_for_addresses_behind_another_link(pair, link_name, rp_filter,
                                                                   has_mark_rule):
     gateway = pair.beta.gateway
@@ -407,7 +404,7 @@ def test_proxy_arp_answers_only_for_addresses_behind_another_link(pair, link_nam
     check_flows(pair.create_genuine_flows() + pair.create_spoofed_flows())
     assert "lladdr" in neighbor.run("ip", "neighbor", "show", remote_address)
     if "lladdr" in unused_entry:
-        raise ProxyArpError(unused_entry)
+        raise HostSetupError(unused_entry)
 
 
 def test_proxy_arp_for_a_private_vlan_answers_for_the_same_link(pair):

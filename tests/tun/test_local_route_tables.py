@@ -6,13 +6,10 @@ from carrier.deliveries import connect_neighbor, count_deliveries, wait_for_deli
 from carrier.host_traffic import check_flows, create_forbidden_flows
 from carrier.network import VERSIONS, parse_networks
 from support.hosts import Host
+from support.known_issues import SpoofedDeliveryError, check_no_spoofing, mark_known_issue
 from support.waiting import wait_until
 from tun.test_nat import PUBLIC_PORT, SERVICE_PORT, add_rule, check_tcp_connection
 from tun.test_translated_fragments import PUBLIC_ADDRESSES
-
-
-class SpoofedDeliveryError(AssertionError):
-    pass
 
 
 def add_local_routes(gateway, prefixes, table, *selector):
@@ -78,7 +75,7 @@ def test_port_forwarding_reaches_a_subnet_that_overrides_a_local_route(pair):
         check_tcp_connection(client, client.addresses[4], server, address, endpoint)
 
 
-@pytest.mark.xfail(raises=SpoofedDeliveryError, strict=False, reason="the route is conditional")
+@mark_known_issue("the route is conditional", SpoofedDeliveryError)
 def test_unlisted_link_cannot_reach_a_conditional_local_route(testbed, pair):
     gateway, prefix = pair.beta.gateway, pair.beta.get_subnets(254)[0]
     spoofer = Host(connect_neighbor(testbed, gateway).host.namespace,
@@ -86,5 +83,4 @@ def test_unlisted_link_cannot_reach_a_conditional_local_route(testbed, pair):
     add_local_routes(gateway, [prefix], 100, "to", "{}", "ipproto", "udp")
     gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
 
-    if count := count_deliveries(spoofer, Host(gateway.host.namespace, [prefix[1]])):
-        raise SpoofedDeliveryError(f"{count} of 50 spoofed packets arrived")
+    check_no_spoofing(count_deliveries(spoofer, Host(gateway.host.namespace, [prefix[1]])))

@@ -15,6 +15,7 @@ from carrier.test_gateway_addresses import OWN_LINK_NETWORKS
 from carrier.test_infrastructure import BGP_PORT
 from carrier.testbed import Pair
 from support.hosts import Host
+from support.known_issues import PacketLossError, convert_timeout, mark_known_issue
 from support.node import format_endpoint
 from support.waiting import wait_until
 from tun.test_translated_fragments import FAMILY_NAMES, PUBLIC_ADDRESSES, add_nat_rule
@@ -320,7 +321,7 @@ def test_withdrawal_blocks_a_routing_session_behind_nat(testbed):
     wait_until(is_blocked, "the withdrawal blocks the session")
 
 
-@pytest.mark.xfail(raises=TimeoutError, reason="the device has no address to redirect to")
+@mark_known_issue("the device has no address to redirect to", PacketLossError)
 def test_redirect_applies_to_the_packets_of_members(testbed):
     pair = build_pair(testbed, OWN_LINK_NETWORKS)
     gateway = pair.beta.gateway
@@ -328,7 +329,8 @@ def test_redirect_applies_to_the_packets_of_members(testbed):
 
     add_rule(gateway, 4, "prerouting", f"udp dport {PUBLIC_PORT} redirect to :{SERVICE_PORT}")
 
-    check_exchange(pair.alpha.host, 4, (address, PUBLIC_PORT), gateway.host, address)
+    with convert_timeout(PacketLossError):
+        check_exchange(pair.alpha.host, 4, (address, PUBLIC_PORT), gateway.host, address)
 
 
 def test_leave_loses_no_translated_packet(private_pair):

@@ -19,6 +19,7 @@ from carrier.gateways import SETUP_COMMAND
 from carrier.host_traffic import open_socket
 from carrier.network import enable_forwarding
 from support.hosts import Host
+from support.known_issues import HostSetupError, mark_known_issue
 from support.waiting import wait_until
 from tun.test_nat import PRIVATE_ADDRESSES, PRIVATE_PREFIXES, check_icmp
 from tun.test_translated_fragments import PUBLIC_ADDRESSES
@@ -273,25 +274,32 @@ def test_change_of_many_nat_rules_shortens_the_pause_between_checks(pair, tmp_pa
     assert time.monotonic() - start_time < 12 * check_cpu_time_s + 2
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="the match is not examined")
+def check_conversion_refused(gateway):
+    try:
+        gateway.set_up()
+    except AssertionError as error:
+        assert re.search(OUTPUT_REMEDY, str(error))
+    else:
+        raise HostSetupError("the set-up has accepted the NAT rule")
+
+
+@mark_known_issue("the match is not examined", HostSetupError)
 def test_conversion_is_refused_for_a_link_in_a_concatenation(testbed):
     gateway = testbed.add_site("alpha", testbed.west).gateway
     enable_forwarding(gateway.host)
     set_nat_rules(gateway.host, postrouting='oifname . ip saddr { "uplink" . 10.1.0.1 } '
                                             "snat ip to 10.1.9.9")
 
-    with pytest.raises(AssertionError, match=OUTPUT_REMEDY):
-        gateway.set_up()
+    check_conversion_refused(gateway)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="the rule may be harmless")
+@mark_known_issue("the rule may be harmless", HostSetupError)
 def test_conversion_is_refused_for_source_nat_by_mark(testbed):
     gateway = testbed.add_site("alpha", testbed.west).gateway
     enable_forwarding(gateway.host)
     set_nat_rules(gateway.host, postrouting="meta mark 0 oifname uplink snat ip to 10.1.9.9")
 
-    with pytest.raises(AssertionError, match=OUTPUT_REMEDY):
-        gateway.set_up()
+    check_conversion_refused(gateway)
 
 
 def test_conversion_accepts_a_broader_rule_for_the_device(testbed):

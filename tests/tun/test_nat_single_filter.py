@@ -6,12 +6,12 @@ import pytest
 
 from carrier.deliveries import PORT, count_deliveries, wait_for_deliveries
 from support.hosts import Host
+from support.known_issues import SpoofedDeliveryError, check_no_spoofing, mark_known_issue
 from tun.test_nat import add_rule
 from tun.test_translated_fragments import PUBLIC_ADDRESSES
 
 pytestmark = pytest.mark.long
-KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError,
-                                reason="only nftables guards a routed address")
+KNOWN_ISSUE = mark_known_issue("only nftables guards a routed address", SpoofedDeliveryError)
 
 
 @pytest.mark.parametrize("command", [
@@ -28,4 +28,4 @@ def test_either_filter_alone_guards_a_translated_service(pair, command):
     gateway.host.run("sh", "-ec", command)
 
     spoofer = Host(pair.non_member.namespace, pair.alpha.host.addresses.values())
-    assert count_deliveries(spoofer, service) == 0
+    check_no_spoofing(count_deliveries(spoofer, service))
