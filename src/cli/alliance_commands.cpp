@@ -4,7 +4,6 @@
 #include "cli/registry_reports.h"
 #include "config/public_files.h"
 #include "registry/recovery/enrolment.h"
-#include "registry/services/activation.h"
 
 namespace zanmere {
 namespace {
@@ -93,26 +92,9 @@ void define_export(const RegistryGroup& group) {
 
 void activate_version(const RegistrySession& session, const ActivateVersion& change) {
   const LedgerReply reply = session.read_ledger({.address_scope = RangeSet()});
-  if (reply.release.supported_version >= kRollingUpgradeVersion) {
-    // A leader of release 0.3.0 lacks this check.
-    if (const std::string error = find_version_error(reply.ledger.state, change); !error.empty())
-      throw InputError("refused: {}", error);
-    if (reply.ledger.state.active_version < kProtocolVersion4 &&
-        change.version >= kProtocolVersion4)
-      require_approved_endpoints(session);
-    return session.submit_changes({change});
-  }
-  // A leader of release 0.2.0 cannot decode the request, and knows no router's release.
-  const AllianceState& state = reply.ledger.state;
-  std::vector<std::string> endpoints;
-  for (auto replica = state.replicas.begin();
-       const auto& answer : session.query_replicas(state.replicas)) {
-    if (find_release(answer) == reply.release) endpoints.push_back(to_string(replica->endpoint));
-    ++replica;
-  }
-  throw InputError(
-      "refused: alliance {} cannot activate a version: the replicas at {} have release {}",
-      state.name, fmt::join(endpoints, ", "), to_string(reply.release));
+  if (reply.ledger.state.active_version < kProtocolVersion4 && change.version >= kProtocolVersion4)
+    require_approved_endpoints(session);
+  session.submit_changes({change});
 }
 
 void define_activate(const RegistryGroup& group) {

@@ -58,8 +58,7 @@ Table tabulate_peers(const Json& peers) {
   Table table{{"PEER", "SIDE", "PARTICIPANT", "ENDPOINT", "LIVE", "CLOCK OFFSET", "SENT PACKETS",
                "SENT BYTES", "RECEIVED PACKETS", "RECEIVED BYTES"}};
   for (const Json& peer : peers) {
-    // A router of release 0.2.0 reports no counts.
-    const auto get_cell = [&](const char* key) { return format_cell(peer.value(key, Json())); };
+    const auto get_cell = [&](const char* key) { return format_cell(peer.at(key)); };
     const Json& offset = peer.at("clock_offset_seconds");
     table.push_back({get_cell("name"), get_cell("side"), get_cell("participant"),
                      get_cell("endpoint"), get_cell("live"),

@@ -10,6 +10,14 @@
 namespace zanmere {
 namespace {
 
+/// Returns the release in a replica's answer to a `LedgerRequest`.
+std::optional<Release> find_release(const std::optional<Message>& answer) {
+  if (!answer) return std::nullopt;
+  if (const auto* reply = std::get_if<LedgerReply>(&*answer)) return reply->release;
+  const auto* redirect = std::get_if<Redirect>(&*answer);
+  return redirect != nullptr ? std::optional(redirect->release) : std::nullopt;
+}
+
 std::string_view get_replica_state(const std::optional<Message>& answer) {
   if (!answer) return "unreachable";
   if (std::holds_alternative<LedgerReply>(*answer)) return "leader";
@@ -48,13 +56,6 @@ Json summarize_ledger(const Ledger& ledger) {
 }
 
 }  // namespace
-
-std::optional<Release> find_release(const std::optional<Message>& answer) {
-  if (!answer) return std::nullopt;
-  if (const auto* reply = std::get_if<LedgerReply>(&*answer)) return reply->release;
-  const auto* redirect = std::get_if<Redirect>(&*answer);
-  return redirect != nullptr ? std::optional(redirect->release) : std::nullopt;
-}
 
 void print_registry_status(const AllianceDescriptor& descriptor,
                            const std::vector<std::optional<Message>>& answers, const Ledger* ledger,

@@ -10,9 +10,6 @@
 
 namespace zanmere {
 
-/// Returns the release in a replica's answer to a `LedgerRequest`.
-[[nodiscard]] std::optional<Release> find_release(const std::optional<Message>& answer);
-
 /// Prints each replica's answer to a `LedgerRequest`, by slot, and a summary of `ledger` unless it
 /// is null.
 void print_registry_status(const AllianceDescriptor& descriptor,

@@ -110,8 +110,7 @@ void WitnessServer::relay_attestation(const Client& witness, const Attestation& 
 
 void WitnessServer::relay_position_query(const AllianceAgent& agent, const PositionQuery& query) {
   for (const auto& [connection, client] : clients_) {
-    if (client.agent == &agent && client.supported_version >= kProtocolVersion4 &&
-        std::ranges::count(query.routers, client.key) > 0)
+    if (client.agent == &agent && std::ranges::count(query.routers, client.key) > 0)
       transport_.send(connection, encode_message(query));
   }
 }
@@ -119,8 +118,7 @@ void WitnessServer::relay_position_query(const AllianceAgent& agent, const Posit
 void WitnessServer::request_states(BootTime now) {
   std::vector<std::pair<BootTime, ConnectionId>> candidates;
   for (const auto& [connection, client] : clients_) {
-    if (client.is_on_standby && client.agent->is_registry_overdue() &&
-        client.supported_version >= kProtocolVersion4)
+    if (client.is_on_standby && client.agent->is_registry_overdue())
       candidates.emplace_back(client.state_request_time, connection);
   }
   std::ranges::sort(candidates);

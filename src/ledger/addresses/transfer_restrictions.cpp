@@ -163,11 +163,4 @@ TransferRestrictions collect_transfer_restrictions(const AllianceState& state) {
   return restrictions;
 }
 
-TransferRestrictions collect_version_3_restrictions(const AllianceState& state) {
-  if (!state.delegation || state.delegation->receivable.empty()) return {};
-  const RangeSet offered = state.delegation->receivable & state.delegation->ranges;
-  return {(find_blocked_transfers(state, {}) & offered) | find_divided_blocks(state, offered),
-          find_shared_ranges(state, offered)};
-}
-
 }  // namespace zanmere

@@ -25,7 +25,5 @@ namespace zanmere {
 
 /// Returns what the parent must know before it transfers addresses out of this alliance.
 [[nodiscard]] TransferRestrictions collect_transfer_restrictions(const AllianceState& state);
-/// The same, exactly as the releases before `kProtocolVersion4` compute it.
-[[nodiscard]] TransferRestrictions collect_version_3_restrictions(const AllianceState& state);
 
 }  // namespace zanmere

@@ -165,10 +165,8 @@ struct RequestOutcome {
 /// Returns whether a result of `accept_report` makes a new revision, and not only records progress.
 [[nodiscard]] bool changes_state(const Participant& child, const ChildReport& report);
 
-/// Returns what `ledger` reports to its parent. A report needs two signatures, so the result is
-/// that of a replica which supports only `peer_version`.
-[[nodiscard]] ChildReport make_report(const Ledger& ledger,
-                                      ProtocolVersion peer_version = kNewestVersion);
+/// Returns what `ledger` reports to its parent.
+[[nodiscard]] ChildReport make_report(const Ledger& ledger);
 
 /// Returns whether `keys` can become the replica keys of `child` without taking another's role.
 [[nodiscard]] bool are_valid_replica_keys(const AllianceState& state, const Participant& child,

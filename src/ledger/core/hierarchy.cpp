@@ -95,18 +95,16 @@ bool are_valid_replica_keys(const AllianceState& state, const Participant& child
          });
 }
 
-ChildReport make_report(const Ledger& ledger, ProtocolVersion peer_version) {
+ChildReport make_report(const Ledger& ledger) {
   const AllianceState& state = ledger.state;
-  const bool uses_holders = tracks_holders(state) || peer_version >= kProtocolVersion4;
   ChildReport report{.child_version = state.version,
                      .settled_grant = ledger.settled_grant,
                      .replica_keys = list_replica_keys(state.replicas),
                      .exclusions = collect_exclusions(state),
                      .unenforceable = collect_unenforceable_ranges(state),
-                     .restrictions = uses_holders ? collect_transfer_restrictions(state)
-                                                  : collect_version_3_restrictions(state)};
+                     .restrictions = collect_transfer_restrictions(state)};
   // Earlier rules apply the exclusion of a covering prefix to withdrawn addresses.
-  if (uses_holders && state.delegation && !tracks_holders(state))
+  if (state.delegation && !tracks_holders(state))
     report.exclusions = report.exclusions - (state.orphaned & state.delegation->ranges);
   for (const Transition& transition : state.transitions) {
     if (transition.end != TransitionEnd::kAcknowledgement) continue;

@@ -122,9 +122,10 @@ class Call final : private ControlNode {
     if (const auto* redirect = std::get_if<Redirect>(&*message)) {
       schedule_retry(candidate, redirect->reason.empty() ? "not the leader" : redirect->reason,
                      now);
-      if (receipt_request_ && redirect->release.supported_version >= kProtocolVersion4 &&
-          !std::exchange(candidate.has_receipt_request, true))
+      if (receipt_request_ && !candidate.has_receipt_request) {
+        candidate.has_receipt_request = true;
         transport_->send(connection, *receipt_request_);
+      }
       if (redirect->leader) add_candidate(*redirect->leader);
     } else if (!candidate.has_request) {
       if (const auto* reply = std::get_if<LedgerReply>(&*message))

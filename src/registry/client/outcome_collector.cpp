@@ -29,8 +29,8 @@ void OutcomeCollector::record_message(const PublicKey& replica, const Message& m
     std::rotate(entry, entry + 1, statements_.end());
   } else if (const auto* receipt = std::get_if<Receipt>(&message)) {
     statements.receipt = *receipt;
-  } else if (const auto* redirect = std::get_if<Redirect>(&message)) {
-    statements.waives_receipt = redirect->release.supported_version < kProtocolVersion4;
+  } else if (std::holds_alternative<Redirect>(message)) {
+    statements.waives_receipt = false;
   } else if (std::holds_alternative<AccessDenied>(message)) {
     statements.waives_receipt |= may_revoke_own_key_;
   } else if (const auto* probe_reply = std::get_if<LedgerReply>(&message)) {

@@ -29,7 +29,8 @@ class OutcomeCollector {
     PublicKey replica{};
     std::optional<ChangeReply> reply;
     std::optional<Receipt> receipt;
-    /// The replica is unable to send a receipt, so the leader's reply has to suffice.
+    /// The replica denies access to the key that the request may have revoked, so the leader's
+    /// reply has to suffice.
     bool waives_receipt = false;
   };
 

@@ -95,8 +95,6 @@ void ReplicaMesh::handle_hello(Peer& peer, ConnectionId connection, const Replic
     peer.incarnation = hello.incarnation;
     peer.supported_version = hello.release.supported_version;
     context_.versions.releases[descriptor_.replicas[&peer - peers_.data()].key] = hello.release;
-    if (peer.supported_version < kProtocolVersion4)
-      context_.versions.earlier_replica_expiry = now + 3 * kHelloInterval;
     if (hello.time) clocks_.record_time(&peer - peers_.data(), {now, *hello.time});
     send_hello(connection);
   } else {

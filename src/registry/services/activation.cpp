@@ -58,21 +58,12 @@ std::vector<std::string> list_refusal_causes(const Ledger& ledger, const NodeVer
 
 }  // namespace
 
-std::string find_version_error(const AllianceState& state, const ActivateVersion& change) {
-  if (std::max(state.active_version, change.version) >= kRollingUpgradeVersion) return {};
-  return fmt::format("alliance {} has active version {}, and can activate only version {} or later",
-                     state.name, state.active_version, kRollingUpgradeVersion);
-}
-
 std::string find_activation_error(const Ledger& ledger, const NodeVersions& versions,
                                   const std::map<PublicKey, Version>& watchers,
                                   const std::vector<Change>& changes) {
   for (const Change& change : changes) {
     const auto* activation = std::get_if<ActivateVersion>(&change);
-    if (activation == nullptr) continue;
-    if (std::string error = find_version_error(ledger.state, *activation); !error.empty())
-      return error;
-    if (activation->version <= ledger.state.active_version) continue;
+    if (activation == nullptr || activation->version <= ledger.state.active_version) continue;
     const std::vector<std::string> causes =
         list_refusal_causes(ledger, versions, watchers, *activation);
     if (causes.empty()) continue;

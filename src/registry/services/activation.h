@@ -13,14 +13,7 @@ struct NodeVersions {
   std::map<PublicKey, Release> releases;
   /// The active version of the alliance of each child's replica.
   std::map<PublicKey, ProtocolVersion> child_versions;
-  /// Until this time, a replica that lacks `kProtocolVersion4` counts as running.
-  BootTime earlier_replica_expiry = BootTime::min();
 };
-
-/// Returns why `change` must not enter the log of `state`, or an empty string. Release 0.2.0 skips
-/// every activation, so its replicas would diverge after one that lets them stay in the alliance.
-[[nodiscard]] std::string find_version_error(const AllianceState& state,
-                                             const ActivateVersion& change);
 
 /// Returns why the leader must refuse an `ActivateVersion` among `changes`, or an empty string.
 /// Each attached child must have activated the version, because it stores this alliance's grants,

@@ -22,8 +22,7 @@ std::optional<ReplicaLeaseReport> LeaseReporter::make_due_report(const Ledger& l
     reported_revision_ = 0;
   }
   const Version version = ledger.state.version;
-  if (ledger.state.active_version < kProtocolVersion4 ||
-      now >= term_start_time_ + kSettlementTimeout || ledger.settled_revision == version.revision ||
+  if (now >= term_start_time_ + kSettlementTimeout || ledger.settled_revision == version.revision ||
       std::exchange(reported_revision_, version.revision) == version.revision)
     return std::nullopt;
   return ReplicaLeaseReport{.version = version,

@@ -124,7 +124,7 @@ bool ParentLink::handle_question(ConnectionId connection, const Message& message
   return usage != nullptr;
 }
 
-void ParentLink::update_report(BootTime now) {
+void ParentLink::update_report() {
   const Ledger& ledger = context_.ledger;
   // The parent's changes, including the remedy for a conflict, wait for this alliance. No router
   // here uses an earlier grant before the first one, so a grant that is not applied is settled.
@@ -132,12 +132,9 @@ void ParentLink::update_report(BootTime now) {
       attachment_conflict_
           ? Version{compared_versions_.second.incarnation, find_new_grant()->grant_revision}
           : ledger.settled_grant;
-  const ProtocolVersion peer_version =
-      now < context_.versions.earlier_replica_expiry ? kRollingUpgradeVersion : kNewestVersion;
-  if (std::exchange(peer_version_, peer_version) == peer_version &&
-      report_.child_version == ledger.state.version && report_.settled_grant == settled_grant)
+  if (report_.child_version == ledger.state.version && report_.settled_grant == settled_grant)
     return;
-  ChildReport report = make_report(ledger, peer_version);
+  ChildReport report = make_report(ledger);
   report.settled_grant = settled_grant;
   report_.child_version = report.child_version;
   if (std::exchange(report_, report) != report) next_report_time_ = BootTime::min();
@@ -192,7 +189,7 @@ BootTime ParentLink::poll(BootTime now) {
   const BootTime grant_time = propose_grant(now);
 
   // The report is repeated because the parent does not acknowledge it.
-  update_report(now);
+  update_report();
   const auto connection = subscription_->get_leader_connection();
   if (!connection || !context_.certifier.is_verified()) {
     next_report_time_ = BootTime::min();

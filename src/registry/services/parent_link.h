@@ -55,7 +55,7 @@ class ParentLink {
   bool handle_question(ConnectionId connection, const Message& message, BootTime now);
   /// Returns the time at which a waiting grant is due.
   BootTime propose_grant(BootTime now);
-  void update_report(BootTime now);
+  void update_report();
   void send_report(ConnectionId connection);
 
   ReplicaContext& context_;
@@ -68,8 +68,6 @@ class ParentLink {
   /// The versions of this alliance and of its parent from which `attachment_conflict_` is derived.
   std::pair<Version, Version> compared_versions_;
   ChildReport report_;
-  /// The argument of `make_report` for `report_`.
-  ProtocolVersion peer_version_ = kNewestVersion;
   /// The last report that was sent. A repetition needs no new signature.
   std::optional<SignedReport> signed_report_;
   BootTime next_report_time_ = BootTime::min();

@@ -24,8 +24,7 @@ std::vector<PublicKey> PositionProbe::list_awaited_routers(BootTime now) const {
 
 BootTime PositionProbe::poll(BootTime now) {
   const Ledger& ledger = context_.ledger;
-  if (!context_.is_leader || ledger.settled_revision == ledger.state.version.revision ||
-      ledger.state.active_version < kRollingUpgradeVersion) {
+  if (!context_.is_leader || ledger.settled_revision == ledger.state.version.revision) {
     query_.reset();
     processes_.clear();
     return BootTime::max();

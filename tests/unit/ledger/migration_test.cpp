@@ -132,22 +132,13 @@ TEST_F(MigrationTest, ActivationKeepsWithdrawnAddressesInsideAnExclusionProtecte
   EXPECT_EQ(describe_part(), "owner= senders= enforced");
 }
 
-TEST_F(MigrationTest, ExclusionsAreReportedAsByAReplicaOfVersion3) {
-  update_prefix("north", "b", kAdd, kPart);
-  update_prefix("north", "a", kExclude, "10.1.4.0/23");
-  complete_change("north", RemoveParticipant{"b"});
-  EXPECT_EQ(make_report(federation.get_ledger("north"), kRollingUpgradeVersion).exclusions,
-            RangeSet(parse_prefix("10.1.4.0/23")));
-}
-
-TEST_F(MigrationTest, RestrictionsAreReportedAsByAReplicaOfVersion3) {
+TEST_F(MigrationTest, NestedPrefixIsReportedAsBlockedAtVersion3) {
   update_prefix("north", "b", kAdd, kPart);
   update_prefix("north", "a", kExclude, "10.1.4.0/24");
   complete_change("europe", AddParticipant{"c"});
   federation.run_command("europe", UpdatePrefixes{"c", kPrepareTransfer, {parse_prefix(kBlock)}});
   const Ledger& ledger = federation.get_ledger("north");
   EXPECT_EQ(make_report(ledger).restrictions.blocked, RangeSet(parse_prefix(kPart)));
-  EXPECT_EQ(make_report(ledger, kRollingUpgradeVersion).restrictions, TransferRestrictions{});
 }
 
 class SelfRelaxationMigrationTest : public MigrationTest {

@@ -24,7 +24,6 @@ const Message kComplete = ChangeReply{ChangeStatus::kComplete, 7};
 const Message kRefused = ChangeReply{ChangeStatus::kRefused, 0, "no such member"};
 const Message kUnrecordedRefusal = ChangeReply{.is_unrecorded = true};
 const Message kLeaderDenial = AccessDenied{.is_leader = true};
-const Message kFollowerRedirect = Redirect{.release = get_own_release()};
 const Message kSavedReceipt = Receipt{.status = ChangeStatus::kSaved, .revision = 7};
 const Message kCompleteReceipt = Receipt{.status = ChangeStatus::kComplete, .revision = 7};
 const Message kRefusedReceipt = Receipt{.status = ChangeStatus::kRefused};
@@ -37,6 +36,10 @@ bool is_probe(const Bytes& bytes) {
   return request != nullptr && request->is_probe;
 }
 
+bool is_receipt_request(const Bytes& bytes) {
+  return std::holds_alternative<ReceiptRequest>(decode_message(bytes));
+}
+
 class RegistryClientTest : public testing::Test {
  protected:
   /// A replica that `knows_key` answers each probe as a leader. Another takes it for a request.
@@ -44,6 +47,7 @@ class RegistryClientTest : public testing::Test {
     const auto reply = [this, replies, knows_key, probe_message = encode_message(probe_reply),
                         index = std::size_t{0}](Transport& transport, ConnectionId connection,
                                                 const Bytes& request) mutable {
+      if (is_receipt_request(request)) return;
       if (knows_key && is_probe(request)) return transport.send(connection, probe_message);
       for (const Message& message : replies[std::min(index++, replies.size() - 1)]) {
         // The client sends its third probe only after it has read the follower's receipts.
@@ -62,7 +66,7 @@ class RegistryClientTest : public testing::Test {
     follower_probe_count = 0;
     const auto reply = [this, receipts = receipts, follower_reply = follower_reply](
                            Transport& transport, ConnectionId connection, const Bytes& request) {
-      const bool is_asked = std::holds_alternative<ReceiptRequest>(decode_message(request));
+      const bool is_asked = is_receipt_request(request);
       follower_probe_count += is_asked ? 0 : 1;
       for (const Message& message : is_asked ? receipts : std::vector{follower_reply})
         transport.send(connection, encode_message(message));
@@ -80,7 +84,7 @@ class RegistryClientTest : public testing::Test {
   }
 
   LedgerReply probe_reply;
-  Message follower_reply = kFollowerRedirect;
+  Message follower_reply = kRedirect;
   std::vector<Message> receipts{kCompleteReceipt};
   std::atomic<int> follower_probe_count = 0;
   LoopbackSocket closed_port;
@@ -96,6 +100,7 @@ TEST_F(RegistryClientTest, RepeatsTheSameRequestThroughAnElection) {
   EXPECT_EQ(result.revision, 7);
   std::vector<Bytes> messages = replicas.back().get_events().messages;
   std::erase_if(messages, is_probe);
+  std::erase_if(messages, is_receipt_request);
   EXPECT_EQ(messages, std::vector(3, messages.at(0)));
   const auto request = std::get<SignedRequest>(decode_message(messages.at(0)));
   EXPECT_EQ(verify_request(request, {}).request.idempotency_key, kRequest.idempotency_key);
@@ -178,12 +183,12 @@ TEST_F(RegistryClientTest, ServerThatAReplicaNamesAsTheLeaderIsNoSecondReplica) 
   EXPECT_EQ(client.submit_change(kRequest, kShortTimeout).outcome, ChangeOutcome::kUnknown);
 }
 
-TEST_F(RegistryClientTest, AsksNoReplicaOfAnEarlierReleaseForAReceipt) {
-  follower_reply = kRedirect;
+TEST_F(RegistryClientTest, ClaimOfAnEarlierReleaseReplacesNoReceipt) {
+  follower_reply = Redirect{.release = {{0, 3, 0}, kRollingUpgradeVersion}};
+  receipts = {};
 
-  EXPECT_EQ(start_group({{kComplete}}).submit_change(kRequest, kTestTimeout).outcome,
-            ChangeOutcome::kComplete);
-  EXPECT_THAT(replicas.front().get_events().messages, testing::Each(testing::Truly(is_probe)));
+  EXPECT_EQ(start_group({{kComplete}}).submit_change(kRequest, kShortTimeout).outcome,
+            ChangeOutcome::kUnknown);
 }
 
 TEST_F(RegistryClientTest, DenialReplacesTheReceiptOnlyIfTheRequestCanRevokeItsKey) {
@@ -230,9 +235,8 @@ TEST_F(RegistryClientTest, ReportsARefusalOnlyIfNothingCanHaveChanged) {
       {{{kSaved, kRedirect}, {kLeaderDenial}}, ChangeOutcome::kSaved},
       {{{kSaved, kRedirect}, {kRefused}}, ChangeOutcome::kSaved},
   };
-  // A follower of an earlier release supports every reply.
-  follower_reply = kRedirect;
   for (const auto& [replies, expected_outcome] : test_cases) {
+    receipts = {expected_outcome == ChangeOutcome::kSaved ? kSavedReceipt : kRefusedReceipt};
     EXPECT_EQ(start_group(replies).submit_change(kRequest, kTestTimeout).outcome, expected_outcome);
   }
 }
