@@ -2,9 +2,7 @@
 
 #include "cli/life_cycle_commands.h"
 
-#include "alliance/access.h"
 #include "base/search.h"
-#include "ledger/addresses/departures.h"
 
 namespace zanmere {
 namespace {
@@ -31,25 +29,8 @@ void define_stage_change(const RegistryGroup& group, const std::string& name, St
       "Also stop tagging, so that the traffic is native and needs no router");
 }
 
-std::vector<Change> read_departure_plan(const RegistrySession& session,
-                                        const std::string& member) try {
-  AllianceState state = session.read_ledger({.address_scope = RangeSet()}).ledger.state;
-  if (state.active_version < kProtocolVersion4) state = session.read_ledger().ledger.state;
-  std::vector<Change> steps = plan_departure(state, member);
-  authorize_request(state, session.get_signing_key().public_key, {"departure", {steps.back()}});
-  return steps;
-} catch (const RegistryUnavailableError&) {
-  // The timeout has passed, so the submission reports an unknown outcome.
-  return {StartDeparture{.name = member}};
-} catch (const InputError&) {
-  // The registry refuses the removal for the same cause, and no stage has been lowered then.
-  return {list_departure_steps(member).back()};
-}
-
 void leave_alliance(const RegistrySession& session, const std::string& member) {
-  const std::vector<Change> steps = read_departure_plan(session, member);
-  if (steps.size() == 1) return session.submit_changes(steps);
-  session.submit_steps(steps.front(), steps.back());
+  session.submit_changes({StartDeparture{.name = member}});
 }
 
 }  // namespace

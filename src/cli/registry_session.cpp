@@ -160,26 +160,6 @@ void RegistrySession::submit_changes(std::vector<Change> changes) const {
   report_result(request, submit_request(request));
 }
 
-void RegistrySession::submit_steps(const Change& first, const Change& second) const {
-  validate_name(options_.idempotency_key, "idempotency key");
-  const ChangeRequest request{format_hex(compute_digest(as_bytes(options_.idempotency_key))),
-                              {first}};
-  const ChangeRequest second_request{options_.idempotency_key, {second}};
-  ChangeResult result = submit_request(request);
-  bool is_partial = result.outcome == ChangeOutcome::kSaved;
-  if (result.outcome == ChangeOutcome::kComplete) {
-    result = submit_request(second_request);
-    is_partial = result.outcome == ChangeOutcome::kRefused;
-  }
-  if (is_partial) {
-    result = {.detail = fmt::format(
-                  "only `{}` is saved, so repeat the command{} ({})", describe_changes({first}),
-                  result.outcome == ChangeOutcome::kRefused ? " with a new idempotency key" : "",
-                  describe_result(result))};
-  }
-  report_result(second_request, result);
-}
-
 void RegistrySession::report_result(const ChangeRequest& request,
                                     const ChangeResult& result) const {
   const std::string& key = options_.idempotency_key;

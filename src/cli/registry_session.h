@@ -74,11 +74,6 @@ class RegistrySession {
   /// Submits `changes` as one revision and prints the result. Returns only if they are complete.
   void submit_changes(std::vector<Change> changes) const;
 
-  /// Submits `first` under a key that is derived from the command's, and `second` once that is
-  /// complete. Returns only if both are. Between them, the outcome is reported as unknown, because
-  /// something has changed and the rest does not complete by itself.
-  void submit_steps(const Change& first, const Change& second) const;
-
   /// Polls until `condition` is met. At the deadline, fails with `ExitStatus::kIncomplete`.
   void wait_for_ledger(const LedgerCondition& condition) const;
 

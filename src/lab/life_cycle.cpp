@@ -7,7 +7,6 @@
 #include "config/prefix_file.h"
 #include "lab/delegation.h"
 #include "lab/topology.h"
-#include "ledger/addresses/departures.h"
 #include "ledger/addresses/prefix_editor.h"
 #include "ledger/addresses/transitions.h"
 
@@ -172,8 +171,7 @@ void release_member(const Lab& lab, const Registries& registries, const std::str
   if (const Participant* participant = state.find_participant(member)) {
     prefixes = participant->prefixes.to_vector();
     record_prefixes(lab, member, prefixes);
-    for (const Change& change : plan_departure(state, member))
-      registries.submit_changes(alliance, {change}, ChangeOutcome::kComplete);
+    registries.submit_changes(alliance, {StartDeparture{.name = member}}, ChangeOutcome::kComplete);
   } else if ((state.orphaned - state.stages.untagged)
                  .overlaps(state.protected_ranges & RangeSet(prefixes))) {
     throw InputError(

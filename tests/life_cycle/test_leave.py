@@ -28,7 +28,7 @@ def test_refused_leave_changes_nothing_before_the_activation(tmp_path, require_n
         replicas = lab.list_nodes("replica", "/t0")
         lab.start(*replicas)
         lab.wait_for_leader("/t0")
-        Alliance(lab, "/t0").assert_refused("is an alliance", "member", "leave", "r0")
+        Alliance(lab, "/t0").assert_refused("alliance activate", "member", "leave", "r0")
 
 
 def test_saved_leave_completes_by_itself(federation):

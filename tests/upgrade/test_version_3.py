@@ -1,4 +1,7 @@
-"""What a lab of release 0.3.0 has saved under protocol version 3 is right after the activation."""
+"""What a lab has saved under protocol version 3 is right after the activation.
+
+`write_version_3_data.py` has the commands that made the archives.
+"""
 
 import pytest
 
@@ -9,9 +12,9 @@ from support.waiting import wait_until
 
 
 @pytest.fixture
-def lab(tmp_path, require_namespaces):
+def lab(tmp_path, require_namespaces, archive_name):
     """Unlike `lab up`, starting the nodes by name activates nothing."""
-    extract_files("0.3.0", tmp_path)
+    extract_files(archive_name, tmp_path)
     with Lab(tmp_path / "lab") as instance:
         nodes = [node for node in instance.list_nodes() if node.name != "leaver"]
         instance.start(*nodes)
@@ -31,11 +34,11 @@ def list_unenforced_prefixes(region):
             if row["stage"] in ("announced", "trial")]
 
 
+@pytest.mark.parametrize("archive_name", ["version-3-exclusion"])
 def test_range_that_was_excluded_during_a_trial_is_included_as_enforced(lab):
     region = Alliance(lab, REGION)
-    region.run("prefix", "relax", "t0-r0-m0")
-    region.run("prefix", "exclude", "t0-r0-m0", "10.0.0.128/25")
-    region.run("prefix", "enforce", "t0-r0-m0")
+    region.assert_refused("run `alliance activate` first",
+                          "prefix", "include", "t0-r0-m0", "10.0.0.128/25")
     activate_alliances(lab)
 
     region.run("prefix", "include", "t0-r0-m0", "10.0.0.128/25")
@@ -43,11 +46,9 @@ def test_range_that_was_excluded_during_a_trial_is_included_as_enforced(lab):
     assert not list_unenforced_prefixes(region)
 
 
-def test_expulsion_undoes_an_earlier_self_relaxation(lab, tmp_path):
+@pytest.mark.parametrize("archive_name", ["version-3-self-relaxation"])
+def test_expulsion_undoes_an_earlier_self_relaxation(lab):
     region = Alliance(lab, REGION)
-    region.run("prefix", "relax", "t0-r0-m0", "--announced",
-               "--identity", tmp_path / "public/admin")
-    region.run("admin", "revoke", "limited")
     activate_alliances(lab)
     assert list_unenforced_prefixes(region)
 
@@ -56,6 +57,7 @@ def test_expulsion_undoes_an_earlier_self_relaxation(lab, tmp_path):
     wait_until(lambda: not list_unenforced_prefixes(region), "the withdrawn prefixes are enforced")
 
 
+@pytest.mark.parametrize("archive_name", ["0.3.0"])
 def test_saved_requests_are_repeated_in_their_new_form(lab):
     region = Alliance(lab, REGION)
     entries = {entry["change"]: entry for entry in region.read_json("registry", "audit")["entries"]}

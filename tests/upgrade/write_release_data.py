@@ -81,6 +81,13 @@ def clear_owner(entry):
     return None if entry.name.endswith(".log") else entry
 
 
+def write_archive(output_directory, directory):
+    output_directory.mkdir(exist_ok=True)
+    with tarfile.open(output_directory / ARCHIVE_NAME, "w:xz") as archive:
+        for path in sorted(directory.iterdir()):
+            archive.add(path, path.name, filter=clear_owner)
+
+
 def write_release_data(output_directory, directory):
     with Lab(directory / "lab") as lab:
         lab.up("--shape", "1x2x1")
@@ -96,9 +103,7 @@ def write_release_data(output_directory, directory):
         (directory / "listings.json").write_text(json.dumps(listings, indent=1))
         # A killed replica leaves its entries in the write-ahead log of its database.
         lab.kill(*region.list_nodes("replica")[:2])
-    with tarfile.open(output_directory / ARCHIVE_NAME, "w:xz") as archive:
-        for path in sorted(directory.iterdir()):
-            archive.add(path, path.name, filter=clear_owner)
+    write_archive(output_directory, directory)
 
 
 if __name__ == "__main__":

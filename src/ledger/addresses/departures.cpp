@@ -136,14 +136,4 @@ bool advance_departures(Ledger& ledger) {
   return false;
 }
 
-std::vector<Change> plan_departure(const AllianceState& state, const std::string& member) {
-  if (state.active_version >= kProtocolVersion4) return {StartDeparture{.name = member}};
-  const auto [stop_tagging, removal] = list_departure_steps(member);
-  const Participant* participant = state.find_participant(member);
-  if (participant == nullptr) return {removal};
-  validate_departure_start(*participant);
-  if (participant->owned.empty() && participant->pending.empty()) return {removal};
-  return {stop_tagging, removal};
-}
-
 }  // namespace zanmere

@@ -32,9 +32,4 @@ void track_self_relaxation(const AllianceState& previous, AllianceState& next,
 /// Commits one step of a departure as a new revision. Returns false if none is due.
 bool advance_departures(Ledger& ledger);
 
-/// Returns the requests by which `member` leaves `state`. Each must be complete before the next.
-/// Throws `InputError` if the first would be saved and a later one refused.
-[[nodiscard]] std::vector<Change> plan_departure(const AllianceState& state,
-                                                 const std::string& member);
-
 }  // namespace zanmere

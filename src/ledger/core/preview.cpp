@@ -6,7 +6,6 @@
 #include "ledger/addresses/claims.h"
 #include "ledger/addresses/ownership.h"
 #include "ledger/addresses/prefix_editor.h"
-#include "ledger/core/upgrade_guard.h"
 
 namespace zanmere {
 namespace {
@@ -35,10 +34,7 @@ void refuse_enforced_readdition(const Ledger& ledger, const std::vector<Change>&
     const RangeSet ranges = find_withdrawn_trials(ledger.state, change);
     if (ranges.empty()) continue;
     const auto& addition = std::get<AddParticipant>(change);
-    // Only version 4 records the keys of a removed child.
-    if (addition.options.is_trial ||
-        (tracks_holders(ledger.state) && !adds_removed_child(ledger, change)))
-      continue;
+    if (addition.options.is_trial || !adds_removed_child(ledger, change)) continue;
     throw InputError(
         "the addition would enforce {}, which a member of {} may have on trial; add --trial, with "
         "which each address keeps its stage",
@@ -63,7 +59,7 @@ void refuse_enforced_trials(const AllianceState& previous, const AllianceState& 
     }
     RangeSet enforced = RangeSet(prefixes) - next.stages.unenforced;
     // The root is returning these to their target stage.
-    if (!next.delegation && tracks_holders(next))
+    if (!next.delegation)
       enforced = enforced | (RangeSet(prefixes) - next.target_stages.unenforced);
     // The block of a removed alliance can have members in several stages, each of which stays.
     if (const Participant* child = next.find_participant(name);
@@ -104,13 +100,18 @@ std::optional<Prefix> find_unroutable_prefix(const std::vector<Change>& changes)
   return std::nullopt;
 }
 
-/// Before `kProtocolVersion4`, a detachment discards the requests to the parent.
-bool discards_stage_request(const AllianceState& state, const std::vector<Change>& changes) {
-  const auto is_detachment = [](const Change& change) {
-    return std::holds_alternative<DetachParent>(change);
+/// Returns whether `changes` would alter addresses by the rules before `kProtocolVersion4`, which
+/// remain only for the replay of old logs. An expulsion must always be possible, so it does not
+/// count.
+bool needs_activation(const AllianceState& state, const std::vector<Change>& changes) {
+  const auto changes_addresses = [](const Change& change) {
+    const auto* addition = std::get_if<AddParticipant>(&change);
+    return (addition != nullptr && !addition->prefixes.empty()) ||
+           std::holds_alternative<UpdatePrefixes>(change) ||
+           std::holds_alternative<ReleasePrefix>(change) ||
+           std::holds_alternative<SetStage>(change) || std::holds_alternative<DetachParent>(change);
   };
-  return state.active_version < kProtocolVersion4 && std::ranges::any_of(changes, is_detachment) &&
-         compute_detached_target(state) != state.stages;
+  return !tracks_holders(state) && std::ranges::any_of(changes, changes_addresses);
 }
 
 /// Returns the withdrawn addresses that `changes` assign, although an ancestor before
@@ -136,10 +137,10 @@ RangeSet find_leftover_transfers(const AllianceState& state, const std::vector<C
   return offered & merge_sets(assigned);
 }
 
-/// Returns the addresses that `changes` exclude although they have a further sender. Before
-/// `kProtocolVersion4`, that right would pass to their next holder.
+/// Returns the addresses that `changes` exclude although they have a further sender. In a parent
+/// before `kProtocolVersion4`, that right would pass to their next holder.
 RangeSet find_shared_exclusions(const AllianceState& state, const std::vector<Change>& changes) {
-  if (has_holder_tracking_parent(state) || (tracks_holders(state) && !state.delegation)) return {};
+  if (!state.delegation || has_holder_tracking_parent(state)) return {};
   std::vector<RangeSet> excluded;
   for (const PrefixUpdateView& update : list_prefix_updates(changes)) {
     if (update.action != PrefixAction::kExclude) continue;
@@ -147,68 +148,35 @@ RangeSet find_shared_exclusions(const AllianceState& state, const std::vector<Ch
       excluded.push_back(RangeSet(update.prefixes) & holder->owned);
   }
   if (excluded.empty()) return {};
-  RangeSet shared = state.delegation
-                        ? state.delegation->edge_sendable - state.delegation->receivable
-                        : RangeSet();
-  if (!tracks_holders(state))
-    shared = shared | merge_field(state.participants, &Participant::shared);
-  return merge_sets(excluded) & shared;
-}
-
-/// Returns the excluded addresses of children whose stage `changes` would leave outdated. Before
-/// `kProtocolVersion4`, a change of stage omits them, and an activation corrects that only in
-/// their member's alliance and its parent.
-RangeSet find_omitted_exclusions(const AllianceState& state, const std::vector<Change>& changes) {
-  if (tracks_holders(state)) return {};
-  RangeSet omitted;
-  for (const Change& change : changes) {
-    const auto* setting = std::get_if<SetStage>(&change);
-    if (setting == nullptr) continue;
-    for (const Participant& child : state.participants) {
-      if (child.kind != ParticipantKind::kAlliance ||
-          setting->participant.value_or(child.name) != child.name)
-        continue;
-      RangeSet ranges = get_excluded_ranges(child) - state.protected_ranges;
-      if (!setting->prefixes.empty()) ranges = ranges & RangeSet(setting->prefixes);
-      // Only the root knows their target stage.
-      const StageMap& target = state.target_stages;
-      if (!state.delegation && setting->stage == Stage::kEnforced)
-        ranges = ranges & target.unenforced;
-      if (!state.delegation && setting->stage == Stage::kTrial) ranges = ranges - target.unenforced;
-      if (!state.delegation && setting->stage == Stage::kAnnounced)
-        ranges = ranges - target.untagged;
-      omitted = omitted | find_claim(state, child.id, ranges);
-    }
-  }
-  return omitted;
+  return merge_sets(excluded) & (state.delegation->edge_sendable - state.delegation->receivable);
 }
 
 }  // namespace
 
 bool needs_preview(const AllianceState& state, const std::vector<Change>& changes) {
-  return (state.active_version < kProtocolVersion4 && !list_prefix_updates(changes).empty()) ||
+  return needs_activation(state, changes) ||
          std::ranges::any_of(
              changes,
              [&](const Change& change) { return !find_withdrawn_trials(state, change).empty(); }) ||
          !collect_trial_prefixes(changes).empty() || find_unroutable_prefix(changes) ||
-         discards_stage_request(state, changes) ||
          !find_leftover_transfers(state, changes).empty() ||
-         !find_shared_exclusions(state, changes).empty() ||
-         !find_omitted_exclusions(state, changes).empty();
+         !find_shared_exclusions(state, changes).empty();
 }
 
 void preview_changes(const Ledger& ledger, const std::vector<Change>& changes,
                      const ChangeContext& context) {
+  if (needs_activation(ledger.state, changes)) {
+    throw InputError(
+        "alliance {} has active version {}, and a change of addresses needs version {}; run "
+        "`alliance activate` first",
+        ledger.state.name, ledger.state.active_version, kProtocolVersion4);
+  }
   AllianceState next = edit_state(ledger, changes, context);
   if (const auto prefix = find_unroutable_prefix(changes)) {
     throw InputError(
         "prefix {} is multicast or link-local; if that is intended, register it with `prefix add "
         "--force`",
         to_string(*prefix));
-  }
-  if (discards_stage_request(ledger.state, changes)) {
-    throw InputError(
-        "a detachment would discard a saved change of stage; run `alliance activate` first");
   }
   if (const RangeSet ranges = find_leftover_transfers(ledger.state, changes); !ranges.empty()) {
     throw InputError(
@@ -222,18 +190,10 @@ void preview_changes(const Ledger& ledger, const std::vector<Change>& changes,
         "unshare` where the share began, or `alliance activate` up to there",
         kProtocolVersion4, describe_ranges(ranges));
   }
-  if (const RangeSet ranges = find_omitted_exclusions(ledger.state, changes); !ranges.empty()) {
-    throw InputError(
-        "before protocol version {}, the change of stage would omit the excluded {}; run it in the "
-        "member's alliance, or `alliance activate` first",
-        kProtocolVersion4, describe_ranges(ranges));
-  }
   update_ownership(ledger.state, next);
   validate_growth(ledger.state, next);
   refuse_enforced_trials(ledger.state, next, changes);
   refuse_enforced_readdition(ledger, changes);
-  if (next.active_version < kProtocolVersion4)
-    refuse_uncorrected_effects(ledger.state, next, changes);
 }
 
 }  // namespace zanmere

@@ -121,8 +121,7 @@ TEST_P(LifeCycleTest, NetworkJoinsMovesAndLeavesWithoutLoss) {
   complete_change(origin, RemoveParticipant{"first"});
 
   is_enforced = false;
-  for (const Change& change : plan_departure(target.get_state(), "second"))
-    complete_change(target, change);
+  complete_change(target, StartDeparture{.name = "second"});
   for (const Alliance* child = &target; child->parent != nullptr; child = child->parent)
     complete_change(*child->parent,
                     UpdatePrefixes{child->descriptor.name, PrefixAction::kRemove, {prefix}});

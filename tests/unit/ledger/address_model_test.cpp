@@ -343,14 +343,23 @@ class Scenario {
     }
   }
 
+  void leave_alliance(const std::string& alliance, const std::string& name) {
+    const AllianceState& state = federation_.get_state(alliance);
+    if (state.active_version >= kProtocolVersion4) {
+      run_command(alliance, StartDeparture{.name = name});
+      return;
+    }
+    const auto [stop_tagging, removal] = list_departure_steps(name);
+    const Participant& member = *state.find_participant(name);
+    if (!member.owned.empty() || !member.pending.empty()) run_command(alliance, stop_tagging);
+    run_command(alliance, removal);
+  }
+
   void replace_member(const Operation& operation) {
     const std::string name{operation.member};
     const int region = get_region(operation.member);
     if (operation.action == Action::kRemove) run_command(kRegions[region], RemoveParticipant{name});
-    if (operation.action == Action::kLeave) {
-      for (const Change& step : plan_departure(federation_.get_state(kRegions[region]), name))
-        run_command(kRegions[region], step);
-    }
+    if (operation.action == Action::kLeave) leave_alliance(kRegions[region], name);
     if (model_.prepared && model_.prepared->member == operation.member) {
       for (const auto& [alliance, child] : list_levels(region))
         cancel_transfers(alliance, model_.prepared->prefix);

@@ -64,17 +64,5 @@ TEST_F(AdmissionTest, FirstGrantWaitsForAChangeOfStage) {
               testing::Optional(testing::HasSubstr("the change of stage of 11.1.0.0/16")));
 }
 
-TEST_F(AdmissionTest, LeaderRefusesALossyDetachmentBeforeTheActivation) {
-  east.ledger.state.active_version = kRollingUpgradeVersion;
-  const std::vector<Change> changes{DetachParent{.is_forced = true}};
-  const ChangeContext context{.parent_status = ParentStatus::kRemoved};
-  preview_changes(east.ledger, changes, context);
-
-  east.submit_change(SetStage{"a", {}, Stage::kTrial});
-
-  EXPECT_TRUE(needs_preview(east.ledger.state, changes));
-  EXPECT_THROW(preview_changes(east.ledger, changes, context), InputError);
-}
-
 }  // namespace
 }  // namespace zanmere

@@ -539,7 +539,6 @@ TEST_F(ThreeLevelTest, RootOfVersion3RefusesAChangeOfStageThatOmitsAnExclusion) 
   EXPECT_THROW(preview_changes(federation.get_ledger("root"), changes, {}), InputError);
 
   EXPECT_EQ(federation.run_command("north", SetStage{"a"}), 0);
-  preview_changes(federation.get_ledger("root"), changes, {});
   update_prefix("north", "a", kInclude, kPart);
   EXPECT_EQ(describe_address(), "owner=a senders=a enforced");
 }
@@ -658,7 +657,7 @@ TEST_F(ThreeLevelTest, RightForExcludedAddressesEndsWithTheHolderOrTheExclusionI
         preview_changes(federation.get_ledger(alliance),
                         {UpdatePrefixes{name, kExclude, {parse_prefix(kPart)}}}, {});
       } catch (const InputError& error) {
-        EXPECT_THAT(error.what(), testing::HasSubstr("would outlive its owner"));
+        EXPECT_THAT(error.what(), testing::HasSubstr("`alliance activate`"));
         EXPECT_LT(active_count, activation_order.size());
         continue;
       }
@@ -1054,19 +1053,22 @@ class HolderUpgradeTest : public HolderTest {
   }
 };
 
-TEST_F(HolderUpgradeTest, LeaderRefusesWhatTheEarlierRulesWouldHarm) {
-  update_prefix("b", kAdd, kPart);
-  EXPECT_INPUT_ERROR(preview_update("b", kShare, kBlock), "also share 10.1.5.0/24");
-  update_prefix("a", kExclude, kPart);
-  EXPECT_INPUT_ERROR(preview_update("a", kTransfer, kPart), "end the protection of 10.1.5.0/24");
-  EXPECT_NO_THROW(preview_update("b", kTransfer, kBlock));
-  update_prefix("b", kRemove, kPart);
-  EXPECT_EQ(describe_part(), "owner= senders= enforced");
-  EXPECT_INPUT_ERROR(preview_update("b", kTransfer, kBlock), "withdrawn addresses 10.1.5.0/24");
-  EXPECT_INPUT_ERROR(preview_changes(federation.get_ledger("north"),
-                                     {UpdatePrefixes{"a", kRemove, {parse_prefix(kBlock)}},
-                                      UpdatePrefixes{"a", kAdd, {parse_prefix("10.1.0.0/17")}}}),
-                     "end the exclusion of 10.1.5.0/24");
+TEST_F(HolderUpgradeTest, LeaderRefusesEveryChangeOfAddressesUntilTheActivation) {
+  const Ledger& north = federation.get_ledger("north");
+  const std::vector<Prefix> prefixes{parse_prefix(kPart)};
+  std::vector<Change> changes{AddParticipant{"e", prefixes}, ReleasePrefix{prefixes[0]},
+                              SetStage{"a"}, DetachParent{.is_forced = true}};
+  for (const PrefixAction action : {kAdd, kRemove, kExclude, kInclude, kShare, kTransfer})
+    changes.emplace_back(UpdatePrefixes{"a", action, prefixes});
+  for (const Change& change : changes) {
+    EXPECT_TRUE(needs_preview(north.state, {change}));
+    EXPECT_INPUT_ERROR(preview_changes(north, {change}), "run `alliance activate` first");
+  }
+  EXPECT_NO_THROW(preview_changes(north, {RemoveParticipant{"a"}}));
+
+  activate_version({"north"});
+
+  EXPECT_NO_THROW(preview_update("b", kAdd, kPart));
 }
 
 TEST_F(HolderUpgradeTest, TransferWaitsForANestedMemberBesideAHole) {
@@ -1079,7 +1081,6 @@ TEST_F(HolderUpgradeTest, ActivationEndsAShareWithoutAHolder) {
   update_prefix("b", kShare, kBlock);
   update_prefix("a", kExclude, kPart);
   update_prefix("a", kRemove, kBlock);
-  EXPECT_INPUT_ERROR(preview_update("a", kAdd, kBlock), "earlier right to send");
   activate_version({"north"});
   update_prefix("a", kAdd, kBlock);
   EXPECT_EQ(describe_part(), "owner=a senders=a enforced");
