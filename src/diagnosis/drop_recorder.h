@@ -21,7 +21,7 @@ struct DropRecorder {
   }
   /// `bytes` is an IP packet, or a datagram that fails as a whole.
   void record_drop(DropReason reason, bool is_from_inside, Instant now, ByteView bytes) noexcept {
-    drop_summary.record_packet(reason, is_from_inside, bytes);
+    drop_summary.offer_packet(reason, is_from_inside, now.boot, bytes);
     count_drops(reason);
     drop_sampler.offer_sample(reason, is_from_inside, now, bytes);
   }

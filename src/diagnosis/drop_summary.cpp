@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
 
 #include "tag/header.h"
 #include "tag/stamp.h"
@@ -21,6 +22,8 @@ static_assert(kDropLabels.size() <= kKeyFlag);
 constexpr std::uint64_t kErrorRatio = 20;
 /// A group that has stayed in a sketch for this many packets is no sampling noise.
 constexpr std::uint64_t kSignificantCount = 32;
+/// The bounds of a sampled count lie this many standard deviations from its estimate.
+constexpr double kDeviationCount = 5;
 
 /// By `DropGrouping`, for IPv4 and IPv6.
 constexpr std::uint8_t kPrefixLengths[][2] = {{24, 48}, {16, 32}, {32, 56}, {16, 32}};
@@ -57,15 +60,33 @@ DropSummary::DropSummary() : memory_(std::calloc(1, sizeof(Sketches) + kCacheLin
   sketches_ = static_cast<Sketches*>(std::align(kCacheLineSize, sizeof(Sketches), start, size));
 }
 
+std::uint32_t DropSummary::draw_weight(Sampler& sampler, BootTime now) noexcept {
+  if (now >= sampler.interval_end_time) {
+    sampler.interval_end_time = now + kInterval;
+    sampler.exact_count = 0;
+  }
+  const std::optional position = std::exchange(sampler.position, std::nullopt);
+  if (position) sampler.skip_count = kSampleWeight - 1 - *position;
+  sampler.exact_count += !position;
+  if (sampler.exact_count >= kExactCount) {
+    // A fixed position would miss a source that sends at a multiple of the sampling period.
+    sampler.position = mix_bits(++draw_count_) % kSampleWeight;
+    sampler.skip_count += *sampler.position;
+  }
+  return position ? kSampleWeight : 1;
+}
+
 [[gnu::flatten]] void DropSummary::record_packet(DropReason reason, bool is_from_inside,
-                                                 ByteView bytes) noexcept {
+                                                 ByteView bytes, std::uint32_t weight) noexcept {
   if (is_reset_requested_) [[unlikely]] {
     for (FrequencySketch& sketch : *sketches_) sketch.clear();
-    std::fill(reason_counts_.begin(), reason_counts_.end(), 0);
+    std::fill(sampled_counts_.begin(), sampled_counts_.end(), 0);
     is_reset_requested_ = false;
   }
-  auto& count = reason_counts_[static_cast<std::size_t>(reason)];
-  count.store(count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  if (weight > 1) {
+    auto& count = sampled_counts_[static_cast<std::size_t>(reason)];
+    count.store(count.load(std::memory_order_relaxed) + weight, std::memory_order_relaxed);
+  }
   if (bytes.size() > kTagHeaderSize + kStampSize && DatagramType{bytes[0]} == DatagramType::kData) {
     bytes = bytes.subspan(kTagHeaderSize + kStampSize);
   }
@@ -78,19 +99,19 @@ DropSummary::DropSummary() : memory_(std::calloc(1, sizeof(Sketches) + kCacheLin
                                 static_cast<std::uint64_t>(reason);
   const std::uint64_t source = load_big_u64(&bytes[is_ipv4 ? 12 : 8]);
   const std::uint64_t destination = is_ipv4 ? source << 32 : load_big_u64(&bytes[24]);
-  add_key(DropGrouping::kSource, (source & ~kDetailMask) | details);
-  add_key(DropGrouping::kDestination, (destination & ~kDetailMask) | details);
+  add_key(DropGrouping::kSource, (source & ~kDetailMask) | details, weight);
+  add_key(DropGrouping::kDestination, (destination & ~kDetailMask) | details, weight);
 }
 
-void DropSummary::add_key(DropGrouping grouping, std::uint64_t key) noexcept {
-  const KeyCount replaced = get_sketch(grouping).add_count(shorten_key(key, grouping), 1);
+void DropSummary::add_key(DropGrouping grouping, std::uint64_t key, std::uint32_t weight) noexcept {
+  const KeyCount replaced = get_sketch(grouping).add_count(shorten_key(key, grouping), weight);
   if (replaced.count == 0) return;
   const DropGrouping block = get_block_grouping(grouping);
   get_sketch(block).add_count(shorten_key(replaced.key, block), replaced.count);
 }
 
-std::uint64_t DropSummary::get_count(DropReason reason) const noexcept {
-  return is_reset_requested_ ? 0 : reason_counts_[static_cast<std::size_t>(reason)].load();
+std::uint64_t DropSummary::get_sampled_count(DropReason reason) const noexcept {
+  return is_reset_requested_ ? 0 : sampled_counts_[static_cast<std::size_t>(reason)].load();
 }
 
 std::vector<DropGroup> DropSummary::list_largest_groups(std::vector<const DropSummary*> summaries,
@@ -115,12 +136,21 @@ std::vector<DropGroup> DropSummary::list_largest_groups(std::vector<const DropSu
   std::vector<DropGroup> groups;
   for (const auto& [key, count] : ranking) {
     if (groups.size() == max_group_count) break;
+    const auto reason = static_cast<DropReason>(key % kKeyFlag);
     std::uint64_t error = 0;
-    for (const DropSummary* summary : summaries)
+    std::uint64_t sampled_count = 0;
+    for (const DropSummary* summary : summaries) {
       error += summary->get_sketch(grouping).get_max_error(key);
-    if (count < kSignificantCount && count < error * kErrorRatio) continue;
-    groups.push_back({decode_prefix(key, grouping), static_cast<DropReason>(key % kKeyFlag),
-                      (key & kInsideFlag) != 0, count, count + error});
+      sampled_count += summary->get_sampled_count(reason);
+    }
+    // The variance of a sampled count is at most its value times the weight.
+    const auto margin = static_cast<std::uint64_t>(
+        kDeviationCount * std::sqrt(kSampleWeight * std::min(count + error, sampled_count)));
+    const std::uint64_t min_count = count - std::min(count, margin);
+    if (min_count == 0 || (min_count < kSignificantCount && min_count < error * kErrorRatio))
+      continue;
+    groups.push_back({decode_prefix(key, grouping), reason, (key & kInsideFlag) != 0, min_count,
+                      count + error + margin});
   }
   return groups;
 }

@@ -48,7 +48,6 @@ TEST_F(DropSummaryTest, CountsFewGroupsExactlyAndApartByReasonAndPort) {
   EXPECT_EQ(list_groups(kSource), make_groups("10.1.2.0/24", "2001:db8:1::/48"));
   EXPECT_EQ(list_groups(kSourceBlock), make_groups("10.1.0.0/16", "2001:db8::/32"));
   EXPECT_EQ(list_groups(kDestination), make_groups("0.0.0.1/32", "2001:db8:4:500::/56"));
-  EXPECT_EQ(summaries[0].get_count(DropReason::kMalformed), 1);
 }
 
 TEST_F(DropSummaryTest, FindsSourcesOfOnePacketInAThousandInARandomFlood) {
@@ -91,9 +90,40 @@ TEST_F(DropSummaryTest, ResetForgetsEarlierPackets) {
   record_source(parse_address("10.0.0.1"));
   EXPECT_EQ(list_groups(kSource), (std::vector<DropGroup>{{parse_prefix("10.0.0.0/24"),
                                                            DropReason::kMissingTag, false, 1, 1}}));
-  EXPECT_EQ(summaries[0].get_count(DropReason::kMissingTag) +
-                summaries[1].get_count(DropReason::kMissingTag),
-            1);
+}
+
+TEST_F(DropSummaryTest, SamplesOnlyTheReasonOfAFloodAndBoundsItsCounts) {
+  const Address target = parse_address("10.9.9.9");
+  const std::array packets{make_empty_packet(parse_address("10.0.1.1"), target),
+                           make_empty_packet(parse_address("10.0.2.1"), target)};
+  constexpr std::uint64_t kCount = 8'000'000;
+  BootTime now;
+  // The second source sends at the sampling period.
+  for (std::uint64_t index = 0; index < kCount; ++index, now += std::chrono::nanoseconds(100)) {
+    const Bytes& packet = packets[index % DropSummary::kSampleWeight == 3];
+    summaries[0].offer_packet(DropReason::kMissingTag, false, now, packet);
+    if (index % 100'000 == 0) summaries[0].offer_packet(DropReason::kNoRoute, false, now, packet);
+  }
+
+  EXPECT_GT(summaries[0].get_sampled_count(DropReason::kMissingTag), kCount * 9 / 10);
+  const std::vector<DropGroup> groups = list_groups(kSource);
+  ASSERT_EQ(groups.size(), 3);
+  for (const auto& [index, expected] : {std::pair(0, kCount / 16 * 15), {1, kCount / 16}}) {
+    EXPECT_GE(groups[index].count, expected * 0.95);
+    EXPECT_LE(groups[index].count, expected);
+    EXPECT_GE(groups[index].max_count, expected);
+  }
+  EXPECT_EQ(groups[2], (DropGroup{parse_prefix("10.0.1.0/24"), DropReason::kNoRoute, false, 80, 80}));
+}
+
+TEST_F(DropSummaryTest, CountsExactlyBelowTheRateOfAFlood) {
+  const Bytes packet = make_empty_packet(parse_address("10.0.1.1"), parse_address("10.9.9.9"));
+  BootTime now;
+  for (int index = 0; index < 300'000; ++index, now += std::chrono::nanoseconds(3333))
+    summaries[0].offer_packet(DropReason::kMissingTag, false, now, packet);
+
+  EXPECT_EQ(list_groups(kSource).at(0).count, 300'000);
+  EXPECT_EQ(list_groups(kSource).at(0).max_count, 300'000);
 }
 
 TEST(FrequencySketchTest, ConcurrentReaderCreditsNoKeyWithAnothersCount) {
