@@ -3,6 +3,11 @@
 namespace zanmere {
 namespace {
 
+/// A separate pass over the replay windows pays once one datagram in this many is a replay.
+constexpr std::uint32_t kReplayWeight = 16;
+constexpr std::uint32_t kMinReplayScore = 16 * kReplayWeight;
+constexpr std::uint32_t kMaxReplayScore = 256 * kReplayWeight;
+
 FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
   return batch.has_own_buffers ? &frame - batch.frames.data() : kNoFrame;
 }
@@ -19,7 +24,10 @@ FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
         frames, [&](const Frame& frame) { accept_bare_frame(context, batch, frame, packets); });
   }
   streams_.prepare_records(context.table, context.now.wall);
-  const std::size_t count = check_headers(context, batch, frames, packets);
+  std::size_t count = check_headers(context, batch, frames, packets);
+  replay_score_ -= std::min<std::size_t>(replay_score_, count);
+  if (replay_score_ >= kMinReplayScore) [[unlikely]]
+    count = remove_replays(context, count);
   // A border has a second MAC in which to prefetch. Doing so here too would concentrate all
   // accesses to memory in the first part of the pipeline.
   PrefetchCursor empty_cursor;
@@ -53,6 +61,31 @@ FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
     claim++->frame_index = get_buffer_index(batch, frame);
   });
   return claim - claims_.data();
+}
+
+[[gnu::flatten, gnu::noinline]] std::size_t DatagramDecoder::remove_replays(
+    const BatchContext& context, std::size_t count) {
+  std::size_t kept_count = 0;
+  for (std::size_t index = 0; index < count; ++index) {
+    const Claim& claim = claims_[index];
+    const TagHeader& header = load_tag_header(claim.frame.get_bytes());
+    const IncomingStream* stream = claim.record->stream;
+    if (header.type == DatagramType::kData && stream != nullptr && stream->is_replay(header)) {
+      record_replay(context, claim.frame);
+      continue;
+    }
+    claims_[kept_count] = claim;
+    jobs_[kept_count] = jobs_[index];
+    jobs_[kept_count].tag = claims_[kept_count].expected_tag.data();
+    ++kept_count;
+  }
+  return kept_count;
+}
+
+void DatagramDecoder::record_replay(const BatchContext& context, const Frame& frame) {
+  replay_score_ = std::min(replay_score_ + kReplayWeight, kMaxReplayScore);
+  counters_.record_drop(DropReason::kReplay, /*is_from_inside=*/false, context.now,
+                        frame.get_bytes());
 }
 
 [[gnu::noinline]] bool DatagramDecoder::find_sender(const BatchContext& context, ByteView datagram,
@@ -151,6 +184,7 @@ bool DatagramDecoder::try_accept_single_packet(const BatchContext& context, cons
                            claim.frame_index, packets);
   if (!reason) return;
   packets.remove_packets_from(previous_count);
+  if (*reason == DropReason::kReplay) return record_replay(context, frame);
   counters_.record_drop(*reason, /*is_from_inside=*/false, context.now, frame.get_bytes());
 }
 

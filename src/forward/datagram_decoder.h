@@ -47,6 +47,10 @@ class DatagramDecoder {
   /// Fills `claims_` and `jobs_`, and returns their length. Bare frames go straight to `packets`.
   std::size_t check_headers(const BatchContext& context, const FrameBatch& batch,
                             std::span<const Frame> frames, PacketGroup& packets);
+  /// Drops the replays among the first `count` claims without verifying their tags. Returns the
+  /// number of the others, which it moves to the front.
+  std::size_t remove_replays(const BatchContext& context, std::size_t count);
+  void record_replay(const BatchContext& context, const Frame& frame);
   /// The slow way to fill `record`, for a header that `streams_` lacks. Returns false after
   /// dropping the datagram.
   bool find_sender(const BatchContext& context, ByteView datagram, StreamRecord& record);
@@ -83,6 +87,8 @@ class DatagramDecoder {
   ForwardingCounters& counters_;
   StreamIndex streams_;
   std::uint64_t first_nonce_;
+  /// Rises with each replay, and falls with each datagram. It is high while replays are frequent.
+  std::uint32_t replay_score_ = 0;
   Reassembler reassembler_;
   std::array<Claim, kFrameGroupSize> claims_;
   /// By claim index, for the headers that `streams_` lacks.

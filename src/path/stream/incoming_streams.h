@@ -38,6 +38,10 @@ class alignas(kCacheLineSize) IncomingStream {
   [[nodiscard]] bool matches_header(const TagHeader& header) const noexcept {
     return header.stream_id == id_ && header.get_timestamp() > evicted_timestamp_;
   }
+  /// Returns true only if `accept_datagram` would reject the datagram. `header` may be unverified.
+  [[nodiscard]] bool is_replay(const TagHeader& header) const noexcept {
+    return matches_header(header) && !window_.is_new(header.sequence);
+  }
   /// Returns false if the datagram may have been accepted before.
   [[nodiscard]] bool accept_datagram(const TagHeader& header, BootTime now, bool is_poll = false) {
     record_timestamp(header.get_timestamp());

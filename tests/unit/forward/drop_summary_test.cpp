@@ -113,7 +113,8 @@ TEST_F(DropSummaryTest, SamplesOnlyTheReasonOfAFloodAndBoundsItsCounts) {
     EXPECT_LE(groups[index].count, expected);
     EXPECT_GE(groups[index].max_count, expected);
   }
-  EXPECT_EQ(groups[2], (DropGroup{parse_prefix("10.0.1.0/24"), DropReason::kNoRoute, false, 80, 80}));
+  EXPECT_EQ(groups[2],
+            (DropGroup{parse_prefix("10.0.1.0/24"), DropReason::kNoRoute, false, 80, 80}));
 }
 
 TEST_F(DropSummaryTest, CountsExactlyBelowTheRateOfAFlood) {

@@ -158,6 +158,22 @@ TEST_F(TaggedDatagramTest, RejectsReplaysOfMoreStreamsThanTheIndexHadSpaceFor) {
     EXPECT_TRUE(bob.forward_datagrams(kOutside, datagrams).empty());
 }
 
+TEST_F(TaggedDatagramTest, RejectsAFloodOfReplaysBeforeTheTagAndStillVerifiesTheOthers) {
+  const Bytes replayed = send_packet();
+  EXPECT_EQ(bob.forward_datagrams(kOutside, std::vector(64, replayed)).size(), 1);
+  Bytes altered_replay = replayed;
+  altered_replay.back() ^= 1;
+  const Bytes genuine = send_packet();
+  // It has the sequence number of `genuine`, which must stay acceptable.
+  Bytes forged = genuine;
+  forged.back() ^= 1;
+
+  EXPECT_EQ(bob.forward_datagrams(kOutside, {altered_replay, forged, replayed, genuine}).size(), 1);
+
+  EXPECT_EQ(bob.counters.drop_counts[static_cast<int>(DropReason::kTagMismatch)].get_value(), 1);
+  EXPECT_EQ(bob.counters.drop_counts[static_cast<int>(DropReason::kReplay)].get_value(), 65);
+}
+
 TEST_F(TaggedDatagramTest, VerifiesEachDatagramOfGroup) {
   Bytes forged = send_packet();
   forged.back() ^= 1;
