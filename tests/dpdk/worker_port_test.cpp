@@ -27,13 +27,17 @@ constexpr std::uint32_t kBacklogSize = 10'000;
 constexpr std::size_t kPayloadOffset = ETH_HLEN + kIpv4HeaderSize + kUdpHeaderSize;
 constexpr Endpoint kOutside{{Family::kIpv4, 0xc0'00'02'01}, 7400};
 
+constexpr QueueSecrets kSecrets{0x1234, 0xabcd};
+constexpr std::uint32_t kFloodSequence = UINT32_MAX;
+
 /// The sequence numbers of tagged datagrams.
 using Sequences = std::vector<std::uint32_t>;
 
 struct CardModel {
   rte_mempool* pool = nullptr;
-  /// The frames in the receive queue of worker 0.
-  std::deque<Bytes> input;
+  /// The frames in the receive queues of worker 0, by `QueueClass`.
+  std::array<std::deque<Bytes>, kQueueClassCount> inputs;
+  std::deque<Bytes>& input = inputs[0];
   /// The number of frames that the transmit queues still take.
   std::size_t free_descriptor_count = 0;
   Sequences output;
@@ -42,23 +46,37 @@ struct CardModel {
   const void* last_storage = nullptr;
   /// By UDP source port.
   std::map<std::uint16_t, std::uint16_t> rule_queue_indexes;
+  /// By the type and the queue byte of a datagram, and its queue secret.
+  std::map<std::array<std::uint16_t, 2>, std::uint16_t> secret_rules;
+  /// The card refuses further rules for secrets.
+  bool is_rule_table_full = false;
 } card;
 
+/// Returns null for the queues of other workers.
+std::deque<Bytes>* find_input(const void* queue) {
+  for (std::size_t index = 0; index < kQueueClassCount; ++index) {
+    if (queue == rte_eth_fp_ops[0].rxq.data[index * kWorkerCount]) return &card.inputs[index];
+  }
+  return nullptr;
+}
+
 std::uint16_t receive_burst(void* queue, rte_mbuf** buffers, std::uint16_t max_count) {
-  if (queue != rte_eth_fp_ops[0].rxq.data[0]) return 0;
+  std::deque<Bytes>* input = find_input(queue);
+  if (input == nullptr) return 0;
   std::uint16_t count = 0;
-  for (; count < max_count && !card.input.empty(); ++count, card.input.pop_front()) {
+  for (; count < max_count && !input->empty(); ++count, input->pop_front()) {
     buffers[count] = rte_pktmbuf_alloc(card.pool);
     buffers[count]->data_off = card.headroom;
     card.last_storage = buffers[count]->buf_addr;
-    const Bytes& frame = card.input.front();
+    const Bytes& frame = input->front();
     std::ranges::copy(frame, rte_pktmbuf_append(buffers[count], frame.size()));
   }
   return count;
 }
 
-int get_receive_status(void* /*queue*/, std::uint16_t offset) {
-  return card.input.size() > offset ? RTE_ETH_RX_DESC_DONE : RTE_ETH_RX_DESC_AVAIL;
+int get_receive_status(void* queue, std::uint16_t offset) {
+  const std::deque<Bytes>* input = find_input(queue);
+  return input != nullptr && input->size() > offset ? RTE_ETH_RX_DESC_DONE : RTE_ETH_RX_DESC_AVAIL;
 }
 
 std::uint16_t transmit_burst(void* /*queue*/, rte_mbuf** buffers, std::uint16_t max_count) {
@@ -110,12 +128,31 @@ class WorkerPortTest : public testing::Test {
   }
 
   static void add_input(const TagHeader& header) {
-    Bytes& frame = card.input.emplace_back(kPayloadOffset + sizeof header);
+    const auto rule = card.secret_rules.find(
+        {static_cast<std::uint16_t>(static_cast<int>(header.type) << 8 | header.queue_index),
+         static_cast<std::uint16_t>(header.timestamp_ns)});
+    const std::size_t class_index =
+        rule == card.secret_rules.end() ? 0 : rule->second / kWorkerCount;
+    Bytes& frame = card.inputs[class_index].emplace_back(kPayloadOffset + sizeof header);
     const OutgoingDatagram datagram{
         .destination = &kOutside, .data = &frame[kPayloadOffset], .size = sizeof header};
     std::memcpy(datagram.data, &header, sizeof header);
     EthernetHeader().prepend_to(OuterHeaderWriter(kOutside.address).prepend_ipv4_headers(datagram),
                                 ETH_P_IP);
+  }
+
+  /// Adds `count` genuine datagrams, each before `flood_count` forged ones.
+  static void add_flooded_input(std::uint32_t count, int flood_count) {
+    for (const std::uint32_t sequence : list_sequences(0, count)) {
+      add_input({.type = DatagramType::kData,
+                 .timestamp_ns = sequence % 2 == 0 ? kSecrets.current : kSecrets.previous,
+                 .sequence = sequence});
+      for (int index = 0; index < flood_count; ++index) {
+        add_input({.type = index % 2 == 0 ? DatagramType::kData : DatagramType::kAcknowledgement,
+                   .timestamp_ns = index,
+                   .sequence = kFloodSequence});
+      }
+    }
   }
 
   /// Runs the loop of a worker until a pass moves no frame, and returns what the worker has got.
@@ -297,10 +334,99 @@ TEST_F(WorkerPortTest, FlowRulesSelectTheWorkerThatTheSourcePortNames) {
   }
 }
 
+// Secrets cannot be withdrawn, and a refused rule is final. The following tests therefore run last,
+// in this order.
+
+TEST_F(WorkerPortTest, RulesFollowTheSecretsAndSelectTheWorkerAndTheClass) {
+  group->set_queue_secrets({kSecrets.previous, 7});
+  group->set_queue_secrets(kSecrets);
+
+  EXPECT_THAT(card.rule_queue_indexes, testing::IsEmpty());
+  EXPECT_EQ(card.secret_rules.size(), 2 * 4 * kWorkerCount);
+  EXPECT_EQ(card.secret_rules.at({0x20'03, kSecrets.current}), 2 * kWorkerCount + 3);
+  EXPECT_EQ(card.secret_rules.at({0x23'00, kSecrets.previous}), 2 * kWorkerCount);
+  EXPECT_EQ(card.secret_rules.at({0x21'04, kSecrets.previous}), kWorkerCount + 4);
+}
+
+TEST_F(WorkerPortTest, DatagramsWithTheSecretOvertakeAFloodWhichStillGetsAShare) {
+  group->set_queue_secrets(kSecrets);
+  add_flooded_input(2000, 20);
+
+  Sequences sequences = run_worker(0);
+
+  const auto flood_count = std::ranges::find(sequences, 1999) - sequences.begin() - 1999;
+  EXPECT_GT(flood_count, 100);
+  EXPECT_LT(flood_count, 1500);
+  std::erase(sequences, kFloodSequence);
+  EXPECT_EQ(sequences, list_sequences(0, 2000));
+}
+
+TEST_F(WorkerPortTest, AcknowledgementOvertakesAnOverloadThatCausesNoDiscards) {
+  constexpr std::uint32_t kCount = 50'000;
+  group->set_queue_secrets(kSecrets);
+  add_flooded_input(kCount, 0);
+  add_input({.type = DatagramType::kAcknowledgement,
+             .timestamp_ns = kSecrets.current,
+             .sequence = kCount});
+
+  card.free_descriptor_count = SIZE_MAX;
+  const Sequences sequences = run_worker(0, /*forwards_frames=*/true);
+
+  EXPECT_LE(std::ranges::find(sequences, kCount) - sequences.begin(), kBatchSize);
+  EXPECT_EQ(sequences.size(), kCount + 1);
+  EXPECT_FALSE(may_lose_acknowledgements);
+}
+
+TEST_F(WorkerPortTest, WorkerFiltersAFloodItselfOnceTheCardRefusesARule) {
+  card.is_rule_table_full = true;
+  group->set_queue_secrets({1, 2});
+  group->set_queue_secrets(kSecrets);
+  EXPECT_THAT(card.secret_rules, testing::IsEmpty());
+  EXPECT_EQ(card.rule_queue_indexes.size(), 256);
+  add_flooded_input(5000, 20);
+
+  Sequences sequences = run_worker(0);
+
+  EXPECT_EQ(sequences.size() + count_overflows(), 5000 * 21);
+  const std::size_t flood_count = std::erase(sequences, kFloodSequence);
+  EXPECT_GT(flood_count, 500);
+  EXPECT_LT(flood_count, 2500);
+  EXPECT_EQ(sequences, list_sequences(0, 5000));
+}
+
+TEST_F(WorkerPortTest, WorkerThatKeepsUpFiltersNothing) {
+  group->set_queue_secrets(kSecrets);
+
+  for (int round = 0; round < 20; ++round) {
+    add_flooded_input(20, 20);
+    EXPECT_EQ(run_worker(0).size(), 20 * 21);
+  }
+}
+
 }  // namespace
 }  // namespace zanmere
 
-/// This definition precedes that of DPDK in symbol lookup.
+// These definitions precede those of DPDK in symbol lookup.
+
+// NOLINTBEGIN(readability-named-parameter)
+int rte_flow_validate(uint16_t, const rte_flow_attr*, const rte_flow_item*, const rte_flow_action*,
+                      rte_flow_error*) {
+  return 0;
+}
+
+int rte_flow_flush(uint16_t, rte_flow_error*) {
+  zanmere::card.rule_queue_indexes.clear();
+  zanmere::card.secret_rules.clear();
+  return 0;
+}
+
+int rte_flow_destroy(uint16_t, rte_flow* flow, rte_flow_error*) {
+  std::erase_if(zanmere::card.secret_rules,
+                [&](const auto& rule) { return &rule == static_cast<void*>(flow); });
+  return 0;
+}
+// NOLINTEND(readability-named-parameter)
+
 rte_flow* rte_flow_create(uint16_t /*port_id*/, const rte_flow_attr* /*attr*/,
                           const rte_flow_item* pattern, const rte_flow_action* actions,
                           rte_flow_error* /*error*/) {
@@ -310,7 +436,16 @@ rte_flow* rte_flow_create(uint16_t /*port_id*/, const rte_flow_attr* /*attr*/,
   const Endpoint destination{{Family::kIpv4, rte_be_to_cpu_32(ipv4.dst_addr)},
                              rte_be_to_cpu_16(udp.dst_port)};
   EXPECT_EQ(destination, kOutside);
-  card.rule_queue_indexes[rte_be_to_cpu_16(udp.src_port)] =
-      static_cast<const rte_flow_action_queue*>(actions[0].conf)->index;
+  const auto queue_index = static_cast<const rte_flow_action_queue*>(actions[0].conf)->index;
+  if (pattern[3].type == RTE_FLOW_ITEM_TYPE_RAW) {
+    if (card.is_rule_table_full) return nullptr;
+    const auto& first = *static_cast<const rte_flow_item_raw*>(pattern[3].spec);
+    const auto& second = *static_cast<const rte_flow_item_raw*>(pattern[4].spec);
+    EXPECT_EQ(first.offset + first.length + second.offset, kQueueSecretOffset);
+    const std::array key{boost::endian::load_big_u16(first.pattern),
+                         boost::endian::load_big_u16(second.pattern)};
+    return reinterpret_cast<rte_flow*>(&*card.secret_rules.emplace(key, queue_index).first);
+  }
+  card.rule_queue_indexes[rte_be_to_cpu_16(udp.src_port)] = queue_index;
   return reinterpret_cast<rte_flow*>(&card);
 }
