@@ -17,7 +17,9 @@ namespace zanmere {
 namespace {
 
 constexpr std::size_t kMemberCount = 3000;
-constexpr std::size_t kMaxPrefixCount = 420'000;
+/// By `TableSize`: the number of generated prefixes, and the limit of those from routing tables.
+constexpr std::array<std::size_t, 3> kGeneratedPrefixCounts{42'000, 420'000, 1'300'000};
+constexpr std::array<std::size_t, 3> kMaxPrefixCounts{420'000, 420'000, 1'300'000};
 
 std::string decompress_xz(std::string_view compressed) {
   boost::iostreams::filtering_istreambuf input;
@@ -72,21 +74,22 @@ AddressPlan read_address_plan(const Path& data_directory, TableSize size,
     std::ranges::stable_sort(members, std::greater(),
                              [](const auto& member) { return member.second.size(); });
   }
-  members.resize(std::min(members.size(), kMemberCount));
+  if (size != TableSize::kInternet) members.resize(std::min(members.size(), kMemberCount));
   AddressPlan plan;
   for (std::size_t index = 0; index < members.size(); ++index) {
-    for (const Prefix& prefix : members[index].second) plan.push_back({prefix, index});
+    for (const Prefix& prefix : members[index].second)
+      plan.push_back({prefix, index % kMemberCount});
   }
   // Several routing tables together have more prefixes than one federation.
   plan = normalize_plan(std::move(plan));
   AddressPlan sample;
-  std::sample(plan.begin(), plan.end(), std::back_inserter(sample), kMaxPrefixCount,
-              TrafficRandom(random_seed));
+  std::sample(plan.begin(), plan.end(), std::back_inserter(sample),
+              kMaxPrefixCounts[static_cast<std::size_t>(size)], TrafficRandom(random_seed));
   return sample;
 }
 
 AddressPlan generate_address_plan(TableSize size, std::uint64_t random_seed) {
-  const std::size_t ipv6_prefix_count = (size == TableSize::kLargest ? 10 : 1) * kMemberCount;
+  const std::size_t ipv6_prefix_count = kGeneratedPrefixCounts[static_cast<std::size_t>(size)] / 14;
   const Prefix ipv4_pool = parse_prefix("0.0.0.0/0");
   const Prefix ipv6_pool = parse_prefix("2000::/4");
   TrafficRandom random(random_seed);

@@ -13,8 +13,9 @@ namespace zanmere {
 using AddressPlan = std::vector<LabelledPrefix>;
 
 enum class TableSize : std::uint8_t {
-  kTypical,  ///< 3,000 random autonomous systems, which announce about 42,000 prefixes.
-  kLargest,  ///< The 3,000 with the most prefixes, with up to 420,000 of them.
+  kTypical,   ///< 3,000 random autonomous systems, which announce about 42,000 prefixes.
+  kLargest,   ///< The 3,000 with the most prefixes, with up to 420,000 of them.
+  kInternet,  ///< 1,300,000 prefixes of all autonomous systems, spread over the 3,000 members.
 };
 
 /// Draws the members from the autonomous systems of the routing tables in `data_directory`: the
@@ -22,7 +23,7 @@ enum class TableSize : std::uint8_t {
 [[nodiscard]] AddressPlan read_address_plan(const Path& data_directory, TableSize size,
                                             std::uint64_t random_seed);
 
-/// Generates 42,000 or 420,000 scattered prefixes.
+/// Generates 42,000, 420,000 or 1,300,000 scattered prefixes.
 [[nodiscard]] AddressPlan generate_address_plan(TableSize size, std::uint64_t random_seed);
 
 /// Assigns the members to participants round-robin, and returns the addresses of each participant.

@@ -111,8 +111,18 @@ std::vector<Workload> list_workloads() {
   add_wire_workload("wire-avx2").vector_limit = "256";
   add_wire_workload("wire-workers", 4);
   add_wire_workload("wire-8-workers", 8).roles = {Role::kBorder};
-  add_wire_workload("wire-flood", 2).load.flood_pps = 10'000'000;
-  workloads.back().fixed_rate_pps = 2'000'000;
+  for (const auto& [name, sizes] :
+       {std::pair("wire-internet", SizeMix::kImix), {"wire-internet-large", SizeMix::kLarge}}) {
+    add_wire_workload(name, 8).table_size = TableSize::kInternet;
+    workloads.back().load.sizes = sizes;
+    workloads.back().roles = {Role::kBorder};
+  }
+  for (const auto& [name, is_off_path] :
+       {std::pair("wire-flood", false), {"wire-off-path", true}}) {
+    add_wire_workload(name, is_off_path ? 2 : 4).load.flood_pps = 10'000'000;
+    workloads.back().load.is_flood_off_path = is_off_path;
+    workloads.back().fixed_rate_pps = 2'000'000;
+  }
   add_wire_workload("wire-native").parameters.is_native = true;
   workloads.back().roles = {Role::kIngress};
   workloads.push_back({.name = "imix"});

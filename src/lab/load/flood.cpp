@@ -2,6 +2,7 @@
 
 #include "forward/datagram_sealer.h"
 #include "lab/load/generator.h"
+#include "net/ip_packet.h"
 #include "platform/clock.h"
 #include "platform/random.h"
 
@@ -40,10 +41,18 @@ class Flooder final : public LoadTask {
     if (send_time >= refresh_time_) refresh_datagrams(send_time);
     for (; packet_count > 0; --packet_count) {
       const auto& [destination, bytes] = datagrams_[sent_count_++ / kRunLength % datagrams_.size()];
-      std::memcpy(writer_->append_datagram(destination, bytes.size()).data(), bytes.data(),
-                  bytes.size());
+      const DatagramBuffer output = writer_->append_datagram(destination, bytes.size());
+      std::memcpy(output.data(), bytes.data(), bytes.size());
+      if (context_.options.is_flood_off_path && is_tagged_datagram(bytes)) guess_header(output);
     }
     writer_->flush();
+  }
+
+  void guess_header(DatagramBuffer datagram) const {
+    const std::uint64_t random = mix_bits(sent_count_ + next_sequence_);
+    auto& header = *reinterpret_cast<TagHeader*>(datagram.data());
+    header.stream_id = header.stream_id ^ (random & kStreamNumberMask);
+    boost::endian::store_big_u16(&datagram[kQueueSecretOffset], random >> 48);
   }
 
   void refresh_datagrams(Duration send_time) {
@@ -51,7 +60,9 @@ class Flooder final : public LoadTask {
     datagrams_.clear();
     for (auto& [target, sealer] : sealers_) {
       const Endpoint& destination = target->link.endpoint;
-      datagrams_.emplace_back(destination, seal_packet(*target, sealer, TestPacketKind::kReplayed));
+      if (!context_.options.is_flood_off_path)
+        datagrams_.emplace_back(destination,
+                                seal_packet(*target, sealer, TestPacketKind::kReplayed));
       Bytes forged = seal_packet(*target, sealer, TestPacketKind::kSpoofed);
       forged[kTagHeaderSize - 1] ^= 1;
       datagrams_.emplace_back(destination, forged);

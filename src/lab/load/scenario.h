@@ -31,6 +31,9 @@ struct LoadOptions {
   double rate_pps = 10'000;
   /// From this host.
   double flood_pps = 0;
+  /// The flood knows the peers' identifiers, but has seen no datagram. It then has no replays, and
+  /// its streams and queue secrets are random.
+  bool is_flood_off_path = false;
   Duration duration = std::chrono::seconds(10);
   /// After the end, the missing packets are lost once none has arrived for this long.
   Duration arrival_timeout = std::chrono::seconds(1);

@@ -106,6 +106,7 @@ std::size_t draw_packet_size(SizeMix mix, TrafficRandom& random) {
   static constexpr std::uint16_t kImixSizes[] = {64, 64,  64,  64,  64,  64,
                                                  64, 576, 576, 576, 576, 1400};
   if (mix == SizeMix::kSmall) return kMinTestPacketSize;
+  if (mix == SizeMix::kLarge) return random() % 10 < 3 ? kMinTestPacketSize : kMaxTestPacketSize;
   if (mix == SizeMix::kImix) return kImixSizes[random() % std::size(kImixSizes)];
   return kMinTestPacketSize + random() % (kMaxTestPacketSize - kMinTestPacketSize + 1);
 }

@@ -26,6 +26,7 @@ constexpr std::size_t kMaxTestPacketSize = 1400;
 enum class SizeMix : std::uint8_t {
   kImix,     ///< 64, 576 and 1,400 bytes at 7:4:1.
   kSmall,    ///< 64 bytes.
+  kLarge,    ///< 64 and 1,400 bytes at 3:7, for a mean of 1,000 bytes.
   kUniform,  ///< Uniform in 64..1,400 bytes.
 };
 
