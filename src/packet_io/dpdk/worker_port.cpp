@@ -128,8 +128,13 @@ void DpdkWorkerPort::commit_batch(Batch& batch, Origin origin, const Interface* 
 
 void DpdkWorkerPort::receive_from_workers() noexcept {
   Batch& datagrams = *batches_[ready_count_];
-  handoff_.receive_datagrams().consume_batch(
-      [&](rte_mbuf* buffer) { datagrams.add_frame(buffer, get_frame(*buffer), buffer->hash.usr); });
+  handoff_.receive_datagrams().consume_batch([&](rte_mbuf* buffer) {
+    // The other worker's cache still shares the lines that this one will write.
+    prefetch_for_writing(buffer, 0);
+    prefetch_for_writing(get_frame(*buffer).data(), 0);
+    prefetch_for_writing(get_frame(*buffer).data(), kCacheLineSize);
+    datagrams.add_frame(buffer, get_frame(*buffer), buffer->hash.usr);
+  });
   commit_batch(datagrams, Origin::kOutside, nullptr);
 }
 
