@@ -15,6 +15,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [Packets per kernel traversal](design/datagram-format.md)
 - [Counting drops by prefix](design/drop-summary.md)
 - [Untagged traffic between members' addresses](design/native-exceptions.md)
+- [One table of the packets that pass without a tag](design/exemption-table.md)
 - [A router's work per change](design/table-updates.md)
 
 ### Packet I/O

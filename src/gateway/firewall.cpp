@@ -16,6 +16,7 @@
 #include "net/icmp_error.h"
 #include "net/ip_packet.h"
 #include "net/packet_fields.h"
+#include "rules/exemptions.h"
 #include "tag/header.h"
 #include "tag/stamp.h"
 

@@ -10,6 +10,7 @@
 #include "gateway/sysctls.h"
 #include "net/icmp_error.h"
 #include "net/range_set.h"
+#include "rules/exemptions.h"
 
 namespace zanmere::gateway {
 namespace {

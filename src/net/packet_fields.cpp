@@ -4,15 +4,11 @@
 #include <netinet/tcp.h>
 
 #include <algorithm>
-#include <array>
 
 #include "net/ip_packet.h"
 
 namespace zanmere {
 namespace {
-
-/// EIGRP, OSPF and VRRP.
-constexpr std::array<std::uint8_t, 3> kRoutingProtocols{88, 89, 112};
 
 bool has_source_route_option(ByteView options) {
   while (!options.empty() && options[0] != IPOPT_EOL) {
@@ -71,13 +67,6 @@ PacketFields parse_packet_fields(ByteView packet) noexcept {
 bool has_source_route(ByteView packet) noexcept {
   if (packet[0] >> 4 == 6) return has_routing_header(packet[6], packet.subspan(kIpv6HeaderSize));
   return has_source_route_option(packet.first((packet[0] & 0x0f) * 4).subspan(kIpv4HeaderSize));
-}
-
-bool is_routing_protocol(const PacketFields& fields) noexcept {
-  if (fields.protocol == IPPROTO_UDP)
-    return std::ranges::count(kRoutingUdpPorts, fields.destination.port) > 0;
-  return fields.source.port == kBgpPort || fields.destination.port == kBgpPort ||
-         std::ranges::count(kRoutingProtocols, fields.protocol) > 0;
 }
 
 Bytes make_empty_packet(const Address& source, const Address& destination) {

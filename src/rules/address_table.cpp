@@ -252,7 +252,7 @@ void AddressTable::add_class(const std::vector<SetKey>& keys, const SetMeanings&
 bool AddressTable::has_router_inside(const Participant& participant) const {
   return std::ranges::any_of(participant.routers, [&](const Router& router) {
     const Address& address = router.descriptor.outside.address;
-    return customer_ranges_.contains(address) || node_filter_.is_hosted(address);
+    return customer_ranges_.contains(address) || node_filter_.has_role(address, kHostedNode);
   });
 }
 

@@ -132,7 +132,7 @@ bool Rules::may_be_from_edge_router(ByteView packet, const AddressClass& source)
   // Path MTU discovery must not depend on a listed address. No host replies to an ICMP error, and a
   // member's router replaces its source.
   return !options.unused_link_addresses.contains(fields.source.address) ||
-         table_.get_node_filter().is_hosted(fields.source.address) ||
+         table_.get_node_filter().has_role(fields.source.address, kHostedNode) ||
          is_error_about_own_packet(fields);
 }
 
@@ -146,9 +146,15 @@ Verdict Rules::classify_interior_packet(ByteView packet, PacketLabels labels) co
 Verdict Rules::classify_host_input(ByteView packet, PacketLabels labels,
                                    bool is_interior) const noexcept {
   const AddressClass& destination = table_.get_class(labels.destination);
-  // Another network's address is not this router's to validate.
-  if (!destination.is_own_destination || destination.protection == kNone ||
-      is_host_session(parse_packet_fields(packet), Direction::kInbound))
+  if (table_.is_border() || is_host_session(packet, Direction::kInbound)) return Action::kDeliver;
+  // Another network's router has validated the packets to its address. An enforced address without
+  // an owner gets no genuine packet from an enforced source, and may be about to become an own one.
+  const bool is_validated_elsewhere =
+      !destination.is_own_destination &&
+      (destination.get_users(Side::kUpper).receiver != kNoOwner ||
+       std::min(resolve_source(packet, labels).protection, destination.protection) < kEnforced);
+  // Without a lease, any address of the host may be an enforced own one by now.
+  if ((is_validated_elsewhere || destination.protection == kNone) && may_deliver_non_members_)
     return Action::kDeliver;
   return is_interior ? classify_interior_packet(packet, labels)
                      : classify_bare_packet(packet, labels);
@@ -157,7 +163,7 @@ Verdict Rules::classify_host_input(ByteView packet, PacketLabels labels,
 Verdict Rules::classify_host_output(ByteView packet, PacketLabels labels) const noexcept {
   const AddressClass& source = table_.get_class(labels.source);
   if (!source.is_own_source || source.protection == kNone ||
-      is_host_session(parse_packet_fields(packet), Direction::kOutbound))
+      is_host_session(packet, Direction::kOutbound))
     return Action::kUpstream;
   // This packet would return from the upstream without a tag.
   if (table_.get_class(labels.destination).is_own_destination && !must_cross_link(packet))
@@ -231,7 +237,7 @@ Verdict Rules::find_exception(ByteView packet, PacketLabels labels,
       !destination.is_own_destination && destination.get_users(Side::kUpper).receiver != kNoOwner;
   // Without a lease, any source may have become an inner one.
   if (has_lease_ && is_for_other_member && !is_inner_source(source) &&
-      may_be_node_traffic(fields, now_)) {
+      is_exempt(get_transport_fields(fields, now_), Direction::kInbound, kCustomerHost)) {
     if (destination.is_customer_node) return Action::kDeliver;
     if (is_on_trial_ && !destination.is_customer)
       return add_would_drop(Action::kDeliver, verdict.drop_reason);
@@ -362,7 +368,7 @@ Side Rules::infer_arrival_side(const AddressClass& source, const AddressClass& d
 bool Rules::is_neighbor_session(ByteView packet, const AddressClass& inner) const noexcept {
   if (!inner.is_node && !inner.is_on_link) return false;
   const PacketFields fields = parse_packet_fields(packet);
-  return inner.is_on_link ? is_routing_protocol(fields)
+  return inner.is_on_link ? is_routing_protocol(get_transport_fields(fields))
                           : table_.get_node_filter().is_routing_session(fields);
 }
 
@@ -380,13 +386,24 @@ bool Rules::is_node_traffic(ByteView packet, PacketLabels labels,
   // depend on that node's traffic with other nodes.
   const Address& outer_address =
       (direction == Direction::kInbound ? fields.source : fields.destination).address;
-  const bool may_restore_lease = !has_lease_ && filter.is_node_address(outer_address);
+  const bool may_restore_lease = !has_lease_ && filter.has_role(outer_address, kKnownNode);
   const bool is_elsewhere = !may_restore_lease && !is_on_trial_ && inner.protection == kEnforced &&
                             !inner.is_own_source && !inner.is_own_destination &&
                             !inner.is_customer && !inner.is_on_link &&
-                            !filter.is_configured(address);
-  return !is_elsewhere && filter.matches_packet(fields, direction, protection < kTrial, now_) &&
+                            !filter.has_role(address, kHostedNode | kRoutingPeer);
+  const Roles outer_roles = protection < kTrial ? kNativePeer : kAnyEnd;
+  return !is_elsewhere && filter.matches_packet(fields, direction, kAnyEnd, outer_roles, now_) &&
          !has_source_route(packet);
+}
+
+bool Rules::is_host_session(ByteView packet, Direction direction) const noexcept {
+  if (has_source_route(packet)) return false;
+  const PacketFields fields = parse_packet_fields(packet);
+  if (has_lease_ || direction == Direction::kOutbound)
+    return is_exempt(get_transport_fields(fields), direction, kOwnHost);
+  // The host's commands must get the registry's replies at any of its addresses.
+  return table_.get_node_filter().matches_packet(fields, direction, kOwnHost | kNodeHost, kAnyEnd,
+                                                 now_);
 }
 
 }  // namespace zanmere

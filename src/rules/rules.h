@@ -58,7 +58,7 @@ class Rules {
   /// For a bare packet from an interior link of a provider.
   [[nodiscard]] Verdict classify_interior_packet(ByteView packet,
                                                  PacketLabels labels) const noexcept;
-  /// For a bare packet from the outside to a DPDK router's host. `kDeliver` gives it to that host.
+  /// For a bare packet from the outside to the router's own host. `kDeliver` gives it to that host.
   [[nodiscard]] Verdict classify_host_input(ByteView packet, PacketLabels labels,
                                             bool is_interior) const noexcept;
   /// For a packet of that host. It is never dropped: `kUpstream` leaves it in its own frame.
@@ -118,6 +118,8 @@ class Rules {
   [[nodiscard]] bool is_neighbor_session(ByteView packet, const AddressClass& inner) const noexcept;
   [[nodiscard]] bool is_node_traffic(ByteView packet, PacketLabels labels,
                                      Direction direction) const noexcept;
+  /// For a packet to or from an address of the router's own host.
+  [[nodiscard]] bool is_host_session(ByteView packet, Direction direction) const noexcept;
 
   const AddressTable& table_;
   /// `Authorization::missed_ranges`, or null.

@@ -94,6 +94,29 @@ def test_host_device_keeps_its_sessions_without_a_lease(testbed, sites):
 
 
 @pytest.mark.parametrize("gateway_class", [DpdkGateway])
+def test_host_device_address_that_is_enforced_while_the_router_is_down_is_validated(testbed):
+    alpha = testbed.add_site("alpha", testbed.west)
+    beta = testbed.add_site("beta", testbed.east)
+    non_member, router = testbed.add_host("non-member", testbed.west), beta.gateway.router
+    alliance = testbed.create_alliance("federation", testbed.west)
+    alliance.enrol(alpha, beta)
+    wait_for_deliveries(non_member, router.host, count=5)
+    router.kill()
+    alliance.administer("prefix", "add", beta.name, beta.gateway.uplink.networks[4])
+    add_filter(testbed.west.host, "forward",
+               *(f"ip {field} {router.host.addresses[4]} ip protocol tcp drop"
+                 for field in ("saddr", "daddr")))
+    router.start()
+    upstream = beta.gateway.uplink.peer
+    neighbor = Host(upstream.host.namespace, upstream.addresses.values())
+
+    with TcpConnection(neighbor, router.host, 4, BGP_PORT):
+        check_spoofing(non_member, alpha.host.addresses[4], router.host)
+    remove_filters(testbed.west.host)
+    router.wait_until_ready()
+
+
+@pytest.mark.parametrize("gateway_class", [DpdkGateway])
 @pytest.mark.parametrize("is_on_trial", [True, pytest.param(False, marks=mark_known_issue(
     "the packet returns from the edge router without a tag", PacketLossError))])
 def test_member_reaches_an_upstream_router_with_an_own_address(testbed, is_on_trial):

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "net/packet_fields.h"
+#include "rules/exemptions.h"
 
 namespace zanmere {
 namespace {
@@ -63,9 +64,10 @@ bool FrameParser::is_host_address(const Address& address) const noexcept {
 bool is_routing_frame(ByteView frame, const ParsedFrame& parsed) noexcept {
   const ByteView payload = frame.subspan(parsed.offset, parsed.size);
   const std::uint16_t ether_type = boost::endian::load_big_u16(&frame[parsed.offset - 2]);
-  if (ether_type == ETH_P_IP || ether_type == ETH_P_IPV6)
-    return is_routing_protocol(parse_packet_fields(payload));
-  return as_text(payload).starts_with(kIsIsHeader);
+  if (ether_type != ETH_P_IP && ether_type != ETH_P_IPV6)
+    return as_text(payload).starts_with(kIsIsHeader);
+  const PacketFields fields = parse_packet_fields(payload);
+  return is_routing_protocol({fields.protocol, fields.source.port, fields.destination.port});
 }
 
 bool is_redirect_frame(ByteView frame, const ParsedFrame& parsed) noexcept {
