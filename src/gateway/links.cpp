@@ -199,9 +199,11 @@ HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
   result.routes = local_routes | further_routes;
   result.late_routes = further_routes - local_routes;
   classify_local_routes(settings.router, has_report_expired, result);
+  const std::set<uid_t> user_ids{0, settings.user_id};
   if (!settings.router.has_state || settings.router.udp_endpoints.empty())
-    result.unclassified_nodes = list_node_endpoints(result.non_upstream, result.guarded_routes);
-  result.expired_nodes = list_node_endpoints(result.expired, result.expired_routes);
+    result.unclassified_nodes =
+        list_node_endpoints(result.non_upstream, result.guarded_routes, user_ids);
+  result.expired_nodes = list_node_endpoints(result.expired, result.expired_routes, user_ids);
   // A replica of release 0.3.0 announces nothing.
   result.expired_nodes.tcp.insert(settings.router.replica_endpoints.begin(),
                                   settings.router.replica_endpoints.end());

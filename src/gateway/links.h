@@ -2,10 +2,10 @@
 
 #include <optional>
 
+#include "gateway/announced_nodes.h"
 #include "gateway/netlink.h"
 #include "gateway/settings.h"
 #include "net/range_set.h"
-#include "platform/node_endpoints.h"
 
 // The host's links and addresses, and the two TUN devices among them.
 

@@ -1,16 +1,20 @@
 """Nodes on an unprotected address of a gateway do not depend on the lease of its router."""
 
+import os
 import shutil
+import socket
 
 import pytest
 
 from carrier.deliveries import count_deliveries, wait_for_deliveries
 from carrier.network import VERSIONS
+from support.namespaces import enter_network_namespace
 from support.waiting import wait_until
 from tun.test_host_addresses import add_loopback_addresses
 
 ADDRESSES = "203.0.113.1", "2001:db8:eeee::1"
 BORDER_PORT = 7150
+OTHER_USER_ID = 54321
 
 
 def end_lease(gateway, sender, host):
@@ -71,3 +75,25 @@ def test_border_outlasts_the_lease(testbed, event):
     border.kill()
     wait_until(lambda: count_deliveries(non_member, host, count=5, port=BORDER_PORT) == 0,
                "the port of the border is closed")
+
+
+def announce_udp_endpoint(host, user_id, port):
+    with enter_network_namespace(host.namespace):
+        announcement = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    os.fchown(announcement.fileno(), user_id, -1)
+    announcement.bind(f"\0zanmere-node/udp/{ADDRESSES[0]}:{port}")
+    return announcement
+
+
+def test_announcement_of_another_user_opens_no_port(testbed):
+    beta = testbed.add_site("beta", testbed.east)
+    non_member = testbed.add_host("non-member", testbed.west)
+    host = add_loopback_addresses(beta.gateway, *ADDRESSES)
+    testbed.create_alliance("federation", testbed.west).enrol(beta)
+
+    with (announce_udp_endpoint(host, OTHER_USER_ID, BORDER_PORT),
+          announce_udp_endpoint(host, 0, BORDER_PORT + 1)):
+        end_lease(beta.gateway, non_member, host)
+
+        assert count_deliveries(non_member, host, count=5, port=BORDER_PORT + 1) == 5
+        assert count_deliveries(non_member, host, count=5, port=BORDER_PORT) == 0

@@ -1,4 +1,4 @@
-#include "platform/node_endpoints.h"
+#include "gateway/announced_nodes.h"
 
 #include <gtest/gtest.h>
 #include <sys/socket.h>
@@ -6,7 +6,9 @@
 
 #include <thread>
 
-namespace zanmere {
+#include "platform/node_endpoints.h"
+
+namespace zanmere::gateway {
 namespace {
 
 /// Differs between the test processes of one network namespace.
@@ -20,10 +22,11 @@ TEST(NodeEndpoints, AnnouncementInARangeLastsWhileItIsOpen) {
   {
     const FileDescriptor announcement = announce_udp_endpoint(endpoint);
     // Another process can close a socket during the first listing.
-    for (int count = 0; count < 10; ++count) std::ignore = list_node_endpoints({}, ranges);
-    EXPECT_EQ(list_node_endpoints({}, ranges).udp, std::set{endpoint});
+    for (int count = 0; count < 10; ++count)
+      std::ignore = list_node_endpoints({}, ranges, {getuid()});
+    EXPECT_EQ(list_node_endpoints({}, ranges, {getuid()}).udp, std::set{endpoint});
   }
-  EXPECT_TRUE(list_node_endpoints({}, ranges).udp.empty());
+  EXPECT_TRUE(list_node_endpoints({}, ranges, {getuid()}).udp.empty());
 }
 
 TEST(NodeEndpoints, ClosingOtherSocketsHidesNoAnnouncement) {
@@ -33,7 +36,9 @@ TEST(NodeEndpoints, ClosingOtherSocketsHidesNoAnnouncement) {
   std::vector<FileDescriptor> announcements;
   for (std::uint16_t port = 1; port <= kEndpointCount; ++port)
     announcements.push_back(announce_tcp_endpoint({address, port}));
-  const auto count_endpoints = [&] { return list_node_endpoints({}, ranges).tcp.size(); };
+  const auto count_endpoints = [&] {
+    return list_node_endpoints({}, ranges, {getuid()}).tcp.size();
+  };
   // Other processes can close sockets during the first listings.
   for (int count = 0; count < 10; ++count) count_endpoints();
 
@@ -51,5 +56,16 @@ TEST(NodeEndpoints, ClosingOtherSocketsHidesNoAnnouncement) {
   for (int count = 0; count < 500; ++count) ASSERT_EQ(count_endpoints(), kEndpointCount);
 }
 
+TEST(NodeEndpoints, OccupiedNameDoesNotPreventAnAnnouncement) {
+  const Endpoint endpoint{make_process_address(), 7100};
+  const RangeSet ranges(make_prefix(endpoint.address, 128));
+  std::optional first_announcement = announce_udp_endpoint(endpoint);
+  const FileDescriptor announcement = announce_udp_endpoint(endpoint);
+  first_announcement.reset();
+  for (int count = 0; count < 10; ++count) std::ignore = list_node_endpoints({}, ranges, {});
+
+  EXPECT_EQ(list_node_endpoints({}, ranges, {getuid()}).udp, std::set{endpoint});
+}
+
 }  // namespace
-}  // namespace zanmere
+}  // namespace zanmere::gateway
