@@ -8,6 +8,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 ### The packet path
 
 - [The time of one packet](design/packet-path.md)
+- [Where the time of the main job goes](design/wire-time.md)
 - [The staged pipeline](design/pipeline.md)
 - [The MAC: AES-128-GMAC with our own carry-less multiplication kernel](design/mac.md)
 - [Tag validation: restarts, keys and queues](design/tag-validation.md)
@@ -26,6 +27,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [The DPDK back end: a bump in the wire](design/dpdk-back-end.md)
 - [DPDK on real cards and between real routers](design/dpdk-cards.md)
 - [The DPDK port: lookahead and backlogs](design/dpdk-port.md)
+- [The router's own memif driver](design/memif-driver.md)
 - [Idle cost of a node](design/idle-cost.md)
 
 ### Recovery and overload
