@@ -50,6 +50,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 ### The registry and leases
 
 - [Consensus on libraft's `raft_step`](design/consensus.md)
+- [Restarting a replica while another is down](design/pair-promise.md)
 - [Elections on slow disks and starved machines](design/elections.md)
 - [Signatures against one faulty replica](design/signatures.md)
 - [Witnesses that survive a carrier](design/witnesses.md)

@@ -14,6 +14,7 @@ from support.traffic import Traffic
 from support.waiting import wait_until
 
 REGION = "/t0/r0"
+PROMISE_METRIC = f'zanmere_replica_holds_promise{{alliance="{REGION}"}}'
 
 
 @pytest.fixture(autouse=True)
@@ -111,6 +112,29 @@ def test_group_waits_for_the_only_replica_that_has_a_change(lab):
                           expected_status=None).returncode
     assert not any(replica.leader or replica.ready for replica in lab.list_nodes("replica", REGION))
     lab.start(holder)
+    assert read_generation(lab) == expected_generation
+
+
+def test_two_replicas_restart_in_turn_while_the_third_is_down(lab):
+    restored, wiped, absent = lab.list_nodes("replica", REGION)
+    lab.kill(restored)
+    backup = back_up_disk(restored)
+    lab.start(restored)
+    lab.wait_until_ready()
+    expected_generation = read_generation(lab) + 3
+    lab.kill(absent)
+
+    for holder, replica, replace_disk in [(wiped, restored, lambda: restore_disk(restored, backup)),
+                                          (restored, wiped, lambda: wipe_disk(wiped))]:
+        rotate_seed(lab)
+        wait_until(lambda: holder.fetch_metrics()[PROMISE_METRIC], "a promise", timeout_s=60)
+        lab.kill(replica)
+        replace_disk()
+        lab.start(replica)
+    rotate_seed(lab)
+
+    lab.start(absent)
+    lab.wait_until_ready()
     assert read_generation(lab) == expected_generation
 
 

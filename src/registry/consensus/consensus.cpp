@@ -7,6 +7,7 @@
 #include "registry/consensus/log_applier.h"
 #include "registry/consensus/log_writer.h"
 #include "registry/consensus/outbox.h"
+#include "registry/consensus/pair_promises.h"
 #include "registry/consensus/raft_engine.h"
 #include "registry/consensus/restart_gate.h"
 
@@ -22,13 +23,15 @@ class Consensus::Implementation {
         random_seed_(random_seed),
         log_(store),
         gate_(slot, random_seed),
-        timing_(slot) {}
+        timing_(slot),
+        promises_(slot, random_seed, outbox_) {}
 
   void handle_message(std::size_t sender_slot, ByteView bytes, BootTime now) {
     if (sender_slot >= kReplicaCount || sender_slot == slot_) {
       throw InputError("sender_slot={} is not a peer of slot {}", sender_slot, slot_);
     }
     PeerMessage message = decode_peer_message(bytes);
+    record_contact(sender_slot, now);
     timing_.set_time(now);
     timing_.record_report(sender_slot, message.delays);
     followers_[sender_slot].record_count = message.record_count;
@@ -44,7 +47,13 @@ class Consensus::Implementation {
     if (accepts_messages(sender_slot)) engine_->handle_partial_message(sender_slot);
   }
 
+  void record_contact(std::size_t sender_slot, BootTime now) {
+    promises_.set_time(now);
+    promises_.record_contact(sender_slot);
+  }
+
   void forget_replica(std::size_t slot) {
+    promises_.discard_promise();
     gate_.expire_reports();
     is_replaced_.set(slot);
   }
@@ -66,8 +75,10 @@ class Consensus::Implementation {
 
   BootTime poll(BootTime now) {
     timing_.set_time(now);
+    promises_.set_time(now);
     update_engine();
     BootTime deadline = std::min(query_peers(now), now + ElectionTiming::kTickInterval);
+    if (engine_) deadline = std::min(deadline, promises_.poll(may_pair()));
     deadline = std::min(deadline, submit_proposals(now));
     if (is_active() && host_.may_lead()) {
       const Duration offset = timing_.get_stalled_time();
@@ -104,6 +115,8 @@ class Consensus::Implementation {
     return {.is_leader = is_ready_leader(),
             .is_gated = !engine_,
             .leader_slot = is_active() ? engine_->get_leader_slot() : std::nullopt,
+            .promising_slot = promises_.find_promising_slot(),
+            .release_slot = promises_.find_release_slot(),
             .term = get_term(),
             .commit_index = applier_.get_position().index,
             .applied_term = applier_.get_position().term,
@@ -137,7 +150,12 @@ class Consensus::Implementation {
   [[nodiscard]] bool is_active() const { return engine_ && writer_.get_error().empty(); }
 
   [[nodiscard]] bool accepts_messages(std::size_t sender_slot) const {
-    return is_active() && !is_replaced_[sender_slot];
+    return is_active() && !is_replaced_[sender_slot] && !promises_.is_ignored(sender_slot);
+  }
+
+  /// An entry that is not yet applied could be the replacement of a replica.
+  [[nodiscard]] bool may_pair() const {
+    return is_active() && applier_.get_position() == log_.get_last_position() && host_.may_pair();
   }
 
   [[nodiscard]] bool is_ready_leader() const {
@@ -145,15 +163,39 @@ class Consensus::Implementation {
   }
 
   void handle_body(std::size_t sender_slot, std::uint64_t /*term*/, GateRequest request) {
-    outbox_.send_immediately(
-        sender_slot,
-        {log_.get_durable_term(), GateReply{request.nonce, outbox_.get_disclosed_position()}});
+    const GateReply reply{.nonce = request.nonce,
+                          .last_position = outbox_.get_disclosed_position(),
+                          .holds_promise = promises_.handle_gate_request(sender_slot)};
+    outbox_.send_immediately(sender_slot, {log_.get_durable_term(), reply});
     // The peer has started, so the next query need not wait.
     if (!gate_.has_report(sender_slot)) next_query_time_ = {};
   }
 
   void handle_body(std::size_t sender_slot, std::uint64_t term, GateReply reply) {
-    gate_.record_reply(sender_slot, term, reply);
+    const bool is_current = gate_.record_reply(sender_slot, term, reply, timing_.get_time());
+    // Once the gate is open, a delayed reply can name a promise that this process has ended.
+    if (is_current && reply.holds_promise && !engine_) promises_.inherit_promise(sender_slot);
+  }
+
+  void handle_body(std::size_t sender_slot, std::uint64_t /*term*/, PromiseRequest request) {
+    if (!may_pair()) return;
+    promises_.handle_promise_request(
+        sender_slot, request, get_term(),
+        std::max(log_.get_last_position(), gate_.get_required_position()));
+  }
+
+  /// This replica's `GateReply` must cover what the sender did before its promise too.
+  void handle_body(std::size_t sender_slot, std::uint64_t term, PairPromise promise) {
+    if (term <= log_.get_durable_term() && promise.position <= log_.get_durable_position())
+      promises_.handle_promise(sender_slot, promise);
+  }
+
+  void handle_body(std::size_t sender_slot, std::uint64_t /*term*/, ReleaseRequest request) {
+    promises_.handle_release_request(sender_slot, request);
+  }
+
+  void handle_body(std::size_t sender_slot, std::uint64_t /*term*/, ReleaseReply reply) {
+    promises_.handle_release_reply(sender_slot, reply);
   }
 
   void handle_body(std::size_t sender_slot, std::uint64_t term, ReadRequest request) {
@@ -246,10 +288,11 @@ class Consensus::Implementation {
   /// it the time and the gate's reports.
   void update_engine() {
     const BootTime now = timing_.get_time() - timing_.get_stalled_time();
-    const std::optional<Vote> vote = gate_.make_initial_vote(get_term());
-    const bool has_gate_opened = vote && (!engine_ || is_replaced_.any());
+    const bool has_gate_opened = gate_.has_both_reports()
+                                     ? !engine_ || is_replaced_.any()
+                                     : !engine_ && gate_.has_holder_report(timing_.get_time());
     if (has_gate_opened) {
-      log_.set_vote(*vote);
+      log_.set_vote(gate_.make_initial_vote(get_term()));
       is_replaced_.reset();
     }
     if (has_gate_opened || (engine_ && engine_->is_leader() && !host_.may_lead()))
@@ -353,6 +396,7 @@ class Consensus::Implementation {
   LogWriter writer_{log_, timing_};
   LogApplier applier_{log_, host_};
   Outbox outbox_{log_, timing_, host_};
+  PairPromises promises_;
   /// Absent inside the restart gate.
   std::optional<RaftEngine> engine_;
   /// The slots whose replica has changed since the gate last opened.
@@ -377,6 +421,10 @@ void Consensus::handle_message(std::size_t sender_slot, ByteView message, BootTi
 
 void Consensus::handle_partial_message(std::size_t sender_slot, BootTime now) {
   implementation_->handle_partial_message(sender_slot, now);
+}
+
+void Consensus::record_contact(std::size_t sender_slot, BootTime now) {
+  implementation_->record_contact(sender_slot, now);
 }
 
 void Consensus::forget_replica(std::size_t slot) { implementation_->forget_replica(slot); }

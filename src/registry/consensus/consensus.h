@@ -30,6 +30,9 @@ class ConsensusHost {
   virtual void apply_command(ByteView command, Archive& archive) = 0;
   /// While this is false, the replica resigns and does not campaign. It still votes.
   [[nodiscard]] virtual bool may_lead() const { return true; }
+  /// Whether the applied state allows new pair promises: `kPairPromiseVersion` is active, and no
+  /// replacement of a replica is pending.
+  [[nodiscard]] virtual bool may_pair() const { return false; }
   virtual Bytes save_snapshot() = 0;
   /// While this is false, a follower could not use a snapshot, so the log is kept.
   [[nodiscard]] virtual bool is_snapshot_usable() const { return true; }
@@ -53,6 +56,10 @@ struct ConsensusStatus {
   /// True while the restart gate keeps the replica from voting.
   bool is_gated = true;
   std::optional<std::size_t> leader_slot;
+  /// The replica that has promised to this one, and can thus restart while the third is absent.
+  std::optional<std::size_t> promising_slot;
+  /// The replica that must release this one's promise before this one accepts the third again.
+  std::optional<std::size_t> release_slot;
   std::uint64_t term = 0;
   std::uint64_t commit_index = 0;
   /// The term of the last applied entry.
@@ -80,6 +87,9 @@ class Consensus {
   /// More of an incomplete message has arrived. The sender's heartbeats wait behind that message,
   /// so this counts as one.
   void handle_partial_message(std::size_t sender_slot, BootTime now);
+  /// The replica in `sender_slot` runs. The host must learn that every few seconds, because two
+  /// followers exchange no consensus message.
+  void record_contact(std::size_t sender_slot, BootTime now);
   /// The replica in `slot` has been replaced. Its votes and acknowledgements count again once this
   /// replica has passed the restart gate anew, so that a slot never acts twice in one term. The
   /// host must have told the third replica of the replacement before it sends it any further

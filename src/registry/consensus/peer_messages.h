@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "alliance/protocol_version.h"
 #include "registry/consensus/log_store.h"
 
 // The protocol between replicas. Append new fields and alternatives only (see alliance/codec.h).
@@ -65,9 +66,38 @@ struct GateRequest {
   std::uint64_t nonce = 0;
 };
 
+/// From this version on, two replicas that lack the third exchange promises (`PairPromises`).
+constexpr ProtocolVersion kPairPromiseVersion = 5;
+
 struct GateReply {
   std::uint64_t nonce = 0;
   LogPosition last_position;
+  Since<kPairPromiseVersion> since_version_5;
+  /// The sender holds the receiver's promise.
+  bool holds_promise = false;
+};
+
+struct PromiseRequest {
+  Since<kPairPromiseVersion> since_version_5;
+  std::uint64_t token = 0;
+};
+
+/// The sender ignores the third replica, and has acknowledged nothing to it beyond `position`.
+struct PairPromise {
+  Since<kPairPromiseVersion> since_version_5;
+  std::uint64_t token = 0;
+  LogPosition position;
+};
+
+/// Asks the receiver to discard the sender's promise.
+struct ReleaseRequest {
+  Since<kPairPromiseVersion> since_version_5;
+  std::uint64_t token = 0;
+};
+
+struct ReleaseReply {
+  Since<kPairPromiseVersion> since_version_5;
+  std::uint64_t token = 0;
 };
 
 /// The longest recent or expected times in which a replica sends nothing, and of its writes.
@@ -80,7 +110,8 @@ struct PeerMessage {
   /// The sender's term. In a pre-vote it is the term of the proposed election.
   std::uint64_t term = 0;
   std::variant<VoteRequest, VoteReply, AppendRequest, SnapshotRequest, AppendReply, ReadRequest,
-               ReadReply, GateRequest, GateReply, ArchiveRequest, ArchiveReply, DelayNotice>
+               ReadReply, GateRequest, GateReply, ArchiveRequest, ArchiveReply, DelayNotice,
+               PromiseRequest, PairPromise, ReleaseRequest, ReleaseReply>
       body;
   DelayReport delays;
   /// The number of archive records that the sender has.

@@ -7,6 +7,7 @@
 #include "ledger/core/departed_keys.h"
 #include "ledger/progress/witness_sets.h"
 #include "registry/consensus/archive.h"
+#include "registry/consensus/peer_messages.h"
 
 namespace zanmere {
 namespace {
@@ -380,6 +381,12 @@ std::string Replica::get_unready_reason() const {
     return "the registry has lost revisions that a router has, and needs `registry recover`";
   if (status.is_gated) return "the restart gate waits for both other replicas";
   const bool has_leader = status.is_leader || status.leader_slot.value_or(slot_) != slot_;
+  if (!has_leader && status.release_slot) {
+    return fmt::format(
+        "the replica is paired with the one in slot {}, which must answer before "
+        "the third can rejoin",
+        *status.release_slot);
+  }
   if (!has_leader) return "no leader is elected";
   if (context_.ledger.state.version == Version{}) return "the replica waits for a snapshot";
   if (certifier_.is_verified()) return {};
@@ -427,6 +434,12 @@ void Replica::apply_proposal(const Proposal& proposal, Archive& archive) {
     logged_certificate_version_ =
         std::min(certificates->chain.newest.version, certifier_.get_chain().newest.version);
   }
+}
+
+bool Replica::may_pair() const {
+  const AllianceState& state = context_.ledger.state;
+  return state.active_version >= consensus::kPairPromiseVersion &&
+         state.replicas == mesh_.get_descriptor().replicas;
 }
 
 Bytes Replica::save_snapshot() {

@@ -92,6 +92,7 @@ class Replica final : public ControlNode, private ConsensusHost {
   }
   void apply_command(ByteView command, Archive& archive) override;
   [[nodiscard]] bool may_lead() const override { return !certifier_.is_contradicted(); }
+  [[nodiscard]] bool may_pair() const override;
   Bytes save_snapshot() override;
   [[nodiscard]] bool is_snapshot_usable() const override;
   void verify_record(const ArchiveRecord& record, const ArchiveEnd& end) const override;

@@ -95,6 +95,7 @@ void ReplicaMesh::handle_hello(Peer& peer, ConnectionId connection, const Replic
     peer.incarnation = hello.incarnation;
     peer.supported_version = hello.release.supported_version;
     context_.versions.releases[descriptor_.replicas[&peer - peers_.data()].key] = hello.release;
+    context_.consensus.record_contact(&peer - peers_.data(), now);
     if (hello.time) clocks_.record_time(&peer - peers_.data(), {now, *hello.time});
     send_hello(connection);
   } else {

@@ -73,6 +73,9 @@ class ReplicaService final : public Service {
     add_sample("zanmere_replica_has_leader", "Whether the replica knows a leader.",
                consensus.leader_slot.has_value());
     add_sample("zanmere_replica_gated", "Whether the restart gate is closed.", consensus.is_gated);
+    add_sample("zanmere_replica_holds_promise",
+               "Whether the other running replica can restart while the third is down.",
+               consensus.promising_slot.has_value());
     add_sample("zanmere_replica_term", "Raft term.", consensus.term);
     add_sample("zanmere_replica_commit_index", "Raft commit index.", consensus.commit_index);
     add_sample("zanmere_replica_storage_failed", "Whether the log cannot be written.",

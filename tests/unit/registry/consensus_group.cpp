@@ -168,7 +168,18 @@ ConsensusStatus TestGroup::get_status(std::size_t slot) const {
   return nodes[slot].consensus ? nodes[slot].consensus->get_status() : ConsensusStatus();
 }
 
+void TestGroup::send_hellos(Node& node) {
+  node.next_hello_time = now + std::chrono::seconds(2);
+  for (const std::size_t slot : get_peer_slots(node.slot)) {
+    Node& peer = nodes[slot];
+    if (peer.consensus && !peer.is_paused &&
+        is_deliverable({node.slot, slot, {.body = DelayNotice{}}}))
+      peer.consensus->record_contact(node.slot, now);
+  }
+}
+
 void TestGroup::poll_node(Node& node) {
+  if (may_pair && now >= node.next_hello_time) send_hellos(node);
   node.deadline = node.consensus->poll(now);
   if (node.deadline <= now) throw std::runtime_error("poll returned a deadline that has passed");
   const ConsensusStatus status = get_status(node.slot);

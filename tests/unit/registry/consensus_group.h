@@ -35,6 +35,7 @@ class TestGroup {
     BootTime write_time = BootTime::max();
     /// The replica is busy with a command until this time.
     BootTime stall_end_time;
+    BootTime next_hello_time;
     std::string state;
     bool has_usable_state = true;
     /// For each pending read, the size of the longest state when it was requested.
@@ -44,6 +45,7 @@ class TestGroup {
     void apply_command(ByteView command, Archive& archive) override;
     Bytes save_snapshot() override;
     [[nodiscard]] bool is_snapshot_usable() const override { return has_usable_state; }
+    [[nodiscard]] bool may_pair() const override { return group->may_pair; }
     void restore_snapshot(ByteView snapshot) override;
     void complete_reads(std::uint64_t read_id) override;
   };
@@ -92,9 +94,12 @@ class TestGroup {
   std::function<Duration(std::size_t slot, ByteView command)> choose_stall =
       [](std::size_t, ByteView) { return Duration(); };
   double duplication_probability = 0;
+  /// Allows pair promises, and makes each replica contact both others every 2 s.
+  bool may_pair = false;
 
  private:
   void poll_node(Node& node);
+  void send_hellos(Node& node);
   void check_state(const std::string& state);
 
   std::multimap<BootTime, Envelope> messages_;

@@ -21,20 +21,32 @@ class RandomSchedule : TestGroup {
     };
   }
 
+  /// One replica is then isolated in most steps, often for long enough that the others form a
+  /// pair. A few messages outlast a pair.
+  void enable_pairs() {
+    may_pair = true;
+    max_delay_ms_ = 70'000;
+    max_step_ms_ = 6'000;
+  }
+  /// Returns the number of steps in which a replica had passed the gate without the isolated one.
+  [[nodiscard]] std::size_t get_paired_restart_count() const { return paired_restart_count_; }
+
   /// Returns the number of commands that were committed during the faults.
   std::size_t run_faults() {
     start_new_group();
     duplication_probability = 0.05;
-    choose_delay = [&] { return 1ms * (1 + random() % (random() % 20 == 0 ? 4000 : 20)); };
+    choose_delay = [&] { return 1ms * (1 + random() % (random() % 20 == 0 ? max_delay_ms_ : 20)); };
     is_deliverable = [&](const Envelope& envelope) {
+      if (envelope.sender == isolated_slot_ || envelope.receiver == isolated_slot_) return false;
       return !is_cut_[envelope.sender][envelope.receiver] && random() % 20 != 0;
     };
     for (int step = 0; step < kStepCount; ++step) {
       change_fault(nodes[random() % kReplicaCount]);
+      if (may_pair) change_isolation();
       for (Node& node : nodes) {
         if (get_status(node.slot).is_leader) submit_requests(node.slot);
       }
-      run_for(1ms * (random() % (random() % 2 == 0 ? 30 : 1500)));
+      run_for(1ms * (random() % (random() % 2 == 0 ? 30 : max_step_ms_)));
     }
     return committed_state.size();
   }
@@ -43,7 +55,7 @@ class RandomSchedule : TestGroup {
     restore_network();
     choose_delay = [] { return 1ms; };
     for (Node& node : nodes) repair_node(node);
-    run_for(15s);
+    run_for(may_pair ? 15s + 1ms * max_delay_ms_ : 15s);
     const std::string expected_state = committed_state + "end";
     propose_command(wait_for_leader(), "end");
     EXPECT_TRUE(wait_for_state(expected_state));
@@ -56,6 +68,27 @@ class RandomSchedule : TestGroup {
     for (auto count = random() % 4; count > 0; --count) {
       propose_command(slot, std::string(1, static_cast<char>(random())));
     }
+  }
+
+  void change_isolation() {
+    for (const Node& node : nodes) {
+      if (get_status(node.slot).is_gated) {
+        was_gated_[node.slot] = node.consensus && node.slot != isolated_slot_;
+      } else if (was_gated_[node.slot]) {
+        was_gated_[node.slot] = false;
+        paired_restart_count_ += isolated_slot_ < kReplicaCount;
+      }
+    }
+    if (random() % (isolated_slot_ < kReplicaCount ? 20 : 5) != 0) return;
+    isolated_slot_ = random() % (2 * kReplicaCount);
+    was_gated_ = {};
+    // A pair forms only if neither of its replicas restarts meanwhile.
+    if (isolated_slot_ >= kReplicaCount || random() % 4 == 0) return;
+    for (Node& node : nodes) repair_node(node);
+    const std::size_t slot = std::exchange(isolated_slot_, kReplicaCount);
+    run_for(1ms * (random() % 8'000));
+    isolated_slot_ = slot;
+    run_for(1ms * (28'000 + random() % 8'000));
   }
 
   void repair_node(Node& node) {
@@ -95,6 +128,12 @@ class RandomSchedule : TestGroup {
   std::array<DiskImage, kReplicaCount> backups_;
   std::size_t faulty_slot_ = 0;
   std::size_t healthy_state_size_ = 0;
+  std::uint64_t max_delay_ms_ = 4'000;
+  std::uint64_t max_step_ms_ = 1'500;
+  /// No replica is isolated from `kReplicaCount` on.
+  std::size_t isolated_slot_ = kReplicaCount;
+  std::array<bool, kReplicaCount> was_gated_{};
+  std::size_t paired_restart_count_ = 0;
 };
 
 /// The parameter says whether writes take time.
@@ -113,6 +152,22 @@ TEST_P(ConsensusRandomTest, LosesNothingAndConvergesUnderRandomFaults) {
     EXPECT_NO_THROW(schedule.expect_convergence());
   }
   EXPECT_GT(command_count, 50 * kScheduleCount);
+}
+
+TEST_P(ConsensusRandomTest, LosesNothingWhilePairsFormAndEnd) {
+  constexpr std::uint64_t kPairScheduleCount = 20;
+  const std::uint64_t first_seed = kPairScheduleCount * GTEST_FLAG_GET(random_seed);
+  std::size_t paired_restart_count = 0;
+  for (std::uint64_t index = 0; index < kPairScheduleCount && !HasFailure(); ++index) {
+    SCOPED_TRACE("seed=" + std::to_string(first_seed + index));
+    RandomSchedule schedule(first_seed + index);
+    schedule.enable_pairs();
+    if (GetParam()) schedule.delay_writes();
+    EXPECT_NO_THROW(schedule.run_faults());
+    EXPECT_NO_THROW(schedule.expect_convergence());
+    paired_restart_count += schedule.get_paired_restart_count();
+  }
+  EXPECT_GT(paired_restart_count, kPairScheduleCount / 2);
 }
 
 }  // namespace
