@@ -11,6 +11,11 @@ std::array<RangeSet, 3> get_protection(const AllianceState& state, const RangeSe
           state.stages.untagged & scope};
 }
 
+std::string describe_protection(const std::array<RangeSet, 3>& protection) {
+  return fmt::format("(protected {}; unenforced {}; untagged {})", describe_ranges(protection[0]),
+                     describe_ranges(protection[1]), describe_ranges(protection[2]));
+}
+
 /// Returns the addresses that move between announced and on trial without a request.
 RangeSet collect_suspended_ranges(const Federation& federation) {
   RangeSet ranges;
@@ -111,10 +116,13 @@ void CommandChecker::end_request(const std::string& key, ChangeStatus status) {
 }
 
 void CommandChecker::check_finality() const {
-  require_that(
-      is_same_protection(federation_, get_protection(get_root(), final_ranges_), final_protection_),
-      "revision {} of the root changes the protection of a completed request's addresses",
-      get_root().version.revision);
+  const auto protection = get_protection(get_root(), final_ranges_);
+  if (is_same_protection(federation_, protection, final_protection_)) return;
+  require_that(false,
+               "by revision {} of the root, the protection of completed requests' addresses has "
+               "changed from {} to {}",
+               get_root().version.revision, describe_protection(final_protection_),
+               describe_protection(protection));
 }
 
 void CommandChecker::check_effect(const std::string& key, const Request& request) const {
