@@ -172,6 +172,13 @@ def test_nothing_stored_is_lost(previous):
         assert read_property(f"zanmere-router@{name}", "StatusText") != "ready"
 
 
+def test_alliances_activate_the_new_version():
+    for alliance in reversed(ALLIANCES):
+        run_shell(f"{alliance} alliance activate")
+        status = json.loads(run_shell(f"{alliance} registry status --json"))
+        assert status["active_version"] == PROTOCOL_VERSION
+
+
 def test_recovery_key_is_registered_and_import_is_repeated():
     run_shell("""
         cd /root
@@ -180,13 +187,6 @@ def test_recovery_key_is_registered_and_import_is_repeated():
         north registry recovery-key recovery.toml
         federation registry recovery-key recovery.toml
         north prefix import as64501 round1/roas.csv""")
-
-
-def test_alliances_activate_the_new_version():
-    for alliance in reversed(ALLIANCES):
-        run_shell(f"{alliance} alliance activate")
-        status = json.loads(run_shell(f"{alliance} registry status --json"))
-        assert status["active_version"] == PROTOCOL_VERSION
 
 
 def test_previous_commands_options_and_metrics_remain(previous):
