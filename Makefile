@@ -86,6 +86,7 @@ test-tsan: build-tsan setup-test
 
 # These tests assert loss limits at high rates, so each needs idle cores.
 test-long: build setup-test
+	cmake --build build --target simulation
 	$(PYTEST) -n $(HEAVY_TEST_PROCESS_COUNT) -m long -rP
 
 test-installation: package

@@ -62,6 +62,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [Seed changes](design/seed-changes.md)
 - [Running the whole federation](design/scale.md)
 - [Versions and rolling upgrades](design/versions.md)
+- [What remains of old protocol versions](design/old-versions.md)
 
 ### Addresses and commands
 
@@ -78,6 +79,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [The differential test](design/differential-test.md)
 - [A testbed that is deployed like a carrier's network](design/carrier-testbed.md)
 - [The duration of `make test`](design/test-duration.md)
+- [Expected failures that can fail](design/expected-failures.md)
 - [Measuring a rate that can be trusted](design/load-measurement.md)
 - [The baseline commit](design/baseline.md)
 - [Figures of release 0.1.0](design/release-figures.md)

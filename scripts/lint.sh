@@ -7,6 +7,10 @@ list_files() { find . -path ./build -prune -o -name "$1" -print; }
 
 { list_files '*.cpp'; list_files '*.h'; } | xargs clang-format --dry-run --Werror
 /usr/bin/python3 -m flake8
+if grep -rn --include='test_*.py' 'mark\.xfail' tests; then
+  echo "an expected failure needs mark_known_issue of tests/support/known_issues.py" >&2
+  exit 1
+fi
 list_files '*.py' | sed '\|^./tests/|d' | xargs -r /usr/bin/python3 -m mypy
 # Unlike Debian's default version 14, this one skips system headers, which halves its time.
 if [ "$#" -gt 0 ]; then printf '%s\n' "$@"; else list_files '*.cpp'; fi |

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from support import program
+from support.known_issues import PacketLossError, mark_known_issue
 from support.promises import PERIOD_S
 from support.traffic import Traffic
 
@@ -18,10 +19,8 @@ MAX_LOSS_RATIO = 1e-4
 MAX_SKIPPED_RATIO = 0.02
 MAX_IDLE_CORE_SHARE = 0.05
 COLD_RATE = 1_000_000
-
-
-class CapacityError(AssertionError):
-    """Packets were lost or not offered, and nothing else was wrong."""
+# Above their capacity, the routers must still deliver what they carry without loss when cold.
+MIN_DELIVERY_RATE = COLD_RATE
 
 
 @contextlib.contextmanager
@@ -40,16 +39,18 @@ def send_load(lab, rate, duration_s, *options):
             client.kill()
 
 
-def assert_only_loss(lab, result):
-    """Asserts that no router has exited, and that no delivery was wrong."""
-    assert result["sent_count"] > result["lost_count"] and result["wrong_count"] == 0, result
+def assert_bounded_loss(lab, result, rate, duration_s):
+    """Also asserts that no router has exited, and that no delivery was wrong."""
+    assert result["wrong_count"] == 0, result
+    if rate > MIN_DELIVERY_RATE:
+        assert result["sent_count"] - result["lost_count"] >= MIN_DELIVERY_RATE * duration_s, result
     lab.wait_until_ready(*lab.list_nodes("member"), *lab.list_nodes("border"))
 
 
 def assert_nothing_lost(result):
     assert result["sent_count"] > 0 and result["wrong_count"] == 0, result
     if result["lost_count"] != 0:
-        raise CapacityError(result)
+        raise PacketLossError(result)
 
 
 def count_kernel_datagrams():
@@ -124,8 +125,8 @@ def test_routers_outlive_clients_that_disconnect_under_load(lab):
     assert result["lost_count"] == 0
 
 
-EXCEEDS_CAPACITY = pytest.mark.xfail(raises=CapacityError,
-                                     reason="one worker per router lacks the speed for this rate")
+EXCEEDS_CAPACITY = mark_known_issue("one worker per router lacks the speed for this rate",
+                                    PacketLossError, is_deterministic=False)
 
 
 @pytest.mark.parametrize("driver, rate", [
@@ -133,13 +134,14 @@ EXCEEDS_CAPACITY = pytest.mark.xfail(raises=CapacityError,
     pytest.param("vhost-user", 2_000_000, marks=[pytest.mark.long, EXCEEDS_CAPACITY]),
     pytest.param("memif", 3_000_000, marks=[pytest.mark.long, EXCEEDS_CAPACITY])])
 def test_killed_and_hung_borders_lose_no_packet(lab, driver, rate):
+    duration_s = 12
     lab.run("create", "--shape", "1x2x1", "--borders", 2, "--dpdk")
     if driver == "vhost-user":
         replace_memif_links_with_vhost_user(lab)
     lab.up()
     first, second = lab.list_nodes("border", "/t0/r0")
 
-    with send_load(lab, rate, 12) as result:
+    with send_load(lab, rate, duration_s) as result:
         time.sleep(1)
         assert lab.get_node(first).forwarded_count > 0
         lab.kill(first)
@@ -150,7 +152,7 @@ def test_killed_and_hung_borders_lose_no_packet(lab, driver, rate):
         time.sleep(1)
         lab.resume(second)
 
-    assert_only_loss(lab, result)
+    assert_bounded_loss(lab, result, rate, duration_s)
     assert lab.get_node(first).forwarded_count > 0
     assert_nothing_lost(result)
 
@@ -192,7 +194,7 @@ def test_six_routers_carry_a_high_rate_during_a_seed_change_and_then_idle(lab, r
         for alliance in "/", "/t0", "/t0/r0", "/t1", "/t1/r0":
             lab.administer(alliance, "seed", "rotate", "--all")
 
-    assert_only_loss(lab, result)
+    assert_bounded_loss(lab, result, rate, duration_s)
     routers = lab.list_nodes("member") + lab.list_nodes("border")
     start_seconds = {router: read_cpu_seconds(router) for router in routers}
     time.sleep(PERIOD_S)
@@ -201,4 +203,4 @@ def test_six_routers_carry_a_high_rate_during_a_seed_change_and_then_idle(lab, r
     assert max(core_shares) < MAX_IDLE_CORE_SHARE
     if (result["skipped_count"] >= MAX_SKIPPED_RATIO * rate * duration_s
             or result["lost_count"] >= MAX_LOSS_RATIO * result["sent_count"]):
-        raise CapacityError(result)
+        raise PacketLossError(result)

@@ -1,49 +1,73 @@
 """Open bugs of recovery, as a benchmark or further runs of the path simulation show them."""
 
+import re
 import subprocess
 import sys
 
 import pytest
 
+from support.known_issues import PacketLossError, mark_known_issue
 from support.program import REPOSITORY_ROOT
+
+SIMULATION_PROGRAM = REPOSITORY_ROOT / "build/bin/path_simulation"
+FIRST_SEED = 7000
+SEED_COUNT = 100
+# How many of the random seeds fail in each scenario. A count may only fall. The simulation is
+# deterministic, so a scenario whose count is 0 is an ordinary test.
+MAX_FAILURE_COUNTS = {
+    "DISABLED_LightSenderLosesNothingBeforeTheLimitStarts/FirstBorder": 100,
+    "DISABLED_RandomLossOnAVeryLongLinkLosesNothing": 50,
+    "DISABLED_LargeRiseOfRoundTripsUnderLoadLosesNothing": 92,
+    "DISABLED_FlowsOfHalfABordersCapacityLoseNothing": 11,
+    "DISABLED_LightSenderLosesNothingWhileTheCapacityFalls": 100,
+    "DISABLED_LightSenderLosesNothingBehindAPolicer": 52,
+    "DISABLED_LongQueue/*": 14,
+    "OnlyHeavySendersLosePackets/LastLinkBehindThreeBorders": 6,
+    "LimitEndsWithinEightSeconds/10": 6,
+    "OnlyHeavySendersLosePackets/FirstLinkWithLargeLightSender": 1,
+    "LimitFollowsTheCapacityAndEndsWithTheOverload/0": 1,
+    "HeavySenderCostsALightBestEffortSenderNothing/2": 0,
+    "LimitEndsWithinEightSeconds/2": 2,
+    "LimitEndsWithinSixSecondsOfARepair/7": 13,
+    "LimitFromABurstDropsNothingWhileSiblingsHaveCapacity/2": 4,
+    "CapOnOneSideOfABorderLosesNothing": 2,
+    "LosesAndDuplicatesNothing/CappedLink80": 1,
+    "LosesAndDuplicatesNothing/LowCapacity2": 1,
+    "RandomFaultsTest.LoseNothing/2": 2,
+}
+
+
+def count_failed_seeds(scenario):
+    """Counts the runs with lost or late packets. A crash or a wrong delivery fails the test."""
+    result = subprocess.run([SIMULATION_PROGRAM, "--gtest_also_run_disabled_tests",
+                             f"--gtest_random_seed={FIRST_SEED}", f"--gtest_repeat={SEED_COUNT}",
+                             f"--gtest_filter=*{scenario}"], capture_output=True, text=True)
+    output_end = result.stdout[-2000:] + result.stderr[-2000:]
+    outcomes = re.findall(r"(?m)^\[ +(OK|FAILED) +\] .* \(\d+ ms\)$", result.stdout)
+    assert result.returncode == int("FAILED" in outcomes), output_end
+    assert len(outcomes) == SEED_COUNT, output_end
+    # The simulated network throws for a duplicate, corrupt or misdirected packet.
+    assert not re.findall(r"C\+\+ exception.*", result.stdout)
+    return outcomes.count("FAILED")
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="some packets are lost or late", raises=AssertionError, strict=False)
-@pytest.mark.parametrize("name, first_seed, seed_count", [
-    ("DISABLED_LightSenderLosesNothingBeforeTheLimitStarts/FirstBorder", 0, 3),
-    ("DISABLED_RandomLossOnAVeryLongLinkLosesNothing", 0, 3),
-    ("DISABLED_LargeRiseOfRoundTripsUnderLoadLosesNothing", 0, 3),
-    ("DISABLED_FlowsOfHalfABordersCapacityLoseNothing", 6, 1),
-    ("DISABLED_LightSenderLosesNothingWhileTheCapacityFalls", 0, 1),
-    ("DISABLED_LightSenderLosesNothingBehindAPolicer", 0, 3),
-    ("DISABLED_LongQueue/*", 17, 8),
-    ("OnlyHeavySendersLosePackets/LastLinkBehindThreeBorders", 2036, 1),
-    ("LimitEndsWithinEightSeconds/10", 0, 20),
-    ("OnlyHeavySendersLosePackets/LastLinkBehindThreeBorders", 7021, 1),
-    ("OnlyHeavySendersLosePackets/FirstLinkWithLargeLightSender", 7037, 1),
-    ("LimitFollowsTheCapacityAndEndsWithTheOverload/0", 7050, 1),
-    ("HeavySenderCostsALightBestEffortSenderNothing/2", 7010, 1),
-    ("LimitEndsWithinEightSeconds/2", 7020, 1),
-    ("LimitEndsWithinSixSecondsOfARepair/7", 7007, 1),
-    ("LimitFromABurstDropsNothingWhileSiblingsHaveCapacity/2", 7025, 1),
-    ("CapOnOneSideOfABorderLosesNothing", 7002, 1),
-    ("LosesAndDuplicatesNothing/CappedLink80", 7027, 1),
-    ("LosesAndDuplicatesNothing/LowCapacity2", 7013, 1),
-    ("RandomFaultsTest.LoseNothing/2", 7080, 1)])
-def test_simulated_path_loses_nothing(name, first_seed, seed_count):
-    result = subprocess.run([REPOSITORY_ROOT / "build/bin/path_simulation",
-                             "--gtest_also_run_disabled_tests", f"--gtest_random_seed={first_seed}",
-                             f"--gtest_repeat={seed_count}", f"--gtest_filter=*{name}"],
-                            capture_output=True, text=True)
+@pytest.mark.timeout(1800)
+@pytest.mark.parametrize("scenario", [
+    pytest.param(scenario, marks=[mark_known_issue("some packets are lost or late",
+                                                   PacketLossError)] if max_count else [])
+    for scenario, max_count in MAX_FAILURE_COUNTS.items()])
+def test_simulated_path_loses_nothing(scenario):
+    failure_count = count_failed_seeds(scenario)
 
-    assert result.stdout.count("[       OK ]") == seed_count, result.stdout
+    assert failure_count <= MAX_FAILURE_COUNTS[scenario]
+    if failure_count > 0:
+        raise PacketLossError(f"{failure_count=} of {SEED_COUNT=}")
 
 
 @pytest.mark.long
 @pytest.mark.timeout(900)
-@pytest.mark.xfail(reason="about one run in four loses packets", raises=AssertionError,
-                   strict=False)
+@mark_known_issue("about one run in four loses packets", PacketLossError, is_deterministic=False)
 def test_light_member_loses_nothing_behind_three_overloaded_links(require_namespaces):
     for _ in range(3):
         output = subprocess.check_output(
@@ -51,4 +75,5 @@ def test_light_member_loses_nothing_behind_three_overloaded_links(require_namesp
              "--borders", "3", "--workers", "2"], cwd=REPOSITORY_ROOT, text=True)
         values = dict(field.split("=") for field in output.splitlines()[-1].split())
 
-        assert float(values["lost_percent"]) == 0, output
+        if float(values["lost_percent"]) > 0:
+            raise PacketLossError(output)
