@@ -56,6 +56,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [Witnesses that survive a carrier](design/witnesses.md)
 - [The audit log outside the snapshot](design/audit-log.md)
 - [Distributing the alliance state](design/state-distribution.md)
+- [Transferring large states](design/state-transfer.md)
 - [Control transport and administration client](design/control-transport.md)
 - [Recovering from overload](design/overload.md)
 - [Batching a stream of new blocks](design/grant-batches.md)

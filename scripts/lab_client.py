@@ -81,10 +81,11 @@ def open_temporary_lab() -> Iterator[Lab]:
                 lab.run("down")
 
 
-def fetch_metric(node: Node, name: str) -> float:
-    """Returns the sum of the node's samples of the metric `name`, over all labels."""
+def fetch_metric(node: Node, name: str, **labels: str) -> float:
+    """Returns the sum of the node's samples of the metric `name` that have `labels`."""
     with urllib.request.urlopen(f"http://{node['metrics']}/metrics.json") as response:
-        return float(sum(item["value"] for item in json.load(response) if item["name"] == name))
+        return float(sum(item["value"] for item in json.load(response)
+                         if item["name"] == name and labels.items() <= item["labels"].items()))
 
 
 def wait_until(predicate: Callable[[], object], description: str, timeout_s: float = 60) -> float:

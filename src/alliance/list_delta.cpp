@@ -10,8 +10,6 @@ namespace zanmere {
 namespace {
 
 constexpr std::size_t kFrameHeaderSize = sizeof(std::uint32_t);
-/// In the type of a node, beside the index in `AnyList`.
-constexpr std::uint8_t kHasPartsFlag = 0x80;
 
 void visit_parts(const AnyList& node, const auto& visit) {
   std::visit([&](const auto& list) { std::ranges::for_each(list.get_parts(), visit); }, node);
@@ -19,19 +17,13 @@ void visit_parts(const AnyList& node, const auto& visit) {
 
 /// Appends the size and the encoding of `node`.
 void append_frame(Bytes& output, const AnyList& node) {
-  const std::size_t offset = output.size();
-  output.resize(offset + kFrameHeaderSize);
-  std::visit(
-      [&](const auto& list) {
-        output.push_back(node.index() | (list.get_height() > 0 ? kHasPartsFlag : 0));
-        codec::append_chunk(output, list.get_chunk());
-      },
-      node);
+  const std::size_t offset = start_frame(output, get_node_type(node));
+  std::visit([&](const auto& list) { codec::append_chunk(output, list.get_chunk()); }, node);
   visit_parts(node, [&](const AnyList& part) {
     const Digest& digest = summarize_list(part).digest;
     output.insert(output.end(), digest.begin(), digest.end());
   });
-  boost::endian::store_big_u32(&output[offset], output.size() - offset - kFrameHeaderSize);
+  finish_frame(output, offset);
 }
 
 /// `summarize_frame` returns the summary of the node without its parts.
@@ -81,6 +73,28 @@ BalancesByHeight compare_trees(std::span<const AnyList> base, std::span<const An
 
 }  // namespace
 
+std::uint8_t get_node_type(const AnyList& node) {
+  const bool has_parts = std::visit([](const auto& list) { return list.get_height() > 0; }, node);
+  return node.index() | (has_parts ? kHasPartsFlag : 0);
+}
+
+std::size_t start_frame(Bytes& output, std::uint8_t node_type) {
+  const std::size_t offset = output.size();
+  output.resize(offset + kFrameHeaderSize);
+  output.push_back(node_type);
+  return offset;
+}
+
+void finish_frame(Bytes& output, std::size_t offset) {
+  boost::endian::store_big_u32(&output[offset], output.size() - offset - kFrameHeaderSize);
+}
+
+Bytes encode_frames(std::span<const AnyList> nodes) {
+  Bytes output;
+  for (const AnyList& node : nodes) append_frame(output, node);
+  return output;
+}
+
 const ListSummary& summarize_list(const AnyList& list) {
   return memoize_summary(list, [&] {
     Bytes frame;
@@ -99,7 +113,7 @@ void KnownNodes::add_base_node(const AnyList& node, const auto& is_replaced) {
     return;
   replacement_flags_.resize(index / CHAR_BIT + 1);
   replacement_flags_.back() |= 1U << index % CHAR_BIT;
-  append_frame(dictionary_, node);
+  replaced_nodes_.push_back(node);
   visit_parts(node, [&](const AnyList& part) { add_base_node(part, is_replaced); });
 }
 
@@ -120,16 +134,16 @@ KnownNodes::KnownNodes(std::span<const AnyList> base, ByteView replacement_flags
   for (const AnyList& list : base) add_base_node(list, is_replaced);
 }
 
-void KnownNodes::encode_node(const AnyList& node, Bytes& output) {
+void KnownNodes::add_target_node(const AnyList& node, std::vector<AnyList>& new_nodes) {
   if (!nodes_.emplace(summarize_list(node).digest, node).second) return;
-  append_frame(output, node);
-  visit_parts(node, [&](const AnyList& part) { encode_node(part, output); });
+  new_nodes.push_back(node);
+  visit_parts(node, [&](const AnyList& part) { add_target_node(part, new_nodes); });
 }
 
-Bytes KnownNodes::encode_lists(std::span<const AnyList> lists) {
-  Bytes output;
-  for (const AnyList& list : lists) encode_node(list, output);
-  return output;
+std::vector<AnyList> KnownNodes::add_lists(std::span<const AnyList> lists) {
+  std::vector<AnyList> new_nodes;
+  for (const AnyList& list : lists) add_target_node(list, new_nodes);
+  return new_nodes;
 }
 
 template <typename Element>

@@ -35,6 +35,15 @@ struct SignedState {
 
 using SignedStatePointer = std::shared_ptr<const SignedState>;
 
+/// The version that has added `NodeFormat::kColumns` and the transfer of an update in chunks.
+constexpr ProtocolVersion kChunkedTransferVersion = 5;
+
+/// How the nodes of address lists are laid out before compression.
+enum class NodeFormat : std::uint8_t {
+  kFrames,   ///< See list_delta.h.
+  kColumns,  ///< See node_columns.h. Only a peer that has asked for it gets this format.
+};
+
 /// A signed state in transit, relative to the state with `base_digest` if that is present.
 struct StateUpdate {
   StateCertificate certificate;
@@ -47,6 +56,8 @@ struct StateUpdate {
   Bytes replacement_flags;
   /// Empty if they are those of the base.
   Successions successions;
+  Since<kChunkedTransferVersion> since_version_5;
+  NodeFormat node_format = NodeFormat::kFrames;
 };
 
 [[nodiscard]] Digest compute_grants_digest(const std::vector<Digest>& grant_digests);
@@ -55,7 +66,8 @@ struct StateUpdate {
 [[nodiscard]] SignedState encode_state(AllianceState state, StateAnnex annex = {});
 
 /// Returns the delta from `base` to `target`, or the whole of `target` if `base` is null.
-[[nodiscard]] StateUpdate make_update(const SignedState& target, const SignedState* base);
+[[nodiscard]] StateUpdate make_update(const SignedState& target, const SignedState* base,
+                                      NodeFormat node_format = NodeFormat::kFrames);
 
 /// Returns the state in `update`. Throws `InputError` unless it is certified under `trusted` or its
 /// successors, it is whole or based on `base`, and the result has the signed digest. Decompresses

@@ -116,7 +116,7 @@ Bytes encode_state_file(const SignedState& state, std::span<const AnyList> store
   const CertificateChain chain{state.successions, state.certificate};
   KnownNodes known(stored_lists, state.lists);
   const StateRecord record{chain, compute_checksum(chain), state.encoding,
-                           known.encode_lists(state.lists)};
+                           encode_frames(known.add_lists(state.lists))};
   Bytes bytes = encode_value(kStateFileFormatVersion, record);
   bytes.insert(bytes.begin(), kRecordHeaderSize, 0);
   boost::endian::store_big_u32(bytes.data(), bytes.size() - kRecordHeaderSize);

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "alliance/list_delta.h"
+#include "alliance/node_columns.h"
 #include "alliance/state_encoding.h"
 #include "alliance/state_limits.h"
 #include "base/error.h"
@@ -47,30 +48,45 @@ Bytes decompress_encoding(ByteView payload, ByteView base, std::size_t signed_si
   return encoding;
 }
 
+Bytes encode_nodes(std::span<const AnyList> nodes, NodeFormat format) {
+  if (nodes.empty()) return {};
+  return format == NodeFormat::kColumns ? encode_columns(nodes) : encode_frames(nodes);
+}
+
+Bytes decompress_frames(const StateUpdate& update, const KnownNodes& known,
+                        std::size_t signed_size) {
+  if (update.node_payload.empty()) return {};
+  const Bytes dictionary = encode_nodes(known.get_replaced_nodes(), update.node_format);
+  if (update.node_format != NodeFormat::kColumns)
+    return decompress_encoding(update.node_payload, dictionary, signed_size);
+  return convert_columns_to_frames(
+      decompress_encoding(update.node_payload, dictionary, get_max_columns_size(signed_size)),
+      std::min(signed_size, kMaxMessageSize));
+}
+
 std::vector<AnyList> extract_lists(const StateUpdate& update, const StateEncoding& parts,
                                    const SignedState& base) {
   KnownNodes known(base.lists, update.replacement_flags);
   std::size_t signed_size = 0;
   for (const ListSummary& list : parts.lists) signed_size += list.encoded_size;
-  const Bytes nodes =
-      update.node_payload.empty()
-          ? Bytes()
-          : decompress_encoding(update.node_payload, known.get_dictionary(), signed_size);
-  return known.decode_lists(parts.lists, nodes);
+  return known.decode_lists(parts.lists, decompress_frames(update, known, signed_size));
 }
 
 }  // namespace
 
-StateUpdate make_update(const SignedState& target, const SignedState* base) {
+StateUpdate make_update(const SignedState& target, const SignedState* base,
+                        NodeFormat node_format) {
   const SignedState& source = get_state_or_empty(base);
   StateUpdate update{target.certificate, {}, compress_encoding(target.encoding, source.encoding)};
   if (base != nullptr) update.base_digest = base->certificate.digest;
   if (is_succession(target.certificate, source.state.get_descriptor()))
     update.successions = target.successions;
   KnownNodes known(source.lists, target.lists);
-  const Bytes nodes = known.encode_lists(target.lists);
+  const Bytes nodes = encode_nodes(known.add_lists(target.lists), node_format);
   if (nodes.empty()) return update;
-  update.node_payload = compress_encoding(nodes, known.get_dictionary());
+  update.node_payload =
+      compress_encoding(nodes, encode_nodes(known.get_replaced_nodes(), node_format));
+  update.node_format = node_format;
   update.replacement_flags = known.get_replacement_flags();
   return update;
 }

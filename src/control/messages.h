@@ -9,6 +9,7 @@
 #include "alliance/change.h"
 #include "alliance/signed_state.h"
 #include "control/grant_notice.h"
+#include "control/transfer/chunked_update.h"
 #include "control/witness_messages.h"
 #include "lease/position_query.h"
 #include "ledger/core/signed_report.h"
@@ -36,11 +37,15 @@ struct Watch {
   bool accepts_offers = false;
 };
 
-/// Precedes a large `StateUpdate`. The answer is a `StateRequest`, or an `Acknowledgement` once the
-/// receiver has the state from another peer.
+/// Stands for a large `StateUpdate`. The answer is a `StateRequest`, or an `Acknowledgement` once
+/// the receiver has all its chunks, or has the state from another peer.
 struct StateOffer {
   Since<kProtocolVersion4> since_version_4;
   StateCertificate certificate;
+  Since<kChunkedTransferVersion> since_version_5;
+  /// If present, the receiver fetches the update with `ChunkRequest`s, and the answer to a
+  /// `StateRequest` is a small update or another offer.
+  std::optional<UpdateManifest> manifest;
 };
 
 /// Asks for the update from the sender's state to the newest one.
@@ -268,7 +273,8 @@ using Message =
                  ReachabilityRequest, ReachabilityReply, Endorsement, Standby, AttestationRequest,
                  Attestation, WitnessQuery, WitnessReport, UsageRequest, UsageReply, SelectService,
                  VersionRefusal, StateOffer, StateRequest, PositionQuery, PositionReport,
-                 Succession, ReceiptRequest, Receipt, ReplicaLeaseReport, GrantNotice>;
+                 Succession, ReceiptRequest, Receipt, ReplicaLeaseReport, GrantNotice, ChunkRequest,
+                 ChunkReply>;
 
 /// No message to a router has a long list. Decoding a faulty peer's would delay lease renewals.
 constexpr std::size_t kMaxRouterElementCount = 2'048;

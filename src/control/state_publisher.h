@@ -4,8 +4,8 @@
 #include <map>
 #include <optional>
 
-#include "alliance/signed_state.h"
-#include "control/transport.h"
+#include "control/messages.h"
+#include "control/transfer/chunk_sender.h"
 
 namespace zanmere {
 
@@ -24,15 +24,26 @@ struct StateFeed {
   bool is_awaiting_acknowledgement = false;
   /// As in the peer's `Watch`.
   bool accepts_offers = false;
+  bool accepts_chunks = false;
   /// Whether the next update answers a `StateRequest`.
   bool is_requested = false;
+  /// The update of the last offer, until the peer has answered that.
+  ChunkedUpdatePointer offered_update;
+  /// The target and base versions of the last update whose chunks the peer has requested. They only
+  /// increase, so a connection gets no update twice.
+  std::pair<Version, Version> chunked_versions;
+  /// How many chunks of that update the peer has requested.
+  std::size_t requested_chunk_count = 0;
 
+  void record_watch(const Watch& watch);
   /// Records that the peer has at least `peer_version`.
   void record_position(Version peer_version, const Digest& peer_digest);
   /// Does the same for an `Acknowledgement`, which permits the next message.
   void record_acknowledgement(Version peer_version, const Digest& peer_digest);
   /// Does the same for a `StateRequest`.
   void record_request(Version peer_version, const Digest& peer_digest);
+  /// Records that the peer has been sent `target`, as a whole if `base_version` is zero.
+  void record_update(Version base_version, SignedStatePointer target);
 };
 
 constexpr std::size_t kReplicaHistoryLength = 16;
@@ -55,15 +66,42 @@ class StatePublisher {
   /// Sends an update if the peer is behind and has acknowledged the previous message. In place
   /// of a large one that the peer has not requested, it sends a `StateOffer`.
   void send_update(ConnectionId connection, StateFeed& feed);
+  /// Serves any update between two states of the history, and refuses others. Throws `InputError`
+  /// for an invalid request.
+  void handle_chunk_request(ConnectionId connection, const PublicKey& client_key, StateFeed& feed,
+                            const ChunkRequest& request, BootTime now);
+  /// Sends the requested chunks, and returns when to call it again.
+  BootTime poll(BootTime now);
 
  private:
+  struct PreparedUpdate {
+    /// A `StateUpdate`, or the `StateOffer` of `chunks`.
+    Bytes message;
+    ChunkedUpdatePointer chunks;
+  };
+
+  struct RequestedUpdate {
+    ChunkedUpdatePointer update;
+    BootTime request_time;
+  };
+
   [[nodiscard]] const SignedState* find_base(const StateFeed& feed) const;
+  [[nodiscard]] SignedStatePointer find_state(const Digest& digest) const;
+  [[nodiscard]] const PreparedUpdate& prepare_update(const SignedState* base, bool accepts_chunks);
+  /// Returns the update between the states that `request` names, or null.
+  [[nodiscard]] ChunkedUpdatePointer find_update(const StateFeed& feed, const ChunkRequest& request,
+                                                 BootTime now);
 
   Transport& transport_;
   SignedStatePointer state_;
   std::deque<SignedStatePointer> history_;
-  /// Encoded updates to `state_`, by base digest.
-  std::map<std::optional<Digest>, Bytes> updates_;
+  /// The updates to `state_`, by base digest and `StateFeed::accepts_chunks`.
+  std::map<std::pair<std::optional<Digest>, bool>, PreparedUpdate> updates_;
+  /// By base and target digest. They outlast the history, so that a client can resume one.
+  std::map<std::pair<std::optional<Digest>, Digest>, RequestedUpdate> requested_updates_;
+  /// The token bucket of `kUnofferedUpdateRate`.
+  BootTime unoffered_refill_time_ = BootTime::min();
+  ChunkSender chunk_sender_{transport_};
 };
 
 }  // namespace zanmere

@@ -5,6 +5,7 @@
 #include "alliance/ancestry.h"
 #include "alliance/state_encoding.h"
 #include "base/error.h"
+#include "base/search.h"
 #include "lease/lease.h"
 #include "lease/witnesses.h"
 
@@ -20,6 +21,8 @@ constexpr Duration kSlowReplyTime = 1s;
 constexpr Duration kKeepAliveInterval = 6s;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 1s;
+/// Older evidence would give a lease that has already ended.
+constexpr std::size_t kMaxPendingEvidenceCount = kLeaseDuration / kBorderRenewalInterval;
 constexpr std::string_view kRemovedMessage = "this router has been removed";
 
 /// Returns between 90% and 100% of `duration`, so that routers do not act in step.
@@ -57,36 +60,73 @@ void Subscription::adopt_state(const SignedStatePointer& state) {
   fork_error_.clear();
   state_handler_(state);
   const std::optional<RouterLocation> own = state->state.find_router(own_key_);
-  publisher_.set_state(state, own && own->router->descriptor.control ? kBorderHistoryLength : 0);
+  const bool is_server =
+      own ? own->router->descriptor.control.has_value() : is_replica_key(own_key_);
+  publisher_.set_state(state, is_server ? kBorderHistoryLength : 0);
   if (certificate.version >= descriptor_.version) descriptor_ = state->state.get_descriptor();
   are_servers_current_ = false;
 }
 
-void Subscription::exchange_state(const StateSource& peer, StateFeed& feed,
-                                  const Message& message) {
+void Subscription::handle_offer(const StateSource& peer, const StateOffer& offer, BootTime now) {
+  const StateCertificate& current = publisher_.get_certificate();
+  if (offer.certificate.version > current.version) {
+    if (offer.manifest) {
+      std::ignore = verify_chain({offer.manifest->successions, offer.certificate}, descriptor_);
+    } else if (!is_certified(offer.certificate, descriptor_)) {
+      // Only the update can prove a change of the replicas, and a false offer must delay no other.
+      return transport_.send(
+          peer.connection,
+          encode_message(StateRequest{.version = current.version, .digest = current.digest}));
+    }
+  }
+  offers_.insert_offer(peer, offer, now);
+}
+
+void Subscription::adopt_update(const StateUpdate& update) {
+  const StateCertificate& current = publisher_.get_certificate();
+  if (update.certificate.version > current.version &&
+      update.base_digest.value_or(current.digest) == current.digest)
+    adopt_state(apply_update(update, get_state().get(), descriptor_));
+}
+
+BootTime Subscription::poll_transfers(BootTime now) {
+  if (offers_.is_idle()) return BootTime::max();
+  while (const auto download = offers_.take_complete_download()) {
+    try {
+      adopt_update(download->chunks.assemble_update());
+    } catch (const InputError& error) {
+      if (Server* server = find_server(download->connection))
+        fail_session(*server, error.what(), now);
+    }
+    offers_.acknowledge_offers(download->chunks.get_update_id(), publisher_.get_certificate());
+  }
+  std::vector<StateSource> sources;
+  for (const Server& server : servers_) {
+    if (server.session) sources.push_back(server.get_source());
+  }
+  return offers_.poll(publisher_.get_certificate(), sources, now);
+}
+
+void Subscription::exchange_state(const StateSource& peer, StateFeed& feed, const Message& message,
+                                  BootTime now) {
   const ConnectionId connection = peer.connection;
   if (const auto* watch = std::get_if<Watch>(&message)) {
-    feed.record_position(watch->version, watch->digest);
-    feed.accepts_offers = watch->accepts_offers;
+    feed.record_watch(*watch);
   } else if (const auto* offer = std::get_if<StateOffer>(&message)) {
-    if (is_certified(offer->certificate, descriptor_))
-      return offers_.insert_offer(peer, offer->certificate.version);
-    // Only the update can prove a change of the replicas, and a false offer must delay no other.
-    const StateCertificate& current = publisher_.get_certificate();
-    transport_.send(connection, encode_message(StateRequest{.version = current.version,
-                                                            .digest = current.digest}));
+    feed.record_position(offer->certificate.version, offer->certificate.digest);
+    handle_offer(peer, *offer, now);
+  } else if (const auto* chunk_request = std::get_if<ChunkRequest>(&message)) {
+    publisher_.handle_chunk_request(connection, peer.key, feed, *chunk_request, now);
+  } else if (const auto* chunk = std::get_if<ChunkReply>(&message)) {
+    offers_.handle_chunk(connection, *chunk, now);
   } else if (const auto* request = std::get_if<StateRequest>(&message)) {
     feed.record_request(request->version, request->digest);
   } else if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
     feed.record_acknowledgement(acknowledgement->version, acknowledgement->digest);
   } else if (const auto* update = std::get_if<StateUpdate>(&message)) {
-    offers_.remove_source(connection);
+    offers_.finish_offer(connection);
     // Another peer may have been faster. The acknowledgement then tells this one the actual base.
-    const StateCertificate current = publisher_.get_certificate();
-    if (update->certificate.version > current.version &&
-        update->base_digest.value_or(current.digest) == current.digest) {
-      adopt_state(apply_update(*update, get_state().get(), descriptor_));
-    }
+    adopt_update(*update);
     feed.record_position(update->certificate.version, update->certificate.digest);
     send_acknowledgement(connection, 0);
   } else {
@@ -154,8 +194,7 @@ void Subscription::dispatch_message(Server& server, Session& session, const Mess
     }
     if (const auto* watch = std::get_if<Watch>(&message); watch != nullptr && watch->certificate)
       session.witness_position = get_position(*watch->certificate);
-    exchange_state({session.connection, server.address.key, StateSource::Kind::kWitnessServer},
-                   session.feed, message);
+    exchange_state(server.get_source(), session.feed, message, now);
     // A server that is cut off from the registry also asks its clients on standby.
     if (std::holds_alternative<Watch>(message) || session.feed.is_requested)
       publisher_.send_update(session.connection, session.feed);
@@ -177,8 +216,7 @@ void Subscription::dispatch_message(Server& server, Session& session, const Mess
     handle_revocation(server, *revocation);
     record_error(server, kRemovedMessage);
   } else {
-    exchange_state({session.connection, server.address.key, StateSource::Kind::kReplica},
-                   session.feed, message);
+    exchange_state(server.get_source(), session.feed, message, now);
   }
 }
 
@@ -199,7 +237,8 @@ void Subscription::handle_lease_reply(Server& server, Session& session, const Le
   }
   const auto version = reply.version || server.is_witness ? reply.version : reply.applied_version;
   if (version && !predates_revocation)
-    session.pending_evidence = {*version, request_time, reply.version.has_value()};
+    append_bounded(session.pending_evidence, {*version, request_time, reply.version.has_value()},
+                   kMaxPendingEvidenceCount);
   session.is_verified_replica = version && !server.is_witness;
   const bool was_leader = std::exchange(session.is_leader, reply.version && !server.is_witness);
   if (!session.is_leader) return;
@@ -219,7 +258,7 @@ void Subscription::handle_revocation(Server& sender, const Revocation& revocatio
   if (!is_revoked()) return;
   for (Server& server : servers_) {
     if (!server.session) continue;
-    server.session->pending_evidence.reset();
+    server.session->pending_evidence.clear();
     if (server.session->request) server.session->request->predates_revocation = true;
     if (const auto version = std::exchange(server.session->revocation_version, {}))
       transport_.send(server.session->connection, encode_message(Acknowledgement{*version}));
@@ -227,21 +266,26 @@ void Subscription::handle_revocation(Server& sender, const Revocation& revocatio
 }
 
 void Subscription::apply_evidence() {
-  const Version version = publisher_.get_certificate().version;
+  const auto is_applied = [this](const Evidence& evidence) {
+    return evidence.version <= publisher_.get_certificate().version;
+  };
   for (Server& server : servers_) {
-    if (!server.session || !server.session->pending_evidence) continue;
-    const Evidence evidence = *server.session->pending_evidence;
-    if (evidence.version > version) continue;
-    server.session->pending_evidence.reset();
-    if (server.is_witness) {
-      const AllianceState& state = get_state_or_empty(get_state().get()).state;
-      if (!diverges_from(state, server.session->witness_position))
-        server.session->attestation_time = evidence.time;
-    } else if (evidence.version.incarnation == descriptor_.version.incarnation) {
-      const auto previous_time = get_read_time();
-      replica_evidence_.record_reply(server.address.key, evidence.time, evidence.is_read);
-      if (get_read_time() > previous_time) last_error_.clear();
-    }
+    if (!server.session) continue;
+    for (const Evidence& evidence : server.session->pending_evidence)
+      if (is_applied(evidence)) apply_evidence(server, evidence);
+    std::erase_if(server.session->pending_evidence, is_applied);
+  }
+}
+
+void Subscription::apply_evidence(Server& server, const Evidence& evidence) {
+  if (server.is_witness) {
+    const AllianceState& state = get_state_or_empty(get_state().get()).state;
+    if (!diverges_from(state, server.session->witness_position))
+      server.session->attestation_time = evidence.time;
+  } else if (evidence.version.incarnation == descriptor_.version.incarnation) {
+    const auto previous_time = get_read_time();
+    replica_evidence_.record_reply(server.address.key, evidence.time, evidence.is_read);
+    if (get_read_time() > previous_time) last_error_.clear();
   }
 }
 
@@ -268,6 +312,7 @@ std::vector<WitnessConnection> Subscription::list_witness_connections() const {
 BootTime Subscription::poll(BootTime now, const SubscriptionMode& mode) {
   renewal_interval_ = mode.renewal_interval;
   wall_offset_ = mode.wall_offset;
+  BootTime deadline = std::min(poll_transfers(now), publisher_.poll(now));
   if (!are_servers_current_) update_servers();
   apply_evidence();
   const Session* leader = find_leader();
@@ -276,7 +321,6 @@ BootTime Subscription::poll(BootTime now, const SubscriptionMode& mode) {
   const Server* follower = find_follower(now);
   const bool needs_every_replica = !is_leader_responsive || follower == nullptr;
   const bool has_leader = !mode.needs_every_server && !needs_every_replica;
-  BootTime deadline = offers_.poll(publisher_.get_certificate(), now);
   for (Server& server : servers_) {
     const bool is_leader = server.session && server.session->is_leader;
     if (mode.needs_every_server || is_leader || &server == follower ||
@@ -445,13 +489,12 @@ const Subscription::Session* Subscription::find_leader() const {
 }
 
 const Subscription::Server* Subscription::find_follower(BootTime now) const {
-  const auto is_slow = [&](const auto& pending) {
-    return pending && now >= pending->time + kSlowReplyTime;
-  };
+  const auto is_slow = [&](const auto& pending) { return now >= pending.time + kSlowReplyTime; };
   for (const Server& server : servers_) {
     const std::optional<Session>& session = server.session;
     if (session && session->is_verified_replica && !session->is_leader &&
-        !is_slow(session->request) && !is_slow(session->pending_evidence))
+        !(session->request && is_slow(*session->request)) &&
+        std::ranges::none_of(session->pending_evidence, is_slow))
       return &server;
   }
   return nullptr;

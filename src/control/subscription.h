@@ -46,9 +46,12 @@ class Subscription {
   /// Adopts an authentic state if it belongs to this alliance and is newer than the current one.
   /// It ignores a state of another history, unless this node is a replica's witness.
   void adopt_state(const SignedStatePointer& state);
-  /// Handles `Watch`, `StateOffer`, `StateUpdate` or their answers from a peer on any connection.
+  /// Handles `Watch`, `StateOffer`, `StateUpdate`, chunks or their answers on any connection.
   /// Throws `InputError` for another message or an invalid one.
-  void exchange_state(const StateSource& peer, StateFeed& feed, const Message& message);
+  void exchange_state(const StateSource& peer, StateFeed& feed, const Message& message,
+                      BootTime now);
+  /// Call it when the connection of a peer in `exchange_state` has closed.
+  void remove_state_source(ConnectionId connection) { offers_.remove_source(connection); }
   /// Switches to the replicas of `certificate` if the present ones have signed it.
   void follow_succession(const StateCertificate& certificate);
   /// A registry that has missed the replacement of all replicas of its parent or child has no
@@ -120,8 +123,9 @@ class Subscription {
     StateFeed feed;
     std::optional<Request> request;
     BootTime next_request_time = BootTime::min();
-    /// Counts once its version is applied.
-    std::optional<Evidence> pending_evidence;
+    /// Oldest first. Each counts once its version is applied. Replies overtake the chunks of an
+    /// update, so a node on a slow link may never have the version of the newest.
+    std::vector<Evidence> pending_evidence;
     std::optional<BootTime> attestation_time;
     std::optional<Duration> clock_offset;
     WallTime repeated_time_end;
@@ -147,6 +151,12 @@ class Subscription {
     std::optional<Session> session;
     BootTime retry_time = BootTime::min();
     Duration retry_delay{};
+
+    /// Requires `session`.
+    [[nodiscard]] StateSource get_source() const {
+      using enum StateSource::Kind;
+      return {session->connection, address.key, is_witness ? kWitnessServer : kReplica};
+    }
   };
 
   [[nodiscard]] Server* find_server(ConnectionId connection);
@@ -162,7 +172,12 @@ class Subscription {
   void handle_lease_reply(Server& server, Session& session, const LeaseReply& reply, BootTime now);
   void handle_revocation(Server& sender, const Revocation& revocation);
   void send_acknowledgement(ConnectionId connection, Revision confirmed_revision);
+  void handle_offer(const StateSource& peer, const StateOffer& offer, BootTime now);
+  /// Ignores an update that another peer's has made obsolete. Throws `InputError`.
+  void adopt_update(const StateUpdate& update);
+  BootTime poll_transfers(BootTime now);
   void apply_evidence();
+  void apply_evidence(Server& server, const Evidence& evidence);
   void update_grant_notice();
   /// Returns false if the server must not be tried yet.
   bool open_session(Server& server, BootTime now);

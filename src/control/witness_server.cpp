@@ -32,6 +32,11 @@ void WitnessServer::handle_message(ConnectionId connection, ByteView message, In
   }
 }
 
+void WitnessServer::handle_close(ConnectionId connection) {
+  for (AllianceAgent& agent : agents_) agent.get_subscription().remove_state_source(connection);
+  clients_.close(connection);
+}
+
 void WitnessServer::dispatch_message(ConnectionId connection, Client& client,
                                      const Message& message, Instant now) {
   const auto* watch = std::get_if<Watch>(&message);
@@ -64,7 +69,7 @@ void WitnessServer::dispatch_message(ConnectionId connection, Client& client,
     Subscription& subscription = client.agent->get_subscription();
     if (watch != nullptr) subscription.send_watch(connection, client.agent->has_fresh_lease(now));
     subscription.exchange_state({connection, client.key, StateSource::Kind::kClient}, client.feed,
-                                message);
+                                message, now.boot);
   }
 }
 

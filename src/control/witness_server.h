@@ -18,7 +18,7 @@ class WitnessServer {
 
   void handle_accept(ConnectionId connection, const PublicKey& key, BootTime now);
   void handle_message(ConnectionId connection, ByteView message, Instant now);
-  void handle_close(ConnectionId connection) { clients_.close(connection); }
+  void handle_close(ConnectionId connection);
   /// Sends the router's own requests and newer states, and closes the connections that are idle or
   /// no longer authorized.
   void poll(BootTime now);

@@ -29,6 +29,8 @@ std::vector<Bytes> Example::make_messages() const {
   const SignedStatePointer signed_state =
       sign_state(state, {root.replicas[0]->key, root.replicas[1]->key});
   const StateCertificate& certificate = signed_state->certificate;
+  const ChunkedUpdate chunks(make_update(*signed_state, nullptr, NodeFormat::kColumns), nullptr,
+                             signed_state);
   const Message messages[] = {
       Watch{.alliance = state.id, .release = get_own_release()},
       make_update(*signed_state, nullptr),
@@ -57,6 +59,9 @@ std::vector<Bytes> Example::make_messages() const {
       SelectService{ReplicaServiceKind::kRegistry},
       SelectService{ReplicaServiceKind::kWitness},
       StateOffer{.certificate = certificate},
+      StateOffer{.certificate = certificate, .manifest = chunks.manifest},
+      ChunkRequest{.update_id = chunks.id, .target_digest = certificate.digest, .indices = {0}},
+      ChunkReply{.update_id = chunks.id, .content = chunks.content},
       Succession{certificate},
       StateRequest{.version = state.version},
       PositionQuery{.routers = {root.replicas[0]->key.public_key}},

@@ -56,10 +56,23 @@ void Network::close_connections(const Host& host, bool is_silent) {
   }
 }
 
+Duration Network::reserve_bandwidth(Socket& receiver, std::size_t size) {
+  Duration time = scheduler_.get_time();
+  const auto pass_limit = [&](std::size_t rate, Duration& idle_time) {
+    time = idle_time = std::max(time, idle_time) + Duration(1s) * size / rate;
+  };
+  if (const auto rate = connection_rates.find(receiver.host); rate != connection_rates.end())
+    pass_limit(rate->second, receiver.idle_time);
+  if (const auto rate = link_rates.find(receiver.host); rate != link_rates.end())
+    pass_limit(rate->second, link_idle_times_[receiver.host]);
+  return time - scheduler_.get_time();
+}
+
 void Network::send_segment(ConnectionId sender, SegmentType type, Bytes message) {
   Duration delay = scheduler_.draw_duration(max_delay / 4, max_delay);
   while (scheduler_.draw_boolean(loss_percent)) delay = 2 * delay + kRetransmissionInterval;
   const ConnectionId receiver = get_peer(sender);
+  delay += reserve_bandwidth(get_socket(receiver), message.size());
   auto& segments = get_socket(receiver).incoming_segments;
   if (segments.empty()) scheduler_.call_after(delay, [=, this] { deliver_segments(receiver); });
   segments.push_back({type, scheduler_.get_time() + delay, std::move(message)});

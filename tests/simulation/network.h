@@ -38,6 +38,9 @@ class Network {
   Links cut_links;
   Duration max_delay = 2ms;
   unsigned loss_percent = 0;
+  /// The bytes per second that a host can receive in all, and on each of its connections.
+  std::map<const Host*, std::size_t> link_rates;
+  std::map<const Host*, std::size_t> connection_rates;
   /// If set, returns the messages that are sent in place of one.
   std::function<std::vector<Bytes>(const Host& sender, const Host& receiver, const Bytes& message)>
       filter_message;
@@ -58,16 +61,21 @@ class Network {
     bool is_admitted = false;
     bool is_discarding_input = false;
     std::list<Segment> incoming_segments;
+    /// When its entry in `connection_rates` has passed the last of them.
+    Duration idle_time{};
   };
 
   Socket& get_socket(ConnectionId connection);
   void send_segment(ConnectionId sender, SegmentType type, Bytes message = {});
+  /// Returns how long the rate limits of `receiver` delay a message of `size` bytes.
+  Duration reserve_bandwidth(Socket& receiver, std::size_t size);
   void deliver_segments(ConnectionId receiver);
   void deliver_segment(ConnectionId receiver, const Segment& segment);
   void fail_socket(ConnectionId connection);
 
   Scheduler& scheduler_;
   std::vector<Host*> hosts_;
+  std::map<const Host*, Duration> link_idle_times_;
   /// Indexed by `ConnectionId`, whose first pair is unused.
   std::deque<Socket> sockets_{2};
 };

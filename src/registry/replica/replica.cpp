@@ -132,7 +132,6 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
     client.last_activity_time = now.boot;
     if (const auto* watch = std::get_if<Watch>(&message)) {
       client.is_on_standby = false;
-      client.watch.feed.accepts_offers = watch->accepts_offers;
       if (watch->certificate && !client.watch.release)
         certifier_.handle_chain({.newest = *watch->certificate});
     }
@@ -146,6 +145,8 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
       usage_.handle_reply(client.key, *usage_reply);
     } else if (const auto* state_request = std::get_if<StateRequest>(&message)) {
       client.watch.feed.record_request(state_request->version, state_request->digest);
+    } else if (const auto* chunk_request = std::get_if<ChunkRequest>(&message)) {
+      watches_.handle_chunk_request(connection, client.key, client.watch, *chunk_request, now.boot);
     } else if (const auto* position = std::get_if<PositionReport>(&message)) {
       position_probe_.handle_report(*position);
     } else if (auto* receipt_request = std::get_if<ReceiptRequest>(&message)) {

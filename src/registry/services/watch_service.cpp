@@ -24,7 +24,7 @@ void WatchService::handle_message(const PublicKey& client_key, WatchSession& ses
           is_certified(*certificate, certifier.get_trusted());
     }
     session.release = watch->release;
-    session.feed.record_position(watch->version, watch->digest);
+    session.feed.record_watch(*watch);
     // A router that has the state from another server is sent no update that it would acknowledge.
     record_acknowledgement(client_key, session, {watch->version, 0, watch->digest});
   } else if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
@@ -209,8 +209,8 @@ BootTime WatchService::poll(std::uint64_t term, BootTime now) {
     round_read_id_ = context_.consensus.request_read();
     next_round_time_ = now + kRenewalRoundInterval;
   }
-  return std::min(propose_progress(term, now),
-                  has_deferred_leases_ ? next_round_time_ : BootTime::max());
+  return std::min({propose_progress(term, now), publisher_.poll(now),
+                   has_deferred_leases_ ? next_round_time_ : BootTime::max()});
 }
 
 BootTime WatchService::propose_progress(std::uint64_t term, BootTime now) {

@@ -40,6 +40,11 @@ class WatchService {
   /// Throws `InputError` for a message that the client may not send.
   void handle_message(const PublicKey& client_key, WatchSession& session, const Message& message,
                       BootTime now);
+  /// Throws `InputError` for an invalid request.
+  void handle_chunk_request(ConnectionId connection, const PublicKey& client_key,
+                            WatchSession& session, const ChunkRequest& request, BootTime now) {
+    publisher_.handle_chunk_request(connection, client_key, session.feed, request, now);
+  }
   /// Ignores all but the messages with which a revoked witness helps to confirm its revocation.
   void handle_revoked_message(const PublicKey& client_key, WatchSession& session,
                               const Message& message, BootTime now);

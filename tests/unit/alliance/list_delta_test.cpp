@@ -39,9 +39,9 @@ struct Transfer {
 
 Transfer transfer_lists(const Lists& base, const Lists& target, const Lists& received_base) {
   KnownNodes sender(base, target);
-  const Bytes nodes = sender.encode_lists(target);
+  const Bytes nodes = encode_frames(sender.add_lists(target));
   KnownNodes receiver(received_base, sender.get_replacement_flags());
-  EXPECT_EQ(receiver.get_dictionary(), sender.get_dictionary());
+  EXPECT_EQ(receiver.get_replaced_nodes(), sender.get_replaced_nodes());
   return {receiver.decode_lists(summarize_lists(target), nodes), nodes.size()};
 }
 
@@ -97,7 +97,7 @@ TEST(ListDeltaTest, EqualListsAreTransferredOnceAndCanChangeSeparately) {
 TEST(ListDeltaTest, RefusesAlteredAndMissingNodes) {
   const Lists lists{make_list(600)};
   const std::vector<ListSummary> summaries = summarize_lists(lists);
-  Bytes nodes = KnownNodes().encode_lists(lists);
+  Bytes nodes = encode_frames(KnownNodes().add_lists(lists));
   EXPECT_INPUT_ERROR(KnownNodes().decode_lists(summaries, ByteView(nodes).first(nodes.size() - 1)),
                      "truncated");
   nodes[nodes.size() - 2] ^= 0x80;

@@ -27,14 +27,15 @@ class OfferQueueTest : public testing::Test, public Transport {
   static constexpr Version kOfferedVersion{1, 2};
 
   void offer_state(std::uint8_t peer, StateSource::Kind kind) {
-    queue.insert_offer({ConnectionId{peer}, {peer}, kind}, kOfferedVersion);
-    queue.poll(current, now);
+    queue.insert_offer({ConnectionId{peer}, {peer}, kind},
+                       {.certificate = {.version = kOfferedVersion}}, now);
+    queue.poll(current, {}, now);
   }
 
   void receive_input(Duration duration, std::size_t size_per_poll) {
     for (const BootTime end = now + duration; now < end;) {
       received_size += size_per_poll;
-      queue.poll(current, now += 100ms);
+      queue.poll(current, {}, now += 100ms);
     }
   }
 

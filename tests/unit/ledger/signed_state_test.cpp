@@ -58,6 +58,15 @@ TEST_F(LargeStateTest, JoinIsSmallDeltaAndSharesUnchangedLists) {
   EXPECT_THROW(std::ignore = apply_update(delta, nullptr, descriptor), InputError);
 }
 
+TEST_F(LargeStateTest, ColumnsTakeUnderAThirdOfFramesAndGiveTheSameStates) {
+  const StateUpdate whole = make_update(*base, nullptr, NodeFormat::kColumns);
+  EXPECT_LT(whole.node_payload.size(), make_update(*base, nullptr).node_payload.size() / 3);
+  const auto received_base = apply_update(whole, nullptr, descriptor);
+  const StateUpdate delta = make_update(*target, base.get(), NodeFormat::kColumns);
+  EXPECT_LT(delta.payload.size() + delta.node_payload.size(), 1'000U);
+  EXPECT_EQ(apply_update(delta, received_base.get(), descriptor)->state, alliance.ledger.state);
+}
+
 TEST_F(LargeStateTest, ReplicaThatRestoredASnapshotSignsTheSameDigest) {
   alliance.ledger = decode_ledger(encode_ledger(alliance.ledger));
   EXPECT_EQ(sign_current_state("root-1")->certificate.digest, target->certificate.digest);
