@@ -168,6 +168,15 @@ std::string describe_missing_delegation(const AllianceState& state) {
                      state.parent->name, state.active_version);
 }
 
+std::optional<std::string> describe_settlement_wait(const Ledger& ledger,
+                                                    const RouterPositions& positions,
+                                                    Revision revision) {
+  if (ledger.confirmed_revision < revision)
+    return describe_confirmation(ledger, positions, revision);
+  if (ledger.settled_revision >= revision) return std::nullopt;
+  return describe_settlement(ledger, positions, revision, {});
+}
+
 std::optional<std::string> describe_wait(const Ledger& ledger, const RouterPositions& positions,
                                          Revision revision, Completion completion) {
   const AllianceState& state = ledger.state;

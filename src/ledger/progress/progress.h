@@ -30,6 +30,11 @@ using RouterPositions = std::map<PublicKey, RouterPosition>;
 /// Requires `state.parent`.
 [[nodiscard]] std::string describe_missing_delegation(const AllianceState& state);
 
+/// Returns what the settlement of `revision` in this alliance waits for, if anything.
+[[nodiscard]] std::optional<std::string> describe_settlement_wait(const Ledger& ledger,
+                                                                  const RouterPositions& positions,
+                                                                  Revision revision);
+
 /// Returns what the change saved as `revision` waits for, or `std::nullopt` if it is complete.
 [[nodiscard]] std::optional<std::string> describe_wait(const Ledger& ledger,
                                                        const RouterPositions& positions,

@@ -386,7 +386,7 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
   } else if (auto* applied = std::get_if<RequestSession::Applied>(&session.phase)) {
     // Routers get a change only with a second replica's signature.
     if (!applied->outcome.refusal && !context_.is_certified(applied->outcome.revision)) return true;
-    const ChangeReply reply = make_change_reply(applied->outcome);
+    const ChangeReply reply = make_change_reply(*applied);
     if (std::exchange(applied->last_reply, reply) != reply)
       context_.send_message(connection, reply);
     if (reply.status != ChangeStatus::kSaved) session = {};
@@ -394,10 +394,18 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
   return !std::holds_alternative<std::monostate>(session.phase);
 }
 
-ChangeReply RequestService::make_change_reply(const RequestOutcome& outcome) const {
+ChangeReply RequestService::make_change_reply(RequestSession::Applied& applied) const {
+  const RequestOutcome& outcome = applied.outcome;
   if (outcome.refusal) return {ChangeStatus::kRefused, 0, *outcome.refusal};
   auto wait =
       describe_wait(context_.ledger, context_.positions, outcome.revision, outcome.completion);
+  // The end of a quarantine, or a grant, gives the addresses their owner in a later revision.
+  if (!wait && outcome.completion == Completion::kSettled) {
+    if (!applied.assignment_revision)
+      applied.assignment_revision = context_.ledger.state.version.revision;
+    wait =
+        describe_settlement_wait(context_.ledger, context_.positions, *applied.assignment_revision);
+  }
   // After a removal by the parent, the ledger still has the previous delegation.
   if (!wait && outcome.completion == Completion::kAttached && context_.ledger.state.parent &&
       !parent_.can_apply_grants())

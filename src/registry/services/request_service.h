@@ -57,6 +57,8 @@ struct RequestSession {
   struct Applied {
     RequestOutcome outcome;
     ChangeReply last_reply;
+    /// For `Completion::kSettled`: a revision in which the request's addresses have their owner.
+    std::optional<Revision> assignment_revision;
   };
 
   std::variant<std::monostate, Reading, Deferred, Asking, Proposed, Applied> phase;
@@ -120,7 +122,7 @@ class RequestService {
   /// Returns the offline routers on which the validity of a drain in `request` depends.
   [[nodiscard]] std::vector<RouterId> list_offline_routers(const ChangeRequest& request,
                                                            BootTime now) const;
-  [[nodiscard]] ChangeReply make_change_reply(const RequestOutcome& outcome) const;
+  [[nodiscard]] ChangeReply make_change_reply(RequestSession::Applied& applied) const;
   [[nodiscard]] LedgerReply make_ledger_reply(const RequestSession::Reading& reading,
                                               BootTime now) const;
 

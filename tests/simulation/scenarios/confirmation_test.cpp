@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "simulation/federation.h"
+#include "simulation/scenarios/registry_fixture.h"
 #include "simulation/sender_host.h"
 
 namespace zanmere::simulation {
@@ -28,6 +28,31 @@ TEST(ConfirmationTest, CountsWitnessesThatHaveTheStateFromAnotherServer) {
   }
   scheduler.run_for(10s);
   EXPECT_TRUE(root.administrator.is_idle());
+}
+
+using CompletionTest = RegistryFixture;
+
+TEST_F(CompletionTest, EveryRouterKnowsTheOwnerOfANewPrefix) {
+  scheduler.run_for(5s);
+  const std::string child = root.get_state().participants.back().name;
+  const Prefix prefix = parse_prefix("198.18.0.0/24");
+  std::size_t router_count = 0;
+  const auto check_routers = [&](const Message& reply) {
+    if (std::get<ChangeReply>(reply).status != ChangeStatus::kComplete) return false;
+    for (const RouterHost& router : federation.routers) {
+      const RouterSide& side = router.get_sides()[0];
+      if (side.alliance != &root) continue;
+      EXPECT_TRUE(side.get_state().find_participant(child)->owned.contains(prefix)) << router.name;
+      ++router_count;
+    }
+    return true;
+  };
+
+  root.administrator.send_request(
+      ChangeRequest{"key", {UpdatePrefixes{child, PrefixAction::kAdd, {prefix}}}}, check_routers);
+  scheduler.run_for(20s);
+
+  EXPECT_GT(router_count, 0);
 }
 
 }  // namespace
