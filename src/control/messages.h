@@ -83,7 +83,8 @@ struct LeaseReply {
   /// From the leader, the result of a linearizable read. From a witness, the revision that it
   /// attests. Absent if the server can do neither and only reports its time.
   std::optional<Version> version;
-  /// From a follower that is in contact with a leader: the version that it has applied.
+  /// From a follower that is in contact with a leader: the newest version that it has applied or
+  /// knows a certificate of.
   std::optional<Version> applied_version;
   Since<kProtocolVersion4> since_version_4;
   /// The highest time before a backward step that the server knows of, or zero.

@@ -211,7 +211,7 @@ BootTime Replica::poll_services(Instant now) {
 }
 
 void Replica::update_certificates() {
-  certifier_.certify_states();
+  if (!context_.has_forked) certifier_.certify_states();
   mesh_.follow_certifier();
   // Inside the restart gate only the snapshot is applied, so it must name the current replicas and
   // the active version.
@@ -379,7 +379,7 @@ std::string Replica::get_unready_reason() const {
            "it with an empty data directory";
   }
   if (context_.has_lost_history)
-    return "the registry has lost revisions that a router has, and needs `registry recover`";
+    return "the registry has lost revisions that another node has, and needs `registry recover`";
   if (status.is_gated) return "the restart gate waits for both other replicas";
   const bool has_leader = status.is_leader || status.leader_slot.value_or(slot_) != slot_;
   if (!has_leader && status.release_slot) {

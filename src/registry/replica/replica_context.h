@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "alliance/access.h"
+#include "alliance/ancestry.h"
 #include "control/messages.h"
 #include "control/transport.h"
 #include "ledger/core/proposal.h"
@@ -48,8 +49,8 @@ struct ReplicaContext {
   /// entry. More disks were then lost than the registry tolerates, and a new revision would fork
   /// the history.
   bool has_lost_history = false;
-  /// Whether a client has shown a certified state that is not in this replica's history, although
-  /// the replica has certified that revision.
+  /// Whether a client or a replica has shown a certified state that is not in this replica's
+  /// history, although the replica has certified that revision. It then signs no further state.
   bool has_forked = false;
   /// The branch of this leader's term, until it has been proposed.
   std::optional<BranchId> unproposed_branch;
@@ -94,6 +95,14 @@ struct ReplicaContext {
   /// Returns whether the replica has a certified state of `revision` or a later one.
   [[nodiscard]] bool is_certified(Revision revision) const {
     return certifier.get_state() && certifier.get_state()->state.version.revision >= revision;
+  }
+
+  /// Sets `has_forked` if `certificate` proves a fork. It may come from any source.
+  void detect_fork(const StateCertificate& certificate) {
+    has_forked |= is_certified(certificate.version.revision) &&
+                  (certifier.contradicts_ledger(certificate.version, certificate.digest) ||
+                   diverges_from(certifier.get_state()->state, get_position(certificate))) &&
+                  zanmere::is_certified(certificate, certifier.get_trusted());
   }
 
   void propose_command(const Proposal& proposal) {

@@ -103,6 +103,7 @@ void ReplicaMesh::handle_hello(Peer& peer, ConnectionId connection, const Replic
     peer.needs_successions = false;
   }
   certifier_.handle_chain(hello.chain);
+  context_.detect_fork(hello.chain.newest);
   follow_certifier();
 }
 

@@ -1,6 +1,5 @@
 #include "registry/services/watch_service.h"
 
-#include "alliance/ancestry.h"
 #include "base/error.h"
 #include "base/search.h"
 #include "ledger/progress/witness_sets.h"
@@ -15,14 +14,7 @@ void WatchService::handle_message(const PublicKey& client_key, WatchSession& ses
   if (const auto* watch = std::get_if<Watch>(&message)) {
     if (watch->alliance != context_.ledger.state.id)
       throw InputError("the client watches another alliance");
-    if (const auto& certificate = watch->certificate; certificate && !session.release) {
-      const Certifier& certifier = context_.certifier;
-      context_.has_forked |=
-          context_.is_certified(certificate->version.revision) &&
-          (certifier.contradicts_ledger(certificate->version, certificate->digest) ||
-           diverges_from(certifier.get_state()->state, get_position(*certificate))) &&
-          is_certified(*certificate, certifier.get_trusted());
-    }
+    if (watch->certificate && !session.release) context_.detect_fork(*watch->certificate);
     session.release = watch->release;
     session.feed.record_watch(*watch);
     // A router that has the state from another server is sent no update that it would acknowledge.
@@ -177,9 +169,11 @@ void WatchService::serve_session(ConnectionId connection, const PublicKey& clien
       if (!context_.has_lost_history && *feed.version <= ledger.state.version &&
           !context_.certifier.contradicts_ledger(*feed.version, feed.digest))
         reply.version = ledger.state.version;
-    } else if (context_.is_ready && context_.has_caught_up) {
-      // A lower version than in an earlier process would invalidate its `ReplicaLeaseReport`.
-      reply.applied_version = ledger.state.version;
+    } else if (context_.is_ready && context_.has_caught_up && !context_.has_forked) {
+      // A lower version than in an earlier process would invalidate its `ReplicaLeaseReport`. A
+      // faulty leader can withhold a change from this ledger, but not the other follower's hello.
+      reply.applied_version =
+          std::max(ledger.state.version, context_.certifier.get_chain().newest.version);
     }
     context_.send_message(connection, reply);
     session.lease.reset();
