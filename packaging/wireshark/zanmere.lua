@@ -10,6 +10,9 @@ local IPV6_HEADER_SIZE = 40
 local VERSION = 2
 local DATA, ACKNOWLEDGEMENT, PROBE, FRAGMENT = 0, 1, 2, 3
 local PADDING_RECORD, ACKNOWLEDGEMENT_RECORD, FIRST_STAMP_RECORD = 0, 1, 0x80
+local NONCE_RECORD, FIRST_CRITICAL_RECORD = 2, 0x40
+local RECORD_HEADER_SIZE = 3
+local KNOWN_FLAGS = 0x05
 local NANOSECONDS_PER_SECOND = 1000000000
 
 local protocol = Proto("zanmere", "Zanmere tag protocol")
@@ -20,7 +23,8 @@ local fields = {
   queue = ProtoField.uint8("zanmere.queue", "Queue"),
   sender_seed = ProtoField.uint8("zanmere.sender_seed", "Sender seed", base.DEC, nil, 0xF0),
   receiver_seed = ProtoField.uint8("zanmere.receiver_seed", "Receiver seed", base.DEC, nil, 0x0F),
-  for_edge = ProtoField.bool("zanmere.for_edge", "For edge"),
+  for_edge = ProtoField.bool("zanmere.for_edge", "For edge", 8, nil, 0x01),
+  data_key = ProtoField.bool("zanmere.data_key", "Data key", 8, nil, 0x04),
   sender = ProtoField.uint32("zanmere.sender", "Sender"),
   timestamp = ProtoField.absolute_time("zanmere.timestamp", "Timestamp", base.UTC),
   stream = ProtoField.uint64("zanmere.stream", "Stream", base.HEX),
@@ -49,6 +53,8 @@ local fields = {
   sibling_report = ProtoField.uint16("zanmere.acknowledgement.sibling_report", "Sibling report"),
   congested = ProtoField.uint8("zanmere.acknowledgement.congested", "Congested"),
   blocks = ProtoField.bytes("zanmere.acknowledgement.blocks", "Blocks"),
+  nonce = ProtoField.uint64("zanmere.nonce", "Receiver nonce", base.HEX),
+  optional_record = ProtoField.bytes("zanmere.optional_record", "Optional record"),
   total_size = ProtoField.uint16("zanmere.fragment.total_size", "Total size"),
   fragment_index = ProtoField.uint8("zanmere.fragment.index", "Fragment index"),
   fragment_count = ProtoField.uint8("zanmere.fragment.count", "Fragment count"),
@@ -62,6 +68,7 @@ local function add_header(tree, buffer)
   tree:add(fields.sender_seed, buffer(2, 1))
   tree:add(fields.receiver_seed, buffer(2, 1))
   tree:add(fields.for_edge, buffer(3, 1))
+  tree:add(fields.data_key, buffer(3, 1))
   tree:add(fields.sender, buffer(4, 4))
   local time = buffer(8, 8):uint64()
   local seconds, nanoseconds = time / NANOSECONDS_PER_SECOND, time % NANOSECONDS_PER_SECOND
@@ -88,6 +95,19 @@ local function add_acknowledgement(parent, range)
   tree:add(fields.congested, range(33, 1))
   if size > ACKNOWLEDGEMENT_SIZE then
     tree:add(fields.blocks, range(ACKNOWLEDGEMENT_SIZE, size - ACKNOWLEDGEMENT_SIZE))
+  end
+  return size
+end
+
+-- Returns the size of the record, or 0 if it is truncated.
+local function add_optional_record(tree, range)
+  if range:len() < RECORD_HEADER_SIZE then return 0 end
+  local size = RECORD_HEADER_SIZE + range(1, 2):uint()
+  if size > range:len() then return 0 end
+  if range(0, 1):uint() == NONCE_RECORD and size >= RECORD_HEADER_SIZE + 8 then
+    tree:add(fields.nonce, range(RECORD_HEADER_SIZE, 8))
+  else
+    tree:add(fields.optional_record, range(0, size))
   end
   return size
 end
@@ -122,6 +142,9 @@ local function add_records(root, tree, buffer, packet_info)
     local first_byte = range(0, 1):uint()
     if first_byte >= FIRST_STAMP_RECORD then size = add_packet(root, tree, range, packet_info) end
     if first_byte == ACKNOWLEDGEMENT_RECORD then size = add_acknowledgement(tree, range) end
+    if first_byte >= NONCE_RECORD and first_byte < FIRST_CRITICAL_RECORD then
+      size = add_optional_record(tree, range)
+    end
     if size == 0 then
       tree:add(first_byte == PADDING_RECORD and fields.padding or fields.remainder, range)
       return
@@ -136,6 +159,7 @@ local function is_plausible(datagram_type, buffer)
   local first_byte = size > 0 and buffer(HEADER_SIZE, 1):uint() or PADDING_RECORD
   return datagram_type == DATA and first_byte >= FIRST_STAMP_RECORD
     or datagram_type == ACKNOWLEDGEMENT and first_byte == ACKNOWLEDGEMENT_RECORD
+    or datagram_type == ACKNOWLEDGEMENT and first_byte == NONCE_RECORD
     or datagram_type == PROBE and first_byte == PADDING_RECORD
     or datagram_type == FRAGMENT and size > FRAGMENT_HEADER_SIZE
 end
@@ -144,7 +168,10 @@ end
 local function dissect_datagram(buffer, packet_info, root)
   if buffer:len() < HEADER_SIZE or buffer(0, 1):bitfield(0, 4) ~= VERSION then return 0 end
   local datagram_type = buffer(0, 1):bitfield(4, 4)
-  if buffer(3, 1):uint() > 1 or not is_plausible(datagram_type, buffer) then return 0 end
+  local flags = buffer(3, 1):uint()
+  if bit.band(flags, KNOWN_FLAGS) ~= flags or not is_plausible(datagram_type, buffer) then
+    return 0
+  end
 
   packet_info.cols.protocol = "Zanmere"
   local tree = root:add(protocol, buffer())

@@ -25,6 +25,8 @@ constexpr ProtocolVersion kProtocolVersion4 = 4;
 
 /// The state records whether the activation is settled.
 constexpr ProtocolVersion kSettledActivationVersion = 5;
+/// Packets are tagged with a key that depends on a nonce of the receiving process.
+constexpr ProtocolVersion kReceiverNonceVersion = 5;
 
 /// The newest version that this release supports. No rule may compare with this constant, because
 /// the next release must replay this release's log with the same results.

@@ -198,6 +198,7 @@ void print_members_json(const Ledger& ledger, bool is_verbose) {
   if (is_verbose) {
     document["alliance_id"] = format_hex(state.id);
     document["incarnation"] = state.version.incarnation;
+    document["active_version"] = state.active_version;
     document["edge"] = format_member(state, {state.participants.front(), "active"}, is_verbose);
     document["protected"] = format_prefixes(state.protected_ranges.to_prefixes());
   }

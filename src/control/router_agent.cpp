@@ -124,10 +124,14 @@ bool RouterAgent::is_listed_as_departed(const SignedState* state) {
 }
 
 BootTime RouterAgent::update_authorization(Instant now) {
-  Authorization authorization{BootTime::max()};
+  Authorization authorization{.lease_deadline = BootTime::max(),
+                              .epoch_key_deadlines = authorization_.epoch_key_deadlines};
   for (AllianceAgent& agent : agents_) {
     const AllianceAgentStatus status = agent.get_status();
     authorization.lease_deadline = std::min(authorization.lease_deadline, status.lease_deadline);
+    if (status.state && status.state->state.active_version < kReceiverNonceVersion)
+      authorization.epoch_key_deadlines[static_cast<std::size_t>(status.side)] =
+          status.lease_deadline;
     const Subscription& subscription = agent.get_subscription();
     const Revocation revocation = subscription.get_revocation().value_or(Revocation{});
     authorization.is_removed |= status.side == Side::kUpper && revocation.is_participant_removed;

@@ -23,7 +23,7 @@ FrameIndex get_buffer_index(const FrameBatch& batch, const Frame& frame) {
     return context.run_stage(
         frames, [&](const Frame& frame) { accept_bare_frame(context, batch, frame, packets); });
   }
-  streams_.prepare_records(context.table, context.now.wall);
+  streams_.prepare_records(context.table, context.now.wall, context.header_checker.get_nonce());
   std::size_t count = check_headers(context, batch, frames, packets);
   replay_score_ -= std::min<std::size_t>(replay_score_, count);
   if (replay_score_ >= kMinReplayScore) [[unlikely]]
@@ -103,7 +103,7 @@ void DatagramDecoder::record_replay(const BatchContext& context, const Frame& fr
   if (peer != nullptr) {
     Neighbor& sender = paths_.get_neighbor(peer - context.table.get_peers().data());
     record = {.key = sender.keys.find_receiving_key(peer->link, context.table.get_serial_number(),
-                                                    header),
+                                                    header, context.header_checker.get_nonce()),
               .sender = &sender,
               .sender_owner = peer->owner};
     if (record.key != nullptr) return true;
@@ -147,7 +147,7 @@ bool DatagramDecoder::try_accept_single_packet(const BatchContext& context, cons
   if (!claim.has_valid_tag() || header.type != DatagramType::kData ||
       bytes.size() < kTagHeaderSize + kStampSize + kIpv4HeaderSize ||
       has_ecn_signal(claim.frame.traffic_class) || record.stream == nullptr ||
-      context.header_checker.is_repeated_timestamp(header.get_timestamp())) [[unlikely]]
+      context.header_checker.may_precede_clock_step(header)) [[unlikely]]
     return false;
   const ByteView packet = bytes.subspan(kTagHeaderSize + kStampSize);
   const Stamp stamp{boost::endian::load_big_u64(&bytes[kTagHeaderSize])};
@@ -230,7 +230,7 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
   }
   const ChallengeRecord challenge =
       is_probe ? parse_challenge_record(payload.get_bytes()) : ChallengeRecord();
-  if (context.header_checker.is_repeated_timestamp(header.get_timestamp()) &&
+  if (context.header_checker.may_precede_clock_step(header) &&
       !check_freshness(context, *record.channel, header, challenge)) [[unlikely]]
     return DropReason::kBeforeRestart;
   const bool is_poll = header.type == DatagramType::kAcknowledgement && payload.size == 0;
@@ -247,9 +247,14 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
   if (packet_count == 1) packets.details[first_index].frame_index = frame_index;
   if (has_ecn_signal(payload.traffic_class)) [[unlikely]]
     propagate_congestion(context, payload.traffic_class, first_index, packets);
-  if (!acknowledgement.empty()) [[unlikely]]
-    paths_.handle_acknowledgement(context, *record.sender, header.get_timestamp(),
-                                  *parse_acknowledgement(acknowledgement));
+  if (!acknowledgement.empty()) [[unlikely]] {
+    // An acknowledgement of another stream can be a replay, with the nonce of an earlier process.
+    if (paths_.handle_acknowledgement(context, *record.sender, header.get_timestamp(),
+                                      *parse_acknowledgement(acknowledgement)))
+      paths_.record_nonce(*record.sender, find_nonce(acknowledgement));
+  } else if (header.type == DatagramType::kAcknowledgement) [[unlikely]] {
+    paths_.record_nonce(*record.sender, find_nonce(payload.get_bytes()));
+  }
   return std::nullopt;
 }
 
@@ -274,7 +279,9 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
   if (record.type == ChallengeRecord::Type::kResponse && record.nonce == nonce)
     challenge.record_response(header, nonce);
   if (challenge.follows_response(header, nonce)) return true;
-  if (challenge.try_start_challenge(context.now.boot))
+  // With nonces, only the packets of the activation's first seconds need a challenge.
+  if ((header.carries_packets() || !channel.neighbor.get_peer().uses_nonces) &&
+      challenge.try_start_challenge(context.now.boot))
     paths_.send_challenge_record(context, channel, {ChallengeRecord::Type::kChallenge, nonce});
   return !header.carries_packets();
 }

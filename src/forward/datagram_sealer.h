@@ -18,6 +18,9 @@ class DatagramSealer {
         stream_id_(make_stream_id((random_seed >> 56) % kMaxWorkerCount, receiver_worker_count,
                                   random_seed)) {}
 
+  /// Data datagrams and fragments then have the data key for `nonce`, unless it is `kNoNonce`.
+  void set_receiver_nonce(ReceiverNonce nonce) noexcept { receiver_nonce_ = nonce; }
+
   /// Returns the link with the keys for `now`.
   [[nodiscard]] const Link& get_link(WallTime now) {
     advance_link(link_, compute_first_epoch(now));
@@ -27,9 +30,10 @@ class DatagramSealer {
   /// Writes the header and the tag in front of each payload. All their packets must have `lane`.
   void seal_datagrams(DatagramType type, std::uint8_t lane, WallTime now,
                       std::span<const std::span<std::uint8_t>> datagrams) {
-    const MacKey* key = keys_.find_sending_key(get_link(now), now);
+    const ReceiverNonce nonce = TagHeader{type}.carries_packets() ? receiver_nonce_ : kNoNonce;
+    const MacKey* key = keys_.find_sending_key(get_link(now), now, nonce);
     check_invariant(key != nullptr, "the link has a sending seed");
-    TagHeader header = make_tag_header(link_, type, lane, now);
+    TagHeader header = make_tag_header(link_, type, lane, now, nonce);
     header.stream_id = stream_id_;
     boost::container::small_vector<MacJob, 16> jobs;
     for (const std::span datagram : datagrams) {
@@ -61,6 +65,7 @@ class DatagramSealer {
  private:
   Link link_;
   KeyCache keys_;
+  ReceiverNonce receiver_nonce_ = kNoNonce;
   std::uint64_t stream_id_;
   std::uint32_t next_sequence_ = 0;
 };

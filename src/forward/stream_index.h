@@ -32,10 +32,10 @@ class StreamIndex {
   /// `secret` must be random, so that no peer can make its streams collide.
   explicit StreamIndex(std::uint64_t secret) : multiplier_(secret | 1) {}
 
-  /// Must precede each group of frames. It removes all records if a new table or epoch has
+  /// Must precede each group of frames. It removes all records if a new table, epoch or nonce has
   /// invalidated them, or if the index must grow.
-  void prepare_records(const ForwardingTable& table, WallTime now) {
-    const std::pair version(table.get_serial_number(), compute_epoch(now));
+  void prepare_records(const ForwardingTable& table, WallTime now, ReceiverNonce nonce) {
+    const std::tuple version(table.get_serial_number(), compute_epoch(now), nonce);
     if (version == version_ && !is_full()) return;
     records_.assign(std::min(records_.size() << is_full(), kMaxCapacity), {});
     mask_ = records_.size() - 1;
@@ -92,7 +92,7 @@ class StreamIndex {
   std::vector<StreamRecord> records_{kMinCapacity};
   std::size_t mask_ = kMinCapacity - 1;
   std::size_t used_count_ = 0;
-  std::pair<std::uint64_t, Epoch> version_;
+  std::tuple<std::uint64_t, Epoch, ReceiverNonce> version_;
 };
 
 }  // namespace zanmere

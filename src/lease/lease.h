@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <memory>
@@ -73,6 +74,10 @@ struct Authorization {
   bool is_revoked = false;
   /// The `GrantNotice::missed_ranges` of most borders. Null if there are none.
   std::shared_ptr<const RangeSet> missed_ranges;
+
+  /// By `Side`: the end of the last lease on a state before `kReceiverNonceVersion`. Until then,
+  /// packets pass with an epoch key, so that the peers have time to learn the nonce.
+  std::array<BootTime, 2> epoch_key_deadlines{BootTime::min(), BootTime::min()};
 
   bool operator==(const Authorization&) const = default;
 

@@ -105,6 +105,10 @@ class Neighbor {
   SiblingReports sibling_reports;
   ClassStreams class_streams;
   KeyCache keys;
+  /// The `PeerState::nonce` in the header templates of the channels.
+  ReceiverNonce nonce = kNoNonce;
+  /// The own nonce that `Prober::announce_nonce` has sent last.
+  ReceiverNonce announced_nonce = kNoNonce;
 
  private:
   friend class NeighborTable;

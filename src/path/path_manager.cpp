@@ -18,6 +18,7 @@ PathManager::PathManager(const ForwarderConfig& config, std::uint64_t stream_num
             dispatcher_, counters) {}
 
 void PathManager::run_timers(const BatchContext& context) {
+  prober_.announce_nonce(context);
   prober_.poll_peers(context);
   monitor_.poll_channels(context);
   // Lost packets are older than waiting ones, so they go first.

@@ -63,13 +63,24 @@ class PathManager {
     if (stream.is_acknowledgement_urgent()) channel.acknowledgement_timer.request_announcement();
     monitor_.schedule_acknowledgement(channel, header, now);
   }
-  void handle_acknowledgement(const BatchContext& context, Neighbor& sender, WallTime timestamp,
+  /// Returns whether it acknowledges a channel's stream.
+  bool handle_acknowledgement(const BatchContext& context, Neighbor& sender, WallTime timestamp,
                               StreamAcknowledgement acknowledgement) {
     acknowledgement.header.stream_id = ClassStreams::remove_class(
         acknowledgement.header.stream_id, sender.get_acknowledgement_stream_number());
     const std::uint8_t worker_count = sender.get_worker_count();
-    monitor_.handle_acknowledgement(context, sender, timestamp, acknowledgement);
+    const bool has_channel =
+        monitor_.handle_acknowledgement(context, sender, timestamp, acknowledgement);
     if (sender.get_worker_count() != worker_count) writer_.invalidate_header_templates();
+    return has_channel;
+  }
+  /// Takes the nonce that `sender` has sent, or `kNoNonce`.
+  void record_nonce(Neighbor& sender, ReceiverNonce nonce) noexcept {
+    std::atomic<ReceiverNonce>& shared_nonce = sender.get_peer().state->nonce;
+    // All workers share the variable, so a needless store would invalidate their cache lines.
+    if (nonce != kNoNonce && nonce != shared_nonce.load(std::memory_order_relaxed))
+      shared_nonce.store(nonce, std::memory_order_relaxed);
+    writer_.update_nonce(sender);
   }
   void send_challenge_record(const BatchContext& context, Channel& channel,
                              const ChallengeRecord& record) {

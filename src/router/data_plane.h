@@ -77,6 +77,7 @@ class DataPlane {
   /// Has no effect on a router without siblings, which must deliver every packet itself.
   void set_route_survey(const RouteSurvey& survey, const DestinationRoutes& destination_routes);
   [[nodiscard]] bool has_siblings() const;
+  [[nodiscard]] ReceiverNonce get_nonce() const { return get_snapshot().get_nonce(); }
   [[nodiscard]] bool is_reachable() const { return get_snapshot().table->is_reachable(); }
   /// Sets the host fault and the route survey to those of the ports.
   void poll_links();

@@ -40,6 +40,7 @@ void StateInstaller::install_state(Side side, const SignedStatePointer& state) {
 
 void StateInstaller::set_authorization(const Authorization& authorization) {
   data_plane_.set_authorization(departure_file_->merge_departure(authorization));
+  nonce_file_.store_nonce(data_plane_.get_nonce());
   clock_file_.store_reference(authorization.reference_wall_offset,
                               authorization.clock_history.repeated_time_end, read_boot_clock());
 }

@@ -8,6 +8,7 @@
 #include "platform/log.h"
 #include "router/data_plane.h"
 #include "router/departure_file.h"
+#include "router/nonce_file.h"
 #include "router/state_cache.h"
 #include "service/clock_file.h"
 
@@ -52,6 +53,7 @@ class StateInstaller final : public Enforcer {
   std::map<Side, StateCache> caches_;
   std::optional<DepartureFile> departure_file_;
   ClockFile clock_file_;
+  NonceFile nonce_file_{config_.data_directory};
   TransitionLog key_log_;
 };
 

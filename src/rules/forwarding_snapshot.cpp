@@ -63,6 +63,9 @@ HeaderChecker::HeaderChecker(const ForwardingSnapshot& snapshot, Instant now,
       repeated_timestamp_end_(clock_step_count_ == 0
                                   ? WallTime::min()
                                   : snapshot.authorization.clock_history.repeated_time_end +
-                                        kMaxTagClockError + kTimestampTolerance) {}
+                                        kMaxTagClockError + kTimestampTolerance),
+      nonce_(snapshot.get_nonce()),
+      has_earlier_lease_{now.boot < snapshot.authorization.epoch_key_deadlines[0],
+                         now.boot < snapshot.authorization.epoch_key_deadlines[1]} {}
 
 }  // namespace zanmere

@@ -32,6 +32,8 @@ struct ForwardingSnapshot {
   std::shared_ptr<const ForwardingTable> table;
   Authorization authorization;
   BootTime process_start_time;
+  /// Must be random, and differ for each process.
+  ReceiverNonce first_nonce = 1;
   bool is_shutting_down = false;
   /// Why the host cannot carry the member's traffic; empty if it can.
   std::string host_fault;
@@ -44,6 +46,11 @@ struct ForwardingSnapshot {
   /// Changes with each snapshot.
   std::uint64_t serial_number = 0;
 
+  /// The nonce changes with each clock step, so that no datagram from before it becomes valid
+  /// again.
+  [[nodiscard]] ReceiverNonce get_nonce() const noexcept {
+    return first_nonce + authorization.clock_history.step_count;
+  }
   /// The result is valid as long as `table`.
   [[nodiscard]] Rules make_rules(Instant now) const noexcept {
     return {table->get_addresses(), authorization, now, is_withdrawn != nullptr && *is_withdrawn};
@@ -80,17 +87,23 @@ class HeaderChecker {
     if (timestamp > now_ + kTimestampTolerance) return {nullptr, DropReason::kFutureTimestamp};
     if (timestamp <= restart_timestamp_ && header.carries_packets())
       return {nullptr, DropReason::kBeforeRestart};
-    const Side side = header.is_for_edge != 0 ? Side::kLower : Side::kUpper;
-    return {table_.find_peer(side, RouterId{header.sender_id.value()}), DropReason::kUnknownPeer};
+    const Side side = header.has_flag(TagHeader::kForEdge) ? Side::kLower : Side::kUpper;
+    const Peer* peer = table_.find_peer(side, RouterId{header.sender_id.value()});
+    if (peer != nullptr && peer->uses_nonces && header.carries_packets() &&
+        !header.has_flag(TagHeader::kHasDataKey) && !has_earlier_lease_[static_cast<int>(side)])
+      return {nullptr, DropReason::kBeforeRestart};
+    return {peer, DropReason::kUnknownPeer};
   }
   /// Returns whether the previous process could have delivered a packet with `stamp`.
   [[nodiscard]] bool is_before_restart(Stamp stamp) const noexcept {
     return stamp.get_slot(compute_time_slot(now_)) <= compute_time_slot(restart_timestamp_);
   }
-  /// Returns whether `timestamp` was also valid before the reference time stepped back.
-  [[nodiscard]] bool is_repeated_timestamp(WallTime timestamp) const noexcept {
-    return timestamp < repeated_timestamp_end_;
+  /// Returns whether the datagram was also valid before the reference time stepped back.
+  [[nodiscard]] bool may_precede_clock_step(const TagHeader& header) const noexcept {
+    return header.get_timestamp() < repeated_timestamp_end_ &&
+           !header.has_flag(TagHeader::kHasDataKey);
   }
+  [[nodiscard]] ReceiverNonce get_nonce() const noexcept { return nonce_; }
   [[nodiscard]] std::uint32_t get_clock_step_count() const noexcept { return clock_step_count_; }
   [[nodiscard]] std::optional<DropReason> get_tag_drop_reason() const noexcept {
     return tag_drop_reason_;
@@ -104,6 +117,9 @@ class HeaderChecker {
   WallTime restart_timestamp_;
   std::uint32_t clock_step_count_;
   WallTime repeated_timestamp_end_;
+  ReceiverNonce nonce_;
+  /// By `Side`. See `Authorization::epoch_key_deadlines`.
+  std::array<bool, 2> has_earlier_lease_;
   WallTime min_timestamp_ = tag_drop_reason_ ? WallTime::max()
                                              : std::max<WallTime>(now_ - kTimestampTolerance,
                                                                   restart_timestamp_ + Duration(1));

@@ -77,6 +77,7 @@ void ForwardingTable::add_peer(Side side, OwnerIndex owner, const Router& own,
             .owner = owner,
             .is_in_service = !router.is_drained && router.is_settled(),
             .may_be_running = !router.is_switched_off,
+            .uses_nonces = get_states().at(side)->state.active_version >= kReceiverNonceVersion,
             .rendezvous_key = boost::endian::load_big_u64(router.descriptor.signing_key.data()) ^
                               boost::endian::load_little_u64(inputs.signing_key.data()),
             .state = old != nullptr ? old->state : std::make_shared<PeerState>(),

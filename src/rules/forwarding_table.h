@@ -7,6 +7,7 @@
 
 #include "rules/address_table.h"
 #include "rules/link.h"
+#include "tag/receiver_nonce.h"
 
 namespace zanmere {
 
@@ -18,6 +19,8 @@ struct PeerState {
   std::atomic<Reachability> reachability = Reachability::kUnknown;
   /// When any worker last received an acknowledgement from the peer. It can be up to 100 ms early.
   std::atomic<BootTime> last_answer_time = BootTime::min();
+  /// The nonce that the peer has sent last, to any worker.
+  std::atomic<ReceiverNonce> nonce = kNoNonce;
   /// The peer's wall clock minus this router's, less the one-way delay.
   std::atomic<Duration> clock_offset;
   std::atomic<Duration> round_trip;
@@ -41,6 +44,8 @@ struct Peer {
   bool is_in_service = true;
   /// False if the alliance state guarantees that the router delivers nothing.
   bool may_be_running = true;
+  /// Their alliance has activated `kReceiverNonceVersion`.
+  bool uses_nonces = false;
   /// Differs between senders, so that successive hops divide the flows independently.
   std::uint64_t rendezvous_key = 0;
   std::shared_ptr<PeerState> state;

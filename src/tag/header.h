@@ -39,14 +39,18 @@ constexpr std::uint64_t kStreamNumberMask = (std::uint64_t{1} << 48) - 1;
 
 /// The start of a tagged datagram, as on the wire (docs/protocol.md).
 struct TagHeader {
+  /// The receiver is the edge of the alliance that it shares with the sender. A border needs this
+  /// flag because its two alliances assign identifiers independently.
+  static constexpr std::uint8_t kForEdge = 1 << 0;
+  /// The tag is made with the data key for the receiver's nonce, and not with the epoch key.
+  static constexpr std::uint8_t kHasDataKey = 1 << 2;
+
   DatagramType type{};
   /// Modulo the receiver's worker count, the only worker that accepts the datagram.
   std::uint8_t queue_index = 0;
   /// The sender's seed selector in the high nibble, and the receiver's in the low one.
   std::uint8_t seed_selectors = 0;
-  /// 1 if the receiver is the edge of the alliance that it shares with the sender, and 0 otherwise.
-  /// A border needs it because its two alliances assign identifiers independently.
-  std::uint8_t is_for_edge = 0;
+  std::uint8_t flags = 0;
   boost::endian::big_uint32_t sender_id = 0;
   /// Nanoseconds since 1970-01-01 UTC on the sender's clock.
   boost::endian::big_int64_t timestamp_ns = 0;
@@ -55,6 +59,7 @@ struct TagHeader {
   boost::endian::big_uint32_t sequence = 0;
   MacTag tag{};
 
+  [[nodiscard]] bool has_flag(std::uint8_t flag) const noexcept { return (flags & flag) != 0; }
   [[nodiscard]] WallTime get_timestamp() const noexcept { return WallTime(Duration(timestamp_ns)); }
 
   [[nodiscard]] std::uint8_t get_sender_worker_index() const noexcept {

@@ -71,6 +71,17 @@ void derive_epoch_keys(const Secret& pair_seed, std::uint32_t sender_id, Epoch f
   }
 }
 
+EpochKey derive_data_key(const Secret& pair_seed, std::uint32_t sender_id, Epoch epoch,
+                         std::uint64_t nonce) noexcept {
+  const Secret block = HmacKey(pair_seed).compute_hmac(
+      {as_bytes("zanmere data key 1"), view_integer(big_uint32_t(sender_id)),
+       view_integer(big_uint64_t(static_cast<std::uint64_t>(epoch))),
+       view_integer(big_uint64_t(nonce))});
+  EpochKey key;
+  std::copy_n(block.begin(), key.size(), key.begin());
+  return key;
+}
+
 EpochKey derive_epoch_key(const Secret& pair_seed, std::uint32_t sender_id, Epoch epoch) {
   EpochKey key;
   derive_epoch_keys(pair_seed, sender_id, epoch, {&key, 1});

@@ -33,7 +33,10 @@ using EpochKey = std::array<std::uint8_t, kMacKeySize>;
 /// Returns the key of the datagrams that router `sender_id` sends during `epoch`.
 [[nodiscard]] EpochKey derive_epoch_key(const Secret& pair_seed, std::uint32_t sender_id,
                                         Epoch epoch);
-/// Fills `keys` with those of consecutive epochs.
+/// Returns the key of the packets that it sends during `epoch` to a receiver with `nonce`.
+[[nodiscard]] EpochKey derive_data_key(const Secret& pair_seed, std::uint32_t sender_id,
+                                       Epoch epoch, std::uint64_t nonce) noexcept;
+/// Fills `keys` with the epoch keys of consecutive epochs.
 void derive_epoch_keys(const Secret& pair_seed, std::uint32_t sender_id, Epoch first_epoch,
                        std::span<EpochKey> keys);
 

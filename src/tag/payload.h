@@ -122,6 +122,18 @@ constexpr std::uint8_t kFirstCriticalRecordType = 0x40;
   return size <= bytes.size() ? size : 0;
 }
 
+/// Returns the body of the optional record of `type` among the leading `records`, or no bytes.
+[[nodiscard]] inline ByteView find_optional_record(ByteView records, std::uint8_t type) noexcept {
+  constexpr std::size_t kHeaderSize = 3;
+  while (!records.empty() && records[0] != 0) {
+    const std::size_t size = measure_record(records);
+    if (size == 0) break;
+    if (records[0] == type) return records.first(size).subspan(kHeaderSize);
+    records = records.subspan(size);
+  }
+  return {};
+}
+
 /// Calls `visit(stamp, packet)` for each stamped packet, and returns whether all of `payload` is
 /// well-formed. If it has an acknowledgement, `acknowledgement` becomes the bytes from there on.
 template <typename Visitor>

@@ -111,7 +111,7 @@ class InputGenerator:
         header = self._draw_header(peer, lane, now_ns, fragment_count)
         if fragment_count > 1:
             record = self._draw_record(peer, header, lane, fault_ratio, MTU, traffic_class)
-            return [Input(OUTSIDE, protocol.seal_datagram(peer.pair_seed, header._replace(
+            return [Input(OUTSIDE, peer.seal_datagram(header._replace(
                 version_and_type=protocol.FRAGMENT, sequence=header.sequence + index), part),
                 traffic_class)
                 for index, part in enumerate(payloads.split_record(record, fragment_count))]
@@ -125,7 +125,7 @@ class InputGenerator:
             outer_class = self._random.getrandbits(8)
         if self._draw_boolean(fault_ratio / 2):
             header = self._corrupt_header(header)
-        datagram = protocol.seal_datagram(peer.pair_seed, header, payload)
+        datagram = peer.seal_datagram(header, payload)
         if self._draw_boolean(fault_ratio / 2):
             datagram = self._corrupt_datagram(datagram)
         return [Input(OUTSIDE, datagram, outer_class)]
@@ -147,7 +147,7 @@ class InputGenerator:
         if self._draw_boolean(0.5):
             # The router has no such stream, and so ignores this acknowledgement.
             return payloads.build_acknowledgement(header, [header.sequence])
-        record_types = [0x40, 0x7f] if self._draw_boolean(fault_ratio) else [0x02, 0x3f]
+        record_types = [0x40, 0x7f] if self._draw_boolean(fault_ratio) else [0x3e, 0x3f]
         body = self._random.randbytes(self._random.choice([0, 1, 30, 300]))
         return struct.pack("!BH", self._random.choice(record_types), len(body)) + body
 
@@ -158,7 +158,7 @@ class InputGenerator:
             {"stream": header.stream | 32 << 48},
             {"timestamp_ns": header.timestamp_ns + self._random.choice([-3, -11, 600]) * SECOND_NS},
             {"sender": self._random.choice([0, 2**32 - 1, self._peers[0].header.sender])},
-            {"is_for_edge": not header.is_for_edge},
+            {"flags": header.flags ^ self._random.choice([protocol.FOR_EDGE, protocol.DATA_KEY])},
             {"selectors": header.selectors ^ self._random.randint(1, 255)},
             {"sequence": header.sequence - self._random.choice([1, 2, 70, 2 * REPLAY_WINDOW_SIZE])},
         ]))

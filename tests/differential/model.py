@@ -89,9 +89,12 @@ class RouterModel:
             return "future_timestamp" if is_future else "expired_timestamp"
         if (peer := self._peers.get((header.is_for_edge, header.sender))) is None:
             return "unknown_peer"
+        if header.version_and_type != protocol.PROBE and not header.flags & protocol.DATA_KEY:
+            # The comparison counts `before_restart` under this reason.
+            return "expired_timestamp"
         if header.selectors != peer.header.selectors:
             return "unknown_seed"
-        is_authentic = protocol.compute_tag(peer.pair_seed, datagram) == datagram[protocol.TAG]
+        is_authentic = peer.compute_tag(datagram) == datagram[protocol.TAG]
         return None if is_authentic else "tag_mismatch"
 
     def _process_datagram(self, item, now_ns):

@@ -21,6 +21,8 @@ class ReceivingPeer:
         self.pair_seed = keys.pair_seeds[router.name]
         # A valid header of a datagram for `router`.
         self.header = protocol.parse_header(keys.build_bundle(router, []))
+        self._router = router
+        self._own_nonce = secrets.randbits(63) + 1
         self._reassembler = payloads.Reassembler()
         self._sequences = collections.defaultdict(set)
         # By stream: the newest header that has not been acknowledged.
@@ -28,13 +30,23 @@ class ReceivingPeer:
         self._own_stream = secrets.randbits(48)
         self._own_sequences = itertools.count()
 
+    def compute_tag(self, datagram):
+        """Returns the tag that belongs in a datagram for the router."""
+        return protocol.compute_tag(self.pair_seed, datagram, self._router.read_nonce())
+
+    def seal_datagram(self, header, payload):
+        return protocol.seal_datagram(self.pair_seed, header, payload, self._router.read_nonce())
+
     def receive_datagram(self, datagram, traffic_class):
         """Returns the pairs of a stamp and a packet that `datagram` contains or completes."""
         header, payload = protocol.parse_header(datagram), datagram[protocol.PAYLOAD]
         if header.sender != self._router_id:
             # The lab's other routers also probe this peer.
             return []
-        assert datagram[protocol.TAG] == protocol.compute_tag(self.pair_seed, datagram)
+        has_packets = header.version_and_type in (protocol.DATA, protocol.FRAGMENT)
+        assert header.flags & protocol.DATA_KEY == protocol.DATA_KEY * has_packets
+        assert datagram[protocol.TAG] == protocol.compute_tag(self.pair_seed, datagram,
+                                                              self._own_nonce)
         sequence = header.sequence
         assert sequence not in self._sequences[header.stream], f"{header=} repeats a nonce"
         if header.version_and_type == protocol.FRAGMENT:
@@ -44,7 +56,9 @@ class ReceivingPeer:
         self._sequences[header.stream].add(sequence)
         if header.version_and_type != protocol.ACKNOWLEDGEMENT or not payload:
             self._pending_headers[header.stream] = header
-        if header.version_and_type in (protocol.ACKNOWLEDGEMENT, protocol.PROBE):
+        if header.version_and_type == protocol.ACKNOWLEDGEMENT and payload:
+            assert protocol.build_nonce_record(self._router.read_nonce()) in payload
+        if not has_packets:
             return []
         packets = payloads.parse_data(payload)
         assert packets, f"payload={payload.hex()} has no packets or is malformed"
@@ -56,8 +70,10 @@ class ReceivingPeer:
             stream, header = self._pending_headers.popitem()
             own_header = self.header._replace(
                 version_and_type=protocol.ACKNOWLEDGEMENT, queue=stream >> 56,
+                flags=self.header.flags & ~protocol.DATA_KEY,
                 timestamp_ns=time.time_ns(), stream=self._own_stream,
                 sequence=next(self._own_sequences))
             yield protocol.seal_datagram(
                 self.pair_seed, own_header,
-                payloads.build_acknowledgement(header, self._sequences[stream]))
+                payloads.build_acknowledgement(header, self._sequences[stream])
+                + protocol.build_nonce_record(self._own_nonce))

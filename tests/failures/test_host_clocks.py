@@ -8,7 +8,7 @@ import pytest
 
 from support.disks import wipe_disk
 from support.flows import create_mesh_flows
-from support.known_issues import SpoofedDeliveryError, mark_known_issue
+from support.known_issues import SpoofedDeliveryError
 from support.peer import Peer
 from support.promises import RECOVERY_DEADLINE_S, TIMESTAMP_TOLERANCE_S
 from support.sockets import MAX_DATAGRAM_SIZE, Capture, bind_receiver, send_datagrams
@@ -145,14 +145,13 @@ def test_restarted_router_refuses_a_replay_after_all_clocks_step_back(lab, repla
     sleep_until(replay_time)
 
     assert_dropped(receiver, receiver.outside, [datagram], "before_restart", "clock_invalid",
-                   "expired_timestamp")
+                   "expired_timestamp", "tag_mismatch")
 
 
 @pytest.mark.parametrize("events", [
     "restart step", "step restart", "kill step start", "kill wipe step start",
-    "kill wipe step stop_servers start_servers start", pytest.param(
-        "kill wipe step stop_servers delete_clocks start_servers start", marks=mark_known_issue(
-            "no node has recorded the step", SpoofedDeliveryError))])
+    "kill wipe step stop_servers start_servers start",
+    "kill wipe step stop_servers delete_clocks start_servers start"])
 def test_captured_datagram_is_refused_when_its_time_repeats(lab, require_namespaces, events):
     lab.up("--shape", "1x1x2", "--borders", 1)
     sender, receiver = lab.list_nodes("member")

@@ -152,4 +152,5 @@ def test_captured_datagram_passes_once_and_only_with_its_packet(lab, require_nam
         assert deliveries.recv(MAX_DATAGRAM_SIZE) == marker
 
     pair_seed = Peer(lab, sender).pair_seeds[receiver.name]
-    assert datagram[protocol.TAG] == protocol.compute_tag(pair_seed, datagram)
+    assert datagram[protocol.TAG] == protocol.compute_tag(pair_seed, datagram,
+                                                          receiver.read_nonce())

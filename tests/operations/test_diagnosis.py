@@ -128,13 +128,16 @@ def test_tshark_decodes_the_datagrams_of_running_routers(require_namespaces, lab
 
     with Traffic([member, remote]):
         acknowledgements = capture_fields(protocol.ACKNOWLEDGEMENT, "zanmere.acknowledgement.ready",
-                                          "zanmere.acknowledgement.workers")
-        datagrams = capture_fields(protocol.DATA, "frame.protocols")
+                                          "zanmere.acknowledgement.workers", "zanmere.nonce")
+        datagrams = capture_fields(protocol.DATA, "frame.protocols", "zanmere.data_key")
 
     # A ready router sends 1 plus its utilization in percent.
-    assert all(1 <= int(ready) <= 101 for ready, _ in acknowledgements)
-    assert [worker_count for _, worker_count in acknowledgements] == ["1"] * 10
-    assert datagrams and all(":zanmere:ip" in protocols for protocols, in datagrams)
+    assert all(1 <= int(ready) <= 101 for ready, _, _ in acknowledgements)
+    assert [worker_count for _, worker_count, _ in acknowledgements] == ["1"] * 10
+    assert datagrams and all(":zanmere:ip" in protocols for protocols, _ in datagrams)
+    assert {has_data_key for _, has_data_key in datagrams} == {"1"}
+    assert {int(nonce, 16) for _, _, nonce in acknowledgements} <= {
+        border.read_nonce() for border in lab.list_nodes("border", member.alliance)}
 
 
 @pytest.mark.parametrize("version, destination", [(4, "203.0.113.1"), (6, "2001:db8:200::1")])

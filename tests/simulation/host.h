@@ -46,6 +46,9 @@ class Host : public Transport {
 
   static constexpr Duration kMaxClockSkew = 400ms;
 
+ protected:
+  [[nodiscard]] Network& get_network() const { return network_; }
+
  private:
   virtual ControlNode& create_node() = 0;
   /// Returns false if the process would exit at its start.

@@ -52,23 +52,25 @@ std::uint64_t RouterHost::count_rejected_datagrams() const {
   return count;
 }
 
-std::optional<PortOutput> RouterHost::forge_datagram(ByteView packet) {
+std::optional<PortOutput> RouterHost::forge_datagram(ByteView packet, Duration age) {
   if (!is_running() || snapshot_.table->get_peers().empty()) return std::nullopt;
   const Peer& peer = scheduler.draw_element(snapshot_.table->get_peers());
   // A sibling delivers only into the network into which this router can deliver anything itself.
   if (!peer.link.sending_seed_index || peer.is_sibling()) return std::nullopt;
   DatagramSealer sealer(peer.link, scheduler.draw_number());
-  return PortOutput{.bytes = sealer.seal_packet(0, read_clock().wall, packet),
+  const auto& receiver = dynamic_cast<RouterHost&>(get_network().get_host(peer.link.endpoint));
+  if (peer.uses_nonces) sealer.set_receiver_nonce(receiver.snapshot_.get_nonce());
+  return PortOutput{.bytes = sealer.seal_packet(0, read_clock().wall - age, packet),
                     .destination = peer.link.endpoint};
 }
 
 void RouterHost::insert_optional_record(PortOutput& datagram) const {
-  constexpr std::array<std::uint8_t, 5> kRecord{0x02, 0, 2, 0xff, 0xff};
+  constexpr std::array<std::uint8_t, 5> kRecord{0x3f, 0, 2, 0xff, 0xff};
   const WallTime now = read_clock().wall;
   for (const Peer& peer : snapshot_.table->get_peers()) {
     if (peer.link.endpoint != datagram.destination) continue;
     KeyCache keys;
-    const MacKey* mac_key = keys.find_sending_key(peer.link, now);
+    const MacKey* mac_key = keys.find_sending_key(peer.link, now, peer.state->nonce);
     const auto replace_tag = [&](Bytes bytes) {
       const MacJob job = make_mac_job(*mac_key, bytes, &bytes[offsetof(TagHeader, tag)]);
       compute_tags({&job, 1});
@@ -116,7 +118,8 @@ ControlNode& RouterHost::create_node() {
   }
   table_inputs_.states.clear();
   snapshot_ = {.table = std::make_shared<ForwardingTable>(table_inputs_, nullptr),
-               .process_start_time = read_clock().boot};
+               .process_start_time = read_clock().boot,
+               .first_nonce = mix_bits(snapshot_.first_nonce)};
   forwarder_.emplace(ForwarderConfig{.use_bundles = false},
                      Forwarder::RandomValues{scheduler.draw_number(), 0,
                                              static_cast<std::uint32_t>(scheduler.draw_number())},
@@ -143,8 +146,19 @@ void RouterHost::set_authorization(const Authorization& authorization) {
   const bool is_renewed = authorization.lease_deadline > snapshot_.authorization.lease_deadline;
   snapshot_.authorization = authorization;
   if (!is_renewed || !has_lease()) return;
+  announce_nonce();
   scheduler.trace_event("{} has a lease until {:.3f}", name, get_lease_end_time() / 1.0s);
   observer_(*this);
+}
+
+void RouterHost::announce_nonce() const {
+  for (const Peer& peer : snapshot_.table->get_peers()) {
+    const auto& host = dynamic_cast<RouterHost&>(get_network().get_host(peer.link.endpoint));
+    if (!peer.uses_nonces || !host.is_running()) continue;
+    for (const Peer& entry : host.snapshot_.table->get_peers()) {
+      if (entry.link.endpoint == get_address().endpoint) entry.state->nonce = snapshot_.get_nonce();
+    }
+  }
 }
 
 }  // namespace zanmere::simulation

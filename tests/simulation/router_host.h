@@ -39,8 +39,9 @@ class RouterHost final : public Host, private Enforcer {
                                            bool ignores_lease = false);
   /// Returns the drops for all reasons up to that of a replay.
   [[nodiscard]] std::uint64_t count_rejected_datagrams() const;
-  /// Tags `packet` for a random peer with a valid key, whatever its addresses are.
-  std::optional<PortOutput> forge_datagram(ByteView packet);
+  /// Tags `packet` for a random peer with a valid key, whatever its addresses are. It knows the
+  /// peer's current nonce, and its timestamp is `age` old.
+  std::optional<PortOutput> forge_datagram(ByteView packet, Duration age = {});
   /// Puts a record of the next release in front of the packets of this router's `datagram`.
   void insert_optional_record(PortOutput& datagram) const;
 
@@ -68,6 +69,9 @@ class RouterHost final : public Host, private Enforcer {
   ControlNode& create_node() override;
   void install_state(Side side, const SignedStatePointer& state) override;
   void set_authorization(const Authorization& authorization) override;
+  /// Stands for the router's own announcement, which needs a timer of the packet path. Those run
+  /// only with input here. `NonceTest` covers the real one, and its loss.
+  void announce_nonce() const;
 
   Observer observer_;
   std::vector<RouterSide> sides_;

@@ -78,6 +78,13 @@ class Node:
         (endpoint,) = self.list_endpoints("tcp") - {self.metrics}
         return endpoint
 
+    def read_nonce(self):
+        """Returns the nonce of the router's last process, or an arbitrary one if its disk is lost."""
+        try:
+            return int((self.data_directory / "nonce").read_bytes())
+        except (FileNotFoundError, ValueError):
+            return 1
+
     def fetch_page(self, path):
         """Returns the status and the body of an HTTP GET on the metrics endpoint."""
         connection = http.client.HTTPConnection(*self.metrics, timeout=HTTP_TIMEOUT_S)

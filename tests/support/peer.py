@@ -11,12 +11,16 @@ from support.flows import Flow, build_template
 from support.promises import PERIOD_S, TIMESTAMP_TOLERANCE_S
 from support.traffic import Sender
 
+RECEIVER_NONCE_VERSION = 5
 RATE_PER_GENUINE_FLOW = 20
 RATE_PER_FORGED_FLOW = 2
 
 
 class Peer:
-    """Acts as `node` in `alliance`, with the seeds that the registry has now. It never updates."""
+    """Acts as `node` in `alliance`, with the seeds that the registry has now. It never updates.
+
+    It always uses the nonce of the receiver's current process, as an attacker on the path could.
+    """
 
     def __init__(self, lab, node, alliance=None, clock_offset_s=0):
         # The timeout outlasts the longest registry outage that a test injects.
@@ -32,6 +36,7 @@ class Peer:
         self.pair_seeds = {
             name: protocol.derive_pair_seed(private_key, alliance_id, self.seed, seed)
             for name, seed in self._seeds.items()}
+        self._flags = protocol.DATA_KEY * (state["active_version"] >= RECEIVER_NONCE_VERSION)
         self._clock_offset_s = clock_offset_s
         self._streams = {name: (secrets.randbits(48), itertools.count()) for name in self._seeds}
 
@@ -47,9 +52,10 @@ class Peer:
         header = protocol.Header(
             version_and_type=protocol.DATA, queue=stream % 256, sender=self.seed.router_id,
             selectors=self.seed.selector << 4 | self._seeds[receiver.name].selector,
-            is_for_edge=receiver.name in self._edge_names,
+            flags=self._flags | protocol.FOR_EDGE * (receiver.name in self._edge_names),
             timestamp_ns=timestamp_ns, stream=stream, sequence=next(sequences))
-        return protocol.seal_datagram(self.pair_seeds[receiver.name], header, payload)
+        return protocol.seal_datagram(self.pair_seeds[receiver.name], header, payload,
+                                      receiver.read_nonce())
 
 
 def create_route_flows(label, source, routes):

@@ -13,7 +13,9 @@ DATA, ACKNOWLEDGEMENT, PROBE, FRAGMENT = range(0x20, 0x24)
 STAMP_SIZE = 8
 RESENT, DIVERTED = 1 << 62, 1 << 61
 PERIOD_NS = 10_000_000_000
-HEADER = struct.Struct("!BBB?IQQI")
+FOR_EDGE, DATA_KEY = 1, 4
+NONCE_RECORD = struct.Struct("!BHQ")
+HEADER = struct.Struct("!BBBBIQQI")
 TAG_SIZE = 12
 AUTHENTICATED_HEADER, NONCE = slice(0, 16), slice(16, 28)
 TAG, PAYLOAD = slice(28, 40), slice(40, None)
@@ -23,11 +25,15 @@ class Header(NamedTuple):
     version_and_type: int
     queue: int
     selectors: int
-    is_for_edge: bool
+    flags: int
     sender: int
     timestamp_ns: int
     stream: int
     sequence: int
+
+    @property
+    def is_for_edge(self):
+        return self.flags & FOR_EDGE != 0
 
 
 class Seed(NamedTuple):
@@ -58,6 +64,15 @@ def derive_epoch_key(pair_seed, sender_id, timestamp_ns):
     return hmac.digest(pair_seed, message, "sha256")[:16]
 
 
+def derive_data_key(pair_seed, sender_id, timestamp_ns, receiver_nonce):
+    fields = struct.pack("!IQQ", sender_id, timestamp_ns // PERIOD_NS, receiver_nonce)
+    return hmac.digest(pair_seed, b"zanmere data key 1" + fields, "sha256")[:16]
+
+
+def build_nonce_record(receiver_nonce):
+    return NONCE_RECORD.pack(2, 8, receiver_nonce)
+
+
 def build_stamp(timestamp_ns, lane, counter, flags=0):
     slot = (timestamp_ns >> 24) % 2**14
     return struct.pack("!Q", 1 << 63 | flags | slot << 40 | lane << 32 | counter)
@@ -67,10 +82,12 @@ def parse_header(datagram):
     return Header(*HEADER.unpack_from(datagram))
 
 
-def compute_tag(pair_seed, datagram):
+def compute_tag(pair_seed, datagram, receiver_nonce=None):
     """Returns the tag that belongs in `datagram`, whatever its tag field holds."""
     header = parse_header(datagram)
-    cipher = AESGCM(derive_epoch_key(pair_seed, header.sender, header.timestamp_ns))
+    inputs = pair_seed, header.sender, header.timestamp_ns
+    cipher = AESGCM(derive_data_key(*inputs, receiver_nonce) if header.flags & DATA_KEY
+                    else derive_epoch_key(*inputs))
     data = datagram[AUTHENTICATED_HEADER] + datagram[PAYLOAD]
     return cipher.encrypt(datagram[NONCE], b"", data)[:TAG_SIZE]
 
@@ -79,6 +96,6 @@ def replace_tag(datagram, tag):
     return datagram[:TAG.start] + tag + datagram[PAYLOAD]
 
 
-def seal_datagram(pair_seed, header, payload):
+def seal_datagram(pair_seed, header, payload, receiver_nonce=None):
     datagram = HEADER.pack(*header) + bytes(TAG_SIZE) + payload
-    return replace_tag(datagram, compute_tag(pair_seed, datagram))
+    return replace_tag(datagram, compute_tag(pair_seed, datagram, receiver_nonce))

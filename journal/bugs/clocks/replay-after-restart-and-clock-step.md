@@ -1,4 +1,4 @@
-# A restarted router accepted replays after all clocks stepped back (partly open)
+# A restarted router accepted replays after all clocks stepped back
 
 **Found by** an independent tester (a model) of the packet path.
 
@@ -17,7 +17,7 @@ A process that starts with an empty or old disk gets that time from its servers,
 own record. A replica records the highest time that two replicas have reached, so one clock that was ahead causes no challenge. It has a
 file `clock` too.
 
-**Still open.** If every answering server has lost that file as well, nothing records the step. Compare that run with one in which all
+**Left open by version 4,** and closed by [the receiver's nonce](../../design/receiver-nonce.md). If every answering server has lost that file as well, nothing records the step. Compare that run with one in which all
 nodes start for the first time at the repeated time, and a sender sends the captured datagram as a new one. The router has the same disk,
 clocks, replies and datagram in both, and must deliver it only in the second. Only a challenge of every stream after every start separates them. It cannot end after some time, because the step
 can have any size.

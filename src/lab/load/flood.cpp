@@ -23,6 +23,7 @@ class Flooder final : public LoadTask {
     for (const FloodTarget& target : context.scenario.flood_targets) {
       if (!target.link.sending_seed_index) continue;
       sealers_.emplace_back(&target, DatagramSealer(target.link, generate_random<std::uint64_t>()));
+      sealers_.back().second.set_receiver_nonce(target.receiver_nonce);
     }
   }
 

@@ -8,6 +8,7 @@
 #include "config/identity.h"
 #include "lab/registries.h"
 #include "lab/topology.h"
+#include "router/nonce_file.h"
 
 namespace zanmere {
 namespace {
@@ -86,8 +87,15 @@ class FloodPlanner {
     if (node == nullptr || !lab_.is_local(*node)) return;
     const Identity identity = read_identity(lab_.get_identity_directory(*node));
     targets_.push_back(
-        {make_link(state.id, sender, identity.exchange_keys, {&to, &receiver}, Epoch{}),
-         flow_index});
+        {make_link(state.id, sender, identity.exchange_keys, {&to, &receiver}, Epoch{}), flow_index,
+         state.active_version >= kReceiverNonceVersion ? read_nonce(receiver) : kNoNonce});
+  }
+
+  /// The nonce of a router on another host is unknown, so all tags for it are forged ones.
+  [[nodiscard]] ReceiverNonce read_nonce(const Router& router) const {
+    const LabNode* node = find_by(lab_.manifest.nodes, &LabNode::name, router.descriptor.name);
+    if (node == nullptr || !lab_.is_local(*node)) return kNoNonce + 1;
+    return NonceFile(lab_.get_data_directory(*node)).read_nonce();
   }
 
   const Lab& lab_;

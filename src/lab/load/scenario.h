@@ -10,6 +10,7 @@
 #include "net/port.h"
 #include "packet_io/udp/bare_queue.h"
 #include "rules/link.h"
+#include "tag/receiver_nonce.h"
 
 // What a load run consists of.
 
@@ -99,6 +100,7 @@ class Encapsulator {
 struct FloodTarget {
   Link link;
   std::uint32_t flow_index = 0;
+  ReceiverNonce receiver_nonce = kNoNonce;
 };
 
 struct LoadContext;

@@ -24,7 +24,7 @@ std::optional<Reassembler::Result> Reassembler::add_fragment(ByteView datagram,
   if (fragment.index >= fragment.count || part.size() != fragment.get_size()) return std::nullopt;
 
   const TagHeader header = load_tag_header(datagram);
-  const std::uint64_t peer_key = std::uint64_t{header.is_for_edge} << 32 | header.sender_id;
+  const std::uint64_t peer_key = std::uint64_t{header.flags} << 32 | header.sender_id;
   const Key key{peer_key, header.stream_id, header.sequence - fragment.index, fragment.total_size,
                 fragment.count};
   if (current_.key != key) select_entry(key);

@@ -103,10 +103,23 @@ void DatagramEncoder::add_acknowledgement(const BatchContext& context, Channel& 
                                   : channel.outgoing.select_path(5 * path_rotation, kMaxPathCount);
   std::size_t offset = acknowledgements_.size();
   stream.write_acknowledgement(header, context.now.boot, acknowledgements_);
+  const NonceRecord nonce{.nonce = context.header_checker.get_nonce()};
+  // These optional records follow the acknowledgement record in each datagram.
+  const ByteView trailer = channel.neighbor.get_peer().uses_nonces ? nonce.get_bytes() : ByteView();
   while (const std::size_t size = measure_record(ByteView(acknowledgements_).subspan(offset))) {
-    add_datagram(channel, DatagramType::kAcknowledgement, path_index, size);
-    offset += size;
+    acknowledgements_.insert(acknowledgements_.begin() + offset + size, trailer.begin(),
+                             trailer.end());
+    add_datagram(channel, DatagramType::kAcknowledgement, path_index, size + trailer.size());
+    offset += size + trailer.size();
   }
+  if (bundler_.is_full()) send_batch(context);
+}
+
+void DatagramEncoder::add_nonce(const BatchContext& context, Channel& channel) {
+  const NonceRecord record{.nonce = context.header_checker.get_nonce()};
+  std::ranges::copy(record.get_bytes(), std::back_inserter(acknowledgements_));
+  add_datagram(channel, DatagramType::kAcknowledgement,
+               channel.outgoing.select_path(0, channel.neighbor.get_path_count()), sizeof record);
   if (bundler_.is_full()) send_batch(context);
 }
 

@@ -48,6 +48,8 @@ class DatagramEncoder {
                             const ChallengeRecord& record);
   /// Unlike a probe, a poll bypasses the peer's data queue, so an overloaded peer answers it too.
   void add_poll(const BatchContext& context, Channel& channel, unsigned path_index);
+  /// Sends this router's nonce without an acknowledgement. The peer does not answer.
+  void add_nonce(const BatchContext& context, Channel& channel);
   /// `channel` must record no datagram before `send_batch`. `header` needs only its
   /// `retention_time`, `sibling_report` and `is_congested`.
   void add_acknowledgement(const BatchContext& context, Channel& channel, IncomingStream& stream,

@@ -19,6 +19,12 @@ class StreamWriter {
     neighbors_.revoke_frame_quotas();
   }
 
+  /// Makes the packets for `neighbor` use the nonce that any worker has last received from it.
+  void update_nonce(Neighbor& neighbor) noexcept {
+    const ReceiverNonce nonce = neighbor.get_peer().state->nonce.load(std::memory_order_relaxed);
+    if (std::exchange(neighbor.nonce, nonce) != nonce) invalidate_header_templates();
+  }
+
   /// Makes the channel's template current, and starts its timeout and its MTU search, for a
   /// datagram of `size`. Returns how many calls of `add_datagram` may follow before the channel's
   /// next poll.
@@ -31,6 +37,7 @@ class StreamWriter {
                                     std::span<std::uint8_t> datagram, MacJob& job) noexcept {
     write_channel_header(context, channel, type, channel.outgoing.get_next_position(),
                          traffic_class, datagram, job);
+    if (type == DatagramType::kProbe) use_epoch_key(context, channel.neighbor, datagram, job);
     channel.header_template.budget->add_unacknowledged_packets(packet_count);
     channel.neighbor.limiter.record_transmissions(packet_count);
     SentDatagram& record =
@@ -90,7 +97,11 @@ class StreamWriter {
   [[nodiscard]] HeaderTemplate make_header_template(const BatchContext& context,
                                                     const Channel& channel,
                                                     std::uint64_t stream_number,
-                                                    StreamPosition position) const;
+                                                    StreamPosition position,
+                                                    ReceiverNonce nonce) const;
+  /// A probe must pass at a process whose nonce is unknown, because its answer has that nonce.
+  static void use_epoch_key(const BatchContext& context, Neighbor& neighbor,
+                            std::span<std::uint8_t> datagram, MacJob& job);
   static void write_channel_header(const BatchContext& context, const Channel& channel,
                                    DatagramType type, StreamPosition position,
                                    std::uint8_t traffic_class, std::span<std::uint8_t> datagram,

@@ -159,6 +159,22 @@ void Prober::advance_poll_time(BootTime now) noexcept {
   next_poll_time_ = std::min(next_poll_time_, now + kFailurePollInterval);
 }
 
+void Prober::announce_nonce(const BatchContext& context) {
+  const ReceiverNonce nonce = context.header_checker.get_nonce();
+  const std::pair version(context.table.get_serial_number(), nonce);
+  if (config_.worker_index != 0 || context.header_checker.get_tag_drop_reason() ||
+      version == announced_version_)
+    return;
+  announced_version_ = version;
+  for (Neighbor* neighbor : neighbors_.get_neighbors()) {
+    const Peer& peer = neighbor->get_peer();
+    if (!peer.uses_nonces || !peer.link.sending_seed_index || neighbor->announced_nonce == nonce)
+      continue;
+    neighbor->announced_nonce = nonce;
+    encoder_.add_nonce(context, neighbors_.get_channel(*neighbor, 0));
+  }
+}
+
 void Prober::poll_peers(const BatchContext& context) {
   const BootTime now = context.now.boot;
   if (now < next_poll_time_) return;

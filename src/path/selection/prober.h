@@ -31,6 +31,9 @@ class Prober {
   void probe_detour_candidates(const BatchContext& context, const Neighbor& sender);
   /// Probes some peers whatever the traffic, for readiness and status.
   void poll_peers(const BatchContext& context);
+  /// Sends this router's nonce to the peers that have not been sent it. An idle peer would
+  /// otherwise use that of the previous process, and delay its first packet by a timeout.
+  void announce_nonce(const BatchContext& context);
   [[nodiscard]] BootTime get_next_poll_time() const noexcept { return next_poll_time_; }
   /// Must be called when a peer fails, so that it is soon known whether it is unreachable.
   void advance_poll_time(BootTime now) noexcept;
@@ -64,6 +67,8 @@ class Prober {
   const CongestionDetector& congestion_detector_;
   std::array<PollGroup, kPeerGroupCount> poll_groups_;
   BootTime next_poll_time_;
+  /// The serial number of the table, and the nonce, at the last call of `announce_nonce`.
+  std::pair<std::uint64_t, ReceiverNonce> announced_version_;
 };
 
 }  // namespace zanmere

@@ -4,13 +4,15 @@
 #include <bit>
 
 #include "tag/constants.h"
+#include "tag/receiver_nonce.h"
 
 namespace zanmere {
 namespace {
 
 /// The blocks that fit an outer IPv4 packet of 576 bytes. No MTU search covers acknowledgements.
 constexpr std::uint32_t kMaxRecordBlockCount =
-    (576 - kIpv4HeaderSize - kUdpHeaderSize - kTagHeaderSize - sizeof(AcknowledgementHeader)) /
+    (576 - kIpv4HeaderSize - kUdpHeaderSize - kTagHeaderSize - sizeof(AcknowledgementHeader) -
+     sizeof(NonceRecord)) /
     sizeof(std::uint64_t);
 
 /// Limits the work that a peer can cause with scattered sequence numbers.

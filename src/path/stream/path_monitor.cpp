@@ -49,7 +49,7 @@ void PathMonitor::announce_readiness(BootTime now) {
   }
 }
 
-void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& neighbor,
+bool PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& neighbor,
                                          WallTime timestamp,
                                          const StreamAcknowledgement& acknowledgement) {
   const Instant now = context.now;
@@ -82,9 +82,10 @@ void PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
       neighbor.get_route().request_check();
     if (health != Health::kDown)
       publish_peer_state(neighbor, timestamp - now.wall + header.clock_step_ms.value() * 1ms);
-    return;
+    return true;
   }
   neighbor.record_poll_answer(header);
+  return false;
 }
 
 void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor,

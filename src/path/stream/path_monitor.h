@@ -52,7 +52,8 @@ class PathMonitor {
   void record_rewound_packet() noexcept { ++rewound_packet_count_; }
 
   /// `timestamp` is that of the datagram that carried `acknowledgement`.
-  void handle_acknowledgement(const BatchContext& context, Neighbor& neighbor, WallTime timestamp,
+  /// Returns whether it acknowledges the stream of one of the channels.
+  bool handle_acknowledgement(const BatchContext& context, Neighbor& neighbor, WallTime timestamp,
                               const StreamAcknowledgement& acknowledgement);
 
   /// Adds the due acknowledgements and probes to the encoder, and expires datagrams. Requires that

@@ -87,7 +87,8 @@ PathRouter& PathNetwork::get_router(std::size_t stage, std::size_t index) {
 void PathNetwork::start_router(PathRouter& router) {
   router.inputs.first_epoch = {};
   router.snapshot = {.authorization = {BootTime::max(), make_instant({}).get_wall_offset()},
-                     .process_start_time = read_clock(router).boot};
+                     .process_start_time = read_clock(router).boot,
+                     .first_nonce = mix_bits(router.snapshot.first_nonce)};
   const std::uint32_t worker_count = 1 + scheduler.draw_number(max_worker_count_);
   router.workers.clear();
   for (std::uint32_t index = 0; index < worker_count; ++index) {

@@ -18,8 +18,8 @@ class HostClockTest : public testing::TestWithParam<int> {
     scheduler.run_for(8s);
   }
 
-  /// Returns a datagram that a peer tags for `receiver` now, in true time.
-  Bytes capture_datagram() {
+  /// Returns a datagram that a peer tags for `receiver`, with the true time of `age` ago.
+  Bytes capture_datagram(Duration age = {}) {
     const AllianceState& state = alliance.get_state();
     const Participant& member = *state.find_participant(receiver.participant);
     const Participant& peer = *std::ranges::find_if(state.participants, [&](const auto& other) {
@@ -32,7 +32,7 @@ class HostClockTest : public testing::TestWithParam<int> {
                                            member.owned.to_prefixes().at(0).address);
     RouterHost& sender = federation.get_router(peer.routers.back().descriptor.outside);
     for (int attempt = 0; attempt < 1000; ++attempt) {
-      const std::optional<PortOutput> output = sender.forge_datagram(packet);
+      const std::optional<PortOutput> output = sender.forge_datagram(packet, age);
       if (output && &federation.get_router(output->destination) == &receiver) return output->bytes;
     }
     throw std::logic_error(fmt::format("{} tags nothing for {}", sender.name, receiver.name));
@@ -63,6 +63,8 @@ TEST_P(HostClockTest, RestartedRouterDeliversNoExpiredDatagram) {
   scheduler.run_for(kClockStep);
   ASSERT_TRUE(receiver.has_lease());
   EXPECT_FALSE(is_delivered(datagram));
+  // Only the clock can refuse this one, because it has the nonce of the new process.
+  EXPECT_FALSE(is_delivered(capture_datagram(kClockStep)));
 
   for (Host* node : nodes) node->clock_step = 0s;
   scheduler.run_for(kRotationPeriod);
