@@ -18,6 +18,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [Counting drops by prefix](design/drop-summary.md)
 - [Untagged traffic between members' addresses](design/native-exceptions.md)
 - [One table of the packets that pass without a tag](design/exemption-table.md)
+- [Addresses that a router with `pass_until_enrolled` may still carry](design/passing-routers.md)
 - [A router's work per change](design/table-updates.md)
 
 ### Packet I/O

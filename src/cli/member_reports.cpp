@@ -9,6 +9,7 @@
 #include "base/search.h"
 #include "cli/output.h"
 #include "lease/witnesses.h"
+#include "ledger/addresses/attachment.h"
 #include "ledger/addresses/transitions.h"
 
 namespace zanmere {
@@ -23,7 +24,10 @@ struct ListedMember {
 std::vector<ListedMember> list_members(const Ledger& ledger) {
   std::vector<ListedMember> members;
   for (const Participant& participant : ledger.state.participants) {
-    if (participant.kind != ParticipantKind::kEdge) members.push_back({participant, "active"});
+    if (participant.kind == ParticipantKind::kEdge) continue;
+    const bool is_joining = participant.admission_revision != 0 &&
+                            has_removed_child_key(ledger.state, participant.replica_keys);
+    members.push_back({participant, is_joining ? "joining" : "active"});
   }
   for (const Removal& removal : ledger.removals) {
     members.push_back({removal.participant, "removing"});

@@ -65,7 +65,7 @@ void add_router_administration_commands(CLI::App& app, RegistryOptions& options)
   define_add(routers);
   define_named_change(routers, "revoke", RevokeRouter{}, "Remove a router and reject its keys");
   define_named_change(routers, "forget", RevokeRouter{.forgets_router = true},
-                      "Declare that a revoked router with pass_until_enrolled is out of service");
+                      "Declare that a cut-off router with pass_until_enrolled is out of service");
   define_named_change(routers, "drain", UpdateRouter{.is_drained = true},
                       "Move this alliance's flows to the router's siblings");
   define_named_change(routers, "resume", UpdateRouter{.is_drained = false}, "End a drain");

@@ -1,6 +1,7 @@
 #include "router/data_plane.h"
 
 #include "forward/forwarder.h"
+#include "net/covering_prefixes.h"
 #include "platform/clock.h"
 #include "platform/log.h"
 #include "platform/memory_limit.h"

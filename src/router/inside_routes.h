@@ -10,11 +10,6 @@ namespace zanmere {
 /// Returns a few addresses of each family that are spread over the prefixes of `addresses`.
 [[nodiscard]] std::vector<Address> select_sample_addresses(const RangeSet& addresses);
 
-/// Returns at most `max_count` prefixes that cover `addresses`, exactly if that many suffice.
-/// Requires `max_count >= 2`.
-[[nodiscard]] std::vector<Prefix> compute_covering_prefixes(const RangeSet& addresses,
-                                                            std::size_t max_count);
-
 /// Decides from successive surveys whether delivered packets reach the member's network.
 ///
 /// Unused prefixes look like lost routes. A family without routes therefore only goes to a sibling,

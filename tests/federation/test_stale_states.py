@@ -7,7 +7,7 @@ import time
 import pytest
 
 from support.administration import Alliance, create_identity
-from support.known_issues import SpoofedDeliveryError, check_no_spoofing, mark_known_issue
+from support.known_issues import check_no_spoofing
 from support.node import format_endpoint
 from support.packets import build_udp_packet
 from support.program import run_zanmere
@@ -194,8 +194,7 @@ def test_router_learns_of_its_revocation_after_a_recovery(lab, tmp_path):
 
 
 @pytest.mark.parametrize("has_new_name, removes_prefixes_first", [
-    (False, False), (True, False), pytest.param(True, True, marks=mark_known_issue(
-        "only a member's removal records its addresses", SpoofedDeliveryError))])
+    (False, False), (True, False), (True, True)])
 def test_addresses_behind_a_passing_router_are_not_enforced_after_a_removal(
         lab, firewall, has_new_name, removes_prefixes_first):
     member, router, packets = start_enrolling_router(lab)
@@ -214,6 +213,25 @@ def test_addresses_behind_a_passing_router_are_not_enforced_after_a_removal(
         assert result.returncode == 1 and REVOKED_CAUSE in result.stderr
     else:
         check_no_spoofing(count_delivered(router.outside, router.deliver, packets))
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_transferred_addresses_are_enforced_once_the_old_router_knows(lab, firewall, is_cut_off):
+    member, router, _ = start_enrolling_router(lab, "1x2x1")
+    receiver, prefix = lab.list_nodes("member", "/t0/r1")[0], member.prefixes[0]
+    firewall.track(router)
+    if is_cut_off:
+        firewall.isolate(router)
+    lab.run("transfer", prefix, "--to", receiver, "--timeout", 3 * DEFAULT_TIMEOUT_S)
+    enforcement = receiver.alliance, "prefix", "enforce", receiver, "--idempotency-key", "enforce"
+
+    if is_cut_off:
+        lab.administer(*enforcement, "--timeout", RECOVERY_DEADLINE_S, expected_status=3)
+        assert lab.read_members(receiver.alliance)[receiver.name]["stage"] == "trial"
+        firewall.remove_rules()
+
+    lab.administer(*enforcement, "--timeout", DEFAULT_TIMEOUT_S)
+    assert "stage" not in lab.read_members(receiver.alliance)[receiver.name]
 
 
 def test_addresses_behind_a_passing_router_stay_in_its_alliance(lab):

@@ -61,6 +61,16 @@ void Administration::switch_off_removed_witnesses() {
   for (Alliance& alliance : federation_.alliances) switch_off_replaced_replicas(alliance);
 }
 
+void Administration::forget_removed_children() {
+  scheduler_.call_after(10s, [this] { forget_removed_children(); });
+  for (Alliance& alliance : federation_.alliances) {
+    for (const PassingRouter& record : alliance.get_state().passing_routers) {
+      if (record.key == PublicKey{})
+        submit_change(alliance, RevokeRouter{.name = record.name, .forgets_router = true});
+    }
+  }
+}
+
 void Administration::switch_off_replaced_replicas(Alliance& alliance) {
   // A replacement can still be on its way.
   scheduler_.call_after(10s, [this, &alliance] { switch_off_replaced_replicas(alliance); });

@@ -22,6 +22,9 @@ class Administration {
   /// Stops replaced replicas, and declares them switched off, in case a
   /// confirmation waits for them.
   void switch_off_removed_witnesses();
+  /// Runs `router forget` for each removed child that had an unstarted trial, in case an
+  /// enforcement waits for it. It repeats that every 10 s.
+  void forget_removed_children();
   /// Returns whether an operation is between two of its requests.
   [[nodiscard]] bool is_waiting() const { return waiting_count_ > 0; }
 

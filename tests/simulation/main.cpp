@@ -61,6 +61,7 @@ void run_schedule(Scheduler& scheduler, bool is_flat, bool has_upgrade) {
 
   federation.network.loss_percent = 0;
   administration.switch_off_removed_witnesses();
+  administration.forget_removed_children();
   for (Alliance& alliance : federation.alliances) administration.check_read(alliance);
   const auto wait_for_convergence = [&] {
     wait_until_passing(scheduler, kConvergenceTimeout, [&] {

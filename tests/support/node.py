@@ -79,7 +79,7 @@ class Node:
         return endpoint
 
     def read_nonce(self):
-        """Returns the nonce of the router's last process, or an arbitrary one if its disk is lost."""
+        """Returns the nonce of the router's last process, or any one if its disk is lost."""
         try:
             return int((self.data_directory / "nonce").read_bytes())
         except (FileNotFoundError, ValueError):

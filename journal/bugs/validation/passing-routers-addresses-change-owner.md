@@ -10,7 +10,7 @@
   because `--disconnect-members` skips the question.
 - **Limits:** Like `router forget`, these are the administrator's statement that the router no longer carries the
   addresses, which no registry can check: `--disconnect-members`, the removal of the router's whole alliance, a
-  transfer, and `prefix remove` before the member's removal. They are listed as a known issue, and the last has an expected-failure test.
+  transfer, and `prefix remove` before the member's removal. Version 5 [closes all four](../../design/passing-routers.md).
 - **Cost:** The state keeps up to 100,000 such address ranges.
 - **Tests:** `test_addresses_behind_a_passing_router_are_not_enforced_after_a_removal` and
   `test_addresses_behind_a_passing_router_stay_in_its_alliance` in `tests/federation/test_stale_states.py`.

@@ -145,7 +145,7 @@ void apply_additions(const AllianceState& previous, AllianceState& next,
     const AdditionOptions& options = additions[index].options;
     if (options.refuses_takeover) refuse_takeover(previous, previous_claims, *participant, gained);
     if (participant->kind != ParticipantKind::kMember)
-      refuse_passing_ranges(next, *participant, gained);
+      refuse_foreign_passing_ranges(next, *participant, gained);
     validate_enforceable(
         next, *participant,
         options.is_trial ? (gained & next.protected_ranges) - next.stages.unenforced : gained);

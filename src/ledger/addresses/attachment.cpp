@@ -49,12 +49,15 @@ std::optional<std::string> describe_attachment_conflict(const AllianceState& sta
   return std::nullopt;
 }
 
+bool has_removed_child_key(const AllianceState& state, const std::vector<PublicKey>& replica_keys) {
+  return std::ranges::any_of(replica_keys, [&](const PublicKey& key) {
+    return std::ranges::count(state.removed_child_keys, truncate_key(key)) > 0;
+  });
+}
+
 bool adds_removed_child(const Ledger& ledger, const Change& change) {
   const auto* addition = std::get_if<AddParticipant>(&change);
-  return addition != nullptr &&
-         std::ranges::any_of(addition->replica_keys, [&](const PublicKey& key) {
-           return std::ranges::count(ledger.state.removed_child_keys, truncate_key(key)) > 0;
-         });
+  return addition != nullptr && has_removed_child_key(ledger.state, addition->replica_keys);
 }
 
 void mark_unattached_child(const Ledger& ledger, const AllianceState& next, Participant& child) {

@@ -30,6 +30,10 @@ void mark_unattached_child(const Ledger& ledger, const AllianceState& next, Part
 /// Returns whether `change` adds a child alliance that was removed after it had attached.
 [[nodiscard]] bool adds_removed_child(const Ledger& ledger, const Change& change);
 
+/// Returns whether one of `replica_keys` is that of a removed child, which may still have a grant.
+[[nodiscard]] bool has_removed_child_key(const AllianceState& state,
+                                         const std::vector<PublicKey>& replica_keys);
+
 /// Returns the target stages of `state` as a root, including its requests to the parent.
 [[nodiscard]] StageMap compute_detached_target(const AllianceState& state);
 

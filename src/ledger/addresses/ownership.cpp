@@ -256,6 +256,7 @@ void update_ownership(const AllianceState& previous, AllianceState& next) {
   respond_to_grant(previous, next);
   const RangeSet moved = advance_transfers(previous, next);
   update_ownership_within(previous, next, find_changed_addresses(previous, next), moved);
+  record_lost_ranges(previous, next);
 }
 
 void update_ownership_within(const AllianceState& previous, AllianceState& next,

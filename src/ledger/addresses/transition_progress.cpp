@@ -23,6 +23,13 @@ bool is_obsolete(const AllianceState& state, const Transition& transition) {
          transition.ranges.select_overlapping(member->incoming_prefixes).empty();
 }
 
+/// Such a transition can wait for any time, so it delays no later one.
+bool awaits_router(const Transition& transition) {
+  return transition.end == TransitionEnd::kRouterStart ||
+         (transition.end == TransitionEnd::kSettlement &&
+          transition.action == AddressAction::kEnforce);
+}
+
 /// Collects the addresses whose protection, owner or senders a change is meant to alter.
 struct AddressCollector {
   void operator()(const AddParticipant& change) { add_assignment(change.name, change.prefixes); }
@@ -98,10 +105,13 @@ bool is_transition_due(const Ledger& ledger, const Transition& transition) {
   if (!is_settled_below(ledger, transition.version.revision, transition.participant)) return false;
   if (transition.end == TransitionEnd::kSettlement && transition.action == AddressAction::kNone)
     return true;
+  if (transition.action == AddressAction::kEnforce &&
+      select_delayed_enforcement(state, transition.ranges) == transition.ranges)
+    return false;
   const auto overlaps = [&](const auto& other) { return other.ranges.overlaps(transition.ranges); };
   return std::ranges::none_of(state.quarantines, overlaps) &&
          std::none_of(state.transitions.data(), &transition, [&](const Transition& earlier) {
-           return earlier.end != TransitionEnd::kRouterStart && overlaps(earlier);
+           return !awaits_router(earlier) && overlaps(earlier);
          });
 }
 

@@ -87,17 +87,6 @@ void accept_transfer(AllianceState& next, const RangeSet& ranges,
     request_from_parent(next, AddressAction::kAcceptTransfer, requested);
 }
 
-[[noreturn]] void refuse_enforcement(const RangeSet& ranges, const Participant& participant,
-                                     const PassingRouter& router) {
-  throw InputError(
-      "{0} cannot be {1} {2}: router {3} of {4} sets pass_until_enrolled, and has not learned that "
-      "it is revoked; let it reach the registry, or take it out of service and run `router forget "
-      "{3}`",
-      describe_ranges(ranges),
-      participant.kind == ParticipantKind::kMember ? "enforced for" : "delegated to",
-      participant.name, router.name, router.participant);
-}
-
 }  // namespace
 
 void start_transition(AllianceState& next, Transition transition) {
@@ -173,6 +162,17 @@ void perform_action(AllianceState& next, AddressAction action, const RangeSet& r
   }
   if (action == AddressAction::kStopTagging || action == AddressAction::kEnforce)
     cancel_trial_start(next, ranges);
+  if (action == AddressAction::kStopTagging || action == AddressAction::kRelax ||
+      action == AddressAction::kEnforce)
+    cancel_action(next, AddressAction::kEnforce, ranges);
+  if (action == AddressAction::kEnforce) {
+    if (const RangeSet delayed = select_delayed_enforcement(next, ranges); !delayed.empty()) {
+      // With the edge as its participant, the transition blocks no step towards a lower stage.
+      start_transition(
+          next, {.ranges = delayed, .participant = next.participants.front().id, .action = action});
+      return perform_action(next, action, ranges - delayed);
+    }
+  }
   if (next.delegation) return request_from_parent(next, action, ranges);
   RangeSet& stopped = next.stopped_ranges;
   set_target_stage(next.target_stages, next.protected_ranges, action,
@@ -246,27 +246,6 @@ void suspend_trial(const AllianceState& previous, AllianceState& next, Participa
                           .action = AddressAction::kStartTrial});
 }
 
-bool has_passing_router(const AllianceState& state, const Participant& member) {
-  return std::ranges::any_of(member.routers, &Router::passes_until_enrolled) ||
-         (member.kind == ParticipantKind::kMember &&
-          find_by(state.passing_routers, &PassingRouter::participant, member.name) != nullptr);
-}
-
-RangeSet select_passing_ranges(const AllianceState& state, const RangeSet& scope) {
-  RangeSet ranges;
-  for (const PassingRouter& router : state.passing_routers)
-    ranges = ranges | (router.ranges & scope);
-  return ranges;
-}
-
-void refuse_passing_ranges(const AllianceState& state, const Participant& participant,
-                           const RangeSet& ranges) {
-  for (const PassingRouter& router : state.passing_routers) {
-    if (router.ranges.overlaps(ranges))
-      refuse_enforcement(router.ranges & ranges, participant, router);
-  }
-}
-
 RangeSet find_unenforceable_ranges(const AllianceState& state, const Participant& participant) {
   RangeSet ranges = has_passing_router(state, participant)
                         ? state.stages.unenforced
@@ -285,10 +264,13 @@ RangeSet find_unenforceable_ranges(const AllianceState& state, const Participant
 }
 
 RangeSet collect_unenforceable_ranges(const AllianceState& state) {
-  if (state.stages.unenforced.empty()) return {};
-  return merge_sets(transform_elements(state.participants, [&](const Participant& participant) {
-    return find_unenforceable_ranges(state, participant);
-  }));
+  RangeSet lost =
+      state.active_version >= kPassingRangesVersion ? collect_passing_ranges(state) : RangeSet();
+  if (state.stages.unenforced.empty()) return lost;
+  return lost |
+         merge_sets(transform_elements(state.participants, [&](const Participant& participant) {
+           return find_unenforceable_ranges(state, participant);
+         }));
 }
 
 void validate_requested_stages(const AllianceState& previous, const AllianceState& next) {
@@ -300,21 +282,6 @@ void validate_requested_stages(const AllianceState& previous, const AllianceStat
   check_limit(count_ranges(target),
               std::max(kMaxUnenforcedRangeCount, count_ranges(previous.stages)),
               "unenforced ranges");
-}
-
-void validate_enforceable(const AllianceState& state, const Participant& member,
-                          const RangeSet& ranges) {
-  refuse_passing_ranges(state, member, ranges);
-  if (ranges.empty() || !has_passing_router(state, member)) return;
-  const Router* router = find_by(member.routers, &Router::passes_until_enrolled, true);
-  if (router == nullptr) {
-    refuse_enforcement(ranges, member,
-                       *find_by(state.passing_routers, &PassingRouter::participant, member.name));
-  }
-  throw InputError(
-      "{} cannot be enforced for {} while its router {} sets pass_until_enrolled; remove that "
-      "setting and reload the router",
-      describe_ranges(ranges), member.name, router->descriptor.name);
 }
 
 }  // namespace zanmere

@@ -5,6 +5,7 @@
 // A change of addresses that needs other alliances is a chain of transitions. Requests travel up
 // in reports. Each grant acknowledges them together with the addresses that are unsettled above,
 // so an address is unsettled here without a gap until the change is in force everywhere.
+#include "ledger/addresses/passing_routers.h"
 
 namespace zanmere {
 
@@ -56,20 +57,5 @@ void suspend_trial(const AllianceState& previous, AllianceState& next, Participa
 
 /// Throws `InputError` if the stages that `next` asks for would have too many ranges.
 void validate_requested_stages(const AllianceState& previous, const AllianceState& next);
-
-/// Throws `InputError` if `ranges` has an address and a router of `member` has
-/// `pass_until_enrolled`, and like `refuse_passing_ranges`.
-void validate_enforceable(const AllianceState& state, const Participant& member,
-                          const RangeSet& ranges);
-
-/// Returns the part of `scope` that is in any `PassingRouter::ranges`.
-[[nodiscard]] RangeSet select_passing_ranges(const AllianceState& state, const RangeSet& scope);
-/// Throws `InputError` if `ranges` overlaps any `PassingRouter::ranges`. A member may get those
-/// only on trial. A child may not get them at all, because it does not know that router.
-void refuse_passing_ranges(const AllianceState& state, const Participant& participant,
-                           const RangeSet& ranges);
-
-/// Returns whether a router of `member` sets `pass_until_enrolled`, including a `PassingRouter`.
-[[nodiscard]] bool has_passing_router(const AllianceState& state, const Participant& member);
 
 }  // namespace zanmere

@@ -11,6 +11,7 @@
 #include "ledger/addresses/attachment.h"
 #include "ledger/addresses/claims.h"
 #include "ledger/addresses/departures.h"
+#include "ledger/addresses/passing_routers.h"
 #include "ledger/addresses/prefix_editor.h"
 #include "ledger/addresses/transitions.h"
 #include "ledger/core/departed_keys.h"
@@ -65,8 +66,7 @@ class Editor {
         if (revoked.participant == member.id) record_departed_key(revoked.key);
       }
     } else {
-      for (const Router& router : member.routers) record_passing_router(member, router);
-      record_passing_ranges(member);
+      record_removed_participant(state_, member);
     }
     const ParticipantId id = member.id;
     std::erase_if(state_.participants, [&](const auto& entry) { return entry.id == id; });
@@ -100,12 +100,14 @@ class Editor {
 
   void operator()(const RevokeRouter& change) {
     if (change.forgets_router) {
-      const auto has_name = [&](const PassingRouter& router) { return router.name == change.name; };
-      if (std::erase_if(state_.passing_routers, has_name) > 0) return;
-      throw InputError("no revoked router {} is known to set pass_until_enrolled", change.name);
+      if (forget_passing_router(state_, change.name)) return;
+      throw InputError(
+          "no revoked router {0} is known to set pass_until_enrolled, and no router or alliance "
+          "{0} blocks lost addresses",
+          change.name);
     }
     const auto [participant, router] = get_router(change.name);
-    record_passing_router(*participant, *router);
+    record_revoked_router(state_, *participant, *router);
     participant->routers.erase(participant->routers.begin() +
                                (router - participant->routers.data()));
   }
@@ -268,36 +270,7 @@ class Editor {
     validate_name(descriptor.name);
     participant.routers.push_back({RouterId{++state_.last_identifier}, descriptor});
     add_seed(participant.routers.back(), state_.version.revision, context_.entropy);
-    const auto has_key = [&](const PassingRouter& router) {
-      return router.key == descriptor.signing_key;
-    };
-    participant.routers.back().passes_until_enrolled =
-        std::erase_if(state_.passing_routers, has_key) > 0;
-  }
-
-  void record_passing_router(const Participant& member, const Router& router) {
-    // A revocation must never be refused, so the oldest entry yields to a new one.
-    constexpr std::size_t kMaxPassingRouterCount = 1'024;
-    if (!router.passes_until_enrolled || state_.active_version < kProtocolVersion4) return;
-    std::vector<PassingRouter>& routers = state_.passing_routers;
-    if (routers.size() == kMaxPassingRouterCount) routers.erase(routers.begin());
-    routers.push_back({router.id, router.descriptor.name, router.descriptor.signing_key,
-                       member.name, state_.version.revision});
-  }
-
-  void record_passing_ranges(const Participant& removed_member) {
-    // A removal must never be refused either, so the oldest entries lose their ranges.
-    constexpr std::size_t kMaxPassingRangeCount = 100'000;
-    std::size_t range_count = 0;
-    for (auto router = state_.passing_routers.rbegin(); router != state_.passing_routers.rend();
-         ++router) {
-      if (router->participant == removed_member.name &&
-          removed_member.kind == ParticipantKind::kMember)
-        router->ranges = router->ranges | get_held_ranges(removed_member);
-      if (range_count + router->ranges.get_range_count() > kMaxPassingRangeCount)
-        router->ranges = {};
-      range_count += router->ranges.get_range_count();
-    }
+    restore_passing_router(state_, participant.routers.back());
   }
 
   void rotate_seed(Participant& participant) {

@@ -72,8 +72,14 @@ void restrict_report(const AllianceState& state, const Participant& child, Child
     // An acknowledgement would tell an earlier child that its exclusions are in force.
     if (!tracks_holders(state)) report.requests.clear();
   }
-  if (report.unenforceable.get_range_count() > kMaxRequestedRangeCount)
+  const bool records_losses = state.active_version >= kPassingRangesVersion;
+  if (report.unenforceable.get_range_count() > kMaxRequestedRangeCount) {
     report.unenforceable = state.stages.unenforced & child.owned;
+    if (records_losses)
+      report.unenforceable = report.unenforceable | (child.reported_unenforceable - child.owned);
+  }
+  if (records_losses)
+    report.unenforceable = restrict_unenforceable_ranges(child, report.unenforceable);
   const TransferRestrictions& restrictions = report.restrictions;
   if (restrictions.blocked.get_range_count() + restrictions.shared.get_range_count() +
           restrictions.nested_prefixes.size() + restrictions.nested_blocked.get_range_count() +

@@ -79,6 +79,13 @@ std::string describe_transition(const Ledger& ledger, const RouterPositions& pos
   if (!is_settled_below(ledger, transition.version.revision, transition.participant))
     return describe_settlement(ledger, positions, transition.version.revision,
                                transition.participant);
+  if (transition.action == AddressAction::kEnforce) {
+    const std::string name = find_passing_name(state, transition.ranges);
+    return fmt::format("a router with pass_until_enrolled that may carry {} {}",
+                       describe_ranges(transition.ranges),
+                       name.empty() ? "to remove that setting"
+                                    : "to reach its registry, or for `router forget " + name + "`");
+  }
   const Participant* member =
       state.find_participant(transition.participant.value_or(ParticipantId{}));
   if (transition.end == TransitionEnd::kRouterStart && member != nullptr)

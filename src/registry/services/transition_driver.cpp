@@ -43,6 +43,9 @@ void TransitionDriver::observe_message(const PublicKey& router_key, ConnectionId
     // A restarted process acknowledges the state before it sends its first report.
     router.report->accepts_tags = false;
   }
+  if (!std::holds_alternative<LeaseRequest>(message) &&
+      find_by(context_.ledger.state.passing_routers, &PassingRouter::key, router_key) != nullptr)
+    compared_version_ = {};
   if (router.report && router.report->accepts_tags) router.activity_time = now;
 }
 
@@ -72,9 +75,13 @@ void TransitionDriver::update_changed_settings(BootTime now) {
   setting_retry_time_ = BootTime::max();
   const AllianceState& state = context_.ledger.state;
   for (const PassingRouter& router : state.passing_routers) {
-    if (get_or_default(routers_, router.key).revocation_version >=
-        Version{state.version.incarnation, router.revocation_revision})
-      changed_settings_.push_back({router.id, false});
+    const bool has_learned =
+        state.find_router(router.key)
+            ? get_or_default(context_.positions, router.key).applied_revision >=
+                  router.revocation_revision
+            : get_or_default(routers_, router.key).revocation_version >=
+                  Version{state.version.incarnation, router.revocation_revision};
+    if (has_learned) changed_settings_.push_back({router.id, false});
   }
   for (const Participant& participant : state.participants) {
     for (const Router& router : participant.routers) {

@@ -30,7 +30,8 @@ class NonceTest : public testing::Test {
   PortOutput withhold_datagram() {
     std::optional<PortOutput> result;
     drop_datagrams(network, [&](const Transmission& transmission) {
-      const bool is_withheld = &transmission.receiver == &receiver && transmission.datagram.has_packets();
+      const bool is_withheld =
+          &transmission.receiver == &receiver && transmission.datagram.has_packets();
       if (is_withheld && !result) result = transmission.datagram;
       return is_withheld;
     });

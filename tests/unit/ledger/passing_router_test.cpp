@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "ledger/addresses/disconnection.h"
+#include "ledger/addresses/passing_routers.h"
 #include "unit/ledger/ledger_fixture.h"
 
 namespace zanmere {
@@ -117,6 +118,159 @@ TEST_F(PassingRouterTest, KeepsItsSettingIfItsKeyIsRegisteredAgain) {
 
   EXPECT_TRUE(root.ledger.state.passing_routers.empty());
   EXPECT_THAT(add_enforced_prefix(), Optional(HasSubstr("remove that setting")));
+}
+
+/// A root with the regions west and east. The member of west is on trial, and sets
+/// `pass_until_enrolled`.
+struct LostRangesTest : testing::Test {
+  LostRangesTest() {
+    settle_federation();
+    submit_change(west, SetStage{"member", {}, Stage::kTrial});
+    apply_command(west.ledger, RecordObservations{{{get_router(west, "member").id, true}}});
+    settle_federation();
+  }
+
+  static const Router& get_router(const TestAlliance& alliance, const std::string& member) {
+    return alliance.ledger.state.find_participant(member)->routers[0];
+  }
+
+  void settle_federation() {
+    for (int count = 0; count < 12; ++count) {
+      for (TestAlliance* alliance : {&root, &west, &east}) {
+        RecordObservations observations;
+        for (const Transition& transition : alliance->ledger.state.transitions)
+          observations.elapsed_transitions.push_back(transition.get_key());
+        observations.switch_time = WallTime(std::chrono::hours(1));
+        apply_command(alliance->ledger, observations);
+        alliance->settle_revision();
+        if (root.ledger.state.find_participant(alliance->ledger.state.name) != nullptr)
+          alliance->synchronize_with(root);
+      }
+    }
+  }
+
+  void submit_change(TestAlliance& alliance, const Change& change) {
+    ASSERT_EQ(alliance.submit_change(change).refusal, std::nullopt) << describe_changes({change});
+    settle_federation();
+  }
+
+  /// Transfers `prefix` to the member of east, which then asks for its enforcement.
+  void transfer_and_enforce() {
+    submit_change(root, UpdatePrefixes{"east", PrefixAction::kTransfer, {prefix}});
+    submit_change(east, UpdatePrefixes{"receiver", PrefixAction::kTransfer, {prefix}});
+    ASSERT_EQ(east.get_owner("10.1.1.1"), "receiver");
+    submit_change(east, SetStage{"receiver", {prefix}, Stage::kEnforced});
+  }
+
+  void acknowledge_loss() {
+    apply_command(west.ledger,
+                  RecordObservations{{{west.ledger.state.passing_routers.at(0).id, false}}});
+    settle_federation();
+  }
+
+  [[nodiscard]] bool is_enforced() const {
+    return !root.ledger.state.stages.unenforced.overlaps(RangeSet(prefix));
+  }
+
+  const Prefix prefix = parse_prefix("10.1.1.0/24");
+  TestAlliance root{"root", {add_child("west", "10.1.0.0/16"), add_child("east", "10.2.0.0/16")}};
+  TestAlliance west{
+      "west", {add_member("member", "10.1.1.0/24"), add_member("other", "10.1.2.0/24")}, &root};
+  TestAlliance east{"east", {add_member("receiver", "10.2.1.0/24")}, &root};
+};
+
+TEST_F(LostRangesTest, RemovedPrefixIsNotEnforcedUntilTheRouterHasTheRevision) {
+  submit_change(west, UpdatePrefixes{"member", PrefixAction::kRemove, {prefix}});
+  const UpdatePrefixes addition{"other", PrefixAction::kAdd, {prefix}};
+  EXPECT_THAT(west.submit_change(addition).refusal, Optional(HasSubstr("router forget member")));
+
+  acknowledge_loss();
+
+  EXPECT_TRUE(get_router(west, "member").passes_until_enrolled);
+  submit_change(west, addition);
+  EXPECT_TRUE(is_enforced());
+}
+
+TEST_F(LostRangesTest, ForcedTakeoverIsEnforcedOnlyAfterTheAcknowledgement) {
+  submit_change(west, UpdatePrefixes{"other", PrefixAction::kAdd, {parse_prefix("10.1.1.0/25")}});
+  const auto is_part_enforced = [&] {
+    return !root.ledger.state.stages.unenforced.contains(parse_address("10.1.1.1"));
+  };
+  EXPECT_EQ(west.get_owner("10.1.1.1"), "other");
+  EXPECT_FALSE(is_part_enforced());
+
+  acknowledge_loss();
+
+  EXPECT_TRUE(is_part_enforced());
+}
+
+TEST_F(LostRangesTest, EnforcementInAnotherRegionWaitsForTheAcknowledgement) {
+  transfer_and_enforce();
+  EXPECT_FALSE(is_enforced());
+  EXPECT_FALSE(east.ledger.state.unfinished_requests.empty());
+
+  acknowledge_loss();
+
+  EXPECT_TRUE(is_enforced());
+  EXPECT_TRUE(east.ledger.state.unfinished_requests.empty());
+}
+
+TEST_F(LostRangesTest, RelaxationCancelsAnEnforcementThatWaits) {
+  transfer_and_enforce();
+  submit_change(east, SetStage{"receiver", {prefix}, Stage::kTrial});
+
+  acknowledge_loss();
+
+  EXPECT_FALSE(is_enforced());
+  EXPECT_TRUE(root.ledger.state.transitions.empty());
+}
+
+TEST_F(LostRangesTest, ParentCanForgetTheRoutersOfAChild) {
+  transfer_and_enforce();
+
+  submit_change(root, RevokeRouter{.name = "west", .forgets_router = true});
+
+  EXPECT_TRUE(is_enforced());
+}
+
+TEST_F(LostRangesTest, AddressesOfADisconnectedMemberAreNotEnforcedElsewhere) {
+  submit_change(root, UpdatePrefixes{"west", PrefixAction::kRemove, {parse_prefix("10.1.0.0/16")}});
+
+  EXPECT_THAT(root.submit_change(UpdatePrefixes{"east", PrefixAction::kAdd, {prefix}}).refusal,
+              Optional(HasSubstr("router forget west")));
+  submit_change(root, UpdatePrefixes{"east", PrefixAction::kAdd, {parse_prefix("10.1.2.0/24")}});
+}
+
+TEST_F(LostRangesTest, AddressesOfARemovedChildAreNotEnforcedElsewhere) {
+  submit_change(root, RemoveParticipant{"west"});
+  const UpdatePrefixes addition{"east", PrefixAction::kAdd, {prefix}};
+  EXPECT_THAT(root.submit_change(addition).refusal, Optional(HasSubstr("router forget west")));
+
+  submit_change(root, RevokeRouter{.name = "west", .forgets_router = true});
+
+  submit_change(root, addition);
+  EXPECT_TRUE(is_enforced());
+}
+
+TEST_F(LostRangesTest, ChildBlocksNoAddressThatItHasNeverHeld) {
+  ChildReport report = make_report(west.ledger);
+  report.unenforceable = RangeSet(parse_prefix("10.0.0.0/8"));
+
+  apply_command(root.ledger, RecordReport{root.ledger.state.find_participant("west")->id, report});
+
+  EXPECT_EQ(root.ledger.state.find_participant("west")->reported_unenforceable,
+            RangeSet(parse_prefix("10.1.0.0/16")));
+}
+
+TEST_F(PassingRouterTest, RecordBeyondTheLimitStillCoversItsAddresses) {
+  AllianceState next = root.ledger.state;
+  const RangeSet ranges(list_isolated_addresses("10.0.0.0/8", 100'001));
+  next.passing_routers.push_back({.key = {1}, .ranges = ranges});
+
+  record_lost_ranges(root.ledger.state, next);
+
+  EXPECT_LE(next.passing_routers[0].ranges.get_range_count(), 100'000);
+  EXPECT_TRUE((ranges - next.passing_routers[0].ranges).empty());
 }
 
 }  // namespace

@@ -65,7 +65,7 @@ class ProposalTest : public testing::Test {
   TestAlliance east{"east", {}, &root};
 };
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: this is a limit of the threat model (docs/trust.md).
 TEST_F(ProposalTest, ConfirmationNeedsMoreThanTheLeadersWord) {
   const auto outcome = apply_proposal(root.ledger, make_request(RemoveParticipant{"west"}));
   ASSERT_LT(root.ledger.confirmed_revision, outcome->revision);

@@ -267,7 +267,7 @@ TEST_F(RegistryClientTest, TimeoutLeavesTheOutcomeUnknownAndNamesTheReplicas) {
   EXPECT_THROW(std::ignore = client.read_ledger({}, 100ms), RegistryUnavailableError);
 }
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: this is a limit of the threat model (docs/trust.md).
 TEST_F(RegistryClientTest, ReturnsNoLedgerThatOneReplicaAloneClaims) {
   const RegistryClient client = start_group({{LedgerReply{.ledger = {.confirmed_revision = 5}}}});
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "net/covering_prefixes.h"
+
 namespace zanmere {
 namespace {
 
