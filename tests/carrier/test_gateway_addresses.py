@@ -1,5 +1,7 @@
 """The protected addresses of a router's own host accept no spoofed packet."""
 
+import ipaddress
+
 import pytest
 
 from carrier.back_ends import DpdkGateway
@@ -10,7 +12,7 @@ from carrier.host_traffic import (TcpConnection, check_flows, check_tcp, create_
 from carrier.network import VERSIONS, add_filter, parse_networks, remove_filters
 from carrier.test_infrastructure import BGP_PORT
 from support.hosts import Host
-from support.known_issues import (PacketLossError, SpoofedDeliveryError, check_no_loss,
+from support.known_issues import (SpoofedDeliveryError, check_no_loss,
                                   check_no_spoofing, mark_known_issue)
 from support.waiting import wait_until
 
@@ -117,8 +119,7 @@ def test_host_device_address_that_is_enforced_while_the_router_is_down_is_valida
 
 
 @pytest.mark.parametrize("gateway_class", [DpdkGateway])
-@pytest.mark.parametrize("is_on_trial", [True, pytest.param(False, marks=mark_known_issue(
-    "the packet returns from the edge router without a tag", PacketLossError))])
+@pytest.mark.parametrize("is_on_trial", [True, False])
 def test_member_reaches_an_upstream_router_with_an_own_address(testbed, is_on_trial):
     alpha = testbed.add_site("alpha", testbed.west)
     beta = testbed.add_site("beta", testbed.east, uplink_networks=OWN_LINK_NETWORKS)
@@ -129,20 +130,28 @@ def test_member_reaches_an_upstream_router_with_an_own_address(testbed, is_on_tr
     beta.start_routers(alliance)
     alliance.add_member(beta, *["--trial"] * is_on_trial)
     beta.wait_until_ready()
+    # That router is outside the gateway, so it cannot exchange packets between enforced addresses.
+    if not is_on_trial:
+        alliance.administer("prefix", "exclude", beta.name,
+                            *(f"{address}/{ipaddress.ip_address(address).max_prefixlen}"
+                              for address in upstream.addresses.values()))
 
     for version in VERSIONS:
         wait_for_deliveries(alpha.host, beta.host, version, count=5)
         check_no_loss(count_deliveries(alpha.host, upstream, version))
+        check_no_loss(count_deliveries(upstream, alpha.host, version))
 
 
-@mark_known_issue("the edge router cannot resolve the address", PacketLossError)
 @pytest.mark.parametrize("gateway_class", [DpdkGateway])
-def test_member_reaches_a_further_address_of_a_host_device(sites):
+@pytest.mark.parametrize("outer_version, version", [(4, 6), (6, 4)])
+def test_member_reaches_a_further_address_of_a_host_device(sites, version):
     alpha, beta, non_member = sites
     host = beta.gateway.router.host
-    wait_for_deliveries(non_member, host, version=6, count=5)
+    wait_for_deliveries(non_member, host, version, count=5)
 
-    check_no_loss(count_deliveries(alpha.host, host, version=6))
+    check_no_loss(count_deliveries(alpha.host, host, version))
+    for client in alpha.host, beta.host:
+        check_tcp(client, host, [version])
 
 
 @pytest.mark.parametrize("gateway_class", [TunGateway])

@@ -20,6 +20,25 @@ constexpr Duration kMaxSleepDuration = 1ms;
 /// The worker's timers run after this many batches.
 constexpr std::size_t kMaxPassBatchCount = 4;
 
+/// For a frame that no router forwards. The host sends IP packets only through the outside device,
+/// so nothing may make the edge router its next hop.
+bool may_reach_host(const Interface& interface, ByteView frame, const ParsedFrame& parsed,
+                    const Endpoint& outside) {
+  if (interface.side == Exit::kUpstream) return !is_redirect_frame(frame, parsed);
+  // Members' packets reach the host through the edge router, which must resolve its addresses. The
+  // `LinkMonitor` answers for that of `outside`.
+  return parsed.kind == FrameKind::kNeighbor &&
+         find_solicited_address(frame, parsed).value_or(outside.address) != outside.address;
+}
+
+/// Returns the interface of the aggregated link on which the host's frames leave.
+const Interface& select_host_exit(const Interface& interface) {
+  auto member = std::ranges::find_if(interface.aggregate, &Interface::is_working);
+  if (member == interface.aggregate.end())
+    member = std::ranges::find_if(interface.aggregate, &Interface::is_usable);
+  return member != interface.aggregate.end() ? **member : interface;
+}
+
 }  // namespace
 
 DpdkWorkerPort::DpdkWorkerPort(const InterfaceTable& table, LinkMonitor& monitor,
@@ -234,9 +253,7 @@ void DpdkWorkerPort::add_datagram(ReceiveQueue& queue, Batch& batch, rte_mbuf* b
   } else {
     if (parsed.kind == FrameKind::kNeighbor) monitor_.submit_frame(interface, frame);
     Device* host_device = interface.host_device;
-    // A redirect can name the edge router, but the host sends only through the outside device.
-    if (host_device != nullptr && interface.side == Exit::kUpstream &&
-        !is_redirect_frame(frame, parsed) &&
+    if (host_device != nullptr && may_reach_host(interface, frame, parsed, table_.get_outside()) &&
         (is_multicast_frame(frame) || host_device->is_destination_of(frame))) {
       send_copy(*host_device, frame);
     }
@@ -265,10 +282,7 @@ void DpdkWorkerPort::send_host_packets(std::span<const BarePacket> packets) {
 }
 
 void DpdkWorkerPort::send_from_host(const Interface& interface, rte_mbuf* buffer) noexcept {
-  auto member = std::ranges::find_if(interface.aggregate, &Interface::is_working);
-  if (member == interface.aggregate.end())
-    member = std::ranges::find_if(interface.aggregate, &Interface::is_usable);
-  Device& device = member != interface.aggregate.end() ? (*member)->device : interface.device;
+  Device& device = select_host_exit(interface).device;
   if (device.transmit_frames(0, {&buffer, 1}) == 0) ++overflow_count_;
 }
 
@@ -313,6 +327,10 @@ void DpdkWorkerPort::transmit_foreign_frames() noexcept {
         buffer->hash.usr = interface->index;
         host_output_.push_back({buffer, packet});
       } else {
+        // The station that the host answers can be on either side.
+        if (parsed.kind == FrameKind::kNeighbor && !is_multicast_frame(frame) &&
+            interface->opposite != nullptr)
+          send_copy(select_host_exit(*interface->opposite).device, frame);
         send_from_host(*interface, buffer);
       }
     }

@@ -113,6 +113,19 @@ std::optional<Address> find_claimed_address(ByteView frame, const ParsedFrame& p
                                                 : offsetof(DiscoveryPacket, source)]);
 }
 
+std::optional<Address> find_solicited_address(ByteView frame, const ParsedFrame& parsed) {
+  const ByteView payload = frame.subspan(parsed.offset, parsed.size);
+  if (is_arp_frame(frame, parsed)) {
+    const std::optional arp = parse_arp_message(payload);
+    if (!arp || arp->operation != ARPOP_REQUEST) return std::nullopt;
+    return Address{Family::kIpv4, arp->target};
+  }
+  if (payload.size() < kOptionOffset ||
+      payload[offsetof(DiscoveryPacket, type)] != ND_NEIGHBOR_SOLICIT)
+    return std::nullopt;
+  return load_address(Family::kIpv6, &payload[offsetof(DiscoveryPacket, target)]);
+}
+
 Bytes NeighborAgent::handle_frame(ByteView frame, const ParsedFrame& parsed, BootTime now) {
   constexpr std::uint16_t kVlanMask = 0x0fff;
   const bool is_in_own_vlan = parsed.offset == EthernetHeader{.vlan = config_.vlan}.get_size() &&

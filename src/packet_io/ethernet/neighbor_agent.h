@@ -65,4 +65,8 @@ class NeighborAgent {
 [[nodiscard]] std::optional<Address> find_claimed_address(ByteView frame,
                                                           const ParsedFrame& parsed);
 
+/// Returns the address for which a frame of `FrameKind::kNeighbor` asks, if it is a request.
+[[nodiscard]] std::optional<Address> find_solicited_address(ByteView frame,
+                                                            const ParsedFrame& parsed);
+
 }  // namespace zanmere
