@@ -9,3 +9,7 @@
   removal and every step of a trial. Waiting for whichever revision is the newest could take for ever under constant changes.
 - **Cost:** One more settlement, which is one round trip to the routers.
 - **Test:** `CompletionTest.EveryRouterKnowsTheOwnerOfANewPrefix`.
+
+The simulation then found a second form. `prefix add CHILD --trial` took a range on trial from a sibling, and completed with its quarantine. The child got the grant
+only then. One of its members had an enforced prefix around the range, so the child enforced it after the command had exited 0. From version 5, a transition keeps
+such addresses unsettled until the child has settled the grant. Its request arrives no later than that report, so no gap remains (`DelegationCompletionTest`).

@@ -170,6 +170,20 @@ void end_obsolete_rights(const AllianceState& previous, AllianceState& next,
   end_unfounded_shares(next);
 }
 
+void await_stage_choices(const AllianceState& previous, AllianceState& next,
+                         const RangeSet& transferred) {
+  if (next.active_version < kAwaitedStageChoiceVersion || have_different_rules(previous, next))
+    return;
+  for (const Participant& child : next.participants) {
+    if (child.kind != ParticipantKind::kAlliance) continue;
+    const RangeSet unenforced = (child.owned & next.stages.unenforced) | child.withheld;
+    const Participant* before = unenforced.empty() ? nullptr : previous.find_participant(child.id);
+    if (before == nullptr) continue;
+    start_transition(next, {.ranges = unenforced - before->owned - before->withheld - transferred,
+                            .participant = child.id});
+  }
+}
+
 void conclude_share_checks(AllianceState& next) {
   for (Participant& sender : next.participants) {
     if (sender.shared.empty()) sender.nested_shares = {};

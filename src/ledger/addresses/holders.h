@@ -29,6 +29,15 @@ namespace zanmere {
 void end_obsolete_rights(const AllianceState& previous, AllianceState& next,
                          const std::vector<Claim>& claims, const RangeSet& moved);
 
+/// A delegation of unenforced addresses stays unsettled until the child has applied it.
+constexpr ProtocolVersion kAwaitedStageChoiceVersion = 5;
+
+/// Keeps the unenforced addresses that a child has gained unsettled until it has settled that
+/// grant. It may enforce them in `respond_to_grant`, which must not follow the completion of the
+/// request.
+void await_stage_choices(const AllianceState& previous, AllianceState& next,
+                         const RangeSet& transferred);
+
 /// Forgets the prefixes of the shares that are settled below their holders, and so are checked.
 void conclude_share_checks(AllianceState& next);
 

@@ -104,6 +104,7 @@ void derive_ownership(const AllianceState& previous, AllianceState& next, const 
                                         : previous.find_participant(participant.id))
       participant.withheld = participant.withheld | (participant.pending & before->withheld);
   }
+  await_stage_choices(previous, next, transferred);
   if (tracks_holders(next)) end_obsolete_rights(previous, next, claims, moved);
   update_senders(previous, next, claims, transferred);
   update_exclusions(previous, next);
