@@ -13,7 +13,7 @@ PYTEST := $(PYTHON) -m pytest
 
 .PHONY: configure build build-sanitized build-tsan setup setup-test demo package lint test test-unit
 .PHONY: test-simulation test-release test-asan test-tsan test-long fuzz bench
-.PHONY: bench-scale bench-registry bench-tun test-installation test-dpdk-cards test-upgrade clean
+.PHONY: bench-main bench-scale bench-registry bench-tun test-installation test-dpdk-cards test-upgrade clean
 .PHONY: test-programs lint-and-build-tsan
 # Only `test` runs targets in parallel, in a make of its own.
 ifndef IS_PARALLEL
@@ -133,6 +133,9 @@ BENCH_OPTIONS = $(if $(filter 1,$(QUICK)),--quick) $(if $(DATA),--data "$(DATA)"
 bench: build
 	build/bin/zanmere-bench workloads --output build/bench.json $(BENCH_OPTIONS) \
 		$(if $(WORKLOAD),--workload "$(WORKLOAD)")
+
+bench-main: build
+	$(PYTHON) -m bench.main_job --output build/bench-main.json
 
 LAB ?= --shape 5x12x50
 bench-scale: build

@@ -19,10 +19,11 @@ RangeTable make_labels(std::span<const NeighborNetwork> neighbors) {
 class UntaggedForwarder final : public BatchHandler {
  public:
   UntaggedForwarder(const DataPlaneConfig& config, std::span<const NeighborNetwork> neighbors,
-                    const RangeTable& labels, PacketPort& port)
+                    const RangeTable& labels, PacketPort& port, unsigned source_port_count)
       : labels_(labels),
         port_(port),
         max_datagram_size_(config.path_mtu - kIpv4HeaderSize - kUdpHeaderSize),
+        path_mask_(-std::size_t{kMaxPathCount / source_port_count}),
         bundler_(0, config.use_offload),
         paths_(neighbors.size() * kMaxPathCount) {
     for (const NeighborNetwork& neighbor : neighbors) {
@@ -79,7 +80,7 @@ class UntaggedForwarder final : public BatchHandler {
           packets[index], {}, hash_test_flow(packets[index]), frame_indexes_[index]};
       const std::uint64_t path_count = next_hops_[neighbor_index].path_count;
       const std::size_t path_index =
-          neighbor_index * kMaxPathCount + (packet.flow_hash * path_count >> 32);
+          (neighbor_index * kMaxPathCount + (packet.flow_hash * path_count >> 32)) & path_mask_;
       if (path_count == 0) {
         bare_packets_.emplace_back() = packet.remove_stamp();
       } else if (packet.frame_index != kNoFrame) {
@@ -115,6 +116,7 @@ class UntaggedForwarder final : public BatchHandler {
   const RangeTable& labels_;
   PacketPort& port_;
   std::uint16_t max_datagram_size_;
+  std::size_t path_mask_;
   Bundler bundler_;
   /// By neighbor index.
   std::vector<NextHop> next_hops_;
@@ -130,11 +132,12 @@ class UntaggedForwarder final : public BatchHandler {
 
 UntaggedRouter::UntaggedRouter(const DataPlaneConfig& config,
                                std::span<const NeighborNetwork> neighbors,
-                               const PortFactory& open_ports)
+                               const PortFactory& open_ports, unsigned source_port_count)
     : labels_(make_labels(neighbors)), ports_(open_ports(config)) {
   for (std::size_t index = 0; index < config.worker_count; ++index) {
     workers_.emplace_back(*ports_, index, [=, this](PacketPort& port) {
-      return std::make_unique<UntaggedForwarder>(config, neighbors, labels_, port);
+      return std::make_unique<UntaggedForwarder>(config, neighbors, labels_, port,
+                                                 source_port_count);
     });
   }
 }

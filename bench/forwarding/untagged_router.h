@@ -5,6 +5,7 @@
 #include "forwarding/role_topology.h"
 #include "net/ip_packet.h"
 #include "net/range_table.h"
+#include "path/stream/mtu_search.h"
 #include "router/worker.h"
 
 namespace zanmere {
@@ -33,9 +34,11 @@ bool visit_packets(ByteView payload, const Visitor& visit) {
 /// lookup per packet and nothing else. Its bundles have no header.
 class UntaggedRouter {
  public:
-  /// `neighbors` must outlive the router.
+  /// `neighbors` must outlive the router. It uses `source_port_count` ports for each of them, which
+  /// is a power of 2.
   UntaggedRouter(const DataPlaneConfig& config, std::span<const NeighborNetwork> neighbors,
-                 const PortFactory& open_ports = open_kernel_ports);
+                 const PortFactory& open_ports = open_kernel_ports,
+                 unsigned source_port_count = kMaxPathCount);
 
  private:
   /// A label is the index of a neighbor plus 1.
