@@ -29,13 +29,15 @@ constexpr std::chrono::milliseconds kMaxBatchDuration{5};
 constexpr std::size_t kMaxExpiredBatchCount = 64;
 /// A batch of this many datagrams may have emptied a full queue that is smaller than a batch.
 constexpr std::size_t kMinFullQueueDatagramCount = 64;
+/// Beside a backlog, a socket that anyone can fill is read in one of this many passes.
+constexpr std::uint8_t kLowPriorityInterval = 8;
 
 /// What the ports of one router share.
 struct SharedSockets {
   explicit SharedSockets(const SocketPortConfig& port_config)
       : config(port_config),
-        outside(
-            open_receiving_sockets(config.outside, 2 * config.worker_count, config.use_offload)),
+        outside(open_receiving_sockets(config.outside, kOutsideQueueCount * config.worker_count,
+                                       config.use_offload)),
         handoff_queues(config.worker_count),
         notifiers(config.worker_count) {
     const Family family = config.outside.address.family;
@@ -66,9 +68,16 @@ class SocketPort final : public PacketPort {
         worker_index_(worker_index),
         tunnel_sender_(config_.outside.address, config_.use_offload) {
     descriptors_.fill({-1, POLLIN});
-    attach_socket(kAcknowledgements, shared.outside[config_.worker_count + worker_index].get());
+    for (const auto& [source, queue] :
+         {std::pair(kAcknowledgements, OutsideQueue::kAcknowledgement),
+          {kDataSocket, OutsideQueue::kData},
+          {kBareSocket, OutsideQueue::kBare},
+          {kUnconfirmedSocket, OutsideQueue::kUnconfirmed}}) {
+      attach_socket(
+          source,
+          shared.outside[get_socket_index(queue, worker_index, config_.worker_count)].get());
+    }
     descriptors_[kNotifier].fd = shared.notifiers[worker_index].get_descriptor();
-    attach_socket(kOutsideSocket, shared.outside[worker_index].get());
     if (!config_.member) return;
     if (!shared.inside.empty()) attach_socket(kInsideSocket, shared.inside[worker_index].get());
     open_exit(Exit::kInside, config_.member->deliver, kInsideDevice);
@@ -80,6 +89,7 @@ class SocketPort final : public PacketPort {
     while (next_source_ < kSourceCount) {
       const auto source = static_cast<Source>(next_source_++);
       if (descriptors_[source].revents == 0 && !has_buffered_input_[source]) continue;
+      if (source >= kBareSocket && should_defer_source(source)) continue;
       if (const FrameBatch batch = read_source(source); !batch.frames.empty()) return batch;
     }
     return {};
@@ -94,6 +104,7 @@ class SocketPort final : public PacketPort {
         std::clamp<Duration>(deadline - now, {}, std::chrono::hours(1)));
     poll(descriptors_.data(), descriptors_.size(), timeout.count());
     next_source_ = 0;
+    has_backlog_ = false;
   }
 
   void wake() override { shared_.notifiers[worker_index_].notify(); }
@@ -133,10 +144,13 @@ class SocketPort final : public PacketPort {
   enum Source : std::uint8_t {
     kAcknowledgements,
     kNotifier,
-    kOutsideSocket,
+    kDataSocket,
     kInsideSocket,
     kInsideDevice,
     kUpstreamDevice,
+    /// Anyone can fill the sockets from here on.
+    kBareSocket,
+    kUnconfirmedSocket,
     kSourceCount,
   };
 
@@ -165,6 +179,13 @@ class SocketPort final : public PacketPort {
     bare_queue_ = std::make_unique<BareQueue>();
   }
 
+  /// A socket that anyone can fill yields to the backlog of an earlier one, but keeps a share.
+  bool should_defer_source(Source source) {
+    std::uint8_t& count = deferral_counts_[source];
+    count = has_backlog_ ? (count + 1) % kLowPriorityInterval : 0;
+    return count != 0;
+  }
+
   FrameBatch read_source(Source source) {
     if (source == kInsideSocket) return {Origin::kInside, read_inside_socket()};
     if (source == kInsideDevice) return {Origin::kInside, read_device(Exit::kInside, source)};
@@ -179,6 +200,7 @@ class SocketPort final : public PacketPort {
   std::span<Frame> read_socket(Source source) {
     const std::span frames =
         receiver_.receive_datagrams(descriptors_[source].fd, path_counts_[source]);
+    has_backlog_ |= receiver_.is_batch_full() && source != kBareSocket;
     if (receiver_.is_batch_full() || frames.size() >= kMinFullQueueDatagramCount)
       drop_counters_.at(source).record_batch(frames.size(), receiver_.get_message_count());
     if (config_.use_offload && receiver_.is_batch_full())
@@ -252,7 +274,11 @@ class SocketPort final : public PacketPort {
   std::array<bool, kSourceCount> has_buffered_input_{};
   /// The paths that each socket's last full batch was sent on.
   std::array<std::size_t, kSourceCount> path_counts_{};
+  /// The consecutive passes that have deferred each source.
+  std::array<std::uint8_t, kSourceCount> deferral_counts_{};
   std::size_t next_source_ = kSourceCount;
+  /// This pass has left input in a socket that takes precedence over a flood.
+  bool has_backlog_ = false;
   std::optional<FullBatch> full_batch_;
   UdpReceiver receiver_;
   std::map<Source, DropCounter> drop_counters_;
@@ -275,6 +301,11 @@ class SocketPortGroup final : public PortGroup {
   }
 
   PacketPort& bind_worker(std::size_t worker_index) override { return ports_[worker_index]; }
+
+  void set_queue_secrets(QueueSecrets secrets) override {
+    steer_outside_datagrams(shared_.outside[0].get(), shared_.config.outside.address.family,
+                            shared_.config.worker_count, secrets);
+  }
 
   [[nodiscard]] PortStatistics read_statistics() const override {
     PortStatistics statistics{.overflow_count = shared_.handoff_drop_count,

@@ -1,10 +1,11 @@
 #include "packet_io/socket_ports.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "packet_io/udp/udp_sender.h"
 #include "support/loopback.h"
 #include "tag/constants.h"
+#include "tag/header.h"
 
 namespace zanmere {
 namespace {
@@ -57,6 +58,86 @@ TEST(SocketPortsTest, OverflowCountCoversTheDatagramsOfDroppedGroMessages) {
 
   ASSERT_LT(received_count, kPacketCount);
   EXPECT_EQ(received_count + ports->read_statistics().overflow_count, kPacketCount);
+}
+
+struct SocketQueueTest : testing::Test {
+  static constexpr std::uint32_t kWorkerIndex = 2;
+  static constexpr std::uint8_t kBareType = 0x45;
+  static constexpr std::uint8_t kDataType = 0x20;
+  static constexpr std::uint8_t kAcknowledgementType = 0x21;
+  /// More than a receive buffer holds.
+  static constexpr std::size_t kFloodCount = 60'000;
+
+  void send_datagrams(std::uint8_t type, std::uint8_t secret, std::size_t count) {
+    for (; count > 0; --count) {
+      const std::span bytes = sender.append_datagram(endpoint, 1400);
+      std::ranges::fill(bytes, 0);
+      bytes[0] = type;
+      bytes[offsetof(TagHeader, queue_index)] = kWorkerIndex;
+      bytes[kQueueSecretOffset + 1] = secret;
+    }
+    sender.flush();
+  }
+  /// Returns the type and the secret of each frame that a worker receives, in order.
+  std::vector<std::pair<int, int>> receive_frames(std::uint32_t worker_index = kWorkerIndex) {
+    PacketPort& port = ports->bind_worker(worker_index);
+    std::vector<std::pair<int, int>> result;
+    for (std::size_t count = SIZE_MAX; std::exchange(count, result.size()) != result.size();) {
+      port.wait({}, BootTime(50ms));
+      for (FrameBatch batch; batch = port.receive_batch(), !batch.frames.empty();) {
+        for (const Frame& frame : batch.frames)
+          result.emplace_back(frame.data[0], frame.data[kQueueSecretOffset + 1]);
+      }
+    }
+    return result;
+  }
+
+  const LoopbackSocket outside;
+  const Endpoint endpoint = outside.get_endpoint();
+  const std::unique_ptr<PortGroup> ports =
+      open_socket_ports({.outside = endpoint, .worker_count = 3});
+  UdpSender sender{endpoint.address, /*use_gso=*/false};
+};
+
+TEST_F(SocketQueueTest, FloodDisplacesNoDatagramWithASecretAndNoBareOne) {
+  ports->set_queue_secrets({.current = 1, .previous = 2});
+  send_datagrams(kDataType, 3, kFloodCount);
+  send_datagrams(kAcknowledgementType, 3, kFloodCount);
+  send_datagrams(kDataType, 1, 1);
+  send_datagrams(kDataType, 2, 1);
+  send_datagrams(kAcknowledgementType, 2, 1);
+  send_datagrams(kBareType, 0, 1);
+
+  std::vector frames = receive_frames();
+  ASSERT_GT(frames.size(), 3);
+  ASSERT_GT(ports->read_statistics().overflow_count, 0);
+  EXPECT_THAT(std::vector(frames.begin(), frames.begin() + 3),
+              testing::ElementsAre(std::pair(kAcknowledgementType, 2), std::pair(kDataType, 1),
+                                   std::pair(kDataType, 2)));
+  for (const std::uint32_t worker_index : {0, 1})
+    std::ranges::copy(receive_frames(worker_index), std::back_inserter(frames));
+  EXPECT_EQ(std::ranges::count(frames, std::pair<int, int>(kBareType, 0)), 1);
+}
+
+TEST_F(SocketQueueTest, DatagramsWithoutASecretKeepASmallShareBesideABacklog) {
+  constexpr std::size_t kCount = 2500;
+  ports->set_queue_secrets({.current = 1, .previous = 1});
+  send_datagrams(kDataType, 3, kCount);
+  send_datagrams(kDataType, 1, kCount);
+
+  const std::vector frames = receive_frames();
+  if (frames.size() < 2 * kCount) GTEST_SKIP() << "net.core.rmem_max is too small";
+  const auto count =
+      std::ranges::count(std::span(frames).first(kCount), std::pair<int, int>(kDataType, 3));
+  EXPECT_GT(count, 0);
+  EXPECT_LT(count, kCount / 5);
+}
+
+TEST_F(SocketQueueTest, AcknowledgementsOvertakeDataBeforeTheFirstSecret) {
+  send_datagrams(kDataType, 3, 1);
+  send_datagrams(kAcknowledgementType, 4, 1);
+  EXPECT_THAT(receive_frames(),
+              testing::ElementsAre(std::pair(kAcknowledgementType, 4), std::pair(kDataType, 3)));
 }
 
 }  // namespace
