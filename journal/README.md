@@ -15,6 +15,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [The receiver's nonce in the data key](design/receiver-nonce.md)
 - [Address lookup: a static B+ tree over intervals](design/address-lookup.md)
 - [Packets per kernel traversal](design/datagram-format.md)
+- [Split packets fill their datagrams](design/split-packets.md)
 - [Counting drops by prefix](design/drop-summary.md)
 - [Untagged traffic between members' addresses](design/native-exceptions.md)
 - [One table of the packets that pass without a tag](design/exemption-table.md)

@@ -42,6 +42,8 @@ class PeerEncapsulator final : public Encapsulator {
   /// Returns false if the datagram is invalid.
   bool extract_tagged_packets(std::uint32_t neighbor_index, ByteView datagram, Instant now,
                               std::vector<ByteView>& packets);
+  static void accept_payload(Session& session, const TagHeader& header, ByteView payload,
+                             Instant now, std::vector<ByteView>& packets);
 
   std::shared_ptr<const RoleTopology> topology_;
   bool has_tags_;
@@ -52,8 +54,6 @@ class PeerEncapsulator final : public Encapsulator {
   Reassembler reassembler_;
   /// The time of the first call of `extract_packets` since `poll`.
   std::optional<Instant> receive_time_;
-  /// The results of those calls that are not in their datagrams.
-  std::vector<Bytes> reassembled_packets_;
   Bundler bundler_;
   DatagramLayout layout_;
   /// By the bundler's path index.

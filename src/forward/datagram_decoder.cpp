@@ -173,35 +173,53 @@ bool DatagramDecoder::try_accept_single_packet(const BatchContext& context, cons
                                  frame.get_bytes());
   }
   const TagHeader& header = load_tag_header(frame.get_bytes());
-  const std::uint32_t payload_size = frame.size - kTagHeaderSize;
-  const std::size_t previous_count = packets.get_count();
-  StreamRecord record = *claim.record;
-  const std::optional<DropReason> reason =
-      header.type == DatagramType::kFragment
-          ? accept_fragment(context, claim, packets)
-          : accept_payload(context, record, header,
-                           {frame.data + kTagHeaderSize, payload_size, frame.traffic_class},
-                           claim.frame_index, packets);
+  ByteView payload = frame.get_bytes().subspan(kTagHeaderSize);
+  const bool is_fragment = header.type == DatagramType::kFragment;
+  std::optional<DropReason> reason;
+  if (is_fragment || (header.type == DatagramType::kData && starts_with_part(payload)))
+    reason = accept_parts(context, claim, payload, packets);
+  if (!reason && !is_fragment) [[likely]] {
+    const std::size_t previous_count = packets.get_count();
+    const auto size = static_cast<std::uint32_t>(payload.size());
+    StreamRecord record = *claim.record;
+    reason = accept_payload(context, record, header,
+                            {frame.data + frame.size - size, size, frame.traffic_class},
+                            claim.frame_index, packets);
+    if (reason) packets.remove_packets_from(previous_count);
+  }
   if (!reason) return;
-  packets.remove_packets_from(previous_count);
   if (*reason == DropReason::kReplay) return record_replay(context, frame);
   counters_.record_drop(*reason, /*is_from_inside=*/false, context.now, frame.get_bytes());
 }
 
-[[gnu::noinline]] std::optional<DropReason> DatagramDecoder::accept_fragment(
-    const BatchContext& context, const Claim& claim, PacketGroup& packets) {
-  const auto whole = reassembler_.add_fragment(claim.frame.get_bytes(), claim.frame.traffic_class);
-  if (!whole) return DropReason::kMalformed;
-  if (whole->bytes.empty()) return std::nullopt;
-  const std::span copy = paths_.allocate_temporary(whole->bytes.size());
-  std::ranges::copy(whole->bytes, copy.begin());
+[[gnu::noinline]] std::optional<DropReason> DatagramDecoder::accept_parts(
+    const BatchContext& context, const Claim& claim, ByteView& payload, PacketGroup& packets) {
+  if (load_tag_header(claim.frame.get_bytes()).type == DatagramType::kFragment) {
+    const std::optional part = parse_fragment(claim.frame.get_bytes());
+    return part ? accept_part(context, claim, *part, packets) : DropReason::kMalformed;
+  }
+  // `accept_payload` rejects an invalid part as an unknown record.
+  while (const std::optional part = take_part(payload)) {
+    if (const std::optional reason = accept_part(context, claim, *part, packets)) return reason;
+  }
+  return std::nullopt;
+}
+
+std::optional<DropReason> DatagramDecoder::accept_part(const BatchContext& context,
+                                                       const Claim& claim, const PacketPart& part,
+                                                       PacketGroup& packets) {
   TagHeader header = load_tag_header(claim.frame.get_bytes());
-  header.sequence = whole->sequence;
+  const auto [whole, traffic_class] =
+      reassembler_.add_part(header, part, claim.frame.traffic_class);
+  if (whole.empty()) return std::nullopt;
+  header.sequence = part.header.sequence;
+  const std::size_t previous_count = packets.get_count();
   StreamRecord record = *claim.record;
-  return accept_payload(
+  const std::optional reason = accept_payload(
       context, record, header,
-      {copy.data(), static_cast<std::uint32_t>(copy.size()), whole->traffic_class}, kNoFrame,
-      packets);
+      {whole.data(), static_cast<std::uint32_t>(whole.size()), traffic_class}, kNoFrame, packets);
+  if (reason) packets.remove_packets_from(previous_count);
+  return reason;
 }
 
 std::optional<DropReason> DatagramDecoder::accept_payload(

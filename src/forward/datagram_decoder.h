@@ -28,6 +28,8 @@ class DatagramDecoder {
   void decode_frames(const BatchContext& context, const FrameBatch& batch,
                      std::span<const Frame> frames, PacketGroup& packets);
 
+  /// Ends the validity of the packets that were joined from parts.
+  void finish_batch() { reassembler_.release_packets(); }
   /// Call it every second.
   void release_idle_resources() { reassembler_.expire_packets(); }
 
@@ -64,9 +66,15 @@ class DatagramDecoder {
                                                      const Claim& claim, PacketGroup& packets);
   /// Accepts or drops any datagram.
   void accept_datagram(const BatchContext& context, const Claim& claim, PacketGroup& packets);
-  // These two return why the datagram is dropped. The caller then removes the added packets.
-  [[nodiscard]] std::optional<DropReason> accept_fragment(const BatchContext& context,
-                                                          const Claim& claim, PacketGroup& packets);
+  // These three return why the datagram is dropped.
+  /// Removes the parts from the start of `payload`, and adds the packets that they complete.
+  [[nodiscard]] std::optional<DropReason> accept_parts(const BatchContext& context,
+                                                       const Claim& claim, ByteView& payload,
+                                                       PacketGroup& packets);
+  [[nodiscard]] std::optional<DropReason> accept_part(const BatchContext& context,
+                                                      const Claim& claim, const PacketPart& part,
+                                                      PacketGroup& packets);
+  /// After a drop, the caller must remove the added packets.
   [[nodiscard]] std::optional<DropReason> accept_payload(
       const BatchContext& context, StreamRecord& record, const TagHeader& header,
       const Frame& payload, FrameIndex frame_index, PacketGroup& packets);

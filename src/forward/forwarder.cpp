@@ -284,6 +284,7 @@ void Forwarder::send_batch(const BatchContext& context) {
     host_packets_.clear();
   }
   paths_.send_batch(context);
+  decoder_.finish_batch();
 }
 
 // A run of the timers visits every active channel, and each acknowledgement makes one due.

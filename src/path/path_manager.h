@@ -87,11 +87,6 @@ class PathManager {
     if (channel.neighbor.get_peer().link.sending_seed_index)
       encoder_.add_challenge_record(context, channel, record);
   }
-  /// Returns memory that is valid until `send_batch`, even if the retention pool is exhausted.
-  [[nodiscard]] std::span<std::uint8_t> allocate_temporary(std::size_t size) {
-    const std::span bytes = dispatcher_.allocate_temporary(size);
-    return bytes.empty() ? std::span(overflow_buffers_.emplace_back(size)) : bytes;
-  }
 
   // Forwarding and delivering packets. `Dispatcher` and `SiblingRing` state the contracts.
 
@@ -151,10 +146,7 @@ class PathManager {
     }
     packets.clear();
   }
-  void send_batch(const BatchContext& context) {
-    dispatcher_.send_batch(context);
-    overflow_buffers_.clear();
-  }
+  void send_batch(const BatchContext& context) { dispatcher_.send_batch(context); }
 
   /// Adds the due acknowledgements, probes and resends to a new batch, which the caller then ends.
   void run_timers(const BatchContext& context);
@@ -177,8 +169,6 @@ class PathManager {
   Dispatcher dispatcher_;
   Resender resender_;
   SiblingRing ring_;
-  /// This batch's temporaries for which the retention pool had no memory.
-  std::vector<Bytes> overflow_buffers_;
   Epoch epoch_{};
   /// When the next lost or waiting packet is due.
   BootTime next_packet_time_ = BootTime::max();

@@ -7,6 +7,7 @@
 
 #include "net/ip_packet.h"
 #include "tag/header.h"
+#include "tag/packet_part.h"
 #include "tag/replay_window.h"
 #include "tag/stamp.h"
 
@@ -149,20 +150,5 @@ template <typename Visitor>
     payload = payload.subspan(size);
   }
 }
-
-/// The fragments of a stamped packet have consecutive sequence numbers.
-struct FragmentHeader {
-  boost::endian::big_uint16_t total_size = 0;
-  std::uint8_t index = 0;
-  std::uint8_t count = 0;
-
-  /// Returns where fragment `fragment_index` starts. Requires `count > 0`.
-  [[nodiscard]] std::size_t get_offset(std::size_t fragment_index) const noexcept {
-    return std::min<std::size_t>(fragment_index * ((total_size + count - 1) / count), total_size);
-  }
-  [[nodiscard]] std::size_t get_size() const noexcept {
-    return get_offset(index + 1) - get_offset(index);
-  }
-};
 
 }  // namespace zanmere

@@ -10,6 +10,8 @@ ACKNOWLEDGEMENT = struct.Struct("!BBBBIQQ10x")
 ACKNOWLEDGEMENT_RECORD_TYPE = 1
 OPTIONAL_RECORD_TYPES = range(0x02, 0x40)
 FRAGMENT_HEADER = struct.Struct("!HBB")
+PART_HEADER = struct.Struct("!xBHHHI")
+PART_RECORD_TYPE = 0x41
 MAX_WORKER_COUNT = 64
 # The time slot, the lane and the counter of a stamp.
 IDENTITY_MASK = 2**54 - 1
@@ -98,6 +100,24 @@ class Reassembler:
     def __init__(self):
         self._parts = {}
 
+    def add_parts(self, header, payload):
+        """Returns the sequence number and payload of each completed packet, and of the rest."""
+        results = []
+        while payload and payload[0] == PART_RECORD_TYPE:
+            index, total_size, first_size, later_size, sequence = PART_HEADER.unpack_from(payload)
+            size = (min(later_size, total_size - first_size - (index - 1) * later_size) if index
+                    else first_size)
+            key = header.sender, header.stream, sequence
+            parts = self._parts.setdefault(key, {})
+            parts[index] = payload[PART_HEADER.size:][:size]
+            payload = payload[PART_HEADER.size + size:]
+            if sum(map(len, parts.values())) == total_size:
+                results.append((sequence, self._join_parts(key)))
+        return results + [(header.sequence, payload)]
+
+    def _join_parts(self, key):
+        return b"".join(part for _, part in sorted(self._parts.pop(key).items()))
+
     def add_fragment(self, header, payload):
         """Returns the first fragment's sequence number, and the whole payload or None."""
         _, index, count = FRAGMENT_HEADER.unpack_from(payload)
@@ -107,4 +127,4 @@ class Reassembler:
         parts[index] = payload[FRAGMENT_HEADER.size:]
         if len(parts) < count:
             return sequence, None
-        return sequence, b"".join(part for _, part in sorted(self._parts.pop(key).items()))
+        return sequence, self._join_parts(key)

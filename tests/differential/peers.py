@@ -47,22 +47,27 @@ class ReceivingPeer:
         assert header.flags & protocol.DATA_KEY == protocol.DATA_KEY * has_packets
         assert datagram[protocol.TAG] == protocol.compute_tag(self.pair_seed, datagram,
                                                               self._own_nonce)
-        sequence = header.sequence
-        assert sequence not in self._sequences[header.stream], f"{header=} repeats a nonce"
+        records = [(header.sequence, payload)]
         if header.version_and_type == protocol.FRAGMENT:
-            sequence, payload = self._reassembler.add_fragment(header, payload)
-            if payload is None:
-                return []
-        self._sequences[header.stream].add(sequence)
+            records = [self._reassembler.add_fragment(header, payload)]
+        elif header.version_and_type == protocol.DATA:
+            records = self._reassembler.add_parts(header, payload)
+        sequences = self._sequences[header.stream]
+        assert header.sequence not in sequences, f"{header=} repeats a nonce"
+        if records[0][1] is None:
+            return []
+        sequences.update(sequence for sequence, _ in records)
         if header.version_and_type != protocol.ACKNOWLEDGEMENT or not payload:
             self._pending_headers[header.stream] = header
         if header.version_and_type == protocol.ACKNOWLEDGEMENT and payload:
             assert protocol.build_nonce_record(self._router.read_nonce()) in payload
         if not has_packets:
             return []
-        packets = payloads.parse_data(payload)
-        assert packets, f"payload={payload.hex()} has no packets or is malformed"
-        assert {payloads.get_traffic_class(packet) for _, packet in packets} == {traffic_class}
+        results = [payloads.parse_data(record) for _, record in records]
+        assert None not in results, f"payload={payload.hex()} is malformed"
+        packets = [packet for result in results for packet in result]
+        assert packets or payload[0] == payloads.PART_RECORD_TYPE, f"{payload=} has no packets"
+        assert {payloads.get_traffic_class(packet) for _, packet in packets} <= {traffic_class}
         return packets
 
     def build_acknowledgements(self):

@@ -34,7 +34,8 @@ std::vector<Bytes> make_corpus() {
         0, make_instant(5s).wall, make_packet("10.1.1.1", destination));
     const Bytes stamped(datagram.begin() + kTagHeaderSize, datagram.end());
     const FragmentHeader fragment{static_cast<std::uint16_t>(stamped.size()), 0, 1};
-    payloads.insert(payloads.end(), {datagram, stamped, prepend_header(fragment, stamped)});
+    payloads.insert(payloads.end(), {datagram, stamped, prepend_header(fragment, stamped),
+                                     prepend_header(fragment.make_part_header(9), stamped)});
   }
   // These acknowledge the first channels of a router whose random values are zero.
   for (const std::uint64_t stream_id : {1 << 24, 2 << 24, 3 << 24}) {

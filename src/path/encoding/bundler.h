@@ -91,7 +91,7 @@ class Bundler {
     open_path(path);
     const std::size_t record_size = stamp_size_ + packet.bytes.size();
     const std::uint8_t traffic_class = get_traffic_class(packet.bytes);
-    const std::uint64_t flow_bit = std::uint64_t{1} << (packet.flow_hash >> 12) % 64;
+    const std::uint64_t flow_bit = get_flow_bit(packet);
     const auto can_append = [&](std::uint16_t index) {
       return get_free_size(index) >= record_size &&
              datagrams_[index].traffic_class == traffic_class;
@@ -105,13 +105,7 @@ class Bundler {
     if (fills_gap || can_append(index)) {
       packets_[std::exchange(packet_lists_[index].last, packet_index)].next_index = packet_index;
     } else {
-      if (get_free_size(path.newest_index_) >= get_free_size(path.gap_index_)) {
-        path.gap_index_ = path.newest_index_;
-        path.later_flows_ = 0;
-      }
-      index = append_datagram(path, header_size_,
-                              is_enabled_ ? max_size : header_size_ + record_size, traffic_class);
-      path.newest_index_ = index;
+      index = open_bundle(path, is_enabled_ ? max_size : header_size_ + record_size, traffic_class);
       packet_lists_[index] = {packet_index, packet_index};
     }
     if (!fills_gap) path.later_flows_ |= flow_bit;
@@ -120,6 +114,30 @@ class Bundler {
     datagram.packet_byte_count += packet.bytes.size();
     ++datagram.packet_count;
     return index;
+  }
+
+  /// Returns how many bytes the newest datagram of `path` can take with `traffic_class`.
+  [[nodiscard]] std::size_t get_free_size(BundlePath& path, std::uint8_t traffic_class) noexcept {
+    open_path(path);
+    const std::size_t size = get_free_size(path.newest_index_);
+    return size > 0 && datagrams_[path.newest_index_].traffic_class == traffic_class ? size : 0;
+  }
+  /// Reserves `size` bytes for a part of `packet`, which the caller writes. They are in the newest
+  /// datagram of `path` or, if `is_in_new_datagram`, in a new one of up to `max_size` bytes.
+  /// Returns the index of that datagram. Requires `get_free_size` before, and that the bytes fit.
+  std::size_t add_part(BundlePath& path, std::uint16_t max_size, const StampedPacket& packet,
+                       std::size_t size, bool is_in_new_datagram) {
+    if (is_in_new_datagram) {
+      const std::size_t index = open_bundle(path, max_size, get_traffic_class(packet.bytes));
+      // An entry without a packet starts the list, so that `add_packet` needs no special case.
+      const std::uint32_t packet_index = packets_.size();
+      packets_.append_item() = {};
+      packet_lists_[index] = {packet_index, packet_index};
+    }
+    path.later_flows_ |= get_flow_bit(packet);
+    datagrams_[path.newest_index_].size += size;
+    datagrams_[path.newest_index_].packet_byte_count += size;
+    return path.newest_index_;
   }
 
   /// Adds a datagram whose payload the caller writes. No later packet of `path` overtakes it.
@@ -133,11 +151,14 @@ class Bundler {
     return datagrams_.get_items();
   }
 
-  /// Writes the packets of a datagram that a port has allocated, and returns the written bytes.
-  ByteView write_packets(std::size_t index) const noexcept {
+  /// Writes the packets of a datagram that a port has allocated, after `offset` bytes of its
+  /// payload. Returns the written bytes.
+  ByteView write_packets(std::size_t index, std::size_t offset = 0) const noexcept {
     const OutgoingDatagram& datagram = datagrams_[index];
-    std::uint8_t* output = datagram.data + header_size_;
+    std::uint8_t* const start = datagram.data + header_size_ + offset;
+    std::uint8_t* output = start;
     std::uint32_t packet_index = packet_lists_[index].first;
+    if (packets_[packet_index].data == nullptr) packet_index = packets_[packet_index].next_index;
     for (std::size_t count = datagram.packet_count; count > 0; --count) {
       const Packet& packet = packets_[packet_index];
       if (stamp_size_ != 0) boost::endian::store_big_u64(output, packet.stamp.bits);
@@ -146,7 +167,7 @@ class Bundler {
       output += packet.size;
       packet_index = packet.next_index;
     }
-    return {datagram.data + header_size_, output};
+    return {start, output};
   }
 
   void clear() noexcept {
@@ -171,6 +192,10 @@ class Bundler {
     std::uint32_t last;
   };
 
+  [[nodiscard]] static std::uint64_t get_flow_bit(const StampedPacket& packet) noexcept {
+    return std::uint64_t{1} << (packet.flow_hash >> 12) % 64;
+  }
+
   void open_path(BundlePath& path) noexcept {
     if (path.batch_number_ == batch_number_) return;
     path.batch_number_ = batch_number_;
@@ -181,6 +206,14 @@ class Bundler {
   [[nodiscard]] std::size_t get_free_size(std::uint16_t index) const noexcept {
     return index == BundlePath::kNoDatagram ? 0
                                             : datagrams_[index].max_size - datagrams_[index].size;
+  }
+
+  std::size_t open_bundle(BundlePath& path, std::uint16_t max_size, std::uint8_t traffic_class) {
+    if (get_free_size(path.newest_index_) >= get_free_size(path.gap_index_)) {
+      path.gap_index_ = path.newest_index_;
+      path.later_flows_ = 0;
+    }
+    return path.newest_index_ = append_datagram(path, header_size_, max_size, traffic_class);
   }
 
   std::size_t append_datagram(const BundlePath& path, std::uint16_t size, std::uint16_t max_size,

@@ -6,29 +6,92 @@ namespace {
 /// Keeps the copies of the largest packet within the spare half of a batch.
 constexpr unsigned kMaxRepeatedFragmentCount = PacketPort::kMaxDatagramCount / 2;
 
+bool allows_parts(const ForwardingTable& table, const Neighbor& neighbor) {
+  return table.get_states().at(neighbor.get_peer().side)->state.active_version >=
+         kPacketPartVersion;
+}
+
+/// Like `write_stamped_packet`, for whole cache lines that are unlikely to be read. Requires a
+/// packet of more than one line.
+void retain_stamped_packet(const StampedPacket& packet, std::uint8_t* output) {
+  std::array<std::uint8_t, kCacheLineSize> line;
+  write_stamped_packet({packet.bytes.first(line.size() - kStampSize), packet.stamp}, line.data());
+  copy_without_caching(line, output);
+  const ByteView rest = packet.bytes.subspan(line.size() - kStampSize);
+  const std::size_t size = (rest.size() - 1) & -kCacheLineSize;
+  copy_without_caching(rest.first(size), output + line.size());
+  std::memcpy(line.data(), &rest[size], rest.size() - size);
+  copy_without_caching(line, output + line.size() + size);
+}
+
 }  // namespace
 
-void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channel,
-                                    unsigned path_index, const StampedPacket& packet) {
+void DatagramEncoder::split_packet(const BatchContext& context, Channel& channel,
+                                   unsigned path_index, const StampedPacket& packet) {
   counters_.fragmented_count.add(1);
   writer_.prepare_channel(context, channel, packet.measure_datagram());
-  const std::size_t size = kStampSize + packet.bytes.size();
-  const PooledBytes copy = writer_.allocate_copy(channel, context.now.boot, size);
-  const std::size_t limit = get_size_limit(channel, packet);
-  if (copy.data != nullptr) [[likely]] {
-    write_stamped_packet(packet, copy.data);
-    // Repetitions would prolong an overload.
-    const unsigned max_copy_count = channel.neighbor.limiter.is_active(context.now.boot)
-                                        ? 1
-                                        : packet.stamp.get_resend_count() % kRewoundResendCount;
-    Plan& first = plan_fragments(channel, path_index, copy.get_bytes(), limit, max_copy_count);
-    first.awaits_acknowledgement = first.is_retained = true;
+  const PooledBytes copy =
+      writer_.allocate_copy(channel, context.now.boot, kStampSize + packet.bytes.size());
+  // A resend uses fragments, which can be repeated, and which pass a path whose MTU has fallen.
+  if (packet.stamp.get_resend_count() % kRewoundResendCount == 0 && config_.use_bundles &&
+      allows_parts(context.table, channel.neighbor)) {
+    add_parts(channel, path_index, packet, copy);
   } else {
-    Bytes& whole = unretained_packets_.emplace_back(size);
-    write_stamped_packet(packet, whole.data());
-    plan_fragments(channel, path_index, whole, limit).awaits_acknowledgement = true;
+    add_fragments(context, channel, path_index, packet, copy);
   }
   if (bundler_.is_full()) send_batch(context);
+}
+
+void DatagramEncoder::add_parts(Channel& channel, unsigned path_index, const StampedPacket& packet,
+                                const PooledBytes& copy) {
+  BundlePath& path = channel.paths[path_index];
+  const std::uint16_t max_size = channel.outgoing.get_mtu_search().get_limit();
+  const std::size_t total_size = kStampSize + packet.bytes.size();
+  const std::size_t later_size = max_size - kTagHeaderSize - sizeof(PartHeader);
+  const std::size_t free_size = bundler_.get_free_size(path, get_traffic_class(packet.bytes));
+  // A packet is lost with any of its datagrams, so it uses the free space only if that needs no
+  // further part.
+  const bool uses_free_space =
+      free_size > sizeof(PartHeader) + std::max((total_size - 1) % later_size, kStampSize) &&
+      free_size <= sizeof(PartHeader) + later_size;
+  const std::size_t first_size = uses_free_space ? free_size - sizeof(PartHeader) : later_size;
+  for (std::size_t offset = 0; offset < total_size;) {
+    const std::size_t size = offset == 0 ? first_size : std::min(later_size, total_size - offset);
+    const std::size_t index = bundler_.add_part(path, max_size, packet, sizeof(PartHeader) + size,
+                                                offset > 0 || !uses_free_space);
+    Plan& plan =
+        index < plans_.size() ? plans_[index] : add_plan(channel, DatagramType::kData, path_index);
+    plan.packet_indexes[plan.part_count++] = split_packets_.size();
+    plan.parts_size += sizeof(PartHeader) + size;
+    offset += size;
+  }
+  SplitPacket& split = *std::construct_at(&split_packets_.append_item());
+  split.header.total_size = total_size;
+  split.header.first_size = first_size;
+  split.header.later_size = later_size;
+  split.stamp = packet.stamp;
+  split.data = packet.bytes.data();
+  split.retained_copy = copy.data;
+  if (copy.data != nullptr) retain_stamped_packet(packet, copy.data);
+}
+
+void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channel,
+                                    unsigned path_index, const StampedPacket& packet,
+                                    const PooledBytes& copy) {
+  const bool is_retained = copy.data != nullptr;
+  const std::span whole =
+      is_retained ? copy.get_bytes()
+                  : std::span(unretained_packets_.emplace_back(kStampSize + packet.bytes.size()));
+  write_stamped_packet(packet, whole.data());
+  // Repetitions would prolong an overload.
+  const unsigned max_copy_count =
+      is_retained && !channel.neighbor.limiter.is_active(context.now.boot)
+          ? packet.stamp.get_resend_count() % kRewoundResendCount
+          : 1;
+  Plan& first =
+      plan_fragments(channel, path_index, whole, get_size_limit(channel, packet), max_copy_count);
+  first.awaits_acknowledgement = true;
+  first.is_retained = is_retained;
 }
 
 void DatagramEncoder::add_redundant_copy(const BatchContext& context, Channel& channel,
@@ -155,6 +218,7 @@ DatagramEncoder::Plan& DatagramEncoder::add_datagram(Channel& channel, DatagramT
   port_.send_datagrams(datagrams);
   bundler_.clear();
   plans_.clear();
+  split_packets_.clear();
   acknowledgements_.clear();
   acknowledgement_offset_ = 0;
   unretained_packets_.clear();
@@ -165,12 +229,13 @@ void DatagramEncoder::write_payload(std::size_t index) {
   const Plan& plan = plans_[index];
   std::uint8_t* output = datagram.data + kTagHeaderSize;
   if (plan.type == DatagramType::kData) {
-    output += bundler_.write_packets(index).size();
+    output += plan.parts_size + bundler_.write_packets(index, plan.parts_size).size();
   } else if (plan.type == DatagramType::kFragment) {
     const FragmentHeader& fragment = plan.fragment;
+    const PartHeader part = fragment.make_part_header();
     std::memcpy(output, &fragment, sizeof fragment);
-    output = std::copy_n(plan.stamped_packet + fragment.get_offset(fragment.index),
-                         fragment.get_size(), output + sizeof fragment);
+    output = std::copy_n(plan.stamped_packet + part.get_offset(part.index), part.get_size(),
+                         output + sizeof fragment);
   } else if (plan.type == DatagramType::kAcknowledgement && datagram.max_size > kTagHeaderSize) {
     const std::size_t size = datagram.max_size - kTagHeaderSize;
     output = std::copy_n(&acknowledgements_[acknowledgement_offset_], size, output);
@@ -195,17 +260,47 @@ void DatagramEncoder::finish_datagram(const BatchContext& context, const Plan& p
   SentDatagram& record = StreamWriter::add_datagram(
       context, channel, plan.type, plan.path_index, datagram.traffic_class,
       plan.awaits_acknowledgement ? 1 : datagram.packet_count, bytes, job);
-  if (plan.type == DatagramType::kData) {
-    writer_.retain_bundle(channel, context.now.boot, datagram, job, record);
+  if (datagram.packet_count > 0) {
+    writer_.retain_bundle(channel, context.now.boot, datagram, plan.parts_size, job, record);
   } else if (plan.type == DatagramType::kProbe) {
     record.is_size_probe = plan.is_size_probe;
   } else if (plan.is_retained) {
     record.packet_data = plan.stamped_packet;
     record.packet_data_size = plan.fragment.total_size;
   } else if (!plan.awaits_acknowledgement) {
-    // The receiver acknowledges only the first fragment, and a redundant copy has no timeout.
+    // Another record stands for the split packet, and a redundant copy has no timeout.
     record.is_acknowledged = true;
     record.size = 0;
+  }
+  if (plan.part_count > 0) finish_parts(context, plan, datagram);
+}
+
+void DatagramEncoder::finish_parts(const BatchContext& context, const Plan& plan,
+                                   const OutgoingDatagram& datagram) {
+  Channel& channel = *plan.channel;
+  std::uint8_t* output = datagram.data + kTagHeaderSize;
+  for (const std::uint16_t index : std::span(plan.packet_indexes).first(plan.part_count)) {
+    auto& [header, stamp, data, retained_copy] = split_packets_[index];
+    if (header.index == 0) {
+      // This position lies between those of the packet's datagrams. If their stream identifiers are
+      // equal, it thus has that identifier too.
+      writer_.prepare_channel(context, channel, datagram.size);
+      header.sequence = channel.outgoing.get_next_position();
+      SentDatagram& record =
+          StreamWriter::add_record(context, channel, plan.path_index, datagram.size, 1);
+      record.packet_data = retained_copy;
+      record.packet_data_size = retained_copy != nullptr ? header.total_size.value() : 0;
+    }
+    std::memcpy(output, &header, sizeof header);
+    output += sizeof header;
+    const std::size_t size = header.get_size();
+    if (header.index == 0) {
+      write_stamped_packet({{data, size - kStampSize}, stamp}, output);
+    } else {
+      std::memcpy(output, data + header.get_offset(header.index) - kStampSize, size);
+    }
+    output += size;
+    ++header.index;
   }
 }
 

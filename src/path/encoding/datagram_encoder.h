@@ -4,6 +4,9 @@
 
 namespace zanmere {
 
+/// From this version on, the parts of a split packet share datagrams with other packets.
+constexpr ProtocolVersion kPacketPartVersion = 5;
+
 /// Collects one batch of bundles, fragments, probes and acknowledgements. `send_batch` then runs
 /// the pipeline's last stages, which write it into the port's buffers, tag it and retain it.
 class DatagramEncoder {
@@ -25,10 +28,10 @@ class DatagramEncoder {
       channel.neighbor.class_streams.record_resend(
           channel.peer_worker_index, channel.outgoing.get_next_position(), context.now.boot);
       if (packet.measure_datagram() > get_size_limit(channel, packet))
-        return add_fragments(context, channel, path_index, packet);
+        return split_packet(context, channel, path_index, packet);
     }
     if (!channel.can_carry_packet(packet)) [[unlikely]]
-      return add_fragments(context, channel, path_index, packet);
+      return split_packet(context, channel, path_index, packet);
     const std::uint16_t max_size = channel.outgoing.get_mtu_search().get_limit();
     if (bundler_.add_packet(channel.paths[path_index], max_size, packet) != plans_.size()) return;
     add_plan(channel, DatagramType::kData, path_index);
@@ -84,19 +87,43 @@ class DatagramEncoder {
     bool is_repetition = false;
     FragmentHeader fragment;
     ChallengeRecord challenge;
+    /// The elements of `split_packets_` that have a part in this data datagram. One may continue or
+    /// end here, and then another may start.
+    std::uint8_t part_count = 0;
+    std::array<std::uint16_t, 2> packet_indexes{};
+    /// The size of those parts with their headers.
+    std::uint16_t parts_size = 0;
+  };
+
+  /// A packet whose parts share their datagrams.
+  struct SplitPacket {
+    /// That of the next part to write.
+    PartHeader header;
+    Stamp stamp;
+    const std::uint8_t* data = nullptr;
+    /// The record of the packet owns it. It is null if the retention pool is exhausted.
+    std::uint8_t* retained_copy = nullptr;
   };
 
   Plan& add_plan(Channel& channel, DatagramType type, unsigned path_index) {
     channel.frame_quota.datagram_count = 0;
     channel.frame_quota.is_blocked = true;
-    return plans_.append_item() = {.channel = &channel,
-                                   .type = type,
-                                   .path_index = static_cast<std::uint8_t>(path_index)};
+    // GCC would build a temporary on the stack, whose loads wait for all earlier stores.
+    Plan& plan = *std::construct_at(&plans_.append_item());
+    plan.channel = &channel;
+    plan.type = type;
+    plan.path_index = path_index;
+    return plan;
   }
   Plan& add_datagram(Channel& channel, DatagramType type, unsigned path_index,
                      std::size_t payload_size, std::uint8_t traffic_class = 0);
+  void split_packet(const BatchContext& context, Channel& channel, unsigned path_index,
+                    const StampedPacket& packet);
+  /// Fills the newest datagram of the path, and further ones, with `packet`.
+  void add_parts(Channel& channel, unsigned path_index, const StampedPacket& packet,
+                 const PooledBytes& copy);
   void add_fragments(const BatchContext& context, Channel& channel, unsigned path_index,
-                     const StampedPacket& packet);
+                     const StampedPacket& packet, const PooledBytes& copy);
   /// Returns the plan of the first fragment. Each fragment is sent up to `max_copy_count` times.
   Plan& plan_fragments(Channel& channel, unsigned path_index, std::span<std::uint8_t> whole,
                        std::size_t max_datagram_size, unsigned max_copy_count = 1);
@@ -106,6 +133,10 @@ class DatagramEncoder {
   void finish_datagram(const BatchContext& context, const Plan& plan,
                        const OutgoingDatagram& datagram, MacJob& job);
 
+  /// Writes the parts in `datagram`, and records each packet that starts there.
+  void finish_parts(const BatchContext& context, const Plan& plan,
+                    const OutgoingDatagram& datagram);
+
   const ForwarderConfig& config_;
   StreamWriter& writer_;
   FrameEncoder& frames_;
@@ -114,6 +145,7 @@ class DatagramEncoder {
   Bundler bundler_;
   /// By the bundler's datagram index.
   BatchArray<Plan> plans_;
+  BatchArray<SplitPacket> split_packets_;
   /// The records of the acknowledgements in the order of their plans, and the next one to write.
   Bytes acknowledgements_;
   std::size_t acknowledgement_offset_ = 0;

@@ -38,10 +38,16 @@ class StreamWriter {
     write_channel_header(context, channel, type, channel.outgoing.get_next_position(),
                          traffic_class, datagram, job);
     if (type == DatagramType::kProbe) use_epoch_key(context, channel.neighbor, datagram, job);
+    return add_record(context, channel, path_index, datagram.size(), packet_count);
+  }
+  /// Takes the channel's next position for a datagram of `size`, or for a packet that is split into
+  /// datagrams of up to that size.
+  static SentDatagram& add_record(const BatchContext& context, Channel& channel,
+                                  std::uint8_t path_index, std::uint16_t size,
+                                  std::uint16_t packet_count) noexcept {
     channel.header_template.budget->add_unacknowledged_packets(packet_count);
     channel.neighbor.limiter.record_transmissions(packet_count);
-    SentDatagram& record =
-        channel.outgoing.add_datagram(context.now.boot, datagram.size(), path_index);
+    SentDatagram& record = channel.outgoing.add_datagram(context.now.boot, size, path_index);
     record.packet_count = packet_count;
     return record;
   }
@@ -59,14 +65,17 @@ class StreamWriter {
                 size - kTagHeaderSize, job, record);
   }
   /// Like `retain_payload`, without a reservation. It retains nothing if the pool is exhausted.
+  /// The payload starts with `parts_size` bytes of split packets, which have records of their own.
   void retain_bundle(const Channel& channel, BootTime now, const OutgoingDatagram& datagram,
-                     MacJob& job, SentDatagram& record) noexcept {
+                     std::size_t parts_size, MacJob& job, SentDatagram& record) noexcept {
     const PooledBytes copy =
         allocate_copy(channel, now, datagram.size - kTagHeaderSize + MacJob::kCopyOffset);
-    // `job` also copies the padding, which the record omits.
-    if (copy.data != nullptr)
-      assign_copy(copy.data, datagram.packet_byte_count + datagram.packet_count * kStampSize, job,
-                  record);
+    if (copy.data == nullptr) return;
+    // `job` also copies the parts and the padding, which the record omits.
+    assign_copy(copy.data,
+                datagram.packet_byte_count - parts_size + datagram.packet_count * kStampSize, job,
+                record);
+    record.packet_data += parts_size;
   }
   /// Returns memory for packets that `channel` retains, or no allocation.
   [[nodiscard]] PooledBytes allocate_copy(const Channel& channel, BootTime now,

@@ -257,8 +257,7 @@ bool add_fragment(Reassembler& reassembler, std::uint32_t sender_id, std::uint32
   Bytes datagram(sizeof header + sizeof fragment + fragment.get_size());
   std::memcpy(datagram.data(), &header, sizeof header);
   std::memcpy(&datagram[sizeof header], &fragment, sizeof fragment);
-  const std::optional result = reassembler.add_fragment(datagram, 0);
-  return result && !result->bytes.empty();
+  return !reassembler.add_part(header, parse_fragment(datagram).value(), 0).bytes.empty();
 }
 
 TEST(ReassemblerTest, EvictsTheOldestPacketsOfTheLargestPeerAndExpiredOnes) {
