@@ -23,7 +23,8 @@ class AcknowledgementFlood(BackgroundTask):
         with socket.socket(type=socket.SOCK_DGRAM) as sender:
             while not self._stop_event.is_set():
                 datagram = self._peer.build_datagram(self._router, bytes(900))
-                datagram = bytes([protocol.ACKNOWLEDGEMENT]) + datagram[1:]
+                datagram = bytes([protocol.ACKNOWLEDGEMENT, *datagram[1:3],
+                                  datagram[3] & ~protocol.DATA_KEY]) + datagram[4:]
                 if self._has_valid_tag:
                     tag = protocol.compute_tag(self._peer.pair_seeds[self._router.name], datagram)
                     datagram = protocol.replace_tag(datagram, tag)
