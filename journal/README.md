@@ -17,6 +17,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [Packets per kernel traversal](design/datagram-format.md)
 - [Split packets fill their datagrams](design/split-packets.md)
 - [Counting drops by prefix](design/drop-summary.md)
+- [The queue secret: a flood gets its own queue](design/queue-secret.md)
 - [Untagged traffic between members' addresses](design/native-exceptions.md)
 - [One table of the packets that pass without a tag](design/exemption-table.md)
 - [Addresses that a router with `pass_until_enrolled` may still carry](design/passing-routers.md)

@@ -100,6 +100,7 @@ class TopologyBuilder {
   [[nodiscard]] AllianceState make_alliance() const {
     AllianceState state{.id = generate_random<AllianceId>(),
                         .protected_ranges = merge_sets(partitions_)};
+    state.active_version = kReceiverNonceVersion;
     add_participant(state, ParticipantKind::kEdge, {});
     return state;
   }

@@ -66,6 +66,8 @@ struct RoleTopology {
   std::vector<TestedRouter> routers;
   std::map<Side, SignedStatePointer> states;
   std::vector<NeighborNetwork> neighbors;
+  /// That of every tested router and of every peer.
+  ReceiverNonce nonce = generate_random<ReceiverNonce>();
 };
 
 /// The neighbors share all of `plan`, so the lookup table has an owner for every prefix of a

@@ -273,6 +273,9 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
   } else if (header.type == DatagramType::kAcknowledgement) [[unlikely]] {
     paths_.record_nonce(*record.sender, find_nonce(payload.get_bytes()));
   }
+  if (header.type == DatagramType::kAcknowledgement && !is_poll &&
+      !has_queue_secret(header, context.header_checker.get_nonce())) [[unlikely]]
+    paths_.send_nonce(context, *record.channel);
   return std::nullopt;
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "rules/key_cache.h"
+#include "tag/queue_secret.h"
 #include "tag/stamp.h"
 
 namespace zanmere {
@@ -18,7 +19,7 @@ class DatagramSealer {
         stream_id_(make_stream_id((random_seed >> 56) % kMaxWorkerCount, receiver_worker_count,
                                   random_seed)) {}
 
-  /// Data datagrams and fragments then have the data key for `nonce`, unless it is `kNoNonce`.
+  /// Unless `nonce` is `kNoNonce`, datagrams then have its queue secret, and packets its data key.
   void set_receiver_nonce(ReceiverNonce nonce) noexcept { receiver_nonce_ = nonce; }
 
   /// Returns the link with the keys for `now`.
@@ -34,6 +35,7 @@ class DatagramSealer {
     const MacKey* key = keys_.find_sending_key(get_link(now), now, nonce);
     check_invariant(key != nullptr, "the link has a sending seed");
     TagHeader header = make_tag_header(link_, type, lane, now, nonce);
+    header.timestamp_ns = TimestampMarker(receiver_nonce_, compute_epoch(now)).mark_timestamp(now);
     header.stream_id = stream_id_;
     boost::container::small_vector<MacJob, 16> jobs;
     for (const std::span datagram : datagrams) {

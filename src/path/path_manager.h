@@ -82,6 +82,12 @@ class PathManager {
       shared_nonce.store(nonce, std::memory_order_relaxed);
     writer_.update_nonce(sender);
   }
+  /// Follows an acknowledgement without the queue secret. Its sender has restarted, and only
+  /// receives. It would not learn the nonce otherwise, and a flood would displace its answers.
+  void send_nonce(const BatchContext& context, Channel& channel) {
+    const Peer& peer = channel.neighbor.get_peer();
+    if (peer.uses_nonces && peer.link.sending_seed_index) encoder_.add_nonce(context, channel);
+  }
   void send_challenge_record(const BatchContext& context, Channel& channel,
                              const ChallengeRecord& record) {
     if (channel.neighbor.get_peer().link.sending_seed_index)

@@ -89,14 +89,14 @@ std::uint64_t DataPlaneStatus::sum_counter(Counter ForwardingCounters::*counter)
 }
 
 DataPlane::DataPlane(const DataPlaneConfig& config, const RuleOptions& options,
-                     const PortFactory& open_ports, bool is_withdrawn)
+                     const PortFactory& open_ports, bool is_withdrawn, ReceiverNonce first_nonce)
     : inputs_{.signing_key = config.signing_key, .is_border = !config.member},
       ports_(open_ports(config)),
       is_withdrawn_(is_withdrawn),
       snapshots_(config.worker_count + 1,
                  {.table = std::make_shared<ForwardingTable>(inputs_, nullptr),
                   .process_start_time = read_clocks().boot,
-                  .first_nonce = generate_random<ReceiverNonce>(),
+                  .first_nonce = first_nonce,
                   .is_withdrawn = &is_withdrawn_}),
       counters_(config.worker_count),
       outside_(config.outside),
@@ -122,10 +122,23 @@ void DataPlane::publish_snapshot(ForwardingSnapshot snapshot, bool has_new_input
     snapshot.table = std::make_shared<ForwardingTable>(inputs_, snapshot.table.get());
   }
   ++snapshot.serial_number;
+  update_queue_secrets(snapshot, snapshot.authorization.correct_clock(now).wall);
   snapshots_.publish_snapshot(snapshot);
   // Peers must be notified of this at once. Any other change can wait for the workers' next batch.
   if (snapshot.get_unready_reason(now).empty() == was_ready) return;
   for (const Worker& worker : workers_) worker.wake();
+}
+
+void DataPlane::update_queue_secrets(const ForwardingSnapshot& snapshot, WallTime now) {
+  // The peers in an alliance with an earlier version send no secret, and must not rank with a
+  // flood.
+  const auto has_nonces = [](const auto& entry) {
+    return entry.second && entry.second->state.active_version >= kReceiverNonceVersion;
+  };
+  if (!queue_secrets_ && std::ranges::count_if(inputs_.states, has_nonces) <= inputs_.is_border)
+    return;
+  const QueueSecrets secrets = derive_queue_secrets(snapshot.get_nonce(), now);
+  if (std::exchange(queue_secrets_, secrets) != secrets) ports_->set_queue_secrets(secrets);
 }
 
 void DataPlane::install_state(Side side, const SignedStatePointer& state,
@@ -155,6 +168,7 @@ void DataPlane::set_authorization(const Authorization& authorization) {
 void DataPlane::advance_keys() {
   const Instant now = get_snapshot().authorization.correct_clock(read_clocks());
   if (compute_first_epoch(now.wall) != inputs_.first_epoch) publish_snapshot(get_snapshot());
+  update_queue_secrets(get_snapshot(), now.wall);
 }
 
 void DataPlane::set_options(const RuleOptions& options) {

@@ -10,6 +10,7 @@
 #include "alliance/signed_state.h"
 #include "diagnosis/forwarding_counters.h"
 #include "lease/lease.h"
+#include "platform/random.h"
 #include "router/data_plane_config.h"
 #include "router/destination_tracker.h"
 #include "router/inside_routes.h"
@@ -45,13 +46,14 @@ class DataPlane {
   /// Opens the ports and starts the threads, or throws `std::system_error`. `is_withdrawn` applies
   /// until the first `update_withdrawal`.
   DataPlane(const DataPlaneConfig& config, const RuleOptions& options,
-            const PortFactory& open_ports = open_kernel_ports, bool is_withdrawn = false);
+            const PortFactory& open_ports = open_kernel_ports, bool is_withdrawn = false,
+            ReceiverNonce first_nonce = generate_random<ReceiverNonce>());
 
   /// Returns once no worker uses an older state. Own seeds without a key in `keys` are unusable.
   void install_state(Side side, const SignedStatePointer& state,
                      const std::vector<ExchangeKey>& keys);
   void set_authorization(const Authorization& authorization);
-  /// Derives the keys of the coming epochs, if they are due. `set_authorization` does that too.
+  /// Derives the keys and queue secrets that are due. `set_authorization` does that too.
   void advance_keys();
   void set_options(const RuleOptions& options);
   /// A non-empty `reason` makes the router unready. It keeps forwarding what still reaches it.
@@ -101,6 +103,7 @@ class DataPlane {
   [[nodiscard]] bool is_withdrawn() const { return is_withdrawn_; }
 
  private:
+  void update_queue_secrets(const ForwardingSnapshot& snapshot, WallTime now);
   /// Returns an empty string unless `outside_` is not the registered endpoint and no peer answers.
   [[nodiscard]] std::string describe_unconfirmed_endpoint() const;
   /// Also replaces the table if `has_new_inputs` is set or its keys are due.
@@ -108,6 +111,8 @@ class DataPlane {
 
   TableInputs inputs_;
   std::unique_ptr<PortGroup> ports_;
+  /// What `ports_` have been given last.
+  std::optional<QueueSecrets> queue_secrets_;
   std::atomic<bool> is_withdrawn_;
   /// Its last reader is the `RoutingMonitor`.
   SnapshotCell snapshots_;

@@ -398,9 +398,30 @@ TEST_F(WorkerPortTest, WorkerThatKeepsUpFiltersNothing) {
   group->set_queue_secrets(kSecrets);
 
   for (int round = 0; round < 20; ++round) {
+    for (int poll_count = 0; poll_count < 100; ++poll_count) run_worker(0);
     add_flooded_input(20, 20);
     EXPECT_EQ(run_worker(0).size(), 20 * 21);
   }
+}
+
+TEST_F(WorkerPortTest, IdleWorkerPassesNoFloodToOneThatIsBehind) {
+  group->set_queue_secrets(kSecrets);
+  for (const std::uint32_t sequence : list_sequences(0, 4000)) {
+    add_input({.type = DatagramType::kData,
+               .queue_index = 1,
+               .timestamp_ns = kSecrets.current,
+               .sequence = sequence});
+    for (int index = 0; index < 4; ++index)
+      add_input({.type = DatagramType::kData, .queue_index = 1, .sequence = kFloodSequence});
+    run_worker(0);
+  }
+
+  Sequences sequences;
+  for (Sequences part; part = run_worker(1), !part.empty(); run_worker(0))
+    std::ranges::copy(part, std::back_inserter(sequences));
+
+  EXPECT_LT(std::erase(sequences, kFloodSequence), 2048);
+  EXPECT_EQ(sequences, list_sequences(0, 4000));
 }
 
 }  // namespace

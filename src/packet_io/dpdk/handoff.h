@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "packet_io/dpdk/backlog.h"
+#include "packet_io/dpdk/interface_table.h"
 #include "tag/header.h"
 
 namespace zanmere {
@@ -23,9 +24,10 @@ struct HandoffRings {
 /// instance serves one worker.
 class Handoff {
  public:
-  Handoff(std::span<HandoffRings> rings, std::size_t worker_index, BacklogBudget& budget,
-          std::atomic<std::uint64_t>& overflow_count)
-      : rings_(rings),
+  Handoff(const InterfaceTable& table, std::span<HandoffRings> rings, std::size_t worker_index,
+          BacklogBudget& budget, std::atomic<std::uint64_t>& overflow_count)
+      : table_(table),
+        rings_(rings),
         worker_index_(worker_index),
         overflow_count_(overflow_count),
         input_(budget) {
@@ -41,9 +43,17 @@ class Handoff {
     if (!is_tagged_datagram(datagram)) return false;
     const std::size_t owner_index = select_worker(datagram, rings_.size());
     if (owner_index == worker_index_) return false;
+    Backlog& backlog = outputs_[2 * owner_index + is_acknowledgement(datagram)].backlog;
+    // A backlog exceeds two batches only behind a full ring. This worker may still have time for a
+    // flood, but the owner has none.
+    if (backlog.get_size() >= 2 * kBatchSize && lacks_secret(datagram)) [[unlikely]] {
+      rte_pktmbuf_free(buffer);
+      ++overflow_count_;
+      return true;
+    }
     set_frame(*buffer, datagram);
     buffer->hash.usr = traffic_class;
-    outputs_[2 * owner_index + is_acknowledgement(datagram)].backlog.push_buffer(buffer);
+    backlog.push_buffer(buffer);
     return true;
   }
 
@@ -77,6 +87,12 @@ class Handoff {
     Backlog backlog;
   };
 
+  [[nodiscard]] bool lacks_secret(ByteView datagram) const noexcept {
+    const std::optional secrets = table_.get_queue_secrets();
+    return secrets && !secrets->matches_datagram(datagram);
+  }
+
+  const InterfaceTable& table_;
   std::span<HandoffRings> rings_;
   std::size_t worker_index_;
   std::atomic<std::uint64_t>& overflow_count_;

@@ -11,14 +11,11 @@ constexpr std::size_t kMaxFrameCountPerCall = 8 * kBatchSize;
 constexpr std::size_t kMinBehindFrameCount = 4 * kRequestSize;
 /// The most frames that one call filters if no other input waits. They take about 50 us.
 constexpr std::size_t kMaxFilteredFrameCount = 2048;
-/// Forged acknowledgements, or the frames of strangers, can take no more than this part of a batch.
-constexpr std::size_t kTokenCountPerCall = kBatchSize / 8;
-constexpr std::size_t kMaxTokenCount = 256;
+/// Forged acknowledgements and the frames of strangers can take no more than these parts of a
+/// batch.
+constexpr std::size_t kUrgentTokenCountPerCall = kBatchSize / 8;
+constexpr std::size_t kStrangerTokenCountPerCall = kBatchSize / 16;
 constexpr std::size_t kPrefetchDistance = 32;
-
-void add_tokens(std::size_t& token_count) {
-  token_count = std::min(token_count + kTokenCountPerCall, kMaxTokenCount);
-}
 
 bool try_take_token(std::size_t& token_count) {
   if (token_count == 0) return false;
@@ -45,8 +42,9 @@ void ReceiveQueue::filter_buffers(std::span<rte_mbuf*> buffers, const auto& shou
 }
 
 std::size_t ReceiveQueue::receive_frames(std::size_t output_count, bool has_other_input) noexcept {
-  add_tokens(urgent_token_count_);
-  add_tokens(stranger_token_count_);
+  urgent_token_count_ = std::min(urgent_token_count_ + kUrgentTokenCountPerCall, kMaxTokenCount);
+  stranger_token_count_ =
+      std::min(stranger_token_count_ + kStrangerTokenCountPerCall, kMaxTokenCount);
   discarded_count_ = 0;
   if (get_size() < kLookaheadCount) {
     std::size_t count = fetch_frames(kRequestSize);
@@ -89,7 +87,10 @@ std::size_t ReceiveQueue::receive_frames(std::size_t output_count, bool has_othe
   std::array<rte_mbuf*, kMaxFrameCountPerCall> storage;
   const std::span buffers =
       interface_.device.receive_frames(queue_index_, {storage.data(), max_count}, queue_class_);
-  const bool is_behind = filled_frame_count_ >= kMinBehindFrameCount;
+  // The filter itself can empty the queue while the worker is still busy with other input. It
+  // therefore stays on until the strangers' frames have needed fewer tokens than the polls add.
+  const bool is_behind =
+      filled_frame_count_ >= kMinBehindFrameCount || stranger_token_count_ < kMaxTokenCount;
   filled_frame_count_ = buffers.size() == max_count ? filled_frame_count_ + max_count : 0;
   if (buffers.empty()) return 0;
   const std::optional secrets = table_.get_queue_secrets();

@@ -43,6 +43,8 @@ class ReceiveQueue : public InputBacklog {
   void record_acknowledgement() noexcept { has_acknowledgements_ = true; }
 
  private:
+  static constexpr std::size_t kMaxTokenCount = 256;
+
   [[nodiscard]] bool shares_queue_with_acknowledgements() const noexcept {
     return has_acknowledgements_ && !interface_.device.separates_acknowledgements();
   }
@@ -73,7 +75,7 @@ class ReceiveQueue : public InputBacklog {
   /// Token buckets: the urgent frames that a full backlog still takes, and the frames of strangers
   /// that the filter still passes.
   std::size_t urgent_token_count_ = 0;
-  std::size_t stranger_token_count_ = 0;
+  std::size_t stranger_token_count_ = kMaxTokenCount;
 };
 
 }  // namespace zanmere

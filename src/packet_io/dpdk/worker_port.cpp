@@ -49,7 +49,7 @@ DpdkWorkerPort::DpdkWorkerPort(const InterfaceTable& table, LinkMonitor& monitor
       worker_count_(handoff_rings.size()),
       budget_{.capacity = table.get_config().backlog_size},
       transmitter_(table, worker_index, budget_, overflow_count_),
-      handoff_(handoff_rings, worker_index, budget_, overflow_count_),
+      handoff_(table, handoff_rings, worker_index, budget_, overflow_count_),
       prefers_bundles_(table.get_config().use_sockets) {
   for (const auto& interface : table.get_interfaces()) {
     for (const QueueClass queue_class :
@@ -174,9 +174,9 @@ void DpdkWorkerPort::receive_host_packets(HostPackets& packets, Origin origin) n
 
 [[gnu::flatten]] void DpdkWorkerPort::receive_from_queue(ReceiveQueue& queue) noexcept {
   const Interface& interface = queue.get_interface();
-  const bool has_other_input = budget_.used_count > queue.get_size();
+  waiting_input_count_ -= queue.get_size();
   const std::size_t discarded_count =
-      queue.receive_frames(transmitter_.get_output_count(), has_other_input);
+      queue.receive_frames(transmitter_.get_output_count(), waiting_input_count_ != 0);
   if (discarded_count == 0 && queue.get_size() == 0) return;
   if (discarded_count != 0) overflow_count_ += discarded_count;
   has_worked_ = true;
@@ -197,6 +197,7 @@ void DpdkWorkerPort::receive_host_packets(HostPackets& packets, Origin origin) n
       return parse_frame(queue, buffer);
     packets.add_frame(buffer, frame.subspan(ETH_HLEN, size), 0);
   });
+  waiting_input_count_ += queue.get_size();
   commit_batch(datagrams, Origin::kOutside, nullptr);
   commit_batch(packets, interface.get_origin(), interface.opposite);
   handoff_.flush_outputs(kBatchSize);

@@ -112,6 +112,8 @@ class alignas(RTE_CACHE_LINE_SIZE) DpdkWorkerPort final : public PacketPort {
   Handoff handoff_;
   /// For each interface, one of each `QueueClass`.
   std::vector<ReceiveQueue> receive_queues_;
+  /// The frames in the backlogs of `receive_queues_`.
+  std::size_t waiting_input_count_ = 0;
   /// The next source to poll: a receive queue, or after them the other workers.
   std::size_t source_index_ = 0;
   /// One batch can be ready when an interface yields two more.

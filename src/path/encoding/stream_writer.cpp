@@ -57,11 +57,14 @@ HeaderTemplate StreamWriter::make_header_template(const BatchContext& context,
                                                   ReceiverNonce nonce) const {
   Neighbor& neighbor = channel.neighbor;
   const Link& link = neighbor.get_peer().link;
-  HeaderTemplate result{.version = template_version_,
-                        .key = find_sending_key(context, neighbor, nonce),
-                        .budget = &neighbor.get_route().budget,
-                        .stream_id = make_stream_id(worker_index_, neighbor.get_worker_count(),
-                                                    stream_number + (position >> 32))};
+  HeaderTemplate result{
+      .version = template_version_,
+      .timestamp_marker = {neighbor.get_peer().state->nonce.load(std::memory_order_relaxed),
+                           compute_epoch(context.now.wall)},
+      .key = find_sending_key(context, neighbor, nonce),
+      .budget = &neighbor.get_route().budget,
+      .stream_id = make_stream_id(worker_index_, neighbor.get_worker_count(),
+                                  stream_number + (position >> 32))};
   const TagHeader header = make_tag_header(link, {}, channel.peer_worker_index, {}, nonce);
   std::memcpy(result.header_start.data(), &header, result.header_start.size());
   return result;

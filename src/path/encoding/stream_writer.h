@@ -129,7 +129,7 @@ class StreamWriter {
     job = make_mac_job(*source.key, datagram, header.tag.data());
     std::memcpy(datagram.data(), source.header_start.data(), source.header_start.size());
     header.type = type;
-    header.timestamp_ns = context.now.wall.time_since_epoch().count();
+    header.timestamp_ns = source.timestamp_marker.mark_timestamp(context.now.wall);
     header.stream_id = source.stream_id;
     header.sequence = position;
   }

@@ -5,6 +5,7 @@
 #include "path/stream/incoming_streams.h"
 #include "path/stream/outgoing_stream.h"
 #include "path/stream/path_quality.h"
+#include "tag/queue_secret.h"
 
 namespace zanmere {
 
@@ -59,6 +60,7 @@ class AcknowledgementTimer {
 struct HeaderTemplate {
   /// The other fields are stale unless this is the writer's current version.
   std::uint32_t version = 0;
+  TimestampMarker timestamp_marker;
   const MacKey* key = nullptr;
   ResendBudget* budget = nullptr;
   /// The bytes of the header before its timestamp.

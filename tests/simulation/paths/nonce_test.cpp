@@ -139,5 +139,26 @@ TEST_F(NonceTest, ActivationInAnyOrderDropsNoDatagram) {
   EXPECT_EQ(network.describe_drops(), "");
 }
 
+TEST_F(NonceTest, RouterThatOnlyReceivesLearnsTheQueueSecretAfterItsRestart) {
+  start_network(kReceiverNonceVersion);
+  std::size_t marked_count = 0;
+  std::size_t unmarked_count = 0;
+  drop_datagrams(network, [&](const Transmission& transmission) {
+    const TagHeader& header = load_tag_header(transmission.datagram.bytes);
+    const bool is_marked = has_queue_secret(header, transmission.receiver.snapshot.get_nonce());
+    if (header.type != DatagramType::kProbe) ++(is_marked ? marked_count : unmarked_count);
+    // The answers to its own probes would also carry the nonce.
+    return &transmission.sender == &receiver && header.type == DatagramType::kProbe;
+  });
+  restart_receiver();
+  network.send_traffic(1s, 1ms);
+  marked_count = unmarked_count = 0;
+
+  network.send_traffic(11s, 5ms);
+
+  EXPECT_GT(marked_count, 2000);
+  EXPECT_EQ(unmarked_count, 0);
+}
+
 }  // namespace
 }  // namespace zanmere::simulation
