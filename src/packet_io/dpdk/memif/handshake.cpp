@@ -186,7 +186,11 @@ MemifMemory run_server_handshake(const MemifSocket& socket, std::size_t class_co
     }
   }
   // A further region is all the memory of a client without copies, of which it may use little.
-  if (!memory.regions.empty()) populate_region(memory.regions.front());
+  constexpr std::size_t kMaxPopulatedSize = 384 << 20;
+  for (const std::span region : memory.regions) {
+    if (region.data() == memory.regions[0].data() || region.size() <= kMaxPopulatedSize)
+      populate_region(region);
+  }
   for (const MemifRing& ring : memory.client_rings)
     ring.header->flags = MemifRingHeader::kNoInterruptFlag;
   return memory;
