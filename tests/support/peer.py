@@ -36,7 +36,9 @@ class Peer:
         self.pair_seeds = {
             name: protocol.derive_pair_seed(private_key, alliance_id, self.seed, seed)
             for name, seed in self._seeds.items()}
-        self._flags = protocol.DATA_KEY * (state["active_version"] >= RECEIVER_NONCE_VERSION)
+        # The listing of release 0.4.0 lacks this key.
+        uses_nonces = state.get("active_version", 0) >= RECEIVER_NONCE_VERSION
+        self._flags = protocol.DATA_KEY * uses_nonces
         self._clock_offset_s = clock_offset_s
         self._streams = {name: (secrets.randbits(48), itertools.count()) for name in self._seeds}
 
