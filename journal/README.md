@@ -46,6 +46,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 
 ### Gateways
 
+- [The gateway's kernel path](design/gateway-kernel-path.md)
 - [A gateway that fails closed](design/gateway.md)
 - [Real packets through TUN devices](design/tun.md)
 - [Withdrawal from routing](design/routing-withdrawal.md)

@@ -7,7 +7,6 @@
 
 #include "base/decimal.h"
 #include "base/error.h"
-#include "gateway/constants.h"
 #include "gateway/host.h"
 #include "gateway/watcher.h"
 
@@ -37,7 +36,8 @@ void check_link(const Links& links, const std::string& name) {
 
 /// Returns whether `link` was listed.
 bool erase_link(Settings& settings, const std::string& link) {
-  settings.interior_links.erase(link);
+  for (auto* links : {&settings.interior_links, &settings.customer_links, &settings.sibling_links})
+    links->erase(link);
   return settings.inside_links.erase(link) + settings.upstream_links.erase(link) != 0;
 }
 
@@ -57,8 +57,11 @@ void change_settings(const std::function<void(Settings&)>& edit) {
   Settings settings = previous;
   edit(settings);
   try {
-    host.check_conflicts(previous, settings);
+    host.prepare_programs(settings);
     store.save_settings(settings);
+    // The watcher of another build would restore its own set-up.
+    if (previous.programs.object_digest != get_object_digest() && !previous.inside_links.empty())
+      store.dismiss_watcher();
   } catch (const std::exception&) {
     if (!was_set_up) store.remove_directory();
     throw;
@@ -67,7 +70,10 @@ void change_settings(const std::function<void(Settings&)>& edit) {
     host.apply_settings();
   } catch (const std::exception&) {
     if (was_set_up) {
-      previous.original_sysctls = store.load_settings().original_sysctls;
+      const Settings current = store.load_settings();
+      previous.original_sysctls = current.original_sysctls;
+      previous.programs = current.programs;
+      previous.is_converted = current.is_converted;
       store.save_settings(previous);
       host.apply_settings();
     } else {
@@ -113,6 +119,20 @@ void add_links(const LinkLists& names, const std::optional<std::string>& user) {
   start_watcher();
 }
 
+void add_inside_link(const std::string& link, std::set<std::string> Settings::*role) {
+  require_set_up();
+  NetlinkSocket socket(NETLINK_ROUTE);
+  check_link(list_links(socket), link);
+  change_settings([&](Settings& settings) {
+    erase_link(settings, link);
+    if (settings.upstream_links.empty())
+      throw InputError("the gateway would have no upstream link besides {}", link);
+    settings.inside_links.insert(link);
+    (settings.*role).insert(link);
+  });
+  start_watcher();
+}
+
 void remove_link(const std::string& link) {
   require_set_up();
   change_settings([&](Settings& settings) {
@@ -123,6 +143,15 @@ void remove_link(const std::string& link) {
       throw InputError("{} is the last link of its side; add another one, or use --undo", link);
     }
   });
+  start_watcher();
+}
+
+void suspend_set_up() {
+  require_set_up();
+  SettingsStore store;
+  const std::lock_guard lock(store);
+  store.dismiss_watcher();
+  Host(store).suspend_settings();
 }
 
 void undo_set_up() {
@@ -137,9 +166,14 @@ bool print_status() {
   require_set_up();
   const Settings settings = SettingsStore().load_settings();
   const std::string fault = query_watcher().value_or(HostStatus{kNoWatcherFault}).fault;
-  fmt::print("inside links: {}\nupstream links: {}\nstatus: {}\n",
-             fmt::join(settings.inside_links, ", "), fmt::join(settings.upstream_links, ", "),
-             fault.empty() ? "in force" : fault);
+  for (const auto& [role, links] : {std::pair("inside", &settings.inside_links),
+                                    {"upstream", &settings.upstream_links},
+                                    {"interior", &settings.interior_links},
+                                    {"customer", &settings.customer_links},
+                                    {"sibling", &settings.sibling_links}}) {
+    if (!links->empty()) fmt::print("{} links: {}\n", role, fmt::join(*links, ", "));
+  }
+  fmt::print("status: {}\n", fault.empty() ? "in force" : fault);
   if (settings.routing_state == RoutingState::kWithdrawn) fmt::print("routing: withdrawn\n");
   return fault.empty();
 }

@@ -2,9 +2,11 @@
 
 #include <netinet/tcp.h>
 
+#include <atomic>
 #include <boost/endian/conversion.hpp>
 
-#include "gateway/constants.h"
+#include "gateway/data_path.h"
+#include "gateway/route_lookup.h"
 #include "gateway/sysctls.h"
 #include "net/icmp_error.h"
 #include "net/ip_packet.h"
@@ -12,6 +14,8 @@
 
 namespace zanmere::gateway {
 namespace {
+
+using bpf::kProbePayload, bpf::kProbePort;
 
 constexpr std::uint64_t kMinDropCount = 10;
 /// DNS and HTTPS, of which even a restrictive firewall passes one in some direction.
@@ -52,40 +56,43 @@ Address select_address(const auto& addresses, const Address& fallback) {
 
 }  // namespace
 
-bool FirewallProbe::is_traffic_blocked(Firewall& firewall, const RouterReport& router,
+bool FirewallProbe::is_traffic_blocked(NetlinkSocket& socket, Firewall& firewall,
+                                       bpf::HostState& state, const RouterReport& router,
                                        const Links& links) {
-  ForwardCounts counts = firewall.take_new_counts();
-  if (counts.passed_count > 0) record_passed_flows(firewall, links);
-  dropped_count_ += counts.entered_count;
-  if (counts.passed_count == 0 && dropped_count_ >= kMinDropCount) {
+  record_passed_flows(state);
+  dropped_count_ += std::atomic_ref(state.entered_count).exchange(0);
+  bool has_passed = std::atomic_ref(state.has_forwarded).exchange(false);
+  if (!has_passed && dropped_count_ >= kMinDropCount) {
+    const std::uint64_t initial_count = firewall.read_probe_count();
     // The kernel forwards a packet before its `write` returns.
-    send_probes(router, links);
-    counts = firewall.take_new_counts();
-    is_blocked_ |= counts.entered_count > 0;
+    is_blocked_ = send_probes(socket, router, links);
+    has_passed = firewall.read_probe_count() != initial_count;
+    state.entered_count = 0;
   }
-  if (counts.passed_count > 0) {
+  if (has_passed) {
     dropped_count_ = 0;
     is_blocked_ = false;
   }
   return is_blocked_;
 }
 
-void FirewallProbe::record_passed_flows(Firewall& firewall, const Links& links) {
-  for (const Family family : list_kernel_families()) {
-    std::optional<PassedFlow> flow = firewall.read_passed_flow(family);
-    if (!flow) continue;
-    const bool is_inbound = flow->device_index == links.at(kInsideDevice).index;
+void FirewallProbe::record_passed_flows(bpf::HostState& state) {
+  for (bpf::PassedFlow& shared_flow : state.passed_flows) {
+    if (!std::atomic_ref(shared_flow.is_valid).load()) continue;
+    bpf::PassedFlow flow = shared_flow;
+    std::atomic_ref(shared_flow.is_valid).store(false);
     // A firewall that rejects the probe must send its answer to no other network.
-    if (is_inbound) flow->source = get_dummy_address(family);
-    const std::pair<std::string, PassedFlow> entry(is_inbound ? kInsideDevice : kUpstreamDevice,
-                                                   *flow);
-    std::erase(passed_flows_, entry);
+    if (flow.is_inbound)
+      flow.source = to_address_key(get_dummy_address(from_address_key(flow.source).family));
+    std::erase_if(passed_flows_,
+                  [&](const auto& other) { return encode_entry(other) == encode_entry(flow); });
     if (passed_flows_.size() == kMaxPassedFlowCount) passed_flows_.erase(passed_flows_.begin());
-    passed_flows_.push_back(entry);
+    passed_flows_.push_back(flow);
   }
 }
 
-void FirewallProbe::send_probes(const RouterReport& router, const Links& links) {
+bool FirewallProbe::send_probes(NetlinkSocket& socket, const RouterReport& router,
+                                const Links& links) {
   const std::set<int> indices = find_link_indices(links, {kInsideDevice, kUpstreamDevice});
   std::erase_if(queues_, [&](const auto& entry) { return !indices.contains(entry.first); });
   const auto get_queue = [&](const std::string& device) -> const FileDescriptor& {
@@ -93,15 +100,21 @@ void FirewallProbe::send_probes(const RouterReport& router, const Links& links) 
     if (queue.get() < 0) queue = open_detached_queue(device);
     return queue;
   };
+  std::set<Address> destinations;
   for (const Family family : list_kernel_families()) {
     const Address dummy = get_dummy_address(family);
     const Address own = select_address(router.sample_addresses, dummy);
+    const Address peer = select_address(router.peer_addresses, dummy);
     write_probes(get_queue(kInsideDevice), dummy, own);
-    write_probes(get_queue(kUpstreamDevice), own, select_address(router.peer_addresses, dummy));
+    write_probes(get_queue(kUpstreamDevice), own, peer);
+    if (own != dummy) destinations.insert({own, peer});
   }
-  for (const auto& [device, flow] : passed_flows_)
-    write_probe(get_queue(device), flow.source, flow.destination, flow.protocol,
+  for (const bpf::PassedFlow& flow : passed_flows_) {
+    write_probe(get_queue(flow.is_inbound ? kInsideDevice : kUpstreamDevice),
+                from_address_key(flow.source), from_address_key(flow.destination), flow.protocol,
                 flow.destination_port);
+  }
+  return !find_routes(socket, destinations).empty();
 }
 
 }  // namespace zanmere::gateway

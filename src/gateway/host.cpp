@@ -1,16 +1,14 @@
 #include "gateway/host.h"
 
 #include <fmt/format.h>
-#include <linux/rtnetlink.h>
 
 #include <thread>
 
 #include "base/error.h"
-#include "gateway/constants.h"
-#include "gateway/guard.h"
-#include "gateway/nat_conflict.h"
+#include "gateway/attachment.h"
+#include "gateway/data_path.h"
+#include "gateway/previous_release.h"
 #include "gateway/route_lookup.h"
-#include "gateway/routing.h"
 #include "gateway/sysctls.h"
 #include "gateway/withdrawal.h"
 #include "platform/clock.h"
@@ -26,13 +24,16 @@ constexpr auto kQueueOpenTimeout = 500ms;
 /// Lets the router forward the packets that are still in the devices.
 constexpr auto kFlushDuration = 200ms;
 
-/// The devices pass whatever any upstream link does. The router limits the packets that it tags.
-std::uint32_t choose_device_mtu(const Settings& settings, const Links& links) {
-  std::uint32_t mtu = kMinIpv6Mtu;
+/// Returns the smallest and the largest MTU of the upstream links. The devices pass whatever any of
+/// them does, and the router limits the packets that it tags.
+std::pair<std::uint32_t, std::uint32_t> find_upstream_mtus(const Settings& settings,
+                                                           const Links& links) {
+  std::set<std::uint32_t> mtus;
   for (const auto& [name, link] : links) {
-    if (settings.upstream_links.contains(name)) mtu = std::max(mtu, link.mtu);
+    if (settings.upstream_links.contains(name)) mtus.insert(link.mtu);
   }
-  return mtu;
+  if (mtus.empty()) return {kMinIpv6Mtu, kMinIpv6Mtu};
+  return {*mtus.begin(), std::max(*mtus.rbegin(), kMinIpv6Mtu)};
 }
 
 bool has_open_queues(const Links& links) {
@@ -54,105 +55,105 @@ std::string find_link_fault(const Settings& settings, const Links& links) {
   return {};
 }
 
-/// Release 0.2.0 gave the inside device copies of addresses.
-/// FRR clears a session's next hop when any link loses that address, so the
-/// deletion waits until the host has no session.
-void delete_address_copies(NetlinkSocket& socket, const Settings& settings, const Links& links) {
-  const auto entries = list_link_addresses(socket, links.at(kInsideDevice).index);
-  if (entries.empty() ||
-      (settings.routing_state != RoutingState::kWithdrawn && count_bgp_connections() > 0))
-    return;
-  for (const NetlinkMessage& entry : entries)
-    socket.delete_entry(entry, RTM_DELADDR, "the addresses of the inside device");
-}
-
 }  // namespace
+
+void Host::prepare_programs(Settings& settings) {
+  if (!settings.is_converted && has_previous_set_up(route_socket_)) {
+    if (const auto rules = list_device_rules(list_ruleset(), settings); !rules.empty()) {
+      throw InputError(
+          "packets no longer pass {} and {} in the host's firewall, so these rules would stop "
+          "matching; name the inside or upstream links in them too: {}",
+          kInsideDevice, kUpstreamDevice, fmt::join(rules, "; "));
+    }
+  }
+  if (!loaded_ || loaded_->programs.get_ids() != settings.programs)
+    loaded_ = std::make_shared<LoadedPrograms>(settings.programs);
+  settings.programs = loaded_->programs.get_ids();
+}
 
 HostStatus Host::apply_settings(bool ignores_route_copies) {
   Settings settings = store_.load_settings();
-  if (settings.inside_links.empty()) return {.fault = "zanmere-gateway has been given no links"};
+  if (settings.inside_links.empty()) {
+    set_forwarding_blocked(true, changes_);
+    return {.fault = "zanmere-gateway has been given no links"};
+  }
+  const ProgramIds previous_ids = settings.programs;
+  prepare_programs(settings);
+  if (settings.programs != previous_ids) store_.save_or_retain_settings(settings);
+  loaded_->state->is_withdrawn = settings.routing_state == RoutingState::kWithdrawn;
 
   Links links = list_links(route_socket_);
-  configure_devices(route_socket_, links, settings.user_id, choose_device_mtu(settings, links));
-  delete_address_copies(route_socket_, settings, links);
+  const auto [min_mtu, max_mtu] = find_upstream_mtus(settings, links);
+  configure_devices(route_socket_, links, settings.user_id, max_mtu);
   SysctlEditor sysctls(links, settings, store_, changes_);
-  sysctls.distribute_reverse_path_filter();
-  sysctls.configure_source_marks([&] { return has_mark_rules(route_socket_); });
   sysctls.keep_router_advertisements();
   sysctls.configure_devices();
-  ingress_mark_.configure_filters(route_socket_, links);
-  // A host that forwards natively keeps doing so until the rules lead into open queues.
-  if (is_forwarding_enabled() && !is_forwarding_blocked(xfrm_socket_)) wait_for_router(links);
+  // A host that forwards natively keeps doing so until the programs lead into open queues.
+  if (!settings.is_converted && is_forwarding_enabled()) wait_for_router(links);
+  const LinkAddresses addresses = list_addresses(route_socket_);
+  const DeliveryLinks delivery_links = select_delivery_links(route_socket_, settings, links);
+  configure_maps(route_socket_, loaded_->programs, settings, links, addresses, delivery_links);
 
-  const HostAddresses addresses = classify_addresses(
-      route_socket_, links, settings, local_route_monitor_.list_addresses(route_socket_, settings));
-  HostStatus status{
-      find_link_fault(settings, links), addresses.non_upstream,
-      settings.routing_state == RoutingState::kRestoring && settings.bgp_connection_count > 0};
-  status.upstream_addresses = addresses.upstream;
-  status.local_routes = addresses.routes.to_prefixes();
-  const bool has_nat_rules = firewall_.has_nat_rules();
-  std::string tables = format_bridge_table(links) + format_arp_table(settings);
-  for (const Family family : list_kernel_families()) {
-    const auto fault = configure_routing(route_socket_, family, settings, links);
-    if (!fault.empty()) status.fault = fault;
-    tables += format_firewall_table(family, settings, links, addresses, has_nat_rules);
+  if (!settings.is_converted) remove_previous_routing(route_socket_, links, changes_);
+  // The tables close a link that has refused its program, and must not precede any other program.
+  const std::string link_fault =
+      attach_programs(route_socket_, loaded_->programs, settings, links, changes_);
+  firewall_.load_tables(format_tables(settings, min_mtu));
+  if (!link_fault.empty()) throw std::runtime_error(link_fault);
+  if (!settings.is_converted) {
+    remove_previous_policies(changes_);
+    set_forwarding_blocked(false, changes_);
+    sysctls.restore_previous_values();
+    settings.is_converted = true;
+    store_.save_or_retain_settings(settings);
   }
-  // The tables precede the policies, since they admit the genuine packets to a guarded address.
-  firewall_.load_tables(tables);
-  configure_policies(xfrm_socket_, links, addresses);
-  sysctls.remove_policy_exemptions();
-  block_forwarding();
   sysctls.enable_forwarding();
-  if (auto fault = find_policy_conflict(xfrm_socket_, settings, links, addresses); !fault.empty())
-    status.fault = std::move(fault);
-  status.routes = survey_routes(route_socket_, settings, links, ignores_route_copies);
-  if (firewall_probe_.is_traffic_blocked(firewall_, settings.router, links)) {
+
+  HostStatus status{
+      find_link_fault(settings, links),
+      settings.routing_state == RoutingState::kRestoring && settings.bgp_connection_count > 0,
+      survey_routes(route_socket_, settings, links, ignores_route_copies)};
+  for (const auto& [name, link] : links) {
+    if (link.index == delivery_links[0]) sysctls.relax_reverse_path_filter(name);
+    if (!settings.upstream_links.contains(name)) continue;
+    for (auto [entry, end] = addresses.equal_range(link.index); entry != end; ++entry)
+      status.upstream_addresses.insert(entry->second);
+  }
+  if (firewall_probe_.is_traffic_blocked(route_socket_, firewall_, *loaded_->state, settings.router,
+                                         links)) {
     status.fault = fmt::format(
-        "the host's firewall drops every forwarded packet; if it passes some, let it accept the "
-        "probes from source port {}",
-        kProbePort);
+        "the host's firewall or IPsec policy drops every forwarded packet; if it passes some, let "
+        "it accept the probes from source port {}",
+        bpf::kProbePort);
   }
   return status;
 }
 
-void Host::check_conflicts(const Settings& previous, const Settings& settings) {
-  // At a boot, a refusal would keep the router from starting. The conflict is a fault then.
-  if (!is_forwarding_enabled() ||
-      (previous.inside_links.empty() && is_forwarding_blocked(xfrm_socket_)))
-    return;
-  const Links links = list_links(route_socket_);
-  NatDetector nat_detector;
-  const auto find_conflict = [&](const Settings& candidate) {
-    for (const Family family : list_kernel_families()) {
-      if (auto conflict = find_rule_conflict(route_socket_, family, candidate); !conflict.empty())
-        return conflict;
-    }
-    const HostAddresses addresses = classify_addresses(route_socket_, links, candidate);
-    if (auto conflict = find_policy_conflict(xfrm_socket_, candidate, links, addresses);
-        !conflict.empty())
-      return conflict;
-    return find_nat_conflict(route_socket_, nat_detector.list_tables(), candidate, links,
-                             addresses);
-  };
-  if (const std::string conflict = find_conflict(settings);
-      !conflict.empty() && (previous.inside_links.empty() || find_conflict(previous).empty()))
-    throw InputError("{}", conflict);
+void Host::suspend_settings() {
+  Settings settings = store_.load_settings();
+  set_forwarding_blocked(true, changes_);
+  firewall_.load_tables(format_closed_tables(settings));
+  for (const auto& [name, link] : list_links(route_socket_))
+    detach_programs(route_socket_, link.index);
+  settings.programs = {};
+  settings.is_converted = false;
+  store_.save_settings(settings);
 }
-
-void Host::block_forwarding() { set_forwarding_blocked(xfrm_socket_, true); }
 
 void Host::undo_settings() {
   const SysctlValues original_sysctls = store_.load_settings().original_sysctls;
   restore_forwarding(original_sysctls);
-  // If the host forwarded natively before, it does so again as soon as the rules are gone.
-  set_forwarding_blocked(xfrm_socket_, false);
-  remove_policies(xfrm_socket_);
+  // If the host forwarded natively before, it does so again as soon as the programs are gone.
+  Links links = list_links(route_socket_);
+  remove_previous_routing(route_socket_, links, changes_);
+  remove_previous_policies(changes_);
+  set_forwarding_blocked(false, changes_);
   firewall_.delete_tables();
-  for (const Family family : list_kernel_families()) remove_routing(route_socket_, family);
+  for (const auto& [name, link] : links) {
+    if (!is_device_name(name)) detach_programs(route_socket_, link.index);
+  }
   remove_route_copies(route_socket_);
   std::this_thread::sleep_for(kFlushDuration);
-  Links links = list_links(route_socket_);
   delete_devices(route_socket_, links, std::nullopt);
   restore_sysctls(original_sysctls);
   store_.remove_directory();

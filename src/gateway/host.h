@@ -1,10 +1,17 @@
 #pragma once
 
 #include "gateway/firewall_probe.h"
-#include "gateway/ingress_mark.h"
-#include "gateway/local_route_monitor.h"
+#include "gateway/table/mapped_value.h"
 
 namespace zanmere::gateway {
+
+/// The programs that are in force, and the state that they share with the watcher.
+struct LoadedPrograms {
+  explicit LoadedPrograms(const ProgramIds& ids) : programs(ids) {}
+
+  Programs programs;
+  MappedValue<bpf::HostState> state = map_value<bpf::HostState>(programs.get_map("host_state"));
+};
 
 /// The kernel's configuration of the calling thread's network namespace. The methods require the
 /// lock of `store`, and throw `std::runtime_error` if the kernel refuses a change.
@@ -12,19 +19,23 @@ class Host {
  public:
   explicit Host(SettingsStore& store) : store_(store) {}
 
-  /// Stops all forwarding that does not pass the router. `apply_settings` does this too, late.
-  void block_forwarding();
+  /// Loads the programs unless they are loaded, and stores their identifiers in `settings`. It
+  /// throws `InputError` if converting the set-up of release 0.4.0 would disable a rule of the
+  /// host. No packet is affected.
+  void prepare_programs(Settings& settings);
 
-  /// Changes whatever differs from the stored settings. No step lets a packet bypass the router
-  /// that could not before. `ignores_route_copies` is for `survey_routes`.
+  /// Changes whatever differs from the stored settings. No step lets a packet pass without
+  /// validation that could not before. `ignores_route_copies` is for `survey_routes`.
   HostStatus apply_settings(bool ignores_route_copies = false);
 
-  /// Throws `InputError` if a change from `previous` to `settings` would conflict with the host's
-  /// own rules or policies, and thereby disturb traffic that the host forwards now.
-  void check_conflicts(const Settings& previous, const Settings& settings);
+  /// Removes the programs, and leaves the host closed until a set-up command runs.
+  void suspend_settings();
 
   /// Removes everything that `apply_settings` has added, and the store.
   void undo_settings();
+
+  /// Null until `prepare_programs` or `apply_settings` has loaded them.
+  [[nodiscard]] std::shared_ptr<const LoadedPrograms> get_programs() const { return loaded_; }
 
   /// Returns what has been changed since the last call.
   [[nodiscard]] Changes take_changes() { return std::exchange(changes_, {}); }
@@ -36,11 +47,9 @@ class Host {
   SettingsStore& store_;
   Changes changes_;
   NetlinkSocket route_socket_{NETLINK_ROUTE, &changes_};
-  NetlinkSocket xfrm_socket_{NETLINK_XFRM, &changes_};
   Firewall firewall_{changes_};
   FirewallProbe firewall_probe_;
-  IngressMark ingress_mark_;
-  LocalRouteMonitor local_route_monitor_;
+  std::shared_ptr<const LoadedPrograms> loaded_;
 };
 
 }  // namespace zanmere::gateway

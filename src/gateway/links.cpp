@@ -2,15 +2,14 @@
 
 #include <fcntl.h>
 #include <linux/if.h>
+#include <linux/if_arp.h>
 #include <linux/if_tun.h>
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
 #include <sys/ioctl.h>
 
 #include "base/error.h"
-#include "gateway/constants.h"
 #include "gateway/sysctls.h"
-#include "platform/clock.h"
 
 namespace zanmere::gateway {
 namespace {
@@ -18,8 +17,6 @@ namespace {
 /// Identifies a device even after it has been renamed.
 constexpr const char* kDeviceAlias = "zanmere-gateway";
 constexpr std::uint32_t kQueueLength = 4096;
-/// Covers the interval between two checks of the watcher, and the change of the tables.
-constexpr std::chrono::seconds kExpiryMargin{1};
 
 FileDescriptor open_queue(const std::string& name, int flags, const std::string& context) {
   FileDescriptor queue(
@@ -39,52 +36,10 @@ void create_device(const std::string& name, std::uint32_t user_id) {
   check_system_call(ioctl(queue.get(), TUNSETPERSIST, 1UL), context.c_str());
 }
 
-struct AddressEntry {
-  int link_index = 0;
-  Address address;
-  NetlinkMessage message;
-};
-
 bool is_host_or_link_scope(const Address& address) {
   static const RangeSet local_ranges(
-      std::vector{parse_prefix("127.0.0.0/8"), parse_prefix("169.254.0.0/16"),
-                  parse_prefix("::1/128"), parse_prefix("fe80::/10")});
+      std::vector{parse_prefix("127.0.0.0/8"), parse_prefix("::1/128"), parse_prefix("fe80::/10")});
   return local_ranges.contains(address);
-}
-
-RangeSet make_range_set(const std::set<Address>& addresses) {
-  return RangeSet(merge_addresses(addresses, {}));
-}
-
-/// Requires that `addresses` has `routes` and the assigned addresses, which keep their own class.
-void classify_local_routes(const RouterReport& report, bool has_report_expired,
-                           HostAddresses& addresses) {
-  if (addresses.routes.empty()) return;
-  const RangeSet guarded = make_range_set(addresses.guarded);
-  const RangeSet validated = make_range_set(addresses.validated);
-  const RangeSet native = make_range_set(addresses.native);
-  addresses.native_routes = (addresses.routes & RangeSet(report.unprotected_routes)) - validated;
-  addresses.guarded_routes =
-      addresses.routes - addresses.native_routes - native - (validated - guarded);
-  addresses.native_routes = addresses.native_routes - addresses.late_routes;
-  if (has_report_expired)
-    addresses.expired_routes = addresses.native_routes - make_range_set(addresses.upstream);
-}
-
-/// The scope alone omits no address, because in IPv4 it does not limit who reaches it.
-std::vector<AddressEntry> list_global_addresses(NetlinkSocket& socket) {
-  std::vector<AddressEntry> entries;
-  for (const auto& entry : socket.list_entries({RTM_GETADDR, ifaddrmsg{}}, "the addresses")) {
-    const auto [header, attributes] = entry.parse_payload<ifaddrmsg>();
-    if (header.ifa_family != AF_INET && header.ifa_family != AF_INET6) continue;
-    // On a point-to-point link, IFA_ADDRESS is the peer's.
-    const Address address =
-        attributes.get_address(attributes.contains(IFA_LOCAL) ? IFA_LOCAL : IFA_ADDRESS,
-                               from_socket_family(header.ifa_family));
-    if (header.ifa_scope < RT_SCOPE_LINK || !is_host_or_link_scope(address))
-      entries.push_back({static_cast<int>(header.ifa_index), address, entry});
-  }
-  return entries;
 }
 
 void configure_device(NetlinkSocket& socket, const std::string& name, std::uint32_t mtu) {
@@ -113,11 +68,16 @@ Links list_links(NetlinkSocket& socket) {
     const auto [header, attributes] = entry.parse_payload<ifinfomsg>();
     const NetlinkAttributes type = attributes.get_nested(IFLA_LINKINFO);
     const std::string kind = type.get_string(IFLA_INFO_KIND);
+    const std::string master_kind = type.get_string(IFLA_INFO_SLAVE_KIND);
     Link link{.index = header.ifi_index,
               .is_up = (header.ifi_flags & IFF_UP) != 0,
               .has_carrier = (header.ifi_flags & IFF_LOWER_UP) != 0,
               .is_loopback = (header.ifi_flags & IFF_LOOPBACK) != 0 || kind == "dummy",
+              .is_intermediate = kind == "ifb",
+              .is_ethernet = header.ifi_type == ARPHRD_ETHER,
               .is_bridge = kind == "bridge",
+              .is_bond_port = master_kind == "bond" || master_kind == "team",
+              .mac_address = attributes.get_value<decltype(Link::mac_address)>(IFLA_ADDRESS),
               .master_index = attributes.get_value<int>(IFLA_MASTER),
               .mtu = attributes.get_value(IFLA_MTU),
               .alias = attributes.get_string(IFLA_IFALIAS)};
@@ -132,13 +92,6 @@ Links list_links(NetlinkSocket& socket) {
   return links;
 }
 
-std::set<std::string> list_transit_links(const Settings& settings) {
-  std::set<std::string> links{kInsideDevice, kUpstreamDevice};
-  links.insert(settings.inside_links.begin(), settings.inside_links.end());
-  links.insert(settings.upstream_links.begin(), settings.upstream_links.end());
-  return links;
-}
-
 std::set<int> find_link_indices(const Links& links, const std::set<std::string>& names) {
   std::set<int> indices;
   for (const std::string& name : names) {
@@ -147,76 +100,35 @@ std::set<int> find_link_indices(const Links& links, const std::set<std::string>&
   return indices;
 }
 
-LocalRoutes list_local_routes(NetlinkSocket& socket, std::uint8_t table) {
-  LocalRoutes routes;
+LinkAddresses list_addresses(NetlinkSocket& socket) {
+  LinkAddresses addresses;
+  for (const auto& entry : socket.list_entries({RTM_GETADDR, ifaddrmsg{}}, "the addresses")) {
+    const auto [header, attributes] = entry.parse_payload<ifaddrmsg>();
+    if (header.ifa_family != AF_INET && header.ifa_family != AF_INET6) continue;
+    // On a point-to-point link, IFA_ADDRESS is the peer's.
+    const Address address =
+        attributes.get_address(attributes.contains(IFA_LOCAL) ? IFA_LOCAL : IFA_ADDRESS,
+                               from_socket_family(header.ifa_family));
+    if (!is_host_or_link_scope(address)) addresses.emplace(header.ifa_index, address);
+  }
+  return addresses;
+}
+
+RangeSet list_local_routes(NetlinkSocket& socket) {
+  std::vector<Prefix> prefixes;
   for (const Family family : list_kernel_families()) {
     const rtmsg filter{
-        .rtm_family = to_socket_family(family), .rtm_table = table, .rtm_type = RTN_LOCAL};
+        .rtm_family = to_socket_family(family), .rtm_table = RT_TABLE_LOCAL, .rtm_type = RTN_LOCAL};
     for (const auto& entry : socket.list_entries({RTM_GETROUTE, filter}, "the local routes")) {
       const auto [header, attributes] = entry.parse_payload<rtmsg>();
       const Address address = attributes.get_address(RTA_DST, family);
       const bool is_assigned =
           header.rtm_protocol == RTPROT_KERNEL && header.rtm_dst_len == get_bit_count(family);
       if (header.rtm_type == RTN_LOCAL && !is_assigned && !is_host_or_link_scope(address))
-        routes[attributes.get_value(RTA_TABLE)].push_back(make_prefix(address, header.rtm_dst_len));
+        prefixes.push_back(make_prefix(address, header.rtm_dst_len));
     }
   }
-  return routes;
-}
-
-HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
-                                 const Settings& settings, const RangeSet& further_routes) {
-  std::map<int, std::vector<Address>> addresses_by_index;
-  for (const AddressEntry& entry : list_global_addresses(socket))
-    addresses_by_index[entry.link_index].push_back(entry.address);
-
-  std::set<Address> upstream;
-  for (const auto& [name, link] : links) {
-    const std::vector<Address>& addresses = addresses_by_index[link.index];
-    if (settings.upstream_links.contains(name)) upstream.insert(addresses.begin(), addresses.end());
-  }
-  HostAddresses result{.upstream = upstream};
-  const bool has_report_expired =
-      read_clocks().boot + kExpiryMargin >= BootTime(Duration(settings.router.expiry_time_ns));
-  for (const Address& address : upstream) {
-    const bool is_own = settings.router.own_upstream_addresses.contains(address);
-    (is_own ? result.validated : result.native).insert(address);
-  }
-  for (const auto& [name, link] : links) {
-    for (const Address& address : addresses_by_index[link.index]) {
-      if (is_device_name(name) || upstream.contains(address)) continue;
-      result.non_upstream.insert(address);
-      if (settings.router.unprotected_addresses.contains(address)) {
-        result.native.insert(address);
-        if (has_report_expired) result.expired.insert(address);
-        continue;
-      }
-      result.validated.insert(address);
-      if (link.is_loopback || settings.inside_links.contains(name)) result.guarded.insert(address);
-    }
-  }
-  const RangeSet local_routes(list_local_routes(socket, RT_TABLE_LOCAL)[RT_TABLE_LOCAL]);
-  result.routes = local_routes | further_routes;
-  result.late_routes = further_routes - local_routes;
-  classify_local_routes(settings.router, has_report_expired, result);
-  const std::set<uid_t> user_ids{0, settings.user_id};
-  if (!settings.router.has_state || settings.router.udp_endpoints.empty())
-    result.unclassified_nodes =
-        list_node_endpoints(result.non_upstream, result.guarded_routes, user_ids);
-  result.expired_nodes = list_node_endpoints(result.expired, result.expired_routes, user_ids);
-  // A replica of release 0.3.0 announces nothing.
-  result.expired_nodes.tcp.insert(settings.router.replica_endpoints.begin(),
-                                  settings.router.replica_endpoints.end());
-  return result;
-}
-
-std::vector<Prefix> merge_addresses(const std::set<Address>& addresses, const RangeSet& routes) {
-  std::vector<Prefix> prefixes = routes.to_prefixes();
-  for (const Address& address : addresses) {
-    if (!routes.contains(address))
-      prefixes.push_back(make_prefix(address, get_bit_count(address.family)));
-  }
-  return prefixes;
+  return RangeSet(prefixes);
 }
 
 FileDescriptor open_detached_queue(const std::string& device) {
@@ -244,14 +156,6 @@ void configure_devices(NetlinkSocket& socket, Links& links, std::uint32_t user_i
     configure_device(socket, name, mtu);
     links = list_links(socket);
   }
-}
-
-std::vector<NetlinkMessage> list_link_addresses(NetlinkSocket& socket, int link_index) {
-  std::vector<NetlinkMessage> messages;
-  for (const AddressEntry& entry : list_global_addresses(socket)) {
-    if (entry.link_index == link_index) messages.push_back(entry.message);
-  }
-  return messages;
 }
 
 void delete_devices(NetlinkSocket& socket, Links& links, std::optional<std::uint32_t> kept_owner) {

@@ -2,10 +2,10 @@
 
 #include <optional>
 
-#include "gateway/announced_nodes.h"
 #include "gateway/netlink.h"
 #include "gateway/settings.h"
 #include "net/range_set.h"
+#include "packet_io/tun/gateway_devices.h"
 
 // The host's links and addresses, and the two TUN devices among them.
 
@@ -17,7 +17,13 @@ struct Link {
   bool has_carrier = false;
   /// Whether it is `lo` or a dummy link, which only holds addresses.
   bool is_loopback = false;
+  /// Whether it is an ifb device, which only queues the packets of other links.
+  bool is_intermediate = false;
+  bool is_ethernet = false;
   bool is_bridge = false;
+  /// Whether it is a port of a bond or team, whose own programs see its packets.
+  bool is_bond_port = false;
+  std::array<std::uint8_t, 6> mac_address{};
   /// The bridge, bond or VRF of which it is a port, and which receives its packets, or 0.
   int master_index = 0;
   std::uint32_t mtu = 0;
@@ -32,63 +38,17 @@ using Links = std::map<std::string, Link>;
 
 [[nodiscard]] Links list_links(NetlinkSocket& socket);
 
-/// Returns the names of the inside links, the upstream links and the two devices.
-[[nodiscard]] std::set<std::string> list_transit_links(const Settings& settings);
-
 /// Returns the indices of those of `names` that exist.
 [[nodiscard]] std::set<int> find_link_indices(const Links& links,
                                               const std::set<std::string>& names);
 
-/// The host's global addresses, by how their packets are treated.
-struct HostAddresses {
-  /// Those on an upstream link, and all others. The router is asked about both.
-  std::set<Address> upstream;
-  std::set<Address> non_upstream;
-  /// The unprotected ones, and other networks' on upstream links. Their traffic bypasses the
-  /// router.
-  std::set<Address> native;
-  /// The unprotected ones outside upstream links, once the router's lease has ended. They may be
-  /// protected by now, so their input from upstream links passes the router.
-  std::set<Address> expired;
-  /// Where replicas and routers listen at those. That input still bypasses the router.
-  NodeEndpoints expired_nodes;
-  /// The same for the addresses outside upstream links, while no router has a state to classify
-  /// them. The traffic of those nodes bypasses the router in both directions.
-  NodeEndpoints unclassified_nodes;
-  /// All that are not native. Their upstream traffic passes the router.
-  std::set<Address> validated;
-  /// The validated addresses of inside and loopback links. An unlisted link cannot reach them.
-  std::set<Address> guarded;
-  /// The addresses of `local` routes. The router is asked about them too.
-  RangeSet routes;
-  /// The parts of `routes` that are treated like `native`, `expired` and `guarded`.
-  RangeSet native_routes;
-  RangeSet expired_routes;
-  RangeSet guarded_routes;
-  /// The part of `routes` outside the table `local`. The gateway's rules precede those routes and
-  /// lead their input to the router, so it is neither native nor moved. Some of it may be
-  /// forwarded.
-  RangeSet late_routes;
-};
+/// By link index: the host's addresses, without those that no other host can reach by routing.
+using LinkAddresses = std::multimap<int, Address>;
 
-/// The prefixes of `local` routes, by their routing table.
-using LocalRoutes = std::map<std::uint32_t, std::vector<Prefix>>;
+[[nodiscard]] LinkAddresses list_addresses(NetlinkSocket& socket);
 
-/// Omits the routes of assigned addresses. `RT_TABLE_UNSPEC` selects all tables.
-[[nodiscard]] LocalRoutes list_local_routes(NetlinkSocket& socket, std::uint8_t table);
-
-/// `further_routes` count like the routes of the table `local`.
-[[nodiscard]] HostAddresses classify_addresses(NetlinkSocket& socket, const Links& links,
-                                               const Settings& settings,
-                                               const RangeSet& further_routes = {});
-
-/// Returns the prefixes that cover `addresses` and `routes` exactly.
-[[nodiscard]] std::vector<Prefix> merge_addresses(const std::set<Address>& addresses,
-                                                  const RangeSet& routes);
-
-/// Returns the entries of the global addresses of one link.
-[[nodiscard]] std::vector<NetlinkMessage> list_link_addresses(NetlinkSocket& socket,
-                                                              int link_index);
+/// Returns the addresses of the routes in the table `local` that no link has.
+[[nodiscard]] RangeSet list_local_routes(NetlinkSocket& socket);
 
 /// Returns a descriptor through which packets enter the kernel from `device`. It receives none.
 [[nodiscard]] FileDescriptor open_detached_queue(const std::string& device);

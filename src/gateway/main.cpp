@@ -13,9 +13,10 @@ namespace {
 constexpr int kUsageErrorStatus = 2;
 
 constexpr const char* kDescription =
-    R"(Routes everything that this host forwards through a member router, by way of the TUN devices
-zm-inside and zm-upstream. No other packet is forwarded. A watcher process stays behind and
-repairs the configuration. Run it as root. Running it again adds to the links.
+    R"(Validates everything that this host forwards. BPF programs on its links pass the traffic of
+non-members, and give the rest to a member router through the TUN devices zm-inside and
+zm-upstream. A watcher process stays behind and repairs the configuration. Run it as root. Running
+it again adds to the links.
 )";
 
 std::set<std::string> split_links(const std::string& list) {
@@ -32,7 +33,7 @@ int main(int argc, char** argv) {
   std::string upstream_links;
   std::string interior_links;
   std::optional<std::string> user;
-  std::string removed_link;
+  std::string link;
   auto* add = app.add_option("INSIDE_LINKS", inside_links,
                              "Links to the member's network, separated by commas");
   add->needs(app.add_option("UPSTREAM_LINKS", upstream_links,
@@ -41,16 +42,24 @@ int main(int argc, char** argv) {
   auto* interior = app.add_option("--interior", interior_links,
                                   "Those upstream links that lead into a provider that is a member")
                        ->needs(add);
-  auto* remove = app.add_option("--remove", removed_link, "Stop forwarding the packets of a link");
+  auto* customer = app.add_option("--customer", link,
+                                  "Add an inside link that may use only the sources routed to it");
+  auto* sibling =
+      app.add_option("--sibling", link, "Add an inside link to another gateway of this member");
+  auto* remove = app.add_option("--remove", link, "Stop forwarding the packets of a link");
   auto* status =
       app.add_flag("--status")->description("Show the links; fail unless traffic can pass");
   auto* undo = app.add_flag("--undo")->description("Restore the host's previous configuration");
+  auto* suspend =
+      app.add_flag("--suspend")
+          ->description("Remove the BPF programs and keep the host closed, before a downgrade");
   auto* watch = app.add_flag("--watch")->description(
       "Block forwarding and run the watcher in the foreground");
 
   try {
     app.parse(argc, argv);
-    if (add->count() + remove->count() + status->count() + undo->count() + watch->count() != 1) {
+    const std::array commands{add, customer, sibling, remove, status, undo, suspend, watch};
+    if (std::ranges::count_if(commands, &CLI::Option::count) != 1) {
       throw CLI::ValidationError("expected either the links or one option");
     }
     if (geteuid() != 0) throw std::runtime_error("this command needs root");
@@ -61,7 +70,10 @@ int main(int argc, char** argv) {
       if (*interior) names.interior = split_links(interior_links);
       add_links(names, user);
     }
-    if (*remove) remove_link(removed_link);
+    if (*customer) add_inside_link(link, &Settings::customer_links);
+    if (*sibling) add_inside_link(link, &Settings::sibling_links);
+    if (*suspend) suspend_set_up();
+    if (*remove) remove_link(link);
     if (*undo) undo_set_up();
     if (*watch) run_watcher();
     return !*status || print_status() ? EXIT_SUCCESS : EXIT_FAILURE;

@@ -34,18 +34,6 @@ NetlinkAttributes NetlinkAttributes::get_nested(int type) const {
   return {payload.data(), payload.size()};
 }
 
-std::vector<NetlinkAttributes> NetlinkAttributes::get_list(int type) const {
-  const auto add_element = [](const nlattr* element, void* elements) {
-    static_cast<std::vector<NetlinkAttributes>*>(elements)->emplace_back(
-        mnl_attr_get_payload(element), mnl_attr_get_payload_len(element));
-    return MNL_CB_OK;
-  };
-  const std::string_view payload = get_payload(type);
-  std::vector<NetlinkAttributes> elements;
-  mnl_attr_parse_payload(payload.data(), payload.size(), add_element, &elements);
-  return elements;
-}
-
 NetlinkMessage::NetlinkMessage(const nlmsghdr* received) : buffer_(received->nlmsg_len) {
   std::memcpy(buffer_.data(), received, buffer_.size());
 }
@@ -115,16 +103,6 @@ std::vector<NetlinkMessage> NetlinkSocket::list_entries(const NetlinkMessage& re
   for (;;) {
     Response response = send_request(request, NLM_F_DUMP, "cannot list " + subject, max_count);
     if (!response.is_interrupted) return std::move(response.replies);
-  }
-}
-
-std::vector<NetlinkMessage> NetlinkSocket::list_entries_weakly(const NetlinkMessage& request,
-                                                               const std::string& subject) {
-  constexpr int kMaxAttemptCount = 3;
-  for (int attempt_count = 1;; ++attempt_count) {
-    Response response = send_request(request, NLM_F_DUMP, "cannot list " + subject);
-    if (!response.is_interrupted || attempt_count == kMaxAttemptCount)
-      return std::move(response.replies);
   }
 }
 

@@ -42,8 +42,6 @@ class NetlinkAttributes {
   [[nodiscard]] std::string get_string(int type) const;
   [[nodiscard]] Address get_address(int type, Family family) const;
   [[nodiscard]] NetlinkAttributes get_nested(int type) const;
-  /// Returns the attributes of each element of a nested list.
-  [[nodiscard]] std::vector<NetlinkAttributes> get_list(int type) const;
 
  private:
   std::map<int, std::string_view> attributes_;
@@ -104,10 +102,6 @@ class NetlinkSocket {
   std::vector<NetlinkMessage> list_entries(const NetlinkMessage& request,
                                            const std::string& subject,
                                            std::size_t max_count = SIZE_MAX);
-  /// For a long list that the kernel may interrupt at every attempt, because other objects change.
-  /// After a few attempts it returns the last result, which can be inconsistent.
-  std::vector<NetlinkMessage> list_entries_weakly(const NetlinkMessage& request,
-                                                  const std::string& subject);
   NetlinkMessage read_entry(NetlinkMessage request, const std::string& subject);
   void apply_change(NetlinkMessage request, const std::string& subject, std::uint16_t flags = 0);
   /// Deletes the object that `list_entries` has returned as `entry`, with a request of `type`.

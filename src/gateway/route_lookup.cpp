@@ -1,8 +1,9 @@
 #include "gateway/route_lookup.h"
 
+#include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
 
-#include "gateway/constants.h"
+#include "gateway/data_path.h"
 #include "net/icmp_error.h"
 
 namespace zanmere::gateway {
@@ -19,16 +20,68 @@ NetlinkMessage make_route_query(const Address& destination) {
   return query;
 }
 
+NetlinkMessage read_next_hop(NetlinkSocket& socket, std::uint32_t id) {
+  NetlinkMessage query(RTM_GETNEXTHOP, nhmsg{});
+  query.add_value(NHA_ID, id);
+  return socket.read_entry(query, "a next hop");
+}
+
+/// Returns the type and the payload of the attribute that gives a route of `family` the gateway of
+/// `next_hop`. The payload is empty if that has none.
+std::pair<std::uint16_t, std::string> encode_gateway(const NetlinkMessage& next_hop, int family) {
+  const auto [header, attributes] = next_hop.parse_payload<nhmsg>();
+  const std::string address(attributes.get_payload(NHA_GATEWAY));
+  if (header.nh_family == family || address.empty()) return {RTA_GATEWAY, address};
+  return {RTA_VIA, encode_entry<sa_family_t>(header.nh_family) + address};
+}
+
 /// Throws `std::system_error` if the host drops delivered packets for `destination`.
-NetlinkMessage find_delivery_route(NetlinkSocket& socket, const Links& links,
+NetlinkMessage find_delivery_route(NetlinkSocket& socket, const DeliveryLinks& delivery_links,
                                    const Address& destination) {
   NetlinkMessage query = make_route_query(destination);
   query.add_address(RTA_SRC, get_dummy_address(destination.family));
-  query.add_value(RTA_IIF, links.at(kInsideDevice).index);
-  return socket.read_entry(query, "a route");
+  query.add_value(RTA_IIF, delivery_links[static_cast<std::size_t>(destination.family)]);
+  return expand_next_hops(socket, socket.read_entry(query, "a route"));
 }
 
 }  // namespace
+
+NetlinkMessage expand_next_hops(NetlinkSocket& socket, NetlinkMessage route) try {
+  const auto [header, attributes] = route.parse_payload<rtmsg>();
+  if (!attributes.contains(RTA_NH_ID) || attributes.contains(RTA_OIF) ||
+      attributes.contains(RTA_MULTIPATH))
+    return route;
+  NetlinkMessage result = route;
+  const NetlinkMessage object = read_next_hop(socket, attributes.get_value(RTA_NH_ID));
+  const auto [object_header, object_attributes] = object.parse_payload<nhmsg>();
+  if (object_attributes.contains(NHA_OIF)) {
+    result.add_value(RTA_OIF, object_attributes.get_value(NHA_OIF));
+    const auto [type, gateway] = encode_gateway(object, header.rtm_family);
+    if (!gateway.empty()) result.add_payload(type, gateway);
+    static_cast<rtmsg*>(mnl_nlmsg_get_payload(result.get()))->rtm_flags |= object_header.nh_flags;
+  }
+  std::string paths;
+  nexthop_grp member{};
+  for (std::string_view rest = object_attributes.get_payload(NHA_GROUP);
+       rest.size() >= sizeof member; rest.remove_prefix(sizeof member)) {
+    rest.copy(reinterpret_cast<char*>(&member), sizeof member);
+    const NetlinkMessage next_hop = read_next_hop(socket, member.id);
+    const auto [member_header, member_attributes] = next_hop.parse_payload<nhmsg>();
+    auto [type, gateway] = encode_gateway(next_hop, header.rtm_family);
+    if (!gateway.empty())
+      gateway.insert(0, encode_entry(rtattr{static_cast<__u16>(RTA_LENGTH(gateway.size())), type}));
+    gateway.resize(RTA_ALIGN(gateway.size()));
+    paths += encode_entry(rtnexthop{static_cast<__u16>(RTNH_LENGTH(gateway.size())),
+                                    static_cast<__u8>(member_header.nh_flags & RTNH_F_ONLINK),
+                                    member.weight, member_attributes.get_value<int>(NHA_OIF)});
+    paths += gateway;
+  }
+  if (!paths.empty()) result.add_payload(RTA_MULTIPATH, paths);
+  return result;
+} catch (const std::system_error&) {
+  // The daemon has deleted the object since.
+  return route;
+}
 
 bool is_route_copy(const NetlinkMessage& route) {
   return route.parse_payload<rtmsg>().second.get_value(RTA_PRIORITY) == kCopyMetric;
@@ -49,7 +102,8 @@ std::vector<NetlinkMessage> find_routes(NetlinkSocket& socket, const std::set<Ad
   std::vector<NetlinkMessage> routes;
   for (const Address& address : addresses) {
     try {
-      routes.push_back(socket.read_entry(make_route_query(address), "a route"));
+      routes.push_back(
+          expand_next_hops(socket, socket.read_entry(make_route_query(address), "a route")));
     } catch (const std::system_error&) {
       // The error number depends on the type of the route that rejects the address.
     }
@@ -60,12 +114,13 @@ std::vector<NetlinkMessage> find_routes(NetlinkSocket& socket, const std::set<Ad
 RouteSurvey survey_routes(NetlinkSocket& socket, const Settings& settings, const Links& links,
                           bool ignores_copies) {
   const std::set<int> inside_indices = find_link_indices(links, settings.inside_links);
+  const DeliveryLinks delivery_links = select_delivery_links(socket, settings, links);
   RouteSurvey survey;
   for (const Address& address : settings.router.sample_addresses) {
     RouteCounts& counts = survey[static_cast<std::size_t>(address.family)];
     ++counts.sample_count;
     try {
-      const NetlinkMessage route = find_delivery_route(socket, links, address);
+      const NetlinkMessage route = find_delivery_route(socket, delivery_links, address);
       if (route.parse_payload<rtmsg>().first.rtm_type != RTN_UNICAST) continue;
       const bool is_inside =
           uses_links(route, inside_indices) && !(ignores_copies && is_route_copy(route));
@@ -84,14 +139,16 @@ DestinationRoutes survey_destinations(const Settings& settings,
   const Links links = list_links(socket);
   std::set<int> indices = find_link_indices(links, settings.inside_links);
   indices.merge(find_link_indices(links, settings.interior_links));
+  const DeliveryLinks delivery_links = select_delivery_links(socket, settings, links);
   DestinationRoutes routes;
   for (const Address& address : destinations) {
     try {
-      const NetlinkMessage route = find_delivery_route(socket, links, address);
+      const NetlinkMessage route = find_delivery_route(socket, delivery_links, address);
       routes.emplace_back(address, route.parse_payload<rtmsg>().first.rtm_type != RTN_UNICAST ||
                                        uses_links(route, indices));
-    } catch (const std::system_error&) {
-      routes.emplace_back(address, false);
+    } catch (const std::system_error& error) {
+      // The reverse path filter has refused only the source of the query.
+      routes.emplace_back(address, error.code() == std::errc::cross_device_link);
     }
   }
   return routes;

@@ -10,6 +10,10 @@ namespace zanmere::gateway {
 /// precedes a copy.
 constexpr std::uint32_t kCopyMetric = 4'290'007'301;
 
+/// Adds the links and gateways to a route that names only a next hop object, as the kernel reports
+/// it with `nexthop_compat_mode` 0.
+[[nodiscard]] NetlinkMessage expand_next_hops(NetlinkSocket& socket, NetlinkMessage route);
+
 [[nodiscard]] bool is_route_copy(const NetlinkMessage& route);
 
 /// Returns whether a next hop of `route` is on one of `link_indices`.

@@ -9,9 +9,11 @@
 
 namespace zanmere::gateway {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramIds, object_digest, layout_version, programs, maps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, inside_links, upstream_links,
                                                 interior_links, user_id, router, original_sysctls,
-                                                routing_state, bgp_connection_count)
+                                                routing_state, bgp_connection_count, customer_links,
+                                                sibling_links, programs, is_converted)
 
 constexpr const char* kSettingsFile = "settings.json";
 
@@ -23,6 +25,19 @@ Path get_runtime_directory() {
   check_system_call(getsockopt(probe.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size),
                     "cannot identify the network namespace");
   return Path("/run/zanmere-gateway") / std::to_string(cookie);
+}
+
+std::set<std::string> list_transit_links(const Settings& settings) {
+  std::set<std::string> links = settings.inside_links;
+  links.insert(settings.upstream_links.begin(), settings.upstream_links.end());
+  return links;
+}
+
+bool has_previous_settings() {
+  const Path path = get_runtime_directory() / kSettingsFile;
+  if (!exists(path)) return false;
+  const Settings settings = nlohmann::json::parse(read_file(path));
+  return !settings.inside_links.empty() && settings.programs.programs.empty();
 }
 
 FileDescriptor open_lock_file(const char* name) {
@@ -44,18 +59,14 @@ Settings SettingsStore::load_settings() const {
     settings.original_sysctls.merge(SysctlValues(retained_->original_sysctls));
     settings.routing_state = retained_->routing_state;
     settings.bgp_connection_count = retained_->bgp_connection_count;
-  } else if (lseek(lock_file_.get(), 0, SEEK_END) > 0) {
-    // An old report must exempt no address from validation.
-    settings.router.unprotected_addresses.clear();
-    settings.router.unprotected_routes.clear();
-    settings.router.interior_prefixes.clear();
+    settings.programs = retained_->programs;
+    settings.is_converted = retained_->is_converted;
   }
   return settings;
 }
 
 void SettingsStore::save_settings(const Settings& settings) {
   write_file(directory_ / kSettingsFile, nlohmann::json(settings).dump(2), Durability::kBuffered);
-  check_system_call(ftruncate(lock_file_.get(), 0), "ftruncate");
   retained_.reset();
 }
 
@@ -63,7 +74,15 @@ void SettingsStore::save_or_retain_settings(const Settings& settings) try {
   save_settings(settings);
 } catch (const std::system_error& error) {
   if (!std::exchange(retained_, settings)) log_warning(error.what());
-  std::ignore = ftruncate(lock_file_.get(), 1);
+}
+
+void SettingsStore::dismiss_watcher() {
+  // A watcher of any release exits once the file that it locks has been deleted.
+  FileDescriptor replacement = open_lock_file("settings.lock.new");
+  check_system_call(flock(replacement.get(), LOCK_EX), "flock");
+  rename(directory_ / "settings.lock.new", directory_ / "settings.lock");
+  for (const char* name : {"watcher.lock", "status.socket"}) remove(directory_ / name);
+  lock_file_ = std::move(replacement);
 }
 
 void SettingsStore::remove_directory() { remove_all(directory_); }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "gateway/messages.h"
+#include "gateway/programs.h"
 #include "platform/file_descriptor.h"
 #include "platform/files.h"
 
@@ -21,6 +22,9 @@ struct Settings {
   std::set<std::string> upstream_links;
   /// The upstream links that lead into the network of a provider that is a member.
   std::set<std::string> interior_links;
+  /// The inside links that lead to another network, and to another gateway of the member.
+  std::set<std::string> customer_links;
+  std::set<std::string> sibling_links;
   /// The owner of the TUN devices.
   std::uint32_t user_id = 0;
   /// The last report, which stays in force while no router runs.
@@ -29,9 +33,20 @@ struct Settings {
   RoutingState routing_state = RoutingState::kAnnounced;
   /// How many the host had before its last withdrawal.
   std::size_t bgp_connection_count = 0;
+  /// Empty before the first set-up, and in the settings of release 0.4.0.
+  ProgramIds programs;
+  /// The programs have taken over from whatever has kept the host closed before them.
+  bool is_converted = false;
 
   bool operator==(const Settings&) const = default;
 };
+
+/// Returns the names of the inside and upstream links.
+[[nodiscard]] std::set<std::string> list_transit_links(const Settings& settings);
+
+/// Returns whether the host forwards with the set-up of release 0.4.0, or is ready to. It needs no
+/// privilege.
+[[nodiscard]] bool has_previous_settings();
 
 /// Returns the directory in /run that belongs to the calling thread's network namespace. Like the
 /// kernel's configuration, it lasts until the next boot.
@@ -55,13 +70,15 @@ class SettingsStore {
   void save_or_retain_settings(const Settings& settings);
   [[nodiscard]] bool has_retained_settings() const { return retained_.has_value(); }
 
+  /// Makes a running watcher exit, and lets another one start. Requires the lock, and keeps it.
+  void dismiss_watcher();
   void remove_directory();
-  /// Returns whether any process has called `remove_directory` since this object was created.
+  /// Returns whether any process has called either of them on another object since this one was
+  /// created, or `remove_directory` on this one.
   [[nodiscard]] bool is_removed() const;
 
  private:
   Path directory_ = get_runtime_directory();
-  /// Its size is 1 while the saved settings are out of date. That size needs no free space.
   FileDescriptor lock_file_ = open_lock_file("settings.lock");
   std::optional<Settings> retained_;
 };

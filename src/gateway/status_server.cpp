@@ -2,7 +2,7 @@
 
 #include <poll.h>
 
-#include "gateway/session_block.h"
+#include "gateway/bpf/shared_table.h"
 #include "platform/clock.h"
 #include "platform/log.h"
 
@@ -28,15 +28,19 @@ StatusServer::RouterState StatusServer::take_router_state() {
 }
 
 void StatusServer::publish_status(const HostStatus& status,
-                                  const std::set<std::string>& blockable_links) {
+                                  std::shared_ptr<const LoadedPrograms> programs,
+                                  bool may_block_sessions) {
   const std::lock_guard lock(mutex_);
   status_ = status;
   status_deadline_ = read_clocks().boot + kStatusLifetime;
-  blockable_links_ = blockable_links;
+  programs_ = std::move(programs);
+  may_block_sessions_ = may_block_sessions;
+  if (!programs_) return;
+  status_.table_id = programs_->programs.get_ids().maps.at("shared_table");
+  status_.layout_version = bpf::kLayoutVersion;
 }
 
 void StatusServer::serve_requests(const std::stop_token& stop_token) {
-  std::set<std::string> blocked_links;
   for (pollfd input{socket_.get_descriptor(), POLLIN}; !stop_token.stop_requested();) {
     poll(&input, 1, kPollTimeoutMs);
     // If this thread is delayed, a heartbeat that has arrived meanwhile must still count.
@@ -53,12 +57,11 @@ void StatusServer::serve_requests(const std::stop_token& stop_token) {
       router_.has_heartbeat = false;
     }
     const bool has_changed = router_ != previous;
-    std::set<std::string> links;
-    if (router_.request == RoutingRequest::kWithdrawFailed) links = blockable_links_;
+    if (programs_) {
+      programs_->state->has_router_failed =
+          may_block_sessions_ && router_.request == RoutingRequest::kWithdrawFailed;
+    }
     lock.unlock();
-
-    if (links != blocked_links) block_routing_sessions(netfilter_socket_, links);
-    blocked_links = links;
     if (has_changed) notifier_.notify();
   }
 }
@@ -73,7 +76,9 @@ void StatusServer::handle_message(const StatusSocket::Datagram& datagram) {
       return;
     }
     if (!message.is_null()) router_.report = message;
-    if (read_clocks().boot < status_deadline_) socket_.send_message(status_, datagram.sender);
+    if (read_clocks().boot >= status_deadline_) return;
+    socket_.send_message(status_, datagram.sender,
+                         programs_ ? programs_->programs.get_map("shared_table") : -1);
   } catch (const std::exception& error) {
     log_warning(std::string("ignored a malformed request: ") + error.what());
   }

@@ -3,7 +3,7 @@
 #include <mutex>
 #include <thread>
 
-#include "gateway/netlink.h"
+#include "gateway/host.h"
 #include "gateway/status_socket.h"
 #include "platform/notifier.h"
 
@@ -31,9 +31,10 @@ class StatusServer {
   [[nodiscard]] int get_descriptor() const noexcept { return notifier_.get_descriptor(); }
   [[nodiscard]] RouterState take_router_state();
 
-  /// Sets the reply to requests, and the links whose sessions are blocked while the router has
-  /// failed.
-  void publish_status(const HostStatus& status, const std::set<std::string>& blockable_links);
+  /// Sets the reply to requests. With `may_block_sessions`, `programs` drop the host's routing
+  /// sessions while the router has failed. They may be null.
+  void publish_status(const HostStatus& status, std::shared_ptr<const LoadedPrograms> programs,
+                      bool may_block_sessions);
 
  private:
   void serve_requests(const std::stop_token& stop_token);
@@ -41,7 +42,6 @@ class StatusServer {
   void handle_message(const StatusSocket::Datagram& datagram);
 
   StatusSocket socket_{get_status_socket_path()};
-  NetlinkSocket netfilter_socket_{NETLINK_NETFILTER};
   Notifier notifier_;
   std::mutex mutex_;
   RouterState router_;
@@ -49,7 +49,8 @@ class StatusServer {
   HostStatus status_;
   /// Requests get no reply from this time on, so that a router notices a check that hangs.
   BootTime status_deadline_;
-  std::set<std::string> blockable_links_;
+  std::shared_ptr<const LoadedPrograms> programs_;
+  bool may_block_sessions_ = false;
   std::jthread thread_;
 };
 

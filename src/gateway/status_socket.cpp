@@ -1,5 +1,6 @@
 #include "gateway/status_socket.h"
 
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <boost/asio/local/datagram_protocol.hpp>
@@ -9,6 +10,14 @@
 namespace zanmere::gateway {
 
 using UnixAddress = boost::asio::local::datagram_protocol::endpoint;
+
+namespace {
+
+struct alignas(cmsghdr) ControlBuffer {
+  std::array<char, CMSG_SPACE(sizeof(int))> bytes{};
+};
+
+}  // namespace
 
 std::string get_status_socket_path() { return get_runtime_directory() / "status.socket"; }
 
@@ -26,12 +35,20 @@ StatusSocket::StatusSocket(const std::string& path)
                     "cannot bind a Unix socket");
 }
 
-bool StatusSocket::send_message(const nlohmann::json& message, const std::string& address) {
-  const std::string text = message.dump();
-  const UnixAddress receiver(address);
-  return sendto(socket_.get(), text.data(), text.size(), 0, receiver.data(), receiver.size()) >=
-             0 ||
-         errno == EAGAIN;
+bool StatusSocket::send_message(const nlohmann::json& message, const std::string& address,
+                                int descriptor) {
+  std::string text = message.dump();
+  UnixAddress receiver(address);
+  iovec part{text.data(), text.size()};
+  msghdr header{receiver.data(), static_cast<socklen_t>(receiver.size()), &part, 1};
+  ControlBuffer control;
+  if (descriptor >= 0) {
+    header.msg_control = &control;
+    header.msg_controllen = sizeof control;
+    *CMSG_FIRSTHDR(&header) = {CMSG_LEN(sizeof descriptor), SOL_SOCKET, SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(CMSG_FIRSTHDR(&header)), &descriptor, sizeof descriptor);
+  }
+  return sendmsg(socket_.get(), &header, 0) >= 0 || errno == EAGAIN;
 }
 
 std::optional<StatusSocket::Datagram> StatusSocket::receive_datagram() {
@@ -39,10 +56,17 @@ std::optional<StatusSocket::Datagram> StatusSocket::receive_datagram() {
   if (size < 0) return std::nullopt;
   std::string text(size, '\0');
   UnixAddress sender;
-  socklen_t sender_size = sender.capacity();
-  recvfrom(socket_.get(), text.data(), text.size(), 0, sender.data(), &sender_size);
-  sender.resize(std::min<std::size_t>(sender_size, sender.capacity()));
-  return Datagram{text, sender.path()};
+  iovec part{text.data(), text.size()};
+  ControlBuffer control;
+  // The kernel closes all descriptors but the first.
+  msghdr header{sender.data(),        static_cast<socklen_t>(sender.capacity()), &part, 1, &control,
+                CMSG_LEN(sizeof(int))};
+  if (recvmsg(socket_.get(), &header, MSG_CMSG_CLOEXEC) < 0) return std::nullopt;
+  sender.resize(std::min<std::size_t>(header.msg_namelen, sender.capacity()));
+  int descriptor = -1;
+  if (const cmsghdr* rights = CMSG_FIRSTHDR(&header))
+    std::memcpy(&descriptor, CMSG_DATA(rights), sizeof descriptor);
+  return Datagram{text, sender.path(), FileDescriptor(descriptor)};
 }
 
 bool StatusClient::send_request(const std::optional<RouterReport>& report) {
@@ -54,10 +78,17 @@ bool StatusClient::send_request(const std::optional<RouterReport>& report) {
 
 std::optional<HostStatus> StatusClient::receive_status() {
   std::optional<HostStatus> status;
-  while (const auto reply = socket_.receive_datagram()) {
-    if (reply->sender == watcher_path_) status = nlohmann::json::parse(reply->text);
+  while (auto reply = socket_.receive_datagram()) {
+    if (reply->sender != watcher_path_) continue;
+    status = nlohmann::json::parse(reply->text);
+    table_descriptor_ = std::move(reply->descriptor);
   }
   return status;
+}
+
+void StatusClient::wait_for_status(std::chrono::milliseconds timeout) const {
+  pollfd input{socket_.get_descriptor(), POLLIN};
+  poll(&input, 1, timeout.count());
 }
 
 }  // namespace zanmere::gateway

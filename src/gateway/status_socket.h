@@ -24,6 +24,8 @@ class StatusSocket {
   struct Datagram {
     std::string text;
     std::string sender;
+    /// A descriptor that the sender has attached, if any.
+    FileDescriptor descriptor;
   };
 
   /// Binds the socket to `path`, or to an unused abstract name.
@@ -32,7 +34,7 @@ class StatusSocket {
   [[nodiscard]] int get_descriptor() const noexcept { return socket_.get(); }
 
   /// Returns false if nobody listens at `address`, or if it does not accept this process's user.
-  bool send_message(const nlohmann::json& message, const std::string& address);
+  bool send_message(const nlohmann::json& message, const std::string& address, int descriptor = -1);
   [[nodiscard]] std::optional<Datagram> receive_datagram();
 
  private:
@@ -46,10 +48,15 @@ class StatusClient {
   void send_heartbeat(RoutingRequest request) { socket_.send_message(request, watcher_path_); }
   /// Returns the newest reply that has arrived since the last call.
   [[nodiscard]] std::optional<HostStatus> receive_status();
+  /// Returns the descriptor of the table that the last result of `receive_status` names.
+  [[nodiscard]] int get_table_descriptor() const { return table_descriptor_.get(); }
+  /// Returns once a reply has arrived, or after `timeout`.
+  void wait_for_status(std::chrono::milliseconds timeout) const;
 
  private:
   std::string watcher_path_ = get_status_socket_path();
   StatusSocket socket_;
+  FileDescriptor table_descriptor_;
 };
 
 }  // namespace zanmere::gateway

@@ -5,8 +5,6 @@
 
 #include <fstream>
 
-#include "gateway/constants.h"
-
 namespace zanmere::gateway {
 namespace {
 
@@ -51,15 +49,6 @@ int read_effective_value(const std::string& link, std::string_view key) {
       .value_or(0);
 }
 
-bool has_proxy_arp(const std::string& link) {
-  return !is_device_name(link) && (read_effective_value(link, "proxy_arp") > 0 ||
-                                   read_effective_value(link, "proxy_arp_pvlan") > 0);
-}
-
-bool has_strict_filter(const std::string& link) {
-  return read_effective_value(link, "rp_filter") == 1;
-}
-
 }  // namespace
 
 std::vector<Family> list_kernel_families() {
@@ -67,22 +56,8 @@ std::vector<Family> list_kernel_families() {
   return {Family::kIpv4, Family::kIpv6};
 }
 
-bool has_tracked_connections() { return read_sysctl("netfilter/nf_conntrack_count") > 0; }
-
-std::set<std::string> list_proxy_arp_links(const Settings& settings) {
-  std::set<std::string> links = list_transit_links(settings);
-  std::erase_if(links, [](const std::string& link) {
-    return !has_proxy_arp(link) ||
-           (has_strict_filter(link) && read_effective_value(link, "src_valid_mark") == 0);
-  });
-  return links;
-}
-
-std::string read_ephemeral_ports() {
-  int first_port = 0;
-  int last_port = 0;
-  open_sysctl("ipv4/ip_local_port_range") >> first_port >> last_port;
-  return fmt::format("{}-{}", first_port, last_port);
+bool has_ipv6(const std::string& link) {
+  return read_sysctl(make_name(6, link, "disable_ipv6")) == 0;
 }
 
 void disable_link_local_address(const std::string& device) {
@@ -101,30 +76,19 @@ SysctlEditor::SysctlEditor(const Links& links, Settings& settings, SettingsStore
   });
 }
 
-void SysctlEditor::distribute_reverse_path_filter() {
-  const std::string common_name = make_name(4, "all", "rp_filter");
-  const int common_value = read_sysctl(common_name).value_or(0);
-  if (common_value == 0) return;
-  SysctlValues values;
-  for (const std::string& link : host_links_) {
-    const std::string name = make_name(4, link, "rp_filter");
-    if (read_sysctl(name) < common_value) values[name] = common_value;
-  }
-  set_values(std::move(values));
-  set_value(common_name, 0);
+void SysctlEditor::relax_reverse_path_filter(const std::string& delivery_link) {
+  if (settings_.upstream_links.size() > 1 && read_effective_value(delivery_link, "rp_filter") == 1)
+    set_value(make_name(4, delivery_link, "rp_filter"), 2);
 }
 
-void SysctlEditor::configure_source_marks(const std::function<bool()>& has_mark_rules) {
-  for (const std::string& link : list_transit_links(settings_)) {
-    const std::string name = make_name(4, link, "src_valid_mark");
-    if (has_proxy_arp(link) && has_strict_filter(link) &&
-        !settings_.interior_links.contains(link) && !has_mark_rules()) {
-      set_value(name, 1);
-    } else if (const auto original = settings_.original_sysctls.extract(name)) {
-      write_sysctl(name, original.mapped());
-      store_.save_or_retain_settings(settings_);
-    }
-  }
+void SysctlEditor::restore_previous_values() {
+  std::erase_if(settings_.original_sysctls, [](const auto& entry) {
+    const std::string key = Path(entry.first).filename();
+    const bool is_obsolete = key == "rp_filter" || key == "src_valid_mark" ||
+                             key == "fwmark_reflect" || key == "disable_policy";
+    if (is_obsolete) write_sysctl(entry.first, entry.second);
+    return is_obsolete;
+  });
 }
 
 void SysctlEditor::keep_router_advertisements() {
@@ -143,29 +107,9 @@ void SysctlEditor::keep_router_advertisements() {
   set_values(std::move(values));
 }
 
-void SysctlEditor::remove_policy_exemptions() {
-  for (const int version : {4, 6}) {
-    set_value(make_name(version, "all", "disable_policy"), 0);
-    for (const std::string& link : list_transit_links(settings_)) {
-      set_value(make_name(version, link, "disable_policy"), 0);
-    }
-  }
-}
-
 void SysctlEditor::configure_devices() {
-  for (const char* device : {kInsideDevice, kUpstreamDevice}) {
-    set_value(make_name(4, device, "rp_filter"), 0);
-    set_value(make_name(4, device, "accept_local"), 1);
-    set_value(make_name(6, device, "disable_ipv6"), 0);
-  }
-  // A packet that NAT has given a loopback address returns on the device.
-  const bool routes_loopback = std::ranges::any_of(settings_.upstream_links, [](const auto& link) {
-    return read_sysctl(make_name(4, link, "route_localnet")) > 0;
-  });
-  if (routes_loopback) set_value(make_name(4, kInsideDevice, "route_localnet"), 1);
-  // The host's answers to a packet, such as Time Exceeded, inherit its `kRedirectMark`.
-  set_value("ipv4/fwmark_reflect", 1);
-  set_value("ipv6/fwmark_reflect", 1);
+  set_value(make_name(4, kInsideDevice, "rp_filter"), 0);
+  set_value(make_name(6, kInsideDevice, "disable_ipv6"), 0);
 }
 
 void SysctlEditor::enable_forwarding() {

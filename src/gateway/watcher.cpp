@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/rtnetlink.h>
-#include <linux/xfrm.h>
 #include <poll.h>
 #include <sys/file.h>
 #include <sys/wait.h>
@@ -14,7 +13,6 @@
 #include <thread>
 
 #include "gateway/host.h"
-#include "gateway/nat_monitor.h"
 #include "gateway/route_lookup.h"
 #include "gateway/status_server.h"
 #include "gateway/withdrawal.h"
@@ -57,7 +55,6 @@ class Watcher {
       }
     };
     const StatusServer::RouterState router = server_.take_router_state();
-    run_step([&] { host_.block_forwarding(); });
     run_step([&] { store_report(router.report); });
     run_step([&] { update_withdrawal(router); });
     run_step([&] {
@@ -68,12 +65,8 @@ class Watcher {
         status_.destination_routes =
             survey_destinations(store_.load_settings(), router.report->destinations);
     });
-    run_step([&] {
-      std::string conflict = nat_monitor_.poll_conflict(store_.load_settings());
-      if (status_.fault.empty()) status_.fault = std::move(conflict);
-    });
     if (!first_error.empty()) status_.fault = first_error;
-    server_.publish_status(status_, blockable_links_);
+    server_.publish_status(status_, host_.get_programs(), may_block_sessions_);
     if (const Changes changes = host_.take_changes(); !changes.empty())
       log_info(fmt::format("configured {}", fmt::join(changes, ", ")));
     status_log_.report_state(status_.fault.empty() ? "in force" : status_.fault,
@@ -110,24 +103,20 @@ class Watcher {
     if (settings.routing_state == RoutingState::kWithdrawn &&
         previous.routing_state != RoutingState::kWithdrawn)
       log_info("withdrew from routing");
-    blockable_links_.clear();
-    if (withdrawal_.is_prepared()) blockable_links_ = list_transit_links(settings);
+    may_block_sessions_ = withdrawal_.is_prepared();
   }
 
   SettingsStore& store_;
   Host host_;
-  NatMonitor nat_monitor_;
   Withdrawal withdrawal_;
   StatusServer server_;
-  std::array<NetlinkSocket, 3> event_sockets_{
+  std::array<NetlinkSocket, 2> event_sockets_{
       NetlinkSocket(NETLINK_ROUTE, nullptr,
                     {RTNLGRP_LINK, RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV6_IFADDR, RTNLGRP_IPV4_ROUTE,
-                     RTNLGRP_IPV6_ROUTE, RTNLGRP_IPV4_RULE, RTNLGRP_IPV6_RULE, RTNLGRP_IPV4_NETCONF,
-                     RTNLGRP_IPV6_NETCONF}),
-      NetlinkSocket(NETLINK_NETFILTER, nullptr, {NFNLGRP_NFTABLES}),
-      NetlinkSocket(NETLINK_XFRM, nullptr, {XFRMNLGRP_POLICY})};
+                     RTNLGRP_IPV6_ROUTE, RTNLGRP_TC, RTNLGRP_IPV4_NETCONF, RTNLGRP_IPV6_NETCONF}),
+      NetlinkSocket(NETLINK_NETFILTER, nullptr, {NFNLGRP_NFTABLES})};
   HostStatus status_;
-  std::set<std::string> blockable_links_;
+  bool may_block_sessions_ = false;
   TransitionLog status_log_;
 };
 

@@ -33,16 +33,17 @@ std::vector<NetlinkMessage> find_default_routes(NetlinkSocket& socket) {
 }
 
 /// Returns about the first `kMaxCopyCountPerLink` routes of each link and family.
-std::vector<NetlinkMessage> list_link_routes(const std::set<int>& link_indices) {
+std::vector<NetlinkMessage> list_link_routes(NetlinkSocket& socket,
+                                             const std::set<int>& link_indices) {
   std::vector<NetlinkMessage> routes;
   for (const Family family : list_kernel_families()) {
     for (const int index : link_indices) {
       NetlinkMessage query(
           RTM_GETROUTE, rtmsg{.rtm_family = to_socket_family(family), .rtm_table = RT_TABLE_MAIN});
       query.add_value(RTA_OIF, index);
-      std::ranges::move(
-          NetlinkSocket(NETLINK_ROUTE).list_entries(query, "the routes", kMaxCopyCountPerLink),
-          std::back_inserter(routes));
+      for (const NetlinkMessage& route :
+           NetlinkSocket(NETLINK_ROUTE).list_entries(query, "the routes", kMaxCopyCountPerLink))
+        routes.push_back(expand_next_hops(socket, route));
     }
   }
   return routes;
@@ -83,7 +84,8 @@ void prune_route_copies(NetlinkSocket& socket, const Settings& settings,
       return uses_links(route, working_indices) && !(are_sessions_overdue && is_route_copy(route));
     };
     std::vector<Prefix> prefixes;
-    for (const auto& routes : {find_default_routes(socket), list_link_routes(working_indices)}) {
+    for (const auto& routes :
+         {find_default_routes(socket), list_link_routes(socket, working_indices)}) {
       for (const NetlinkMessage& route : routes) {
         if (is_working(route)) prefixes.push_back(get_destination(route));
       }
@@ -172,7 +174,7 @@ void Withdrawal::update_state(Settings& settings, bool is_requested, BootTime no
       copy_routes(socket_, snapshot_->routes);
       const Links links = list_links(socket_);
       for (const auto& names : {settings.inside_links, settings.upstream_links})
-        copy_routes(socket_, list_link_routes(find_link_indices(links, names)));
+        copy_routes(socket_, list_link_routes(socket_, find_link_indices(links, names)));
     }
     snapshot_.reset();
     state = RoutingState::kWithdrawn;

@@ -6,7 +6,7 @@
 namespace zanmere::gateway {
 
 /// Takes a host with a routing daemon out of routing, and back. While `Settings::routing_state` is
-/// `kWithdrawn`, the firewall drops the daemon's input, so its sessions end. The daemon then
+/// `kWithdrawn`, the programs drop the daemon's input, so its sessions end. The daemon then
 /// deletes its routes. Copies of them carry the last packets and the router's lease requests.
 class Withdrawal {
  public:

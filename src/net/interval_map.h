@@ -36,21 +36,6 @@ template <typename Value>
 class IntervalMap {
  public:
   static constexpr std::size_t kMaxGroupSize = 128;
-
-  IntervalMap();
-
-  /// `ranges` must be sorted and disjoint.
-  void assign_labels(std::span<const LabelledRange<Value>> ranges);
-
-  /// Stores the label of `values[i]` in `labels[i]`, for at most `kMaxGroupSize` values. The
-  /// processor must support `extension`.
-  void find_labels(std::span<const Value> values, std::span<RangeLabel> labels,
-                   VectorExtension extension) const noexcept;
-
-  /// Returns the size of the heap memory in bytes, including shared pages.
-  [[nodiscard]] std::size_t get_memory_size() const noexcept;
-
- private:
   static constexpr std::size_t kLineSize = 64;
   static constexpr std::size_t kFanout = sizeof(Value) == 4 ? 32 : 16;
   /// Intervals per leaf: 11, 7 or 4.
@@ -63,6 +48,33 @@ class IntervalMap {
     Value last;
     RangeLabel label;
   };
+
+  IntervalMap();
+
+  /// `ranges` must be sorted and disjoint.
+  void assign_labels(std::span<const LabelledRange<Value>> ranges);
+
+  /// Stores the label of `values[i]` in `labels[i]`, for at most `kMaxGroupSize` values. The
+  /// processor must support `extension`.
+  void find_labels(std::span<const Value> values, std::span<RangeLabel> labels,
+                   VectorExtension extension) const noexcept;
+
+  [[nodiscard]] std::size_t get_page_count() const noexcept { return pages_.size(); }
+  /// Two maps that exist at the same time share a page exactly if these results are equal.
+  [[nodiscard]] const void* get_page_identity(std::size_t index) const noexcept {
+    return pages_[index].page;
+  }
+  [[nodiscard]] Value get_last_value(std::size_t page_index) const noexcept {
+    return pages_[page_index].last;
+  }
+  [[nodiscard]] std::vector<Interval> list_intervals(std::size_t page_index) const {
+    return decode_page(*pages_[page_index].page);
+  }
+
+  /// Returns the size of the heap memory in bytes, including shared pages.
+  [[nodiscard]] std::size_t get_memory_size() const noexcept;
+
+ private:
   /// The last value of each child, padded with the maximum. The number of keys below a value is
   /// therefore the index of its child.
   struct alignas(kLineSize) Node {

@@ -42,6 +42,10 @@ class RangeTable {
   void find_destination_labels(std::span<const ByteView> packets,
                                std::span<RangeLabel> labels) const noexcept;
 
+  [[nodiscard]] const auto& get_ipv4_labels() const noexcept { return ipv4_labels_; }
+  [[nodiscard]] const auto& get_ipv6_labels() const noexcept { return ipv6_labels_; }
+  [[nodiscard]] const auto& get_divided_labels() const noexcept { return divided_labels_; }
+
   /// Returns the size of the table's heap memory in bytes.
   [[nodiscard]] std::size_t get_memory_size() const noexcept;
 

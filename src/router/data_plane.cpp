@@ -6,7 +6,6 @@
 #include "platform/log.h"
 #include "platform/memory_limit.h"
 #include "platform/random.h"
-#include "router/host_monitor.h"
 
 namespace zanmere {
 namespace {
@@ -99,8 +98,7 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const RuleOptions& options,
                   .first_nonce = first_nonce,
                   .is_withdrawn = &is_withdrawn_}),
       counters_(config.worker_count),
-      outside_(config.outside),
-      is_gateway_(uses_gateway_devices(config)) {
+      outside_(config.outside) {
   ports_->set_withdrawn(is_withdrawn);
   for (std::size_t index = 0; index < config.worker_count; ++index) {
     workers_.emplace_back(
@@ -124,6 +122,7 @@ void DataPlane::publish_snapshot(ForwardingSnapshot snapshot, bool has_new_input
   ++snapshot.serial_number;
   update_queue_secrets(snapshot, snapshot.authorization.correct_clock(now).wall);
   snapshots_.publish_snapshot(snapshot);
+  publish_kernel_rules(has_new_inputs);
   // Peers must be notified of this at once. Any other change can wait for the workers' next batch.
   if (snapshot.get_unready_reason(now).empty() == was_ready) return;
   for (const Worker& worker : workers_) worker.wake();
@@ -141,6 +140,29 @@ void DataPlane::update_queue_secrets(const ForwardingSnapshot& snapshot, WallTim
   if (std::exchange(queue_secrets_, secrets) != secrets) ports_->set_queue_secrets(secrets);
 }
 
+void DataPlane::publish_kernel_rules(bool has_new_inputs) {
+  if (!kernel_table_) return;
+  const ForwardingSnapshot& snapshot = get_snapshot();
+  kernel_table_->publish_rules(snapshot.table->get_addresses(), has_new_inputs,
+                               snapshot.authorization, read_clocks());
+}
+
+void DataPlane::set_kernel_table(int map_descriptor) {
+  kernel_table_.emplace(map_descriptor);
+  publish_kernel_rules(/*has_new_inputs=*/true);
+}
+
+void DataPlane::poll_kernel_table() {
+  const auto is_unready_sibling = [](const Peer& peer) {
+    return peer.is_sibling() && peer.state->reachability != Reachability::kReady;
+  };
+  const bool are_siblings_ready =
+      has_siblings() && std::ranges::none_of(get_snapshot().table->get_peers(), is_unready_sibling);
+  if (kernel_table_ &&
+      kernel_table_->poll(get_snapshot().authorization, are_siblings_ready, read_clocks()))
+    publish_kernel_rules(/*has_new_inputs=*/false);
+}
+
 void DataPlane::install_state(Side side, const SignedStatePointer& state,
                               const std::vector<ExchangeKey>& keys) {
   inputs_.states[side] = state;
@@ -149,12 +171,6 @@ void DataPlane::install_state(Side side, const SignedStatePointer& state,
     const auto own = state->state.find_router(inputs_.signing_key);
     const RangeSet owned = own ? own->participant->owned : RangeSet();
     route_tracker_.set_own_addresses(owned);
-    if (RangeSet enforced = is_gateway_ ? owned - state->state.stages.unenforced : RangeSet();
-        enforced != enforced_addresses_) {
-      constexpr std::size_t kMaxPrefixCount = 256;
-      covering_prefixes_ = compute_covering_prefixes(enforced, kMaxPrefixCount);
-      enforced_addresses_ = std::move(enforced);
-    }
   }
   publish_snapshot(get_snapshot(), /*has_new_inputs=*/true);
 }
@@ -173,7 +189,6 @@ void DataPlane::advance_keys() {
 
 void DataPlane::set_options(const RuleOptions& options) {
   inputs_.rule_options = options;
-  inputs_.rule_options.are_translations_flagged = is_gateway_;
   station_tracker_.set_unlisted_addresses(options.unused_link_addresses);
   inputs_.rule_options.unused_link_addresses = station_tracker_.get_unused_addresses();
   publish_snapshot(get_snapshot(), /*has_new_inputs=*/true);
@@ -296,6 +311,11 @@ DataPlaneStatus DataPlane::get_status() const {
        {std::pair(DropReason::kQueueTimeout, port_statistics.timeout_count),
         std::pair(DropReason::kUnsupportedFrame, port_statistics.unsupported_count)}) {
     status.drop_counts[std::string(kDropLabels[static_cast<std::size_t>(reason)])] = count;
+  }
+  if (kernel_table_) {
+    const auto counts = kernel_table_->read_drop_counts();
+    for (std::size_t index = 0; index < kDropLabels.size(); ++index)
+      status.drop_counts[std::string(kDropLabels[index])] += counts[index];
   }
   for (const ForwardingCounters& counters : counters_) {
     for (std::size_t index = 0; index < kDropLabels.size(); ++index)

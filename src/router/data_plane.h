@@ -9,6 +9,7 @@
 
 #include "alliance/signed_state.h"
 #include "diagnosis/forwarding_counters.h"
+#include "gateway/table/kernel_table.h"
 #include "lease/lease.h"
 #include "platform/random.h"
 #include "router/data_plane_config.h"
@@ -59,10 +60,11 @@ class DataPlane {
   /// A non-empty `reason` makes the router unready. It keeps forwarding what still reaches it.
   /// Unless `can_deliver`, a sibling delivers its tagged packets.
   void set_host_fault(std::string reason, bool can_deliver);
-  /// Returns a few prefixes that cover the member's enforced addresses, on a TUN gateway.
-  [[nodiscard]] const std::vector<Prefix>& get_covering_prefixes() const {
-    return covering_prefixes_;
-  }
+  /// From now on, each change also reaches the kernel's table with `map_descriptor` before its
+  /// method returns. Throws `std::system_error`.
+  void set_kernel_table(int map_descriptor);
+  /// Must be called several times a second on a TUN gateway.
+  void poll_kernel_table();
   /// Returns the member's addresses whose routes `set_route_survey` is about.
   [[nodiscard]] const std::vector<Address>& get_sample_addresses() const {
     return route_tracker_.get_samples();
@@ -108,6 +110,7 @@ class DataPlane {
   [[nodiscard]] std::string describe_unconfirmed_endpoint() const;
   /// Also replaces the table if `has_new_inputs` is set or its keys are due.
   void publish_snapshot(ForwardingSnapshot snapshot, bool has_new_inputs = false);
+  void publish_kernel_rules(bool has_new_inputs);
 
   TableInputs inputs_;
   std::unique_ptr<PortGroup> ports_;
@@ -119,9 +122,7 @@ class DataPlane {
   /// By worker index.
   std::vector<ForwardingCounters> counters_;
   Endpoint outside_;
-  bool is_gateway_;
-  RangeSet enforced_addresses_;
-  std::vector<Prefix> covering_prefixes_;
+  std::optional<gateway::KernelTable> kernel_table_;
   InsideRouteTracker route_tracker_;
   DestinationTracker destination_tracker_;
   LinkStationTracker station_tracker_;

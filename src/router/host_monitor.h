@@ -9,11 +9,12 @@ namespace zanmere {
 [[nodiscard]] bool uses_gateway_devices(const DataPlaneConfig& config);
 
 /// Keeps a router that uses the devices of `zanmere-gateway` unready unless the host's watcher has
-/// just confirmed the kernel's configuration, and tells the watcher which packets must bypass the
-/// router.
+/// just confirmed the kernel's configuration, and gives the data plane the kernel's table.
 class HostMonitor {
  public:
-  /// `loop` and `data_plane` must outlive the monitor.
+  /// `loop` and `data_plane` must outlive the monitor. The router must not have acknowledged a
+  /// state yet, because the kernel uses the table of its previous process until this returns.
+  /// Throws `InputError` if the host has the set-up of release 0.4.0.
   HostMonitor(EventLoop& loop, const Endpoint& outside, DataPlane& data_plane);
 
   /// Returns whether the host still waits for the BGP sessions that a withdrawal has ended.
@@ -23,15 +24,18 @@ class HostMonitor {
 
  private:
   void poll_watcher();
-  [[nodiscard]] gateway::RouterReport make_report(const gateway::HostStatus& status) const;
+  void receive_status();
+  [[nodiscard]] gateway::RouterReport make_report();
 
   EventLoop& loop_;
   Endpoint outside_;
   DataPlane& data_plane_;
   gateway::StatusClient client_;
-  /// Absent until the watcher has listed the addresses, so that a restart keeps the last report.
+  /// Both are absent until the watcher has answered, so that a restart keeps the last report.
+  std::optional<std::set<Address>> upstream_addresses_;
   std::optional<gateway::RouterReport> report_;
   std::string fault_ = "waiting for the watcher of the gateway";
+  std::uint32_t table_id_ = 0;
   std::int64_t unanswered_count_ = 0;
   bool is_awaiting_sessions_ = false;
   bool is_revoked_ = false;

@@ -37,6 +37,8 @@ struct AddressClass {
     OwnerIndex receiver = kNoOwner;
     /// The first that may send from them.
     OwnerIndex sender = kNoOwner;
+
+    bool operator==(const Users&) const = default;
   };
 
   /// A participant that has lost the addresses in a transfer, and still gets the packets whose
@@ -44,6 +46,8 @@ struct AddressClass {
   struct PreviousOwner {
     TimeSlot switch_slot = 0;
     OwnerIndex owner = kNoOwner;
+
+    bool operator==(const PreviousOwner&) const = default;
   };
 
   /// One of a border's alliances directs the packets whose stamp is earlier than `switch_slot` to
@@ -92,6 +96,7 @@ struct AddressClass {
   [[nodiscard]] const Users& get_users(Side side) const noexcept {
     return users_by_side[static_cast<std::size_t>(side)];
   }
+  bool operator==(const AddressClass&) const = default;
 };
 
 /// The summary of an `AddressClass` that is enforced, has a single user, and has no other property.
@@ -112,7 +117,15 @@ class AddressTable {
   /// need not outlive this one. Only the addresses that differ from it take time and memory.
   AddressTable(const PublicKey& signing_key, bool is_border, StatesBySide states,
                RuleOptions options, const AddressTable* previous);
-  AddressTable(const AddressTable&) = delete;
+  /// Copies `table`, and gives `further_classes` the labels after its last one. No address has
+  /// those labels, so they only let `Rules` judge hypothetical addresses. The copy cannot be the
+  /// `previous` of another table.
+  AddressTable(const AddressTable& table, std::span<const AddressClass> further_classes)
+      : AddressTable(table) {
+    sets_.clear();
+    classes_.insert(classes_.end(), further_classes.begin(), further_classes.end());
+    sole_users_.resize(classes_.size());
+  }
   AddressTable& operator=(const AddressTable&) = delete;
 
   [[nodiscard]] bool is_border() const noexcept { return is_border_; }
@@ -139,6 +152,9 @@ class AddressTable {
   [[nodiscard]] const AddressClass& get_class(RangeLabel label) const noexcept {
     return classes_[label];
   }
+  /// By label.
+  [[nodiscard]] std::span<const AddressClass> get_classes() const noexcept { return classes_; }
+  [[nodiscard]] const RangeTable& get_labels() const noexcept { return memberships_.get_labels(); }
   [[nodiscard]] SoleUser get_sole_user(RangeLabel label) const noexcept {
     return sole_users_[label];
   }
@@ -156,6 +172,8 @@ class AddressTable {
     AddressClass::OwnerSwitch owner_switch;
   };
   using SetMeanings = std::map<SetKey, SetMeaning>;
+
+  AddressTable(const AddressTable&) = default;
 
   /// Fills `owners_` and `sets_`.
   SetMeanings collect_sets(const PublicKey& signing_key);

@@ -1,14 +1,18 @@
 #pragma once
 
+#include <stdint.h>
+
+// The gateway's kernel programs use the enumeration, and have no C++ library.
+#ifndef __bpf__
 #include <array>
-#include <cstdint>
 #include <string_view>
+#endif
 
 namespace zanmere {
 
 /// Each dropped packet, or datagram that fails as a whole, increments exactly one counter.
 /// The reasons are in the order of the checks.
-enum class DropReason : std::uint8_t {
+enum class DropReason : uint8_t {
   kMalformed,         ///< Neither an IP packet nor a tagged datagram, or too large to tag.
   kNoLease,           ///< The router has no lease.
   kClockInvalid,      ///< The router's clock disagrees with most replicas and witnesses.
@@ -34,6 +38,7 @@ enum class DropReason : std::uint8_t {
   kWithdrawn,         ///< The packet belongs to a routing session, and the router has withdrawn.
 };
 
+#ifndef __bpf__
 /// By reason. Alert rules match these labels, so renaming one is a breaking change.
 constexpr auto kDropLabels = std::to_array<std::string_view>(
     {"malformed",         "no_lease",         "clock_invalid",  "missing_tag",      "wrong_queue",
@@ -42,5 +47,6 @@ constexpr auto kDropLabels = std::to_array<std::string_view>(
      "congestion",        "peer_unreachable", "unacknowledged", "overload",         "queue_timeout",
      "unsupported_frame", "send_failed",      "withdrawn"});
 static_assert(kDropLabels.size() == static_cast<std::size_t>(DropReason::kWithdrawn) + 1);
+#endif
 
 }  // namespace zanmere

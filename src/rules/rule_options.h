@@ -25,8 +25,6 @@ struct RuleOptions {
   RangeSet link_subnets;
   /// The part of `link_addresses` that the link's configuration does not give to the edge router.
   RangeSet unused_link_addresses;
-  /// The host gives a bare packet the hop limit 0 if its NAT has replaced an enforced destination.
-  bool are_translations_flagged = false;
   /// The content of `alliance_file`, which names the replicas until the router has a newer state.
   std::optional<AllianceDescriptor> alliance;
 

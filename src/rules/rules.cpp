@@ -184,11 +184,6 @@ Verdict Rules::classify_bare_packet(ByteView packet, PacketLabels labels) const 
   if (missed_ranges_ != nullptr && verdict.action == Action::kDeliver &&
       destination.protection == kEnforced && has_missed_source(packet, labels)) [[unlikely]]
     verdict = DropReason::kMissingTag;
-  // The host learns of a lower stage later than this router.
-  if (verdict.action == Action::kDeliver && source.protection == kEnforced &&
-      table_.get_own_protection() == kEnforced && table_.get_options().are_translations_flagged &&
-      packet[packet[0] >> 4 == 4 ? 8 : 7] == 0)
-    verdict = DropReason::kMissingTag;
   // The destination is not enforced, but it could pass the packet on to an address that is.
   if (verdict.action == Action::kDeliver && source.protection == kEnforced &&
       table_.get_own_protection() == kEnforced && has_source_route(packet)) [[unlikely]]

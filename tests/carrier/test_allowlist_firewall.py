@@ -19,9 +19,7 @@ RECOVERY_TIME_S = 5
 def test_filtered_packets_do_not_withdraw_a_gateway_permanently(member, protocols):
     sender, receiver = member._alpha.host, member.site.host
     for gateway in member.site.gateways:
-        # As in docs/tun.md: accept packets into both devices, and filter those that come out.
-        add_filter(gateway.host, "forward", 'oifname { "zm-inside", "zm-upstream" } accept',
-                   "ct state established,related accept",
+        add_filter(gateway.host, "forward", "ct state established,related accept",
                    f"meta l4proto {{ {protocols} }} accept", f"udp dport {PORT} accept", "drop")
     wait_for_deliveries(sender, receiver)
 
@@ -45,8 +43,7 @@ def test_reason_names_the_rule_that_lets_the_probes_pass(testbed):
                "the reason has the remedy")
 
     remove_filters(gateway.host)
-    add_filter(gateway.host, "forward", 'oifname { "zm-inside", "zm-upstream" } accept',
-               "udp sport 7301 accept", "drop")
+    add_filter(gateway.host, "forward", "udp sport 7301 accept", "drop")
 
     gateway.router.wait_until_ready()
     assert count_deliveries(pair.non_member, pair.beta.host, port=23) == 0

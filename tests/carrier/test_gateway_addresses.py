@@ -12,8 +12,7 @@ from carrier.host_traffic import (TcpConnection, check_flows, check_tcp, create_
 from carrier.network import VERSIONS, add_filter, parse_networks, remove_filters
 from carrier.test_infrastructure import BGP_PORT
 from support.hosts import Host
-from support.known_issues import (SpoofedDeliveryError, check_no_loss,
-                                  check_no_spoofing, mark_known_issue)
+from support.known_issues import check_no_loss, check_no_spoofing
 from support.waiting import wait_until
 
 OWN_LINK_NETWORKS = parse_networks("10.2.9.0/24", "2001:db8:2:9::/64")
@@ -179,7 +178,6 @@ def test_address_that_is_enforced_while_the_router_has_no_lease_is_validated(tes
     check_spoofing(non_member, alpha.host.addresses[4], host)
 
 
-@mark_known_issue("the addresses of an upstream link do not expire", SpoofedDeliveryError)
 @pytest.mark.parametrize("gateway_class", [TunGateway])
 def test_upstream_address_that_is_enforced_while_the_router_is_down_is_validated(testbed):
     alpha = testbed.add_site("alpha", testbed.west)

@@ -154,9 +154,9 @@ def test_gateway_stays_withdrawn_while_its_firewall_drops_everything(member):
     member.wait_for_routing()
 
 
-def test_sibling_takes_over_while_the_firewall_drops_only_the_routers_output(member):
+def test_sibling_takes_over_while_the_firewall_drops_all_but_the_devices(member):
     with member.create_traffic():
-        add_filter(member.primary.host, "forward", 'iifname { "zm-inside", "zm-upstream" } drop')
+        add_filter(member.primary.host, "forward", 'oifname != { "zm-inside", "zm-upstream" } drop')
         time.sleep(5)
         counts = [count_deliveries(sender, member.site.host)
                   for sender in (member._alpha.host, member._non_member)]
@@ -222,18 +222,21 @@ def test_set_up_under_running_frr_keeps_its_next_hops(testbed, tmp_path):
     check_traffic(member)
 
 
-def test_address_of_an_earlier_release_stays_until_the_sessions_end(member):
+def test_drained_gateway_stays_withdrawn_with_only_next_hop_objects(testbed, tmp_path):
+    member = RoutedSite(testbed, tmp_path)
+    for gateway in member.site.gateways:
+        gateway.host.run("sysctl", "net.ipv4.nexthop_compat_mode=0")
+    member.start_gateway_sessions(Frr)
+    member.enrol()
     gateway = member.primary
 
-    def has_address():
-        return "inet" in gateway.host.run("ip", "address", "show", "zm-inside")
-
-    gateway.host.run("ip", "address", "add", gateway.downlink.addresses[6], "dev", "zm-inside")
-    time.sleep(1)
-    assert has_address()
-
     member.alliance.administer("router", "drain", gateway.router.name)
-    wait_until(lambda: not has_address(), "the watcher has deleted the address")
+    member.wait_for_routing(gateway_count=1)
+
+    for version in "-4", "-6":
+        assert str(COPY_METRIC) in gateway.host.run("ip", version, "route", "show", "default")
+    check_traffic(member)
+    assert is_withdrawn(gateway)
 
 
 def test_large_set_of_another_program_does_not_delay_a_withdrawal(member, tmp_path):

@@ -9,6 +9,7 @@ import pytest
 from carrier.host_traffic import HostTraffic, check_flows
 from carrier.network import enable_forwarding
 from support.waiting import wait_until
+from tun.programs import detach_programs
 
 REPAIR_DEADLINE_S = 5
 # A router cannot report damage at the instant at which it happens.
@@ -48,9 +49,8 @@ def flush_ruleset(gateway):
     gateway.host.run("nft", "flush ruleset")
 
 
-def delete_qdiscs(gateway):
-    run_in_one_process(gateway, "tc", [f"qdisc delete dev {link} clsact" for link in
-                                       (gateway.uplink.name, gateway.downlink.name, *DEVICES)])
+def delete_programs(gateway):
+    detach_programs(gateway.host, gateway.uplink.name, gateway.downlink.name, *DEVICES)
 
 
 def set_devices_down(gateway):
@@ -67,7 +67,8 @@ def delete_devices(gateway):
 
 
 def remove_everything(gateway):
-    for damage_host in flush_ruleset, delete_rules, delete_qdiscs, flush_routes, delete_devices:
+    """It leaves the programs of the links, which are one of the two filters."""
+    for damage_host in flush_ruleset, delete_rules, flush_routes, delete_devices:
         damage_host(gateway)
     gateway.host.run("sysctl", "net.ipv4.ip_forward=0")
     enable_forwarding(gateway.host)
@@ -83,7 +84,7 @@ def pair(testbed):
 
 @pytest.mark.parametrize("damage_host", [
     delete_rules, flush_routes, flush_ruleset, set_devices_down, set_devices_down_and_up,
-    delete_devices, remove_everything])
+    delete_devices, delete_programs, remove_everything])
 def test_damage_passes_nothing_spoofed_and_is_repaired_in_time(pair, damage_host):
     gateway = pair.beta.gateway
 

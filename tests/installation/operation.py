@@ -86,11 +86,13 @@ def test_killed_process_is_restarted(unit):
 @pytest.mark.parametrize("commands", [
     "systemctl restart systemd-networkd; networkctl reconfigure eth0 eth1",
     "systemctl restart nftables",
+    "tc qdisc delete dev eth0 clsact",
     "systemctl restart systemd-sysctl; ip link delete zm-inside",
     "systemctl restart systemd-networkd nftables & ip link delete zm-upstream; wait"])
 def test_host_tools_pass_nothing_spoofed_and_are_repaired(commands):
     def read_configuration():
-        return run_shell("ip rule; ip route show table all | grep zm- | sort;"
+        return run_shell("for link in eth0 eth1 zm-inside zm-upstream; do tc filter show dev $link "
+                         "ingress | grep -c zanmere; done;"
                          "nft list tables | grep zanmere | sort")
 
     expected = read_configuration()
@@ -104,7 +106,7 @@ def test_host_tools_pass_nothing_spoofed_and_are_repaired(commands):
 def test_host_tools_pass_nothing_spoofed_without_the_watcher():
     run_shell(f"systemctl stop {WATCHER_UNIT}")
     with assert_nothing_spoofed_passes():
-        run_shell("systemctl restart systemd-networkd nftables; ip rule flush table 7302")
+        run_shell("systemctl restart systemd-networkd nftables")
     assert "the watcher of the gateway does not answer" in read_property(GATEWAY_UNIT, "StatusText")
 
     run_shell(f"systemctl start {WATCHER_UNIT}")
@@ -117,7 +119,8 @@ def test_key_rotation_needs_no_restart():
 
 
 def test_nodes_return_after_reboot():
-    assert "fwd: block" in run_shell("ip xfrm policy getdefault")
+    assert ("fwd: block" in run_shell("ip xfrm policy getdefault")
+            or "chain guard" in run_shell("nft list ruleset"))
     create_gateway_links()
     assert_gateway_forwards()
     output = run_shell("zanmere member list --descriptor ~alpha/north.toml --identity ~alpha/admin")

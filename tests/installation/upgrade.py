@@ -119,10 +119,10 @@ def upgrade_from_0_3_0():
 
 def upgrade_node_by_node():
     install_package()
+    run_shell("zanmere-gateway eth1 eth0")
     for unit in UNITS:
         run_shell(f"systemctl restart {unit}")
         wait_for_status(unit)
-    run_changelog_step("systemctl restart zanmere-gateway")
     wait_until_ready()
 
 

@@ -2,7 +2,6 @@
 
 from carrier.deliveries import wait_for_deliveries
 from carrier.network import VERSIONS
-from support.waiting import wait_until
 from tun.test_nat import PRIVATE_ADDRESSES, PRIVATE_PREFIXES, PUBLIC_PORT, check_icmp
 from tun.test_translated_fragments import FAMILY_NAMES, PUBLIC_ADDRESSES, add_nat_rule
 
@@ -22,7 +21,5 @@ def test_icmp_of_the_provider_passes_a_customers_nat(testbed):
         wait_for_deliveries(provider.host, customer.host, version, count=5)
         add_nat_rule(host, "prerouting", "dstnat",
                      f"{family} daddr {address} dnat to {PRIVATE_ADDRESSES[version]}", family)
-        wait_until(lambda: "ct" in host.run("nft", "list", "table", family, "zanmere").split(),
-                   "the watcher has seen the NAT rule")
 
         check_icmp(provider.host, version, provider.host.addresses[version], (address, PUBLIC_PORT))

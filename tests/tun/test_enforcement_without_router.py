@@ -1,22 +1,18 @@
 """An address that is enforced while its router is down must receive no spoofed packet."""
 
-import time
-
 import pytest
 
 from carrier.deliveries import PORT, connect_neighbor, count_deliveries, wait_for_deliveries
 from carrier.network import parse_networks
 from support.hosts import Host
-from support.known_issues import SpoofedDeliveryError, check_no_spoofing, mark_known_issue
 from tun.test_nat import add_rule
 
 pytestmark = pytest.mark.long
-KNOWN_ISSUE = mark_known_issue("an expired report covers too few paths", SpoofedDeliveryError)
 (PREFIX,) = parse_networks("10.77.0.0/24")
 
 
 @pytest.mark.parametrize("target_link", [pytest.param("downlink", id="control"),
-                                         pytest.param("uplink", marks=KNOWN_ISSUE)])
+                                         "uplink"])
 def test_nat_from_a_routed_address_admits_no_spoofed_packet(pair, target_link):
     gateway = pair.beta.gateway
     service = Host(gateway.host.namespace, [PREFIX[1]])
@@ -31,11 +27,11 @@ def test_nat_from_a_routed_address_admits_no_spoofed_packet(pair, target_link):
     pair.alliance.administer("prefix", "add", pair.beta.name, PREFIX)
 
     spoofer = Host(pair.non_member.namespace, pair.alpha.host.addresses.values())
-    check_no_spoofing(count_deliveries(spoofer, service))
+    assert count_deliveries(spoofer, service) == 0
 
 
 @pytest.mark.parametrize("is_router_down", [pytest.param(False, id="control"),
-                                            pytest.param(True, marks=KNOWN_ISSUE)])
+                                            True])
 def test_unlisted_link_reaches_no_enforced_loopback_address(testbed, pair, is_router_down):
     gateway = pair.beta.gateway
     service = Host(gateway.host.namespace, [PREFIX[1]])
@@ -48,8 +44,6 @@ def test_unlisted_link_reaches_no_enforced_loopback_address(testbed, pair, is_ro
     if is_router_down:
         gateway.router.kill()
     pair.alliance.administer("prefix", "add", pair.beta.name, PREFIX)
-    # The watcher follows a running router with a delay.
-    time.sleep(1)
 
     spoofer = Host(link.host.namespace, pair.alpha.host.addresses.values())
-    check_no_spoofing(count_deliveries(spoofer, service))
+    assert count_deliveries(spoofer, service) == 0

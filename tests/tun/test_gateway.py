@@ -5,6 +5,7 @@ import random
 import re
 import signal
 import socket
+import time
 
 import pytest
 
@@ -16,6 +17,7 @@ from support.waiting import wait_until
 INNER_MTU = 1404
 DEVICE_QUEUE_LENGTH = 4096
 DISCARD_PORT = 9
+LEASE_DURATION_S = 15
 IPERF_PORT = 5201
 
 pytestmark = pytest.mark.parametrize("version", [4, 6])
@@ -141,7 +143,7 @@ def test_overflow_of_a_device_queue_is_in_the_metrics(network, version):
     with (enter_network_namespace(site.subscriber.namespace),
           socket.socket(family, socket.SOCK_DGRAM) as sender):
         for _ in range(2 * DEVICE_QUEUE_LENGTH):
-            sender.sendto(b"", (network.non_member.addresses[version], DISCARD_PORT))
+            sender.sendto(b"", (network.sites[1].subscriber.addresses[version], DISCARD_PORT))
     site.lab.resume(site.router)
     network.wait_until_ready()
 
@@ -150,12 +152,13 @@ def test_overflow_of_a_device_queue_is_in_the_metrics(network, version):
     assert drop_count == pytest.approx(DEVICE_QUEUE_LENGTH, rel=0.01)
 
 
-def test_dead_router_fails_closed(network, version):
+def test_dead_router_fails_closed_with_its_lease(network, version):
     site = network.sites[2]
     hosts = [network.non_member, site.subscriber]
     counter = {4: "IcmpInEchos", 6: "Icmp6InEchos"}[version]
     site.lab.kill(site.router)
     try:
+        time.sleep(LEASE_DURATION_S)
         for source, destination in (hosts, reversed(hosts)):
             initial_count = destination.read_counter(counter)
             source.ping(destination.addresses[version], check=False)

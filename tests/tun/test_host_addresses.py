@@ -60,22 +60,22 @@ def test_error_about_a_tagged_packet_has_a_source_that_gets_a_tag(testbed):
         assert pair.alpha.host.trace_route(address)[1:] == [gateway.addresses[version], address]
 
 
-def test_inbound_connections_take_no_entry_from_the_routers_own(pair):
-    """The set has a size limit, and a connection that it lacks has to pass the router."""
+def test_inbound_connection_to_a_node_port_is_validated(pair):
     host = add_loopback_addresses(pair.beta.gateway, "10.2.255.1", "2001:db8:2:ff::1")
 
-    def connect_to(port):
-        with open_socket(pair.non_member, socket.AF_INET) as client:
-            client.settimeout(DEFAULT_TIMEOUT_S)
-            client.connect((host.addresses[4], port))
-            return pair.beta.gateway.host.run("nft", "list set ip zanmere control_connections")
-
-    with pytest.raises(ConnectionRefusedError):
-        connect_to(NODE_PORT)
     with open_socket(host, socket.AF_INET) as server:
         server.bind((host.addresses[4], NODE_PORT))
         server.listen()
-        assert f"{pair.non_member.addresses[4]} ." not in connect_to(NODE_PORT)
+        with open_socket(pair.non_member, socket.AF_INET) as client, pytest.raises(TimeoutError):
+            client.setsockopt(socket.SOL_IP, socket.IP_TRANSPARENT, 1)
+            client.settimeout(1)
+            client.bind((pair.alpha.host.addresses[4], 0))
+            client.connect((host.addresses[4], NODE_PORT))
+        assert not host.run("ss", "-Htn", "state", "syn-recv")
+        for partner in pair.non_member, pair.alpha.host:
+            with open_socket(partner, socket.AF_INET) as client:
+                client.settimeout(DEFAULT_TIMEOUT_S)
+                client.connect((host.addresses[4], NODE_PORT))
 
 
 def test_unprotected_loopback_address_outlasts_the_lease_only_for_routing_and_nodes(testbed):

@@ -15,11 +15,10 @@ from carrier.gateways import SETUP_COMMAND
 from carrier.host_traffic import (HostTraffic, check_flows, create_flows, create_forbidden_flows,
                                   create_two_way_flows)
 from carrier.network import VERSIONS, add_filter, enable_forwarding, parse_networks
-from support.gateways import wait_until_in_force
 from support.hosts import Host
-from support.known_issues import HostSetupError, mark_known_issue
 from support.tools import run_tool
 from support.waiting import wait_until
+from tun.programs import detach_programs
 
 
 def assert_nothing_arrives(flows):
@@ -61,12 +60,11 @@ def test_full_run_directory_prevents_neither_validation_nor_repair(runtime_direc
 
     with fill_file_system(runtime_directory):
         pair.alliance.administer("prefix", "add", "beta", prefix)
-        wait_until(lambda: service.addresses[4] in gateway.host.run("ip", "xfrm", "policy"),
-                   "the address is guarded")
-        gateway.host.run("sh", "-c", "ip link set zm-inside down; ip link set zm-inside up")
+        gateway.host.run("ip", "link", "set", "zm-inside", "down")
+        wait_until(lambda: ",UP" in gateway.host.run("ip", "link", "show", "zm-inside"),
+                   "the watcher has repaired the device")
         check_flows(pair.create_genuine_flows() + spoofed_flows)
 
-        # The saved report still calls the address unprotected.
         gateway.router.kill()
         gateway.signal_watcher(signal.SIGKILL)
         wait_until(lambda: not gateway.find_watchers(), "the watcher has ended")
@@ -88,27 +86,18 @@ def test_address_is_validated_whatever_its_scope(testbed, pair, scope):
                                                   {4: pair.alpha.host.addresses[4]}))
 
 
-def test_allowing_ipsec_policy_leaves_two_filters(pair):
+@pytest.mark.parametrize("priority", [0, 1])
+def test_allowing_ipsec_policy_leaves_two_filters(pair, priority):
     gateway = pair.beta.gateway
     for prefix in pair.beta.prefixes:
-        gateway.host.run("ip", "xfrm", "policy", "add", "dst", prefix, "dir", "in", "priority", 1)
+        gateway.host.run("ip", "xfrm", "policy", "add", "dst", prefix, "dir", "in",
+                         "priority", priority)
     wait_for_deliveries(pair.non_member, gateway.get_inside_host())
 
     gateway.signal_watcher(signal.SIGKILL)
     gateway.host.run("nft", "flush", "ruleset")
 
     assert_nothing_arrives(pair.create_spoofed_flows())
-
-
-def test_allowing_ipsec_policy_that_no_other_can_precede_ends_readiness(pair):
-    gateway, selector = pair.beta.gateway, ("dst", pair.beta.prefixes[0], "dir", "in")
-
-    gateway.host.run("ip", "xfrm", "policy", "add", *selector)
-
-    wait_until(lambda: "priority 0 allows cleartext" in gateway.router.fetch_page("/readyz")[1],
-               "the router names the policy")
-    gateway.host.run("ip", "xfrm", "policy", "delete", *selector)
-    gateway.router.wait_until_ready()
 
 
 def test_watcher_outlasts_a_lack_of_file_descriptors(pair):
@@ -174,43 +163,36 @@ def test_hosts_of_an_inside_bridge_reach_each_other(pair, bridged_hosts, tracks_
                 + create_two_way_flows(*bridged_hosts, size=3000) + pair.create_flows())
 
 
-def test_nftables_alone_drops_a_packet_that_is_routed_back_into_its_bridge(pair, bridged_hosts):
+@pytest.mark.parametrize("removed_filter", ["programs", "nftables"])
+def test_either_filter_drops_a_packet_that_is_routed_back_into_its_bridge(pair, bridged_hosts,
+                                                                          removed_filter):
     gateway, (sender, receiver) = pair.beta.gateway, bridged_hosts
     for subnet in pair.beta.get_subnets(9):
         gateway.host.run("ip", "address", "add", f"{subnet[1]}/{subnet.prefixlen}", "dev", "lan")
         sender.run("ip", "route", "add", receiver.addresses[subnet.version], "via", subnet[1])
-    wait_until(lambda: '"lan" . "lan"' in gateway.host.run("nft", "list", "ruleset"),
-               "the watcher has seen the bridge")
+    gateway.set_up()
     gateway.signal_watcher(signal.SIGKILL)
+    removals = {"programs": lambda: detach_programs(gateway.host, "lan"),
+                "nftables": lambda: gateway.host.run("nft", "flush", "ruleset")}
 
-    gateway.host.run("ip", "xfrm", "policy", "setdefault", "fwd", "accept")
+    removals.pop(removed_filter)()
 
     assert_nothing_arrives(create_forbidden_flows(sender, receiver, pair.alpha.host.addresses))
-    gateway.host.run("nft", "flush", "ruleset")
+    removals.popitem()[1]()
     wait_for_deliveries(sender, receiver, count=5)
 
 
-def test_rule_for_an_input_link_needs_a_counterpart(testbed):
+def test_rule_for_an_input_link_applies_to_all_its_packets(testbed):
     pair = testbed.prepare_pair()
     gateway, prefix = pair.beta.gateway, pair.beta.prefixes[0]
     enable_forwarding(gateway.host)
     gateway.host.run("ip", "route", "delete", prefix)
     gateway.downlink.add_route(prefix, "table", 100)
     gateway.host.run("ip", "rule", "add", "iif", gateway.uplink.name, "table", 100)
-    gateway.host.run("ip", "rule", "add", "iif", "zm-inside", "to", "10.9.0.0/16", "table", 100)
-    gateway.host.run("ip", "rule", "add", "iif", "zm-inside", "ipproto", 6, "table", 100)
-    remedy = "add the same rule with iif zm-inside"
 
-    with pytest.raises(AssertionError, match=remedy):
-        gateway.set_up()
-    wait_for_deliveries(pair.non_member, pair.beta.host)
-
-    gateway.host.run("ip", "rule", "add", "iif", "zm-inside", "table", 100)
     pair.enrol()
-    check_flows(pair.create_flows())
 
-    gateway.host.run("ip", "rule", "delete", "iif", "zm-inside", "table", 100)
-    wait_until(lambda: remedy in gateway.router.fetch_page("/readyz")[1], "the rule is named")
+    check_flows(pair.create_flows())
 
 
 @pytest.mark.parametrize("is_inverted, priority", [(False, -150), (True, -150), (False, 100)])
@@ -230,11 +212,6 @@ def test_rule_for_a_whole_mark_applies_to_the_routers_output(pair, is_inverted, 
         gateway.host.run("ip", f"-{version}", "rule", "add", *rule)
         wait_for_deliveries(pair.beta.host, pair.non_member, version, count=5)
     check_flows(pair.create_flows())
-
-    with gateway.host.start("timeout", 1, "ip", "monitor", "rule") as monitor:
-        assert "from all" not in monitor.communicate()[0]
-    gateway.host.run("ip", "rule", "delete", *rule)
-    wait_until(lambda: "0x20000001" not in gateway.host.run("ip", "rule"), "the copy is deleted")
 
 
 def route_marked_packets(pair):
@@ -260,7 +237,10 @@ def change_rules(gateway, action, *rules):
     pytest.param(["19000 goto 20000", "20000 fwmark 1 table 100", "20000 fwmark 2 table 200",
                   "20001 table 200"], id="goto-target"),
     pytest.param(["19000 not fwmark 1 table 200", "20000 fwmark 1 table 100", "20000 table 200"],
-                 id="after-not")])
+                 id="after-not"),
+    pytest.param(["20000 table 99", "20000 fwmark 1 table 100", "20000 table 200"], id="between"),
+    pytest.param(["20000 not fwmark 1 table 200", "20000 table 100", "20001 table 200"], id="not"),
+    pytest.param(["19000 goto 20000", "20000 fwmark 1 table 100", "20000 table 200"], id="goto")])
 def test_rules_for_a_whole_mark_keep_their_order(pair, rules):
     gateway = route_marked_packets(pair)
 
@@ -272,47 +252,10 @@ def test_rules_for_a_whole_mark_keep_their_order(pair, rules):
     assert count_deliveries(pair.alpha.host, pair.beta.host) == 50
 
 
-@pytest.mark.parametrize("rules", [
-    pytest.param(["20000 table 99", "20000 fwmark 1 table 100", "20000 table 200"], id="between"),
-    pytest.param(["20000 not fwmark 1 table 200", "20000 table 100", "20001 table 200"], id="not"),
-    pytest.param(["19000 goto 20000", "20000 fwmark 1 table 100", "20000 table 200"], id="goto")])
-def test_rule_for_a_whole_mark_without_an_equivalent_copy_is_refused(testbed, rules):
-    pair = testbed.prepare_pair()
-    gateway, remedy = route_marked_packets(pair), "change it to fwmark 0x1/0xcfffffff"
-    masked_rules = [rule.replace("fwmark 1", "fwmark 1/0xcfffffff") for rule in rules]
-    enable_forwarding(gateway.host)
-    change_rules(gateway, "add", *rules)
-
-    with pytest.raises(AssertionError, match=remedy):
-        gateway.set_up()
-    wait_for_deliveries(pair.non_member, pair.beta.host)
-
-    change_rules(gateway, "delete", *rules)
-    change_rules(gateway, "add", *masked_rules)
-    pair.enrol()
-    wait_for_deliveries(pair.alpha.host, pair.beta.host)
-
-    change_rules(gateway, "delete", *masked_rules)
-    change_rules(gateway, "add", *rules)
-    wait_until(lambda: remedy in gateway.router.fetch_page("/readyz")[1], "the rule is named")
-
-
 def test_udp_of_the_routers_user_gets_a_tag(pair):
     """The payloads start with each byte up to 49, which includes those of tagged datagrams."""
     for version in VERSIONS:
         wait_for_deliveries(pair.beta.gateway.get_inside_host(), pair.alpha.host, version)
-
-
-def test_address_of_an_earlier_release_leaves_the_inside_device(pair):
-    gateway = pair.beta.gateway
-
-    for address in gateway.downlink.addresses.values():
-        gateway.host.run("ip", "address", "add", address, "dev", "zm-inside")
-
-    wait_until(lambda: "inet" not in gateway.host.run("ip", "address", "show", "zm-inside"),
-               "the watcher has deleted the addresses")
-    wait_until_in_force(gateway.host)
-    check_flows(pair.create_flows())
 
 
 def add_local_routes(gateway, prefixes):
@@ -342,8 +285,6 @@ def add_unprotected_local_routes(pair):
         pair.beta.announce_prefix(prefix)
         pair.beta.gateway.host.run("ip", f"-{prefix.version}", "route", "delete", prefix)
     service = add_local_routes(pair.beta.gateway, prefixes)
-    wait_until(lambda: "203.0.113." not in service.run("ip", "xfrm", "policy"),
-               "the router has reported that the prefixes are unprotected")
     return prefixes, service
 
 
@@ -367,8 +308,6 @@ def test_local_route_can_have_protected_and_unprotected_parts(pair):
 
     pair.alliance.administer("prefix", "add", "beta", *parts)
 
-    wait_until(lambda: all(str(part) in protected.run("ip", "xfrm", "policy") for part in parts),
-               "the protected parts are guarded")
     check_flows([flow for partner in (pair.non_member, pair.alpha.host)
                  for service in (protected, unprotected)
                  for flow in create_two_way_flows(partner, service)] + spoofed_flows)
@@ -379,8 +318,7 @@ def test_local_route_can_have_protected_and_unprotected_parts(pair):
 
 @pytest.mark.parametrize("link_name, rp_filter, has_mark_rule", [
     *((name, value, False) for name in ("uplink", "downlink") for value in (0, 1)),
-    pytest.param("uplink", 1, True, marks=mark_known_issue(
-        "the filter would drop a marked request", HostSetupError))])
+    ("uplink", 1, True)])
 def test_proxy_arp_answers_only_for_addresses_behind_another_link(pair, link_name, rp_filter,
                                                                   has_mark_rule):
     gateway = pair.beta.gateway
@@ -403,8 +341,7 @@ def test_proxy_arp_answers_only_for_addresses_behind_another_link(pair, link_nam
     unused_entry = neighbor.run("ip", "neighbor", "show", unused_address)
     check_flows(pair.create_genuine_flows() + pair.create_spoofed_flows())
     assert "lladdr" in neighbor.run("ip", "neighbor", "show", remote_address)
-    if "lladdr" in unused_entry:
-        raise HostSetupError(unused_entry)
+    assert "lladdr" not in unused_entry
 
 
 def test_proxy_arp_for_a_private_vlan_answers_for_the_same_link(pair):

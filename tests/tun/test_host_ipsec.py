@@ -4,14 +4,14 @@ import signal
 
 import pytest
 
-from carrier.deliveries import wait_for_deliveries
+from carrier.deliveries import count_deliveries, wait_for_deliveries
 from carrier.host_traffic import (HostTraffic, check_flows, create_flows, create_forbidden_flows,
                                   create_two_way_flows)
 from carrier.network import VERSIONS
 from support.waiting import wait_until
 
-# They are the defaults of `ip xfrm` and strongSwan, and the value of the gateway's own blocks.
-PRIORITIES = (0, 375_423, 7301)
+# They are the defaults of `ip xfrm` and strongSwan.
+PRIORITIES = (0, 375_423)
 
 
 def require_esp(gateway, direction, destination, priority):
@@ -91,19 +91,15 @@ def test_policy_added_and_removed_later_costs_other_traffic_nothing(pair):
     traffic.assert_delivered()
 
 
-def test_policy_with_an_optional_template_counts_as_cleartext(pair):
+def test_policy_with_an_optional_template_admits_no_spoofed_packet(pair):
     gateway = pair.beta.gateway
+    gateway.signal_watcher(signal.SIGKILL)
 
-    def set_policy(level):
-        gateway.host.run("ip", "xfrm", "policy", "update", "dst", gateway.downlink.networks[4],
-                         *f"dir in tmpl proto esp mode transport level {level}".split())
+    gateway.host.run("ip", "xfrm", "policy", "update", "dst", gateway.downlink.networks[4],
+                     *"dir in tmpl proto esp mode transport level use".split())
+    gateway.host.run("nft", "flush", "ruleset")
 
-    set_policy("use")
-    wait_until(lambda: "allows cleartext" in gateway.router.fetch_page("/readyz")[1],
-               "the policy is named")
-
-    set_policy("required")
-    gateway.router.wait_until_ready()
+    check_flows(pair.create_flows())
 
 
 def test_policies_end_readiness_if_they_block_all_forwarding(pair):
@@ -117,12 +113,9 @@ def test_policies_end_readiness_if_they_block_all_forwarding(pair):
     wait_for_deliveries(pair.alpha.host, pair.beta.host)
     assert gateway.router.is_ready()
 
-    # These allow every packet on a host without a router.
-    for version in VERSIONS:
-        for link in gateway.uplink, gateway.downlink:
-            add_policy(version, "allow", 10, "dev", link.name)
     add_policy(4, "block", 100)
-    wait_until(lambda: "dir fwd blocks every packet" in gateway.router.fetch_page("/readyz")[1],
+    assert count_deliveries(pair.non_member, pair.beta.host) == 0
+    wait_until(lambda: "IPsec policy drops every" in gateway.router.fetch_page("/readyz")[1],
                "the policy is named")
 
     for version in VERSIONS:

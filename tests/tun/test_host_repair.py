@@ -8,21 +8,14 @@ import pytest
 from carrier.host_traffic import HostTraffic, Route, check_flows, create_flow, create_flows
 from carrier.network import add_filter, remove_filters
 from support.waiting import wait_until
+from tun.programs import detach_programs
 
 REPAIR_TIMEOUT_S = 2
-REMOVE_RULES = "for v in 4 6; do for t in 7301 7302; do ip -$v rule flush table $t; done; done"
-REMOVE_NFTABLES = "nft flush ruleset"
-REMOVE_XFRM = "ip xfrm policy flush; ip xfrm policy setdefault fwd accept"
 DAMAGE_COMMANDS = {
-    "routing": [
-        "ip -4 rule flush; ip -6 rule flush",
-        "ip -4 rule add priority 100 table main; ip -6 rule add table main",
-        "ip route add 10.0.0.0/8 dev uplink table 7301; ip route replace blackhole ::/0 table 7302",
-    ],
+    "routing": ["ip -4 rule add priority 100 table main; ip -6 rule add table main"],
     "filters": [
-        REMOVE_XFRM,
         "nft flush table ip zanmere; nft add table ip6 zanmere '{ flags dormant; }'",
-        "nft insert rule ip zanmere forward drop",
+        "nft insert rule ip zanmere guard drop",
     ],
     "devices": [
         "printf 'link set zm-inside down\\nlink set zm-inside name other\\n' | ip -force -batch -",
@@ -34,13 +27,20 @@ DAMAGE_COMMANDS = {
         "sysctl net.ipv6.conf.zm-inside.disable_ipv6=1 net.ipv4.conf.zm-inside.disable_policy=1",
     ],
 }
+FILTER_REMOVALS = {
+    "nftables": lambda gateway: gateway.host.run("nft", "flush ruleset"),
+    "upstream": lambda gateway: detach_programs(gateway.host, gateway.uplink.name,
+                                                hooks=["ingress"]),
+    "egress": lambda gateway: detach_programs(gateway.host, gateway.uplink.name, hooks=["egress"]),
+    "inside": lambda gateway: detach_programs(gateway.host, gateway.downlink.name),
+    "devices": lambda gateway: detach_programs(gateway.host, "zm-inside", "zm-upstream")}
 
 
-@pytest.mark.parametrize("command", [REMOVE_NFTABLES, REMOVE_XFRM])
-def test_either_filter_alone_keeps_an_unrepaired_gateway_closed(pair, command):
+@pytest.mark.parametrize("removed_filter", FILTER_REMOVALS)
+def test_either_filter_alone_keeps_an_unrepaired_gateway_closed(pair, removed_filter):
     pair.beta.gateway.signal_watcher(signal.SIGKILL)
 
-    pair.beta.gateway.host.run("sh", "-ec", f"{REMOVE_RULES}; {command}")
+    FILTER_REMOVALS[removed_filter](pair.beta.gateway)
 
     with HostTraffic(pair.create_spoofed_flows()) as traffic:
         time.sleep(1)
@@ -48,9 +48,11 @@ def test_either_filter_alone_keeps_an_unrepaired_gateway_closed(pair, command):
 
 
 def test_spoofed_packets_arrive_without_both_filters(pair):
-    pair.beta.gateway.signal_watcher(signal.SIGKILL)
+    gateway = pair.beta.gateway
+    gateway.signal_watcher(signal.SIGKILL)
 
-    pair.beta.gateway.host.run("sh", "-ec", f"{REMOVE_RULES}; {REMOVE_NFTABLES}; {REMOVE_XFRM}")
+    gateway.host.run("nft", "flush ruleset")
+    detach_programs(gateway.host, gateway.uplink.name, gateway.downlink.name)
 
     check_flows([create_flow(flow.target) for flow in pair.create_spoofed_flows()])
 
@@ -93,17 +95,11 @@ def test_router_is_not_ready_while_the_watcher_is_stopped(pair):
     gateway.router.wait_until_ready()
 
 
-def test_rule_that_no_other_can_precede_ends_readiness(pair):
-    gateway = pair.beta.gateway
+def test_rule_of_the_highest_priority_bypasses_no_validation(pair):
+    pair.beta.gateway.host.run("ip", "rule", "add", "priority", 0, "table", "main")
 
-    gateway.host.run("ip", "rule", "add", "priority", 0, "table", "main")
-
-    wait_until(lambda: not gateway.router.is_ready(), "the router is not ready")
-    with pytest.raises(AssertionError, match="the routing rule with priority 0 precedes"):
-        gateway.run_setup_command("--status")
-    gateway.host.run("ip", "rule", "delete", "priority", 0, "table", "main")
-    gateway.router.wait_until_ready()
     check_flows(pair.create_flows())
+    assert pair.beta.gateway.router.is_ready()
 
 
 def test_firewall_ends_readiness_only_if_it_drops_everything(pair):

@@ -63,9 +63,7 @@ def test_border_outlasts_the_lease(testbed, event):
         region.administer("member", "remove", gamma.name)
         shutil.rmtree(gamma.gateway.router.data_directory)
         gamma.gateway.router.start()
-        # The watcher guards an address that it does not know to be unprotected.
-        wait_until(lambda: ADDRESSES[0] in host.run("ip", "xfrm", "policy"),
-                   "the router has reported that it has no state")
+        gamma.gateway.router.wait_until_started()
     elif event == "boot":
         gamma.gateway.run_setup_command("--undo")
         gamma.gateway.set_up()

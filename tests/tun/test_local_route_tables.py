@@ -6,8 +6,6 @@ from carrier.deliveries import connect_neighbor, count_deliveries, wait_for_deli
 from carrier.host_traffic import check_flows, create_forbidden_flows
 from carrier.network import VERSIONS, parse_networks
 from support.hosts import Host
-from support.known_issues import SpoofedDeliveryError, check_no_spoofing, mark_known_issue
-from support.waiting import wait_until
 from tun.test_nat import PUBLIC_PORT, SERVICE_PORT, add_rule, check_tcp_connection
 from tun.test_translated_fragments import PUBLIC_ADDRESSES
 
@@ -20,10 +18,6 @@ def add_local_routes(gateway, prefixes, table, *selector):
                              *(word.format(prefix) for word in selector), "table", table)
 
 
-def is_guarded(gateway, prefix):
-    return f"dst {prefix} " in gateway.host.run("ip", "xfrm", "policy")
-
-
 @pytest.mark.parametrize("table, selector", [("main", ()), (1000, ("to", "{}"))])
 def test_local_route_of_another_table_is_validated(testbed, pair, table, selector):
     gateway, prefixes = pair.beta.gateway, pair.beta.get_subnets(254)
@@ -34,8 +28,6 @@ def test_local_route_of_another_table_is_validated(testbed, pair, table, selecto
 
     add_local_routes(gateway, prefixes, table, *selector)
 
-    wait_until(lambda: all(is_guarded(gateway, prefix) for prefix in prefixes),
-               "the routes are guarded")
     wait_for_deliveries(service, pair.alpha.host, 6)
     for version in VERSIONS:
         wait_for_deliveries(pair.alpha.host, service, version, count=5)
@@ -43,19 +35,15 @@ def test_local_route_of_another_table_is_validated(testbed, pair, table, selecto
         assert count_deliveries(spoofer, service, version) == 0
     check_flows(create_forbidden_flows(pair.non_member, service, pair.alpha.host.addresses)
                 + pair.create_genuine_flows())
-    gateway.host.run("ip", "route", "replace", "blackhole", prefixes[0], "table", table)
-    wait_until(lambda: not is_guarded(gateway, prefixes[0]), "the replaced route is not guarded")
 
 
 def test_routes_of_a_transparent_proxy_and_an_aggregate_claim_no_address(pair):
     gateway = pair.beta.gateway
-    policies = gateway.host.run("ip", "xfrm", "policy")
 
     add_local_routes(gateway, parse_networks("0.0.0.0/0", "::/0"), 100, "fwmark", "1/1")
     add_local_routes(gateway, [prefix.supernet(1) for prefix in pair.beta.prefixes], "main")
     gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
 
-    assert gateway.host.run("ip", "xfrm", "policy") == policies
     check_flows(pair.create_flows())
 
 
@@ -75,7 +63,6 @@ def test_port_forwarding_reaches_a_subnet_that_overrides_a_local_route(pair):
         check_tcp_connection(client, client.addresses[4], server, address, endpoint)
 
 
-@mark_known_issue("the route is conditional", SpoofedDeliveryError)
 def test_unlisted_link_cannot_reach_a_conditional_local_route(testbed, pair):
     gateway, prefix = pair.beta.gateway, pair.beta.get_subnets(254)[0]
     spoofer = Host(connect_neighbor(testbed, gateway).host.namespace,
@@ -83,4 +70,4 @@ def test_unlisted_link_cannot_reach_a_conditional_local_route(testbed, pair):
     add_local_routes(gateway, [prefix], 100, "to", "{}", "ipproto", "udp")
     gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
 
-    check_no_spoofing(count_deliveries(spoofer, Host(gateway.host.namespace, [prefix[1]])))
+    assert count_deliveries(spoofer, Host(gateway.host.namespace, [prefix[1]])) == 0

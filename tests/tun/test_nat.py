@@ -8,14 +8,13 @@ import pytest
 
 from carrier.deliveries import (PORT, connect_neighbor, count_deliveries, receive_datagrams,
                                 wait_for_deliveries)
-from carrier.host_traffic import (HostTraffic, Route, create_flow, open_receiver, open_sender,
-                                  open_socket)
+from carrier.host_traffic import (HostTraffic, Route, check_flows, create_flow, open_receiver,
+                                  open_sender, open_socket)
 from carrier.network import VERSIONS, add_filter, parse_networks
 from carrier.test_gateway_addresses import OWN_LINK_NETWORKS
 from carrier.test_infrastructure import BGP_PORT
 from carrier.testbed import Pair
 from support.hosts import Host
-from support.known_issues import PacketLossError, convert_timeout, mark_known_issue
 from support.node import format_endpoint
 from support.waiting import wait_until
 from tun.test_translated_fragments import FAMILY_NAMES, PUBLIC_ADDRESSES, add_nat_rule
@@ -43,8 +42,6 @@ def private_pair(testbed):
 def add_rule(gateway, version, hook, rule):
     priority = "dstnat" if hook == "prerouting" else "srcnat"
     add_nat_rule(gateway.host, hook, priority, rule, FAMILY_NAMES[version])
-    # The command returns when the watcher has checked the host again.
-    gateway.run_setup_command(gateway.downlink.name, gateway.uplink.name)
 
 
 def send_datagrams(sender, version, source, destination, source_port=0):
@@ -100,8 +97,7 @@ def test_port_forwarding_admits_no_spoofed_packet(private_pair, is_host_address,
     server_address = PRIVATE_ADDRESSES[version]
     service = format_endpoint(server_address, SERVICE_PORT)
     address = (gateway.downlink.addresses if is_host_address else PUBLIC_ADDRESSES)[version]
-    match = (f'iifname {{ {gateway.uplink.name}, "zm-inside" }} '
-             f"{FAMILY_NAMES[version]} daddr {address}")
+    match = f"iifname {gateway.uplink.name} {FAMILY_NAMES[version]} daddr {address}"
     for rule in f"meta l4proto {{ tcp, udp }} dnat to {service}", f"dnat to {server_address}":
         add_rule(gateway, version, "prerouting", f"{match} {rule}")
     add_filter(gateway.host, "forward", "ct state invalid drop")
@@ -233,9 +229,6 @@ def test_local_service_behind_nat_gets_a_tag_on_trial(testbed):
     address = gateway.uplink.addresses[4]
     pair.alliance.administer("prefix", "relax", pair.beta.name)
     add_rule(gateway, 4, "prerouting", f"udp dport {PUBLIC_PORT} dnat to {address}:{SERVICE_PORT}")
-    wait_until(lambda: str(pair.beta.prefixes[0])
-               not in gateway.host.run("nft", "list", "table", "ip", "zanmere"),
-               "the watcher has no enforced prefix")
     add_filter(testbed.west.host, "forward", f"ip daddr {pair.alpha.host.addresses[4]} drop")
 
     for client in pair.alpha.host, pair.non_member:
@@ -321,7 +314,6 @@ def test_withdrawal_blocks_a_routing_session_behind_nat(testbed):
     wait_until(is_blocked, "the withdrawal blocks the session")
 
 
-@mark_known_issue("the device has no address to redirect to", PacketLossError)
 def test_redirect_applies_to_the_packets_of_members(testbed):
     pair = build_pair(testbed, OWN_LINK_NETWORKS)
     gateway = pair.beta.gateway
@@ -329,8 +321,7 @@ def test_redirect_applies_to_the_packets_of_members(testbed):
 
     add_rule(gateway, 4, "prerouting", f"udp dport {PUBLIC_PORT} redirect to :{SERVICE_PORT}")
 
-    with convert_timeout(PacketLossError):
-        check_exchange(pair.alpha.host, 4, (address, PUBLIC_PORT), gateway.host, address)
+    check_exchange(pair.alpha.host, 4, (address, PUBLIC_PORT), gateway.host, address)
 
 
 def test_leave_loses_no_translated_packet(private_pair):
@@ -353,7 +344,7 @@ def test_redirect_admits_no_spoofed_packet(pair):
         address = PUBLIC_ADDRESSES[version]
         wait_for_deliveries(client, pair.beta.host, version, count=5)
         add_rule(gateway, version, "prerouting",
-                 f'iifname {{ {gateway.uplink.name}, "zm-inside" }} {family} daddr {address} '
+                 f"iifname {gateway.uplink.name} {family} daddr {address} "
                  f"meta l4proto {{ tcp, udp }} redirect to :{SERVICE_PORT}")
 
         check_validation(pair, version, address, gateway.host)
@@ -387,17 +378,10 @@ def test_source_nat_admits_no_spoofed_reply(private_pair, version):
         check_icmp(pair.beta.host, version, client_address, endpoint)
 
 
-def test_gateway_tracks_connections_only_while_the_host_has_nat_rules(pair):
-    gateway = pair.beta.gateway
+def test_gateway_tracks_no_connections_by_itself(pair):
+    check_flows(pair.create_flows())
 
-    def has_tracking_rules():
-        return "ct" in gateway.host.run("nft", "list", "table", "ip", "zanmere").split()
-
-    add_rule(gateway, 4, "postrouting", f"ip saddr 192.168.7.1 snat to {PUBLIC_ADDRESSES[4]}")
-    assert has_tracking_rules()
-
-    gateway.host.run("nft", "flush", "table", "ip", "operator")
-    wait_until(lambda: not has_tracking_rules(), "the watcher has removed its rules")
+    assert pair.beta.gateway.host.run("sysctl", "-n", "net.netfilter.nf_conntrack_count") == "0\n"
 
 
 def check_refusal(client, client_address, server_address):

@@ -6,18 +6,15 @@ import pytest
 
 from carrier.deliveries import PORT, count_deliveries, wait_for_deliveries
 from support.hosts import Host
-from support.known_issues import SpoofedDeliveryError, check_no_spoofing, mark_known_issue
+from tun.programs import detach_programs
 from tun.test_nat import add_rule
 from tun.test_translated_fragments import PUBLIC_ADDRESSES
 
 pytestmark = pytest.mark.long
-KNOWN_ISSUE = mark_known_issue("only nftables guards a routed address", SpoofedDeliveryError)
 
 
-@pytest.mark.parametrize("command", [
-    pytest.param("ip xfrm policy flush", id="control"),
-    pytest.param("nft delete table ip zanmere", id="nftables", marks=KNOWN_ISSUE)])
-def test_either_filter_alone_guards_a_translated_service(pair, command):
+@pytest.mark.parametrize("removed_filter", ["programs", "nftables"])
+def test_either_filter_alone_guards_a_translated_service(pair, removed_filter):
     gateway = pair.beta.gateway
     service = Host(gateway.host.namespace, [PUBLIC_ADDRESSES[4]])
     add_rule(gateway, 4, "prerouting", f"ip daddr {PUBLIC_ADDRESSES[4]} udp dport {PORT} "
@@ -25,7 +22,10 @@ def test_either_filter_alone_guards_a_translated_service(pair, command):
     wait_for_deliveries(pair.alpha.host, service, count=5)
     gateway.signal_watcher(signal.SIGKILL)
 
-    gateway.host.run("sh", "-ec", command)
+    if removed_filter == "programs":
+        detach_programs(gateway.host, gateway.uplink.name)
+    else:
+        gateway.host.run("nft", "delete table ip zanmere")
 
     spoofer = Host(pair.non_member.namespace, pair.alpha.host.addresses.values())
-    check_no_spoofing(count_deliveries(spoofer, service))
+    assert count_deliveries(spoofer, service) == 0

@@ -4,16 +4,14 @@ import pytest
 
 from carrier.deliveries import connect_neighbor, receive_datagrams
 from carrier.host_traffic import open_sender
-from support.known_issues import SpoofedDeliveryError, check_no_spoofing, mark_known_issue
 from tun.test_nat import CLIENT_PORT, SERVICE_PORT, add_rule
 from tun.test_translated_fragments import PUBLIC_ADDRESSES
 
 pytestmark = pytest.mark.long
-KNOWN_ISSUE = mark_known_issue("no rule tests replies from unlisted links", SpoofedDeliveryError)
 
 
 @pytest.mark.parametrize("is_host_address", [pytest.param(True, id="control"),
-                                             pytest.param(False, marks=KNOWN_ISSUE)])
+                                             False])
 def test_unlisted_link_cannot_answer_a_translated_source(testbed, pair, is_host_address):
     gateway, server_address = pair.beta.gateway, pair.alpha.host.addresses[4]
     neighbor, native = connect_neighbor(testbed, gateway).host, gateway.uplink.addresses[4]
@@ -23,13 +21,8 @@ def test_unlisted_link_cannot_answer_a_translated_source(testbed, pair, is_host_
 
     with open_sender(gateway.host, 4, native, CLIENT_PORT) as client_socket:
         client_socket.sendto(b"request", (server_address, SERVICE_PORT))
-
-        def count_replies(sender, expected_count=0):
+        for sender, expected_count in (pair.alpha.host, 5), (pair.non_member, 0), (neighbor, 0):
             with open_sender(sender, 4, server_address, SERVICE_PORT) as sending_socket:
                 for _ in range(5):
                     sending_socket.sendto(b"reply", (address, CLIENT_PORT))
-            return len(receive_datagrams(client_socket, expected_count))
-
-        assert count_replies(pair.alpha.host, 5) == 5
-        assert count_replies(pair.non_member) == 0
-        check_no_spoofing(count_replies(neighbor))
+            assert len(receive_datagrams(client_socket, expected_count)) == expected_count

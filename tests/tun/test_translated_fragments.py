@@ -42,7 +42,7 @@ def test_destination_nat_translates_fragmented_requests(pair, version):
             (gateway.uplink, outer, gateway.downlink.addresses[version], inner),
             (gateway.downlink, inner, pair.alpha.host.addresses[version], outer)):
         add_nat_rule(gateway.host, "prerouting", "dstnat",
-                     f'iifname {{ {link.name}, "zm-inside" }} {family} daddr {address} '
+                     f"iifname {link.name} {family} daddr {address} "
                      f"dnat to {server.addresses[version]}", family)
         for size in 100, 3000:
             assert count_deliveries(client, Host(server.namespace, [address] * 2), version,

@@ -5,14 +5,12 @@ import pytest
 from carrier.deliveries import count_deliveries, wait_for_deliveries
 from carrier.network import parse_networks
 from support.hosts import Host
-from support.known_issues import PacketLossError, check_no_loss, convert_timeout, mark_known_issue
 from tun.test_local_route_tables import add_local_routes
 from tun.test_nat import PUBLIC_PORT, SERVICE_PORT, add_rule, check_exchange
 
 pytestmark = pytest.mark.long
-KNOWN_ISSUE = mark_known_issue("the rules lead this input to the router", PacketLossError)
 (PREFIX,) = parse_networks("10.77.0.0/24")
-TABLES = [pytest.param("local", id="control"), pytest.param("main", marks=KNOWN_ISSUE)]
+TABLES = ["local", "main"]
 
 
 def add_routed_prefix(pair, table):
@@ -32,9 +30,8 @@ def test_service_behind_nat_answers(pair, table):
     add_routed_prefix(pair, table)
 
     for client in pair.non_member, pair.alpha.host:
-        with convert_timeout(PacketLossError):
-            check_exchange(client, 4, (str(PREFIX[2]), PUBLIC_PORT), gateway.host,
-                           gateway.downlink.addresses[4])
+        check_exchange(client, 4, (str(PREFIX[2]), PUBLIC_PORT), gateway.host,
+                       gateway.downlink.addresses[4])
 
 
 @pytest.mark.parametrize("table", TABLES)
@@ -42,4 +39,4 @@ def test_address_is_reachable_without_nat(pair, table):
     add_routed_prefix(pair, table)
 
     service = Host(pair.beta.gateway.host.namespace, [PREFIX[1]])
-    check_no_loss(count_deliveries(pair.non_member, service))
+    assert count_deliveries(pair.non_member, service) == 50

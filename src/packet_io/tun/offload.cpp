@@ -202,17 +202,4 @@ CoalescedPacket coalesce_packets(std::span<const ByteView> packets) noexcept {
   return result;
 }
 
-void increment_hop_limit(std::span<std::uint8_t> packet) noexcept {
-  if (packet.size() < sizeof(iphdr)) return;
-  const bool has_ipv4_header = is_ipv4(packet.data());
-  std::uint8_t& hop_limit =
-      packet[has_ipv4_header ? offsetof(iphdr, ttl) : offsetof(ip6_hdr, ip6_hlim)];
-  if (hop_limit == 0 || hop_limit == MAXTTL) return;
-  ++hop_limit;
-  if (!has_ipv4_header) return;
-  // RFC 1624, for a change of the high byte of one word.
-  std::uint8_t* checksum = &packet[offsetof(iphdr, check)];
-  store_big_u16(checksum, ~fold_sum((load_big_u16(checksum) ^ 0xffff) + 0x100));
-}
-
 }  // namespace zanmere

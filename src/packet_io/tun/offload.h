@@ -64,8 +64,4 @@ struct CoalescedPacket {
 /// with a wrong checksum is therefore never joined. Requires that `packets` is not empty.
 [[nodiscard]] CoalescedPacket coalesce_packets(std::span<const ByteView> packets) noexcept;
 
-/// Adds 1 to the TTL or hop limit of the IP header at the start of `packet`, unless it is 255 or 0.
-/// The latter is the flag of `RuleOptions::are_translations_flagged`.
-void increment_hop_limit(std::span<std::uint8_t> packet) noexcept;
-
 }  // namespace zanmere

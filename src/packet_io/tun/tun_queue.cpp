@@ -12,6 +12,7 @@
 #include <future>
 #include <sstream>
 
+#include "net/ip_packet.h"
 #include "packet_io/tun/gateway_devices.h"
 
 namespace zanmere {
@@ -112,12 +113,11 @@ std::uint64_t TunStatistics::read_drop_count() const {
 TunQueue::TunQueue(const TunDevice& device, bool use_offload)
     : device_(device),
       use_offload_(use_offload),
-      restores_hop_limit_(device == TunDevice{gateway::kUpstreamDevice}),
       offloaded_packet_(std::make_unique_for_overwrite<std::uint8_t[]>(kMaxFrameSize)),
       batch_buffer_(std::make_unique_for_overwrite<std::uint8_t[]>(kBatchBufferSize)) {
   batch_.reserve(kMaxBatchPacketCount);
   // The router of a gateway may start first, and is not ready until its devices exist.
-  is_open_ = !restores_hop_limit_ && device != TunDevice{gateway::kInsideDevice};
+  is_open_ = !device.network_namespace.empty() || !gateway::is_device_name(device.name);
   descriptor_ = is_open_ ? open_queue() : start_reopen_timer();
   if (!is_open_) reopen_queue();
 }
@@ -147,7 +147,6 @@ std::span<const ByteView> TunQueue::receive_packets() {
          used_size + kMaxOffloadedPacketSize <= kBatchBufferSize &&
          (segmenter_.has_next_packet() || read_offloaded_packet())) {
     batch_.push_back(segmenter_.write_next_packet(&batch_buffer_[used_size]));
-    if (restores_hop_limit_) increment_hop_limit({&batch_buffer_[used_size], batch_.back().size()});
     used_size += batch_.back().size();
   }
   return batch_;
@@ -162,10 +161,12 @@ bool TunQueue::read_offloaded_packet() {
   }
   VirtioHeader header{};
   std::memcpy(&header, offloaded_packet_.get(), sizeof header);
-  segmenter_ = PacketSegmenter({&offloaded_packet_[sizeof header], size - sizeof header},
-                               {.transport_offset = header.transport_offset,
-                                .checksum_offset = header.checksum_offset,
-                                .segment_size = header.segment_size});
+  std::span packet(&offloaded_packet_[sizeof header], size - sizeof header);
+  // A packet that comes straight from a link still has the padding of a short Ethernet frame.
+  if (const std::size_t packet_size = measure_packet(packet)) packet = packet.first(packet_size);
+  segmenter_ = PacketSegmenter(packet, {.transport_offset = header.transport_offset,
+                                        .checksum_offset = header.checksum_offset,
+                                        .segment_size = header.segment_size});
   return true;
 }
 
@@ -187,7 +188,6 @@ bool TunQueue::write_copy(ByteView packet) noexcept {
   std::memset(frame.data(), 0, sizeof(VirtioHeader));
   const std::span copy(&frame[sizeof(VirtioHeader)], packet.size());
   std::copy(packet.begin(), packet.end(), copy.data());
-  if (restores_hop_limit_) increment_hop_limit(copy);
   return write(descriptor_.get(), frame.data(), sizeof(VirtioHeader) + copy.size()) > 0;
 }
 
@@ -197,7 +197,6 @@ bool TunQueue::write_parts(CoalescedPacket& coalesced, std::span<const ByteView>
     coalesced.header_size = kMaxCoalescedHeaderSize;
     std::copy_n(packets[0].begin(), coalesced.header_size, coalesced.header.data());
   }
-  if (restores_hop_limit_) increment_hop_limit(coalesced.header);
   std::array<iovec, 2 + kMaxCoalescedPacketCount> parts;
   std::size_t part_count = 0;
   parts[part_count++] = {&header, sizeof header};

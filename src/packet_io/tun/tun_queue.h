@@ -70,9 +70,6 @@ class TunQueue {
 
   TunDevice device_;
   bool use_offload_;
-  /// The kernel forwards each packet of a gateway's upstream device twice. Undoing one decrement
-  /// makes the host one hop, on which routing sessions through it depend.
-  bool restores_hop_limit_;
   TransitionLog open_log_;
   /// Unless `is_open_`, it is a timer that becomes readable when the next attempt is due.
   FileDescriptor descriptor_;

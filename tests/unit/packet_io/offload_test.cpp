@@ -172,17 +172,6 @@ TEST_P(OffloadTest, ArbitraryOffloadNeverGrowsPacket) {
   }
 }
 
-TEST_P(OffloadTest, IncrementsHopLimitUpTo255AndKeepsChecksumValid) {
-  for (std::size_t index = 0; index <= 0xffff; index += 97) {
-    Bytes packet = build_segment({.index = index});
-    for (int expected = 65; expected <= 256; ++expected) {
-      increment_hop_limit(packet);
-      ASSERT_EQ(packet[is_ipv4() ? 8 : 7], std::min(expected, 255));
-      ASSERT_TRUE(!is_ipv4() || sum_bytewise(std::span(packet).first(20)) == 0xffff);
-    }
-  }
-}
-
 INSTANTIATE_TEST_SUITE_P(Families, OffloadTest, testing::Values(Family::kIpv4, Family::kIpv6));
 
 }  // namespace

@@ -1,0 +1,103 @@
+# The gateway's kernel path
+
+## Problem
+
+Over 90% of a member's traffic is with non-members. The gateway of 0.4.0 ([its design](gateway.md)) led every packet through the
+router with policy routing, so each crossed the kernel twice and user space once.
+
+- Non-members' traffic ran at 0.12 to 0.15 of the plain kernel's rate, and a flood was dropped at 0.27.
+- A restart of the router interrupted the Internet.
+- The host's NAT, routing rules and firewall saw the devices instead of the links. 1,200 lines analysed NAT rules, and 52 nftables chains
+  undid translations and kept fragments apart. Nine known issues came from that, five of which admitted spoofed packets.
+- A flood reached reassembly, connection tracking and two nftables sets before its validation.
+
+## Decision
+
+tc programs on the links decide from a table that the router publishes. The old path is gone.
+
+| Hook | Decision |
+|---|---|
+| Ingress of an upstream link, before reassembly and NAT | Pass, drop, or give to the router |
+| Ingress of an inside link | Drop a foreign protected source |
+| Egress of any link, after NAT and the firewall | From the inside or the host: pass, drop, or give to the router for a tag. From upstream: check again if NAT or the route matters. |
+| Ingress of a TUN device | Return the packet to the hook that gave it away, or let it enter on an upstream link |
+
+**One copy of the rules.** `DecisionMatrix` merges labels by the value of their `AddressClass`, and runs `Rules` on five sample packets
+for each pair of classes and each lease state. A feature whose sample has another verdict than the plain one sends the packet to the router. A new
+field of `AddressClass` or a new rule about addresses thus needs no change here. A rule that reads other *content* needs a sample and a `Feature`.
+The host's sessions use `is_exempt` of `rules/exemptions.h` directly. "What if this were a customer's address" is asked with copies of the classes
+that are appended to the address table.
+
+**The table has the router's pages.** A prototype rewrote a table with 2 bits per /24 at each change, which took 19 to 27 ms with 420,000
+prefixes. The router's `IntervalMap` already replaces only the pages that a change touches, so the kernel keeps a pool of the same
+pages, and two directories. A page that does not fit gets index 0, whose addresses go to the router. The prototype's lookup took 40 ns for IPv4
+against 80 to 130 for intervals, which is under 5% of a forwarded packet.
+
+**Three lease states.** With only "leased" and "unleased", the table of a killed router with `pass_until_enrolled` would have passed everything for ever.
+The router therefore renews a second deadline, after which the table is *abandoned*.
+
+**A new process** keeps its predecessor's lease. It publishes a newer state before it acknowledges it, and keeps the old table while its own state is older.
+Without a watcher it cannot map the table. It then writes a malformed packet to a device, which empties the table.
+
+**Resume points.** A TUN device carries no metadata. The prototype sent the router's output to the only upstream link. `bpf_fib_lookup` needs a
+GPL-compatible licence, and would ignore policy routing. A second pass through the stack would bring back the double firewall. The program that gives a packet
+away therefore stores the hook, link and MAC addresses under the flow, in an LRU map. Only inspected packets do that, and not those that get a tag.
+
+**Drop samples are redirected packets.** The first 1,000 drops per second and CPU go to the router, which drops and records them itself. No ring and no second recorder
+is needed. The kernel counts the rest.
+
+**Control connections** pass if `bpf_sk_lookup_tcp` finds their socket. The nftables set that a SYN flood could fill is gone.
+
+**Reverse paths** (`--customer`, and routed addresses as customers) are looked up by nftables, and only for packets that a program has marked for that. In the first version a
+remaining mark meant "not routed". A host's `meta mark set` would then have admitted every unprotected source, so now the mark is the confirmation.
+
+**Persistence.** No BPF file system is used, because `ip netns exec` hides it. The links keep the programs alive, and `settings.json` has their identifiers. Opening them by
+identifier costs the watcher CAP_SYS_ADMIN.
+
+## What failed
+
+- Replacing the nftables table lost about one packet in 1,000 during 20 replacements. For a moment a packet passes both the old and the new chain, and the first has cleared the mark.
+  A chain policy of `drop` was my first guess, and was not the cause. The watcher now flushes and refills the chains.
+- Linux 6.1 refuses a map key that is not on the stack. Linux 7.3 accepted it, so only a run on the old kernel showed that.
+- Clang 14 describes a member function as a field, and the kernel then rejects the BTF. Without BTF, the verifier needed 31,188 instructions instead of 3,340.
+- At first the inside ingress checked only own destinations. Removing the upstream link's egress program then let other members' sources out until the repair.
+
+## Measurements
+
+One CPU runs the gateway's reception, forwarding and router, on veth links with 420,000 real prefixes and 65,536 flows of 64-byte packets. Each value is the median
+of 7 interleaved ratios to plain forwarding, on a busy virtual machine.
+
+| Traffic | 0.4.0 | Now |
+|---|---|---|
+| From non-members | 0.15 | 0.60 |
+| To non-members | 0.12 | 0.61 |
+| Flood | 0.27 | 1.33 |
+
+## Limits
+
+- A sibling link trusts enforced sources only while *all* other routers of the member are ready, because nothing says which of them is behind the link.
+- A packet for a member needs a route, because the tag decision is at the egress. 0.4.0 tagged IPv6 packets on a host without an IPv6 route.
+- A source that embeds an IPv4 address goes to the router, which does not know the routed customers.
+- Without a lease, an address that the upstream has assigned accepts the sources that the last table does not enforce. Closing it would lock the operator out.
+- The conversion from 0.4.0 is closed throughout, and loses packets for some tens of milliseconds. It does not read iptables-legacy.
+- Packets that enter a policy-based tunnel or an MPLS encapsulation are not judged.
+- Drops of the nftables chain (a link without its program, or a customer's foreign source) are counted only there.
+
+## Tests of the deleted mechanisms
+
+For a reviewer: each trigger and promise should have its successor.
+
+| Deleted or changed | Successor |
+|---|---|
+| `test_nat_conflicts.py`: rules that name only links are refused or reported (9 tests, 2 expected failures) | `test_nat_links.py`: they work, in five forms and with iptables-legacy. The idle watcher with 16,000 rules stays. The tests of the analysis's pacing have none. |
+| `test_downgrade.py` (to 0.3.0); two tests of 0.2.0's addresses on the inside device | `test_conversion.py` (0.4.0, both ways). The clean-up for 0.2.0 is gone. |
+| An `iif` rule needs a counterpart; a `fwmark` rule without a copy is refused; a rule of priority 0 ends readiness | The same rules work: `test_host_conditions.py`, `test_host_repair.py` |
+| Damage to the routing tables 7301 and 7302, `ip rule flush`, the XFRM filter | The programs are detached instead: `test_host_repair.py`, `test_host_tools.py`, `test_nat_single_filter.py`, the bridge test. The watcher no longer restores the kernel's default rules. |
+| An IPsec policy of priority 0, or with an optional template, ends readiness | It admits nothing: `test_host_conditions.py`, `test_host_ipsec.py` |
+| A blocking `dir fwd` policy is named without traffic | It is named after dropped traffic |
+| The set `control_connections` takes no inbound connection | `test_inbound_connection_to_a_node_port_is_validated`, `test_lookalikes_of_the_routers_traffic_reach_no_other_socket` |
+| Connections are tracked only with NAT rules | `test_gateway_tracks_no_connections_by_itself` |
+| A dead router forwards nothing | The same after its lease |
+| A device's queue overflows with non-members' packets; the firewall drops only the router's output | With members' packets; it drops all but the devices' |
+| Waits for the watcher's XFRM policies and nftables rules in 8 tests | Removed: the table is in force at once |
+| `increment_hop_limit` | Deleted with the function. The traceroute tests are unchanged. |

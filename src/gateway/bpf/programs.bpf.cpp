@@ -1,0 +1,275 @@
+// The tc programs of a gateway. Every link has `zanmere_ingress` and `zanmere_egress`, and each TUN
+// device has `zanmere_resume`. A program passes a packet with TC_ACT_UNSPEC, so that the host's own
+// filters still run.
+
+#include "gateway/bpf/host_traffic.h"
+
+BPF_MAP(links, BPF_MAP_TYPE_HASH, 1 << 16, __u32, zanmere::bpf::LinkEntry, BPF_F_NO_PREALLOC)
+
+namespace zanmere::bpf {
+
+BPF_INLINE LinkEntry find_link(__u32 index) {
+  const auto* entry = find_map_value<const LinkEntry>(&links, index);
+  return entry == nullptr ? LinkEntry{.index = index} : *entry;
+}
+
+/// Returns whether a frame on a bridge's port is for the bridge itself.
+BPF_INLINE bool is_for_bridge(__sk_buff* buffer, const LinkEntry& port) {
+  __u8 address[ETH_ALEN]{};
+  call_helper<BPF_FUNC_skb_load_bytes>(buffer, 0, address, sizeof address);
+  __u8 difference = 0;
+#pragma unroll
+  for (int index = 0; index < ETH_ALEN; ++index)
+    difference |= address[index] ^ port.mac_address[index];
+  return difference == 0 || buffer->pkt_type != PACKET_OTHERHOST;
+}
+
+BPF_INLINE int admit_packet(__sk_buff* buffer, __u32 mark, __u32 index = kUncheckedIndex) {
+  buffer->mark |= mark;
+  buffer->tc_index = index;
+  return TC_ACT_UNSPEC;
+}
+
+/// Returns the rule for a bare packet from a link of `role`, and which device takes it.
+BPF_INLINE Diversion select_bare_rule(const PairDecisions& decisions, LinkRole role) {
+  const bool is_interior =
+      role == LinkRole::kInterior && (decisions.source_flags & kInteriorSource) != 0;
+  return {.decision = is_interior ? decisions.by_rule[kInterior] : decisions.by_rule[kBare],
+          .is_from_inside = is_interior};
+}
+
+BPF_GLOBAL int filter_outside_arrival(__sk_buff* buffer, const Packet* packet,
+                                      const LinkEntry* link) {
+  if (packet == nullptr || link == nullptr) return TC_ACT_SHOT;
+  PairDecisions decisions{};
+  const bool has_table = find_decisions(packet, false, &decisions) != 0;
+  const bool is_listed = link->role != LinkRole::kUnlisted;
+  Diversion diversion = select_bare_rule(decisions, link->role);
+  if (is_listed && is_passed(diversion.decision, *packet)) {
+    const bool needs_second_check = (decisions.source_flags & kEnforced) != 0;
+    return admit_packet(buffer, kCheckedMark,
+                        needs_second_check ? kUncheckedIndex : kUpstreamIndex);
+  }
+  // The link on which the packet leaves shows whether the destination is a customer's.
+  if (is_listed && is_passed(decisions.by_rule[kBareToCustomer], *packet))
+    return admit_packet(buffer, kCheckedMark);
+  if (const __u32 flags = find_address_flags(packet->destination)) {
+    const Decision decision =
+        decide_host_input(buffer, *packet, link->role, flags, decisions, has_table);
+    if (is_passed(decision, *packet)) return admit_packet(buffer, kCheckedMark);
+    if (!diversion.is_from_inside) diversion.decision = decision;
+  }
+  if (!is_listed) return drop_packet(DropReason::kNoRoute);
+  diversion.link = *link;
+  return divert_packet(buffer, packet, &diversion);
+}
+
+BPF_GLOBAL int filter_inside_arrival(__sk_buff* buffer, const Packet* packet,
+                                     const LinkEntry* link) {
+  if (packet == nullptr || link == nullptr) return TC_ACT_SHOT;
+  PairDecisions decisions{};
+  const bool has_table = find_decisions(packet, true, &decisions) != 0;
+  if (link->role == LinkRole::kSibling && (decisions.destination_flags & kOwnDestination) != 0) {
+    // The other gateway has received the packet from the outside, and has validated it.
+    const SharedTable* table = get_shared_table();
+    if ((decisions.source_flags & kEnforced) != 0 && table != nullptr &&
+        read_boot_clock_ns() < table->sibling_deadline_ns)
+      return admit_packet(buffer, kCheckedMark, kUpstreamIndex);
+    return filter_outside_arrival(buffer, packet, link);
+  }
+  const bool is_listed_source = (decisions.source_flags & (kOwnSource | kCustomer)) != 0;
+  const __u32 mark =
+      is_listed_source && link->role != LinkRole::kCustomer ? kCheckedMark : kReversePathMark;
+  const Decision decision = decisions.by_rule[kInsideArrival];
+  // The route to its source decides on a customer's packet in transit.
+  const bool is_customer_transit =
+      link->role == LinkRole::kCustomer && (decisions.destination_flags & kOwnDestination) == 0;
+  if (!has_table || is_customer_transit || (decisions.source_flags & kOwnSource) != 0 ||
+      is_passed(decision, *packet))
+    return admit_packet(buffer, mark, kInsideIndex);
+  const __u32 flags = find_address_flags(packet->destination);
+  if (flags != 0 &&
+      is_passed(decide_host_input(buffer, *packet, link->role, flags, decisions, true), *packet))
+    return admit_packet(buffer, mark, kInsideIndex);
+  const Diversion diversion{*link, decision, /*is_egress=*/false, /*is_from_inside=*/true};
+  return divert_packet(buffer, packet, &diversion);
+}
+
+/// For a packet from an upstream link whose destination NAT may have changed, or whose destination
+/// counts as a customer's only if the host routes it to the inside. It never gets a tag.
+BPF_GLOBAL int filter_bare_departure(__sk_buff* buffer, const Packet* packet, const LinkEntry* link,
+                                     int origin) {
+  if (packet == nullptr || link == nullptr) return TC_ACT_SHOT;
+  PairDecisions decisions{};
+  find_decisions(packet, false, &decisions);
+  Diversion diversion = select_bare_rule(decisions, static_cast<LinkRole>(origin));
+  const bool is_routed_customer =
+      link->role == LinkRole::kCustomer ||
+      (is_inside_role(link->role) && (decisions.destination_flags & kProtected) == 0);
+  if (is_passed(diversion.decision, *packet) ||
+      (is_routed_customer && is_passed(decisions.by_rule[kBareToCustomer], *packet)))
+    return TC_ACT_UNSPEC;
+  diversion.link = *link;
+  diversion.is_egress = true;
+  return divert_packet(buffer, packet, &diversion);
+}
+
+/// `is_routed` says that the host routes the source to an inside link.
+BPF_GLOBAL int filter_inside_departure(__sk_buff* buffer, const Packet* packet,
+                                       const LinkEntry* link, int origin, int is_routed) {
+  if (packet == nullptr || link == nullptr) return TC_ACT_SHOT;
+  PairDecisions decisions{};
+  find_decisions(packet, false, &decisions);
+  // A packet on an unlisted link may be a mirrored copy, which must not reach the member.
+  if (is_passed(decisions.by_rule[kInside], *packet) ||
+      (link->role == LinkRole::kUnlisted && decisions.by_rule[kInside].action == Action::kTag))
+    return TC_ACT_UNSPEC;
+  // A masqueraded packet has an address of the host.
+  if (is_passed(decisions.by_rule[kInsideFromCustomer], *packet) &&
+      (static_cast<LinkRole>(origin) == LinkRole::kCustomer ||
+       ((decisions.source_flags & kProtected) == 0 &&
+        (is_routed != 0 || find_address_flags(packet->source) != 0))))
+    return TC_ACT_UNSPEC;
+  const Diversion diversion{*link, decisions.by_rule[kInside], /*is_egress=*/true,
+                            /*is_from_inside=*/true};
+  return divert_packet(buffer, packet, &diversion);
+}
+
+BPF_GLOBAL int filter_host_output(__sk_buff* buffer, Packet* packet, const LinkEntry* link) {
+  const HostSettings* settings = get_host_settings();
+  if (packet == nullptr || link == nullptr || settings == nullptr) return TC_ACT_SHOT;
+  PairDecisions decisions{};
+  if (is_router_datagram(buffer, *packet, settings->router_user_id) ||
+      find_decisions(packet, false, &decisions) == 0)
+    return TC_ACT_UNSPEC;
+  if (packet->features == kIcmpError && (decisions.source_flags & kOwnSource) == 0) {
+    // An error about a member's packet needs a source that gets a tag.
+    const AddressKey original = packet->source;
+    const AddressKey replacement = settings->error_sources[hide_value(packet->is_ipv6) & 1];
+    packet->source = replacement;
+    find_decisions(packet, false, &decisions);
+    packet->source = original;
+    if (decisions.by_rule[kHostOutput].action == Action::kPass ||
+        (decisions.source_flags & kOwnSource) == 0 ||
+        replace_error_source(buffer, packet, &replacement, link->is_ethernet ? ETH_HLEN : 0) == 0)
+      return TC_ACT_UNSPEC;
+    packet->source = replacement;
+  }
+  const Diversion diversion{*link, decisions.by_rule[kHostOutput], /*is_egress=*/true,
+                            /*is_from_inside=*/true};
+  if (is_passed(diversion.decision, *packet) || is_exempt_output(*packet)) return TC_ACT_UNSPEC;
+  return divert_packet(buffer, packet, &diversion);
+}
+
+/// Tells the watcher that the host's firewall has forwarded a packet.
+BPF_INLINE void record_forwarding(HostState& state, const Packet& packet, bool is_inbound) {
+  if (!state.has_forwarded) state.has_forwarded = true;
+  PassedFlow& flow = state.passed_flows[hide_value(packet.is_ipv6) & 1];
+  const TransportFields& fields = packet.transport;
+  if (flow.is_valid || (fields.protocol != kUdpProtocol && !fields.is_connection_request)) return;
+  flow = {packet.source,   packet.destination, fields.destination_port,
+          fields.protocol, is_inbound,         true};
+}
+
+BPF_INLINE bool has_router_mark(const __sk_buff* buffer, const HostSettings& settings) {
+  return (buffer->mark & ~kMarkMask) == settings.router_mark;
+}
+
+extern "C" {
+
+BPF_SECTION("tc") int zanmere_ingress(__sk_buff* buffer) {
+  const HostSettings* settings = get_host_settings();
+  HostState* state = get_host_state();
+  if (settings == nullptr || state == nullptr) return TC_ACT_SHOT;
+  const bool is_from_router = has_router_mark(buffer, *settings);
+  if (is_from_router && state->has_forwarded && !state->is_withdrawn && !state->has_router_failed)
+    return accept_router_output(buffer, buffer->mark & kMarkMask);
+  const LinkEntry link = find_link(buffer->ifindex);
+  if (!is_from_router) {
+    // br_netfilter runs the host's prerouting chains between a port and its bridge.
+    if (link.is_bridge && (buffer->tc_index & ~3U) == (kUncheckedIndex | kFromPortIndex))
+      return TC_ACT_UNSPEC;
+    buffer->mark &= ~kMarkMask;
+    buffer->tc_index = 0;
+    if (link.is_port && !is_for_bridge(buffer, link)) return admit_packet(buffer, kCheckedMark, 0);
+    // Another device gets the frame, and has a role of its own.
+    if (link.is_port ? link.role == LinkRole::kUnlisted : buffer->pkt_type == PACKET_OTHERHOST)
+      return TC_ACT_UNSPEC;
+    if (buffer->vlan_present != 0 && (buffer->vlan_tci & 0xfff) != 0) return TC_ACT_UNSPEC;
+    // The kernel would remove further tags with the VLAN ID 0, and not run this program again.
+    if (buffer->protocol == __builtin_bswap16(ETH_P_8021Q) ||
+        buffer->protocol == __builtin_bswap16(ETH_P_8021AD))
+      return drop_packet(DropReason::kUnsupportedFrame);
+  }
+  Packet packet{};
+  const int result = parse_packet(buffer, &packet);
+  if (result == kOtherProtocol) return TC_ACT_UNSPEC;
+  if (result != kIpPacket) return drop_packet(DropReason::kMalformed);
+  const bool is_listed = link.role != LinkRole::kUnlisted;
+  if (is_listed && is_blocked_session(*state, packet)) return drop_packet(DropReason::kWithdrawn);
+
+  int action = TC_ACT_UNSPEC;
+  if (is_from_router) {
+    action = accept_router_output(buffer, buffer->mark & kMarkMask);
+  } else if (packet.is_link_scope) {
+    return admit_packet(buffer, kCheckedMark);
+  } else {
+    action = is_inside_role(link.role) ? filter_inside_arrival(buffer, &packet, &link)
+                                       : filter_outside_arrival(buffer, &packet, &link);
+    if (action != TC_ACT_UNSPEC) return action;
+    if (link.is_port) buffer->tc_index |= kFromPortIndex;
+  }
+  if (!state->has_forwarded && find_address_flags(packet.destination) == 0)
+    __sync_fetch_and_add(&state->entered_count, 1);
+  return action;
+}
+
+BPF_SECTION("tc") int zanmere_egress(__sk_buff* buffer) {
+  const HostSettings* settings = get_host_settings();
+  HostState* state = get_host_state();
+  if (settings == nullptr || state == nullptr) return TC_ACT_SHOT;
+  if (has_router_mark(buffer, *settings)) {
+    buffer->mark = 0;
+    return TC_ACT_UNSPEC;
+  }
+  // The program of a VLAN device has decided.
+  if (buffer->vlan_present != 0) return TC_ACT_UNSPEC;
+  Packet packet{};
+  if (parse_packet(buffer, &packet) != kIpPacket || packet.is_link_scope) return TC_ACT_UNSPEC;
+  const LinkEntry link = find_link(buffer->ifindex);
+  // The program of the bridge has decided, or the frame only crosses it.
+  if (link.is_port) return TC_ACT_UNSPEC;
+  const __u32 index = buffer->tc_index & ~kFromPortIndex;
+  const __u32 mark = buffer->mark & kMarkMask;
+  buffer->mark &= ~kMarkMask;
+  LinkRole origin = LinkRole::kUpstream;
+  if (buffer->ingress_ifindex != 0) {
+    origin = find_link(buffer->ingress_ifindex).role;
+  } else if (!packet.is_fragment || index < kUncheckedIndex || index > kValidatedIndex) {
+    return is_upstream_role(link.role) ? filter_host_output(buffer, &packet, &link) : TC_ACT_UNSPEC;
+  } else if (index == kInsideIndex) {
+    // The IPv6 fragments that the kernel makes of a reassembled packet have only its `tc_index`.
+    origin = LinkRole::kInside;
+  }
+  if (origin == LinkRole::kUnlisted) return drop_packet(DropReason::kNoRoute);
+  record_forwarding(*state, packet, is_upstream_role(origin));
+  // The nftables chain is absent, and has not looked the source up.
+  if (origin == LinkRole::kCustomer && mark == kReversePathMark)
+    return drop_packet(DropReason::kSourceNotOwned);
+  if (index == kValidatedIndex) return TC_ACT_UNSPEC;
+  const bool is_from_outside = origin == LinkRole::kSibling
+                                   ? index == kUncheckedIndex || index == kUpstreamIndex
+                                   : is_upstream_role(origin);
+  if (!is_from_outside)
+    return filter_inside_departure(buffer, &packet, &link, static_cast<int>(origin),
+                                   mark == kCheckedMark);
+  if (index == kUpstreamIndex) return TC_ACT_UNSPEC;
+  return filter_bare_departure(buffer, &packet, &link, static_cast<int>(origin));
+}
+
+BPF_SECTION("tc") int zanmere_resume(__sk_buff* buffer) { return resume_packet(buffer); }
+
+BPF_SECTION("license") char program_license[] = "Apache-2.0";
+
+}  // extern "C"
+}  // namespace zanmere::bpf

@@ -1,0 +1,193 @@
+#pragma once
+
+#include "gateway/bpf/decisions.h"
+#include "rules/drop_reason.h"
+
+// Passes packets to the router, and returns its output to the host's stack.
+
+namespace zanmere::bpf {
+
+struct FlowKey {
+  AddressKey source;
+  AddressKey destination;
+  __u16 source_port;
+  __u16 destination_port;
+  __u32 protocol;
+};
+
+/// Where the packets of a flow have left the kernel for an inspection. A TUN device carries no
+/// metadata, and a second pass would apply the host's routing, NAT and firewall twice.
+struct ResumePoint {
+  __u64 expiry_time_ns;
+  LinkEntry link;
+  /// At the egress of an Ethernet link: both MAC addresses.
+  __u8 mac_addresses[2 * ETH_ALEN];
+  __u32 is_egress;
+};
+
+/// What one CPU may still send to the router in the current interval.
+struct Budget {
+  __u64 end_time_ns;
+  __u64 used_count;
+};
+enum BudgetKind : __u32 { kSampleBudget, kInspectionBudget, kBudgetKindCount };
+
+}  // namespace zanmere::bpf
+
+BPF_MAP(host_settings, BPF_MAP_TYPE_ARRAY, 1, __u32, zanmere::bpf::HostSettings, 0)
+BPF_MAP(resume_points, BPF_MAP_TYPE_LRU_HASH, 32'768, zanmere::bpf::FlowKey,
+        zanmere::bpf::ResumePoint, 0)
+BPF_MAP(budgets, BPF_MAP_TYPE_PERCPU_ARRAY, zanmere::bpf::kBudgetKindCount, __u32,
+        zanmere::bpf::Budget, 0)
+
+namespace zanmere::bpf {
+
+constexpr __u64 kSecondNs = 1'000'000'000;
+
+/// The `tc_index` of a packet between the two links. Another tc filter can reset it, so a packet
+/// without one of these values is checked again.
+enum PacketIndex : __u32 {
+  kUncheckedIndex = 0x7300,
+  kInsideIndex,
+  /// From an upstream link, and no NAT can make it a packet that needs a tag.
+  kUpstreamIndex,
+  /// The router has returned it.
+  kValidatedIndex,
+  /// Added to these: the program of a bridge's port has decided.
+  kFromPortIndex = 8,
+};
+
+BPF_INLINE const HostSettings* get_host_settings() {
+  return find_map_value<const HostSettings>(&host_settings);
+}
+
+BPF_INLINE FlowKey make_flow_key(const Packet& packet) {
+  return {packet.source, packet.destination, packet.transport.source_port,
+          packet.transport.destination_port, packet.transport.protocol};
+}
+
+BPF_INLINE bool take_budget(BudgetKind kind) {
+  Budget* budget = find_map_value<Budget>(&budgets, kind);
+  if (budget == nullptr) return false;
+  const __u64 now_ns = call_helper<BPF_FUNC_ktime_get_coarse_ns, __u64>();
+  if (now_ns >= budget->end_time_ns) *budget = {now_ns + kSecondNs, 0};
+  return ++budget->used_count <= (kind == kSampleBudget ? kMaxSampleRate : kMaxInspectionRate);
+}
+
+BPF_INLINE int drop_packet(DropReason reason) {
+  count_drop(static_cast<__u8>(reason));
+  return TC_ACT_SHOT;
+}
+
+BPF_INLINE int redirect_to_router(__sk_buff* buffer, bool is_from_inside) {
+  const HostSettings* settings = get_host_settings();
+  if (settings == nullptr) return TC_ACT_SHOT;
+  // The device would insert a priority tag into the IP header.
+  if (buffer->vlan_present != 0) call_helper<BPF_FUNC_skb_vlan_pop>(buffer);
+  return call_helper<BPF_FUNC_redirect>(
+      is_from_inside ? settings->inside_device_index : settings->upstream_device_index, __u64{0});
+}
+
+BPF_INLINE void store_resume_point(__sk_buff* buffer, const Packet& packet, const LinkEntry& link,
+                                   bool is_egress) {
+  constexpr __u64 kLifetimeNs = 3 * kSecondNs;
+  const FlowKey key = make_flow_key(packet);
+  ResumePoint point{read_boot_clock_ns() + kLifetimeNs, link, {}, is_egress};
+  if (is_egress && link.is_ethernet) {
+    call_helper<BPF_FUNC_skb_load_bytes>(buffer, 0, point.mac_addresses,
+                                         sizeof point.mac_addresses);
+  }
+  call_helper<BPF_FUNC_map_update_elem>(&resume_points, &key, &point, __u64{BPF_ANY});
+}
+
+/// A decision that does not pass a packet, and where it was made.
+struct Diversion {
+  LinkEntry link;
+  Decision decision;
+  bool is_egress;
+  bool is_from_inside;
+};
+
+/// Returns the tc action for a packet that `is_passed` has refused.
+BPF_GLOBAL int divert_packet(__sk_buff* buffer, const Packet* packet, const Diversion* diversion) {
+  if (packet == nullptr || diversion == nullptr) return TC_ACT_SHOT;
+  const Decision& decision = diversion->decision;
+  bool is_inspected =
+      decision.action == Action::kInspect || (decision.inspected_features & packet->features) != 0;
+  // Anyone can give a flood the features. The traffic of nodes must not share their budget.
+  if (is_inspected && decision.action != Action::kInspect && !diversion->is_from_inside &&
+      (decision.inspected_features & packet->features & (kRoutingProtocol | kNodeProtocol)) == 0 &&
+      !take_budget(kInspectionBudget)) {
+    if (decision.action != Action::kDrop) return drop_packet(DropReason::kOverload);
+    is_inspected = false;
+  }
+  if (is_inspected) {
+    store_resume_point(buffer, *packet, diversion->link, diversion->is_egress);
+  } else if (decision.action == Action::kDrop && !take_budget(kSampleBudget)) {
+    return drop_packet(static_cast<DropReason>(decision.drop_reason));
+  }
+  // The router drops a sample for the same reason, and records it for its reports.
+  return redirect_to_router(buffer, diversion->is_from_inside);
+}
+
+BPF_INLINE bool add_ethernet_header(__sk_buff* buffer, const __u8 (&mac_addresses)[2 * ETH_ALEN]) {
+  __u8 header[ETH_HLEN];
+  __builtin_memcpy(header, mac_addresses, sizeof mac_addresses);
+  const __u16 ether_type = buffer->protocol;
+  __builtin_memcpy(header + sizeof mac_addresses, &ether_type, sizeof ether_type);
+  return call_helper<BPF_FUNC_skb_change_head>(buffer, ETH_HLEN, __u64{0}) == 0 &&
+         call_helper<BPF_FUNC_skb_store_bytes>(buffer, 0, header, ETH_HLEN, __u64{0}) == 0;
+}
+
+/// Lets the router's output enter the stack. `mark` is a value within `kMarkMask`.
+BPF_INLINE int accept_router_output(__sk_buff* buffer, __u32 mark) {
+  buffer->mark = mark;
+  call_helper<BPF_FUNC_skb_change_type>(buffer, PACKET_HOST);
+  // This action copies the class to `tc_index`, and skips the filters that could change it.
+  buffer->tc_classid = kValidatedIndex;
+  buffer->tc_index = kValidatedIndex;
+  return TC_ACT_OK;
+}
+
+/// The program of both TUN devices.
+BPF_INLINE int resume_packet(__sk_buff* buffer) {
+  const HostSettings* settings = get_host_settings();
+  Packet packet{};
+  if (settings == nullptr || parse_packet(buffer, &packet) != kIpPacket) return TC_ACT_SHOT;
+  __u32 first_word = 0;
+  if (buffer->len <= ETH_HLEN + kResetPacketSize &&
+      load_bytes(buffer, 0, &first_word, sizeof first_word) &&
+      first_word == __builtin_bswap32(kResetPacketStart)) {
+    if (SharedTable* table = get_shared_table())
+      table->generation = table->lease_deadline_ns = table->process_deadline_ns = 0;
+    return TC_ACT_SHOT;
+  }
+  ResumePoint point{.mac_addresses = {2, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 1}};
+  const auto* stored = find_map_value<const ResumePoint>(&resume_points, make_flow_key(packet));
+  const bool is_resumed = stored != nullptr && read_boot_clock_ns() < stored->expiry_time_ns;
+  __u32 mark = kCheckedMark;
+  if (is_resumed) {
+    point = *stored;
+    if (point.link.role == LinkRole::kCustomer) mark = kReversePathMark;
+  } else if (buffer->ifindex == settings->inside_device_index) {
+    point.link = settings->delivery_links[hide_value(packet.is_ipv6) & 1];
+    mark = kTaggedMark;
+    if (point.link.index == 0) return accept_router_output(buffer, mark);
+  } else if (packet.is_probe) {
+    point.link = settings->probe_link;
+  } else {
+    // The router has sent a packet natively although the table has said `kTag`.
+    buffer->mark = settings->router_mark;
+    if (!add_ethernet_header(buffer, point.mac_addresses)) return TC_ACT_SHOT;
+    return call_helper<BPF_FUNC_redirect_neigh>(
+        settings->delivery_links[hide_value(packet.is_ipv6) & 1].index, nullptr, 0, __u64{0});
+  }
+  buffer->mark = settings->router_mark | mark;
+  if (point.is_egress == 0) __builtin_memcpy(point.mac_addresses, point.link.mac_address, ETH_ALEN);
+  if (point.link.is_ethernet && !add_ethernet_header(buffer, point.mac_addresses))
+    return TC_ACT_SHOT;
+  return call_helper<BPF_FUNC_redirect>(point.link.index,
+                                        __u64{point.is_egress != 0 ? 0U : BPF_F_INGRESS});
+}
+
+}  // namespace zanmere::bpf
