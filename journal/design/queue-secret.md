@@ -55,6 +55,8 @@ The first filter ended with the first poll that the device did not fill. Without
 queue, let a quarter of the flood through, and handed half of that to the other worker. The filter now stays on while strangers use up their tokens, and
 a worker hands no stranger's datagram to one whose ring is full.
 
+Packets for the router's host have a token bucket of their own. A flood of them would otherwise bypass the filter, and each costs a write to the TAP device.
+
 At a member, bare packets are never filtered, because a flood of them cannot be told from native traffic. With flow rules, they share the
 worker equally with the tagged datagrams. Without, a flood of bare packets still takes the place of genuine datagrams, and only the cheaper drops help.
 

@@ -164,6 +164,7 @@ class WorkerPortTest : public testing::Test {
       is_busy = worker_index == 0 && !card.input.empty();
       for (FrameBatch batch; batch = port.receive_batch(), !batch.frames.empty(); is_busy = true) {
         may_lose_acknowledgements |= batch.may_lose_acknowledgements;
+        if (batch.origin != Origin::kOutside) continue;
         for (const Frame& frame : batch.frames) {
           sequences.push_back(load_tag_header(frame.get_bytes()).sequence);
           const OutgoingDatagram datagram{
@@ -392,6 +393,20 @@ TEST_F(WorkerPortTest, WorkerFiltersAFloodItselfOnceTheCardRefusesARule) {
   EXPECT_GT(flood_count, 500);
   EXPECT_LT(flood_count, 2500);
   EXPECT_EQ(sequences, list_sequences(0, 5000));
+}
+
+TEST_F(WorkerPortTest, FloodForAnotherPortOfTheRouterIsFilteredToo) {
+  group->set_queue_secrets(kSecrets);
+  add_flooded_input(1000, 20);
+  for (Bytes& frame : card.input) {
+    const bool is_flood =
+        load_tag_header(ByteView(frame).subspan(kPayloadOffset)).sequence == kFloodSequence;
+    frame[ETH_HLEN + kIpv4HeaderSize + offsetof(rte_udp_hdr, dst_port)] ^= is_flood;
+  }
+
+  EXPECT_EQ(run_worker(0), list_sequences(0, 1000));
+  EXPECT_GT(count_overflows(), 18'000);
+  EXPECT_LT(count_overflows(), 19'900);
 }
 
 TEST_F(WorkerPortTest, WorkerThatKeepsUpFiltersNothing) {

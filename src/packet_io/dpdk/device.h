@@ -82,12 +82,14 @@ class Device {
   /// For worker 0: transmits the frames of threads without a queue, and returns whether any waited.
   bool transmit_deferred_frames() noexcept;
 
+  /// Asks the device to put the datagrams that match `secrets` into the queues of their class. It
+  /// may run beside the following functions, and may take effect only in the next `poll_link`.
+  virtual void set_queue_secrets(QueueSecrets secrets) = 0;
+
   // The following are for one control thread at a time.
 
   /// Returns whether the link is up. Virtual devices also reconnect through this call.
   [[nodiscard]] virtual bool poll_link(BootTime now) = 0;
-  /// Asks the device to put the datagrams that match `secrets` into the queues of their class.
-  virtual void set_queue_secrets(QueueSecrets secrets) = 0;
   /// Returns whether the device has been reset, or its kernel interface has been created again.
   [[nodiscard]] virtual bool needs_restart() const { return false; }
   /// Switches the transmitter on or off, and returns whether the driver could do so.

@@ -171,6 +171,7 @@ bool EthernetDevice::restrict_scaling() const {
 }
 
 void EthernetDevice::set_queue_secrets(QueueSecrets secrets) {
+  const std::scoped_lock lock(control_mutex_);
   if (class_count_ == kQueueClassCount)
     separates_acknowledgements_ = flow_rules_->install_secret_rules(secrets);
 }
@@ -235,6 +236,7 @@ std::size_t EthernetDevice::transmit_burst(std::size_t queue_index, QueueClass /
 }
 
 bool EthernetDevice::poll_link(BootTime /*now*/) {
+  const std::scoped_lock lock(control_mutex_);
   rte_eth_link link{};
   // The drivers on top of a kernel interface report a link that is up whatever its state.
   return rte_eth_link_get_nowait(port_id_, &link) == 0 && link.link_status == RTE_ETH_LINK_UP &&
@@ -256,11 +258,13 @@ bool EthernetDevice::needs_restart() const {
 }
 
 bool EthernetDevice::set_link_enabled(bool is_enabled) {
+  const std::scoped_lock lock(control_mutex_);
   return (is_enabled ? rte_eth_dev_set_link_up(port_id_) : rte_eth_dev_set_link_down(port_id_)) ==
          0;
 }
 
 std::uint64_t EthernetDevice::read_overflow_count() const {
+  const std::scoped_lock lock(control_mutex_);
   rte_eth_stats statistics{};
   rte_eth_stats_get(port_id_, &statistics);
   std::uint64_t count = statistics.imissed + statistics.ierrors + drop_count_;

@@ -3,6 +3,7 @@
 #include <net/if.h>
 #include <rte_ethdev.h>
 
+#include <mutex>
 #include <vector>
 
 #include "packet_io/dpdk/device.h"
@@ -45,6 +46,8 @@ class EthernetDevice final : public Device {
   void check_call(int result, std::string_view action) const;
   [[nodiscard]] bool has_kernel_flag(unsigned interface_index, unsigned flag) const;
 
+  /// DPDK's control functions must not run on one port at the same time.
+  mutable std::mutex control_mutex_;
   bool is_card_;
   std::uint16_t port_id_ = 0;
   /// By `QueueClass`.

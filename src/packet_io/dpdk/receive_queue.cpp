@@ -43,8 +43,8 @@ void ReceiveQueue::filter_buffers(std::span<rte_mbuf*> buffers, const auto& shou
 
 std::size_t ReceiveQueue::receive_frames(std::size_t output_count, bool has_other_input) noexcept {
   urgent_token_count_ = std::min(urgent_token_count_ + kUrgentTokenCountPerCall, kMaxTokenCount);
-  stranger_token_count_ =
-      std::min(stranger_token_count_ + kStrangerTokenCountPerCall, kMaxTokenCount);
+  for (std::size_t* token_count : {&stranger_token_count_, &host_token_count_})
+    *token_count = std::min(*token_count + kStrangerTokenCountPerCall, kMaxTokenCount);
   discarded_count_ = 0;
   if (get_size() < kLookaheadCount) {
     std::size_t count = fetch_frames(kRequestSize);
@@ -89,37 +89,50 @@ std::size_t ReceiveQueue::receive_frames(std::size_t output_count, bool has_othe
       interface_.device.receive_frames(queue_index_, {storage.data(), max_count}, queue_class_);
   // The filter itself can empty the queue while the worker is still busy with other input. It
   // therefore stays on until the strangers' frames have needed fewer tokens than the polls add.
-  const bool is_behind =
-      filled_frame_count_ >= kMinBehindFrameCount || stranger_token_count_ < kMaxTokenCount;
+  const bool is_behind = filled_frame_count_ >= kMinBehindFrameCount ||
+                         std::min(stranger_token_count_, host_token_count_) < kMaxTokenCount;
   filled_frame_count_ = buffers.size() == max_count ? filled_frame_count_ + max_count : 0;
   if (buffers.empty()) return 0;
   const std::optional secrets = table_.get_queue_secrets();
   if (is_behind && secrets && queue_class_ == QueueClass::kDefault &&
       !interface_.config.routes.empty()) {
-    filter_buffers(buffers, [&](ByteView frame) {
-      return !is_from_stranger(frame, *secrets) || try_take_token(stranger_token_count_);
-    });
+    filter_buffers(buffers, [&](ByteView frame) { return try_admit_frame(frame, *secrets); });
   } else {
     push_buffers(buffers);
   }
   return buffers.size();
 }
 
-bool ReceiveQueue::is_from_stranger(ByteView frame, QueueSecrets secrets) const noexcept {
-  const auto lacks_secret = [&](ByteView payload) {
-    return payload.size() < kTagHeaderSize || !secrets.matches_datagram(payload);
+bool ReceiveQueue::try_admit_frame(ByteView frame, QueueSecrets secrets) noexcept {
+  const auto try_admit_datagram = [&](ByteView payload) {
+    return (payload.size() >= kTagHeaderSize && secrets.matches_datagram(payload)) ||
+           try_take_token(stranger_token_count_);
+  };
+  // A link without an inside carries no bare packet, except for the host.
+  const auto try_admit_packet = [&] {
+    return interface_.opposite != nullptr || try_take_token(stranger_token_count_);
   };
   if (matcher_.matches_frame(frame)) [[likely]]
-    return lacks_secret(frame.subspan(OuterHeaderMatcher::kPayloadOffset));
-  // A link without an inside carries no bare packet, except for the host.
-  const bool rejects_packets =
-      interface_.opposite == nullptr && frame.size() >= ETH_HLEN && !interface_.is_for_host(frame);
-  if (interface_.parser.measure_unicast_packet(frame) != 0) return rejects_packets;
-  const ParsedFrame parsed = interface_.parser.parse_frame(frame);
-  if (parsed.kind == FrameKind::kDatagram)
-    return lacks_secret(frame.subspan(parsed.offset, parsed.size));
-  return parsed.kind == FrameKind::kUnsupported ||
-         (parsed.kind == FrameKind::kPacket && rejects_packets);
+    return try_admit_datagram(frame.subspan(OuterHeaderMatcher::kPayloadOffset));
+  const FrameParser& parser = interface_.parser;
+  if (parser.measure_unicast_packet(frame) != 0 && !interface_.is_for_host(frame))
+    return try_admit_packet();
+  ParsedFrame parsed = parser.parse_frame(frame);
+  const ByteView payload = frame.subspan(parsed.offset, parsed.size);
+  if (parsed.kind == FrameKind::kPacket && interface_.is_for_host(frame))
+    parsed.kind = parser.classify_host_packet(payload);
+  switch (parsed.kind) {
+    case FrameKind::kDatagram:
+      return try_admit_datagram(payload);
+    case FrameKind::kPacket:
+      return try_admit_packet();
+    case FrameKind::kHost:
+      return try_take_token(host_token_count_);
+    case FrameKind::kUnsupported:
+      return try_take_token(stranger_token_count_);
+    default:
+      return true;
+  }
 }
 
 bool ReceiveQueue::is_urgent(ByteView frame) const noexcept {

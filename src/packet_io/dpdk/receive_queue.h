@@ -53,7 +53,8 @@ class ReceiveQueue : public InputBacklog {
   std::size_t fetch_frames(std::size_t max_count) noexcept;
   /// Moves the `buffers` for which `should_keep(frame)` holds to the backlog, and frees the others.
   void filter_buffers(std::span<rte_mbuf*> buffers, const auto& should_keep) noexcept;
-  [[nodiscard]] bool is_from_stranger(ByteView frame, QueueSecrets secrets) const noexcept;
+  /// Returns whether `frame` passes the filter, and takes its token if it needs one.
+  [[nodiscard]] bool try_admit_frame(ByteView frame, QueueSecrets secrets) noexcept;
   [[nodiscard]] bool is_urgent(ByteView frame) const noexcept;
 
   const InterfaceTable& table_;
@@ -76,6 +77,9 @@ class ReceiveQueue : public InputBacklog {
   /// that the filter still passes.
   std::size_t urgent_token_count_ = 0;
   std::size_t stranger_token_count_ = kMaxTokenCount;
+  /// Packets for the host are expensive too. They have their own bucket, so that no other flood
+  /// ends its routing sessions and control connections.
+  std::size_t host_token_count_ = kMaxTokenCount;
 };
 
 }  // namespace zanmere

@@ -168,13 +168,13 @@ class MemifDevice final : public Device {
     } else if (connection_ == nullptr) {
       poll_server();
     }
+    publish_classes();
     return connection_ != nullptr;
   }
 
   void set_queue_secrets(QueueSecrets secrets) override {
-    const std::scoped_lock lock(control_mutex);
+    // `poll_link` publishes them, because it can hold the mutex for as long as a worker is hung.
     queue_secrets_ = secrets.encode_word();
-    publish_classes();
   }
 
  private:
@@ -304,9 +304,10 @@ class MemifDevice final : public Device {
     if (connection_ == nullptr) return;
     const MemifMemory& memory = connection_->memory;
     const bool is_card = memory.class_count == kQueueClassCount;
-    if (is_card) memory.server_rings.front().header->queue_secrets = queue_secrets_;
+    const std::uint64_t secrets = queue_secrets_;
+    if (is_card) memory.server_rings.front().header->queue_secrets = secrets;
     class_count_ = memory.class_count;
-    separates_acknowledgements_ = is_card ? queue_secrets_ != 0 : memory.class_count > 1;
+    separates_acknowledgements_ = is_card ? secrets != 0 : memory.class_count > 1;
   }
 
   MemifArguments arguments_;
@@ -317,7 +318,7 @@ class MemifDevice final : public Device {
   /// For a client.
   std::optional<Handshake> handshake_;
   TransitionLog log_;
-  std::uint64_t queue_secrets_ = 0;
+  std::atomic<std::uint64_t> queue_secrets_ = 0;
 };
 
 }  // namespace
