@@ -1,26 +1,27 @@
 #include "config/prefix_file.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/split.hpp>
+#include <boost/json/serialize.hpp>
 #include <ctime>
-#include <nlohmann/json.hpp>
-#include <sstream>
 
 #include "base/decimal.h"
 #include "base/error.h"
 #include "config/csv_table.h"
+#include "config/json_members.h"
 #include "config/line_reader.h"
 
 namespace zanmere {
 namespace {
 
-using nlohmann::json;
+namespace json = boost::json;
 using std::chrono::sys_seconds;
 
-/// Exports nest 5 levels deep.
-constexpr int kMaxJsonDepth = 64;
+constexpr std::string_view kWhiteSpace = " \t\r\n";
 
 /// Parses seconds since 1970, or an ISO 8601 time, which is in UTC unless it has an offset.
 sys_seconds parse_time(const std::string& text) {
@@ -36,96 +37,93 @@ sys_seconds parse_time(const std::string& text) {
   throw InputError("{} is not a time such as 1700000000 or 2023-11-14T22:13:20Z", quote_text(text));
 }
 
-std::string get_text(const json& value) {
-  return value.is_string() ? value.get<std::string>() : value.dump();
+/// Returns the member `key` of `object`, or null if it is absent or null, or `object` is no object.
+const json::value* find_member(const json::value& object, std::string_view key) {
+  const json::value* member = object.is_object() ? object.get_object().if_contains(key) : nullptr;
+  return member != nullptr && !member->is_null() ? member : nullptr;
+}
+
+std::string get_text(const json::value& value) {
+  if (value.is_int64()) return fmt::format_int(value.get_int64()).str();
+  return value.is_string() ? std::string(value.get_string()) : json::serialize(value);
 }
 
 /// Returns `lifetime` after the time that `object` has under `key`, or the maximum if it has none.
-sys_seconds get_expiry_time(const json& object, const char* key, std::chrono::hours lifetime = {}) {
-  if (!object.contains(key) || object[key].is_null()) return sys_seconds::max();
-  return parse_time(get_text(object[key])) + lifetime;
+sys_seconds get_expiry_time(const json::value& object, std::string_view key,
+                            std::chrono::hours lifetime = {}) {
+  const json::value* time = find_member(object, key);
+  return time != nullptr ? parse_time(get_text(*time)) + lifetime : sys_seconds::max();
 }
 
 /// Routinator's extended format lists the ROAs behind a row, which lasts as long as any of them.
-sys_seconds get_source_expiry_time(const json& roa) {
-  if (!roa.contains("source") || roa["source"].empty()) return sys_seconds::max();
+sys_seconds get_source_expiry_time(const json::value& roa) {
+  const json::value* sources = find_member(roa, "source");
+  if (sources == nullptr || !sources->is_array() || sources->get_array().empty())
+    return sys_seconds::max();
   sys_seconds time = sys_seconds::min();
-  for (const json& source : roa["source"]) {
-    const auto get_end_time = [&](const char* key) {
-      return source.contains(key) ? get_expiry_time(source[key], "notAfter") : sys_seconds::max();
+  for (const json::value& source : sources->get_array()) {
+    const auto get_end_time = [&](std::string_view key) {
+      const json::value* validity = find_member(source, key);
+      return validity != nullptr ? get_expiry_time(*validity, "notAfter") : sys_seconds::max();
     };
     time = std::max(time, std::min(get_end_time("validity"), get_end_time("chainValidity")));
   }
   return time;
 }
 
-RouteOrigin parse_roa(const json& roa) {
-  if (!roa.contains("asn") || !roa.contains("prefix")) {
+RouteOrigin parse_roa(const json::value& roa) {
+  const json::value* asn = find_member(roa, "asn");
+  const json::value* prefix = find_member(roa, "prefix");
+  if (asn == nullptr || prefix == nullptr)
     throw InputError(R"(an element of "roas" lacks "asn" or "prefix")");
-  }
-  return {parse_asn(get_text(roa["asn"])), parse_prefix(get_text(roa["prefix"])),
+  return {parse_asn(get_text(*asn)), parse_prefix(get_text(*prefix)),
           std::min(get_expiry_time(roa, "expires"), get_source_expiry_time(roa))};
 }
 
-sys_seconds get_export_expiry_time(const json& metadata) {
+sys_seconds get_export_expiry_time(const json::value& metadata) {
   return std::min({get_expiry_time(metadata, "valid"),
                    get_expiry_time(metadata, "buildtime", kMaxExportAge),
                    get_expiry_time(metadata, "generated", kMaxExportAge),
                    get_expiry_time(metadata, "generatedTime", kMaxExportAge)});
 }
 
-/// Parses one object, and leaves `input` behind it. Each row is converted and discarded as it is
-/// parsed. That bounds the memory, and leaves `input` at the end of an invalid row.
-PrefixFile parse_json_document(std::istream& input) {
-  using Event = json::parse_event_t;
+/// Parses the object at `offset` of `text`, like `visit_json_members`.
+PrefixFile parse_json_document(std::string_view text, std::size_t& offset) {
   PrefixFile rpki_export{PrefixFileFormat::kRpkiExport};
   PrefixFile list{PrefixFileFormat::kBgpq4};
-  bool is_in_roas = false;
-  std::streampos end_position;
-  const json document = json::parse(input, [&](int depth, Event event, const json& value) {
-    if (depth > kMaxJsonDepth) throw InputError("nesting exceeds {} levels", kMaxJsonDepth);
-    if (depth == 0 && event == Event::object_end) {
-      // The parser would refuse a following document.
-      end_position = input.tellg();
-      input.seekg(0, std::ios::end);
-    }
-    if (depth == 1 && event == Event::key) is_in_roas = value == "roas";
-    if (depth != 2 || event == Event::object_start) return true;
-    if (is_in_roas) {
-      rpki_export.origins.push_back(parse_roa(value));
-    } else if (value.contains("prefix") && value.contains("exact")) {
-      list.origins.push_back({.prefix = parse_prefix(get_text(value["prefix"]))});
-    } else {
-      return true;
-    }
-    return false;
-  });
-  input.seekg(end_position);
-  if (document.value("roas", json()).is_array()) {
-    rpki_export.expiry_time = get_export_expiry_time(document.value("metadata", json()));
-    return rpki_export;
-  }
-  const auto is_converted = [](const json& value) { return value.is_array() && value.empty(); };
-  if (std::ranges::all_of(document, is_converted)) return list;
+  bool is_export = false;
+  bool is_list = true;
+  const auto visit_member = [&](std::string_view key, const json::value& value) {
+    if (key == "metadata") rpki_export.expiry_time = get_export_expiry_time(value);
+    is_list = false;
+  };
+  const auto visit_array = [&](std::string_view key) { is_export |= key == "roas"; };
+  const auto visit_element = [&](std::string_view key, const json::value& element) {
+    if (key == "roas") return rpki_export.origins.push_back(parse_roa(element));
+    const json::value* prefix = find_member(element, "prefix");
+    is_list &= prefix != nullptr && find_member(element, "exact") != nullptr;
+    if (is_list) list.origins.push_back({.prefix = parse_prefix(get_text(*prefix))});
+  };
+  visit_json_members(text, offset, {visit_member, visit_array, visit_element});
+  if (is_export) return rpki_export;
+  if (is_list) return list;
   throw InputError(R"(expected an array "roas", or arrays of objects with "prefix" and "exact")");
 }
 
-PrefixFile parse_json_file(const Path& path, std::string text) {
-  std::istringstream input(std::move(text));
-  try {
-    PrefixFile file = parse_json_document(input);
-    while (!(input >> std::ws).eof()) {
-      if (input.peek() != '{') throw InputError("unexpected text follows the JSON object");
-      const PrefixFile next = parse_json_document(input);
-      if (file.format != PrefixFileFormat::kBgpq4 || next.format != file.format)
-        throw InputError("an RPKI export must be the only JSON object in its file");
-      std::ranges::copy(next.origins, std::back_inserter(file.origins));
-    }
-    return file;
-  } catch (const std::exception& error) {
-    const auto line = std::ranges::count(input.view().substr(0, input.tellg()), '\n') + 1;
-    throw InputError("{}:{}: {:.200}", path.string(), line, error.what());
+PrefixFile parse_json_file(const Path& path, std::string_view text, std::size_t offset) try {
+  if (text.find_first_not_of(kWhiteSpace) != offset)
+    throw InputError("remove the text that precedes this JSON object");
+  PrefixFile file = parse_json_document(text, offset);
+  while (offset < text.size()) {
+    const PrefixFile next = parse_json_document(text, offset);
+    if (file.format != PrefixFileFormat::kBgpq4 || next.format != file.format)
+      throw InputError("an RPKI export must be the only JSON object in its file");
+    std::ranges::copy(next.origins, std::back_inserter(file.origins));
   }
+  return file;
+} catch (const InputError& error) {
+  const auto line = std::ranges::count(text.substr(0, offset), '\n') + 1;
+  throw InputError("{}:{}: {:.200}", path.string(), line, error.what());
 }
 
 std::vector<CsvColumn> list_export_columns() {
@@ -174,9 +172,14 @@ PrefixFile parse_plain_list(const Path& path, std::string_view text) {
   return file;
 }
 
-bool is_json_object(std::string_view text) {
-  const std::size_t start = text.find_first_not_of(" \t\r\n");
-  return start != std::string_view::npos && text[start] == '{';
+/// Returns the offset of the first `{` in `text` if it starts a line, and `npos` otherwise.
+std::size_t find_json_object(std::string_view text) {
+  const std::size_t offset = text.find('{');
+  if (offset == std::string_view::npos) return offset;
+  const std::size_t previous = text.substr(0, offset).find_last_not_of(" \t");
+  const bool starts_line =
+      previous == std::string_view::npos || text[previous] == '\n' || text[previous] == '\r';
+  return starts_line ? offset : std::string_view::npos;
 }
 
 }  // namespace
@@ -189,8 +192,9 @@ std::uint32_t parse_asn(std::string_view text) {
 }
 
 PrefixFile read_prefix_file(const Path& path) {
-  std::string text = read_text_file(path);
-  if (is_json_object(text)) return parse_json_file(path, std::move(text));
+  const std::string text = read_text_file(path);
+  if (const std::size_t offset = find_json_object(text); offset != std::string_view::npos)
+    return parse_json_file(path, text, offset);
   return has_csv_header(path, text, list_export_columns()) ? parse_csv_export(path, text)
                                                            : parse_plain_list(path, text);
 }

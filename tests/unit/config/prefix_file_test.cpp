@@ -102,6 +102,8 @@ TEST(PrefixFileTest, ReportsFileLineAndCause) {
       {"Origin,Prefix\nAS1,192.0.2.0/24\n", ":2: \"AS1\" is not a prefix"},
       {"192.0.2.0\n10.0.0.0/8\n", ":1: \"192.0.2.0\" is not a prefix"},
       {"10.0.0.0/8\nend\n", ":2: \"end\" is not a prefix"},
+      {"```json\n" + start + "]}\n```\n", ":2: remove the text that precedes"},
+      {start + "{]}", ":2: invalid JSON"},
       {R"({"x": )" + std::string(1000, '['), ":1: nesting exceeds"},
   };
   for (const auto& test_case : texts_and_errors) {
