@@ -41,11 +41,11 @@ struct Describer {
   }
   std::string operator()(const UpdatePrefixes& change) const {
     constexpr std::array kVerbs{
-        "add",     "remove", "exclude", "include", "share", "unshare", "transfer --prepare",
-        "transfer"};
+        "add",      "remove",       "exclude", "include", "share", "unshare", "transfer --prepare",
+        "transfer", "pass natively"};
     return fmt::format("prefix {} {}{}", kVerbs.at(static_cast<std::size_t>(change.action)),
                        change.participant, describe_prefixes(change.prefixes)) +
-           describe_options(change.options);
+           describe_options(change.options) + (change.is_import ? " (import)" : "");
   }
   std::string operator()(const SetStage& change) const {
     constexpr std::array kVerbs{"stop tagging", "prefix relax", "prefix enforce"};

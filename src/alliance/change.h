@@ -50,6 +50,7 @@ enum class PrefixAction : std::uint8_t {
   kPrepareTransfer,  ///< Lets it send and receive together with the owner, until `kRemove` or
                      ///< `kTransfer`.
   kTransfer,         ///< The same for a child alliance. A member then becomes the owner.
+  kPassNatively,     ///< Since version 5: adds unregistered ones to `Participant::native_prefixes`.
 };
 
 struct UpdatePrefixes {
@@ -58,6 +59,11 @@ struct UpdatePrefixes {
   std::vector<Prefix> prefixes;
   /// For `kAdd`. `refuses_disconnection` also applies to `kRemove` and `kExclude`.
   AdditionOptions options;
+  Since<kImportRecordVersion> since_version_5;
+  /// The change is part of `prefix import` (see ledger/addresses/imports.h). `kRemove` then keeps
+  /// the prefixes as native ones. `kInclude` ends only the
+  /// exclusions that `kExclude` has made with this flag.
+  bool is_import = false;
 };
 
 /// Returns withdrawn addresses to their covering prefix or, at the root, stops protecting them.
@@ -136,6 +142,8 @@ struct SetStage {
   /// Empty for all addresses of `participant`.
   std::vector<Prefix> prefixes;
   Stage stage = Stage::kEnforced;
+
+  bool operator==(const SetStage&) const = default;
 };
 
 /// Sets, replaces or removes `AllianceState::recovery_key`.

@@ -27,6 +27,15 @@ constexpr ProtocolVersion kProtocolVersion4 = 4;
 constexpr ProtocolVersion kSettledActivationVersion = 5;
 /// Packets are tagged with a key that depends on a nonce of the receiving process.
 constexpr ProtocolVersion kReceiverNonceVersion = 5;
+/// The registry records which exclusions `prefix import` has made, and withdraws its prefixes by
+/// stages.
+constexpr ProtocolVersion kImportRecordVersion = 5;
+/// Grants have the stages towards which the root moves a child's addresses.
+constexpr ProtocolVersion kGrantedTargetVersion = 5;
+/// A transfer also moves a prefix whose addresses are all excluded.
+constexpr ProtocolVersion kExcludedTransferVersion = 5;
+/// An alliance delays its children's large requests while its own report is full.
+constexpr ProtocolVersion kReportBacklogVersion = 5;
 
 /// The newest version that this release supports. No rule may compare with this constant, because
 /// the next release must replay this release's log with the same results.

@@ -208,6 +208,15 @@ struct Participant {
   RangeSet self_relaxed;
   /// `kAlliance` only: the last revision that asked it to check a share of its addresses.
   Revision share_check_revision = 0;
+  Since<kImportRecordVersion> since_version_5;
+  /// The part of `exclusions` that only imports have asked for, and that an import may end.
+  RangeSet imported_exclusions;
+  /// `kMember` only: the elements of `prefixes` that an import withdraws once they are unprotected.
+  PrefixList draining_prefixes;
+  /// Unregistered prefixes that it may still use, because an import has withdrawn or skipped
+  /// them, or an enforcement has found their traffic. A member's routers pass their unprotected
+  /// addresses natively.
+  PrefixList native_prefixes;
 
   bool operator==(const Participant&) const = default;
 
@@ -266,15 +275,30 @@ struct Delegation {
   RangeSet departing;
   /// The parent has activated version 4, and an alliance above it has not.
   bool has_ancestor_below_version_4 = false;
+  Since<kGrantedTargetVersion> since_version_5;
+  /// Whether the next two fields are set, which needs that version at the root.
+  bool has_target_stages = false;
+  /// The target stages of `ranges` and `withheld`, with the requests that the parent has applied.
+  RangeSet target_unenforced;
+  RangeSet target_untagged;
 
   bool operator==(const Delegation&) const = default;
 };
 
-constexpr std::array kDelegatedSets{
-    &Delegation::ranges,     &Delegation::assignable,    &Delegation::sendable,
-    &Delegation::receivable, &Delegation::edge_sendable, &Delegation::unsettled,
-    &Delegation::withheld,   &Delegation::shared,        &Delegation::incoming,
-    &Delegation::outgoing,   &Delegation::nested_shares, &Delegation::departing};
+constexpr std::array kDelegatedSets{&Delegation::ranges,
+                                    &Delegation::assignable,
+                                    &Delegation::sendable,
+                                    &Delegation::receivable,
+                                    &Delegation::edge_sendable,
+                                    &Delegation::unsettled,
+                                    &Delegation::withheld,
+                                    &Delegation::shared,
+                                    &Delegation::incoming,
+                                    &Delegation::outgoing,
+                                    &Delegation::nested_shares,
+                                    &Delegation::departing,
+                                    &Delegation::target_unenforced,
+                                    &Delegation::target_untagged};
 constexpr std::array kDelegatedPrefixLists{&Delegation::outgoing_prefixes,
                                            &Delegation::edge_shared_prefixes};
 
@@ -447,6 +471,13 @@ struct AllianceState {
   [[nodiscard]] std::vector<const Router*> list_witness_servers() const;
 };
 
+/// Returns whether `transition` is a request that the parent has yet to apply.
+[[nodiscard]] inline bool is_unacknowledged(const AllianceState& state,
+                                            const Transition& transition) {
+  return transition.end == TransitionEnd::kAcknowledgement &&
+         (!state.delegation || state.delegation->request_version < transition.version);
+}
+
 /// Calls `visit` with each router of `state`.
 void visit_routers(auto& state, const auto& visit) {
   for (auto& participant : state.participants) {
@@ -473,7 +504,8 @@ void visit_address_lists(auto& state, const auto& visit) {
                participant.reported_restrictions.nested_blocked,
                participant.reported_restrictions.nested_shared, participant.withheld,
                participant.shared_prefixes, participant.unchecked_shares, participant.nested_shares,
-               participant.self_relaxed);
+               participant.self_relaxed, participant.imported_exclusions,
+               participant.draining_prefixes, participant.native_prefixes);
   }
   visit_each(state.stages.unenforced, state.stages.untagged, state.target_stages.unenforced,
              state.target_stages.untagged);

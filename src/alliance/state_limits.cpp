@@ -19,8 +19,10 @@ constexpr std::size_t kMaxSmallRequestRangeCount = 256;
 
 std::size_t count_prefixes(const AllianceState& state) {
   std::size_t count = 0;
-  for (const Participant& participant : state.participants)
-    count += participant.prefixes.size() + participant.exclusions.size();
+  for (const Participant& participant : state.participants) {
+    count += participant.prefixes.size() + participant.exclusions.size() +
+             participant.native_prefixes.size();
+  }
   return count;
 }
 
@@ -145,6 +147,15 @@ void validate_growth(const AllianceState& previous, const AllianceState& next) {
       limit += kCopiesPerExclusion * measure_addresses(child.reported_exclusions);
   }
   check_limit(size, limit, "bytes of prefixes and address ranges");
+}
+
+bool exceeds_report_backlog(const AllianceState& state, std::size_t range_count) {
+  if (range_count <= kMaxSmallRequestRangeCount) return false;
+  std::size_t size = 0;
+  for (const Transition& transition : state.transitions) {
+    if (is_unacknowledged(state, transition)) size += measure_addresses(transition.ranges);
+  }
+  return size > kMaxBacklogSize;
 }
 
 void validate_backlog(const AllianceState& state, std::size_t range_count) {

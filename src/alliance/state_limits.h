@@ -37,4 +37,8 @@ void validate_growth(const AllianceState& previous, const AllianceState& next);
 /// `state` take too much of a control message. Each request keeps its own copy of its ranges.
 void validate_backlog(const AllianceState& state, std::size_t range_count);
 
+/// Returns whether `state` has too many unacknowledged requests to its parent to take on further
+/// ones with `range_count` ranges.
+[[nodiscard]] bool exceeds_report_backlog(const AllianceState& state, std::size_t range_count);
+
 }  // namespace zanmere

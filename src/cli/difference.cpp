@@ -15,19 +15,6 @@
 namespace zanmere {
 namespace {
 
-Json format_difference(const Difference& difference) {
-  constexpr std::array kActionNames{"add", "update", "remove"};
-  Json members = Json::array();
-  for (const MemberDifference& member : difference) {
-    members.push_back({{"name", member.name},
-                       {"action", kActionNames.at(static_cast<std::size_t>(member.action))},
-                       {"added", format_prefixes(member.added)},
-                       {"withdrawn", format_prefixes(member.withdrawn)}});
-    if (!member.excluded.empty()) members.back()["excluded"] = format_prefixes(member.excluded);
-  }
-  return {{"members", std::move(members)}};
-}
-
 /// Removes from `unsettled` the addresses that `ledger` has settled.
 std::string find_wait_reason(const Ledger& ledger, Revision revision, RangeSet& unsettled) {
   if (ledger.confirmed_revision < revision) {
@@ -42,19 +29,6 @@ std::string find_wait_reason(const Ledger& ledger, Revision revision, RangeSet& 
   if (unsettled.empty()) return {};
   return fmt::format("waiting until the change of {} is in force everywhere",
                      describe_ranges(unsettled));
-}
-
-void print_difference(const Difference& difference, bool use_json) {
-  if (use_json) return print_json(format_difference(difference));
-  if (difference.empty()) fmt::print("no difference\n");
-  for (const auto& [name, action, added, withdrawn, excluded] : difference) {
-    if (action == MemberAction::kAdd) fmt::print("+ member {}\n", name);
-    if (action == MemberAction::kRemove) fmt::print("- member {}\n", name);
-    for (const Prefix& prefix : withdrawn) fmt::print("- prefix {} {}\n", name, to_string(prefix));
-    for (const Prefix& prefix : added) fmt::print("+ prefix {} {}\n", name, to_string(prefix));
-    for (const Prefix& prefix : excluded)
-      fmt::print("+ exclusion {} {}\n", name, to_string(prefix));
-  }
 }
 
 /// Other causes are left to the leader, which may be about to receive a new delegation.
@@ -118,26 +92,55 @@ std::vector<Change> make_changes(const Difference& difference, const AdditionOpt
     } else if (!member.added.empty()) {
       changes.emplace_back(UpdatePrefixes{member.name, PrefixAction::kAdd, member.added, options});
     }
-    if (!member.excluded.empty())
-      changes.emplace_back(UpdatePrefixes{member.name, PrefixAction::kExclude, member.excluded});
   }
   return changes;
 }
 
-void preview_difference(const RegistrySession& session, const Difference& difference,
-                        const AdditionOptions& options, const Ledger& ledger) {
-  if (!difference.empty()) {
-    const ChangeRequest request{"dry-run", make_changes(difference, options)};
-    authorize_request(ledger.state, session.get_signing_key().public_key, request);
-    preview_changes(ledger, request.changes);
-    // Only the leader can ask the other registries.
-    const auto refusal = session
-                             .read_ledger_for_dry_run({.address_scope = RangeSet(),
-                                                       .previewed_changes = request.changes})
-                             .refusal;
-    if (refusal) throw InputError("{}", *refusal);
+void check_changes(const RegistrySession& session, const std::vector<Change>& changes,
+                   const Ledger& ledger) {
+  if (changes.empty()) return;
+  authorize_request(ledger.state, session.get_signing_key().public_key, {"dry-run", changes});
+  preview_changes(ledger, changes);
+  // Only the leader can ask the other registries.
+  const auto refusal =
+      session.read_ledger_for_dry_run({.address_scope = RangeSet(), .previewed_changes = changes})
+          .refusal;
+  if (refusal) throw InputError("{}", *refusal);
+}
+
+Json format_difference(const Difference& difference) {
+  constexpr std::array kActionNames{"add", "update", "remove"};
+  Json members = Json::array();
+  for (const MemberDifference& member : difference) {
+    members.push_back({{"name", member.name},
+                       {"action", kActionNames.at(static_cast<std::size_t>(member.action))},
+                       {"added", format_prefixes(member.added)},
+                       {"withdrawn", format_prefixes(member.withdrawn)}});
+    for (const auto& [key, prefixes] :
+         {std::pair("excluded", &member.excluded), std::pair("included", &member.included),
+          std::pair("native", &member.native)}) {
+      if (!prefixes->empty()) members.back()[key] = format_prefixes(*prefixes);
+    }
   }
-  print_difference(difference, session.uses_json());
+  return {{"members", std::move(members)}};
+}
+
+void print_difference(const Difference& difference, bool use_json) {
+  if (use_json) return print_json(format_difference(difference));
+  if (difference.empty()) fmt::print("no difference\n");
+  for (const MemberDifference& member : difference) {
+    const auto print_lines = [&](std::string_view label, const std::vector<Prefix>& prefixes) {
+      for (const Prefix& prefix : prefixes)
+        fmt::print("{} {} {}\n", label, member.name, to_string(prefix));
+    };
+    if (member.action == MemberAction::kAdd) fmt::print("+ member {}\n", member.name);
+    if (member.action == MemberAction::kRemove) fmt::print("- member {}\n", member.name);
+    print_lines("- prefix", member.withdrawn);
+    print_lines("+ prefix", member.added);
+    print_lines("- exclusion", member.included);
+    print_lines("+ exclusion", member.excluded);
+    print_lines("+ native", member.native);
+  }
 }
 
 RangeSet collect_unsettled_withdrawals(const AllianceState& state, const std::string& name) {
@@ -152,10 +155,9 @@ RangeSet collect_unsettled_withdrawals(const AllianceState& state, const std::st
 }
 
 void apply_difference(const RegistrySession& session, const Difference& difference,
-                      const AdditionOptions& options, const Ledger& ledger, RangeSet scope) {
+                      std::vector<Change> changes, const Ledger& ledger, RangeSet scope) {
   if (!difference.empty() && session.is_request_saved())
     throw InputError("the registry differs from the file");
-  std::vector<Change> changes = make_changes(difference, options);
   refuse_excess(ledger, changes);
   if (!session.uses_json()) print_difference(difference, false);
   if (!difference.empty()) return session.submit_changes(std::move(changes));

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "alliance/change.h"
+#include "cli/output.h"
 #include "cli/registry_session.h"
 #include "config/members_file.h"
 
@@ -18,8 +19,10 @@ struct MemberDifference {
   MemberAction action = MemberAction::kUpdate;
   std::vector<Prefix> added;
   std::vector<Prefix> withdrawn;
-  /// New exclusions, which take effect together with `added`.
+  /// The remaining lists are those of an `ImportPlan`.
   std::vector<Prefix> excluded;
+  std::vector<Prefix> included;
+  std::vector<Prefix> native;
 
   bool operator==(const MemberDifference&) const = default;
 };
@@ -40,19 +43,22 @@ using Difference = std::vector<MemberDifference>;
 [[nodiscard]] std::vector<Change> make_changes(const Difference& difference,
                                                const AdditionOptions& options = {});
 
-/// Prints `difference`, or throws the `InputError` with which the registry would refuse it.
-void preview_difference(const RegistrySession& session, const Difference& difference,
-                        const AdditionOptions& options, const Ledger& ledger);
+/// Throws the `InputError` with which the registry would refuse `changes`, if any.
+void check_changes(const RegistrySession& session, const std::vector<Change>& changes,
+                   const Ledger& ledger);
+
+[[nodiscard]] Json format_difference(const Difference& difference);
+void print_difference(const Difference& difference, bool use_json);
 
 /// Returns the addresses whose withdrawal from participant `name` must still settle. For a member,
 /// the confirmation is enough.
 [[nodiscard]] RangeSet collect_unsettled_withdrawals(const AllianceState& state,
                                                      const std::string& name);
 
-/// Submits `difference`. An empty one may be the retry of a saved change, so the call then waits
-/// until `ledger`, from which it was computed, is confirmed and in force for `scope`, the addresses
-/// that the file concerns.
+/// Submits `changes`, which carry out `difference`. An empty one may be the retry of a saved
+/// change, so the call then waits until `ledger`, from which it was computed, is confirmed and in
+/// force for `scope`, the addresses that the file concerns.
 void apply_difference(const RegistrySession& session, const Difference& difference,
-                      const AdditionOptions& options, const Ledger& ledger, RangeSet scope);
+                      std::vector<Change> changes, const Ledger& ledger, RangeSet scope);
 
 }  // namespace zanmere

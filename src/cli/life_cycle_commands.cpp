@@ -13,22 +13,6 @@ void assign_targets(SetStage& change, std::span<const std::string> targets) {
   change.prefixes = transform_elements(targets.subspan(change.participant ? 1 : 0), parse_prefix);
 }
 
-void define_stage_change(const RegistryGroup& group, const std::string& name, Stage stage,
-                         const std::string& description) {
-  auto [command, change] = group.add_change<SetStage>(name, description);
-  change.stage = stage;
-  command
-      .add_option_function<std::vector<std::string>>(
-          "TARGET", std::bind_front(assign_targets, std::ref(change)),
-          "NAME for all addresses of a participant, NAME PREFIX... for some of them, or "
-          "PREFIX... for those of any participant")
-      ->required();
-  if (stage != Stage::kTrial) return;
-  command.add_flag_callback(
-      "--announced", [&target_stage = change.stage] { target_stage = Stage::kAnnounced; },
-      "Also stop tagging, so that the traffic is native and needs no router");
-}
-
 void leave_alliance(const RegistrySession& session, const std::string& member) {
   session.submit_changes({StartDeparture{.name = member}});
 }
@@ -56,11 +40,24 @@ void add_trial_option(CLI::App& command, AdditionOptions& options) {
                    "Drop no packet of new address space until `prefix enforce`");
 }
 
+void add_stage_targets(CLI::App& command, SetStage& change) {
+  command
+      .add_option_function<std::vector<std::string>>(
+          "TARGET", std::bind_front(assign_targets, std::ref(change)),
+          "NAME for all addresses of a participant, NAME PREFIX... for some of them, or "
+          "PREFIX... for those of any participant")
+      ->required();
+}
+
 void define_stage_changes(const RegistryGroup& prefix_group) {
-  define_stage_change(prefix_group, "enforce", Stage::kEnforced,
-                      "End a trial, so that untagged packets are dropped");
-  define_stage_change(prefix_group, "relax", Stage::kTrial,
-                      "Put enforced addresses on trial, so that untagged packets are only counted");
+  define_enforcement(prefix_group);
+  auto [command, change] = prefix_group.add_change<SetStage>(
+      "relax", "Put enforced addresses on trial, so that untagged packets are only counted");
+  change.stage = Stage::kTrial;
+  add_stage_targets(command, change);
+  command.add_flag_callback(
+      "--announced", [&target_stage = change.stage] { target_stage = Stage::kAnnounced; },
+      "Also stop tagging, so that the traffic is native and needs no router");
 }
 
 void define_leave(const RegistryGroup& member_group) {

@@ -171,8 +171,11 @@ void apply_members(const RegistrySession& session, const ApplyArguments& argumen
   report_takeovers(ledger.state, difference);
   if (arguments.allows_withdrawals && !arguments.is_forced)
     check_remaining_counts(arguments, ledger, members, difference);
-  if (arguments.is_dry_run)
-    return preview_difference(session, difference, arguments.options, ledger);
+  std::vector<Change> changes = make_changes(difference, arguments.options);
+  if (arguments.is_dry_run) {
+    check_changes(session, changes, ledger);
+    return print_difference(difference, session.uses_json());
+  }
   if (!arguments.allows_withdrawals) refuse_withdrawals(arguments.members_file, difference);
   std::vector<RangeSet> scopes;
   for (const MemberRecord& member : members) {
@@ -180,7 +183,7 @@ void apply_members(const RegistrySession& session, const ApplyArguments& argumen
     if (arguments.allows_withdrawals)
       scopes.push_back(collect_unsettled_withdrawals(ledger.state, member.name));
   }
-  apply_difference(session, difference, arguments.options, ledger, merge_sets(scopes));
+  apply_difference(session, difference, std::move(changes), ledger, merge_sets(scopes));
 }
 
 void define_apply(const RegistryGroup& group) {

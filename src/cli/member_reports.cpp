@@ -86,6 +86,8 @@ Json format_member(const AllianceState& state, const ListedMember& member, bool 
   result["id"] = participant.id;
   result["kind"] = get_kind_name(participant.kind);
   result["exclusions"] = format_prefixes(participant.exclusions.to_vector());
+  result["imported_exclusions"] = format_prefixes(participant.imported_exclusions.to_prefixes());
+  result["native"] = format_prefixes(participant.native_prefixes.to_vector());
   result["owned"] = format_prefixes(participant.owned.to_prefixes());
   result["pending"] = format_prefixes(participant.pending.to_prefixes());
   result["shared"] = format_prefixes(participant.shared.to_prefixes());
@@ -133,6 +135,7 @@ class PrefixTable {
       }
     }
     append_rows(participant.exclusions, participant.name, "excluded");
+    append_rows(participant.native_prefixes, participant.name, "native");
     append_rows(participant.incoming_prefixes, participant.name, "incoming");
     append_rows(participant.outgoing.to_prefixes(), participant.name, "outgoing");
     const RangeSet shared = participant.shared | (participant.sendable - participant.receivable);

@@ -76,10 +76,6 @@ std::vector<std::string> format_prefixes(std::span<const Prefix> prefixes) {
   return transform_elements(prefixes, [](const Prefix& prefix) { return to_string(prefix); });
 }
 
-std::string format_time(std::chrono::sys_seconds time) {
-  return fmt::format("{:%FT%TZ}", fmt::gmtime(time.time_since_epoch().count()));
-}
-
 void report_progress(std::string_view message) {
   const std::string line = fmt::format("{}\n", message);
   std::fwrite(line.data(), 1, line.size(), stderr);

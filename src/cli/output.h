@@ -38,9 +38,6 @@ void print_records(const std::string& name, Json records, std::uint64_t revision
 
 [[nodiscard]] std::vector<std::string> format_prefixes(std::span<const Prefix> prefixes);
 
-/// Returns `time` in the UTC form of ISO 8601.
-[[nodiscard]] std::string format_time(std::chrono::sys_seconds time);
-
 /// Prints one line to standard error. A failed write is ignored, so it changes no exit status.
 void report_progress(std::string_view message);
 

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/time_format.h"
 #include "cli/output.h"
 #include "lease/witnesses.h"
 #include "ledger/audit/audit_verifier.h"

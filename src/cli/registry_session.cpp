@@ -98,11 +98,14 @@ LedgerReply RegistrySession::read_ledger_for_dry_run(const LedgerRequest& reques
 }
 
 Ledger RegistrySession::read_ledger_for_update(bool is_dry_run) const {
-  if (is_dry_run) return read_ledger_for_dry_run().ledger;
-  LedgerReply reply =
-      read_ledger({.idempotency_key = may_be_repetition_ ? options_.idempotency_key : ""});
+  return (is_dry_run ? read_ledger_for_dry_run() : read_before_update({})).ledger;
+}
+
+LedgerReply RegistrySession::read_before_update(LedgerRequest request) const {
+  if (may_be_repetition_) request.idempotency_key = options_.idempotency_key;
+  LedgerReply reply = read_ledger(request);
   saved_revision_ = reply.saved_revision;
-  return std::move(reply.ledger);
+  return reply;
 }
 
 void RegistrySession::run_update(const std::function<void()>& run) const try {

@@ -52,6 +52,8 @@ class RegistrySession {
   /// Reads the ledger from which a command derives its changes, and learns whether an earlier run
   /// has saved them.
   [[nodiscard]] Ledger read_ledger_for_update(bool is_dry_run) const;
+  /// The same for a part of the ledger, and never for a dry run.
+  [[nodiscard]] LedgerReply read_before_update(LedgerRequest request) const;
   [[nodiscard]] bool is_request_saved() const { return saved_revision_ != 0; }
   [[nodiscard]] AllianceDescriptor read_descriptor() const {
     return client_.read_descriptor(get_remaining_time());

@@ -21,6 +21,7 @@ AllianceAgent::AllianceAgent(const SigningKey& own_key, const AllianceAgentConfi
       side_(config.side),
       renewal_interval_(renewal_interval),
       transport_(transport),
+      enforcer_(enforcer),
       collector_(own_key, renewal_interval, random_seed),
       process_id_(random_seed),
       subscription_(
@@ -156,6 +157,10 @@ bool AllianceAgent::handle_witness_message(ConnectionId connection, const Messag
     }
   } else if (const auto* report = std::get_if<PositionReport>(&message)) {
     relay_position_report(*report);
+  } else if (const auto* traffic_request = std::get_if<TrafficRequest>(&message)) {
+    transport_.send(connection,
+                    encode_message(TrafficReply{.query_id = traffic_request->query_id,
+                                                .survey = {enforcer_.list_unlisted_traffic()}}));
   } else {
     return false;
   }

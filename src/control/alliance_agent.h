@@ -20,6 +20,8 @@ class Enforcer {
   virtual void set_authorization(const Authorization& authorization) = 0;
   /// Returns whether the datagrams of peers arrive, which a firewall can prevent.
   [[nodiscard]] virtual bool is_reachable() const { return true; }
+  /// Returns at most `kMaxUnlistedPrefixCount` entries.
+  [[nodiscard]] virtual std::vector<UnlistedTraffic> list_unlisted_traffic() { return {}; }
 };
 
 struct AllianceAgentConfig {
@@ -104,6 +106,7 @@ class AllianceAgent {
   Side side_;
   Duration renewal_interval_;
   Transport& transport_;
+  Enforcer& enforcer_;
   AttestationCollector collector_;
   std::optional<AttestationRequest> local_request_;
   std::uint64_t process_id_;

@@ -9,6 +9,7 @@
 #include "alliance/change.h"
 #include "alliance/signed_state.h"
 #include "control/grant_notice.h"
+#include "control/traffic_messages.h"
 #include "control/transfer/chunked_update.h"
 #include "control/witness_messages.h"
 #include "lease/position_query.h"
@@ -194,6 +195,9 @@ struct LedgerRequest {
   bool is_probe = false;
   /// Unless empty, asks for `LedgerReply::saved_revision`.
   std::string idempotency_key;
+  Since<kUnlistedTrafficVersion> since_version_5;
+  /// Asks for `LedgerReply::survey`. Honoured like `include_audit_log`.
+  std::optional<SetStage> surveyed_change;
 };
 
 struct RouterProgress {
@@ -219,6 +223,9 @@ struct LedgerReply {
   Since<kProtocolVersion4> since_version_4;
   /// That of the client's request with `LedgerRequest::idempotency_key`, or 0 if none is saved.
   Revision saved_revision = 0;
+  Since<kUnlistedTrafficVersion> since_version_5;
+  /// What the routers report whose members `LedgerRequest::surveyed_change` would enforce.
+  std::optional<TrafficSurvey> survey;
 };
 
 /// Router to the leader of its upper alliance, after each election or connection and whenever a
@@ -275,7 +282,7 @@ using Message =
                  Attestation, WitnessQuery, WitnessReport, UsageRequest, UsageReply, SelectService,
                  VersionRefusal, StateOffer, StateRequest, PositionQuery, PositionReport,
                  Succession, ReceiptRequest, Receipt, ReplicaLeaseReport, GrantNotice, ChunkRequest,
-                 ChunkReply>;
+                 ChunkReply, TrafficRequest, TrafficReply>;
 
 /// No message to a router has a long list. Decoding a faulty peer's would delay lease renewals.
 constexpr std::size_t kMaxRouterElementCount = 2'048;

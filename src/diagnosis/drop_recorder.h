@@ -3,6 +3,7 @@
 #include "diagnosis/counter.h"
 #include "diagnosis/drop_sampler.h"
 #include "diagnosis/drop_summary.h"
+#include "diagnosis/unlisted_sampler.h"
 
 namespace zanmere {
 
@@ -14,6 +15,9 @@ struct DropRecorder {
   DropSampler drop_sampler;
   DropSummary drop_summary;
   DropSummary would_drop_summary;
+  /// The addresses behind a member's router that are neither the member's nor a customer's.
+  UnlistedSampler unlisted_sources;
+  UnlistedSampler unlisted_destinations;
 
   /// For packets whose bytes are not available.
   void count_drops(DropReason reason, std::uint64_t count = 1) noexcept {
@@ -30,6 +34,10 @@ struct DropRecorder {
                          ByteView packet) noexcept {
     would_drop_summary.record_packet(reason, is_from_inside, packet);
     would_drop_counts[static_cast<std::size_t>(reason)].add(1);
+    if (is_from_inside && reason == DropReason::kSourceNotOwned)
+      unlisted_sources.offer_address(parse_packet_fields(packet).source.address);
+    if (!is_from_inside && reason == DropReason::kNoRoute)
+      unlisted_destinations.offer_address(parse_packet_fields(packet).destination.address);
   }
 };
 

@@ -1,1 +1,1 @@
-add_module(lab zanmere_router)
+add_module(lab zanmere_procedures zanmere_router)

@@ -9,6 +9,7 @@
 #include "lab/topology.h"
 #include "ledger/addresses/prefix_editor.h"
 #include "ledger/addresses/transitions.h"
+#include "procedures/enforcement.h"
 
 namespace zanmere {
 namespace {
@@ -159,8 +160,15 @@ void keep_further_senders(const Registries& registries, const AllianceStates& st
 }  // namespace
 
 void enforce_member(const Lab& lab, const Registries& registries, const std::string& member) {
-  registries.submit_changes(list_levels(lab, member).back().alliance,
-                            {SetStage{member, {}, Stage::kEnforced}}, ChangeOutcome::kComplete);
+  const std::string alliance = list_levels(lab, member).back().alliance;
+  const SetStage change{member, {}, Stage::kEnforced};
+  const LedgerReply reply =
+      registries.read_ledger(alliance, {.address_scope = RangeSet(), .surveyed_change = change});
+  std::vector<Change> changes = prepare_enforcement(
+      decide_traffic(reply.survey.value_or(TrafficSurvey{}), reply.ledger.state),
+      "run `prefix enforce --force` with `lab admin`");
+  changes.emplace_back(change);
+  registries.submit_changes(alliance, std::move(changes), ChangeOutcome::kComplete);
 }
 
 void release_member(const Lab& lab, const Registries& registries, const std::string& member) {

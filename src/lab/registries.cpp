@@ -29,11 +29,14 @@ Duration Registries::get_remaining_time() const {
 
 AllianceState Registries::read_state(const std::string& alliance,
                                      const std::optional<RangeSet>& address_scope) const {
+  return read_ledger(alliance, {.address_scope = address_scope}).ledger.state;
+}
+
+LedgerReply Registries::read_ledger(const std::string& alliance,
+                                    const LedgerRequest& request) const {
   const Duration timeout = get_remaining_time();
   try {
-    return make_client(alliance)
-        .read_ledger({.address_scope = address_scope}, timeout)
-        .ledger.state;
+    return make_client(alliance).read_ledger(request, timeout);
   } catch (const RegistryUnavailableError& error) {
     throw IncompleteError(fmt::format("alliance {} {}", alliance,
                                       is_exhausted(timeout)

@@ -28,6 +28,8 @@ class Registries {
 
   [[nodiscard]] Duration get_remaining_time() const;
 
+  [[nodiscard]] LedgerReply read_ledger(const std::string& alliance,
+                                        const LedgerRequest& request) const;
   /// Reads linearizably. With `address_scope`, the state has only those addresses.
   [[nodiscard]] AllianceState read_state(const std::string& alliance,
                                          const std::optional<RangeSet>& address_scope = {}) const;

@@ -94,6 +94,7 @@ class DataPlane {
   /// Returns `get_status().unready_reason` without visiting the sockets and counters.
   [[nodiscard]] std::string get_unready_reason() const;
   [[nodiscard]] DataPlaneStatus get_status() const;
+  [[nodiscard]] std::span<const ForwardingCounters> get_counters() const { return counters_; }
   /// The result is valid until the next call of a method that is not `const`.
   [[nodiscard]] const ForwardingSnapshot& get_snapshot() const { return snapshots_.get_snapshot(); }
 

@@ -7,7 +7,7 @@
 #include "platform/http_server.h"
 #include "platform/node_endpoints.h"
 #include "platform/random.h"
-#include "router/answered_sample_file.h"
+#include "router/address_file.h"
 #include "router/diagnosis.h"
 #include "router/host_monitor.h"
 #include "router/router_config.h"
@@ -95,7 +95,7 @@ class RouterService final : public Service {
     agent_.set_passes_until_enrolled(config_.options.pass_until_enrolled);
     start_diagnosis_server(context.loop);
     if (!config_.data_plane.uses_sockets()) {
-      data_plane_.set_answered_samples(sample_file_.load_samples());
+      data_plane_.set_answered_samples(sample_file_.load_addresses());
       poll_links(context.loop);
     }
     log_info(fmt::format("{} router started on {}", config_.border ? "border" : "member",
@@ -106,8 +106,9 @@ class RouterService final : public Service {
 
   void handle_poll() override {
     installer_.retry_missing_keys();
+    installer_.collect_unlisted_traffic(/*is_urgent=*/false);
     data_plane_.advance_keys();
-    sample_file_.store_samples(data_plane_.get_answered_samples());
+    sample_file_.store_addresses(data_plane_.get_answered_samples());
     for (const AllianceAgentStatus& alliance : agent_.get_status()) {
       report_lease(lease_logs_[alliance.side], alliance, read_clocks().boot);
       routing_monitor_.set_revoked(alliance.is_removed);
@@ -144,6 +145,7 @@ class RouterService final : public Service {
   }
 
   bool poll_shutdown() override {
+    installer_.collect_unlisted_traffic(/*is_urgent=*/true);
     if (!std::exchange(is_shutting_down_, true)) data_plane_.start_shutdown();
     return data_plane_.is_shutdown_complete() && routing_monitor_.may_exit();
   }
@@ -197,7 +199,9 @@ class RouterService final : public Service {
   RouterAgent agent_;
   /// Follows `agent_`, so that its first decision knows the siblings in the stored state.
   RoutingMonitor routing_monitor_;
-  AnsweredSampleFile sample_file_{config_.node.data_directory};
+  /// With it, a DPDK router that starts behind a discard route can tell that from an edge router
+  /// that never answers. A wrong file costs a hop.
+  AddressFile sample_file_{config_.node.data_directory / "probes"};
   std::optional<HttpServer> diagnosis_server_;
   TransitionLog diagnosis_log_;
   std::map<Side, TransitionLog> lease_logs_;

@@ -45,6 +45,20 @@ void StateInstaller::set_authorization(const Authorization& authorization) {
                               authorization.clock_history.repeated_time_end, read_boot_clock());
 }
 
+void StateInstaller::collect_unlisted_traffic(bool is_urgent) {
+  const Instant now = read_clocks();
+  if (!is_urgent && now.boot < next_collection_time_) return;
+  next_collection_time_ = now.boot + std::chrono::seconds(1);
+  unlisted_traffic_.collect_samples(data_plane_.get_counters(),
+                                    data_plane_.get_snapshot().table->get_addresses(), now);
+}
+
+std::vector<UnlistedTraffic> StateInstaller::list_unlisted_traffic() {
+  collect_unlisted_traffic(/*is_urgent=*/true);
+  return unlisted_traffic_.list_traffic(data_plane_.get_snapshot().table->get_addresses(),
+                                        read_clocks());
+}
+
 void StateInstaller::retry_missing_keys() {
   if (!load_missing_keys()) return;
   for (const auto& [side, state] : states_) {

@@ -5,11 +5,13 @@
 #include "config/identity.h"
 #include "config/node_config.h"
 #include "control/router_agent.h"
+#include "platform/clock.h"
 #include "platform/log.h"
 #include "router/data_plane.h"
 #include "router/departure_file.h"
 #include "router/nonce_file.h"
 #include "router/state_cache.h"
+#include "router/unlisted_traffic.h"
 #include "service/clock_file.h"
 
 namespace zanmere {
@@ -28,6 +30,10 @@ class StateInstaller final : public Enforcer {
   void install_state(Side side, const SignedStatePointer& state) override;
   void set_authorization(const Authorization& authorization) override;
   [[nodiscard]] bool is_reachable() const override { return data_plane_.is_reachable(); }
+  [[nodiscard]] std::vector<UnlistedTraffic> list_unlisted_traffic() override;
+
+  /// Takes the workers' samples for that list. Unless `is_urgent`, it does so only once a second.
+  void collect_unlisted_traffic(bool is_urgent);
 
   /// Installs the states again if an exchange key that was missing has appeared on disk.
   void retry_missing_keys();
@@ -54,6 +60,8 @@ class StateInstaller final : public Enforcer {
   std::optional<DepartureFile> departure_file_;
   ClockFile clock_file_;
   NonceFile nonce_file_{config_.data_directory};
+  UnlistedTrafficTracker unlisted_traffic_{config_.data_directory, read_clocks().boot};
+  BootTime next_collection_time_ = BootTime::min();
   TransitionLog key_log_;
 };
 

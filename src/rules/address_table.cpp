@@ -54,7 +54,8 @@ Protection find_highest_protection(const AllianceState& state, const Participant
 /// Returns the addresses that `member` has registered or may send from, and that nobody protects.
 /// Its subscribers may use them, so an exclusion must not end their native traffic.
 RangeSet find_excluded_addresses(const AllianceState& state, const Participant& member) {
-  return (RangeSet(member.prefixes) | RangeSet(member.incoming_prefixes) | member.shared) -
+  return (RangeSet(member.prefixes) | RangeSet(member.incoming_prefixes) |
+          RangeSet(member.native_prefixes) | member.shared) -
          state.protected_ranges;
 }
 

@@ -10,6 +10,7 @@ import pytest
 
 from support.flows import create_bare_flow
 from support.traffic import Traffic
+from support.verdicts import assert_passed, build_udp_packets
 
 EXPORT_HEADER = "ASN,IP Prefix,Max Length,Trust Anchor\n"
 
@@ -56,6 +57,29 @@ def test_nested_roa_of_a_non_member_keeps_its_traffic(region, tmp_path):
     traffic.report.assert_no_violation()
 
 
+def test_conflicts_are_all_named_and_keep_their_traffic(region, tmp_path):
+    export_file = tmp_path / "vrps.csv"
+    export_file.write_text("ASN,Prefix\nAS64500,10.3.0.0/16\nAS64500,10.2.0.0/16\n"
+                           "AS64500,172.16.1.0/24\nAS64500,192.88.99.0/24\n"
+                           "AS64500,203.0.113.0/24\nAS64501,203.0.113.0/24\n")
+    command = ["prefix", "import", "as64500", export_file]
+
+    notes = region.read_json(*command, "--dry-run")["notes"]
+    assert {note["prefix"]: note["reason"] for note in notes} == {
+        "10.2.0.0/16": "other_participant", "172.16.1.0/24": "other_alliance",
+        "192.88.99.0/24": "special_purpose", "203.0.113.0/24": "second_origin"}
+    assert "203.0.113.0/24, because AS64501 has" in region.run(*command).stderr
+
+    assert "no difference" in region.run(*command).stdout
+    assert region.read_members()["as64500"]["prefixes"] == [
+        "10.1.0.0/16", "10.3.0.0/16", "2001:db8:1::/48"]
+    member, remote = map(region.lab.get_node, ["as64500", "as64502"])
+    for source in ("192.88.99.1", "203.0.113.1"):
+        packets = build_udp_packets(source, remote.get_address())
+        assert_passed(member.inside, member.upstream, packets)
+        assert_passed(remote.outside, remote.deliver, packets)
+
+
 def test_stale_export_is_refused_and_expired_row_is_skipped(region, tmp_path):
     export_file = tmp_path / "vrps.json"
     command = ["prefix", "import", "as64500", export_file]
@@ -93,5 +117,5 @@ def test_import_agrees_with_a_reference_parser_on_real_exports(root, routing_dat
                     else [(row["ASN"], row["IP Prefix"]) for row in csv.DictReader(file)])
         asn = statistics.mode(asn for asn, _ in rows)
         (member,) = root.read_json("prefix", "import", "carrier", path, "--asn", asn,
-                                   "--dry-run", "--allow-stale")["members"]
+                                   "--dry-run", "--allow-stale", "--keep-multi-origin")["members"]
         assert set(member["added"]) == {str(ip_network(row[1])) for row in rows if row[0] == asn}

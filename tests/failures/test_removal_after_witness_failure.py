@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from support.known_issues import IncompleteChangeError, mark_known_issue
 from support.promises import LEASE_S
 
 REGION = "/t0/r0"
@@ -19,18 +18,20 @@ def test_only_member_is_removed_right_after_a_border_fails(lab, fault):
 
 
 @pytest.mark.long
-@mark_known_issue("the failed border and member are a quorum, and may only be cut off",
-                  IncompleteChangeError, is_deterministic=False)
-def test_only_member_is_removed_after_it_fails_together_with_a_border(lab):
+def test_declaration_completes_a_removal_after_the_member_fails_together_with_a_border(lab):
+    """The two are a quorum and may only be cut off, so the removal can need `witness off`."""
     lab.up("--shape", "1x1x1")
-    member = lab.list_nodes("member")[0]
+    member, border = lab.list_nodes("member")[0], lab.list_nodes("border", REGION)[0]
     lab.kill(member)
     # The leader misses a border's renewal 2 s sooner than a member's.
     time.sleep(1)
-    lab.kill(lab.list_nodes("border", REGION)[0])
+    lab.kill(border)
+    removal = ("member", "remove", member, "--idempotency-key", "removal")
 
-    result = lab.administer(REGION, "member", "remove", member, expected_status=None)
+    result = lab.administer(REGION, *removal, "--timeout", LEASE_S, expected_status=None)
+    if result.returncode != 0:
+        assert result.returncode == 3 and border.name in result.stderr
+        lab.administer(REGION, "witness", "off", border)
 
-    assert result.returncode in (0, 3), result.stderr
-    if result.returncode == 3:
-        raise IncompleteChangeError(result.stderr)
+    lab.administer(REGION, *removal)
+    lab.administer("/", "prefix", "add", "t0", "198.51.100.0/24", "--timeout", 4 * LEASE_S)

@@ -25,4 +25,8 @@ each other. Others can produce the same evidence, and no rule can tell the cases
 `prefix enforce` is refused during a suspension. Each rule would thus let a third party keep a network open to spoofing, and the first
 two would let one flooded router do that to every trial of its region. The present loss ends with one command of the member's own administrator.
 
+A fourth rule suspends nothing: a router sends a packet on trial natively while no router of its receiver answers. A third party gains nothing
+by that, because a trial accepts bare packets. It would mend the traffic within a region and towards the borders. It cannot mend that from other
+regions if all borders are blocked, because a border has no native path. It needs the peers' reachability in `Rules`, and has not been written.
+
 **Test.** `life_cycle/test_blocked_trial.py`.

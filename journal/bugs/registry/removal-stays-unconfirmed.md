@@ -15,7 +15,7 @@ removal the member counts as lacking every revision, including the one that woul
 
 **Cost.** Such a change waits one round trip, and at most 3 s after a witness's failure.
 
-**Still open.** The removal stays unconfirmed if the border fails between its answer and the confirmation, or if it and
+**Limit.** The removal stays unconfirmed if the border fails between its answer and the confirmation, or if it and
 the member fail together. No rule inside the alliance can fix that. The two must be a quorum, or the loss of the other two
 hosts would stop traffic. The leader cannot tell their failure from a cut after which they renew each other's leases, so a
 confirmation could be false. With `witness off`, the operator supplies that knowledge.
@@ -25,4 +25,5 @@ parent's lease too. The region would report the revision, the parent's state wou
 without the parent's lease would attest nothing. That changes the signed report, the signed state and the lease model. It has
 not been attempted.
 
-**Tests.** `tests/failures/test_removal_after_witness_failure.py`. Its case with a failed member is expected to fail.
+**Tests.** `tests/failures/test_removal_after_witness_failure.py`. Its case with a failed member was expected to fail. It now expects
+that the command names the border, and that `witness off` completes the removal.

@@ -33,9 +33,14 @@ void refuse_short_prefixes(const std::vector<Prefix>& prefixes) {
   }
 }
 
-void refuse_excluded_prefixes(const Participant* participant, const RangeSet& ranges) {
+/// `edited` is `participant` after the request, which may have ended the exclusions of an import.
+void refuse_excluded_prefixes(const Participant* participant, const Participant* edited,
+                              const RangeSet& ranges) {
   if (participant == nullptr || ranges.empty() ||
       !(ranges - get_excluded_ranges(*participant)).empty())
+    return;
+  if (edited != nullptr &&
+      ranges.overlaps(participant->imported_exclusions - RangeSet(edited->exclusions)))
     return;
   throw InputError(
       "{} is excluded for {}{}, so it would stay unprotected; use `prefix include` there",
@@ -120,8 +125,9 @@ void apply_additions(const AllianceState& previous, AllianceState& next,
   for (const auto& [name, action, prefixes, options] : additions) {
     if (options.refuses_short_prefix) refuse_short_prefixes(prefixes);
     const RangeSet ranges(prefixes);
-    if (options.refuses_takeover) refuse_excluded_prefixes(previous.find_participant(name), ranges);
     const Participant* participant = next.find_participant(name);
+    if (options.refuses_takeover)
+      refuse_excluded_prefixes(previous.find_participant(name), participant, ranges);
     const bool is_unenforceable =
         tracks_holders(next) && participant != nullptr &&
         (has_passing_router(next, *participant) || !select_passing_ranges(next, ranges).empty());

@@ -68,6 +68,7 @@ void mark_unattached_child(const Ledger& ledger, const AllianceState& next, Part
 
 bool awaits_granted_stage(const AllianceState& state, const Transition& request) {
   if (state.active_version < kProtocolVersion4) return false;
+  if (state.delegation->has_target_stages) return false;
   StageMap requested = state.stages;
   set_target_stage(requested, state.protected_ranges, request.action,
                    request.ranges & state.delegation->unsettled);
@@ -86,8 +87,15 @@ bool awaits_removal_quarantine(const AllianceState& state, const AllianceState& 
 
 StageMap compute_detached_target(const AllianceState& state) {
   StageMap target = state.delegation ? state.stages : state.target_stages;
-  // No grant has the target of an excluded address, and a lower guess could end its enforcement.
-  if (state.delegation) {
+  if (state.delegation && state.delegation->has_target_stages) {
+    const Delegation& delegation = *state.delegation;
+    const auto replace_held = [&](const RangeSet& ranges, const RangeSet& granted) {
+      return (ranges - delegation.ranges - delegation.withheld) | granted;
+    };
+    target = {replace_held(target.unenforced, delegation.target_unenforced),
+              replace_held(target.untagged, delegation.target_untagged)};
+  } else if (state.delegation) {
+    // The target of an excluded address is unknown, and a lower guess could end its enforcement.
     set_target_stage(target, state.protected_ranges, AddressAction::kEnforce,
                      merge_field(state.participants, &Participant::withheld));
   }
@@ -96,6 +104,22 @@ StageMap compute_detached_target(const AllianceState& state) {
       set_target_stage(target, state.protected_ranges, transition.action, transition.ranges);
   }
   return target;
+}
+
+void delegate_target_stages(const AllianceState& state, Delegation& delegation) {
+  delegation.has_target_stages =
+      knows_target_stages(state) && state.active_version >= kGrantedTargetVersion;
+  if (!delegation.has_target_stages) return;
+  StageMap target = compute_detached_target(state);
+  // A child's request to start a trial or to enforce is acknowledged while it still waits here.
+  for (const Transition& transition : state.transitions) {
+    if (transition.end != TransitionEnd::kSettlement) continue;
+    const bool starts_trial = transition.action == AddressAction::kStartTrial;
+    set_target_stage(target, state.protected_ranges, transition.action,
+                     starts_trial ? transition.ranges - state.stopped_ranges : transition.ranges);
+  }
+  delegation.target_unenforced = select_held_ranges(delegation, target.unenforced);
+  delegation.target_untagged = select_held_ranges(delegation, target.untagged);
 }
 
 }  // namespace zanmere

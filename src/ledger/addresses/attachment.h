@@ -19,7 +19,8 @@ namespace zanmere {
 void mark_unattached_child(const Ledger& ledger, const AllianceState& next, Participant& child);
 
 /// Returns whether the alliances above are still moving addresses to the stage that `request` asks
-/// for. The child keeps the request until then, because a detachment must not lose it.
+/// for. Unless its grant has the target stages, the child keeps the request until then, because a
+/// detachment must not lose it.
 [[nodiscard]] bool awaits_granted_stage(const AllianceState& state, const Transition& request);
 
 /// Returns whether `parent` has removed the alliance of `state` and added it again as `child`, and
@@ -36,5 +37,14 @@ void mark_unattached_child(const Ledger& ledger, const AllianceState& next, Part
 
 /// Returns the target stages of `state` as a root, including its requests to the parent.
 [[nodiscard]] StageMap compute_detached_target(const AllianceState& state);
+
+/// Returns whether that result is exact for the alliance's own addresses.
+[[nodiscard]] inline bool knows_target_stages(const AllianceState& state) {
+  return !state.delegation || state.delegation->has_target_stages;
+}
+
+/// Sets the target stages of `delegation`, which `state` grants to a child and which has its
+/// `ranges` and `withheld`.
+void delegate_target_stages(const AllianceState& state, Delegation& delegation);
 
 }  // namespace zanmere

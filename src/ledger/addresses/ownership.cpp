@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/search.h"
+#include "ledger/addresses/attachment.h"
 #include "ledger/addresses/holders.h"
+#include "ledger/addresses/imports.h"
 #include "ledger/addresses/senders.h"
 #include "ledger/addresses/stages.h"
 #include "ledger/addresses/transfer_restrictions.h"
@@ -114,7 +116,8 @@ void derive_ownership(const AllianceState& previous, AllianceState& next, const 
 /// Returns the addresses for which some input of `derive_ownership` differs between the states.
 RangeSet find_changed_addresses(const AllianceState& previous, const AllianceState& next) {
   if (previous.delegation.has_value() != next.delegation.has_value() ||
-      have_different_rules(previous, next))
+      have_different_rules(previous, next) ||
+      knows_target_stages(previous) != knows_target_stages(next))
     return RangeSet(std::array{Prefix{{Family::kIpv4}}, Prefix{{Family::kIpv6}}});
   std::vector<RangeSet> changes;
   const auto compare_sets = [&](const RangeSet& before, const RangeSet& after) {
@@ -258,6 +261,7 @@ void update_ownership(const AllianceState& previous, AllianceState& next) {
   const RangeSet moved = advance_transfers(previous, next);
   update_ownership_within(previous, next, find_changed_addresses(previous, next), moved);
   record_lost_ranges(previous, next);
+  trim_import_records(previous, next);
 }
 
 void update_ownership_within(const AllianceState& previous, AllianceState& next,
@@ -330,6 +334,7 @@ Delegation derive_delegation(const AllianceState& state, const Participant& chil
       delegation.edge_sendable = delegation.edge_sendable | (sender.sendable & child.owned);
   }
   if (tracks_holders(state)) delegate_holdings(state, child, delegation);
+  delegate_target_stages(state, delegation);
   delegation.has_ancestor_below_version_4 =
       tracks_holders(state) && !state.has_version_4_everywhere();
   return delegation;

@@ -7,6 +7,7 @@
 #include "ledger/addresses/attachment.h"
 #include "ledger/addresses/claims.h"
 #include "ledger/addresses/departures.h"
+#include "ledger/addresses/imports.h"
 #include "ledger/addresses/nesting.h"
 #include "ledger/addresses/ownership.h"
 #include "ledger/addresses/transfer_restrictions.h"
@@ -84,6 +85,28 @@ void remove_prefixes(const AllianceState& previous, AllianceState& next, Partici
       RangeSet(prefixes) & merge_field(next.transitions, &Transition::ranges);
   cancel_trial_start(next, find_claim(previous, member.id, in_transition) -
                                find_claim(next, member.id, in_transition));
+}
+
+/// Withdraws `prefixes` so that their traffic continues natively.
+void prune_prefixes(const AllianceState& previous, AllianceState& next, Participant& participant,
+                    const PrefixList& prefixes) {
+  // The members below a child alliance have drained their own prefixes (see disconnection.h).
+  if (participant.kind != ParticipantKind::kMember) {
+    participant.native_prefixes = participant.native_prefixes.add_elements(prefixes);
+    return remove_prefixes(previous, next, participant, prefixes);
+  }
+  require_listed(participant.prefixes, prefixes, "prefixes of " + participant.name);
+  const RangeSet lost =
+      find_lost_ranges(next, participant.id, prefixes.add_elements(participant.draining_prefixes));
+  const PrefixList draining = lost.select_overlapping(prefixes);
+  validate_backlog(previous, draining.size());
+  refuse_departing_ranges(next, lost);
+  record_exclusion_origin(participant, lost, /*is_import=*/true);
+  add_exclusions(next, participant,
+                 PrefixList((lost - RangeSet(participant.exclusions)).to_prefixes()));
+  participant.draining_prefixes = participant.draining_prefixes.add_elements(draining);
+  // The others lie in a prefix that stays.
+  remove_prefixes(previous, next, participant, prefixes.subtract_elements(draining));
 }
 
 /// Only the alliance of a holder knows the members that are nested in its prefix.
@@ -272,6 +295,10 @@ void add_prefixes(const AllianceState& previous, const AllianceState& next,
   if (next.delegation && !next.delegation->departing.empty())
     refuse_departing_ranges(next, predict_claim(next, added));
   participant.prefixes = participant.prefixes.add_elements(added);
+  if (!participant.draining_prefixes.empty()) {
+    participant.draining_prefixes =
+        participant.draining_prefixes.subtract_elements(sort_prefixes(prefixes));
+  }
   participant.incoming_prefixes = participant.incoming_prefixes.subtract_elements(added);
   participant.accepted = participant.accepted & RangeSet(participant.incoming_prefixes);
 }
@@ -285,17 +312,32 @@ void update_prefixes(const AllianceState& previous, AllianceState& next, Partici
   if (change.action == PrefixAction::kAdd)
     return add_prefixes(previous, next, participant, change.prefixes);
   const PrefixList prefixes = sort_prefixes(change.prefixes);
+  if (change.action == PrefixAction::kPassNatively && records_imports(next)) {
+    participant.native_prefixes =
+        participant.native_prefixes.add_elements(prefixes.subtract_elements(participant.prefixes));
+    return;
+  }
   if (change.action == PrefixAction::kExclude || change.action == PrefixAction::kInclude)
     refuse_departing_ranges(next, RangeSet(prefixes) & get_held_ranges(participant));
   switch (change.action) {
-    case PrefixAction::kRemove:
-      return remove_prefixes(previous, next, participant, prefixes);
+    case PrefixAction::kRemove: {
+      if (change.is_import) return prune_prefixes(previous, next, participant, prefixes);
+      const PrefixList native = select_common(prefixes, participant.native_prefixes);
+      participant.native_prefixes = participant.native_prefixes.subtract_elements(native);
+      return remove_prefixes(
+          previous, next, participant,
+          prefixes.subtract_elements(native.subtract_elements(participant.incoming_prefixes)));
+    }
     case PrefixAction::kExclude:
+      record_exclusion_origin(participant, RangeSet(prefixes), change.is_import);
       return add_exclusions(next, participant, prefixes);
     case PrefixAction::kInclude:
       // The addresses return to their target stage, which only the root knows.
       refuse_passing_ranges(next, participant, RangeSet(prefixes));
-      return remove_exclusions(next, participant, prefixes);
+      if (!change.is_import) return remove_exclusions(next, participant, prefixes);
+      participant.exclusions = subtract_ranges(
+          participant.exclusions, RangeSet(prefixes) & participant.imported_exclusions);
+      return;
     case PrefixAction::kShare:
       return share_prefixes(next, participant, prefixes);
     case PrefixAction::kUnshare:

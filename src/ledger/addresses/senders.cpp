@@ -52,6 +52,19 @@ PrefixList select_arrived_prefixes(const AllianceState& next, const Participant&
   return selected.finish_list();
 }
 
+/// Returns the part of `ranges` that could move, were it not excluded. An exclusion can cover a
+/// whole prefix after its transfer has begun.
+RangeSet select_excluded_transfers(const AllianceState& previous, const AllianceState& next,
+                                   const RangeSet& ranges) {
+  RangeSet unprotected = collect_transferable_ranges(previous, ranges - next.protected_ranges);
+  // The holder's alliance must first learn of `Delegation::departing`.
+  for (const Transition& transition : next.transitions) {
+    if (transition.participant && transition.end == TransitionEnd::kSettlement)
+      unprotected = unprotected - transition.ranges;
+  }
+  return next.delegation ? unprotected & next.delegation->withheld : unprotected;
+}
+
 PrefixList select_movable_prefixes(const AllianceState& previous, const AllianceState& next,
                                    const Participant& receiver) {
   const PrefixList accepted = select_accepted_prefixes(receiver);
@@ -68,6 +81,8 @@ PrefixList select_movable_prefixes(const AllianceState& previous, const Alliance
     present = previous.delegation ? (present & previous.delegation->ranges) |
                                         collect_transferable_ranges(previous, present)
                                   : find_owned_ranges(previous, present);
+    if (next.active_version >= kExcludedTransferVersion)
+      present = present | select_excluded_transfers(previous, next, ranges);
     awaited = awaited | find_unreported_exclusions(next, receiver, ranges) |
               (ranges & collect_draining_ranges(next));
     if (next.delegation) awaited = awaited | (ranges & next.delegation->departing);
@@ -302,6 +317,11 @@ RangeSet advance_transfers(const AllianceState& previous, AllianceState& next) {
   }
   RangeSet departed;
   if (previous.delegation) departed = get_external_transfers(next) & previous.delegation->ranges;
+  if (previous.delegation && next.delegation && next.active_version >= kExcludedTransferVersion) {
+    // No participant receives an excluded address, so only the end of its holding shows its move.
+    const RangeSet excluded = previous.delegation->departing & previous.delegation->withheld;
+    departed = departed | (excluded - select_held_ranges(*next.delegation, excluded));
+  }
   if (next.delegation && !departed.empty())
     withdraw_departed_prefixes(next, *next.delegation, departed);
   // The transfer would otherwise stay unsettled until a router of the previous owner starts.

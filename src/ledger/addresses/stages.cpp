@@ -25,6 +25,18 @@ void protect_new_ranges(AllianceState& root, const RangeSet& added, const RangeS
     root.quarantines.push_back({root.version.revision, {}, std::move(enforced)});
 }
 
+/// Returns the addresses that members claim in their own `native_prefixes`. Those carry traffic,
+/// which a quarantine would drop.
+RangeSet find_native_claims(const AllianceState& root, const std::vector<Claim>& claims) {
+  RangeSet ranges;
+  for (auto claim = claims.begin(); const Participant& member : root.participants) {
+    const RangeSet& claimed = claim++->ranges;
+    if (member.kind == ParticipantKind::kMember && !member.native_prefixes.empty())
+      ranges = ranges | (claimed & RangeSet(member.native_prefixes));
+  }
+  return ranges;
+}
+
 /// Returns the addresses whose last step is not yet settled everywhere.
 RangeSet collect_blocked_ranges(const AllianceState& root) {
   RangeSet blocked = merge_field(root.quarantines, &Quarantine::ranges);
@@ -61,6 +73,13 @@ std::size_t count_ranges(const StageMap& stages) {
   return std::max(stages.unenforced.get_range_count(), stages.untagged.get_range_count());
 }
 
+bool concerns_stages(AddressAction action) {
+  using enum AddressAction;
+  constexpr std::array kActions{kNone,  kAnnounce, kStartTrial,   kStopTagging,
+                                kRelax, kEnforce,  kSuspendTrial, kResumeTrial};
+  return std::ranges::count(kActions, action) > 0;
+}
+
 void set_target_stage(StageMap& target, const RangeSet& protected_ranges, AddressAction action,
                       const RangeSet& ranges) {
   if (action == AddressAction::kAnnounce) announce_ranges(target, ranges - protected_ranges);
@@ -81,7 +100,9 @@ RangeSet select_draining_ranges(const AllianceState& state, const RangeSet& excl
 void update_protection(AllianceState& root, const std::vector<Claim>& claims) {
   const RangeSet required = merge_field(root.participants, &Participant::owned);
   const RangeSet previous = root.protected_ranges;
-  protect_new_ranges(root, required - previous, merge_field(claims, &Claim::changed_ranges));
+  protect_new_ranges(
+      root, required - previous,
+      merge_field(claims, &Claim::changed_ranges) - find_native_claims(root, claims));
   const RangeSet withdrawn = root.orphaned & previous;
   // An excluded address must not fall back to a covering prefix either.
   root.orphaned = tracks_holders(root)

@@ -11,6 +11,9 @@ constexpr std::size_t kMaxUnenforcedRangeCount = 4 * kMaxRequestedRangeCount;
 
 [[nodiscard]] std::size_t count_ranges(const StageMap& stages);
 
+/// Returns whether `action` has no other effect than on stages.
+[[nodiscard]] bool concerns_stages(AddressAction action);
+
 /// Applies an `action` that concerns stages to `target`, and ignores any other.
 void set_target_stage(StageMap& target, const RangeSet& protected_ranges, AddressAction action,
                       const RangeSet& ranges);

@@ -50,6 +50,8 @@ void replace_exclusions(const AllianceState& state, Participant& receiver, const
       excluded = excluded | (moved & holder.withheld & get_excluded_ranges(holder));
   }
   receiver.exclusions = subtract_ranges(receiver.exclusions, moved - excluded);
+  // The receiver's imports know nothing about the cause of the previous holder's exclusions.
+  receiver.imported_exclusions = receiver.imported_exclusions - moved;
   add_member_exclusions(receiver, excluded);
 }
 

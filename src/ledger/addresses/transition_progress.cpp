@@ -37,14 +37,17 @@ struct AddressCollector {
   void operator()(const UpdatePrefixes& change) {
     if (change.action == PrefixAction::kAdd)
       return add_assignment(change.participant, change.prefixes);
+    if (change.action == PrefixAction::kPassNatively) return;
     const Participant* participant = state.find_participant(change.participant);
     const bool is_member = participant == nullptr || participant->kind == ParticipantKind::kMember;
     // A withdrawal from a member is in force once it is confirmed, as P4 defines.
-    if (change.action == PrefixAction::kRemove && is_member) return;
+    if (change.action == PrefixAction::kRemove && is_member && !change.is_import) return;
     concerned.emplace_back(change.prefixes);
     if (change.action == PrefixAction::kTransfer || change.action == PrefixAction::kPrepareTransfer)
       to_move.push_back(concerned.back());
-    if (change.action == PrefixAction::kInclude) to_protect.push_back(concerned.back());
+    // Imports have made the same exclusion at each level, and end it from the bottom up.
+    if (change.action == PrefixAction::kInclude && !change.is_import)
+      to_protect.push_back(concerned.back());
   }
 
   void operator()(const ReleasePrefix& change) { concerned.emplace_back(change.prefix); }

@@ -10,6 +10,7 @@
 #include "ledger/addresses/attachment.h"
 #include "ledger/addresses/departures.h"
 #include "ledger/addresses/disconnection.h"
+#include "ledger/addresses/imports.h"
 #include "ledger/addresses/ownership.h"
 #include "ledger/addresses/pending_transfers.h"
 #include "ledger/addresses/transition_progress.h"
@@ -56,6 +57,9 @@ Completion get_completion(const AllianceState& previous, const Change& change) {
   if (std::holds_alternative<AttachParent>(change)) return Completion::kAttached;
   const auto* update = std::get_if<UpdatePrefixes>(&change);
   const bool adds_prefixes = update != nullptr && update->action == PrefixAction::kAdd;
+  if (update != nullptr && !adds_prefixes &&
+      (update->is_import || update->action == PrefixAction::kPassNatively))
+    return Completion::kSettled;
   if (adds_prefixes && previous.active_version >= kProtocolVersion4) {
     // A participant that has routers may use the prefixes as soon as the request is complete.
     const Participant* participant = previous.find_participant(update->participant);
@@ -238,6 +242,12 @@ bool apply_settlement(Ledger& ledger, const RecordObservations& observations = {
   return true;
 }
 
+bool withdraw_drained_prefixes(Ledger& ledger) {
+  std::optional<AllianceState> next = conclude_draining(ledger.state);
+  if (next) commit_revision(ledger, std::move(*next));
+  return next.has_value();
+}
+
 }  // namespace
 
 AllianceState commit_revision(Ledger& ledger, AllianceState next) {
@@ -272,7 +282,8 @@ std::optional<RequestOutcome> apply_command(Ledger& ledger, const Command& comma
     apply_grant(ledger, std::get<ApplyGrant>(command));
   }
   settle_grants(ledger);
-  while (apply_settlement(ledger) || advance_departures(ledger)) {
+  while (apply_settlement(ledger) || advance_departures(ledger) ||
+         withdraw_drained_prefixes(ledger)) {
   }
   return outcome;
 }

@@ -107,6 +107,10 @@ struct ApplyGrant {
   Revision share_check_revision = 0;
   RangeSetDelta departing;
   bool has_ancestor_below_version_4 = false;
+  Since<kGrantedTargetVersion> since_version_5;
+  bool has_target_stages = false;
+  RangeSetDelta target_unenforced;
+  RangeSetDelta target_untagged;
 };
 
 /// Stands for a large request that the leader has found invalid, so that no follower receives it.

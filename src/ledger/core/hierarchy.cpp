@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "alliance/access.h"
+#include "alliance/state_limits.h"
 #include "base/search.h"
 #include "ledger/addresses/claims.h"
 #include "ledger/addresses/ownership.h"
@@ -14,11 +15,20 @@ namespace zanmere {
 namespace {
 
 /// Corresponds to `kDelegatedSets`.
-constexpr std::array kDelegatedDeltas{
-    &ApplyGrant::ranges,     &ApplyGrant::assignable,    &ApplyGrant::sendable,
-    &ApplyGrant::receivable, &ApplyGrant::edge_sendable, &ApplyGrant::unsettled,
-    &ApplyGrant::withheld,   &ApplyGrant::shared,        &ApplyGrant::incoming,
-    &ApplyGrant::outgoing,   &ApplyGrant::nested_shares, &ApplyGrant::departing};
+constexpr std::array kDelegatedDeltas{&ApplyGrant::ranges,
+                                      &ApplyGrant::assignable,
+                                      &ApplyGrant::sendable,
+                                      &ApplyGrant::receivable,
+                                      &ApplyGrant::edge_sendable,
+                                      &ApplyGrant::unsettled,
+                                      &ApplyGrant::withheld,
+                                      &ApplyGrant::shared,
+                                      &ApplyGrant::incoming,
+                                      &ApplyGrant::outgoing,
+                                      &ApplyGrant::nested_shares,
+                                      &ApplyGrant::departing,
+                                      &ApplyGrant::target_unenforced,
+                                      &ApplyGrant::target_untagged};
 /// Corresponds to `kDelegatedPrefixLists`.
 constexpr std::array kPrefixListDeltas{&ApplyGrant::outgoing_prefixes,
                                        &ApplyGrant::edge_shared_prefixes};
@@ -61,11 +71,29 @@ bool are_requests_within_limits(const AllianceState& state,
   return count_ranges(target) <= limit;
 }
 
+/// Returns whether this alliance must first pass its own requests to its parent. Otherwise, the
+/// requests of many children could make its report exceed a message.
+bool must_delay_requests(const AllianceState& state, const std::vector<AddressRequest>& requests) {
+  if (state.active_version < kReportBacklogVersion || !state.delegation) return false;
+  std::size_t range_count = 0;
+  for (const AddressRequest& request : requests) range_count += request.ranges.get_range_count();
+  return exceeds_report_backlog(state, range_count);
+}
+
 /// Removes from `report` what has been applied, and what exceeds a limit.
-void restrict_report(const AllianceState& state, const Participant& child, ChildReport& report) {
+void restrict_report(const AllianceState& state, const Participant& child,
+                     const Version& recorded_grant, ChildReport& report) {
   std::erase_if(report.requests, [&](const AddressRequest& request) {
     return request.version <= child.request_version || request.version > report.child_version;
   });
+  if (must_delay_requests(state, report.requests)) {
+    // The settlement of a grant ends the check of a share or a transfer, so it must not overtake a
+    // request that answers the check. The delay ends when the parent acknowledges, which needs no
+    // settlement.
+    if (!std::ranges::all_of(report.requests, concerns_stages, &AddressRequest::action))
+      report.settled_grant = recorded_grant;
+    report.requests.clear();
+  }
   if (!are_requests_within_limits(state, report.requests)) report.requests.clear();
   if (!are_exclusions_within_limits(state, child, report.exclusions)) {
     report.exclusions = child.reported_exclusions;
@@ -113,7 +141,9 @@ ChildReport make_report(const Ledger& ledger) {
   if (state.delegation && !tracks_holders(state))
     report.exclusions = report.exclusions - (state.orphaned & state.delegation->ranges);
   for (const Transition& transition : state.transitions) {
-    if (transition.end != TransitionEnd::kAcknowledgement) continue;
+    if (transition.end != TransitionEnd::kAcknowledgement ||
+        (state.active_version >= kReportBacklogVersion && !is_unacknowledged(state, transition)))
+      continue;
     report.requests.push_back(
         {transition.version, transition.action,
          transition.action == AddressAction::kNone ? RangeSet() : transition.ranges});
@@ -141,10 +171,10 @@ std::optional<RecordReport> accept_report(const Ledger& ledger, RecordReport com
   if (report.child_version < progress.child_version) return std::nullopt;
 
   const Version recorded_grant{state.version.incarnation, progress.settled_grant};
+  restrict_report(state, *child, recorded_grant, report);
   const bool has_progress = report.settled_grant.incarnation == recorded_grant.incarnation &&
                             report.settled_grant > recorded_grant;
   if (!has_progress) report.settled_grant = recorded_grant;
-  restrict_report(state, *child, report);
   if (is_first || has_progress || changes_state(*child, report)) return command;
   return std::nullopt;
 }
@@ -189,6 +219,7 @@ ApplyGrant make_grant(const AllianceState& state, const AllianceState& parent,
       .parent_active_version = target.parent_active_version,
       .share_check_revision = target.share_check_revision,
       .has_ancestor_below_version_4 = target.has_ancestor_below_version_4};
+  grant.has_target_stages = target.has_target_stages;
   for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)
     grant.** delta++ = compute_delta(base.delegation.*set, target.*set);
   for (auto delta = kPrefixListDeltas.begin(); const auto list : kDelegatedPrefixLists) {
@@ -204,6 +235,7 @@ AllianceState make_granted_state(const AllianceState& state, const ApplyGrant& g
   delegation.request_version = grant.request_version;
   delegation.node_endpoints = grant.node_endpoints;
   delegation.parent_active_version = grant.parent_active_version;
+  delegation.has_target_stages = grant.has_target_stages;
   delegation.share_check_revision = grant.share_check_revision;
   delegation.has_ancestor_below_version_4 = grant.has_ancestor_below_version_4;
   for (auto delta = kDelegatedDeltas.begin(); const auto set : kDelegatedSets)

@@ -59,8 +59,8 @@ void refuse_enforced_trials(const AllianceState& previous, const AllianceState& 
     }
     RangeSet enforced = RangeSet(prefixes) - next.stages.unenforced;
     // The root is returning these to their target stage.
-    if (!next.delegation)
-      enforced = enforced | (RangeSet(prefixes) - next.target_stages.unenforced);
+    if (knows_target_stages(next))
+      enforced = enforced | (RangeSet(prefixes) - compute_detached_target(next).unenforced);
     // The block of a removed alliance can have members in several stages, each of which stays.
     if (const Participant* child = next.find_participant(name);
         child != nullptr && child->kind == ParticipantKind::kAlliance) {

@@ -143,6 +143,8 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
       probe_.handle_reply(client.key, client.probe, *reply);
     } else if (const auto* usage_reply = std::get_if<UsageReply>(&message)) {
       usage_.handle_reply(client.key, *usage_reply);
+    } else if (const auto* traffic_reply = std::get_if<TrafficReply>(&message)) {
+      context_.traffic_probe.handle_reply(client.key, *traffic_reply);
     } else if (const auto* state_request = std::get_if<StateRequest>(&message)) {
       client.watch.feed.record_request(state_request->version, state_request->digest);
     } else if (const auto* chunk_request = std::get_if<ChunkRequest>(&message)) {
@@ -195,6 +197,7 @@ BootTime Replica::poll_services(Instant now) {
   deadline = std::min({deadline, propose_certificates(now.boot), parent_.poll(now.boot),
                        reports_.poll(now.boot), watches_.poll(term_, now.boot),
                        transitions_.poll(term_, now), position_probe_.poll(now.boot)});
+  deadline = std::min(deadline, context_.traffic_probe.poll(context_, now.boot));
   probe_.poll(term_);
   usage_.poll(term_, now.boot);
   clients_.serve_clients(now.boot, [&](ConnectionId connection, Client& client) {
@@ -291,8 +294,10 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
     serve_receipt_session(context_, connection, client.key, client.receipt);
     if (client.is_on_standby) return true;
     watches_.serve_session(connection, client.key, *client.role, client.watch, now);
-    if (client.watch.feed.version)
+    if (client.watch.feed.version) {
       position_probe_.serve_session(connection, client.key, client.position);
+      context_.traffic_probe.serve_session(context_, connection, client.key, client.traffic);
+    }
     if (client.role == ClientRole::kChildReplica) {
       probe_.serve_session(connection, client.probe);
       usage_.serve_session(connection, client.key, client.usage);

@@ -72,6 +72,7 @@ class Replica final : public ControlNode, private ConsensusHost {
     ReceiptSession receipt;
     ReachabilityProbe::Session probe = 0;
     UsageProbe::Session usage = 0;
+    TrafficProbe::Session traffic = 0;
     PositionProbe::Session position = 0;
   };
   using Client = ClientTable<Session>::Client;

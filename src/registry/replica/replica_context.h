@@ -16,6 +16,7 @@
 #include "registry/replica/replica_clocks.h"
 #include "registry/services/activation.h"
 #include "registry/services/lease_reporter.h"
+#include "registry/services/traffic_probe.h"
 #include "registry/services/witness_probe.h"
 
 namespace zanmere {
@@ -38,6 +39,7 @@ struct ReplicaContext {
   /// When each watcher last asked this replica for a lease, by signing key.
   std::map<PublicKey, BootTime> request_times;
   WitnessProbe witness_probe;
+  TrafficProbe traffic_probe;
   LeaseReporter lease_reporter;
   ReplicaClockHistory clock_history;
   bool is_leader = false;

@@ -119,6 +119,10 @@ bool ParentLink::handle_question(ConnectionId connection, const Message& message
     probe_.handle_request(connection, *reachability);
     return true;
   }
+  if (const auto* traffic = std::get_if<TrafficRequest>(&message)) {
+    context_.traffic_probe.handle_request(context_, connection, *traffic, now);
+    return true;
+  }
   const auto* usage = std::get_if<UsageRequest>(&message);
   if (usage != nullptr) usage_.handle_request(connection, *usage, now);
   return usage != nullptr;

@@ -58,10 +58,19 @@ bool exceeds_delegation(const AllianceState& state, const ChangeRequest& request
     if (update.action < PrefixAction::kShare)
       return !std::ranges::all_of(update.prefixes, is_assignable);
     return !(RangeSet(update.prefixes) - state.delegation->ranges).empty() &&
-           update.action != PrefixAction::kUnshare;
+           update.action != PrefixAction::kUnshare && update.action != PrefixAction::kPassNatively;
   };
   return state.delegation &&
          std::ranges::any_of(list_prefix_updates(request.changes), exceeds_ranges);
+}
+
+/// Returns the addresses that `change` names, without validating it.
+RangeSet select_named_ranges(const AllianceState& state, const SetStage& change) {
+  if (!change.participant) return RangeSet(change.prefixes);
+  const Participant* participant = state.find_participant(*change.participant);
+  if (participant == nullptr) return {};
+  const RangeSet ranges = participant->owned | participant->pending;
+  return change.prefixes.empty() ? ranges : ranges & RangeSet(change.prefixes);
 }
 
 /// The other reads serve a recovery: they fetch the audit log, a backup or the descriptor.
@@ -164,7 +173,14 @@ void RequestService::start_read(ConnectionId connection, const PublicKey& client
     request.needs_certificate = context_.ledger.state.active_version >= kProtocolVersion4 &&
                                 context_.ledger.guard.may_be_replay({client_key, "", signing_time});
   }
-  session.phase = RequestSession::Reading{context_.consensus.request_read(), std::move(request)};
+  std::optional<std::uint64_t> traffic_query;
+  if (is_administrator && request.surveyed_change) {
+    const AllianceState& state = context_.ledger.state;
+    traffic_query = context_.traffic_probe.start_query(
+        state, select_named_ranges(state, *request.surveyed_change), now.boot);
+  }
+  session.phase = RequestSession::Reading{context_.consensus.request_read(), std::move(request),
+                                          std::nullopt, traffic_query};
 }
 
 void RequestService::start_change(ConnectionId connection, const PublicKey& client_key,
@@ -350,7 +366,13 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
     if (reading->read_id > context_.completed_read_id ||
         (reading->request.needs_certificate && !context_.is_certified(min_revision)))
       return true;
+    std::optional<TrafficSurvey> survey;
+    if (reading->traffic_query) {
+      survey = context_.traffic_probe.take_survey(*reading->traffic_query, now.boot);
+      if (!survey) return true;
+    }
     LedgerReply reply = make_ledger_reply(*reading, now.boot);
+    reply.survey = std::move(survey);
     if (const std::string& key = reading->request.idempotency_key; !key.empty()) {
       if (const auto entry = context_.find_saved_request(client_key, key))
         reply.saved_revision = entry->revision;

@@ -25,6 +25,8 @@ struct RequestSession {
     std::uint64_t read_id;
     LedgerRequest request;
     std::optional<std::string> refusal;
+    /// The query for `LedgerRequest::surveyed_change`.
+    std::optional<std::uint64_t> traffic_query;
   };
   enum class Question : std::uint8_t {
     kGrant,         ///< Has the parent delegated the address space a moment ago?

@@ -1,7 +1,6 @@
 // Sequences that the model of address_model.h does not have, and the checks before an activation.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "alliance/state_limits.h"
 #include "ledger/addresses/disconnection.h"
@@ -787,7 +786,6 @@ TEST_F(IncompleteExclusionTest, DetachmentKeepsAnEnforcedStageBesideATrial) {
   }
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(HolderTest, InclusionAfterADetachmentKeepsATrial) {
   complete_change("north", SetStage{"a", {}, Stage::kTrial});
   update_prefix("a", kExclude, kPart);
@@ -795,7 +793,21 @@ TEST_F(HolderTest, InclusionAfterADetachmentKeepsATrial) {
   update_prefix("a", kInclude, kPart);
   const auto stage =
       find_lowest_stage(federation.get_state("north"), RangeSet(parse_prefix(kPart)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(to_string(stage.value()), "trial"), "enforced");
+  EXPECT_EQ(to_string(stage.value()), "trial");
+}
+
+TEST_F(HolderTest, DetachmentOfAnAllianceAboveKeepsTheTrialOfAnExcludedAddress) {
+  federation = TestFederation({{"top", "root"}, {"north", "top"}});
+  const std::vector block{parse_prefix(kBlock)};
+  complete_change("root", UpdatePrefixes{"top", kAdd, block});
+  complete_change("top", UpdatePrefixes{"north", kAdd, block});
+  complete_change("north", AddParticipant{"a", block});
+  complete_change("north", SetStage{"a", {}, Stage::kTrial});
+  update_prefix("a", kExclude, kPart);
+  complete_change("top", DetachParent{});
+  update_prefix("a", kInclude, kPart);
+  EXPECT_EQ(find_lowest_stage(federation.get_state("north"), RangeSet(parse_prefix(kPart))),
+            Stage::kTrial);
 }
 
 TEST_F(IncompleteExclusionTest, AddressCannotJoinOnTrial) {
@@ -831,21 +843,43 @@ TEST_F(IncompleteExclusionTest, ExpulsionUndoesTheMembersOwnRelaxation) {
   EXPECT_EQ(describe_part(), "owner= senders= enforced");
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(IncompleteExclusionTest, AddressOfACancelledExclusionCannotJoinOnTrial) {
   start_exclusion("a", kPart);
   save_change("north", UpdatePrefixes{"a", kInclude, {parse_prefix(kPart)}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(preview_change("north", trial_join), InputError),
-                          "throws nothing");
+  EXPECT_INPUT_ERROR(preview_change("north", trial_join), "already enforced");
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(HolderTest, SavedTransferEndsIfItsRangeIsExcluded) {
   const RequestOutcome transfer = federation.alliances.at("north").submit_change(
       UpdatePrefixes{"b", kTransfer, {parse_prefix(kPart)}});
   ASSERT_EQ(transfer.refusal, std::nullopt);
   federation.run_command("north", UpdatePrefixes{"a", kExclude, {parse_prefix(kPart)}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(federation.is_complete("north", transfer)), "is_complete");
+  EXPECT_TRUE(federation.is_complete("north", transfer));
+  EXPECT_EQ(describe_part(), "unprotected");
+  update_prefix("b", kInclude, kPart);
+  EXPECT_EQ(describe_part(), "owner=b senders=b enforced");
+}
+
+TEST_F(HolderTest, TransferToAnotherAllianceEndsIfItsRangeIsExcluded) {
+  update_prefix("east", kTransfer, kBlock);
+  update_prefix("c", kPrepareTransfer, kBlock);
+  const RequestOutcome transfer = federation.alliances.at("east").submit_change(
+      UpdatePrefixes{"c", kTransfer, {parse_prefix(kBlock)}});
+  ASSERT_EQ(transfer.refusal, std::nullopt);
+  federation.alliances.at("north").submit_change(
+      UpdatePrefixes{"a", kExclude, {parse_prefix(kBlock)}});
+  // The receiver's router starts only when the exclusion is in force.
+  for (int round = 0; round < 40; ++round) {
+    for (const char* name : {"north", "root"}) federation.advance_alliance(name);
+    federation.alliances.at("east").synchronize_with(federation.alliances.at("root"));
+  }
+  ASSERT_EQ(describe_part(), "unprotected");
+  federation.settle_changes();
+  EXPECT_TRUE(federation.is_complete("east", transfer));
+  EXPECT_EQ(describe_part(), "unprotected");
+  EXPECT_TRUE(federation.get_state("north").find_participant("a")->prefixes.empty());
+  update_prefix("c", kInclude, kBlock);
+  EXPECT_EQ(describe_part(), "owner=c senders=c enforced");
 }
 
 TEST_F(IncompleteExclusionTest, AddressCannotBeTransferred) {

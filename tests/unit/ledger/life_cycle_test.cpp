@@ -1,6 +1,5 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "alliance/stage_lookup.h"
 #include "alliance/state_limits.h"
@@ -259,26 +258,39 @@ TEST_F(LifeCycleTest, LargeChangesAreRefusedBeforeTheirBacklogOutgrowsAMessage) 
   EXPECT_FALSE(east.submit_change(relaxation).refusal);
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(LifeCycleTest, RequestsOfManyChildrenFitIntoTheirParentsReport) {
   root.submit_change(
       UpdatePrefixes{"east", PrefixAction::kAdd, {parse_prefix("fd00::/8")}, {.is_trial = true}});
   synchronize_children({&east, &west});
-  // One child with 65 requests replaces 13 children with the 5 that each of them can save.
-  ASSERT_FALSE(east.submit_change(add_child("region", "fd00::/16")).refusal);
-  const Participant child = *east.ledger.state.find_participant("region");
-  const RangeSet ranges(list_isolated_addresses("fd00::/16", kMaxRequestedRangeCount));
-  const Version version{1, 1};
-  apply_command(east.ledger,
-                RecordReport{child.id,
-                             {.child_version = version,
-                              .replica_keys = child.replica_keys,
-                              .requests = {65, {version, AddressAction::kRelax, ranges}}}});
-  std::size_t range_count = 0;
-  for (const AddressRequest& request : make_report(east.ledger).requests)
-    range_count += request.ranges.get_range_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(range_count * sizeof(Ipv6Range), kMaxMessageSize),
-                          "range_count");
+  // Each child has saved as many requests as it can while the root is down.
+  std::vector<RecordReport> reports;
+  for (int index = 0; index < 13; ++index) {
+    const std::string name = fmt::format("region{}", index);
+    const std::string block = fmt::format("fd{:02x}::/16", index);
+    AddParticipant addition = add_child(name, block.c_str());
+    addition.options.is_trial = true;
+    ASSERT_FALSE(east.submit_change(addition).refusal);
+    const Participant& child = *east.ledger.state.find_participant(name);
+    const RangeSet ranges(list_isolated_addresses(block.c_str(), kMaxRequestedRangeCount));
+    const Version version{1, 1};
+    reports.push_back({child.id,
+                       {.child_version = version,
+                        .replica_keys = child.replica_keys,
+                        .requests = {5, {version, AddressAction::kRelax, ranges}}}});
+  }
+  const auto is_acknowledged = [&](const RecordReport& report) {
+    return east.ledger.state.find_participant(report.child)->request_version != Version{};
+  };
+
+  for (int round = 0; round < 13 && !std::ranges::all_of(reports, is_acknowledged); ++round) {
+    for (const RecordReport& report : reports) apply_command(east.ledger, report);
+    std::size_t range_count = 0;
+    for (const AddressRequest& request : make_report(east.ledger).requests)
+      range_count += request.ranges.get_range_count();
+    ASSERT_LE(range_count * sizeof(Ipv6Range), kMaxMessageSize);
+    for (int exchange = 0; exchange < 2; ++exchange) east.synchronize_with(root);
+  }
+  EXPECT_TRUE(std::ranges::all_of(reports, is_acknowledged));
 }
 
 TEST_F(LifeCycleTest, NestedTransferDoesNotUseTheAcceptanceOfACoveringOne) {

@@ -1,0 +1,1 @@
+add_module(procedures zanmere_config zanmere_control)
