@@ -64,6 +64,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [Transferring large states](design/state-transfer.md)
 - [Control transport and administration client](design/control-transport.md)
 - [Recovering from overload](design/overload.md)
+- [A fallback that costs less than normal operation](design/fallback.md)
 - [Batching a stream of new blocks](design/grant-batches.md)
 - [Seed changes](design/seed-changes.md)
 - [Running the whole federation](design/scale.md)

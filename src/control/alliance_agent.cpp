@@ -11,6 +11,9 @@ using namespace std::chrono_literals;
 
 /// How long the registry has to answer after a start, before the witnesses are asked.
 constexpr Duration kStartupRegistryTimeout = 1s;
+/// The router backs off once the registry has been overdue for this time. It has its first lease
+/// from the witnesses by then, and a short outage of the registry is over.
+constexpr Duration kBackoffDelay = 6s;
 
 }  // namespace
 
@@ -43,11 +46,22 @@ BootTime AllianceAgent::poll(Instant now, bool needs_every_clock) {
       read_time ? *read_time + 2 * renewal_interval_ : *start_time_ + kStartupRegistryTimeout;
   is_registry_overdue_ = now.boot >= fallback_time;
   const bool is_registered = !subscription_.is_revoked();
+  const bool is_backing_off = now.boot >= fallback_time + kBackoffDelay && !needs_every_clock;
+  // A border must renew within `kBorderRenewalTimeout`. A member router keeps the margin with
+  // which it first asks the witnesses.
+  const bool is_border = renewal_interval_ == kBorderRenewalInterval;
+  const Duration witness_interval = (is_backing_off && !is_border ? 2 : 1) * renewal_interval_;
+  collector_.set_renewal_interval(witness_interval);
   BootTime deadline = subscription_.poll(
       now.boot, {.needs_every_server = is_registered && (is_registry_overdue_ || needs_every_clock),
                  .uses_witnesses = is_registered,
                  .is_witness = is_registered && find_witness(own_key_.public_key) != nullptr,
                  .renewal_interval = renewal_interval_,
+                 .backoff_intervals = is_backing_off ? std::optional(BackoffIntervals{
+                                                           .replica = 4 * renewal_interval_,
+                                                           .witness = witness_interval,
+                                                           .connection = 2 * renewal_interval_})
+                                                     : std::nullopt,
                  .wall_offset = now.get_wall_offset()});
 
   extend_lease(subscription_.get_read_time(), LeaseSource::kRegistry);
@@ -111,6 +125,18 @@ std::optional<Version> AllianceAgent::attest_version(const PublicKey& requester,
   return subscription_.get_state()->state.version;
 }
 
+void AllianceAgent::attest_to_all(ConnectionId connection, const SharedAttestationRequest& shared,
+                                  BootTime now) {
+  check_limit(shared.requests.size(), kMaxSharedRequestCount, "requests of one attestation");
+  if (!may_attest()) return;
+  for (const AttestationRequest& request : shared.requests)
+    attestations_.record_grant(request.requester, now);
+  transport_.send(connection,
+                  encode_message(sign_attestation(
+                      {.challenge = compute_shared_challenge(shared.requests)},
+                      subscription_.get_state()->state, own_key_, AttestationKind::kShared)));
+}
+
 void AllianceAgent::handle_position_query(ConnectionId connection, const PositionQuery& query,
                                           BootTime now) {
   relayed_queries_.insert_query(query, connection, now);
@@ -145,6 +171,10 @@ bool AllianceAgent::handle_witness_message(ConnectionId connection, const Messag
     transport_.send(connection, encode_message(sign_attestation(*request, state, own_key_)));
   } else if (const auto* attestation = std::get_if<Attestation>(&message)) {
     collector_.handle_attestation(connection, *attestation);
+  } else if (const auto* shared_request = std::get_if<SharedAttestationRequest>(&message)) {
+    attest_to_all(connection, *shared_request, now);
+  } else if (const auto* shared = std::get_if<SharedAttestations>(&message)) {
+    collector_.handle_attestations(connection, *shared);
   } else if (const auto* query = std::get_if<PositionQuery>(&message)) {
     if (connection != subscription_.get_leader_connection()) {
       report_position(connection, *query);

@@ -80,6 +80,9 @@ class AllianceAgent {
   void handle_local_attestation(const Attestation& attestation) {
     collector_.handle_attestation(kLocalConnection, attestation);
   }
+  void handle_local_attestations(const SharedAttestations& shared) {
+    collector_.handle_attestations(kLocalConnection, shared);
+  }
   [[nodiscard]] bool is_registry_overdue() const { return is_registry_overdue_; }
   /// Answers `query` if it lists this router, and queues it for the router's own witness server.
   void handle_position_query(ConnectionId connection, const PositionQuery& query, BootTime now);
@@ -97,6 +100,8 @@ class AllianceAgent {
   }
   /// The `Subscription::MessageHandler`.
   bool handle_witness_message(ConnectionId connection, const Message& message, BootTime now);
+  /// Throws `InputError` if `shared` has too many requests.
+  void attest_to_all(ConnectionId connection, const SharedAttestationRequest& shared, BootTime now);
   void report_position(ConnectionId connection, const PositionQuery& query);
   /// The registry has been overdue since `start_time`. Returns the time of the next timeout.
   BootTime ask_witnesses(BootTime start_time, BootTime now);

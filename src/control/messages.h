@@ -282,7 +282,8 @@ using Message =
                  Attestation, WitnessQuery, WitnessReport, UsageRequest, UsageReply, SelectService,
                  VersionRefusal, StateOffer, StateRequest, PositionQuery, PositionReport,
                  Succession, ReceiptRequest, Receipt, ReplicaLeaseReport, GrantNotice, ChunkRequest,
-                 ChunkReply, TrafficRequest, TrafficReply>;
+                 ChunkReply, TrafficRequest, TrafficReply, SharedAttestationRequest,
+                 SharedAttestations>;
 
 /// No message to a router has a long list. Decoding a faulty peer's would delay lease renewals.
 constexpr std::size_t kMaxRouterElementCount = 2'048;

@@ -55,8 +55,7 @@ BootTime RouterAgent::poll(Instant now) {
     second.relay_successions(first, now.boot);
     update_grant_notice();
   }
-  witness_server_.poll(now.boot);
-  return deadline;
+  return std::min(deadline, witness_server_.poll(now.boot));
 }
 
 void RouterAgent::update_grant_notice() {

@@ -16,10 +16,11 @@ using namespace std::chrono_literals;
 
 /// A leader that takes longer may have been replaced, and a slower reply is no use as a clock.
 constexpr Duration kSlowReplyTime = 1s;
-/// A client that waits for a reply repeats its `Watch` at this interval, so that the transport
-/// probes the path and the server does not close the connection as idle.
+/// A client that waits for a reply repeats its `Watch` after this time, and then at twice that, so
+/// that the transport probes the path and the server does not close the connection as idle.
 constexpr Duration kKeepAliveInterval = 6s;
 constexpr Duration kMinRetryDelay = 50ms;
+/// The limit of that delay, except while the node backs off.
 constexpr Duration kMaxRetryDelay = 1s;
 /// Older evidence would give a lease that has already ended.
 constexpr std::size_t kMaxPendingEvidenceCount = kLeaseDuration / kBorderRenewalInterval;
@@ -204,7 +205,7 @@ void Subscription::dispatch_message(Server& server, Session& session, const Mess
   if (const auto* confirmation = std::get_if<Confirmation>(&message)) {
     send_acknowledgement(session.connection, confirmation->revision);
     // Only a leader confirms, so this also announces the winner of an election.
-    if (!session.is_leader) session.next_request_time = now;
+    if (!session.is_leader) session.request_time = BootTime::min();
   } else if (const auto* hello = std::get_if<ReplicaHello>(&message)) {
     validate_chain(hello->chain.successions, hello->chain.newest);
     follow_successions(descriptor_, hello->chain.successions);
@@ -233,7 +234,7 @@ void Subscription::handle_lease_reply(Server& server, Session& session, const Le
   if (round_trip_time <= kSlowReplyTime) {
     session.clock_offset = Instant{now - round_trip_time / 2, reply.time}.get_wall_offset();
   } else if (!session.clock_offset) {
-    session.next_request_time = now;
+    session.request_time = BootTime::min();
   }
   const auto version = reply.version || server.is_witness ? reply.version : reply.applied_version;
   if (version && !predates_revocation)
@@ -245,6 +246,9 @@ void Subscription::handle_lease_reply(Server& server, Session& session, const Le
   leader_change_count_ += !was_leader;
   for (Server& other : servers_) {
     if (other.session && &other != &server) other.session->is_leader = false;
+    // The lease needs a follower too.
+    if (!was_leader && !other.is_witness)
+      other.retry_time = std::min(other.retry_time, now + kMaxRetryDelay);
   }
 }
 
@@ -310,8 +314,7 @@ std::vector<WitnessConnection> Subscription::list_witness_connections() const {
 }
 
 BootTime Subscription::poll(BootTime now, const SubscriptionMode& mode) {
-  renewal_interval_ = mode.renewal_interval;
-  wall_offset_ = mode.wall_offset;
+  mode_ = mode;
   BootTime deadline = std::min(poll_transfers(now), publisher_.poll(now));
   if (!are_servers_current_) update_servers();
   apply_evidence();
@@ -319,6 +322,9 @@ BootTime Subscription::poll(BootTime now, const SubscriptionMode& mode) {
   const bool is_leader_responsive =
       leader != nullptr && (!leader->request || now < leader->request->time + kSlowReplyTime);
   const Server* follower = find_follower(now);
+  // A follower answers at once, so its clock offset is more exact than the leader's.
+  if (follower != nullptr && follower->session->clock_offset)
+    schedule_offset_ = *follower->session->clock_offset;
   const bool needs_every_replica = !is_leader_responsive || follower == nullptr;
   const bool has_leader = !mode.needs_every_server && !needs_every_replica;
   for (Server& server : servers_) {
@@ -337,22 +343,25 @@ BootTime Subscription::poll(BootTime now, const SubscriptionMode& mode) {
   return deadline;
 }
 
+BootTime Subscription::get_next_request_time(const Server& server) const {
+  const BootTime last_time = server.session->request_time;
+  if (last_time == BootTime::min()) return last_time;
+  Duration interval = mode_.renewal_interval;
+  if (const auto& intervals = mode_.backoff_intervals; intervals && find_leader() == nullptr)
+    interval = server.is_witness ? intervals->witness : intervals->replica;
+  return schedule_.get_next_time(last_time, schedule_offset_, interval);
+}
+
 void Subscription::send_lease_request(Session& session, bool has_leader, BootTime now) {
   // A follower that becomes the leader must not send a whole state to a node that has it.
   const Version version = publisher_.get_certificate().version;
   if (has_leader && !session.is_leader &&
       std::exchange(session.announced_version, version) != version)
     send_watch(session.connection);
-  if (now >= next_round_time_) {
-    // A follower answers at once, so its clock offset is more exact than the leader's.
-    const Server* follower = find_follower(now);
-    const auto offset = follower != nullptr ? follower->session->clock_offset : std::nullopt;
-    next_round_time_ = schedule_.get_next_time(now, offset.value_or(0s), renewal_interval_);
-  }
   session.request = {++last_nonce_, now, now + kKeepAliveInterval};
-  session.next_request_time = next_round_time_;
+  session.request_time = now;
   LeaseRequest request{last_nonce_, has_leader};
-  if (wall_offset_) request.time = WallTime(now.time_since_epoch() + *wall_offset_);
+  if (mode_.wall_offset) request.time = WallTime(now.time_since_epoch() + *mode_.wall_offset);
   transport_.send(session.connection, encode_message(request));
 }
 
@@ -398,7 +407,7 @@ BootTime Subscription::poll_server(Server& server, bool has_leader, BootTime now
   }
   if (server.is_witness) publisher_.send_update(session.connection, session.feed);
   if (!session.request) {
-    if (now < session.next_request_time) return session.next_request_time;
+    if (const BootTime time = get_next_request_time(server); now < time) return time;
     send_lease_request(session, has_leader, now);
   }
   Request& request = *session.request;
@@ -414,7 +423,7 @@ BootTime Subscription::poll_server(Server& server, bool has_leader, BootTime now
   session.is_leader = false;
   session.clock_offset.reset();
   send_watch(session.connection);
-  request.keep_alive_time = now + kKeepAliveInterval;
+  request.keep_alive_time = now + 2 * kKeepAliveInterval;
   return request.keep_alive_time;
 }
 
@@ -453,10 +462,14 @@ void Subscription::close_session(Server& server) {
 void Subscription::fail_session(Server& server, std::string_view cause, BootTime now) {
   if (server.session->is_watching) record_error(server, cause);
   close_session(server);
-  server.retry_delay = is_revoked()
-                           ? kLeaseRenewalInterval
-                           : std::clamp(2 * server.retry_delay, kMinRetryDelay, kMaxRetryDelay);
-  server.retry_time = now + add_jitter(server.retry_delay, random_);
+  const Duration max_delay =
+      mode_.backoff_intervals ? mode_.backoff_intervals->connection : kMaxRetryDelay;
+  server.retry_delay = is_revoked() ? kLeaseRenewalInterval
+                                    : std::clamp(2 * server.retry_delay, kMinRetryDelay, max_delay);
+  // The renewal slots spread the routers too, and save each a wake-up.
+  server.retry_time = mode_.backoff_intervals && server.retry_delay == max_delay
+                          ? schedule_.get_next_time(now, schedule_offset_, max_delay)
+                          : now + add_jitter(server.retry_delay, random_);
 }
 
 void Subscription::record_error(const Server& server, std::string_view cause) {
@@ -466,7 +479,7 @@ void Subscription::record_error(const Server& server, std::string_view cause) {
 
 void Subscription::request_read() {
   for (Server& server : servers_) {
-    if (server.session) server.session->next_request_time = BootTime::min();
+    if (server.session) server.session->request_time = BootTime::min();
   }
 }
 

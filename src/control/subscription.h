@@ -16,6 +16,16 @@
 
 namespace zanmere {
 
+/// What replaces the renewal interval after a lasting failure of the registry. Each is a multiple
+/// of that, and is shorter than the lease, after which a server closes an idle connection.
+struct BackoffIntervals {
+  /// Between lease requests, while no replica leads. A new leader announces itself.
+  Duration replica;
+  Duration witness;
+  /// The longest delay before a new connection to a server that has failed.
+  Duration connection;
+};
+
 struct SubscriptionMode {
   /// Sends lease requests to all replicas and witness servers.
   bool needs_every_server = false;
@@ -24,6 +34,7 @@ struct SubscriptionMode {
   /// Probes those connections regularly, because other routers reach this one through them.
   bool is_witness = false;
   Duration renewal_interval = kLeaseRenewalInterval;
+  std::optional<BackoffIntervals> backoff_intervals;
   /// The `Instant::get_wall_offset` of a router, whose lease requests carry its time.
   std::optional<Duration> wall_offset;
 };
@@ -122,7 +133,8 @@ class Subscription {
     ConnectionId connection;
     StateFeed feed;
     std::optional<Request> request;
-    BootTime next_request_time = BootTime::min();
+    /// When the last request was sent. With `BootTime::min()`, the next is due at once.
+    BootTime request_time = BootTime::min();
     /// Oldest first. Each counts once its version is applied. Replies overtake the chunks of an
     /// update, so a node on a slow link may never have the version of the newest.
     std::vector<Evidence> pending_evidence;
@@ -183,6 +195,8 @@ class Subscription {
   bool open_session(Server& server, BootTime now);
   BootTime poll_standby(Server& server, bool is_monitored, BootTime now);
   BootTime poll_server(Server& server, bool has_leader, BootTime now);
+  /// All servers are asked at the same moments, which saves wake-ups.
+  [[nodiscard]] BootTime get_next_request_time(const Server& server) const;
   void send_lease_request(Session& session, bool has_leader, BootTime now);
 
   PublicKey own_key_;
@@ -190,8 +204,7 @@ class Subscription {
   Transport& transport_;
   StateHandler state_handler_;
   MessageHandler message_handler_;
-  Duration renewal_interval_{};
-  std::optional<Duration> wall_offset_;
+  SubscriptionMode mode_;
   std::minstd_rand random_;
   StatePublisher publisher_;
   OfferQueue offers_{transport_};
@@ -199,8 +212,8 @@ class Subscription {
   bool are_servers_current_ = false;
   std::uint64_t last_nonce_;
   std::uint64_t leader_change_count_ = 0;
-  /// All servers are asked at the same moment, which saves wake-ups.
-  BootTime next_round_time_ = BootTime::min();
+  /// The clock offset of the last follower, which places the slots of `schedule_`.
+  Duration schedule_offset_{};
   BootTime next_succession_relay_time_ = BootTime::min();
   RenewalSchedule schedule_{descriptor_.id, static_cast<std::uint16_t>(random_())};
   ReplicaEvidence replica_evidence_;

@@ -20,13 +20,20 @@ struct AttestationStatement {
   UnknownFields unknown_fields;
 };
 
-Bytes encode_statement(const Attestation& attestation, const AllianceId& alliance) {
+Bytes encode_statement(const Attestation& attestation, const AllianceId& alliance,
+                       AttestationKind kind) {
+  const char* context =
+      kind == AttestationKind::kShared ? "zanmere shared attestation" : "zanmere attestation";
   return encode_value(kStatementFormatVersion,
-                      AttestationStatement{"zanmere attestation", alliance, attestation.request,
+                      AttestationStatement{context, alliance, attestation.request,
                                            attestation.version, attestation.unknown_fields});
 }
 
 }  // namespace
+
+Digest compute_shared_challenge(const std::vector<AttestationRequest>& requests) {
+  return compute_digest(encode_value(kStatementFormatVersion, requests));
+}
 
 Digest derive_challenge(ByteView secret, std::uint64_t number) {
   return compute_digest(
@@ -34,14 +41,15 @@ Digest derive_challenge(ByteView secret, std::uint64_t number) {
 }
 
 Attestation sign_attestation(const AttestationRequest& request, const AllianceState& state,
-                             const SigningKey& key) {
+                             const SigningKey& key, AttestationKind kind) {
   Attestation attestation{request, key.public_key, state.version};
-  attestation.signature = sign_message(key, encode_statement(attestation, state.id));
+  attestation.signature = sign_message(key, encode_statement(attestation, state.id, kind));
   return attestation;
 }
 
-bool verify_attestation(const Attestation& attestation, const AllianceId& alliance) {
-  return verify_signature(attestation.witness, encode_statement(attestation, alliance),
+bool verify_attestation(const Attestation& attestation, const AllianceId& alliance,
+                        AttestationKind kind) {
+  return verify_signature(attestation.witness, encode_statement(attestation, alliance, kind),
                           attestation.signature);
 }
 

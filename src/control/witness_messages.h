@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <vector>
 
 #include "alliance/release.h"
 #include "alliance/state.h"
@@ -34,6 +35,8 @@ struct AttestationRequest {
   /// Unpredictable, so that the server cannot obtain the answers in advance.
   Digest challenge{};
   UnknownFields unknown_fields;
+
+  bool operator==(const AttestationRequest&) const = default;
 };
 
 /// Answers `request`, through the same server: the witness has nothing newer than `version`.
@@ -43,14 +46,43 @@ struct Attestation {
   Version version;
   Signature signature{};
   UnknownFields unknown_fields;
+
+  bool operator==(const Attestation&) const = default;
 };
+
+/// From this active version on, witness servers relay attestations in shared rounds.
+constexpr ProtocolVersion kSharedAttestationVersion = 5;
+constexpr std::size_t kMaxSharedRequestCount = 64;
+
+/// Witness server to auxiliary witness. The answer is one `Attestation` of kind `kShared`.
+struct SharedAttestationRequest {
+  Since<kSharedAttestationVersion> since_version_5;
+  std::vector<AttestationRequest> requests;
+};
+
+/// Witness server to each router that has one of `requests`.
+struct SharedAttestations {
+  Since<kSharedAttestationVersion> since_version_5;
+  std::vector<AttestationRequest> requests;
+  std::vector<Attestation> attestations;
+};
+
+/// The signature covers the kind, because a witness reports to the leader whom it has attested to.
+enum class AttestationKind : std::uint8_t {
+  kSingle,
+  kShared,  ///< Its request has no requester, and the result of `compute_shared_challenge`.
+};
+
+[[nodiscard]] Digest compute_shared_challenge(const std::vector<AttestationRequest>& requests);
 
 /// Returns a digest that nobody can predict without `secret`.
 [[nodiscard]] Digest derive_challenge(ByteView secret, std::uint64_t number);
 
 [[nodiscard]] Attestation sign_attestation(const AttestationRequest& request,
-                                           const AllianceState& state, const SigningKey& key);
-[[nodiscard]] bool verify_attestation(const Attestation& attestation, const AllianceId& alliance);
+                                           const AllianceState& state, const SigningKey& key,
+                                           AttestationKind kind = AttestationKind::kSingle);
+[[nodiscard]] bool verify_attestation(const Attestation& attestation, const AllianceId& alliance,
+                                      AttestationKind kind);
 
 /// Leader to witness. The answer shows that the process that has acknowledged still runs.
 struct WitnessQuery {};

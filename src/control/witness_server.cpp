@@ -11,6 +11,14 @@ constexpr RateLimit kRequestRate{.burst_count = 8, .interval = std::chrono::mill
 constexpr std::chrono::milliseconds kStateRequestInterval{250};
 constexpr std::size_t kMaxStateRequestCount = 8;
 
+namespace {
+
+bool shares_attestations(AllianceAgent& agent) {
+  return agent.get_subscription().get_state()->state.active_version >= kSharedAttestationVersion;
+}
+
+}  // namespace
+
 void WitnessServer::handle_accept(ConnectionId connection, const PublicKey& key, BootTime now) {
   if (std::ranges::none_of(agents_,
                            [&](AllianceAgent& agent) { return agent.is_authorized(key); })) {
@@ -41,6 +49,7 @@ void WitnessServer::dispatch_message(ConnectionId connection, Client& client,
                                      const Message& message, Instant now) {
   const auto* watch = std::get_if<Watch>(&message);
   const auto* standby = std::get_if<Standby>(&message);
+  const bool was_watching = client.feed.version && !client.is_on_standby;
   if (watch != nullptr || standby != nullptr) {
     if (client.agent == nullptr)
       client.agent = find_agent(watch != nullptr ? watch->alliance : standby->alliance);
@@ -57,9 +66,9 @@ void WitnessServer::dispatch_message(ConnectionId connection, Client& client,
     reply.repeated_time_end = repeated_time_end_;
     transport_.send(connection, encode_message(reply));
   } else if (const auto* attestation_request = std::get_if<AttestationRequest>(&message)) {
-    relay_request(client, attestation_request->challenge, now.boot);
+    relay_request(connection, client, attestation_request->challenge, now.boot);
   } else if (const auto* attestation = std::get_if<Attestation>(&message)) {
-    relay_attestation(client, *attestation);
+    relay_attestation(client, *attestation, now.boot);
   } else if (const auto* query = std::get_if<PositionQuery>(&message)) {
     if (query_limiter_.take_token(client.key, kRequestRate, now.boot))
       client.agent->handle_position_query(connection, *query, now.boot);
@@ -67,7 +76,9 @@ void WitnessServer::dispatch_message(ConnectionId connection, Client& client,
     client.agent->relay_position_report(*report);
   } else if (standby == nullptr) {
     Subscription& subscription = client.agent->get_subscription();
-    if (watch != nullptr) subscription.send_watch(connection, client.agent->has_fresh_lease(now));
+    // A repeated `Watch` is the keep-alive of a client that waits for this overloaded server.
+    if (watch != nullptr && !was_watching)
+      subscription.send_watch(connection, client.agent->has_fresh_lease(now));
     subscription.exchange_state({connection, client.key, StateSource::Kind::kClient}, client.feed,
                                 message, now.boot);
   }
@@ -80,29 +91,42 @@ AllianceAgent* WitnessServer::find_agent(const AllianceId& alliance) {
   return nullptr;
 }
 
-std::vector<PublicKey> WitnessServer::broadcast_request(const AllianceAgent& agent,
-                                                        const AttestationRequest& request) {
-  std::vector<PublicKey> keys;
+std::map<ConnectionId, PublicKey> WitnessServer::list_auxiliary_clients(
+    const AllianceAgent& agent) const {
+  std::map<ConnectionId, PublicKey> keys;
   for (const auto& [connection, client] : clients_) {
-    if (client.agent != &agent || client.key == request.requester) continue;
-    const Witness* witness = agent.find_witness(client.key);
-    if (witness == nullptr || witness->kind == WitnessKind::kPrimary) continue;
-    transport_.send(connection, encode_message(request));
-    keys.push_back(client.key);
+    const Witness* witness = client.agent == &agent ? agent.find_witness(client.key) : nullptr;
+    if (witness != nullptr && witness->kind != WitnessKind::kPrimary) keys[connection] = client.key;
   }
   return keys;
 }
 
-void WitnessServer::relay_request(Client& requester, const Digest& challenge, BootTime now) {
+std::vector<PublicKey> WitnessServer::broadcast_request(const AllianceAgent& agent,
+                                                        const AttestationRequest& request) {
+  std::vector<PublicKey> keys;
+  for (const auto& [connection, key] : list_auxiliary_clients(agent)) {
+    if (key == request.requester) continue;
+    transport_.send(connection, encode_message(request));
+    keys.push_back(key);
+  }
+  return keys;
+}
+
+void WitnessServer::relay_request(ConnectionId connection, Client& requester,
+                                  const Digest& challenge, BootTime now) {
   if (!request_limiter_.take_token(requester.key, kRequestRate, now)) return;
+  if (shares_attestations(*requester.agent))
+    return relays_[requester.agent].enqueue_request(connection, {requester.key, challenge}, now);
   for (const PublicKey& key : broadcast_request(*requester.agent, {requester.key, challenge})) {
     int& awaited_count = requester.awaited_counts[key];
     awaited_count = std::min(awaited_count + 1, kRequestRate.burst_count);
   }
 }
 
-void WitnessServer::relay_attestation(const Client& witness, const Attestation& attestation) {
+void WitnessServer::relay_attestation(const Client& witness, const Attestation& attestation,
+                                      BootTime now) {
   if (attestation.witness != witness.key) throw InputError("an attestation names another witness");
+  if (relays_[witness.agent].handle_attestation(attestation, now)) return;
   witness.agent->handle_local_attestation(attestation);
   for (auto& [connection, client] : clients_) {
     if (client.key != attestation.request.requester || client.agent != witness.agent) continue;
@@ -111,6 +135,36 @@ void WitnessServer::relay_attestation(const Client& witness, const Attestation& 
     if (--awaited->second == 0) client.awaited_counts.erase(awaited);
     transport_.send(connection, encode_message(attestation));
   }
+}
+
+BootTime WitnessServer::poll_relay(AllianceAgent& agent, BootTime now) {
+  AttestationRelay& relay = relays_[&agent];
+  if (const auto request = agent.take_local_request()) {
+    if (shares_attestations(agent)) {
+      relay.enqueue_request(kLocalConnection, *request, now);
+    } else {
+      broadcast_request(agent, *request);
+    }
+  }
+  if (relay.is_round_due(now)) {
+    const std::map<ConnectionId, PublicKey> witnesses = list_auxiliary_clients(agent);
+    std::set<PublicKey> keys;
+    for (const auto& [connection, key] : witnesses) keys.insert(key);
+    for (const SharedAttestationRequest& request : relay.start_rounds(keys, now)) {
+      for (const auto& [connection, key] : witnesses)
+        transport_.send(connection, encode_message(request));
+    }
+  }
+  bool has_local_reply = false;
+  for (const AttestationRelay::Reply& reply : relay.take_replies(now)) {
+    if (reply.connection == kLocalConnection) {
+      agent.handle_local_attestations(reply.attestations);
+      has_local_reply = true;
+    } else {
+      transport_.send(reply.connection, encode_message(reply.attestations));
+    }
+  }
+  return has_local_reply ? now : relay.get_deadline();
 }
 
 void WitnessServer::relay_position_query(const AllianceAgent& agent, const PositionQuery& query) {
@@ -153,9 +207,10 @@ void WitnessServer::set_grant_notice(const AllianceAgent& agent, GrantNotice not
   notice_ = std::move(notice);
 }
 
-void WitnessServer::poll(BootTime now) {
+BootTime WitnessServer::poll(BootTime now) {
+  BootTime deadline = BootTime::max();
   for (AllianceAgent& agent : agents_) {
-    if (const auto request = agent.take_local_request()) broadcast_request(agent, *request);
+    deadline = std::min(deadline, poll_relay(agent, now));
     for (const PositionQuery& query : agent.take_position_queries())
       relay_position_query(agent, query);
   }
@@ -175,6 +230,7 @@ void WitnessServer::poll(BootTime now) {
     request_states(now);
     next_state_request_time_ = now + kStateRequestInterval;
   }
+  return deadline;
 }
 
 }  // namespace zanmere

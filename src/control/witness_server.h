@@ -4,6 +4,7 @@
 #include <map>
 
 #include "control/alliance_agent.h"
+#include "control/attestation_relay.h"
 #include "control/client_table.h"
 
 namespace zanmere {
@@ -20,8 +21,8 @@ class WitnessServer {
   void handle_message(ConnectionId connection, ByteView message, Instant now);
   void handle_close(ConnectionId connection);
   /// Sends the router's own requests and newer states, and closes the connections that are idle or
-  /// no longer authorized.
-  void poll(BootTime now);
+  /// no longer authorized. Returns the time of the next timeout.
+  BootTime poll(BootTime now);
   /// The next `poll` sends `notice` to the clients of `agent`, if it has changed.
   void set_grant_notice(const AllianceAgent& agent, GrantNotice notice);
   void set_repeated_time_end(WallTime time) { repeated_time_end_ = time; }
@@ -44,11 +45,16 @@ class WitnessServer {
   void dispatch_message(ConnectionId connection, Client& client, const Message& message,
                         Instant now);
   [[nodiscard]] AllianceAgent* find_agent(const AllianceId& alliance);
+  /// Returns the connections of the auxiliary witnesses, with their keys.
+  [[nodiscard]] std::map<ConnectionId, PublicKey> list_auxiliary_clients(
+      const AllianceAgent& agent) const;
   /// Sends `request` to the connected auxiliary witnesses, and returns their keys.
   std::vector<PublicKey> broadcast_request(const AllianceAgent& agent,
                                            const AttestationRequest& request);
-  void relay_request(Client& requester, const Digest& challenge, BootTime now);
-  void relay_attestation(const Client& witness, const Attestation& attestation);
+  void relay_request(ConnectionId connection, Client& requester, const Digest& challenge,
+                     BootTime now);
+  void relay_attestation(const Client& witness, const Attestation& attestation, BootTime now);
+  BootTime poll_relay(AllianceAgent& agent, BootTime now);
   void relay_position_query(const AllianceAgent& agent, const PositionQuery& query);
   /// In each alliance whose registry is overdue, asks some clients on standby for a newer state.
   /// Those still reach the registry, so they may have a removal that no witness server has.
@@ -60,6 +66,7 @@ class WitnessServer {
   std::list<AllianceAgent>& agents_;
   Transport& transport_;
   ClientTable<Session> clients_;
+  std::map<const AllianceAgent*, AttestationRelay> relays_;
   const AllianceAgent* notice_agent_ = nullptr;
   GrantNotice notice_;
   WallTime repeated_time_end_;

@@ -62,6 +62,8 @@ std::vector<Bytes> Example::make_messages() const {
       StateOffer{.certificate = certificate, .manifest = chunks.manifest},
       ChunkRequest{.update_id = chunks.id, .target_digest = certificate.digest, .indices = {0}},
       ChunkReply{.update_id = chunks.id, .content = chunks.content},
+      SharedAttestationRequest{.requests = {{}}},
+      SharedAttestations{.requests = {{}}, .attestations = {{}}},
       Succession{certificate},
       StateRequest{.version = state.version},
       PositionQuery{.routers = {root.replicas[0]->key.public_key}},

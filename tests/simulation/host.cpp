@@ -76,6 +76,7 @@ void Host::poll_node() {
   if (poll_time_ != scheduler.get_time()) return;
   poll_time_ = Duration::max();
   if (!is_running() || is_paused_) return;
+  if (is_busy()) return schedule_poll(get_busy_delay());
   select_release(*this);
   const Instant now = read_clock();
   const BootTime deadline = node_->poll(now);

@@ -22,6 +22,11 @@ class Host : public Transport {
   void set_enabled(bool is_enabled);
   [[nodiscard]] bool is_running() const { return node_ != nullptr; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
+  [[nodiscard]] bool is_busy() const { return scheduler.get_time() < idle_time; }
+  /// Returns when to check `is_busy` again. A test can shorten `idle_time` meanwhile.
+  [[nodiscard]] Duration get_busy_delay() const {
+    return std::min<Duration>(idle_time - scheduler.get_time(), 100ms);
+  }
 
   [[nodiscard]] ServerAddress get_address() const { return {key.public_key, endpoint_}; }
   [[nodiscard]] Instant read_clock() const;
@@ -41,6 +46,8 @@ class Host : public Transport {
   SigningKey key;
   /// The error of the wall clock beyond its permitted skew.
   Duration clock_step{};
+  /// The process handles no event before this time (see `Network::charge_cpu_time`).
+  Duration idle_time{};
   /// See next_release.h.
   bool has_next_release = false;
 

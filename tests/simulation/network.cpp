@@ -94,7 +94,12 @@ void Network::deliver_segments(ConnectionId receiver) {
                                    [=, this] { fail_socket(receiver); });
     }
     if (is_cut || socket.host->is_paused()) return retry_after(kRetransmissionInterval);
+    if (socket.host->is_busy()) return retry_after(socket.host->get_busy_delay());
     deliver_segment(receiver, segments.front());
+    if (charge_cpu_time && segments.front().type != SegmentType::kClose && socket.is_open) {
+      socket.host->idle_time =
+          scheduler_.get_time() + charge_cpu_time(*socket.host, segments.front().message);
+    }
   }
 }
 

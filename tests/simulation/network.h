@@ -44,6 +44,8 @@ class Network {
   /// If set, returns the messages that are sent in place of one.
   std::function<std::vector<Bytes>(const Host& sender, const Host& receiver, const Bytes& message)>
       filter_message;
+  /// If set, returns how long a message keeps its receiver busy. An empty one is a handshake.
+  std::function<Duration(const Host& receiver, const Bytes& message)> charge_cpu_time;
 
  private:
   enum class SegmentType { kOpen, kMessage, kClose };

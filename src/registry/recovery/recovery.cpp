@@ -213,14 +213,25 @@ std::vector<Message> address_witness(const ServerAddress& server, const Alliance
   return requests;
 }
 
-/// Adds the witness of `message` to `answer` if it attests the state of `answer` for `request`.
-void record_attestation(WitnessAnswer& answer, const AttestationRequest& request,
-                        const Message& message) {
-  const auto* attestation = std::get_if<Attestation>(&message);
+/// Adds the witnesses in `message` to `answer` if they attest the state of `answer` for `request`.
+void record_attestations(WitnessAnswer& answer, const AttestationRequest& request,
+                         const Message& message) {
   const AllianceState& state = answer.state->state;
-  if (attestation != nullptr && attestation->request.challenge == request.challenge &&
-      attestation->version <= state.version && verify_attestation(*attestation, state.id))
-    answer.attesting_keys.insert(attestation->witness);
+  const auto record_attestation = [&](const Attestation& attestation, const Digest& challenge,
+                                      AttestationKind kind) {
+    if (attestation.request.challenge == challenge && attestation.version <= state.version &&
+        verify_attestation(attestation, state.id, kind))
+      answer.attesting_keys.insert(attestation.witness);
+  };
+  if (const auto* attestation = std::get_if<Attestation>(&message))
+    record_attestation(*attestation, request.challenge, AttestationKind::kSingle);
+  const auto* shared = std::get_if<SharedAttestations>(&message);
+  if (shared == nullptr ||
+      std::ranges::count(shared->requests, request.challenge, &AttestationRequest::challenge) == 0)
+    return;
+  const Digest challenge = compute_shared_challenge(shared->requests);
+  for (const Attestation& attestation : shared->attestations)
+    record_attestation(attestation, challenge, AttestationKind::kShared);
 }
 
 }  // namespace
@@ -356,7 +367,7 @@ std::vector<WitnessAnswer> fetch_witness_states(const std::vector<ServerAddress>
     if (!answer.is_attesting || !find_replica_slot(trusted.replicas, witness.key)) continue;
     const AttestationRequest challenge{key.public_key, generate_random<Digest>()};
     query_witness({request, challenge}, [&](const Message& message) {
-      record_attestation(answer, challenge, message);
+      record_attestations(answer, challenge, message);
       return is_attested(answer.state->state, {{witness.key, answer}});
     });
   }

@@ -70,6 +70,35 @@ TEST_F(AttestationCollectorTest, CountsANewerVersionOnceItIsInstalled) {
   EXPECT_EQ(poll_collector().quorum_time, now);
 }
 
+TEST_F(AttestationCollectorTest, CountsASharedAttestationOnlyIfItCoversTheOwnRequest) {
+  const auto deliver_shared = [&](std::vector<AttestationRequest> signed_requests,
+                                  const AttestationRequest& own_request, AttestationKind kind) {
+    const Attestation attestation = sign_attestation(
+        {.challenge = compute_shared_challenge(signed_requests)}, ledger.state, witness_key, kind);
+    signed_requests.back() = own_request;
+    collector.handle_attestations(kConnection,
+                                  {.requests = signed_requests, .attestations = {attestation}});
+    return poll_collector().quorum_time;
+  };
+  const AttestationRequest other{get_key("w0")};
+  AttestationRequest own = make_request();
+  EXPECT_FALSE(
+      deliver_shared({other, {other.requester, own.challenge}}, own, AttestationKind::kShared));
+  own = make_request();
+  // The witness would report this attestation to the leader under the wrong key.
+  EXPECT_FALSE(deliver_shared({other, own}, own, AttestationKind::kSingle));
+  own = make_request();
+  EXPECT_EQ(deliver_shared({other, own}, own, AttestationKind::kShared), now);
+}
+
+TEST_F(AttestationCollectorTest, BacksOffWhileNoRequestBringsAQuorum) {
+  int request_count = 0;
+  for (const BootTime end = now + 60s; now < end; now += 10ms)
+    request_count += poll_collector().request.has_value();
+  EXPECT_GE(request_count, 18);
+  EXPECT_LE(request_count, 28);
+}
+
 TEST(WitnessReportTest, FitsIntoAMessageAndUnderstatesNoTime) {
   const BootTime now(100s);
   GrantTimes attestations;
