@@ -79,15 +79,16 @@ std::size_t count_prefixes(const ChangeRequest& request) {
   return prefix_count;
 }
 
-void validate_request(const ChangeRequest& request) {
+void validate_request(const ChangeRequest& request, ProtocolVersion active_version) {
   validate_name(request.idempotency_key, "idempotency key");
   check_limit(request.changes.size(), kMaxChangeCount, "changes in one request");
-  check_limit(count_prefixes(request), kMaxRequestPrefixCount, "prefixes in one request");
+  check_limit(count_prefixes(request), get_max_request_prefix_count(active_version),
+              "prefixes in one request");
 }
 
 Actor authorize_request(const AllianceState& state, const PublicKey& key,
                         const ChangeRequest& request, RouterScope router_scope) {
-  validate_request(request);
+  validate_request(request, state.active_version);
   if (const Administrator* administrator = state.find_administrator(key)) {
     if (!administrator->participant) return {administrator->name};
     const Participant* participant = state.find_participant(*administrator->participant);

@@ -11,13 +11,17 @@ namespace zanmere {
 /// A larger request could exceed the decoder's memory budget as a log entry, which no replica could
 /// then apply.
 constexpr std::size_t kMaxChangeCount = 30'000;
+
 /// Enough to withdraw every prefix of an alliance and add as many.
-constexpr std::size_t kMaxRequestPrefixCount = 2 * kMaxPrefixCount;
+[[nodiscard]] constexpr std::size_t get_max_request_prefix_count(ProtocolVersion active_version) {
+  return 2 * get_max_prefix_count(active_version);
+}
 
 [[nodiscard]] std::size_t count_prefixes(const ChangeRequest& request);
 
-/// Throws `InputError` if every registry would refuse `request` for its idempotency key or size.
-void validate_request(const ChangeRequest& request);
+/// Throws `InputError` if a registry of `active_version` would refuse `request` for its idempotency
+/// key or size.
+void validate_request(const ChangeRequest& request, ProtocolVersion active_version);
 
 /// What a signing key is to an alliance.
 enum class ClientRole : std::uint8_t {

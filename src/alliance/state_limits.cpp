@@ -7,15 +7,19 @@
 namespace zanmere {
 namespace {
 
-/// A removal nearly doubles the size of a ledger until it is confirmed. Later grants, which a child
-/// cannot refuse, add about as much as they take in the parent.
-constexpr std::size_t kMaxAddressSize = kMaxMessageSize / 4;
 /// A child's exclusion adds a range to `reported_exclusions`, `withheld`, `owned` and
 /// `protected_ranges`.
 constexpr std::size_t kCopiesPerExclusion = 4;
-constexpr std::size_t kMaxBacklogSize = kMaxAddressSize / 2;
+constexpr std::size_t kMaxBacklogSize = std::size_t{16} << 20;
 /// A request with at most this many ranges is accepted with any backlog.
 constexpr std::size_t kMaxSmallRequestRangeCount = 256;
+
+/// Returns a quarter of the largest message that every node of `active_version` accepts. A removal
+/// nearly doubles the size of a ledger until it is confirmed. Later grants, which a child cannot
+/// refuse, add about as much as they take in the parent.
+std::size_t get_max_address_size(ProtocolVersion active_version) {
+  return std::size_t{active_version >= kLargeTableVersion ? 64U : 32U} << 20;
+}
 
 std::size_t count_prefixes(const AllianceState& state) {
   std::size_t count = 0;
@@ -120,7 +124,7 @@ void validate_state(const AllianceState& state) {
       }
     }
   }
-  check_limit(count_prefixes(state), kMaxPrefixCount, "prefixes");
+  check_limit(count_prefixes(state), get_max_prefix_count(state.active_version), "prefixes");
   if (std::ranges::all_of(state.administrators,
                           [](const auto& entry) { return entry.participant.has_value(); })) {
     throw InputError("alliance {} must keep at least one administrator", state.name);
@@ -141,7 +145,7 @@ void validate_growth(const AllianceState& previous, const AllianceState& next) {
   std::size_t size = 0;
   visit_address_lists(next, [&](const auto& list) { size += measure_addresses(list); });
   // The children's exclusions have a limit of their own, and can also arrive after the addition.
-  std::size_t limit = kMaxAddressSize;
+  std::size_t limit = get_max_address_size(next.active_version);
   if (next.active_version >= kProtocolVersion4) {
     for (const Participant& child : next.participants)
       limit += kCopiesPerExclusion * measure_addresses(child.reported_exclusions);

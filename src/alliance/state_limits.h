@@ -9,10 +9,15 @@ namespace zanmere {
 
 /// Limits on one encoded message, before and after `Transport::admit`.
 constexpr std::size_t kMaxUnadmittedMessageSize = std::size_t{4} << 10;
-constexpr std::size_t kMaxMessageSize = std::size_t{128} << 20;
+constexpr std::size_t kMaxMessageSize = std::size_t{256} << 20;
 constexpr std::size_t kMaxParticipantCount = 10'000;
-/// The limit on the prefixes and exclusions of one alliance.
-constexpr std::size_t kMaxPrefixCount = 750'000;
+/// The version that has raised the limits on prefixes and on their bytes.
+constexpr ProtocolVersion kLargeTableVersion = 5;
+
+/// Returns the limit on the prefixes and exclusions of one alliance.
+[[nodiscard]] constexpr std::size_t get_max_prefix_count(ProtocolVersion active_version) {
+  return active_version >= kLargeTableVersion ? 2'000'000 : 750'000;
+}
 
 class LimitError : public InputError {
  public:

@@ -83,9 +83,10 @@ std::vector<MemberRecord> read_members_file(const Path& path) {
     const std::string_view name = values[1];
     validate_name(name);
     // Rows may be repeated, so this bound only ends the reading of an oversized file.
-    if (++row_counts[alliance] > kMaxRequestPrefixCount) {
+    if (++row_counts[alliance] > get_max_request_prefix_count(kNewestVersion)) {
       throw InputError("alliance {} has more than {} rows, and its limit is {} prefixes", alliance,
-                       kMaxRequestPrefixCount, kMaxPrefixCount);
+                       get_max_request_prefix_count(kNewestVersion),
+                       get_max_prefix_count(kNewestVersion));
     }
     const std::size_t index = member_names.intern_name(name, line);
     if (index == members.size()) {

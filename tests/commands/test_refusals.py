@@ -1,6 +1,5 @@
 """Mistakes and excessive requests are refused early, with their cause, and destroy nothing."""
 
-import ipaddress
 import json
 import re
 import resource
@@ -11,7 +10,7 @@ from support.administration import create_identity
 from support.control import CHANGE_REFUSED, Change, ControlConnection, Message, sign_request
 from support.program import run_zanmere
 
-MAX_PREFIX_COUNT = 750_000
+MAX_PREFIX_COUNT = 2_000_000
 HEADER = "alliance,member,prefix\n"
 
 
@@ -85,7 +84,7 @@ def test_client_reports_that_it_has_run_out_of_descriptors(region):
 def test_client_sends_no_request_past_the_limit(root, tmp_path, prefix_count):
     members_file = tmp_path / "members.csv"
     members_file.write_text(HEADER + "".join(
-        f"/,large,{ipaddress.IPv4Address((32 << 24) + (index << 8))}/24\n"
+        f"/,large,{32 + (index >> 16)}.{index >> 8 & 255}.{index & 255}.0/24\n"
         for index in range(prefix_count)))
     result = root.run("member", "apply", members_file, "--alliance", "/", expected_status=1)
     assert re.search(f"limit .* {MAX_PREFIX_COUNT}", result.stderr) and not result.stdout

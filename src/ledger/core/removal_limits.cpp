@@ -17,7 +17,7 @@ void validate_removal_backlog(const Ledger& ledger, const std::vector<Change>& c
     prefix_count += participant.prefixes.size();
   for (const Removal& removal : ledger.removals)
     prefix_count += removal.participant.prefixes.size();
-  check_limit(prefix_count, kMaxPrefixCount,
+  check_limit(prefix_count, get_max_prefix_count(ledger.state.active_version),
               "prefixes, including those of participants whose removal is not yet confirmed,");
 }
 

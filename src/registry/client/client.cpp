@@ -258,7 +258,7 @@ RegistryClient::RegistryClient(AllianceDescriptor alliance, const SigningKey& ke
 
 ChangeResult RegistryClient::submit_change(const ChangeRequest& request, Duration timeout,
                                            const ProgressHandler& report_progress) const {
-  validate_request(request);
+  validate_request(request, kNewestVersion);
   ChangeResult result;
   const WallTime signing_time = read_clocks().wall;
   const Message signed_request = sign_request(request, alliance_.id, signing_time, key_);

@@ -15,7 +15,7 @@ std::size_t count_decoded_elements(std::size_t count, const Element& element) {
 }
 
 TEST(CodecBudgetTest, AcceptsDensestValidInputs) {
-  EXPECT_EQ(count_decoded_elements(750'000, parse_prefix("192.0.2.0/24")), 750'000);
+  EXPECT_EQ(count_decoded_elements(2'000'000, parse_prefix("192.0.2.0/24")), 2'000'000);
   EXPECT_EQ(count_decoded_elements(10'000, Change(RemoveParticipant{"a"})), 10'000);
   EXPECT_EQ(count_decoded_elements(10'000, Participant()), 10'000);
 }

@@ -1028,7 +1028,7 @@ TEST_F(HolderTest, SizeOfATransferIsLimitedWhenItIsRequestedAndNotWhenItMoves) {
   AllianceState initial = federation.get_state("north");
   const PrefixList prefixes(list_isolated_addresses("2001:db8::/32", 1'000));
   initial.participants.back().prefixes = prefixes;
-  initial.participants.resize(2'000, initial.participants.back());
+  initial.participants.resize(4'000, initial.participants.back());
   AllianceState prepared = initial;
   prepared.participants[1].incoming_prefixes = prefixes;
   AllianceState moved = initial;

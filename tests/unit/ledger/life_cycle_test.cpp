@@ -287,7 +287,8 @@ TEST_F(LifeCycleTest, RequestsOfManyChildrenFitIntoTheirParentsReport) {
     std::size_t range_count = 0;
     for (const AddressRequest& request : make_report(east.ledger).requests)
       range_count += request.ranges.get_range_count();
-    ASSERT_LE(range_count * sizeof(Ipv6Range), kMaxMessageSize);
+    // Nodes of release 0.4.0 accept messages of 128 MiB.
+    ASSERT_LE(range_count * sizeof(Ipv6Range), std::size_t{128} << 20);
     for (int exchange = 0; exchange < 2; ++exchange) east.synchronize_with(root);
   }
   EXPECT_TRUE(std::ranges::all_of(reports, is_acknowledged));

@@ -55,6 +55,8 @@ TEST(OwnershipTest, ExclusionsOfChildrenLeaveSpaceForNewPrefixes) {
                                                  block, kMaxReportedExclusionCount))}});
   }
   ASSERT_EQ(collect_exclusions(root.ledger.state).get_range_count(), kMaxAcceptedExclusionCount);
+  // The exclusions alone reach this version's limit.
+  root.ledger.state.active_version = kProtocolVersion4;
   EXPECT_EQ(root.submit_change(add_member("a", "10.0.0.0/8")).refusal, std::nullopt);
 }
 
@@ -62,10 +64,10 @@ TEST(OwnershipTest, StateThatRoutersCouldNotReceiveIsRefused) {
   const TestAlliance root("root", {add_member("a", "10.0.0.0/8")});
   AllianceState next = root.ledger.state;
   next.participants.back().prefixes = PrefixList(list_isolated_addresses("2001:db8::/32", 1'000));
-  next.participants.resize(1'900, next.participants.back());
+  next.participants.resize(3'900, next.participants.back());
   EXPECT_NO_THROW(validate_growth(root.ledger.state, next));
-  next.participants.resize(2'000, next.participants.back());
-  EXPECT_INPUT_ERROR(validate_growth(root.ledger.state, next), "exceed the limit of 33554432");
+  next.participants.resize(4'000, next.participants.back());
+  EXPECT_INPUT_ERROR(validate_growth(root.ledger.state, next), "exceed the limit of 67108864");
   EXPECT_NO_THROW(validate_growth(next, next));
 }
 

@@ -17,9 +17,24 @@ TEST(RemovalLimitsTest, UnconfirmedRemovalsBeyondTheLimitsBlockOnlyAdditions) {
   EXPECT_INPUT_ERROR(validate_removal_backlog(ledger, addition), "10001 participants");
   EXPECT_NO_THROW(validate_removal_backlog(ledger, {RemoveParticipant{"a"}}));
 
-  const PrefixList prefixes(list_isolated_addresses("11.0.0.0/8", kMaxPrefixCount / 1'000));
+  const PrefixList prefixes(
+      list_isolated_addresses("11.0.0.0/8", get_max_prefix_count(kNewestVersion) / 1'000));
   ledger.removals.assign(1'000, {.participant = {.prefixes = prefixes}});
-  EXPECT_INPUT_ERROR(validate_removal_backlog(ledger, addition), "750001 prefixes");
+  EXPECT_INPUT_ERROR(validate_removal_backlog(ledger, addition), "2000001 prefixes");
+}
+
+TEST(RemovalLimitsTest, HigherLimitsApplyFromTheirActivation) {
+  AllianceState empty = TestAlliance("root", {add_member("a", "10.0.0.0/24")}).ledger.state;
+  AllianceState state = empty;
+  state.participants.back().prefixes = PrefixList(list_isolated_addresses("2400::/16", 750'001));
+  state.participants.back().owned = RangeSet(state.participants.back().prefixes.to_vector());
+  state.active_version = kLargeTableVersion;
+  EXPECT_NO_THROW(validate_state(state));
+  EXPECT_NO_THROW(validate_growth(empty, state));
+
+  state.active_version = kProtocolVersion4;
+  EXPECT_INPUT_ERROR(validate_state(state), "limit of 750000");
+  EXPECT_INPUT_ERROR(validate_growth(empty, state), "limit of 33554432");
 }
 
 TEST(RemovalLimitsTest, UnconfirmedRemovalAtMostDoublesTheLedger) {
@@ -44,12 +59,12 @@ TEST(RemovalLimitsTest, FullLedgerFitsIntoAMessageAfterTheLargestGrant) {
       prefix = parse_prefix(fmt::format("{}:1:{:x}::/48", first_group, 2 * index++));
     return prefixes;
   };
-  std::vector<Prefix> delegated = list_prefixes(2600, 409);
+  std::vector<Prefix> delegated = list_prefixes(2600, 818);
   delegated.push_back(parse_prefix("2400::/16"));
   AddParticipant child = add_child("east", "2400::/16");
   child.prefixes = delegated;
   const TestAlliance root("root", {child});
-  TestAlliance east("east", {AddParticipant{"a", list_prefixes(2400, 684)}}, &root);
+  TestAlliance east("east", {AddParticipant{"a", list_prefixes(2400, 1'368)}}, &root);
 
   ASSERT_FALSE(east.submit_change(RemoveParticipant{"a"}).refusal);
 
