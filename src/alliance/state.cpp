@@ -84,7 +84,7 @@ ParticipantKind AllianceState::get_witness_server_kind() const {
   return has_borders ? ParticipantKind::kEdge : ParticipantKind::kAlliance;
 }
 
-std::vector<const Router*> AllianceState::list_witness_servers() const {
+std::vector<const Router*> AllianceState::list_server_candidates() const {
   const ParticipantKind kind = get_witness_server_kind();
   std::vector<const Router*> servers;
   for (const Participant& participant : participants) {

@@ -22,7 +22,13 @@ namespace zanmere {
 
 /// The restart gate is safe for exactly this many replicas.
 constexpr std::size_t kReplicaCount = 3;
-constexpr std::size_t kMaxRoutersPerParticipant = 16;
+/// The limit on the routers of a member, and on those of any participant before
+/// `kManyBordersVersion`.
+constexpr std::size_t kMaxRoutersPerMember = 16;
+/// From this version, an alliance can have `kMaxRoutersPerParticipant` borders, of which only some
+/// are witness servers.
+constexpr ProtocolVersion kManyBordersVersion = 5;
+constexpr std::size_t kMaxRoutersPerParticipant = 64;
 constexpr std::size_t kMaxSeedCount = 8;
 constexpr std::uint8_t kSeedSelectorCount = 16;
 /// Limits on the excluded ranges that one alliance reports to its parent, and on those that a
@@ -329,7 +335,7 @@ struct WitnessSet {
 
 /// The leader's choice of witnesses, which follows the routers that run. All lists are sorted.
 struct WitnessSelection {
-  /// Borders that would otherwise be primary witnesses.
+  /// The server candidates that are no primary witnesses, because they have failed or are surplus.
   std::vector<RouterId> dropped_routers;
   std::vector<RouterId> auxiliary_routers;
   /// The signing key of a replica that would otherwise be a primary witness.
@@ -467,8 +473,8 @@ struct AllianceState {
   /// Returns `kEdge` if the edge has a router that is not unstarted, and `kAlliance` otherwise.
   [[nodiscard]] ParticipantKind get_witness_server_kind() const;
   /// Returns the routers of the participants of that kind, without any that is switched off or
-  /// unstarted. Those that are not dropped are the primary witnesses (see witnesses.h).
-  [[nodiscard]] std::vector<const Router*> list_witness_servers() const;
+  /// unstarted. The witness servers and primary witnesses are among them (see witnesses.h).
+  [[nodiscard]] std::vector<const Router*> list_server_candidates() const;
 };
 
 /// Returns whether `transition` is a request that the parent has yet to apply.

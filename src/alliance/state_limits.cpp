@@ -102,7 +102,10 @@ void validate_state(const AllianceState& state) {
   for (const auto& administrator : state.administrators)
     insert_key(administrator.key, administrator.name);
   for (const Participant& participant : state.participants) {
-    check_limit(participant.routers.size(), kMaxRoutersPerParticipant,
+    const bool allows_many_routers =
+        participant.kind != ParticipantKind::kMember && state.active_version >= kManyBordersVersion;
+    check_limit(participant.routers.size(),
+                allows_many_routers ? kMaxRoutersPerParticipant : kMaxRoutersPerMember,
                 "routers of one participant");
     for (const PublicKey& key : participant.replica_keys) insert_key(key, participant.name);
     for (const Router& router : participant.routers) {

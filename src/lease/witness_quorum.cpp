@@ -3,9 +3,9 @@
 namespace zanmere {
 namespace {
 
-/// The weight of one vote. Every possible number of a participant's routers divides it.
+/// The weight of one vote. Every possible number of a participant's witnesses divides it.
 constexpr std::size_t kVoteWeight = 720'720;
-static_assert(kMaxRoutersPerParticipant <= 16);
+static_assert(kMaxRoutersPerMember <= 16);
 
 struct Voter {
   WitnessKind kind;

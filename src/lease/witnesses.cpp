@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/search.h"
@@ -39,12 +40,56 @@ void keep_preferred(std::vector<Element>& elements, std::size_t max_count,
   elements.resize(std::min(elements.size(), max_count));
 }
 
+/// Returns at most the limit of each participant's server candidates for which `is_candidate`
+/// holds. If there are more, `order_routers` moves the preferred ones to the front.
+Routers select_servers(
+    const AllianceState& state, const RouterPredicate& is_candidate,
+    const std::function<void(Routers&)>& order_routers = [](Routers&) {}) {
+  const ParticipantKind kind = state.get_witness_server_kind();
+  Routers servers;
+  for (const Participant& participant : state.participants) {
+    if (participant.kind != kind) continue;
+    Routers routers = list_candidates(state, participant, is_candidate);
+    if (state.active_version >= kManyBordersVersion &&
+        routers.size() > kMaxServerCountPerParticipant) {
+      order_routers(routers);
+      routers.resize(kMaxServerCountPerParticipant);
+    }
+    servers.insert(servers.end(), routers.begin(), routers.end());
+  }
+  return servers;
+}
+
+/// Returns the /24 or /48 of a border's control endpoint. No longer prefix is routed between
+/// carriers, so borders in one such network probably fail together.
+Address get_network(const Router& border) {
+  Address address = border.descriptor.control.value().address;
+  address.value >>= address.family == Family::kIpv4 ? 8 : 80;
+  return address;
+}
+
+/// Orders running borders by their preference as servers: those that are not drained, then one of
+/// each network, then those that are not `dropped`. A router with an old state knows only the
+/// earlier servers, so a selection must not change without a cause.
+void order_running_borders(Routers& borders, const std::vector<RouterId>& dropped) {
+  std::ranges::stable_sort(borders, {}, [&](const Router* border) {
+    return std::pair(border->is_drained, is_listed(dropped, *border));
+  });
+  std::map<Address, std::size_t> counts_by_network;
+  std::map<const Router*, std::pair<bool, bool>> ranks;
+  for (const Router* border : borders)
+    ranks[border] = {border->is_drained, counts_by_network[get_network(*border)]++ > 0};
+  std::ranges::stable_sort(borders, {}, [&](const Router* border) { return ranks.at(border); });
+}
+
+/// Returns the server candidates that are not among `witnesses`, as far as they may be dropped.
 std::vector<RouterId> select_dropped_routers(const AllianceState& state,
                                              const std::vector<RouterId>& current,
-                                             const RouterPredicate& is_running) {
-  Routers routers = state.list_witness_servers();
+                                             const Routers& witnesses) {
+  Routers routers = state.list_server_candidates();
   const std::size_t max_count = routers.size() - std::min(routers.size(), kMinPrimaryWitnessCount);
-  std::erase_if(routers, [&](const Router* router) { return is_running(*router); });
+  std::erase_if(routers,
+                [&](const Router* router) { return std::ranges::count(witnesses, router) > 0; });
   keep_preferred(routers, max_count,
                  [&](const Router* router) { return is_listed(current, *router); });
   std::vector<RouterId> identifiers = transform_elements(routers, &Router::id);
@@ -79,7 +124,7 @@ WitnessKind get_witness_kind(const AllianceState& state, const Participant& part
 
 bool are_replicas_selected(const AllianceState& state, const WitnessSelection& selection) {
   return (selection.keeps_replicas || !selection.auxiliary_routers.empty()) &&
-         state.list_witness_servers().empty();
+         state.list_server_candidates().empty();
 }
 
 std::string format_replica_name(const AllianceState& state, std::size_t slot) {
@@ -129,10 +174,21 @@ bool has_replica_witness_name(const AllianceState& state, std::string_view name)
   return false;
 }
 
+std::vector<const Router*> list_witness_servers(const AllianceState& state) {
+  const std::vector<RouterId> dropped =
+      limit_selection(state, state.witness_selection.value_or(WitnessSelection{})).dropped_routers;
+  const auto keep_witnesses_first = [&](Routers& borders) {
+    std::stable_partition(borders.begin(), borders.end(),
+                          [&](const Router* border) { return !is_listed(dropped, *border); });
+  };
+  return select_servers(
+      state, [](const Router& /*router*/) { return true; }, keep_witnesses_first);
+}
+
 std::vector<ServerAddress> list_witness_addresses(const AllianceState& state,
                                                   const ReplicaSet& replicas) {
   std::vector<ServerAddress> addresses;
-  for (const Router* border : state.list_witness_servers())
+  for (const Router* border : list_witness_servers(state))
     addresses.push_back({border->descriptor.signing_key, border->descriptor.control.value()});
   if (addresses.empty()) addresses.assign(replicas.begin(), replicas.end());
   return addresses;
@@ -141,12 +197,12 @@ std::vector<ServerAddress> list_witness_addresses(const AllianceState& state,
 WitnessSelection limit_selection(const AllianceState& state, const WitnessSelection& selection) {
   const std::vector<RouterId>& dropped = selection.dropped_routers;
   const std::vector<RouterId>& auxiliary = selection.auxiliary_routers;
+  const auto is_retained = [&](const Router& router) { return !is_listed(dropped, router); };
   WitnessSelection limited{
-      select_dropped_routers(state, dropped,
-                             [&](const Router& router) { return !is_listed(dropped, router); }),
+      select_dropped_routers(state, dropped, select_servers(state, is_retained)),
       select_auxiliary_routers(state, auxiliary,
                                [&](const Router& router) { return is_listed(auxiliary, router); })};
-  limited.keeps_replicas = selection.keeps_replicas && state.list_witness_servers().empty();
+  limited.keeps_replicas = selection.keeps_replicas && state.list_server_candidates().empty();
   if (state.witness_selection)
     limited.unstarted_routers = state.witness_selection->unstarted_routers;
   if (are_replicas_selected(state, limited)) limited.dropped_replica = selection.dropped_replica;
@@ -172,7 +228,7 @@ void record_unstarted_borders(const AllianceState& previous, AllianceState& next
   while (is_quorum(list_witnesses(next), [&](const Witness& witness) {
     return !is_replica_witness(witness) && is_new(witness.key);
   })) {
-    for (const Router* border : next.list_witness_servers()) {
+    for (const Router* border : next.list_server_candidates()) {
       if (is_new(border->descriptor.signing_key)) identifiers.push_back(border->id);
     }
   }
@@ -202,8 +258,11 @@ std::vector<Witness> list_witnesses(const AllianceState& state,
 WitnessSelection select_witnesses(const AllianceState& state, const RouterPredicate& is_running) {
   const WitnessSelection current =
       limit_selection(state, state.witness_selection.value_or(WitnessSelection{}));
+  const Routers servers = select_servers(state, is_running, [&](Routers& borders) {
+    order_running_borders(borders, current.dropped_routers);
+  });
   WitnessSelection selection{
-      .dropped_routers = select_dropped_routers(state, current.dropped_routers, is_running),
+      .dropped_routers = select_dropped_routers(state, current.dropped_routers, servers),
       .auxiliary_routers = select_auxiliary_routers(state, current.auxiliary_routers, is_running),
       .unstarted_routers = select_unstarted_routers(state, is_running)};
   if (selection.unstarted_routers != current.unstarted_routers) {

@@ -15,11 +15,20 @@ constexpr std::size_t kMaxAuxiliaryWitnessesPerVote = 3;
 /// No more primary witnesses are dropped, because a single one would be a quorum by itself.
 constexpr std::size_t kMinPrimaryWitnessCount = 2;
 
+/// From `kManyBordersVersion`, at most this many borders of one participant are witness servers.
+/// Every router of the alliance connects to each server, and asks it for leases in an outage.
+constexpr std::size_t kMaxServerCountPerParticipant = 5;
+
 /// The replicas are the primary witnesses of a state that has auxiliary witnesses or
 /// `keeps_replicas`, but no border that is a witness server.
 [[nodiscard]] bool is_replica_witness(const Witness& witness);
 /// Returns whether a replica of `state` has `name` whenever it is a witness.
 [[nodiscard]] bool has_replica_witness_name(const AllianceState& state, std::string_view name);
+
+/// Returns the borders to which routers connect: the primary witnesses and, up to each
+/// participant's limit, dropped borders. A border that is not listed still answers a router with an
+/// older state.
+[[nodiscard]] std::vector<const Router*> list_witness_servers(const AllianceState& state);
 
 /// Returns the addresses of the witness servers or, if there is none, `replicas`. `state` may be
 /// older than their appointment.
@@ -50,7 +59,8 @@ using RouterPredicate = std::function<bool(const Router&)>;
 using ReplicaPredicate = std::function<bool(const ServerAddress&)>;
 
 /// Returns the selection that keeps each router for which `is_running` holds, drops the others
-/// and gives the free votes to participants with a running router.
+/// and gives the free votes to participants with a running router. Of more running borders than
+/// can be servers, it prefers those in different networks, and then the current witnesses.
 [[nodiscard]] WitnessSelection select_witnesses(const AllianceState& state,
                                                 const RouterPredicate& is_running);
 

@@ -31,13 +31,16 @@ add_sharded_test(path_simulation)
 
 # Several tests, so that CTest runs them in parallel. A schedule is far slower under sanitizers.
 set(schedule_count 50)
+set(many_borders_count 10)
 if(SANITIZE)
   set(schedule_count 1)
+  set(many_borders_count 1)
 endif()
 foreach(random_seed RANGE 0 750 50)
   add_test(NAME simulation_${random_seed}
            COMMAND simulation --seed ${random_seed} --count ${schedule_count})
 endforeach()
+add_test(NAME many_borders_simulation COMMAND simulation --borders 7 --count ${many_borders_count})
 foreach(random_seed 0 50)
   add_test(NAME upgrade_simulation_${random_seed}
            COMMAND simulation --upgrade --seed ${random_seed} --count ${schedule_count})

@@ -70,8 +70,9 @@ AddParticipant Federation::create_borders(Alliance& child) {
   AddParticipant participant{child.descriptor.name};
   for (const auto& replica : child.descriptor.replicas)
     participant.replica_keys.push_back(replica.key);
-  for (auto count = min_border_count_ + scheduler.draw_number(4 - min_border_count_); count > 0;
-       --count) {
+  const unsigned max_count = std::max(min_border_count_, 3U);
+  for (auto count = min_border_count_ + scheduler.draw_number(max_count + 1 - min_border_count_);
+       count > 0; --count) {
     participant.routers.push_back(create_border(child).get_descriptor());
   }
   return participant;

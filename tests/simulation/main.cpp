@@ -37,8 +37,8 @@ void wait_until_passing(Scheduler& scheduler, Duration timeout,
   }
 }
 
-void run_schedule(Scheduler& scheduler, bool is_flat, bool has_upgrade) {
-  Federation federation(scheduler, /*min_border_count=*/1, is_flat);
+void run_schedule(Scheduler& scheduler, unsigned min_border_count, bool is_flat, bool has_upgrade) {
+  Federation federation(scheduler, min_border_count, is_flat);
   Administration administration(federation);
   FaultInjector fault_injector(federation);
   Traffic traffic(federation);
@@ -95,12 +95,14 @@ int main(int argument_count, char** arguments) {
   using namespace zanmere::simulation;
   std::uint64_t first_random_seed = 0;
   std::uint64_t schedule_count = 1;
+  unsigned min_border_count = 1;
   bool is_tracing = false;
   bool has_upgrade = false;
   CLI::App command("Checks Zanmere's promises in a deterministic simulation.");
   command.add_option("--seed", first_random_seed, "Random seed of the first schedule");
   command.add_option("--count", schedule_count,
                      "Number of schedules, with consecutive random seeds");
+  command.add_option("--borders", min_border_count, "Minimum number of borders of each alliance");
   command.add_flag("--trace", is_tracing, "Print every fault, request, revision and lease");
   command.add_flag("--upgrade", has_upgrade, "Also upgrade the nodes to an invented next release");
   CLI11_PARSE(command, argument_count, arguments);
@@ -113,7 +115,7 @@ int main(int argument_count, char** arguments) {
     fmt::print(stderr, "seed {}\n", random_seed);
     Scheduler scheduler(random_seed, is_tracing, event_counts);
     try {
-      run_schedule(scheduler, /*is_flat=*/random_seed % 8 == 7, has_upgrade);
+      run_schedule(scheduler, min_border_count, /*is_flat=*/random_seed % 8 == 7, has_upgrade);
     } catch (const std::exception& error) {
       ++failure_count;
       fmt::print("FAILED seed {} at {:.3f} s: {}\n", random_seed, scheduler.get_time() / 1.0s,

@@ -133,7 +133,7 @@ class Editor {
              find_by(set.witnesses, &Witness::name, change.name) != nullptr;
     });
     Router* router = find_router(change.name).second;
-    const bool is_server = std::ranges::count(state_.list_witness_servers(), router) > 0 ||
+    const bool is_server = std::ranges::count(state_.list_server_candidates(), router) > 0 ||
                            (router != nullptr && state_.is_unstarted(*router));
     // A replica's declaration ends with its witness set, so nothing is left to undo.
     const bool restores_replica = !change.is_switched_off &&
@@ -306,7 +306,7 @@ class Editor {
       throw InputError("router {} has no sibling in service to take its traffic",
                        router.descriptor.name);
     }
-    const auto witnesses = state_.list_witness_servers();
+    const auto witnesses = list_witness_servers(state_);
     const std::size_t remaining_count = std::ranges::count_if(witnesses, is_in_service);
     if (std::ranges::count(witnesses, &router) > 0 && 2 * remaining_count <= witnesses.size()) {
       throw InputError(

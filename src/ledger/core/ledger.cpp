@@ -97,7 +97,7 @@ Ledger create_ledger(const AllianceSpecification& specification) {
       ledger.children[participant.id].settled_grant = revision;
   }
   // Replicas become witnesses only once a member's router runs.
-  const bool has_servers = !state.list_witness_servers().empty();
+  const bool has_servers = !state.list_server_candidates().empty();
   state.witness_selection =
       select_witnesses(state, [&](const Router& /*router*/) { return has_servers; });
   ledger.confirmed_revision = ledger.settled_revision = revision;

@@ -1,5 +1,7 @@
 #include "path/selection/prober.h"
 
+#include "path/selection/relay_ring.h"
+
 namespace zanmere {
 namespace {
 
@@ -18,9 +20,10 @@ constexpr Duration kMaxIdleProbeInterval = 8s;
 /// packet within 1 s at a round trip of 200 ms.
 constexpr Duration kTailProbeDelay = 500ms;
 
+bool is_down(const Neighbor* router) { return router->get_health() == Health::kDown; }
+
 /// Returns whether the neighbor has just failed, and no other router of its participant answers.
 bool may_have_waiting_packets(const Neighbor& neighbor, BootTime now) {
-  const auto is_down = [](const Neighbor* router) { return router->get_health() == Health::kDown; };
   const std::optional<BootTime> failure_time = neighbor.get_failure_time();
   return failure_time && now < *failure_time + WaitQueue::kMaxWaitTime &&
          std::ranges::all_of(neighbor.get_route().get_routers(), is_down);
@@ -71,13 +74,21 @@ void Prober::update_route(const BatchContext& context, Route& route) {
 
 void Prober::probe_siblings(const BatchContext& context, const Route& route, bool has_new_failure) {
   const BootTime now = context.now.boot;
-  for (Neighbor* sibling : neighbors_.get_siblings()) {
+  const std::span siblings = neighbors_.get_siblings();
+  const std::bitset selection = select_relay_siblings(neighbors_);
+  // The failure of a whole participant may be a cut between sites. Finding the siblings beyond that
+  // cut one by one would take a timeout each.
+  const bool needs_every_sibling =
+      has_new_failure && std::ranges::all_of(route.get_routers(), is_down);
+  for (std::size_t index = 0; index < siblings.size(); ++index) {
+    Neighbor* sibling = siblings[index];
     const Duration idle_time = now - sibling->get_last_probe_time();
     const Duration detour_interval =
         sibling->quality.is_min_rtt_known() ? kUnusedProbeInterval : kRouteCheckInterval;
-    if ((has_new_failure && idle_time >= kMaxAcknowledgementDelay) ||
+    const bool is_relay = selection[index] || needs_every_sibling;
+    if ((is_relay && has_new_failure && idle_time >= kMaxAcknowledgementDelay) ||
         (idle_time >= detour_interval &&
-         (sibling->is_unprobed() || find_reported_min_rtt(route, *sibling, now)))) {
+         ((is_relay && sibling->is_unprobed()) || find_reported_min_rtt(route, *sibling, now)))) {
       probe_neighbor(context, *sibling);
     }
   }
@@ -129,10 +140,10 @@ void Prober::probe_neighbor(const BatchContext& context, Neighbor& neighbor) {
   const std::size_t channel_count = is_any_down ? neighbor.get_worker_count() : 1;
   for (std::size_t index = 0; index < channel_count; ++index) {
     Channel& channel = neighbors_.get_channel(neighbor, index);
-    const bool is_down = channel.outgoing.is_down();
-    if (is_any_down && !is_down) continue;
+    const bool is_channel_down = channel.outgoing.is_down();
+    if (is_any_down && !is_channel_down) continue;
     // An idle router keeps to one source port for as long as that works.
-    const unsigned path_index = is_down
+    const unsigned path_index = is_channel_down
                                     ? channel.select_probe_path(kAllPaths)
                                     : channel.outgoing.select_path(0, neighbor.get_path_count());
     // The poll tells an overloaded peer from an unreachable one. On the path of a probe, receive

@@ -3,15 +3,23 @@
 namespace zanmere {
 namespace {
 
+constexpr std::size_t kRingSegmentCount = Stamp::kMaxRelayCount + 1;
+
+bool is_available(const Neighbor& sibling) {
+  return sibling.get_health() >= Health::kDrained || sibling.is_unprobed();
+}
+
 /// Returns the relay count after a hop that skips `skipped_count` siblings.
 ///
-/// The count has too few bits for the hops of a large ring. There, it counts the first hop and each
-/// pass of a position that the stamp selects. The second pass completes the ring.
+/// The count has too few bits for the hops of a full ring of four or more. There, it counts the
+/// first hop and each pass of a position that the stamp selects. The second pass completes the
+/// ring.
 unsigned advance_relay_count(const NeighborTable& neighbors, Stamp stamp, std::size_t skipped_count,
                              WallTime now) {
   const std::size_t border_count = neighbors.get_siblings().size() + 1;
   // Borders with different states can disagree on the position, so the age also ends a loop.
-  if (border_count <= Stamp::kMaxRelayCount || !is_recent(stamp, now))
+  if (border_count <= Stamp::kMaxRelayCount || border_count > kMaxFullRingSize ||
+      !is_recent(stamp, now))
     return stamp.get_relay_count() + 1;
   const std::size_t distance =
       (mix_bits(stamp.get_identity()) - neighbors.count_preceding_siblings()) % border_count;
@@ -19,6 +27,23 @@ unsigned advance_relay_count(const NeighborTable& neighbors, Stamp stamp, std::s
 }
 
 }  // namespace
+
+std::bitset<kMaxRoutersPerParticipant> select_relay_siblings(const NeighborTable& neighbors) {
+  const std::span siblings = neighbors.get_siblings();
+  std::bitset<kMaxRoutersPerParticipant> selection;
+  if (siblings.size() < kMaxFullRingSize) return selection.set();
+  const std::size_t first_index = neighbors.count_preceding_siblings();
+  for (std::size_t segment = 1; segment < kRingSegmentCount; ++segment) {
+    const std::size_t start_index = first_index + segment * siblings.size() / kRingSegmentCount;
+    for (std::size_t offset = 0; offset < siblings.size(); ++offset) {
+      const std::size_t index = (start_index + offset) % siblings.size();
+      if (selection[index] || !is_available(*siblings[index])) continue;
+      selection[index] = true;
+      break;
+    }
+  }
+  return selection;
+}
 
 std::optional<RelayHop> select_relay_hop(const NeighborTable& neighbors, Route& route, Stamp stamp,
                                          Instant now) {
@@ -33,10 +58,12 @@ std::optional<RelayHop> select_relay_hop(const NeighborTable& neighbors, Route& 
   std::optional<RelayHop> hop;
   int lowest_cost = INT_MAX;
   const std::size_t first_index = neighbors.count_preceding_siblings();
+  const std::bitset selection = select_relay_siblings(neighbors);
   for (std::size_t offset = 0; offset < siblings.size() && lowest_cost > 0; ++offset) {
-    const Neighbor& sibling = *siblings[(first_index + offset) % siblings.size()];
+    const std::size_t index = (first_index + offset) % siblings.size();
+    const Neighbor& sibling = *siblings[index];
+    if (!selection[index] || !is_available(sibling)) continue;
     const Health health = sibling.get_health();
-    if (health < Health::kDrained && !sibling.is_unprobed()) continue;
     const bool is_indirect =
         route.relay_limiter.is_relaying(sibling.get_peer().link.peer_id, siblings.size(), now.boot);
     const int cost = 2 * is_indirect + (health == Health::kDrained && relay_count < 2);

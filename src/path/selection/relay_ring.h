@@ -1,11 +1,24 @@
 #pragma once
 
+#include <bitset>
+
 #include "path/neighbor_table.h"
 
 // The borders of an alliance form a ring in the order of their identifiers. These functions select
 // the sibling to which a border relays a packet of `route`.
 
 namespace zanmere {
+
+/// A packet can pass every border of a ring up to this size. In a larger ring, it is relayed at
+/// most `Stamp::kMaxRelayCount` times, so that an unreachable destination does not multiply its
+/// traffic.
+constexpr std::size_t kMaxFullRingSize = 16;
+
+/// Returns the siblings to which this border relays, by their index in `get_siblings`. In a larger
+/// ring, those are the first available sibling after each quarter of the ring, because borders with
+/// adjacent identifiers often share a site.
+[[nodiscard]] std::bitset<kMaxRoutersPerParticipant> select_relay_siblings(
+    const NeighborTable& neighbors);
 
 struct RelayHop {
   const Neighbor* sibling;

@@ -156,7 +156,7 @@ std::string assess_risk(const AllianceState& state, const AllianceDescriptor& de
     return fmt::format("the descriptor is newer, at incarnation {} and revision {}",
                        descriptor.version.incarnation, descriptor.version.revision);
   }
-  const std::vector<const Router*> witnesses = state.list_witness_servers();
+  const std::vector<const Router*> witnesses = list_witness_servers(state);
   bool has_quorum = is_attested(state, answers);
   if (witnesses.empty()) {
     if (has_quorum) return {};

@@ -20,7 +20,7 @@ bool can_have_replica_witnesses(const AllianceState& state) {
   const auto has_router = [](const Participant& participant) {
     return !participant.routers.empty();
   };
-  return state.list_witness_servers().empty() &&
+  return state.list_server_candidates().empty() &&
          std::ranges::any_of(state.participants, has_router);
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/search.h"
+#include "lease/witnesses.h"
 #include "ledger/addresses/additions.h"
 #include "ledger/addresses/ownership.h"
 #include "ledger/core/endpoint_approval.h"
@@ -102,7 +103,7 @@ std::vector<const Router*> list_drain_dependencies(const AllianceState& state,
     if (std::ranges::any_of(routers, is_drained))
       std::ranges::remove_copy_if(routers, std::back_inserter(dependencies), is_drained);
   };
-  add_group(state.list_witness_servers());
+  add_group(list_witness_servers(state));
   for (const Participant& participant : state.participants)
     add_group(
         transform_elements(participant.routers, [](const Router& router) { return &router; }));

@@ -182,6 +182,39 @@ TEST(CapacityTest, LosingOrAddingOneOfSixteenBordersMovesOnlyItsOwnFlows) {
   EXPECT_EQ(network.count_lost_packets(), 0);
 }
 
+// The flows of one pair of addresses have only 256 lanes, so the traffic needs many pairs.
+TEST(CapacityTest, SixtyFourBordersShareTheFlowsEvenlyAndLosingOneLosesNothing) {
+  constexpr std::size_t kMemberCount = 16;
+  PathNetwork network(take_random_seed(), {.router_counts = {1, 2, 64, 1, 1, 1},
+                                           .other_member_count = kMemberCount - 1});
+  std::array<std::vector<PathRouter*>, kStageCount> stages;
+  for (PathRouter& router : network.routers) stages[router.stage].push_back(&router);
+  const auto send_packets = [&](int packet_count, Duration interval) {
+    for (; packet_count > 0; --packet_count) {
+      PathRouter& sender = *network.scheduler.draw_element(stages.front());
+      const PathRouter& receiver = *network.scheduler.draw_element(stages.back());
+      network.send_packet(sender, receiver, 2 * network.scheduler.draw_number(kLightFlowCount), 64);
+      network.scheduler.run_for(interval);
+    }
+  };
+  network.scheduler.run_for(4s);
+  send_packets(2000, 500us);
+  std::vector<std::size_t> packet_counts(64);
+  network.faults.emplace_back([&](const Transmission& sent) {
+    const ByteView bytes = sent.datagram.bytes;
+    if (sent.receiver.stage != kStage || DatagramType{bytes[0]} != DatagramType::kData) return;
+    visit_stamped_packets(bytes.subspan(kTagHeaderSize),
+                          [&](Stamp, ByteView) { ++packet_counts[sent.receiver.index]; });
+  });
+  send_packets(64 * 600, 50us);
+  RecordProperty("figures", fmt::format("{}", fmt::join(packet_counts, ",")));
+  EXPECT_LT(std::ranges::max(packet_counts), 1.25 * 600);
+
+  PathNetwork::kill_router(*stages[kStage][37]);
+  send_packets(4000, 500us);
+  EXPECT_EQ(network.count_lost_packets(), 0);
+}
+
 TEST(CapacityTest, MemoryOfABurstIsKeptForAFewSecondsAndThenFreed) {
   PathNetwork network(0, {.router_counts = {1, 1, 1, 1, 1, 1}});
   const auto& memory_size = network.routers.front().counters.recovery_memory_size;

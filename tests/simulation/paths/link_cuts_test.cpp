@@ -37,7 +37,7 @@ TEST_P(BorderCutTest, RelayReachesTheConnectedBorders) { expect_delivery(/*is_si
 INSTANTIATE_TEST_SUITE_P(LinkCuts, BorderCutTest,
                          testing::Values(std::pair(3, 2), std::pair(4, 2), std::pair(4, 3),
                                          std::pair(6, 4), std::pair(6, 5), std::pair(16, 8),
-                                         std::pair(16, 15)));
+                                         std::pair(16, 15), std::pair(64, 32)));
 
 /// The parameter has one bit for each of three borders whose link to the member is cut.
 class CutCombinationTest : public testing::TestWithParam<unsigned> {};

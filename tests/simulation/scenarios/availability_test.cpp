@@ -23,7 +23,7 @@ class AvailabilityTest : public testing::TestWithParam<int> {
       if (std::ranges::count(router.get_sides(), &alliance, &RouterSide::alliance) > 0)
         routers.push_back(&router);
     }
-    for (const Router* router : alliance.get_state().list_witness_servers())
+    for (const Router* router : alliance.get_state().list_server_candidates())
       borders.push_back(&federation.get_router(router->descriptor.outside));
     if (borders.empty()) borders.assign(alliance.replicas.begin(), alliance.replicas.end());
     for (Host* host : federation.network.get_hosts()) host->set_enabled(true);

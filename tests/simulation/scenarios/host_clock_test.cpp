@@ -54,7 +54,7 @@ TEST_P(HostClockTest, RestartedRouterDeliversNoExpiredDatagram) {
   const Bytes datagram = capture_datagram();
   ASSERT_TRUE(is_delivered(datagram));
   std::vector<Host*> nodes{&receiver, alliance.replicas[GetParam() % kReplicaCount]};
-  if (const auto borders = alliance.get_state().list_witness_servers(); !borders.empty())
+  if (const auto borders = alliance.get_state().list_server_candidates(); !borders.empty())
     nodes.push_back(&federation.get_router(borders.front()->descriptor.outside));
 
   for (Host* node : nodes) node->clock_step = -kClockStep;

@@ -94,8 +94,8 @@ TEST(PlacementTest, ReadsAHostsFileAndLocatesErrors) {
   EXPECT_INPUT_ERROR(read_hosts("::1\n::2 /t1\n"), "hosts:2: the lab has no alliance /t1");
   EXPECT_INPUT_ERROR(read_hosts("::1\n::2 /\n"), "hosts:2: the lab has no alliance / with borders");
   std::string lines;
-  for (int index = 1; index <= 17; ++index) lines += fmt::format("::{}\t/t0\n", index);
-  EXPECT_INPUT_ERROR(read_hosts(lines), "hosts:17: alliance /t0 can have at most 16 borders");
+  for (int index = 1; index <= 65; ++index) lines += fmt::format("::{}\t/t0\n", index);
+  EXPECT_INPUT_ERROR(read_hosts(lines), "hosts:65: alliance /t0 can have at most 64 borders");
 }
 
 TEST(PlacementTest, GivesAnAllianceOneBorderForEachOfItsOwnHosts) {

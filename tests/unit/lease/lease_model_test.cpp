@@ -27,6 +27,9 @@ std::vector<ModelTestCase> list_test_cases() {
       {"RootWithTwoChildren", {"AAABB"}, {.max_restart_count = 1}, {kSecondRound}},
       {"DroppedCarrier", {"EEEa", "-EE-"}, {}, {kEarlierSets}},
       {"DroppedBorderOfOnlyChild", {"AAA", "-AA"}, {.max_restart_count = 1}},
+      {"ReplacedServer", {"EEE-", "-EEE"}, {.max_restart_count = 1}},
+      {"ReplacedMajorityOfServers", {"EEE--", "--EEE"}, {}, {kEarlierSets}},
+      {"ReplacedServerOfChild", {"AA-B", "-AAB"}, {.max_restart_count = 1}},
       {"ReplacedMember", {"EEa-", "EE-b"}, {.max_restart_count = 1, .faulty_index = 2}},
       {"Settlement",
        {"EEa"},
@@ -37,6 +40,10 @@ std::vector<ModelTestCase> list_test_cases() {
        {.max_restart_count = 1, .faulty_index = 3, .checks_settlement = true},
        {kSuspicion}},
       {"SettlementAfterDroppedBorder", {"EEE", "-EE"}, {.checks_settlement = true}, {kRetiredSets}},
+      {"SettlementAfterReplacedServer",
+       {"EE-", "-EE"},
+       {.checks_settlement = true},
+       {kRetiredSets}},
   };
 }
 
