@@ -208,7 +208,7 @@ void validate_trial_prefixes(const AllianceStates& states, const std::string& al
 
 void delegate_prefixes(const Registries& registries, const DelegationPlan& plan,
                        const std::string& alliance, const std::vector<Prefix>& prefixes,
-                       ChangeOutcome required_outcome) {
+                       ChangeOutcome root_outcome, ChangeOutcome lower_outcome) {
   const auto is_assignable = [&](const AllianceState& state) {
     return can_assign(state, prefixes, !plan.empty());
   };
@@ -217,7 +217,9 @@ void delegate_prefixes(const Registries& registries, const DelegationPlan& plan,
       registries.wait_for_state(path, RangeSet(prefixes), is_assignable,
                                 "cannot assign the prefixes until every alliance protects them");
     }
-    if (plan.contains(path)) registries.submit_changes(path, plan.at(path), required_outcome);
+    if (plan.contains(path))
+      registries.submit_changes(path, plan.at(path),
+                                path == kRootAlliance ? root_outcome : lower_outcome);
   }
 }
 

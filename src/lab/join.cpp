@@ -189,16 +189,25 @@ class Join {
     }
     const DelegationPlan plan = plan_delegation(states, node_.alliance, node_.prefixes, options_);
     if (options_.is_trial) validate_trial_prefixes(states, node_.alliance, node_.prefixes);
+    const std::string root(kRootAlliance);
+    const bool enforces_new_space =
+        plan.contains(root) && enforces_new_addresses(states.at(root), plan.at(root));
+    // The root's step completes when every router enforces new addresses. A lower step would only
+    // wait another lease for a router that has stopped since. The member needs no such wait,
+    // because a border with an old state is unready by the end of the new router's start delay.
+    const bool needs_only_root =
+        enforces_new_space && !states.at(root).protected_ranges.overlaps(scope);
+    const ChangeOutcome outcome =
+        options_.is_trial ? ChangeOutcome::kSaved : ChangeOutcome::kComplete;
     const auto submit_plan = [&] {
-      delegate_prefixes(registries_, plan, node_.alliance, node_.prefixes,
-                        options_.is_trial ? ChangeOutcome::kSaved : ChangeOutcome::kComplete);
+      delegate_prefixes(registries_, plan, node_.alliance, node_.prefixes, outcome,
+                        needs_only_root ? ChangeOutcome::kSaved : outcome);
     };
     try {
       submit_plan();
     } catch (const InputError& refusal) {
       // The root refuses new address space while a registry is unreachable. Wait for that one.
-      const std::string root(kRootAlliance);
-      if (!plan.contains(root) || !enforces_new_addresses(states.at(root), plan.at(root))) throw;
+      if (!enforces_new_space) throw;
       try {
         std::ignore = registries_.read_states(lab_.manifest.alliances, RangeSet());
       } catch (const IncompleteError& error) {

@@ -1,5 +1,7 @@
-"""Overlapping joins must meet their deadline while one router has its lease from witnesses."""
+"""Joins must meet their deadline while routers are slow to acknowledge them."""
 
+import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,6 +10,8 @@ import pytest
 JOIN_DEADLINE_S = 20
 JOIN_INTERVAL_S = 0.1
 WITNESS_FALLBACK_DURATION_S = 8
+# The root still waits for the lease of the first paused router then.
+SECOND_PAUSE_DELAY_S = 10
 
 
 def measure_join(lab, index):
@@ -30,3 +34,17 @@ def test_joins_meet_deadline_while_a_router_lacks_its_registry(lab, firewall, jo
     with ThreadPoolExecutor(join_count) as executor:
         durations_s = list(executor.map(lambda index: measure_join(lab, index), range(join_count)))
     assert max(durations_s) < JOIN_DEADLINE_S, f"{durations_s=}"
+
+
+@pytest.mark.long
+def test_routers_that_pause_at_different_levels_delay_a_join_by_one_lease(lab):
+    lab.up("--shape", "2x2x2")
+    first_router, second_router = lab.get_node("t1-r1-m0"), lab.get_node("t0-r0-border0")
+    lab.pause(first_router)
+    with ThreadPoolExecutor(1) as executor:
+        join = executor.submit(measure_join, lab, 0)
+        time.sleep(SECOND_PAUSE_DELAY_S)
+        os.kill(second_router.pid, signal.SIGSTOP)
+        duration_s = join.result()
+    lab.resume(first_router, second_router)
+    assert duration_s < JOIN_DEADLINE_S
