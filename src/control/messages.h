@@ -246,7 +246,7 @@ struct ReachabilityRequest {
   std::uint64_t round = 0;
 };
 
-/// The positive answer. There is no negative one.
+/// The positive answer or, with round 0, a notice that one of those registries is unreachable.
 struct ReachabilityReply {
   std::uint64_t round = 0;
 };

@@ -48,7 +48,7 @@ BootTime ClientHost::poll(Instant now) {
       close(call.connection);
       call.connection = connect(scheduler.draw_element(alliance_.replicas));
       send(call.connection, call.request);
-      call.retry_time = now.boot + scheduler.draw_duration(1ms, 8s);
+      call.retry_time = now.boot + retry_timeout.value_or(scheduler.draw_duration(1ms, 8s));
     }
     deadline = std::min(deadline, call.retry_time);
   }

@@ -24,6 +24,8 @@ class ClientHost final : public Host, private ControlNode {
 
   /// Dates the requests after a recovery, which may have taken a wrong time from a witness.
   std::optional<HistoryPosition> known_position;
+  /// How long a request waits on one connection. By default each attempt draws up to 8 s.
+  std::optional<Duration> retry_timeout;
 
  private:
   struct Call {

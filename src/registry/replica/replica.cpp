@@ -198,7 +198,7 @@ BootTime Replica::poll_services(Instant now) {
                        reports_.poll(now.boot), watches_.poll(term_, now.boot),
                        transitions_.poll(term_, now), position_probe_.poll(now.boot)});
   deadline = std::min(deadline, context_.traffic_probe.poll(context_, now.boot));
-  probe_.poll(term_);
+  probe_.poll(term_, now.boot);
   usage_.poll(term_, now.boot);
   clients_.serve_clients(now.boot, [&](ConnectionId connection, Client& client) {
     return serve_client(connection, client, now);

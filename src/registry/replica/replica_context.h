@@ -5,6 +5,7 @@
 
 #include "alliance/access.h"
 #include "alliance/ancestry.h"
+#include "base/search.h"
 #include "control/messages.h"
 #include "control/transport.h"
 #include "ledger/core/proposal.h"
@@ -68,6 +69,12 @@ struct ReplicaContext {
     if (!is_leader || log_index == 0) return false;
     const ConsensusStatus& status = consensus.get_status();
     return status.term == term && status.commit_index < log_index;
+  }
+
+  /// Returns whether the lease request of the watcher with `key` is overdue.
+  [[nodiscard]] bool is_silent(const PublicKey& key, BootTime now) const {
+    return get_or_default(request_times, key, BootTime::min()) <
+           now - kLeaseRenewalInterval - kMaxRequestDelay;
   }
 
   [[nodiscard]] std::optional<ClientRole> find_role(const PublicKey& key) const {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "registry/replica/replica_context.h"
 
@@ -9,6 +10,9 @@ namespace zanmere {
 
 /// Finds out whether every registry below this one has a leader that can confirm changes, without
 /// writing to any of them. A round asks each child, which answers after a round of its own.
+///
+/// A silent child is only slow while two of its replicas ask for leases, and it reports the same of
+/// the silent registries below it. Otherwise it is unreachable.
 class ReachabilityProbe {
  public:
   /// The newest round that has been sent on one child's connection.
@@ -20,12 +24,15 @@ class ReachabilityProbe {
   [[nodiscard]] std::uint64_t start_round() { return ++last_round_; }
   /// Returns the attached children that have not answered `round` or a later one.
   [[nodiscard]] std::vector<ParticipantId> list_silent_children(std::uint64_t round) const;
+  /// Returns those of them that are unreachable.
+  [[nodiscard]] std::vector<ParticipantId> list_unreachable_children(std::uint64_t round,
+                                                                     BootTime now) const;
 
   void serve_session(ConnectionId connection, Session& session) const;
   void handle_reply(const PublicKey& child_key, Session session, const ReachabilityReply& reply);
   /// Takes a request of the parent, which `poll` answers on `connection`.
   void handle_request(ConnectionId connection, const ReachabilityRequest& request);
-  void poll(std::uint64_t term);
+  void poll(std::uint64_t term, BootTime now);
 
  private:
   struct ParentRequest {
@@ -44,9 +51,13 @@ class ReachabilityProbe {
   ReplicaContext& context_;
   std::uint64_t last_round_ = 0;
   std::map<ParticipantId, std::uint64_t> answered_rounds_;
+  /// The children whose last reply has said that a registry below them is unreachable.
+  std::set<ParticipantId> failed_children_;
   /// An answer covers all earlier rounds, so requests that arrive during a check share the next.
   std::optional<ParentRequest> waiting_request_;
   std::optional<Check> check_;
+  /// The parent has been told of an unreachable registry since its last request.
+  bool is_failure_reported_ = false;
 };
 
 }  // namespace zanmere

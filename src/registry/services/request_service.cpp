@@ -18,6 +18,8 @@ namespace {
 
 /// After this time a request is validated without the answers of other registries.
 constexpr std::chrono::seconds kQuestionTimeout{3};
+/// New address space waits this long for a registry that runs, but does not answer.
+constexpr Duration kSlowRegistryTimeout = kLeaseDuration;
 /// The leader tries a request with more changes and prefixes than this before it replicates it.
 constexpr std::size_t kMaxUnexaminedItemCount = 1'000;
 constexpr std::size_t kAuditPageSize = std::size_t{4} << 20;
@@ -273,9 +275,13 @@ bool RequestService::collect_answers(const RequestSession::Asking& asking,
   return change_context.unreachable_children.empty();
 }
 
-bool RequestService::is_silent(const PublicKey& key, BootTime now) const {
-  return get_or_default(context_.request_times, key, BootTime::min()) <
-         now - kLeaseRenewalInterval - kMaxRequestDelay;
+bool RequestService::has_timed_out(const RequestSession::Asking& asking, BootTime now) const {
+  if (now < asking.arrival_time + kQuestionTimeout) return false;
+  // The answers to a usage query expire, so a request with one cannot wait longer.
+  return asking.question != RequestSession::Question::kReachability || asking.usage_query ||
+         now >= asking.arrival_time + kSlowRegistryTimeout ||
+         probe_.list_silent_children(asking.round).empty() ||
+         !probe_.list_unreachable_children(asking.round, now).empty();
 }
 
 std::vector<RouterId> RequestService::list_offline_routers(const ChangeRequest& request,
@@ -285,7 +291,7 @@ std::vector<RouterId> RequestService::list_offline_routers(const ChangeRequest& 
   const auto watchers = list_watchers_();
   std::erase_if(routers, [&](const Router* router) {
     const PublicKey& key = router->descriptor.signing_key;
-    return watchers.contains(key) && !is_silent(key, now);
+    return watchers.contains(key) && !context_.is_silent(key, now);
   });
   return transform_elements(routers, &Router::id);
 }
@@ -391,7 +397,7 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
         context_.witness_probe.delays_change(
             context_.ledger, asking->arrival_time,
             [&, watchers = list_watchers_()](const PublicKey& key) {
-              return !watchers.contains(key) || is_silent(key, now.boot);
+              return !watchers.contains(key) || context_.is_silent(key, now.boot);
             },
             now.boot);
     // This process has been paused. The client repeats its request on a new connection.
@@ -402,7 +408,7 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
       session.phase = RequestSession::Deferred{std::move(asking->request)};
     } else if ((collect_answers(*asking, change_context, now.boot) &&
                 usage->unanswered_children.empty() && !awaits_witnesses) ||
-               now.boot >= asking->arrival_time + kQuestionTimeout) {
+               has_timed_out(*asking, now.boot)) {
       conclude_request(client_key, session, std::move(asking->request), std::move(change_context),
                        *usage);
     }
@@ -467,7 +473,7 @@ LedgerReply RequestService::make_ledger_reply(const RequestSession::Reading& rea
     if (watcher == watchers.end()) return;
     reply.routers.push_back({.name = router.descriptor.name,
                              .version = watcher->second,
-                             .is_silent = is_silent(watcher->first, now)});
+                             .is_silent = context_.is_silent(watcher->first, now)});
   });
   reply.release = get_own_release();
   reply.node_releases = context_.versions.releases;

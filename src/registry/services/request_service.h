@@ -119,8 +119,8 @@ class RequestService {
   /// Writes the answers so far to `change_context`, and returns whether they are complete.
   bool collect_answers(const RequestSession::Asking& asking, ChangeContext& change_context,
                        BootTime now) const;
-  /// Returns whether the lease request of the router with `key` is overdue.
-  [[nodiscard]] bool is_silent(const PublicKey& key, BootTime now) const;
+  /// Returns whether the request is validated without the answers that are still missing.
+  [[nodiscard]] bool has_timed_out(const RequestSession::Asking& asking, BootTime now) const;
   /// Returns the offline routers on which the validity of a drain in `request` depends.
   [[nodiscard]] std::vector<RouterId> list_offline_routers(const ChangeRequest& request,
                                                            BootTime now) const;
