@@ -33,6 +33,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [The DPDK port: lookahead and backlogs](design/dpdk-port.md)
 - [The router's own memif driver](design/memif-driver.md)
 - [Idle cost of a node](design/idle-cost.md)
+- [Sparse traffic on sockets](design/sparse-traffic.md)
 
 ### Recovery and overload
 
@@ -89,6 +90,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [The duration of `make test`](design/test-duration.md)
 - [Expected failures that can fail](design/expected-failures.md)
 - [Measuring a rate that can be trusted](design/load-measurement.md)
+- [The benchmark of the main job](design/main-job-benchmark.md)
 - [The baseline commit](design/baseline.md)
 - [Figures of release 0.1.0](design/release-figures.md)
 - [Outcomes of the losses and limits that release 0.3.0 had recorded](design/recorded-limits.md)

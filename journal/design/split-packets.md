@@ -41,6 +41,10 @@ An idle machine ran each variant for 5 s, in three alternating rounds. Each vari
 The CPU times of the last two do not differ measurably. We chose parts for the order and the number of datagrams. On 10 CPUs, both lost packets
 only in the sink's socket, which holds 10 ms. Six of the nine runs of parts included a variant of the ramp below.
 
+**The target is not met on every host.** On a second idle machine, whose builds took 1.4 times as long, five runs of 22 s on 10 CPUs lost 0.02%, 0.03%,
+0.07%, 0.10% and 0.13%, against 37% for 0.4.0. Those runs did not record where. The routers leave about 2.5 CPUs to the generator and the sink, so
+the next step is about 15% less CPU time per packet, or fewer stalls from new memory (see below).
+
 ## Design
 
 A split packet has a sequence number of its own, which no datagram carries. The receiver acknowledges it once it has all parts, so recovery treats it
@@ -61,9 +65,9 @@ were later still, and the first router's socket overflowed. On a machine that wa
 
 | Variant | Loss, % |
 |---|---|
-| Parts | 3.4 to 18, in 11 runs |
+| Parts | 3.4 to 18, in 12 runs |
 | Small pages | 3.9, 4.7, 8.5 |
-| Retention capped at 100 ms | 0.3 (in the sink) |
+| Retention capped at 100 ms | 0.30, 0.45 |
 | Retention grows at an eighth of real time while the worker counts as starved | 3.4, 4.9 |
 | The same at all times | 0.4, 5.2 |
 
