@@ -73,6 +73,9 @@ of 7 interleaved ratios to plain forwarding, on a busy virtual machine.
 | To non-members | 0.12 | 0.61 |
 | Flood | 0.27 | 1.33 |
 
+The column for 0.4.0 is from an earlier run with the same method. The differential test and the other unit tests of the programs pass on Linux 6.1.0-61 under QEMU. So do five
+tests with real links, which use `clsact` there: both of `--undo`, the repair of deleted programs, a link without Ethernet, and the host's own tc filters.
+
 ## Limits
 
 - A sibling link trusts enforced sources only while *all* other routers of the member are ready, because nothing says which of them is behind the link.
