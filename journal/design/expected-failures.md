@@ -20,4 +20,5 @@ fails at 13. `HeavySenderCostsALightBestEffortSenderNothing/2` no longer fails a
 
 The four cases at 2 and 3 Mpps passed unless every packet was lost. They must now deliver 1 Mpps, the rate that another test requires without loss.
 The worst earlier run on 32 CPUs delivered about 1.4 Mpps. The bound itself has run only on 12 CPUs that compilers kept busy. There the cases
-delivered 0.53 to 0.73 Mpps and failed, so it still needs a run on an idle machine.
+delivered 0.53 to 0.73 Mpps and failed, so it still needs a run on an idle machine. On 12 reserved CPUs of the same machine, the two cases with a killed border delivered 0.81 and 0.85 Mpps
+(release 0.4.0: 0.69 and 0.75), so they fail the bound. Six routers delivered all of 2 Mpps ([wire-time.md](wire-time.md)).

@@ -60,6 +60,8 @@ Packets for the router's host have a token bucket of their own. A flood of them 
 At a member, bare packets are never filtered, because a flood of them cannot be told from native traffic. With flow rules, they share the
 worker equally with the tagged datagrams. Without, a flood of bare packets still takes the place of genuine datagrams, and only the cheaper drops help.
 
+[wire-time.md](wire-time.md) has the losses under a flood.
+
 ## Cheaper drops
 
 One worker of a border, 0.5 Mpps beside 10 Mpps of bare, forged and replayed frames that know the streams. Nine alternating trials of 0.5 s on a busy machine:
@@ -74,3 +76,5 @@ The last step is within the noise of this run. The prototype of the two gained 1
 
 The summary samples only beyond 327,680 drops per second, one in 16, at a random position within each 16. The replay check runs as a
 pass of its own, and only while one datagram in 16 is a replay, so ordinary traffic pays one subtraction per group.
+
+`DropSummary::get_count` had no caller outside its tests, and is gone with its two assertions.

@@ -184,8 +184,7 @@ def test_overloaded_border_loses_no_acknowledgements():
 
 
 @pytest.mark.long
-@EXCEEDS_CAPACITY
-@pytest.mark.parametrize("rate", [2_000_000, 3_000_000])
+@pytest.mark.parametrize("rate", [2_000_000, pytest.param(3_000_000, marks=EXCEEDS_CAPACITY)])
 def test_six_routers_carry_a_high_rate_during_a_seed_change_and_then_idle(lab, rate):
     duration_s = 2 * PERIOD_S + 2
     lab.up("--shape", "2x1x1", "--borders", 1, "--dpdk")
