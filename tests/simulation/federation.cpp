@@ -70,7 +70,7 @@ AddParticipant Federation::create_borders(Alliance& child) {
   AddParticipant participant{child.descriptor.name};
   for (const auto& replica : child.descriptor.replicas)
     participant.replica_keys.push_back(replica.key);
-  const unsigned max_count = std::max(min_border_count_, 3U);
+  const unsigned max_count = get_max_border_count();
   for (auto count = min_border_count_ + scheduler.draw_number(max_count + 1 - min_border_count_);
        count > 0; --count) {
     participant.routers.push_back(create_border(child).get_descriptor());

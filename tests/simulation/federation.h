@@ -27,6 +27,8 @@ class Federation {
   void create_registry(Alliance& alliance, std::vector<Change> changes, const Alliance* parent);
   [[nodiscard]] std::string generate_name(std::string_view kind);
   [[nodiscard]] RouterHost& get_router(const Endpoint& endpoint) const;
+  /// Returns the limit on the borders with which an alliance is created.
+  [[nodiscard]] unsigned get_max_border_count() const { return std::max(min_border_count_, 3U); }
 
   Scheduler& scheduler;
   Network network;

@@ -133,8 +133,8 @@ std::vector<const RouterHost*> Traffic::follow_datagram(const RouterHost& sender
                                                         std::optional<PortOutput> datagram,
                                                         bool awaits_release) {
   // A packet can be returned once by each border of an alliance, and pass their ring every time.
-  // So this limit applies to the hops outside the rings.
-  constexpr std::size_t kMaxHopCount = 23;
+  // So this limit applies to the hops outside the rings. It is 23 for three borders.
+  const std::size_t max_hop_count = 5 + 6 * federation_.get_max_border_count();
   std::size_t hop_count = 1;
   // Counts only the visits since the last hop between two participants.
   std::map<const RouterHost*, unsigned> visit_counts;
@@ -147,7 +147,7 @@ std::vector<const RouterHost*> Traffic::follow_datagram(const RouterHost& sender
       ++hop_count;
       visit_counts.clear();
     }
-    require_that(hop_count <= kMaxHopCount && ++visit_counts[&router] <= Stamp::kMaxRelayCount,
+    require_that(hop_count <= max_hop_count && ++visit_counts[&router] <= Stamp::kMaxRelayCount,
                  "a packet from {} is in a loop", sender.name);
     path.push_back(&router);
     auto next_datagram = forward_packet(router, Origin::kOutside, datagram->bytes);
