@@ -7,4 +7,7 @@ never seemed to answer, so the router had no evidence of a change when a discard
 
 **Fix.** The marker is read from the quoted probe. The fast path now passes all ICMP packets to the full parser, instead of two sizes.
 
+The first version of this fix read the protocol of a malformed frame's empty payload, which the size check had excluded. The differential test found
+that under the sanitizers.
+
 **Test.** `ExpiryProberTest`.

@@ -23,7 +23,7 @@ std::uint8_t get_icmp_protocol(Family family) {
 }  // namespace
 
 bool ExpiryProber::is_answer(ByteView packet) noexcept {
-  if (!is_icmp(packet)) return false;
+  if (!is_whole_packet(packet) || !is_icmp(packet)) return false;
   const PacketFields fields = parse_packet_fields(packet);
   const Family family = fields.source.address.family;
   // Padding and extensions (RFC 4884) may follow the quoted probe.

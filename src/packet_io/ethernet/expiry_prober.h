@@ -14,14 +14,13 @@ namespace zanmere {
 /// only if it would otherwise have forwarded it.
 class ExpiryProber {
  public:
-  /// A cheap precondition of `is_answer`, with the same requirement.
+  /// A cheap precondition of `is_answer`. Requires that `measure_packet` has accepted `packet`.
   [[nodiscard]] static bool is_icmp(ByteView packet) noexcept {
     const std::size_t is_ipv6 = get_ipv6_bit(packet);
     constexpr std::array<std::uint8_t, 2> kProtocols{IPPROTO_ICMP, IPPROTO_ICMPV6};
     return packet[9 - 3 * is_ipv6] == kProtocols[is_ipv6];
   }
-  /// Returns whether `packet` is any ICMP error about a probe. Requires that `measure_packet` has
-  /// accepted it.
+  /// Returns whether `packet` is any ICMP error about a probe. It may be malformed or empty.
   [[nodiscard]] static bool is_answer(ByteView packet) noexcept;
 
   explicit ExpiryProber(const Address& own_address) : own_address_(own_address) {}

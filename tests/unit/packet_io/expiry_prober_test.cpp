@@ -36,5 +36,13 @@ TEST(ExpiryProberTest, RecognizesOnlyItsOwnProbesInErrorsWithOrWithoutExtensions
   }
 }
 
+// The frame parser passes a malformed packet as empty bytes.
+TEST(ExpiryProberTest, RejectsATruncatedAnswer) {
+  const Address sample = parse_prefix("10.1.0.0/16").address;
+  const Bytes answer = make_error(sample, ExpiryProber(sample).start_probe({&sample, 1}), 0);
+  for (std::size_t size = 0; size < answer.size(); ++size)
+    EXPECT_FALSE(ExpiryProber::is_answer(ByteView(answer).first(size))) << "size=" << size;
+}
+
 }  // namespace
 }  // namespace zanmere
