@@ -63,6 +63,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [The audit log outside the snapshot](design/audit-log.md)
 - [Distributing the alliance state](design/state-distribution.md)
 - [Transferring large states](design/state-transfer.md)
+- [Two million prefixes](design/large-table.md)
 - [Control transport and administration client](design/control-transport.md)
 - [Recovering from overload](design/overload.md)
 - [A fallback that costs less than normal operation](design/fallback.md)

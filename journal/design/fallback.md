@@ -28,6 +28,26 @@ Otherwise a faulty border could pass the digest off as one router's challenge, a
 | One round per second | A border's request could wait a second, and a second failure would then make it unready. |
 | A longer backoff for connections | The routers must be back within 10 s. |
 
+**Cost.** After an outage of over 6 s, a member router returns to the registry up to 6 s after that does, and not within 1 s. It has the witnesses' lease
+and their states meanwhile. If it has no lease, for example because the whole alliance was down, its traffic waits that much longer.
+
+## One region
+
+`bench.scale.fallback cost` counts the running nodes of a region with 50 members, for 12 s from 20 s after each fault. A message counts at both ends. The two
+releases ran side by side, once, on a busy machine, so only large differences in CPU time mean anything.
+
+| | Release 0.4.0: messages/s | CPU (ms/s) | Now: messages/s | CPU (ms/s) |
+|---|---|---|---|---|
+| Healthy | 243 | 26.7 | 242 | 31.6 |
+| The replicas are paused | 262 | 24.4 | 150 | 18.5 |
+| And one border | 903 | 89.1 | 195 | 33.3 |
+| And two borders | 773 | 77.2 | 139 | 29.7 |
+| All five are killed | 1,271 | 175.4 | 207 | 42.9 |
+
+Every case takes fewer messages than normal operation. With signatures, the CPU time is about equal to the normal one, and not below it. The last row
+was measured before new connections moved into the renewal slots. An alliance whose participants are all borders still costs more without its registry, because
+those cannot back off.
+
 ## The simulation
 
 `StarvationTest` gives all hosts one CPU. A message takes 50 µs, a signature or its check 100 µs and a handshake 1 ms; those are assumptions. About 40

@@ -61,6 +61,46 @@ Both ends must run 0.5.0. No activation is needed, because the client's `Watch` 
 | Any server that refuses the chunks may start a second transfer after 7 s | A witness with a short history always refuses. After an outage, the router got 74 chunks of 35. | Its offer waits 2 s, and for as long as two hosts deliver. |
 | The first offer of a replica wins | A whole state of 47 chunks from a witness beat a delta of 8. | A delta outranks a whole state. |
 
+## A cold start on one machine
+
+The lab has 80 members with 440,239 real prefixes in four regions: 119 processes on 4 CPUs. All of them share one limit of 100 Mbit/s, which
+stands for a federation's links. `bench.scale.cold_start` takes one copy to be what one node of each kind receives when it starts alone.
+Each column is one run on a busy machine. The cells have the seconds until half, 90% and all of the nodes were ready.
+
+| | Release 0.4.0 | Now |
+|---|---|---|
+| Replicas, 21 | At most 2.1 | At most 2.7 |
+| Members, 80 | 66.4, 81.7, 84.9 | 9.4, 10.2, 10.3 |
+| Regional borders, 12 | 97.5, 99.6, 100.2 | 9.3, 10.3, 10.4 |
+| Top-level borders, 6 | 99.7, 101.1, 101.2 | 5.9, 10.5, 10.6 |
+| One copy of each state (MB) | 307.8 | 74.7 |
+| Received (MB), and in copies | 965.6, 3.14 | 76.2, 1.02 |
+| On the link, with TLS, TCP and resends (MB) | 1,212 | 97.0 |
+| The limit: one copy at the link's rate (s) | 24.6 | 6.0 |
+| The last node, over that limit | 4.1 | 1.8 |
+| The link was busy | 96% | 73% |
+| The CPUs were busy | 70% | 95% |
+
+Timed from the start of `lab up`, three more runs took 13, 13 and 11 s and put 91, 90 and 101 MB on the link. A further run of 0.4.0 took 104 s and 1,241 MB.
+In a fifth run of the new code, the last members were ready only after 12.9 s, and 3.4 s after the last border.
+
+The columns alone divide the bytes by 4.1, and the chunks by 3.1. Segments of 536 bytes, their acknowledgements and the handshakes add 27% on the link, so the link itself carries
+1.3 copies. The start now waits for the CPUs and the link together. The last nodes are under 0.5 s behind the 90%, and why they were last was not traced.
+
+**The priority of borders is not measured here.** It applies only at a server whose own 2 MiB are in flight, and this lab's limit is shared by all
+servers. Only `ChunkServiceTest` shows it.
+
+## Questions for separate hosts
+
+`lab create --hosts` makes such a lab, and each host's `zanmere_control_bytes_total` and node logs give the table above.
+
+1. Do 10,000 members with 1.3 million prefixes start within twice the limit, and what stops 30,000? One machine has neither the memory nor separate links.
+2. Does the limit of 2 MiB keep a leader's heartbeats on time when its own link is the bottleneck? Does it slow a root whose clients are 150 ms away?
+3. Do borders finish first there?
+4. Under cold-start load, every transfer exceeds 1 s and uses all servers. Does that cost more encodings on the borders than it saves at the leader?
+5. A child's replica does not store its parent's state, and fetches it after each start. That was 18% of the bytes above. Is storing it worth a format?
+6. Does the [fallback](fallback.md) end an overload whose cause is a network that drops packets, and not only late processes?
+
 ## Limits
 
 - A transfer starts again if every server has lost its two states, for example because all have restarted and the revision has changed.
