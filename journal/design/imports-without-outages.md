@@ -87,6 +87,20 @@ spoofer. `prefix add` without `--trial` also ends a trial, and does not ask the 
 ## The export of 2025-07-20
 
 `bench/imports.py` lets the largest networks import an export in turn, and checks the result without code of the product.
+The export has 723,521 rows in 75 MB. All figures are from a machine that ran other work, so the wall times are upper bounds.
+
+| Measurement | Result |
+|---|---|
+| The 1,226 largest networks, with the real command, in one alliance | No refusal. 359,790 prefixes, 28,173 exclusions and 85,884 native prefixes. Every hundredth import took 1.2 to 4.0 s, with a median of 1.5 s. The run was stopped there for lack of time, before its check. |
+| CPU time of a dry run for AS13335, three alternating runs | 2.3 to 3.0 s with 0.4.0, and 0.9 to 1.0 s now. Both need 190 MB. |
+
+The gain is that of Boost.JSON's streaming parser over the callback interface of nlohmann/json. I did not try simdjson, which needs a
+further package and reports no position for some errors. A third of the remaining time is the kernel's, mostly for the growing buffer of
+the file. An import also reads its alliance's whole state. With many participants, the ledger's time is in `RangeSet::select_overlapping`,
+which `resolve_claims` calls once for each of them.
+
+Four sample files were saved again in 131 ways. None was misread, and 96 gave the same result. The others were refused with their file and
+cause. Only one of those had an ordinary form: a time with a space in place of the `T` and with a zone.
 
 ## Tests
 
