@@ -17,7 +17,10 @@ it becomes a transition that waits, and a later `prefix relax` cancels it. That 
 | Beyond 100,000 ranges, the largest record becomes covering prefixes. | Version 4 discarded the oldest ranges. Beyond 1,024 routers, the oldest record is still lost. |
 
 **Cost.** A report does not tell such a router from a trial that has not started, so the second also needs `router forget` after its alliance has been removed.
+That is usually right, because a router that has never connected has not reported its setting. The fault simulation found this wait, and its administrators now run the command.
 An enforcing command in the few milliseconds before the router's acknowledgement is refused, and must be repeated.
+
+**Open.** A report lacks the excluded addresses that such a router's member still holds. A parent that removes or disconnects the child can enforce them for another holder.
 
 **Tests.** `LostRangesTest`, and in `tests/federation/test_stale_states.py` the case of `prefix remove`, which was an expected failure, and the cut-off transfer.
 

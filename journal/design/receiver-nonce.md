@@ -13,12 +13,19 @@ fix that, because the run is identical to a first start. The sender must prove t
 | **Derive the key from the nonce** | One HMAC and one key expansion for each peer, worker and epoch. 11 bytes in each acknowledgement. |
 
 A sender already waits for an acknowledgement before its first packet, so the nonce costs no round trip. The flag is among the header bytes that
-`StreamIndex` looks up, and the key is in `HeaderTemplate`, so no instruction is added for a packet. An active peer's expanded keys take 11 instead of 5.5 KiB.
+`StreamIndex` looks up, and the key is in `HeaderTemplate`, so the common path of a packet is unchanged. The rates were not measured again. An active peer's expanded keys take 11 instead of 5.5 KiB.
 
 **Idle senders** were the difficulty. A sender that has missed a restart still has the old nonce. The receiver cannot tell its datagram from a forged one,
 and must not answer it. The packet would wait for a timeout, and count as `tag_mismatch`, which operators read as an attack. Polling each worker of each peer
 needs the worker counts, and causes 8 probes and 8 answers each. So a router sends one datagram to each peer, and the workers there share the nonce in
 `PeerState`. An idle channel reads it before its first packet. P1 never depends on which nonce a sender takes, so a wrong one only costs a timeout.
+
+The announcement gives an idle peer a channel, a stream and its epoch keys at worker 0, which a member router did not have before. In one lab of 50 members, a
+member router's anonymous memory grew from 3.0 to 3.8 MiB (median), about 16 KiB for each peer.
+An alliance of thousands of members would need those channels to be released.
+
+The fault simulation runs no timers of the packet path, so it sent no announcement, and 8 of 40 schedules failed on a first packet that needed a resend.
+`RouterHost::announce_nonce` stands in for it there, and `NonceTest` covers the real one and its loss.
 
 **The activation** needs no settlement. A sender uses a nonce as soon as it has one, whatever its own state says, because only a router with version 5
 sends one. The receiver requires the data key once its last lease on version 4 has ended, 12 to 15 s later. A process that starts after the activation never
