@@ -78,3 +78,18 @@ The summary samples only beyond 327,680 drops per second, one in 16, at a random
 pass of its own, and only while one datagram in 16 is a replay, so ordinary traffic pays one subtraction per group.
 
 `DropSummary::get_count` had no caller outside its tests, and is gone with its two assertions.
+
+## On sockets
+
+Each worker has four sockets on the `outside` endpoint: data with the secret, acknowledgements with it, bare datagrams, and tagged ones without it. A
+classic BPF program selects among them before any receive buffer, and the control thread replaces it with each secret. Bare datagrams have their own
+socket so that a flood that only looks tagged takes no native packet. Beside a backlog, the last two are read in one pass of eight.
+
+One member sent 200,000 packets/s to another, whose router had one CPU and a flood of 13 to 20 Mpps with random headers. Three alternating runs of 5 s:
+
+| Build | Lost | Resent | 99th percentile of delay |
+|---|---|---|---|
+| 0.4.0 | 0 | 16,000 to 69,000 | 105 to 155 ms |
+| With the secret | 0 | 0 | 2 to 3 ms |
+
+The flood came over loopback in batches of 64, so its sender paid the kernel's time. On a real link, that time is the receiver's, and no socket filter saves it.
