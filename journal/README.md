@@ -40,6 +40,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [Recovery instead of detection](design/recovery.md)
 - [Border failover](design/failover.md)
 - [Dividing flows among borders](design/border-selection.md)
+- [64 borders per alliance](design/many-borders.md)
 - [A second copy instead of a loss](design/member-routers.md)
 - [Loss under overlapping faults](design/overlapping-faults.md)
 - [Congestion is not failure](design/congestion.md)
@@ -68,6 +69,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [Recovering from overload](design/overload.md)
 - [A fallback that costs less than normal operation](design/fallback.md)
 - [Batching a stream of new blocks](design/grant-batches.md)
+- [What delays or refuses a join](design/join-delays.md)
 - [Seed changes](design/seed-changes.md)
 - [Running the whole federation](design/scale.md)
 - [Versions and rolling upgrades](design/versions.md)

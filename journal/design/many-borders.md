@@ -1,0 +1,63 @@
+# 64 borders per alliance
+
+## Problem
+
+With 3,000 members, 79% of all packets cross the top tier, and a top-level alliance needs about 200 million packets per second. An
+alliance had at most 16 borders. No format set that limit. Every border was a witness server, and every router connected to all of them.
+With only the constants raised, a lab of two alliances with 64 borders had 22,000 connections, and was not ready after 180 s on 2 CPUs.
+
+## Witness servers
+
+| Option | Assessment |
+|---|---|
+| The first five borders | A prototype was ready in 9.9 s on 2 CPUs. Three dead borders among the five stop every change for good. |
+| A new list of servers in the state | It needs a field, a rule for each command that adds or revokes a border, and its own proof. |
+| List the surplus borders as dropped | **Built.** |
+
+The leader already drops a silent border and appoints it again. A change of servers is the same step, so the rules for witness sets,
+confirmation and settlement are unchanged. `limit_selection` keeps at most five undropped borders of a participant from version 5, whatever a
+leader proposes. A participant with up to five borders behaves exactly as before. The activation keeps the first five that were not dropped.
+
+- The leader keeps a server for as long as it runs, because a router with an old state knows only the old servers. A former server
+  still answers such a router.
+- It replaces a drained server. Otherwise the third drain would be refused while 59 borders were idle.
+- The state names no carriers. The /24 or /48 of the control endpoint stands for one.
+
+**Cost.** Five servers tolerate fewer simultaneous failures than 16. If the failed ones are a quorum, changes wait for them or for
+`witness off`, however many other borders run. That takes three servers in an alliance without other participants, and all five beside six
+auxiliary votes. Failures that are 4 s apart are replaced one by one. Traffic needs no witness while the registry works.
+
+The lease model has four new cases, in which a set replaces one or most of its primary witnesses. Five servers with a restart
+did not finish in 100 s on a busy machine, so the cases have three. `simulation --borders 7` had no failure in 24 schedules.
+Two later ones exceeded its limit of 23 hops, which assumed three borders that each return a packet. Both paths ended, and the limit now follows the number of borders.
+
+## Relays and probes
+
+A packet could pass the whole ring twice. Rings of up to 16 borders keep that, and their tests are unchanged. In a larger ring, a border relays
+only to the first available sibling after each quarter, and a packet makes at most three hops. The previous hop still tries every border for a
+returned packet.
+
+I first limited all probes of siblings to those three. That was wrong. With 32 of 64 borders cut off from a member and from the other 32, it lost 938
+of about 15,000 packets, because each border found the siblings beyond the cut one timeout at a time. The full ring lost none, and neither did the short
+ring with all probes. A border therefore probes every sibling when a whole participant has failed, and three when one of its routers has.
+
+## Balance
+
+1,024 buckets suffice: 16 per border. The first test of the balance used one pair of addresses, and the busiest border had 2.1 times the mean. After the
+first hop, the 8 bits of the lane stand for the ports, so one pair has 256 groups of flows. With 256 pairs, the simulation gives 1.10.
+
+A lab with 64 borders in each of two alliances, 143 processes, misses the goal of 1.25. Its 8 to 12 CPUs were shared with compilers, at a load average of 45 to 104
+on 32 CPUs, and the median delay was 24 to 32 ms. No idle run exists yet.
+
+| Packets/s | Ready after | Busiest against the mean, in two runs of 8 s and both alliances | Lost when a border is killed, twice | Longest delay then |
+|---|---|---|---|---|
+| 10,000 | 5.9 s | 2.1 to 2.9 | 0 of 100,000 | 1.2 s |
+| 20,000 | 4.6 s | 2.2 to 2.8 | 0 of 200,000 | 1.3 s |
+
+The likely cause is the preference for near routers. `nearer_count` is a strict rank, so the few borders with the lowest `min_rtt` take all flows, and the lowest
+of 64 noisy minima is clearly below most others. That is a guess. Repeat the run on idle CPUs, and then without that preference.
+
+## Not measured
+
+Borders on hosts of their own, and several workers at a high rate. `NextHopSelector::update_candidates` is quadratic in the borders, and each change
+of a rating hashes 65,536 pairs of bucket and border. Both run on a worker, so profile them first.
