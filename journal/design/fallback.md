@@ -58,8 +58,15 @@ seeds. "Before" is the new code with all of the above switched off.
 |---|---|---|
 | 8 | 22, 16, 14 | 5, 6, 4 |
 | 4 | Not in 40 s | 9, 10, 12 |
+| 3 | Not run | 16, 28, 24 |
 | 2 | Not in 40 s | Not in 40 s |
 
 The test uses 5. **The last row is open:** a control plane whose idle load takes half of all CPU time stays overloaded in this model.
+
+Without the starvation, the same model is stable at 2, so that overload does sustain itself. Two guesses at its cause were wrong. Neither
+helped at 2, 3 or 4: not repeating a request at once after a reply that was too slow for a clock, and backing off although a clock is in doubt.
+An earlier version of the model spent much of its time on the handshakes of connections that servers had closed as idle, so count those first.
+
+Without the shared rounds, both tests fail. Without the backoff of the lease requests, only that of the message count does.
 
 The first model let a busy host run its timers. Servers then closed connections as idle whose messages were still queued, which a real event loop does not do.
