@@ -73,7 +73,11 @@ of 7 interleaved ratios to plain forwarding, on a busy virtual machine.
 | To non-members | 0.12 | 0.61 |
 | Flood | 0.27 | 1.33 |
 
-The column for 0.4.0 is from an earlier run with the same method. The differential test and the other unit tests of the programs pass on Linux 6.1.0-61 under QEMU. So do five
+The column for 0.4.0 is from an earlier run with the same method. A second run, with 5 rounds and one generator, gave 0.54 in both directions and 1.27 for the flood.
+It also had members' traffic, per busy CPU of the sender and the receiver: 0.36 and 0.34 with 64 bytes, 0.30 and 0.32 with IMIX, and 0.40 and 0.32 for one TCP stream. The goals
+of 0.8, 2 and 0.5 are not reached, and nothing has been profiled yet.
+
+The differential test and the other unit tests of the programs pass on Linux 6.1.0-61 under QEMU. So do five
 tests with real links, which use `clsact` there: both of `--undo`, the repair of deleted programs, a link without Ethernet, and the host's own tc filters.
 
 ## Limits
