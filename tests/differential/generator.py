@@ -97,9 +97,11 @@ class InputGenerator:
             self._random.randrange(2**16, 2**31)])
         sequence = state[1] + self._random.choice([1] * 20 + [2, 64, 3000])
         state[1] = sequence + sequence_count - 1
+        # Random low bits would at times equal the queue secret, and that datagram would overtake.
+        timestamp_ns = (now_ns + self._random.randrange(SECOND_NS // 2, SECOND_NS)) >> 16 << 16
         return peer.header._replace(
             queue=lane % (assumed_count or 256), stream=state[0], sequence=sequence,
-            timestamp_ns=now_ns + self._random.randrange(SECOND_NS // 2, SECOND_NS))
+            timestamp_ns=timestamp_ns)
 
     def _draw_datagrams(self, fault_ratio, now_ns, earlier_inputs):
         if earlier_inputs and self._draw_boolean(fault_ratio / 4):
