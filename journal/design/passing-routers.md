@@ -20,8 +20,6 @@ it becomes a transition that waits, and a later `prefix relax` cancels it. That 
 That is usually right, because a router that has never connected has not reported its setting. The fault simulation found this wait, and its administrators now run the command.
 An enforcing command in the few milliseconds before the router's acknowledgement is refused, and must be repeated.
 
-**Open.** A report lacks the excluded addresses that such a router's member still holds. A parent that removes or disconnects the child can enforce them for another holder.
-
 **Tests.** `LostRangesTest`, and in `tests/federation/test_stale_states.py` the case of `prefix remove`, which was an expected failure, and the cut-off transfer.
 
 ## A child that is added again while it is isolated

@@ -264,10 +264,14 @@ RangeSet find_unenforceable_ranges(const AllianceState& state, const Participant
 }
 
 RangeSet collect_unenforceable_ranges(const AllianceState& state) {
-  RangeSet lost =
-      state.active_version >= kPassingRangesVersion ? collect_passing_ranges(state) : RangeSet();
-  if (state.stages.unenforced.empty()) return lost;
-  return lost |
+  RangeSet passing;
+  if (state.active_version >= kPassingRangesVersion) {
+    // A router also carries its member's excluded addresses, which another holder could enforce.
+    const RangeSet excluded = merge_field(state.participants, &Participant::withheld);
+    passing = collect_passing_ranges(state) | select_delayed_enforcement(state, excluded);
+  }
+  if (state.stages.unenforced.empty()) return passing;
+  return passing |
          merge_sets(transform_elements(state.participants, [&](const Participant& participant) {
            return find_unenforceable_ranges(state, participant);
          }));

@@ -252,6 +252,17 @@ TEST_F(LostRangesTest, AddressesOfARemovedChildAreNotEnforcedElsewhere) {
   EXPECT_TRUE(is_enforced());
 }
 
+TEST_F(LostRangesTest, ExcludedAddressesOfARemovedChildAreNotEnforcedElsewhere) {
+  const Prefix excluded = parse_prefix("10.1.1.0/25");
+  submit_change(west, UpdatePrefixes{"member", PrefixAction::kExclude, {excluded}});
+  ASSERT_EQ(root.get_owner("10.1.1.1"), "unprotected");
+
+  submit_change(root, RemoveParticipant{"west"});
+
+  EXPECT_THAT(root.submit_change(add_member("new", "10.1.1.0/25")).refusal,
+              Optional(HasSubstr("router forget west")));
+}
+
 TEST_F(LostRangesTest, ChildBlocksNoAddressThatItHasNeverHeld) {
   ChildReport report = make_report(west.ledger);
   report.unenforceable = RangeSet(parse_prefix("10.0.0.0/8"));
