@@ -100,6 +100,10 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [Assumptions about libraries and the kernel](design/assumptions.md)
 - [Plumbing that stays in the project](design/plumbing.md)
 
+## Unfinished work
+
+Each file in [unfinished](unfinished) has the state and the next steps of one area. The patch beside it applies with `git apply -3`.
+
 ## Bugs
 
 | Directory | Subject |
