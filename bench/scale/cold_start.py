@@ -5,19 +5,14 @@ It needs a network namespace of its own, whose loopback device it limits.
 
 import argparse
 import os
-import re
 import shutil
 import signal
 import subprocess
 import time
-from datetime import datetime
 from pathlib import Path
 
-from bench.scale.sampling import get_role, read_usage
-from scripts.lab_client import Lab, Node, fetch_metric, open_temporary_lab, wait_until
-
-READY_LINE = re.compile(r"^(\S+) info: ready$", re.MULTILINE)
-START_LINE = re.compile(r"\A(\S+)")
+from bench.scale.start_phases import fetch_received_bytes, print_phases, record_start
+from scripts.lab_client import Lab, Node, open_temporary_lab, wait_until
 
 
 def run_command(text: str) -> None:
@@ -27,16 +22,6 @@ def run_command(text: str) -> None:
 def read_loopback_bytes() -> int:
     rows = (line.split() for line in Path("/proc/net/dev").read_text().splitlines())
     return next(int(row[9]) for row in rows if row[0] == "lo:")
-
-
-def read_log_time(node: Node, line: re.Pattern[str]) -> float:
-    match = line.search(Path(node["data_directory"]).with_name("node.log").read_text())
-    assert match, f"the log of {node['name']} has no line like {line.pattern}"
-    return datetime.fromisoformat(match[1]).timestamp()
-
-
-def fetch_received_bytes(node: Node) -> float:
-    return fetch_metric(node, "zanmere_control_bytes_total", direction="received")
 
 
 def measure_one_copy(lab: Lab, nodes: list[Node]) -> float:
@@ -59,18 +44,6 @@ def measure_one_copy(lab: Lab, nodes: list[Node]) -> float:
     return total_bytes
 
 
-def print_phases(nodes: list[Node], start_time: float) -> None:
-    print("| Ready | Nodes | Half (s) | 90% | All | Received (MB) | CPU (s) |")
-    print("|---" * 7 + "|")
-    for role in sorted(set(map(get_role, nodes))):
-        group = [node for node in nodes if get_role(node) == role]
-        times = sorted(read_log_time(node, READY_LINE) - start_time for node in group)
-        quantiles = (f"{times[round(fraction * (len(times) - 1))]:.1f}" for fraction in (.5, .9, 1))
-        print(f"| {role} | {len(group)} | {' | '.join(quantiles)} "
-              f"| {sum(map(fetch_received_bytes, group)) / 1e6:.1f} "
-              f"| {sum(read_usage(node).cpu_s for node in group):.1f} |")
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--members", type=Path, required=True, help="as for `lab up`")
@@ -85,8 +58,9 @@ def main() -> None:
         link_bytes = read_loopback_bytes()
         run_command("tc qdisc del dev lo root")
         nodes = list(lab.fetch_nodes().values())
-        received_bytes = sum(map(fetch_received_bytes, nodes))
-        print_phases(nodes, min(read_log_time(node, START_LINE) for node in nodes))
+        starts = list(map(record_start, nodes))
+        received_bytes = sum(start.received_bytes for start in starts)
+        print_phases(starts)
         copy_bytes = measure_one_copy(lab, nodes)
     print(f"link_mb={link_bytes / 1e6:.1f} received_mb={received_bytes / 1e6:.1f} "
           f"one_copy_mb={copy_bytes / 1e6:.1f} copies={received_bytes / copy_bytes:.2f} "

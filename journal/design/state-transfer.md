@@ -107,3 +107,5 @@ servers. Only `ChunkServiceTest` shows it.
 - Servers with different versions of Zstandard may derive different chunks. They then refuse each other's, and only the first source serves.
 - The limit of 2 MiB also bounds a server to 14 MB/s at a round trip of 150 ms.
 - A snapshot between replicas, a listing and a backup are still one message each.
+- The simulation's random schedules have small states, so only the scripted scenarios send chunks.
+- The offers without a manifest and the single attestations serve only version 4, and go with it.
