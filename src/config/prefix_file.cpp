@@ -27,7 +27,7 @@ constexpr std::string_view kWhiteSpace = " \t\r\n";
 sys_seconds parse_time(const std::string& text) {
   if (const auto seconds = parse_decimal<std::int64_t>(text))
     return sys_seconds(std::chrono::seconds(std::clamp<std::int64_t>(*seconds, 0, UINT32_MAX)));
-  for (const char* format : {"%FT%T%z", "%FT%T", "%F %T", "%F %R"}) {
+  for (const char* format : {"%FT%T%z", "%FT%T", "%F %T%z", "%F %T", "%F %R"}) {
     std::tm fields{};
     const char* end = strptime(text.c_str(), format, &fields);
     if (end != text.data() + text.size() || fields.tm_year < 0) continue;

@@ -62,6 +62,10 @@ std::string read_file(const Path& path, std::uintmax_t max_size) {
   const File file = open_for_reading(path);
   if (!file) throw InputError("{}: {}", path.string(), std::strerror(errno));
   std::string contents;
+  // A pipe has no size. Growing the string would copy a large file several times.
+  std::error_code size_error;
+  if (const std::uintmax_t size = file_size(path, size_error); !size_error && size <= max_size)
+    contents.reserve(size);
   std::array<char, BUFSIZ> buffer;
   while (const std::size_t size = std::fread(buffer.data(), 1, buffer.size(), file.get())) {
     if (contents.size() + size > max_size) {

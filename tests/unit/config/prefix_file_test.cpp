@@ -71,7 +71,7 @@ TEST(PrefixFileTest, ReadsTheSameExpiryTimeFromEveryFormat) {
   }
   for (const std::string metadata :
        {R"("generated": 1699913600)", R"("generated": 1699999000, "valid": 1700000000)",
-        R"("buildtime": "2023-11-13T22:13:20Z")",
+        R"("buildtime": "2023-11-13T22:13:20Z")", R"("buildtime": "2023-11-13 22:13:20Z")",
         R"("generatedTime": "2023-11-14T00:13:20+02:00")"}) {
     EXPECT_EQ(read_text(R"({"roas": [], "metadata": {)" + metadata + "}}").expiry_time, expected)
         << metadata;
