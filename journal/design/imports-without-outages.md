@@ -82,7 +82,9 @@ The check runs in the command and not in the ledger. It protects an operator fro
 router causes a warning and no refusal, because a dead sibling must not block an enforcement.
 
 **Not covered.** A site that sends from the member's prefix without its routers shows only at other members, and cannot be told from a
-spoofer. `prefix add` without `--trial` also ends a trial, and does not ask the routers.
+spoofer.
+
+`prefix add` and `prefix import` without `--trial` also end a trial, and share the check. The leader asks only routers on trial, so it costs other members one read.
 
 ## The export of 2025-07-20
 

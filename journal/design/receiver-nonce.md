@@ -21,7 +21,8 @@ needs the worker counts, and causes 8 probes and 8 answers each. So a router sen
 `PeerState`. An idle channel reads it before its first packet. P1 never depends on which nonce a sender takes, so a wrong one only costs a timeout.
 
 The announcement gives an idle peer a channel, a stream and its epoch keys at worker 0, which a member router did not have before. In one lab of 50 members, a
-member router's anonymous memory grew from 3.0 to 3.8 MiB (median), about 16 KiB for each peer.
+member router's anonymous memory grew from 3.0 to 3.8 MiB (median), about 16 KiB for each peer. Allocating the data keys separately would save 5.5 KiB of that, by calculation.
+That is 275 KiB in a region of 50, and adds a branch to each key lookup, so I left it.
 An alliance of thousands of members would need those channels to be released.
 
 The fault simulation runs no timers of the packet path, so it sent no announcement, and 8 of 40 schedules failed on a first packet that needed a resend.

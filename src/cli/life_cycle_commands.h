@@ -1,7 +1,6 @@
 #pragma once
 
 #include "cli/registry_group.h"
-#include "procedures/enforcement.h"
 
 namespace zanmere {
 
@@ -17,9 +16,9 @@ void define_leave(const RegistryGroup& member_group);
 /// Adds the arguments that select the addresses of `change`.
 void add_stage_targets(CLI::App& command, SetStage& change);
 void define_enforcement(const RegistryGroup& prefix_group);
-/// Asks the routers what `change` would cut off. The result is empty if an earlier run has saved
-/// the session's request.
-[[nodiscard]] std::vector<TrafficDecision> survey_traffic(const RegistrySession& session,
-                                                          const SetStage& change);
+/// One enforced prefix ends the trial of a whole member, in which unlisted addresses pass. Throws
+/// an `InputError` if giving `added` to `name` would thus cut off traffic outside `native`.
+void refuse_cut_traffic(const RegistrySession& session, const std::string& name,
+                        const std::vector<Prefix>& added, const RangeSet& native = {});
 
 }  // namespace zanmere

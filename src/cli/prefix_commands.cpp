@@ -5,9 +5,17 @@
 namespace zanmere {
 namespace {
 
+void update_prefixes(const RegistrySession& session, const UpdatePrefixes& change) {
+  // `--force` clears `refuses_takeover`.
+  if (change.action == PrefixAction::kAdd && !change.options.is_trial &&
+      change.options.refuses_takeover)
+    refuse_cut_traffic(session, change.participant, change.prefixes);
+  session.submit_changes({change});
+}
+
 void define_update(const RegistryGroup& group, const std::string& name, PrefixAction action,
                    const std::string& description) {
-  auto [command, change] = group.add_change<UpdatePrefixes>(name, description);
+  auto [command, change] = group.add_update<UpdatePrefixes>(name, description, update_prefixes);
   change.action = action;
   const bool is_transfer = action == PrefixAction::kTransfer;
   command

@@ -6,6 +6,7 @@
 #include "cli/life_cycle_commands.h"
 #include "cli/member_reports.h"
 #include "cli/output.h"
+#include "procedures/enforcement.h"
 
 namespace zanmere {
 namespace {
@@ -57,7 +58,9 @@ void print_unlisted_traffic(const RegistrySession& session, const SetStage& chan
 /// Saves the prefixes that stay native in a request of their own, so that a repetition of the
 /// command sends the same enforcement although the routers report nothing any more.
 void keep_unlisted_traffic(const RegistrySession& session, const SetStage& change) {
-  const std::vector<TrafficDecision> decisions = survey_traffic(session, change);
+  const LedgerReply reply = session.read_before_update(make_survey_request(change));
+  if (session.is_request_saved()) return;
+  const std::vector<TrafficDecision> decisions = evaluate_survey(reply);
   std::vector<Change> changes = prepare_enforcement(decisions, "add --force");
   // A refused command must change nothing.
   if (changes.empty() || session.read_ledger(make_preview_request(change)).refusal) return;
@@ -79,10 +82,23 @@ void enforce_prefixes(const RegistrySession& session, const EnforcementArguments
 
 }  // namespace
 
-std::vector<TrafficDecision> survey_traffic(const RegistrySession& session,
-                                            const SetStage& change) {
-  const LedgerReply reply = session.read_before_update(make_survey_request(change));
-  return session.is_request_saved() ? std::vector<TrafficDecision>() : evaluate_survey(reply);
+void refuse_cut_traffic(const RegistrySession& session, const std::string& name,
+                        const std::vector<Prefix>& added, const RangeSet& native) {
+  if (added.empty()) return;
+  const RangeSet added_ranges(added);
+  const LedgerReply reply = session.read_before_update(
+      {.address_scope = added_ranges, .surveyed_change = SetStage{name}});
+  const Participant* member = reply.ledger.state.find_participant(name);
+  if (session.is_request_saved() || member == nullptr || member->kind != ParticipantKind::kMember ||
+      (added_ranges - RangeSet(member->prefixes)).empty())
+    return;
+  const RangeSet listed = added_ranges | native;
+  std::vector<TrafficDecision> decisions = evaluate_survey(reply);
+  std::erase_if(decisions, [&](const TrafficDecision& decision) {
+    return decision.outcome == TrafficOutcome::kDrop || listed.contains(decision.traffic.prefix);
+  });
+  for (TrafficDecision& decision : decisions) decision.outcome = TrafficOutcome::kRefuse;
+  std::ignore = prepare_enforcement(decisions, "add --trial");
 }
 
 void define_enforcement(const RegistryGroup& prefix_group) {

@@ -75,21 +75,6 @@ bool fetch_newest_grant(const RegistrySession& session, const std::string& name,
   return true;
 }
 
-/// One enforced prefix ends the trial of the whole network, in which unlisted addresses pass.
-void refuse_cut_traffic(const RegistrySession& session, const AllianceState& state,
-                        const Participant& participant, const ImportPlan& plan) {
-  if (participant.kind != ParticipantKind::kMember || plan.added.empty() ||
-      !participant.owned.overlaps(state.stages.unenforced))
-    return;
-  const RangeSet listed = RangeSet(plan.added) | RangeSet(plan.native);
-  std::vector<TrafficDecision> decisions = survey_traffic(session, {participant.name});
-  std::erase_if(decisions, [&](const TrafficDecision& decision) {
-    return decision.outcome == TrafficOutcome::kDrop || listed.contains(decision.traffic.prefix);
-  });
-  for (TrafficDecision& decision : decisions) decision.outcome = TrafficOutcome::kRefuse;
-  std::ignore = prepare_enforcement(decisions, "add --trial");
-}
-
 void print_dry_run(const Difference& difference, const ImportPlan& plan, bool use_json) {
   if (!use_json) return print_difference(difference, false);
   Json document = format_difference(difference);
@@ -119,7 +104,7 @@ void import_prefixes(const RegistrySession& session, const ImportArguments& argu
   for (const ImportNote& note : plan.notes) report_progress(note.text);
   check_withdrawal_count(arguments, participant, plan);
   if (!arguments.addition.is_trial && !arguments.is_forced)
-    refuse_cut_traffic(session, ledger.state, participant, plan);
+    refuse_cut_traffic(session, participant.name, plan.added, RangeSet(plan.native));
 
   AdditionOptions addition = arguments.addition;
   addition.refuses_takeover = addition.refuses_short_prefix = !arguments.is_forced;

@@ -55,6 +55,7 @@ def test_enforcement_is_refused_until_each_prefix_is_listed(lab, member, tmp_pat
     prefix_file = tmp_path / "prefixes.txt"
     prefix_file.write_text("10.0.200.0/24\n")
     region.assert_refused("198.51.100.0/24, " + cause, "prefix", "import", member, prefix_file)
+    region.assert_refused("198.51.100.0/24, " + cause, "prefix", "add", member, "10.0.200.0/24")
 
     reload_member_settings(lab, member, customer_prefixes=["198.51.100.64/26", "3fff:1::1/128"])
     for alliance, name in (("/", "t0"), ("/t0", "r0"), (REGION, member)):
