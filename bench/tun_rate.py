@@ -1,7 +1,8 @@
 """Measures the packet rates of a TUN gateway, on the carrier testbed. Needs root.
 
 A veth link runs the receiver's kernel on the sender's CPU. The host at the far end of the gateway's
-link therefore counts and drops each packet as it arrives.
+link therefore counts and drops each packet as it arrives. A non-member's packet never leaves that
+CPU, so its rate includes the generator, and is compared with that of a plain Linux router.
 """
 
 import argparse
@@ -17,9 +18,9 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from carrier.gateways import TunGateway
+from carrier.gateways import Gateway, TunGateway
 from carrier.host_traffic import UDP_PORT, open_sender
-from carrier.network import Interface
+from carrier.network import Interface, enable_forwarding
 from carrier.testbed import CarrierTestbed
 from support.namespaces import enter_private_namespaces
 
@@ -28,6 +29,7 @@ UDP_SEGMENT = 103
 PAYLOAD_SIZE = 36
 BURST_SIZE = 64
 MAX_GENERATOR_RATE = 160_000
+UNLIMITED_RATE = 1e9
 FLOWS_PER_GENERATOR = 100
 MAX_LOSS_RATIO = 1e-4
 MIN_OVERLOAD_LOSS_RATIO = 0.05
@@ -66,11 +68,12 @@ def read_arrival_count(sink: Interface) -> int:
     return int(count)
 
 
-def send_packets(source: Interface, sink: Interface, rate: float, duration_s: int) -> Result:
+def send_packets(source: Interface, sink: Interface, rate: float, duration_s: int,
+                 generator_count: int = 0) -> Result:
     sink.host.run("nft", f"""table netdev sink {{ chain ingress {{
         type filter hook ingress device {sink.name} priority 0; udp dport {UDP_PORT} counter drop
     }}; }}""")
-    generator_count = math.ceil(rate / MAX_GENERATOR_RATE)
+    generator_count = generator_count or math.ceil(rate / MAX_GENERATOR_RATE)
     with ProcessPoolExecutor(generator_count) as executor:
         generators = [executor.submit(run_generator, source, sink, rate / generator_count,
                                       duration_s) for _ in range(generator_count)]
@@ -103,6 +106,24 @@ def find_rate(source: Interface, sink: Interface, saturation: float) -> float:
     return best_rate
 
 
+def measure_kernel_rate(source: Interface, sink: Interface) -> float:
+    """Returns the rate of one generator that never waits."""
+    result = send_packets(source, sink, UNLIMITED_RATE, SATURATION_DURATION_S, generator_count=1)
+    if result.loss_ratio >= MAX_LOSS_RATIO:
+        raise RuntimeError(f"the kernel has lost packets: {result}")
+    return result.delivered_rate
+
+
+def compare_kernel_rates(gateway: Gateway, plain_router: Gateway, run_count: int) -> None:
+    for name, step in ("member to non-member", 1), ("non-member to member", -1):
+        pairs = [[measure_kernel_rate(*(host.downlink.peer, host.uplink.peer)[::step])
+                  for host in (gateway, plain_router)] for _ in range(run_count)]
+        ratios = [rate / plain_rate for rate, plain_rate in pairs]
+        print(f"{name}: {statistics.median(rate for rate, _ in pairs) / 1e6:.3f} Mpps, "
+              f"{statistics.median(ratios):.2f} of a plain router, worst {min(ratios):.2f}",
+              flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runs", type=int, default=5, help="saturation runs for each path")
@@ -115,17 +136,17 @@ def main() -> None:
           CarrierTestbed(Path(directory), TunGateway, outer_version=4) as testbed):
         pair = testbed.build_pair(worker_count=arguments.workers)
         first, second = (site.gateway.downlink.peer for site in (pair.alpha, pair.beta))
-        non_member = pair.alpha.gateway.uplink.peer
-        for name, ends in {"member to member": (first, second),
-                           "member to non-member": (first, non_member),
-                           "non-member to member": (non_member, first)}.items():
-            rates = [measure_saturation(*ends, arguments.workers * OVERLOAD_RATE_PER_WORKER)
-                     for _ in range(arguments.runs)]
-            saturation = statistics.median(rates)
-            line = f"{name}: saturation {saturation / 1e6:.3f} Mpps, worst {min(rates) / 1e6:.3f}"
-            if not arguments.quick:
-                line += f", rate {find_rate(*ends, saturation) / 1e6:.3f}"
-            print(line, flush=True)
+        rates = [measure_saturation(first, second, arguments.workers * OVERLOAD_RATE_PER_WORKER)
+                 for _ in range(arguments.runs)]
+        saturation = statistics.median(rates)
+        line = f"member to member: saturation {saturation / 1e6:.3f} Mpps"
+        line += f", worst {min(rates) / 1e6:.3f}"
+        if not arguments.quick:
+            line += f", rate {find_rate(first, second, saturation) / 1e6:.3f}"
+        print(line, flush=True)
+        plain_router = testbed.add_site("plain", testbed.west).gateway
+        enable_forwarding(plain_router.host)
+        compare_kernel_rates(pair.alpha.gateway, plain_router, arguments.runs)
 
 
 if __name__ == "__main__":

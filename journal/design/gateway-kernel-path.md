@@ -88,7 +88,7 @@ tests with real links, which use `clsact` there: both of `--undo`, the repair of
 - Without a lease, an address that the upstream has assigned accepts the sources that the last table does not enforce. Closing it would lock the operator out.
 - The conversion from 0.4.0 is closed throughout, and loses packets for some tens of milliseconds. It does not read iptables-legacy.
 - Packets that enter a policy-based tunnel or an MPLS encapsulation are not judged.
-- Drops of the nftables chain (a link without its program, or a customer's foreign source) are counted only there.
+- Drops of the nftables chain (a link without its program, or a customer's foreign source) are counted, but not sampled.
 
 ## Tests of the deleted mechanisms
 

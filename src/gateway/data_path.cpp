@@ -51,6 +51,7 @@ std::map<Address, std::uint32_t> classify_addresses(const Settings& settings, co
   std::map<Address, std::uint32_t> flags;
   std::set<Address> inner_addresses;
   for (const auto& [name, link] : links) {
+    if (is_device_name(name)) continue;
     const LinkRole role = find_role(settings, name);
     const auto [first, last] = addresses.equal_range(link.index);
     for (const auto& [index, address] : std::ranges::subrange(first, last)) {

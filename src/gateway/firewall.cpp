@@ -36,15 +36,17 @@ constexpr std::uint32_t kMaxTagOverhead =
 constexpr const char* kTableFormat = R"(
 table {ip} zanmere {{
   counter probes {{}}
+  counter unchecked {{}}
+  counter unrouted {{}}
 
   chain guard {{
     type filter hook prerouting priority -450; policy accept
     meta mark & {mask} == {checked_mark} {clear_mark} accept
     meta mark & {mask} == {tagged_mark} {clear_mark} goto clamp_segment_size
-    meta mark & {mask} == {reverse_path_mark} goto check_reverse_path
+    meta mark & {mask} == {route_lookup_mark} goto look_up_route
     iif "lo" accept
-    iifname != {listed_links} fib daddr . iif type {{ local, broadcast, anycast, multicast }} accept
-    counter drop
+    iifname != {listed_links} fib daddr . iif type {host_types} accept
+    counter name unchecked drop
   }}
   # Spares TCP between members a Packet Too Big, which a subscriber's firewall may drop. The MAC of
   # TCP-AO covers the other options.
@@ -53,9 +55,10 @@ table {ip} zanmere {{
     accept
   }}
   # A rule that overwrites the mark must admit no source, so only a confirmation stays in it.
-  chain check_reverse_path {{
+  chain look_up_route {{
     {clear_mark}
-    iifname {customer_links} fib saddr . iif oif missing counter drop
+    iifname != {listed_links} fib daddr type != {host_types} counter name unchecked drop
+    iifname {customer_links} fib saddr . iif oif missing counter name unrouted drop
     iifname {customer_links} accept
     fib saddr oifname {inside_links} meta mark set meta mark | {checked_mark}
     accept
@@ -178,8 +181,9 @@ std::string format_tables(const Settings& settings, std::uint32_t link_mtu) {
     tables += fmt::format(
         fmt::runtime(kTableFormat), "ip"_a = get_family_name(family), "mask"_a = bpf::kMarkMask,
         "checked_mark"_a = bpf::kCheckedMark, "tagged_mark"_a = bpf::kTaggedMark,
-        "reverse_path_mark"_a = bpf::kReversePathMark,
+        "route_lookup_mark"_a = bpf::kRouteLookupMark,
         "clear_mark"_a = fmt::format("meta mark set meta mark & {}", ~bpf::kMarkMask),
+        "host_types"_a = "{ local, broadcast, anycast, multicast }",
         "listed_links"_a = format_set(list_transit_links(settings)),
         "inside_links"_a = format_set(settings.inside_links),
         "customer_links"_a = format_set(settings.customer_links),
@@ -222,17 +226,17 @@ void Firewall::load_tables(const std::string& tables) {
   loaded_tables_ = verified_generation_ == generation + 1 ? tables : "";
 }
 
-std::uint64_t Firewall::read_probe_count() {
+std::uint64_t Firewall::take_count(const std::string& counter_name) {
   std::uint64_t packet_count = 0;
   for (const Family family : list_kernel_families()) {
-    NetlinkMessage request(NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETOBJ,
+    NetlinkMessage request(NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETOBJ_RESET,
                            nfgenmsg{.nfgen_family = to_socket_family(family)});
     request.add_string(NFTA_OBJ_TABLE, "zanmere");
-    request.add_string(NFTA_OBJ_NAME, "probes");
+    request.add_string(NFTA_OBJ_NAME, counter_name);
     request.add_value(NFTA_OBJ_TYPE, htobe32(NFT_OBJECT_COUNTER));
     const NetlinkMessage reply = socket_.read_entry(request, "an nftables counter");
-    const auto counter = reply.parse_payload<nfgenmsg>().second.get_nested(NFTA_OBJ_DATA);
-    packet_count += be64toh(counter.get_value<std::uint64_t>(NFTA_COUNTER_PACKETS));
+    const auto values = reply.parse_payload<nfgenmsg>().second.get_nested(NFTA_OBJ_DATA);
+    packet_count += be64toh(values.get_value<std::uint64_t>(NFTA_COUNTER_PACKETS));
   }
   return packet_count;
 }

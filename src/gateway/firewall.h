@@ -29,9 +29,10 @@ class Firewall {
   void load_tables(const std::string& tables);
   void delete_tables();
 
-  /// Returns how many of the watcher's probes have passed the chains of all other programs.
-  /// Requires that `load_tables` has just succeeded.
-  [[nodiscard]] std::uint64_t read_probe_count();
+  /// Returns the packets of a counter, and resets it. "probes" has the watcher's probes that have
+  /// passed the chains of all other programs. "unchecked" and "unrouted" have the packets that were
+  /// dropped without a mark, and for their source. Requires that `load_tables` has just succeeded.
+  std::uint64_t take_count(const std::string& counter_name);
 
  private:
   /// Returns a counter of the transactions of all programs.

@@ -63,10 +63,10 @@ bool FirewallProbe::is_traffic_blocked(NetlinkSocket& socket, Firewall& firewall
   dropped_count_ += std::atomic_ref(state.entered_count).exchange(0);
   bool has_passed = std::atomic_ref(state.has_forwarded).exchange(false);
   if (!has_passed && dropped_count_ >= kMinDropCount) {
-    const std::uint64_t initial_count = firewall.read_probe_count();
+    firewall.take_count("probes");
     // The kernel forwards a packet before its `write` returns.
     is_blocked_ = send_probes(socket, router, links);
-    has_passed = firewall.read_probe_count() != initial_count;
+    has_passed = firewall.take_count("probes") > 0;
     state.entered_count = 0;
   }
   if (has_passed) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <thread>
 
 #include "base/error.h"
@@ -12,6 +13,7 @@
 #include "gateway/sysctls.h"
 #include "gateway/withdrawal.h"
 #include "platform/clock.h"
+#include "rules/drop_reason.h"
 
 namespace zanmere::gateway {
 namespace {
@@ -99,6 +101,7 @@ HostStatus Host::apply_settings(bool ignores_route_copies) {
   const std::string link_fault =
       attach_programs(route_socket_, loaded_->programs, settings, links, changes_);
   firewall_.load_tables(format_tables(settings, min_mtu));
+  count_firewall_drops();
   if (!link_fault.empty()) throw std::runtime_error(link_fault);
   if (!settings.is_converted) {
     remove_previous_policies(changes_);
@@ -157,6 +160,14 @@ void Host::undo_settings() {
   delete_devices(route_socket_, links, std::nullopt);
   restore_sysctls(original_sysctls);
   store_.remove_directory();
+}
+
+void Host::count_firewall_drops() {
+  for (const auto& [counter_name, reason] :
+       {std::pair("unchecked", DropReason::kNoRoute), {"unrouted", DropReason::kSourceNotOwned}}) {
+    std::atomic_ref(loaded_->table->drop_counts[0][static_cast<std::size_t>(reason)]) +=
+        firewall_.take_count(counter_name);
+  }
 }
 
 void Host::wait_for_router(Links& links) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/bpf/shared_table.h"
 #include "gateway/firewall_probe.h"
 #include "gateway/table/mapped_value.h"
 
@@ -11,6 +12,8 @@ struct LoadedPrograms {
 
   Programs programs;
   MappedValue<bpf::HostState> state = map_value<bpf::HostState>(programs.get_map("host_state"));
+  MappedValue<bpf::SharedTable> table =
+      map_value<bpf::SharedTable>(programs.get_map("shared_table"));
 };
 
 /// The kernel's configuration of the calling thread's network namespace. The methods require the
@@ -41,6 +44,8 @@ class Host {
   [[nodiscard]] Changes take_changes() { return std::exchange(changes_, {}); }
 
  private:
+  /// Adds the drops of the nftables tables to the counters that the router reports.
+  void count_firewall_drops();
   /// Waits briefly for a running router to open the devices. Updates `links`.
   void wait_for_router(Links& links);
 

@@ -39,8 +39,9 @@ bool is_previous_policy(const xfrm_userpolicy_info& header, const NetlinkAttribu
                              header.action == XFRM_POLICY_ALLOW && !attributes.contains(XFRMA_TMPL);
   const auto mark = attributes.get_value<xfrm_mark>(XFRMA_MARK);
   const bool tests_mark = mark.m == kAdmitMark || mark.v == kIngressMark;
-  return header.priority == UINT32_MAX ? allows_device || tests_mark
-                                       : header.priority == 0 && tests_mark;
+  // A host that has not been booted since release 0.3.0 has the priority 7301.
+  if (header.priority == UINT32_MAX || header.priority == 7301) return allows_device || tests_mark;
+  return header.priority == 0 && tests_mark;
 }
 
 }  // namespace

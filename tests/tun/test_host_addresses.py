@@ -6,12 +6,13 @@ import socket
 
 import pytest
 
-from carrier.deliveries import count_deliveries, wait_for_deliveries
+from carrier.deliveries import connect_neighbor, count_deliveries, wait_for_deliveries
 from carrier.host_traffic import (TcpConnection, check_flows, check_tcp, create_flows,
                                   create_forbidden_flows, create_two_way_flows, open_socket)
 from carrier.network import VERSIONS, parse_networks
 from support.hosts import Host
 from support.waiting import DEFAULT_TIMEOUT_S, wait_until
+from tun.programs import has_program
 
 BGP_PORT = 179
 NODE_PORT = 65_000
@@ -112,12 +113,39 @@ def test_unlisted_link_reaches_its_own_address_but_no_inside_address(testbed, pa
     operator.addresses = link.addresses
     link.add_default_routes()
     management = Host(gateway.host.namespace, link.peer.addresses.values())
+    wait_until(lambda: has_program(gateway.host, link.peer.name), "the link has its program")
 
     for _ in "with the watcher", "without it":
         check_flows(create_two_way_flows(operator, management) + create_forbidden_flows(
             operator, gateway.get_inside_host(), pair.alpha.host.addresses))
         gateway.signal_watcher(signal.SIGKILL)
         gateway.host.run("nft", "flush ruleset")
+
+
+def test_new_address_is_reachable_before_the_watcher_has_seen_it(testbed, pair):
+    gateway = pair.beta.gateway
+    link = connect_neighbor(testbed, gateway)
+    operator = Host(link.host.namespace, link.addresses.values())
+    wait_until(lambda: has_program(gateway.host, link.peer.name), "the link has its program")
+    gateway.signal_watcher(signal.SIGKILL)
+
+    loopback = add_loopback_addresses(gateway, "203.0.113.1", "2001:db8:eeee::1")
+    protected = add_loopback_addresses(gateway, "10.2.255.1", "2001:db8:2:ff::1")
+    management = Host(gateway.host.namespace, [address + "0" for address in
+                                               link.peer.addresses.values()])
+    for address in management.addresses.values():
+        gateway.host.run("ip", "address", "add", address, "dev", link.peer.name)
+
+    def create_spoofed_flows():
+        return [flow for sender in (operator, pair.non_member)
+                for flow in create_forbidden_flows(sender, protected, pair.alpha.host.addresses)
+                ] + create_forbidden_flows(operator, pair.beta.host, operator.addresses)
+
+    check_flows([flow for ends in ((operator, management), (operator, loopback),
+                                   (pair.non_member, loopback), (pair.alpha.host, protected))
+                 for flow in create_flows(*ends)] + create_spoofed_flows(), rate_per_flow=20)
+    gateway.host.run("nft", "flush ruleset")
+    check_flows(create_flows(operator, management) + create_spoofed_flows(), rate_per_flow=20)
 
 
 def test_router_connects_from_a_protected_loopback_address(testbed):

@@ -77,6 +77,20 @@ def test_decapsulated_packet_is_not_forwarded_without_nftables(pair):
                 + create_flows(pair.non_member, receiver))
 
 
+def test_set_up_removes_the_blocking_policies_of_release_0_3_0(testbed):
+    pair = testbed.prepare_pair()
+    gateway = pair.beta.gateway
+    for prefix in pair.beta.prefixes:
+        gateway.host.run("ip", "xfrm", "policy", "add", "dst", prefix,
+                         *"dir in action block priority 7301 mark 0 mask 0x20000000".split())
+    gateway.host.run("sh", "-c", "ip xfrm policy add dst 203.0.113.1 dir in priority 7301")
+
+    pair.enrol()
+
+    check_flows(create_flows(pair.non_member, gateway.get_inside_host()))
+    assert gateway.host.run("ip", "xfrm", "policy").count("priority 7301") == 1
+
+
 def test_policy_added_and_removed_later_costs_other_traffic_nothing(pair):
     gateway, sender = pair.beta.gateway, pair.alpha.host
     receiver = gateway.get_inside_host()

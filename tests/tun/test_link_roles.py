@@ -64,6 +64,8 @@ def test_customer_uses_only_the_sources_that_are_routed_to_it(testbed, pair):
     assert f"customer links: {link}\n" in gateway.run_setup_command("--status")
     check_flows([flow for partner in partners for flow in create_two_way_flows(customer, partner)]
                 + spoofed_flows, rate_per_flow=20)
+    wait_until(lambda: gateway.router.fetch_metrics()[
+        'zanmere_dropped_packets_total{reason="source_not_owned"}'] > 0, "the drops are counted")
     gateway.signal_watcher(signal.SIGKILL)
     gateway.host.run("nft", "flush ruleset")
     check_flows(create_flows(pair.beta.host, pair.alpha.host) + spoofed_flows, rate_per_flow=20)

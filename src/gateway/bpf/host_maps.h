@@ -12,10 +12,10 @@ constexpr __u32 kMarkMask = 0x3000'0000;
 constexpr __u32 kCheckedMark = 0x1000'0000;
 /// The packet had a tag, so the chain clamps its MSS.
 constexpr __u32 kTaggedMark = 0x2000'0000;
-/// The chain looks up the route to the packet's source. On a customer link, it drops the packet
-/// unless that route uses the link. On any other, it leaves `kCheckedMark` if it leads to the
-/// inside.
-constexpr __u32 kReversePathMark = 0x3000'0000;
+/// The chain looks up a route. On an unlisted link, the destination must be the host's. On a
+/// customer link, the route to the source must use the link. On any other, the chain leaves
+/// `kCheckedMark` if that route leads to the inside.
+constexpr __u32 kRouteLookupMark = 0x3000'0000;
 
 /// In network byte order. An IPv4 address is the last word, and `kIpv4Marker` is the first.
 struct AddressKey {

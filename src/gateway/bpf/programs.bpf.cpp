@@ -58,6 +58,9 @@ BPF_GLOBAL int filter_outside_arrival(__sk_buff* buffer, const Packet* packet,
         decide_host_input(buffer, *packet, link->role, flags, decisions, has_table);
     if (is_passed(decision, *packet)) return admit_packet(buffer, kCheckedMark);
     if (!diversion.is_from_inside) diversion.decision = decision;
+  } else if (!is_listed && is_passed(decisions.by_rule[kHostInput], *packet)) {
+    // The host may have the address, although the watcher has not entered it yet.
+    return admit_packet(buffer, kRouteLookupMark);
   }
   if (!is_listed) return drop_packet(DropReason::kNoRoute);
   diversion.link = *link;
@@ -79,7 +82,7 @@ BPF_GLOBAL int filter_inside_arrival(__sk_buff* buffer, const Packet* packet,
   }
   const bool is_listed_source = (decisions.source_flags & (kOwnSource | kCustomer)) != 0;
   const __u32 mark =
-      is_listed_source && link->role != LinkRole::kCustomer ? kCheckedMark : kReversePathMark;
+      is_listed_source && link->role != LinkRole::kCustomer ? kCheckedMark : kRouteLookupMark;
   const Decision decision = decisions.by_rule[kInsideArrival];
   // The route to its source decides on a customer's packet in transit.
   const bool is_customer_transit =
@@ -219,7 +222,7 @@ BPF_SECTION("tc") int zanmere_ingress(__sk_buff* buffer) {
     if (action != TC_ACT_UNSPEC) return action;
     if (link.is_port) buffer->tc_index |= kFromPortIndex;
   }
-  if (!state->has_forwarded && find_address_flags(packet.destination) == 0)
+  if (is_listed && !state->has_forwarded && find_address_flags(packet.destination) == 0)
     __sync_fetch_and_add(&state->entered_count, 1);
   return action;
 }
@@ -254,7 +257,7 @@ BPF_SECTION("tc") int zanmere_egress(__sk_buff* buffer) {
   if (origin == LinkRole::kUnlisted) return drop_packet(DropReason::kNoRoute);
   record_forwarding(*state, packet, is_upstream_role(origin));
   // The nftables chain is absent, and has not looked the source up.
-  if (origin == LinkRole::kCustomer && mark == kReversePathMark)
+  if (origin == LinkRole::kCustomer && mark == kRouteLookupMark)
     return drop_packet(DropReason::kSourceNotOwned);
   if (index == kValidatedIndex) return TC_ACT_UNSPEC;
   const bool is_from_outside = origin == LinkRole::kSibling

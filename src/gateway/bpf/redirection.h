@@ -168,7 +168,7 @@ BPF_INLINE int resume_packet(__sk_buff* buffer) {
   __u32 mark = kCheckedMark;
   if (is_resumed) {
     point = *stored;
-    if (point.link.role == LinkRole::kCustomer) mark = kReversePathMark;
+    if (point.link.role == LinkRole::kCustomer) mark = kRouteLookupMark;
   } else if (buffer->ifindex == settings->inside_device_index) {
     point.link = settings->delivery_links[hide_value(packet.is_ipv6) & 1];
     mark = kTaggedMark;

@@ -86,7 +86,7 @@ struct KernelFixture : RulesFixture {
                              bool is_source_routed = false) {
     if (const std::string outcome = run_ingress(packet, input); outcome != "pass") return outcome;
     // This is what the nftables chain leaves. On a customer link, it stands for an absent chain.
-    const bool is_checked = output_mark == bpf::kReversePathMark;
+    const bool is_checked = output_mark == bpf::kRouteLookupMark;
     const std::uint32_t mark = input == LinkRole::kCustomer
                                    ? (is_source_routed ? 0 : output_mark)
                                    : (is_checked && is_source_routed ? bpf::kCheckedMark : 0);

@@ -203,8 +203,11 @@ TEST_F(KernelTableTest, OnlyTheRandomMarkSkipsTheValidation) {
 TEST_F(KernelTableTest, UnlistedLinkForwardsNothing) {
   std::ignore = publish_rules();
 
-  EXPECT_EQ(run_ingress(native_packet, kUnlisted), "no_route");
-  EXPECT_EQ(run_program("zanmere_egress", native_packet, kInside, kUnlisted), "no_route");
+  EXPECT_EQ(run_ingress(spoofed_packet, kUnlisted), "no_route");
+  EXPECT_EQ(forward_packet(native_packet, kUnlisted, kInside), "no_route");
+  // The nftables chain drops it earlier, unless the destination is a new address of the host.
+  EXPECT_EQ(run_ingress(native_packet, kUnlisted), "pass");
+  EXPECT_EQ(output_mark, bpf::kRouteLookupMark);
 }
 
 TEST_F(KernelTableTest, SiblingLinkAdmitsEnforcedSourcesOnlyWhileTheSiblingsAreReady) {
