@@ -49,7 +49,8 @@ setup-test:
 demo: build
 	@$(PYTHON) -u -m scripts.demo
 
-package: build
+package: configure
+	cmake --build build --target zanmere zanmere-gateway zanmere-dpdk
 	@scripts/install-packages.sh scripts/packages-deb.txt
 	packaging/build-package.sh build/bin/zanmere build
 
@@ -105,7 +106,7 @@ COMMIT_0.1.0 := f7c78c7
 COMMIT_0.2.0 := 68a0863
 COMMIT_0.3.0 := 714d095
 COMMIT_0.4.0 := 1590887
-test-upgrade: package setup-test
+test-upgrade: build package setup-test
 	$(if $(COMMIT_$(FROM)),,$(error FROM=$(FROM) must be 0.1.0 or 0.2.0 or 0.3.0 or 0.4.0))
 	@scripts/install-packages.sh scripts/packages-installation.txt
 	rm -rf build/previous-release

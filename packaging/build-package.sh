@@ -30,7 +30,11 @@ cp -r "$repository/packaging" "$staging_directory"
 cd "$staging_directory"
 cp -r "$repository/docs" .
 # debhelper would install a file named CHANGELOG.md in place of debian/changelog.
-cp "$repository/CHANGELOG.md" NEWS.md
+sed 's|](docs/|](|g' "$repository/CHANGELOG.md" > NEWS.md
+# Links lead to the installed files. The package has no journal.
+sed -E -i 's|\]\(\.\./CHANGELOG\.md|](NEWS.md.gz|g
+  s|\]\(\.\./packaging/(grafana\|prometheus)/|](../../zanmere/|g
+  s|\[([^]]*)\]\(\.\./journal/[^)]*\)|\1|g' docs/*.md
 cp "$program" zanmere
 cp "$program-gateway" zanmere-gateway
 cp "$program-dpdk" zanmere-dpdk

@@ -58,6 +58,15 @@ def test_package_has_the_changelog_of_its_version(package, root):
     assert re.findall("(?m)^## (.*)", changelog)[0] == version
 
 
+def test_links_of_the_installed_manual_lead_to_its_files(root):
+    directory = root / "usr/share/doc/zanmere"
+    text = run_tool("zcat", "-f", *directory.glob("*.md*"))
+
+    targets = set(re.findall(r"\]\(([^)#:]+)[)#]", text))
+    assert "glossary.md" in targets
+    assert [target for target in targets if not (directory / target).exists()] == []
+
+
 def test_installed_program_runs_a_lab_and_accepts_the_examples(root, lab):
     lab.up("--shape", "2x1x1", "--borders", 1)
     with Traffic(lab.list_nodes("member")) as traffic:
