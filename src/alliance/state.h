@@ -287,6 +287,9 @@ struct Delegation {
   /// The target stages of `ranges` and `withheld`, with the requests that the parent has applied.
   RangeSet target_unenforced;
   RangeSet target_untagged;
+  /// New address space that becomes part of `ranges` when its quarantine at the root ends. A new
+  /// prefix may already cover it, so the levels of a join do not wait one after the other.
+  RangeSet pending;
 
   bool operator==(const Delegation&) const = default;
 };
@@ -304,7 +307,8 @@ constexpr std::array kDelegatedSets{&Delegation::ranges,
                                     &Delegation::nested_shares,
                                     &Delegation::departing,
                                     &Delegation::target_unenforced,
-                                    &Delegation::target_untagged};
+                                    &Delegation::target_untagged,
+                                    &Delegation::pending};
 constexpr std::array kDelegatedPrefixLists{&Delegation::outgoing_prefixes,
                                            &Delegation::edge_shared_prefixes};
 

@@ -6,6 +6,7 @@
 #include "alliance/state_limits.h"
 #include "base/error.h"
 #include "lab/topology.h"
+#include "ledger/addresses/claims.h"
 
 namespace zanmere {
 namespace {
@@ -111,9 +112,10 @@ void require_own_addresses(const AllianceStates& states, const std::string& alli
 /// `has_moved` also requires some address of each prefix.
 bool can_assign(const AllianceState& state, const std::vector<Prefix>& prefixes, bool has_moved) {
   if (!state.delegation) return true;
-  const RangeSet foreign_ranges = state.protected_ranges - state.delegation->ranges;
+  const RangeSet foreign_ranges =
+      state.protected_ranges - state.delegation->ranges - state.delegation->pending;
   return std::ranges::all_of(prefixes, [&](const Prefix& prefix) {
-    return state.delegation->assignable.contains(prefix) &&
+    return is_assignable(*state.delegation, prefix) &&
            !(has_moved && foreign_ranges.contains(prefix));
   });
 }
@@ -208,18 +210,16 @@ void validate_trial_prefixes(const AllianceStates& states, const std::string& al
 
 void delegate_prefixes(const Registries& registries, const DelegationPlan& plan,
                        const std::string& alliance, const std::vector<Prefix>& prefixes,
-                       ChangeOutcome root_outcome, ChangeOutcome lower_outcome) {
-  const auto is_assignable = [&](const AllianceState& state) {
+                       ChangeOutcome outcome) {
+  const auto is_ready = [&](const AllianceState& state) {
     return can_assign(state, prefixes, !plan.empty());
   };
   for (const std::string& path : list_ancestor_paths(alliance)) {
     if (path != kRootAlliance) {
-      registries.wait_for_state(path, RangeSet(prefixes), is_assignable,
+      registries.wait_for_state(path, RangeSet(prefixes), is_ready,
                                 "cannot assign the prefixes until every alliance protects them");
     }
-    if (plan.contains(path))
-      registries.submit_changes(path, plan.at(path),
-                                path == kRootAlliance ? root_outcome : lower_outcome);
+    if (plan.contains(path)) registries.submit_changes(path, plan.at(path), outcome);
   }
 }
 

@@ -49,11 +49,10 @@ void validate_new_name(const AllianceState& state, const std::string& name);
 void validate_trial_prefixes(const AllianceStates& states, const std::string& alliance,
                              const std::vector<Prefix>& prefixes);
 
-/// Submits `plan` from the root down, and returns once `alliance` can assign `prefixes`. The root's
-/// step waits for `root_outcome`, and each other step for `lower_outcome`.
+/// Submits `plan` from the root down, and returns once `alliance` can assign `prefixes`. Each step
+/// waits for `outcome`.
 void delegate_prefixes(const Registries& registries, const DelegationPlan& plan,
                        const std::string& alliance, const std::vector<Prefix>& prefixes,
-                       ChangeOutcome root_outcome = ChangeOutcome::kComplete,
-                       ChangeOutcome lower_outcome = ChangeOutcome::kComplete);
+                       ChangeOutcome outcome = ChangeOutcome::kComplete);
 
 }  // namespace zanmere

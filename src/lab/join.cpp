@@ -27,6 +27,11 @@ std::vector<Prefix> select_free_prefixes(const Manifest& manifest, const std::st
                            merge_sets(protected_sets), merge_sets(used_sets));
 }
 
+/// Returns whether no address of `state` waits for the end of the root's quarantine.
+bool has_left_quarantine(const AllianceState& state) {
+  return !state.delegation || state.delegation->pending.empty();
+}
+
 /// One join. It holds the lock of its staging directory throughout, but that of the lab only while
 /// it edits the manifest, so a join that waits for a registry delays no other.
 class Join {
@@ -46,9 +51,20 @@ class Join {
   LabNode run() {
     if (!adopt_trial() && !adopt_enforcement()) {
       save_member();
-      const bool is_complete = !options_.is_trial && is_enforced();
+      const RangeSet scope(node_.prefixes);
+      const AllianceState state = registries_.read_state(node_.alliance, scope);
+      const bool is_enforced =
+          !options_.is_trial && state.protected_ranges == scope && state.stages.unenforced.empty();
+      const bool is_complete = is_enforced && has_left_quarantine(state);
       install_node(/*keeps_reservation=*/!options_.is_trial && !is_complete);
       if (is_complete) return node_;
+      if (is_enforced) {
+        // The router's start and the settlement of its seed overlap this wait.
+        registries_.wait_for_state(node_.alliance, scope, has_left_quarantine,
+                                   "gets the prefixes once every alliance protects them");
+        cancel_reservation();
+        return node_;
+      }
     }
     await_stage();
     if (!options_.is_trial) cancel_reservation();
@@ -91,12 +107,6 @@ class Join {
     erase_node(lab_.manifest.reserved_nodes);
     write_manifest(lab_);
     return false;
-  }
-
-  [[nodiscard]] bool is_enforced() const {
-    const RangeSet scope(node_.prefixes);
-    const AllianceState state = registries_.read_state(node_.alliance, scope);
-    return state.protected_ranges == scope && state.stages.unenforced.empty();
   }
 
   /// Returns whether an earlier attempt has saved this join on trial, and started the router.
@@ -192,16 +202,13 @@ class Join {
     const std::string root(kRootAlliance);
     const bool enforces_new_space =
         plan.contains(root) && enforces_new_addresses(states.at(root), plan.at(root));
-    // The root's step completes when every router enforces new addresses. A lower step would only
-    // wait another lease for a router that has stopped since. The member needs no such wait,
-    // because a border with an old state is unready by the end of the new router's start delay.
-    const bool needs_only_root =
-        enforces_new_space && !states.at(root).protected_ranges.overlaps(scope);
+    // No level owns new addresses before the root's quarantine ends, so no step needs to wait. The
+    // completion of a lower step could take a second lease, for a router that has stopped since.
+    const bool is_all_new = enforces_new_space && !states.at(root).protected_ranges.overlaps(scope);
     const ChangeOutcome outcome =
-        options_.is_trial ? ChangeOutcome::kSaved : ChangeOutcome::kComplete;
+        options_.is_trial || is_all_new ? ChangeOutcome::kSaved : ChangeOutcome::kComplete;
     const auto submit_plan = [&] {
-      delegate_prefixes(registries_, plan, node_.alliance, node_.prefixes, outcome,
-                        needs_only_root ? ChangeOutcome::kSaved : outcome);
+      delegate_prefixes(registries_, plan, node_.alliance, node_.prefixes, outcome);
     };
     try {
       submit_plan();

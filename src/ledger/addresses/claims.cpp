@@ -91,6 +91,22 @@ RangeSet get_held_ranges(const Participant& participant) {
   return participant.owned | participant.pending | participant.withheld;
 }
 
+RangeSet select_new_addresses(const AllianceState& state, const Participant& child) {
+  if (state.active_version < kPendingGrantVersion || child.pending.empty()) return {};
+  if (state.delegation) return child.pending & state.delegation->pending;
+  RangeSet ranges = child.pending - state.stages.unenforced - state.target_stages.unenforced;
+  for (const Quarantine& quarantine : state.quarantines) {
+    if (quarantine.previous_owner) ranges = ranges - quarantine.ranges;
+  }
+  return ranges;
+}
+
+bool is_assignable(const Delegation& delegation, const Prefix& prefix) {
+  return delegation.assignable.contains(prefix) ||
+         (!delegation.pending.empty() &&
+          (RangeSet(prefix) - delegation.pending - delegation.assignable).empty());
+}
+
 RangeSet find_held_ranges(const AllianceState& state, const RangeSet& scope) {
   if (scope.empty()) return {};
   std::vector<RangeSet> sets;

@@ -39,6 +39,16 @@ struct Claim {
 /// Before `kProtocolVersion4`, the result lacks the excluded addresses.
 [[nodiscard]] RangeSet get_held_ranges(const Participant& participant);
 
+/// From this version, grants have `Delegation::pending`.
+constexpr ProtocolVersion kPendingGrantVersion = 5;
+
+/// Returns the part of `child.pending` that is new to the federation and enforced. Other addresses
+/// may still be in use, or need the child's choice of a stage.
+[[nodiscard]] RangeSet select_new_addresses(const AllianceState& state, const Participant& child);
+
+/// Returns whether a participant may register `prefix`.
+[[nodiscard]] bool is_assignable(const Delegation& delegation, const Prefix& prefix);
+
 /// Returns the addresses in `scope` that any participant holds.
 [[nodiscard]] RangeSet find_held_ranges(const AllianceState& state, const RangeSet& scope);
 

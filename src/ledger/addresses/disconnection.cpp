@@ -11,6 +11,12 @@ namespace {
 
 constexpr std::size_t kMaxListedPrefixCount = 16;
 
+/// Returns the part of `scope` that a member in or below `participant` can own or wait for.
+RangeSet select_granted_ranges(const AllianceState& state, const Participant& participant,
+                               const RangeSet& scope) {
+  return (scope & participant.owned) | (scope & select_new_addresses(state, participant));
+}
+
 /// Registers, withdraws and excludes the prefixes of the guarded `changes`, without any validation,
 /// and returns their addresses.
 RangeSet apply_guarded_changes(AllianceState& state, const std::vector<Change>& changes) {
@@ -51,7 +57,7 @@ AddressUsage find_local_usage(const Ledger& ledger, const RangeSet& addresses) {
   // Another alliance would enforce the addresses behind a `PassingRouter`.
   AddressUsage usage{.used = select_passing_ranges(ledger.state, addresses)};
   for (const Participant& participant : ledger.state.participants) {
-    const RangeSet owned = participant.owned & addresses;
+    const RangeSet owned = select_granted_ranges(ledger.state, participant, addresses);
     // The parent may have moved these already.
     if (!participant.accepted.empty()) usage.used = usage.used | (participant.accepted & addresses);
     if (participant.kind == ParticipantKind::kMember) {
@@ -109,7 +115,7 @@ void refuse_late_cancellation(const AllianceState& state, const std::vector<Chan
 
 void refuse_disconnection(const AllianceState& state, const AddressUsage& usage) {
   for (const Participant& child : state.participants) {
-    if (const RangeSet used = usage.used & child.owned; !used.empty()) {
+    if (const RangeSet used = select_granted_ranges(state, child, usage.used); !used.empty()) {
       throw InputError(
           "members in or below alliance {0} own {1}, and would be cut off; first register their "
           "prefixes with `prefix add {0}`, move them with `prefix transfer` or withdraw them "

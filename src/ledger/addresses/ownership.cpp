@@ -84,7 +84,11 @@ void derive_ownership(const AllianceState& previous, AllianceState& next, const 
             ? select_delegated_ranges(next, participant, claims[index].ranges - next.orphaned)
             : RangeSet();
     participant.owned = claims[index].ranges - get_excluded_ranges(participant) - next.orphaned;
-    if (next.delegation) participant.owned = participant.owned & next.delegation->ranges;
+    participant.pending = {};
+    if (next.delegation) {
+      participant.pending = participant.owned & next.delegation->pending;
+      participant.owned = participant.owned & next.delegation->ranges;
+    }
     participant.withheld = held - participant.owned;
     if (const Participant* before =
             participant.withheld.empty() ? nullptr : previous.find_participant(participant.id)) {
@@ -94,13 +98,17 @@ void derive_ownership(const AllianceState& previous, AllianceState& next, const 
   }
   const RangeSet transferred = find_transferred_ranges(previous, next, moved);
   quarantine_lost_ranges(previous, next, transferred);
+  // The former root no longer waits for this alliance's routers.
+  if (!next.delegation && previous.delegation && !previous.delegation->pending.empty())
+    next.quarantines.push_back({next.version.revision, {}, previous.delegation->pending});
   if (!next.delegation) update_protection(next, claims);
 
   const RangeSet quarantined = merge_field(next.quarantines, &Quarantine::ranges);
   for (Participant& participant : next.participants) {
-    participant.pending = participant.owned & quarantined;
+    participant.pending = participant.pending | (participant.owned & quarantined);
     participant.owned = participant.owned - quarantined;
-    // A child does not learn of `pending`, and must not take a quickly ended exclusion for a loss.
+    // A child does not learn of this quarantine, and must not take a quickly ended exclusion for a
+    // loss.
     if (const Participant* before = participant.pending.empty() || !tracks_holders(next)
                                         ? nullptr
                                         : previous.find_participant(participant.id))
@@ -335,6 +343,7 @@ Delegation derive_delegation(const AllianceState& state, const Participant& chil
   }
   if (tracks_holders(state)) delegate_holdings(state, child, delegation);
   delegate_target_stages(state, delegation);
+  delegation.pending = select_new_addresses(state, child);
   delegation.has_ancestor_below_version_4 =
       tracks_holders(state) && !state.has_version_4_everywhere();
   return delegation;

@@ -26,7 +26,7 @@ void require_listed(const PrefixList& list, const PrefixList& prefixes,
 void validate_delegated(const AllianceState& state, const Delegation& delegation,
                         const PrefixList& prefixes, bool is_initial) {
   for (const Prefix& prefix : prefixes) {
-    if (!delegation.assignable.contains(prefix)) {
+    if (!is_assignable(delegation, prefix)) {
       throw InputError(
           "prefix {} is not delegated to alliance {}, or its delegation is not yet settled",
           to_string(prefix), state.name);
@@ -35,7 +35,8 @@ void validate_delegated(const AllianceState& state, const Delegation& delegation
   // Routing tables have prefixes that other networks' more-specific ones cover completely. They
   // are accepted in a new alliance's initial table, and beside a prefix that has an effect.
   const RangeSet ranges(prefixes);
-  if (!is_initial && (ranges & state.protected_ranges) - delegation.ranges == ranges) {
+  if (!is_initial &&
+      (ranges & state.protected_ranges) - delegation.ranges - delegation.pending == ranges) {
     throw InputError("every address of prefix {} belongs to another alliance",
                      to_string(*prefixes.begin()));
   }

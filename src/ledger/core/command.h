@@ -111,6 +111,7 @@ struct ApplyGrant {
   bool has_target_stages = false;
   RangeSetDelta target_unenforced;
   RangeSetDelta target_untagged;
+  RangeSetDelta pending;
 };
 
 /// Stands for a large request that the leader has found invalid, so that no follower receives it.

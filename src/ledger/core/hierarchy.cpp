@@ -28,7 +28,8 @@ constexpr std::array kDelegatedDeltas{&ApplyGrant::ranges,
                                       &ApplyGrant::nested_shares,
                                       &ApplyGrant::departing,
                                       &ApplyGrant::target_unenforced,
-                                      &ApplyGrant::target_untagged};
+                                      &ApplyGrant::target_untagged,
+                                      &ApplyGrant::pending};
 /// Corresponds to `kDelegatedPrefixLists`.
 constexpr std::array kPrefixListDeltas{&ApplyGrant::outgoing_prefixes,
                                        &ApplyGrant::edge_shared_prefixes};

@@ -9,10 +9,15 @@
 namespace zanmere {
 namespace {
 
-/// A withdrawal has a deadline, so it is never batched.
-bool has_withdrawal(const ApplyGrant& grant) {
+/// A withdrawal has a deadline, and so has a join that awaits the end of the root's quarantine.
+/// Such a grant is never batched.
+bool is_urgent(const AllianceState& state, const ApplyGrant& grant) {
+  const auto awaits_grant = [&](const Participant& participant) {
+    return participant.pending.overlaps(grant.pending.removed);
+  };
   return !grant.ranges.removed.empty() || !grant.sendable.removed.empty() ||
-         !grant.edge_sendable.removed.empty();
+         !grant.edge_sendable.removed.empty() ||
+         std::ranges::any_of(state.participants, awaits_grant);
 }
 
 }  // namespace
@@ -173,7 +178,7 @@ BootTime ParentLink::propose_grant(BootTime now) {
   };
   if (std::exchange(last_grant_revision_, child->grant_revision) != child->grant_revision) {
     pacer_.record_arrival(now);
-    if (now < pacer_.get_due_time() && has_withdrawal(derive_grant())) pacer_.expedite_grant();
+    if (now < pacer_.get_due_time() && is_urgent(state, derive_grant())) pacer_.expedite_grant();
   }
   if (!awaited_time_ && now < pacer_.get_due_time()) return pacer_.get_due_time();
   pacer_.record_proposal(now);

@@ -7,6 +7,7 @@
 #include "base/search.h"
 #include "lease/witnesses.h"
 #include "ledger/addresses/additions.h"
+#include "ledger/addresses/claims.h"
 #include "ledger/addresses/ownership.h"
 #include "ledger/core/endpoint_approval.h"
 #include "ledger/core/preview.h"
@@ -54,12 +55,12 @@ ChangeRequest verify_own_request(const SignedRequest& request, const PublicKey& 
 }
 
 bool exceeds_delegation(const AllianceState& state, const ChangeRequest& request) {
-  const auto is_assignable = [&](const Prefix& prefix) {
-    return state.delegation->assignable.contains(prefix);
+  const auto is_delegated = [&](const Prefix& prefix) {
+    return is_assignable(*state.delegation, prefix);
   };
   const auto exceeds_ranges = [&](const PrefixUpdateView& update) {
     if (update.action < PrefixAction::kShare)
-      return !std::ranges::all_of(update.prefixes, is_assignable);
+      return !std::ranges::all_of(update.prefixes, is_delegated);
     return !(RangeSet(update.prefixes) - state.delegation->ranges).empty() &&
            update.action != PrefixAction::kUnshare && update.action != PrefixAction::kPassNatively;
   };

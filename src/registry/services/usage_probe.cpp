@@ -17,6 +17,11 @@ constexpr std::chrono::seconds kRenewalInterval{1};
 /// Bounds the memory that a faulty replica of the parent can occupy.
 constexpr std::size_t kMaxParentRequestCount = 64;
 
+RangeSet select_delegated_part(const AllianceState& state, const RangeSet& addresses) {
+  if (!state.delegation) return {};
+  return (addresses & state.delegation->ranges) | (addresses & state.delegation->pending);
+}
+
 }  // namespace
 
 std::uint64_t UsageProbe::start_query(const RangeSet& addresses, BootTime now) {
@@ -81,9 +86,8 @@ bool UsageProbe::advance_request(ParentRequest& parent, std::uint64_t term, Boot
 }
 
 bool UsageProbe::is_reserved(const std::vector<Change>& changes) const {
-  const std::optional<Delegation>& delegation = context_.ledger.state.delegation;
   const auto has_conflict = [&](const RangeSet& addresses) {
-    const RangeSet reserved = delegation ? addresses & delegation->ranges : RangeSet();
+    const RangeSet reserved = select_delegated_part(context_.ledger.state, addresses);
     return std::ranges::any_of(list_prefix_updates(changes), [&](const PrefixUpdateView& update) {
       return update.action == PrefixAction::kAdd && reserved.overlaps(RangeSet(update.prefixes));
     });
@@ -112,9 +116,8 @@ void UsageProbe::update_reservations(ParentLink& parent_link, BootTime now) {
   if (std::exchange(reservation_term_, term) != term && !ledger.reserved_ranges.empty())
     reservations_ = {{ledger.reserved_ranges, now + kQueryLifetime}};
   // A reservation also ends with the withdrawal, so that it does not apply to a new delegation.
-  const std::optional<Delegation>& delegation = ledger.state.delegation;
   const auto has_ended = [&](const Reservation& reservation) {
-    return !delegation || !delegation->ranges.overlaps(reservation.addresses) ||
+    return select_delegated_part(ledger.state, reservation.addresses).empty() ||
            parent_link.has_grants_until(reservation.decision_time) ||
            parent_link.get_status_since(reservation.decision_time) == ParentStatus::kRemoved;
   };

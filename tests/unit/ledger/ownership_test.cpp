@@ -83,15 +83,16 @@ class DelegationTest : public testing::Test {
   }
 };
 
-TEST_F(DelegationTest, NewBlockIsAssignableOnlyOnceSettledInEveryAlliance) {
+TEST_F(DelegationTest, NewBlockIsOwnedOnlyOnceSettledInEveryAlliance) {
   root.submit_change(UpdatePrefixes{"east", PrefixAction::kAdd, {parse_prefix("12.0.0.0/8")}});
   root.settle_revision();
   east.synchronize_with(root);
   east.synchronize_with(root);
-  EXPECT_TRUE(east.submit_change(add_member("b", "12.0.0.0/8")).refusal);
+  EXPECT_FALSE(east.submit_change(add_member("b", "12.0.0.0/8")).refusal);
+  east.synchronize_with(root);
+  EXPECT_EQ(east.get_owner("12.0.0.1"), "protected");
   west.synchronize_with(root);
   east.synchronize_with(root);
-  EXPECT_FALSE(east.submit_change(add_member("b", "12.0.0.0/8")).refusal);
   EXPECT_EQ(east.get_owner("12.0.0.1"), "b");
   EXPECT_EQ(west.get_owner("12.0.0.1"), "protected");
 }
