@@ -2,14 +2,11 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "platform/http_client.h"
+#include "cli/router_client.h"
 #include "router/diagnosis.h"
-#include "router/router_config.h"
 
 namespace zanmere {
 namespace {
-
-constexpr std::chrono::seconds kRouterTimeout{10};
 
 struct DiagnosisOptions {
   std::string config_file;
@@ -20,19 +17,6 @@ struct DiagnosisOptions {
   std::size_t row_limit = 10;
   bool should_reset = false;
 };
-
-std::string query_router(const DiagnosisOptions& options, std::string_view target) {
-  const Path socket =
-      get_diagnosis_socket(read_router_config(options.config_file).node.data_directory);
-  auto response =
-      std::move(fetch_responses({{socket, std::string(target)}}, kRouterTimeout).front());
-  if (!response) {
-    throw InputError("{}: no answer; the router must be running, and you must be its user or root",
-                     socket.string());
-  }
-  if (response->status != HttpStatus::kOk) throw InputError("{}", response->body);
-  return std::move(response->body);
-}
 
 std::string format_lease(const Json& alliance) {
   if (alliance.at("removed")) return "none: removed";
@@ -85,7 +69,7 @@ Table tabulate_counters(const Json& status) {
 }
 
 void print_status(const DiagnosisOptions& options) {
-  const Json status = Json::parse(query_router(options, kStatusTarget));
+  const Json status = Json::parse(query_router(options.config_file, kStatusTarget));
   if (options.use_json) return print_json(status);
   fmt::print("{}{}\n", status.at("ready") ? "ready" : "not ready: ",
              format_cell(status.at("unready_reason")));
@@ -111,8 +95,8 @@ std::string format_verdict(const Json& arrival) {
 void print_explanation(const DiagnosisOptions& options) {
   const std::string source = to_string(parse_address(options.source));
   const std::string destination = to_string(parse_address(options.destination));
-  const Json explanation = Json::parse(
-      query_router(options, fmt::format("{}{}/{}", kExplainTarget, source, destination)));
+  const Json explanation = Json::parse(query_router(
+      options.config_file, fmt::format("{}{}/{}", kExplainTarget, source, destination)));
   if (options.use_json) return print_json(explanation);
   fmt::print("Owner of {}: {}\nOwner of {}: {}\n\n", source,
              format_cell(explanation.at("source_owner")), destination,
@@ -130,7 +114,7 @@ void print_explanation(const DiagnosisOptions& options) {
 }
 
 void save_drop_samples(const DiagnosisOptions& options) {
-  const std::string capture = query_router(options, kDropsTarget);
+  const std::string capture = query_router(options.config_file, kDropsTarget);
   if (options.output_file == "-") return fmt::print("{}", capture);
   constexpr std::size_t kMagicNumberSize = 4;
   require_replaceable(options.output_file, "a pcapng file", [&] {
@@ -141,8 +125,8 @@ void save_drop_samples(const DiagnosisOptions& options) {
 
 void print_top(const DiagnosisOptions& options) {
   const std::string_view target = options.should_reset ? kTopResetTarget : kTopTarget;
-  const Json top =
-      Json::parse(query_router(options, fmt::format("{}{}", target, options.row_limit)));
+  const Json top = Json::parse(
+      query_router(options.config_file, fmt::format("{}{}", target, options.row_limit)));
   if (options.use_json) return print_json(top);
   for (const auto& [key, title] :
        {std::pair("dropped", "Dropped"), std::pair("would_drop", "Passed only on trial")}) {
@@ -158,18 +142,11 @@ void print_top(const DiagnosisOptions& options) {
   }
 }
 
-/// Call it after adding the command's other positional arguments.
-void add_config_option(CLI::App& command, DiagnosisOptions& options) {
-  command.add_option("CONFIG", options.config_file, "The running router's configuration")
-      ->envname("ZANMERE_CONFIG")
-      ->required();
-}
-
 void add_status_command(CLI::App& router) {
   auto [command, options] = add_command<DiagnosisOptions>(
       router, "status", "Show a running router's leases, revisions, counters and peers",
       print_status);
-  add_config_option(command, options);
+  add_config_option(command, options.config_file);
   command.add_flag("--json", options.use_json, "Print JSON");
 }
 
@@ -177,7 +154,7 @@ void add_drops_command(CLI::App& router) {
   auto [command, options] = add_command<DiagnosisOptions>(
       router, "drops", "Save samples of a running router's recent drops as a capture",
       save_drop_samples);
-  add_config_option(command, options);
+  add_config_option(command, options.config_file);
   command
       .add_option("-o,--output", options.output_file, "The pcapng file, or - for standard output")
       ->required();
@@ -187,7 +164,7 @@ void add_top_command(CLI::App& router) {
   auto [command, options] = add_command<DiagnosisOptions>(
       router, "top",
       "Show the sources, destinations and reasons of most of a running router's drops", print_top);
-  add_config_option(command, options);
+  add_config_option(command, options.config_file);
   command.add_option("--limit", options.row_limit, "Rows in each list of prefixes")
       ->check(CLI::Range(1, 1000))
       ->capture_default_str();
@@ -201,7 +178,7 @@ void add_explain_command(CLI::App& app) {
       print_explanation);
   command.add_option("SOURCE", options.source, "Source address")->required();
   command.add_option("DESTINATION", options.destination, "Destination address")->required();
-  add_config_option(command, options);
+  add_config_option(command, options.config_file);
   command.add_flag("--json", options.use_json, "Print JSON");
 }
 

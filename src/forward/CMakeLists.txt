@@ -1,1 +1,1 @@
-add_module(forward zanmere_path)
+add_module(forward zanmere_path zanmere_signaling)

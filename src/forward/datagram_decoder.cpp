@@ -272,6 +272,7 @@ std::optional<DropReason> DatagramDecoder::accept_payload(
       paths_.record_nonce(*record.sender, find_nonce(acknowledgement));
   } else if (header.type == DatagramType::kAcknowledgement) [[unlikely]] {
     paths_.record_nonce(*record.sender, find_nonce(payload.get_bytes()));
+    signal_port_.accept_records(context, *record.sender, payload.get_bytes());
   }
   if (header.type == DatagramType::kAcknowledgement && !is_poll &&
       !has_queue_secret(header, context.header_checker.get_nonce())) [[unlikely]]

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "forward/packet_group.h"
+#include "forward/signal_port.h"
 #include "forward/stream_index.h"
 #include "path/delivery/reassembler.h"
 #include "path/path_manager.h"
@@ -27,6 +28,8 @@ class DatagramDecoder {
   /// `batch`.
   void decode_frames(const BatchContext& context, const FrameBatch& batch,
                      std::span<const Frame> frames, PacketGroup& packets);
+
+  [[nodiscard]] SignalPort& get_signal_port() noexcept { return signal_port_; }
 
   /// Ends the validity of the packets that were joined from parts.
   void finish_batch() { reassembler_.release_packets(); }
@@ -102,6 +105,7 @@ class DatagramDecoder {
   /// By claim index, for the headers that `streams_` lacks.
   std::array<StreamRecord, kFrameGroupSize> new_records_;
   std::array<MacJob, kFrameGroupSize> jobs_;
+  SignalPort signal_port_{paths_};
 };
 
 }  // namespace zanmere

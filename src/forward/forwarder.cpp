@@ -64,7 +64,13 @@ BootTime Forwarder::poll(const ForwardingSnapshot& snapshot, Instant now) {
   if (now.boot >= get_timer_deadline() || snapshot.serial_number != snapshot_serial_number_) {
     run_timers(start_batch(snapshot, now));
   }
-  return paths_.get_deadline();
+  SignalPort& signals = decoder_.get_signal_port();
+  if (signals.has_outgoing_signals()) [[unlikely]] {
+    const BatchContext context = start_batch(snapshot, now);
+    signals.send_signals(context);
+    send_batch(context);
+  }
+  return signals.has_outgoing_signals() ? now.boot : paths_.get_deadline();
 }
 
 BatchContext Forwarder::start_batch(const ForwardingSnapshot& snapshot, Instant now) {

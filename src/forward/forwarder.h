@@ -35,6 +35,9 @@ class Forwarder {
             ForwardingCounters& counters);
   Forwarder(const Forwarder&) = delete;
 
+  /// For the first worker only. `queues` must outlive the forwarder.
+  void set_signal_queues(SignalQueues& queues) { decoder_.get_signal_port().set_queues(queues); }
+
   /// `now` must have been read after `batch` was received.
   void forward_batch(const ForwardingSnapshot& snapshot, Instant now, const FrameBatch& batch);
 

@@ -94,6 +94,20 @@ class PathManager {
       encoder_.add_challenge_record(context, channel, record);
   }
 
+  // Sending signals.
+
+  void check_route(const BatchContext& context, Route& route) {
+    prober_.check_route(context, route);
+  }
+  void probe_idle_neighbor(const BatchContext& context, Neighbor& neighbor) {
+    prober_.probe_idle_neighbor(context, neighbor);
+  }
+  /// Sends optional `records` to the first worker of `neighbor`, which does not acknowledge them.
+  void send_records(const BatchContext& context, Neighbor& neighbor, ByteView records) {
+    if (neighbor.get_peer().link.sending_seed_index)
+      encoder_.add_records(context, get_channel(neighbor, 0), records);
+  }
+
   // Forwarding and delivering packets. `Dispatcher` and `SiblingRing` state the contracts.
 
   [[nodiscard]] Route& get_route(OwnerIndex owner) const noexcept {

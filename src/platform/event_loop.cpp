@@ -1,9 +1,12 @@
 #include "platform/event_loop.h"
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
+
+#include "platform/notifier.h"
 
 namespace zanmere {
 namespace {
@@ -15,6 +18,20 @@ void wait_for_signal(const std::shared_ptr<asio::signal_set>& signals, EventLoop
     wait_for_signal(signals, handler);
     handler();
   });
+}
+
+struct NotificationReader {
+  asio::posix::stream_descriptor descriptor;
+  EventLoop::Handler handler;
+  eventfd_t count = 0;
+};
+
+void wait_for_notification(const std::shared_ptr<NotificationReader>& reader) {
+  reader->descriptor.async_read_some(asio::buffer(&reader->count, sizeof reader->count),
+                                     [reader](boost::system::error_code, std::size_t) {
+                                       reader->handler();
+                                       wait_for_notification(reader);
+                                     });
 }
 
 }  // namespace
@@ -40,6 +57,12 @@ void EventLoop::call_after(Duration delay, Handler handler) {
 
 void EventLoop::handle_signal(int signal_number, Handler handler) {
   wait_for_signal(std::make_shared<asio::signal_set>(*context_, signal_number), std::move(handler));
+}
+
+void EventLoop::handle_notifications(const Notifier& notifier, Handler handler) {
+  const int copy = check_system_call(fcntl(notifier.get_descriptor(), F_DUPFD_CLOEXEC, 0), "fcntl");
+  wait_for_notification(std::make_shared<NotificationReader>(
+      NotificationReader{{*context_, copy}, std::move(handler)}));
 }
 
 }  // namespace zanmere

@@ -11,6 +11,8 @@ class io_context;  // NOLINT(readability-identifier-naming)
 
 namespace zanmere {
 
+class Notifier;
+
 /// A single-threaded Asio event loop, usable without Asio's headers. It must outlive the objects
 /// that use it, and must not run again once one of them is destroyed.
 class EventLoop {
@@ -29,6 +31,8 @@ class EventLoop {
   void call_after(Duration delay, Handler handler);
   /// Calls `handler` each time the process receives `signal_number`.
   void handle_signal(int signal_number, Handler handler);
+  /// Calls `handler` after each run of notifications. `notifier` must have no other reader.
+  void handle_notifications(const Notifier& notifier, Handler handler);
 
   [[nodiscard]] boost::asio::io_context& get_context() noexcept { return *context_; }
 

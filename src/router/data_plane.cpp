@@ -47,11 +47,13 @@ ForwarderConfig make_forwarder_config(const DataPlaneConfig& config, std::uint32
 class SnapshotForwarder final : public BatchHandler {
  public:
   SnapshotForwarder(const ForwarderConfig& config, SnapshotCell& snapshots, PacketPort& port,
-                    ForwardingCounters& counters)
+                    ForwardingCounters& counters, SignalQueues& signal_queues)
       : worker_index_(config.worker_index),
         snapshots_(snapshots),
         counters_(counters),
-        forwarder_(config, generate_random<Forwarder::RandomValues>(), port, counters) {}
+        forwarder_(config, generate_random<Forwarder::RandomValues>(), port, counters) {
+    if (worker_index_ == 0) forwarder_.set_signal_queues(signal_queues);
+  }
 
   void handle_batch(Instant now, const FrameBatch& batch) override {
     snapshots_.read_snapshot(worker_index_, [&](const ForwardingSnapshot& snapshot) {
@@ -105,7 +107,8 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const RuleOptions& options,
         *ports_, index,
         [this, forwarder_config = make_forwarder_config(config, index)](PacketPort& port) {
           return std::make_unique<SnapshotForwarder>(forwarder_config, snapshots_, port,
-                                                     counters_[forwarder_config.worker_index]);
+                                                     counters_[forwarder_config.worker_index],
+                                                     signal_queues_);
         },
         /*is_paced=*/config.uses_sockets());
   }
@@ -123,6 +126,7 @@ void DataPlane::publish_snapshot(ForwardingSnapshot snapshot, bool has_new_input
   update_queue_secrets(snapshot, snapshot.authorization.correct_clock(now).wall);
   snapshots_.publish_snapshot(snapshot);
   publish_kernel_rules(has_new_inputs);
+  if (has_new_inputs) signal_notifier_.notify();
   // Peers must be notified of this at once. Any other change can wait for the workers' next batch.
   if (snapshot.get_unready_reason(now).empty() == was_ready) return;
   for (const Worker& worker : workers_) worker.wake();

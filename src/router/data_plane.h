@@ -11,6 +11,7 @@
 #include "diagnosis/forwarding_counters.h"
 #include "gateway/table/kernel_table.h"
 #include "lease/lease.h"
+#include "platform/notifier.h"
 #include "platform/random.h"
 #include "router/data_plane_config.h"
 #include "router/destination_tracker.h"
@@ -18,6 +19,7 @@
 #include "router/link_stations.h"
 #include "router/snapshot_cell.h"
 #include "router/worker.h"
+#include "signaling/signal_queues.h"
 
 namespace zanmere {
 
@@ -86,6 +88,10 @@ class DataPlane {
   /// Sets the host fault and the route survey to those of the ports.
   void poll_links();
 
+  [[nodiscard]] SignalQueues& get_signal_queues() { return signal_queues_; }
+  /// It is notified of received signals, and of each new state.
+  [[nodiscard]] const Notifier& get_signal_notifier() const { return signal_notifier_; }
+
   /// Tells peers to move their flows away, and keeps forwarding.
   void start_shutdown();
   /// Returns whether stopping now loses no packet that a sibling could carry. Bounded in time.
@@ -128,6 +134,9 @@ class DataPlane {
   DestinationTracker destination_tracker_;
   LinkStationTracker station_tracker_;
   BootTime shutdown_deadline_ = BootTime::max();
+  Notifier signal_notifier_;
+  SignalQueues signal_queues_{inputs_.is_border, [this] { signal_notifier_.notify(); },
+                              [this] { workers_.front().wake(); }};
   std::deque<Worker> workers_;
 };
 

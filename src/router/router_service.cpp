@@ -13,6 +13,7 @@
 #include "router/router_config.h"
 #include "router/router_status.h"
 #include "router/routing_monitor.h"
+#include "router/signal_service.h"
 #include "router/state_installer.h"
 #include "service/service.h"
 
@@ -90,7 +91,8 @@ class RouterService final : public Service {
         agent_(context.identity.signing_key,
                installer_.load_stored_states(read_agent_configs(config_)), context.transport,
                installer_, generate_random<std::uint64_t>(), installer_.get_previous_time()),
-        routing_monitor_(config_.data_plane, data_plane_) {
+        routing_monitor_(config_.data_plane, data_plane_),
+        signal_service_(context.loop, data_plane_, signing_key_) {
     if (config_.border) context.transport.listen(config_.border->control);
     agent_.set_passes_until_enrolled(config_.options.pass_until_enrolled);
     start_diagnosis_server(context.loop);
@@ -126,6 +128,7 @@ class RouterService final : public Service {
 
   void collect_metrics(Metrics& metrics) const override {
     add_router_metrics(metrics, get_status());
+    signal_service_.add_metrics(metrics);
   }
 
   void reload_config() override {
@@ -199,6 +202,7 @@ class RouterService final : public Service {
   RouterAgent agent_;
   /// Follows `agent_`, so that its first decision knows the siblings in the stored state.
   RoutingMonitor routing_monitor_;
+  SignalService signal_service_;
   /// With it, a DPDK router that starts behind a discard route can tell that from an edge router
   /// that never answers. A wrong file costs a hop.
   AddressFile sample_file_{config_.node.data_directory / "probes"};

@@ -36,6 +36,7 @@ enum class DropReason : uint8_t {
   kUnsupportedFrame,  ///< The rules cannot inspect the protocol of the Ethernet frame.
   kSendFailed,        ///< The kernel or the device refused the datagram.
   kWithdrawn,         ///< The packet belongs to a routing session, and the router has withdrawn.
+  kFiltered,          ///< The owner of the destination has asked for the drop.
 };
 
 #ifndef __bpf__
@@ -45,8 +46,8 @@ constexpr auto kDropLabels = std::to_array<std::string_view>(
      "expired_timestamp", "future_timestamp", "before_restart", "unknown_peer",     "unknown_seed",
      "tag_mismatch",      "stream_limit",     "replay",         "source_not_owned", "no_route",
      "congestion",        "peer_unreachable", "unacknowledged", "overload",         "queue_timeout",
-     "unsupported_frame", "send_failed",      "withdrawn"});
-static_assert(kDropLabels.size() == static_cast<std::size_t>(DropReason::kWithdrawn) + 1);
+     "unsupported_frame", "send_failed",      "withdrawn",      "filtered"});
+static_assert(kDropLabels.size() == static_cast<std::size_t>(DropReason::kFiltered) + 1);
 #endif
 
 }  // namespace zanmere

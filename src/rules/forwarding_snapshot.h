@@ -11,6 +11,7 @@
 namespace zanmere {
 
 class AddressSampler;
+class FilterTable;
 
 /// Whether the kernel or the edge router behind a member router reaches the member's network.
 struct InsideRoutes {
@@ -43,6 +44,8 @@ struct ForwardingSnapshot {
   /// Whether the router has withdrawn from routing. It may be null. It is no part of the snapshot,
   /// because it must change even while a hung worker blocks the control thread.
   const std::atomic<bool>* is_withdrawn = nullptr;
+  /// Null while the router holds no filter.
+  std::shared_ptr<const FilterTable> filters;
   /// Changes with each snapshot.
   std::uint64_t serial_number = 0;
 

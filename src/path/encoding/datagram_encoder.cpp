@@ -180,9 +180,13 @@ void DatagramEncoder::add_acknowledgement(const BatchContext& context, Channel& 
 
 void DatagramEncoder::add_nonce(const BatchContext& context, Channel& channel) {
   const NonceRecord record{.nonce = context.header_checker.get_nonce()};
-  std::ranges::copy(record.get_bytes(), std::back_inserter(acknowledgements_));
+  add_records(context, channel, record.get_bytes());
+}
+
+void DatagramEncoder::add_records(const BatchContext& context, Channel& channel, ByteView records) {
+  acknowledgements_.insert(acknowledgements_.end(), records.begin(), records.end());
   add_datagram(channel, DatagramType::kAcknowledgement,
-               channel.outgoing.select_path(0, channel.neighbor.get_path_count()), sizeof record);
+               channel.outgoing.select_path(0, channel.neighbor.get_path_count()), records.size());
   if (bundler_.is_full()) send_batch(context);
 }
 

@@ -53,6 +53,8 @@ class DatagramEncoder {
   void add_poll(const BatchContext& context, Channel& channel, unsigned path_index);
   /// Sends this router's nonce without an acknowledgement. The peer does not answer.
   void add_nonce(const BatchContext& context, Channel& channel);
+  /// Sends optional `records` in the same way.
+  void add_records(const BatchContext& context, Channel& channel, ByteView records);
   /// `channel` must record no datagram before `send_batch`. `header` needs only its
   /// `retention_time`, `sibling_report` and `is_congested`.
   void add_acknowledgement(const BatchContext& context, Channel& channel, IncomingStream& stream,

@@ -24,6 +24,11 @@ class Prober {
       update_route(context, route);
   }
 
+  /// Follows a datagram that `neighbor` does not acknowledge, and that would reveal no failure.
+  void probe_idle_neighbor(const BatchContext& context, Neighbor& neighbor) {
+    if (context.now.boot >= neighbor.get_last_probe_time() + kRouteCheckInterval)
+      probe_neighbor(context, neighbor);
+  }
   /// Sends the channel's due path probes, MTU probes and tail probe. Returns when the next is due.
   BootTime probe_channel(const BatchContext& context, Channel& channel);
 

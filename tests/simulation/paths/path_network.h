@@ -148,12 +148,14 @@ class PathNetwork {
   /// The values of the Packet Too Big messages that the members have delivered.
   std::vector<std::size_t> reported_mtus;
 
+ protected:
+  void wake_worker(PathRouter& router, std::size_t worker_index, Duration time);
+
  private:
   static constexpr std::uint32_t kFlowCount = 512;
 
   void build_states();
   void queue_input(PathRouter& router, std::size_t worker_index, PathRouter::Input input);
-  void wake_worker(PathRouter& router, std::size_t worker_index, Duration time);
   void run_worker(PathRouter& router, std::size_t worker_index);
   void transmit_datagram(const PathRouter& sender, PortOutput& datagram);
   void check_delivery(const PathRouter& router, const Bytes& packet);

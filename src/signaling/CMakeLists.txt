@@ -1,0 +1,1 @@
+add_module(signaling zanmere_diagnosis)
