@@ -3,7 +3,7 @@ PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 LIBRAFT := build/libraries/usr/include/raft.h
 # Installing these packages would start their daemons, so the tests use them unpacked.
-UNPACKED_TOOLS := bird2 frr prometheus
+UNPACKED_TOOLS := bird2 frr nfdump prometheus stayrtr
 
 # Process-level tests mostly wait, so even a small machine runs several at once.
 TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) '*' 3 / 4 + 2)

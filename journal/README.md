@@ -82,6 +82,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [Importing prefixes](design/prefix-import.md)
 - [Imports and enforcements that end no traffic](design/imports-without-outages.md)
 - [Administration commands](design/administration-commands.md)
+- [Alliance status, flow export and the log of floods](design/flow-export.md)
 - [The lab's ports, processes and joins](design/lab.md)
 
 ### Tests and measurements

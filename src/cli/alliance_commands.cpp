@@ -140,10 +140,11 @@ void list_administrators(const RegistrySession& session, std::monostate /*argume
 
 void add_alliance_commands(CLI::App& app, RegistryOptions& options) {
   CLI::App& alliance_group =
-      add_group(app, "alliance", "Create, attach, detach and upgrade alliances");
+      add_group(app, "alliance", "Create, attach, detach, inspect and upgrade alliances");
   define_init(alliance_group);
   const RegistryGroup alliances(alliance_group, options);
   define_attach(alliances);
+  add_alliance_status_command(alliances);
   auto [detach_command, detachment] = alliances.add_change<DetachParent>(
       "detach", "Make the alliance a root after its parent has removed it");
   detach_command.add_flag("--force", detachment.is_forced, "Also if the parent does not answer");

@@ -191,6 +191,9 @@ bool AllianceAgent::handle_witness_message(ConnectionId connection, const Messag
     transport_.send(connection,
                     encode_message(TrafficReply{.query_id = traffic_request->query_id,
                                                 .survey = {enforcer_.list_unlisted_traffic()}}));
+  } else if (const auto* health_request = std::get_if<HealthRequest>(&message)) {
+    transport_.send(connection, encode_message(HealthReply{.query_id = health_request->query_id,
+                                                           .health = enforcer_.get_health()}));
   } else {
     return false;
   }

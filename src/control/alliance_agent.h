@@ -22,6 +22,7 @@ class Enforcer {
   [[nodiscard]] virtual bool is_reachable() const { return true; }
   /// Returns at most `kMaxUnlistedPrefixCount` entries.
   [[nodiscard]] virtual std::vector<UnlistedTraffic> list_unlisted_traffic() { return {}; }
+  [[nodiscard]] virtual RouterHealth get_health() { return {}; }
 };
 
 struct AllianceAgentConfig {

@@ -9,6 +9,7 @@
 #include "alliance/change.h"
 #include "alliance/signed_state.h"
 #include "control/grant_notice.h"
+#include "control/health_messages.h"
 #include "control/traffic_messages.h"
 #include "control/transfer/chunked_update.h"
 #include "control/witness_messages.h"
@@ -198,6 +199,8 @@ struct LedgerRequest {
   Since<kUnlistedTrafficVersion> since_version_5;
   /// Asks for `LedgerReply::survey`. Honoured like `include_audit_log`.
   std::optional<SetStage> surveyed_change;
+  /// Asks for `LedgerReply::health_records`.
+  bool needs_health = false;
 };
 
 struct RouterProgress {
@@ -226,6 +229,8 @@ struct LedgerReply {
   Since<kUnlistedTrafficVersion> since_version_5;
   /// What the routers report whose members `LedgerRequest::surveyed_change` would enforce.
   std::optional<TrafficSurvey> survey;
+  /// The routers that the client may see (see `HealthProbe`).
+  std::optional<std::vector<HealthRecord>> health_records;
 };
 
 /// Router to the leader of its upper alliance, after each election or connection and whenever a
@@ -283,7 +288,7 @@ using Message =
                  VersionRefusal, StateOffer, StateRequest, PositionQuery, PositionReport,
                  Succession, ReceiptRequest, Receipt, ReplicaLeaseReport, GrantNotice, ChunkRequest,
                  ChunkReply, TrafficRequest, TrafficReply, SharedAttestationRequest,
-                 SharedAttestations>;
+                 SharedAttestations, HealthRequest, HealthReply>;
 
 /// No message to a router has a long list. Decoding a faulty peer's would delay lease renewals.
 constexpr std::size_t kMaxRouterElementCount = 2'048;

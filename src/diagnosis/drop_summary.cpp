@@ -52,6 +52,12 @@ Prefix decode_prefix(std::uint64_t key, DropGrouping grouping) {
 
 }  // namespace
 
+ByteView skip_tag_header(ByteView bytes) noexcept {
+  constexpr std::size_t kOffset = kTagHeaderSize + kStampSize;
+  const bool is_data = bytes.size() > kOffset && DatagramType{bytes[0]} == DatagramType::kData;
+  return is_data ? bytes.subspan(kOffset) : bytes;
+}
+
 // `calloc` leaves the pages untouched, so a thread that drops little uses little memory.
 DropSummary::DropSummary() : memory_(std::calloc(1, sizeof(Sketches) + kCacheLineSize), std::free) {
   void* start = memory_.get();
@@ -87,9 +93,7 @@ std::uint32_t DropSummary::draw_weight(Sampler& sampler, BootTime now) noexcept 
     auto& count = sampled_counts_[static_cast<std::size_t>(reason)];
     count.store(count.load(std::memory_order_relaxed) + weight, std::memory_order_relaxed);
   }
-  if (bytes.size() > kTagHeaderSize + kStampSize && DatagramType{bytes[0]} == DatagramType::kData) {
-    bytes = bytes.subspan(kTagHeaderSize + kStampSize);
-  }
+  bytes = skip_tag_header(bytes);
   if (measure_packet(bytes) == 0) return;
 
   using boost::endian::load_big_u64;

@@ -10,6 +10,9 @@
 
 namespace zanmere {
 
+/// Returns what follows the header and the first stamp of a data datagram, and other `bytes` whole.
+[[nodiscard]] ByteView skip_tag_header(ByteView bytes) noexcept;
+
 /// How packets are grouped, beside their reason and port. Each block follows its finer grouping.
 enum class DropGrouping : std::uint8_t {
   kSource,            ///< By /24 or /48.

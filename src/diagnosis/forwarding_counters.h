@@ -10,6 +10,7 @@ namespace zanmere {
 struct alignas(kCacheLineSize) ForwardingCounters : DropRecorder {
   /// Packets that were delivered, sent natively or acknowledged by the next hop.
   Counter forwarded_count;
+  Counter forwarded_byte_count;
   Counter resent_count;
   /// Copies of delivered packets that were discarded.
   Counter duplicate_count;

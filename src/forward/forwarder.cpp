@@ -145,6 +145,8 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
     ++details;
     ++labels;
   });
+  if (counters_.flow_sampler.is_enabled()) [[unlikely]]
+    sample_tagged_packets(context, origin);
   dispatch_packets(context);
   deliver_packets(context);
   paths_.send_frames(context);
@@ -183,6 +185,9 @@ Instant Forwarder::filter_clock_steps(const Authorization& authorization, Instan
   if (verdict.action == Action::kTag) return verdict.next_owner;
   if (verdict.action == Action::kDeliver && details.is_tagged()) return kOwnParticipant;
   const Exit exit = verdict.action == Action::kDeliver ? Exit::kInside : Exit::kUpstream;
+  counters_.flow_sampler.offer_packet(
+      context.now.wall, [&] { return get_input_interface(origin, index); },
+      get_bare_interface(exit == Exit::kInside), bytes);
   const bool is_host_packet =
       is_host_input || (origin == Origin::kHostOutput && exit == Exit::kUpstream);
   (is_host_packet ? host_packets_ : bare_packets_[static_cast<std::size_t>(exit)]).append_item() = {
@@ -195,7 +200,8 @@ bool Forwarder::apply_exceptional_verdict(const BatchContext& context, Origin or
   const ByteView bytes = packets_.bytes[index];
   const bool is_from_inside = origin == Origin::kInside;
   if (verdict.action == Action::kDrop) {
-    counters_.record_drop(verdict.drop_reason, is_from_inside, context.now, bytes);
+    counters_.record_drop(verdict.drop_reason, is_from_inside, context.now, bytes,
+                          [&] { return get_input_interface(origin, index); });
     return false;
   }
   if (verdict.would_drop)
@@ -282,6 +288,10 @@ void Forwarder::send_batch(const BatchContext& context) {
     if (packets.empty()) continue;
     const std::size_t sent_count = port_.send_packets(exit, packets.get_items());
     counters_.forwarded_count.add(sent_count);
+    std::uint64_t byte_count = 0;
+    for (const BarePacket& packet : packets.get_items().first(sent_count))
+      byte_count += packet.size;
+    counters_.forwarded_byte_count.add(byte_count);
     counters_.count_drops(DropReason::kSendFailed, packets.size() - sent_count);
     packets.clear();
   }

@@ -72,6 +72,9 @@ class Forwarder {
   void add_departure(const BatchContext& context, ByteView bytes,
                      const PacketGroup::Details& details, OwnerIndex next_owner);
   void deliver_packets(const BatchContext& context);
+  /// Passes `packets_to_dispatch_` and `packets_to_deliver_` to the `FlowSampler`.
+  void sample_tagged_packets(const BatchContext& context, Origin origin);
+  [[nodiscard]] FlowInterface get_input_interface(Origin origin, std::size_t index) const;
 
   [[nodiscard]] Stamp make_stamp(const BatchContext& context, ByteView packet) noexcept;
   void deliver_packet(const StampedPacket& packet) {

@@ -303,28 +303,17 @@ std::string DataPlane::get_unready_reason() const {
 }
 
 DataPlaneStatus DataPlane::get_status() const {
-  const PortStatistics port_statistics = ports_->read_statistics();
   DataPlaneStatus status{
       .unready_reason = get_unready_reason(),
       .is_withdrawn = is_withdrawn_,
       .passes_natively = get_snapshot().make_rules(read_clocks()).passes_natively(),
-      .socket_drop_count = port_statistics.overflow_count,
+      .socket_drop_count = ports_->read_statistics().overflow_count,
       .counters = counters_,
       .peers = get_snapshot().table->get_peers()};
-  for (const auto& [reason, count] :
-       {std::pair(DropReason::kQueueTimeout, port_statistics.timeout_count),
-        std::pair(DropReason::kUnsupportedFrame, port_statistics.unsupported_count)}) {
-    status.drop_counts[std::string(kDropLabels[static_cast<std::size_t>(reason)])] = count;
-  }
-  if (kernel_table_) {
-    const auto counts = kernel_table_->read_drop_counts();
-    for (std::size_t index = 0; index < kDropLabels.size(); ++index)
-      status.drop_counts[std::string(kDropLabels[index])] += counts[index];
-  }
-  for (const ForwardingCounters& counters : counters_) {
-    for (std::size_t index = 0; index < kDropLabels.size(); ++index)
-      status.drop_counts[std::string(kDropLabels[index])] +=
-          counters.drop_counts[index].get_value();
+  const DropTotals drops = read_drop_totals();
+  for (std::size_t index = 0; index < kDropLabels.size(); ++index) {
+    status.drop_counts.emplace(kDropLabels[index], drops.packet_counts[index]);
+    status.drop_byte_counts.emplace(kDropLabels[index], drops.byte_counts[index]);
   }
   return status;
 }

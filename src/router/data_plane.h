@@ -9,6 +9,7 @@
 
 #include "alliance/signed_state.h"
 #include "diagnosis/forwarding_counters.h"
+#include "diagnosis/load_meter.h"
 #include "gateway/table/kernel_table.h"
 #include "lease/lease.h"
 #include "platform/notifier.h"
@@ -35,12 +36,19 @@ struct DataPlaneStatus {
   bool passes_natively = false;
   /// By metric label, with an entry for every reason.
   std::map<std::string, std::uint64_t> drop_counts;
+  std::map<std::string, std::uint64_t> drop_byte_counts;
   /// Datagrams that the kernel dropped from full receive queues.
   std::uint64_t socket_drop_count = 0;
   /// By worker index.
   std::span<const ForwardingCounters> counters;
   std::span<const Peer> peers;
 };
+
+/// Returns whether `peer` is known not to answer or not to be ready.
+[[nodiscard]] inline bool is_peer_down(const Peer& peer) {
+  const Reachability reachability = peer.state->reachability;
+  return reachability != Reachability::kUnknown && reachability != Reachability::kReady;
+}
 
 /// The ports and workers of one router. The methods are for
 /// the control thread only, unless they say otherwise.
@@ -104,6 +112,14 @@ class DataPlane {
   /// The result is valid until the next call of a method that is not `const`.
   [[nodiscard]] const ForwardingSnapshot& get_snapshot() const { return snapshots_.get_snapshot(); }
 
+  /// Returns the drops of the workers, the ports and a gateway's kernel.
+  [[nodiscard]] DropTotals read_drop_totals() const;
+  /// Makes the workers and a gateway's kernel sample one in `interval` packets, or none if it is 0.
+  void set_sampling_interval(std::uint32_t interval);
+  /// Returns up to `max_count` of the workers' new samples, and those of a gateway's kernel.
+  [[nodiscard]] std::vector<FlowSample> take_flow_samples(std::size_t max_count);
+  [[nodiscard]] std::uint64_t count_lost_samples() const;
+
   /// For the `RoutingMonitor`'s thread. Returns since when the slowest worker has made no progress.
   [[nodiscard]] BootTime probe_workers(BootTime now);
   /// For that thread too. No routing session crosses the router while `decide` has returned true.
@@ -130,6 +146,7 @@ class DataPlane {
   std::vector<ForwardingCounters> counters_;
   Endpoint outside_;
   std::optional<gateway::KernelTable> kernel_table_;
+  std::uint32_t sampling_interval_ = 0;
   InsideRouteTracker route_tracker_;
   DestinationTracker destination_tracker_;
   LinkStationTracker station_tracker_;

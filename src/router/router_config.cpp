@@ -167,6 +167,7 @@ RouterConfig read_router_config(const Path& path) {
   read_toml_file(path, kRouterConfigFormat, [&](const TomlReader& root) {
     config.node = read_node_config(root);
     read_packet_settings(root, config.data_plane);
+    config.ipfix = read_ipfix_table(root);
     if (root.contains("member") == root.contains("border")) {
       root.reject_value("member", "expected exactly one of the tables [member] and [border]");
     }
@@ -191,6 +192,7 @@ void write_router_config(const Path& path, const RouterConfig& config, Durabilit
     writer.add_integer("recovery_memory_mib", data_plane.recovery_memory_mib);
   if (data_plane.member) write_member_table(writer, *data_plane.member, config.options);
   if (config.border) write_border_table(writer, *config.border);
+  if (config.ipfix) write_ipfix_table(writer, *config.ipfix);
   if (data_plane.dpdk) write_dpdk_table(writer, *data_plane.dpdk);
   writer.write_file(durability);
 }

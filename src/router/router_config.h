@@ -4,6 +4,7 @@
 
 #include "config/node_config.h"
 #include "router/data_plane_config.h"
+#include "router/telemetry/ipfix_config.h"
 
 namespace zanmere {
 
@@ -28,6 +29,7 @@ struct RouterConfig {
   DataPlaneConfig data_plane;
   /// A reload can change these.
   RuleOptions options;
+  std::optional<IpfixConfig> ipfix;
 };
 
 /// Throws `InputError` with file, line and cause. Opens none of the files that it refers to.

@@ -15,6 +15,7 @@
 #include "router/routing_monitor.h"
 #include "router/signal_service.h"
 #include "router/state_installer.h"
+#include "router/telemetry/traffic_monitor.h"
 #include "service/service.h"
 
 namespace zanmere {
@@ -87,12 +88,15 @@ class RouterService final : public Service {
                                                           data_plane_)
                           : nullptr),
         device_statistics_(open_device_statistics(config_.data_plane)),
+        traffic_monitor_(context.loop, data_plane_, signing_key_, config_.ipfix),
         installer_(config_.node, context.identity, data_plane_),
         agent_(context.identity.signing_key,
                installer_.load_stored_states(read_agent_configs(config_)), context.transport,
                installer_, generate_random<std::uint64_t>(), installer_.get_previous_time()),
         routing_monitor_(config_.data_plane, data_plane_),
         signal_service_(context.loop, data_plane_, signing_key_) {
+    installer_.set_health_source(
+        [this] { return traffic_monitor_.get_health(get_unready_reason()); });
     if (config_.border) context.transport.listen(config_.border->control);
     agent_.set_passes_until_enrolled(config_.options.pass_until_enrolled);
     start_diagnosis_server(context.loop);
@@ -110,6 +114,7 @@ class RouterService final : public Service {
     installer_.retry_missing_keys();
     installer_.collect_unlisted_traffic(/*is_urgent=*/false);
     data_plane_.advance_keys();
+    traffic_monitor_.measure_load();
     sample_file_.store_addresses(data_plane_.get_answered_samples());
     for (const AllianceAgentStatus& alliance : agent_.get_status()) {
       report_lease(lease_logs_[alliance.side], alliance, read_clocks().boot);
@@ -129,6 +134,7 @@ class RouterService final : public Service {
   void collect_metrics(Metrics& metrics) const override {
     add_router_metrics(metrics, get_status());
     signal_service_.add_metrics(metrics);
+    traffic_monitor_.collect_metrics(metrics);
   }
 
   void reload_config() override {
@@ -137,11 +143,12 @@ class RouterService final : public Service {
     if (config.node != config_.node || config.border != config_.border ||
         config.data_plane != config_.data_plane) {
       throw InputError(
-          "{}: only clock_offset_ms, customer_prefixes, interior_prefixes, hosted_nodes, "
+          "{}: only [ipfix], clock_offset_ms, customer_prefixes, interior_prefixes, hosted_nodes, "
           "routing_peers, pass_until_enrolled and deliver_bare_without_lease can change without a "
           "restart",
           config_file_.string());
     }
+    traffic_monitor_.set_ipfix_config(config.ipfix);
     data_plane_.set_options(add_alliance(config.options));
     agent_.set_passes_until_enrolled(config.options.pass_until_enrolled);
     set_clock_offset(clock_offset);
@@ -198,6 +205,7 @@ class RouterService final : public Service {
   TopReport top_report_;
   std::unique_ptr<HostMonitor> host_monitor_;
   std::vector<TunStatistics> device_statistics_;
+  TrafficMonitor traffic_monitor_;
   StateInstaller installer_;
   RouterAgent agent_;
   /// Follows `agent_`, so that its first decision knows the siblings in the stored state.

@@ -22,6 +22,8 @@ struct CounterMetric {
 
 constexpr CounterMetric kCounterMetrics[] = {
     {&ForwardingCounters::forwarded_count, kForwardedMetric, "Packets forwarded or delivered."},
+    {&ForwardingCounters::forwarded_byte_count, "zanmere_forwarded_bytes_total",
+     "Bytes of the packets forwarded or delivered."},
     {&ForwardingCounters::failover_count, "zanmere_failovers_total",
      "Times that flows were moved away from a peer."},
     {&ForwardingCounters::held_count, "zanmere_held_packets_total",
@@ -63,6 +65,10 @@ void add_packet_metrics(Metrics& metrics, const DataPlaneStatus& status) {
   for (const auto& [reason, count] : status.drop_counts) {
     metrics.add_sample(kDroppedMetric, "Packets dropped, by reason.", count, {{"reason", reason}});
   }
+  for (const auto& [reason, count] : status.drop_byte_counts) {
+    metrics.add_sample("zanmere_dropped_bytes_total", "Bytes of the packets dropped, by reason.",
+                       count, {{"reason", reason}});
+  }
   for (const auto& [reason, count] : sum_would_drop_counts(status.counters)) {
     metrics.add_sample(kWouldDropMetric, "Packets that passed only on trial, by reason.", count,
                        {{"reason", reason}});
@@ -87,17 +93,14 @@ void add_worker_metrics(Metrics& metrics, std::span<const ForwardingCounters> wo
 }
 
 void add_peer_metrics(Metrics& metrics, std::span<const Peer> peers) {
-  std::size_t down_count = 0;
   Duration max_offset{};
   for (const Peer& peer : peers) {
-    const Reachability reachability = peer.state->reachability;
-    down_count += reachability != Reachability::kUnknown && reachability != Reachability::kReady;
-    if (reachability >= Reachability::kUnready)
+    if (peer.state->reachability >= Reachability::kUnready)
       max_offset = std::max(max_offset, std::chrono::abs(peer.state->clock_offset.load()));
   }
   metrics.add_sample(kPeerMetric, "Peers with tag state machines.", peers.size());
   metrics.add_sample("zanmere_peers_down", "Peers that do not answer or are not ready.",
-                     down_count);
+                     std::ranges::count_if(peers, is_peer_down));
   metrics.add_sample("zanmere_peer_max_clock_offset_seconds",
                      "Largest measured difference from a peer's clock.", count_seconds(max_offset));
 }

@@ -31,6 +31,11 @@ class StateInstaller final : public Enforcer {
   void set_authorization(const Authorization& authorization) override;
   [[nodiscard]] bool is_reachable() const override { return data_plane_.is_reachable(); }
   [[nodiscard]] std::vector<UnlistedTraffic> list_unlisted_traffic() override;
+  [[nodiscard]] RouterHealth get_health() override { return health_source_(); }
+  /// Must precede the first control message.
+  void set_health_source(std::function<RouterHealth()> source) {
+    health_source_ = std::move(source);
+  }
 
   /// Takes the workers' samples for that list. Unless `is_urgent`, it does so only once a second.
   void collect_unlisted_traffic(bool is_urgent);
@@ -63,6 +68,7 @@ class StateInstaller final : public Enforcer {
   UnlistedTrafficTracker unlisted_traffic_{config_.data_directory, read_clocks().boot};
   BootTime next_collection_time_ = BootTime::min();
   TransitionLog key_log_;
+  std::function<RouterHealth()> health_source_;
 };
 
 }  // namespace zanmere

@@ -99,6 +99,9 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
   const auto rewound_count = std::min<std::uint64_t>(rewound_packet_count_, progress.packet_count);
   rewound_packet_count_ -= rewound_count;
   counters_.forwarded_count.add(progress.packet_count - rewound_count);
+  // `byte_count` includes the stamps, and omits the packets that could not be retained.
+  const std::uint64_t stamps_size = progress.packet_count * kStampSize;
+  counters_.forwarded_byte_count.add(std::max(progress.byte_count, stamps_size) - stamps_size);
   route.record_deliveries(progress, now.boot);
   neighbor.quality.record_deliveries(progress.datagram_count, now.boot);
   neighbor.quality.set_own_worker_starved(stalls_.is_starved(now.boot));

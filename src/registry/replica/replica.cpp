@@ -145,6 +145,8 @@ void Replica::dispatch_message(ConnectionId connection, Client& client, ByteView
       usage_.handle_reply(client.key, *usage_reply);
     } else if (const auto* traffic_reply = std::get_if<TrafficReply>(&message)) {
       context_.traffic_probe.handle_reply(client.key, *traffic_reply);
+    } else if (const auto* health_reply = std::get_if<HealthReply>(&message)) {
+      context_.health_probe.handle_reply(client.key, *health_reply);
     } else if (const auto* state_request = std::get_if<StateRequest>(&message)) {
       client.watch.feed.record_request(state_request->version, state_request->digest);
     } else if (const auto* chunk_request = std::get_if<ChunkRequest>(&message)) {
@@ -198,6 +200,7 @@ BootTime Replica::poll_services(Instant now) {
                        reports_.poll(now.boot), watches_.poll(term_, now.boot),
                        transitions_.poll(term_, now), position_probe_.poll(now.boot)});
   deadline = std::min(deadline, context_.traffic_probe.poll(context_, now.boot));
+  deadline = std::min(deadline, context_.health_probe.poll(now.boot));
   probe_.poll(term_, now.boot);
   usage_.poll(term_, now.boot);
   clients_.serve_clients(now.boot, [&](ConnectionId connection, Client& client) {
@@ -297,6 +300,8 @@ bool Replica::serve_client(ConnectionId connection, Client& client, Instant now)
     if (client.watch.feed.version) {
       position_probe_.serve_session(connection, client.key, client.position);
       context_.traffic_probe.serve_session(context_, connection, client.key, client.traffic);
+      for (const auto& request : context_.health_probe.take_requests(client.key, client.health))
+        context_.send_message(connection, request);
     }
     if (client.role == ClientRole::kChildReplica) {
       probe_.serve_session(connection, client.probe);

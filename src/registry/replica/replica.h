@@ -73,6 +73,7 @@ class Replica final : public ControlNode, private ConsensusHost {
     ReachabilityProbe::Session probe = 0;
     UsageProbe::Session usage = 0;
     TrafficProbe::Session traffic = 0;
+    HealthProbe::Session health = 0;
     PositionProbe::Session position = 0;
   };
   using Client = ClientTable<Session>::Client;

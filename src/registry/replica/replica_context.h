@@ -16,6 +16,7 @@
 #include "registry/replica/certifier.h"
 #include "registry/replica/replica_clocks.h"
 #include "registry/services/activation.h"
+#include "registry/services/health_probe.h"
 #include "registry/services/lease_reporter.h"
 #include "registry/services/traffic_probe.h"
 #include "registry/services/witness_probe.h"
@@ -41,6 +42,7 @@ struct ReplicaContext {
   std::map<PublicKey, BootTime> request_times;
   WitnessProbe witness_probe;
   TrafficProbe traffic_probe;
+  HealthProbe health_probe;
   LeaseReporter lease_reporter;
   ReplicaClockHistory clock_history;
   bool is_leader = false;

@@ -183,8 +183,18 @@ void RequestService::start_read(ConnectionId connection, const PublicKey& client
     traffic_query = context_.traffic_probe.start_query(
         state, select_named_ranges(state, *request.surveyed_change), now.boot);
   }
+  std::optional<std::uint64_t> health_query;
+  if (request.needs_health && !traffic_query) {
+    const auto can_answer = [&, watchers = list_watchers_()](const PublicKey& key) {
+      return watchers.contains(key) &&
+             get_or_default(context_.versions.releases, key).supported_version >=
+                 kRouterHealthVersion;
+    };
+    health_query =
+        context_.health_probe.start_query(context_.ledger.state, client_key, can_answer, now.boot);
+  }
   session.phase = RequestSession::Reading{context_.consensus.request_read(), std::move(request),
-                                          std::nullopt, traffic_query};
+                                          std::nullopt, traffic_query, health_query};
 }
 
 void RequestService::start_change(ConnectionId connection, const PublicKey& client_key,
@@ -379,8 +389,14 @@ bool RequestService::serve_session(ConnectionId connection, const PublicKey& cli
       survey = context_.traffic_probe.take_survey(*reading->traffic_query, now.boot);
       if (!survey) return true;
     }
+    std::optional<std::vector<HealthRecord>> health_records;
+    if (reading->health_query) {
+      health_records = context_.health_probe.take_records(*reading->health_query, now.boot);
+      if (!health_records) return true;
+    }
     LedgerReply reply = make_ledger_reply(*reading, now.boot);
     reply.survey = std::move(survey);
+    reply.health_records = std::move(health_records);
     if (const std::string& key = reading->request.idempotency_key; !key.empty()) {
       if (const auto entry = context_.find_saved_request(client_key, key))
         reply.saved_revision = entry->revision;

@@ -27,6 +27,8 @@ struct RequestSession {
     std::optional<std::string> refusal;
     /// The query for `LedgerRequest::surveyed_change`.
     std::optional<std::uint64_t> traffic_query;
+    /// The query for `LedgerRequest::needs_health`.
+    std::optional<std::uint64_t> health_query;
   };
   enum class Question : std::uint8_t {
     kGrant,         ///< Has the parent delegated the address space a moment ago?
