@@ -239,7 +239,7 @@ void Forwarder::add_departure(const BatchContext& context, ByteView bytes,
     channel = PathManager::select_channel(*route, packet.flow_hash, packet.stamp.get_lane(), now);
   context.run_stage(packets_to_dispatch_.get_items(), [&](const Departure& departure) {
     const auto& [packet, route, channel] = departure;
-    if (channel == nullptr || !paths_.send_packet(context, *route, *channel, packet)) [[unlikely]]
+    if (channel == nullptr || !paths_.send_packet(context, *channel, packet)) [[unlikely]]
       paths_.dispatch_packet(context, *route, packet);
   });
 }

@@ -3,8 +3,6 @@
 #include <boost/container/small_vector.hpp>
 #include <memory>
 
-#include "path/rate/excess_offloader.h"
-#include "path/rate/overload_limiter.h"
 #include "path/selection/detour.h"
 #include "path/selection/next_hop_selector.h"
 #include "path/stream/channel.h"
@@ -51,6 +49,16 @@ class Neighbor {
   /// Returns the readiness that the peer's latest acknowledgement stated.
   [[nodiscard]] bool is_ready() const noexcept { return is_ready_; }
   [[nodiscard]] Health get_health() const noexcept;
+  /// Returns whether the rate of one of the channels is limited.
+  [[nodiscard]] bool is_limited() const noexcept {
+    return std::ranges::any_of(get_channels(), &Channel::is_limited);
+  }
+  /// Returns whether one of the channels drops the excess of a lasting overload.
+  [[nodiscard]] bool is_overloaded(BootTime now) const noexcept {
+    return std::ranges::any_of(get_channels(), [&](const std::unique_ptr<Channel>& channel) {
+      return channel->backlog.is_overloaded(now);
+    });
+  }
   /// Returns whether a member's router must pass diverted packets to this sibling. Skipping it can
   /// duplicate them, so they wait while it is unprobed, and until probes have confirmed a failure.
   [[nodiscard]] bool is_in_ring() const noexcept;
@@ -100,8 +108,6 @@ class Neighbor {
   [[nodiscard]] Duration get_failure_timeout() const noexcept;
 
   PathQuality quality;
-  OverloadLimiter limiter;
-  ExcessOffloader offloader;
   SiblingReports sibling_reports;
   ClassStreams class_streams;
   KeyCache keys;

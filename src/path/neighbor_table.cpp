@@ -79,7 +79,9 @@ void NeighborTable::reset_neighbor(Neighbor& neighbor, const Peer* peer, BootTim
     if (!channel) continue;
     while (channel->outgoing.get_oldest_send_time()) expire_datagram(*channel, now);
     channel->outgoing.release_acknowledged_packets(BootTime::max(), retention_pool_);
+    flush_backlog(*channel, now);
     std::erase(active_channels_, channel.get());
+    std::erase(limited_channels_, channel.get());
     if (peer == nullptr) continue;
     neighbor.endpoint_ = peer->link.endpoint;
     get_channel(neighbor, index).incoming = std::move(channel->incoming);
@@ -114,8 +116,7 @@ void NeighborTable::add_neighbor(const Peer& peer) {
 void NeighborTable::remove_empty_routes(BootTime now) {
   std::erase_if(waiting_routes_, [&](Route* route) {
     if (route->has_routers()) return false;
-    for (WaitQueue* queue : {&route->wait_queue, &route->resend_queue, &route->rewind_queue,
-                             route->find_failover_queue()}) {
+    for (WaitQueue* queue : {&route->wait_queue, route->find_failover_queue()}) {
       while (queue != nullptr && !queue->is_empty()) {
         lost_packets_.push_back({.packets = queue->take_packet(),
                                  .pool = &wait_pool_,
@@ -175,7 +176,27 @@ BootTime NeighborTable::find_oldest_send_time(BootTime now) const noexcept {
     if (!channel->outgoing.is_down() && channel->neighbor.get_worker_count() > 0)
       oldest_time = std::min(oldest_time, channel->outgoing.get_oldest_send_time().value_or(now));
   }
+  for (const Channel* channel : limited_channels_)
+    oldest_time = channel->backlog.find_oldest_time(oldest_time);
   return oldest_time;
+}
+
+void NeighborTable::add_limited_channel(Channel& channel, BootTime now) {
+  channel.neighbor.get_route().request_check();
+  if (std::ranges::find(limited_channels_, &channel) == limited_channels_.end())
+    limited_channels_.push_back(&channel);
+  advance_deadline(now);
+}
+
+void NeighborTable::flush_backlog(Channel& channel, BootTime now) {
+  while (!channel.backlog.is_empty()) {
+    lost_packets_.push_back({.packets = channel.backlog.take_packet().packet,
+                             .pool = &wait_pool_,
+                             .time = now,
+                             .receiver = channel.neighbor.get_key(),
+                             .was_for_sibling = channel.neighbor.get_route().is_sibling()});
+    advance_deadline(now);
+  }
 }
 
 void NeighborTable::add_waiting_route(Route& route, BootTime now) {
@@ -186,12 +207,10 @@ void NeighborTable::add_waiting_route(Route& route, BootTime now) {
 }
 
 OutgoingStream::Loss NeighborTable::expire_datagram(Channel& channel, BootTime now) {
-  const bool is_silent = channel.outgoing.is_silent();
   const OutgoingStream::Loss loss = channel.outgoing.expire_datagram(now);
   const SentDatagram& datagram = loss.datagram;
   Route& route = channel.neighbor.get_route();
-  route.budget.remove_unacknowledged_packets(datagram.packet_count);
-  channel.neighbor.limiter.record_timeouts(datagram.packet_count, loss.is_reported, is_silent);
+  route.unacknowledged_count -= datagram.packet_count;
   if (datagram.packet_count > 0) {
     route.record_loss(now);
     lost_packets_.push_back({datagram.get_packets(), &retention_pool_, datagram.packet_count,
@@ -222,7 +241,6 @@ void NeighborTable::release_idle_resources(BootTime now) {
     retention_pool_.free_idle_blocks();
     wait_pool_.free_idle_blocks();
   }
-  for (auto& [key, route] : routes_) route.budget.decay_reserve();
   for (Neighbor* neighbor : neighbors_by_peer_) {
     update_path_count(*neighbor);
     for (const auto& channel : neighbor->channels_) {

@@ -124,6 +124,22 @@ class NeighborTable {
     return deadline;
   }
 
+  /// Must be called when the rate of `channel` becomes limited.
+  void add_limited_channel(Channel& channel, BootTime now);
+  /// Calls `poll(channel)` for each limited channel, and returns the earliest of the deadlines that
+  /// it returns.
+  template <typename Function>
+  BootTime poll_limited_channels(const Function& poll) {
+    std::erase_if(limited_channels_, [](const Channel* channel) { return !channel->is_limited(); });
+    BootTime deadline = BootTime::max();
+    for (Channel* channel : limited_channels_) deadline = std::min(deadline, poll(*channel));
+    return deadline;
+  }
+  /// Makes sure that the timers run by `deadline`.
+  void advance_deadline(BootTime deadline) noexcept { deadline_ = std::min(deadline_, deadline); }
+  /// Declares the packets lost that wait for `channel`, so that they are routed again.
+  void flush_backlog(Channel& channel, BootTime now);
+
   /// Declares the oldest unacknowledged datagram of `channel`, and so its packets, lost.
   OutgoingStream::Loss expire_datagram(Channel& channel, BootTime now);
   /// Declares the packets lost that `neighbor` has acknowledged within its `retention_time`.
@@ -170,6 +186,7 @@ class NeighborTable {
   std::vector<Route*> routes_by_owner_;
   std::vector<Neighbor*> siblings_;
   std::vector<Channel*> active_channels_;
+  std::vector<Channel*> limited_channels_;
   std::vector<Route*> waiting_routes_;
   std::vector<LostPackets> lost_packets_;
 };

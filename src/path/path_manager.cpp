@@ -12,7 +12,7 @@ PathManager::PathManager(const ForwarderConfig& config, std::uint64_t stream_num
       encoder_(config, writer_, frames_, port, counters),
       prober_(config, neighbors_, encoder_, congestion_detector_),
       monitor_(neighbors_, encoder_, prober_, congestion_detector_, counters),
-      dispatcher_(neighbors_, encoder_, prober_, monitor_, counters),
+      dispatcher_(neighbors_, encoder_, prober_, monitor_, congestion_detector_, counters),
       resender_(neighbors_, monitor_, dispatcher_, congestion_detector_, counters),
       ring_(filter_secret, config.recovery_memory.get_max_stamp_count(), neighbors_, monitor_,
             dispatcher_, counters) {}

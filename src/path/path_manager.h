@@ -17,7 +17,7 @@ namespace zanmere {
 ///     DatagramEncoder  builds and tags all other datagrams
 ///     Prober           probes idle paths, and updates each route's selection
 ///     PathMonitor      sends and applies acknowledgements, and times datagrams out
-///     Dispatcher       sends, relays, returns or holds a packet
+///     Dispatcher       sends, relays, returns or holds a packet, as `select_action` decides
 ///     Resender         schedules lost packets, and passes them to the dispatcher
 ///     SiblingRing      decides which router of a member delivers a packet
 ///
@@ -60,8 +60,7 @@ class PathManager {
   /// after `IncomingStream::try_accept_next_datagram`.
   void schedule_acknowledgement(Channel& channel, const IncomingStream& stream,
                                 const TagHeader& header, BootTime now) {
-    if (stream.is_acknowledgement_urgent()) channel.acknowledgement_timer.request_announcement();
-    monitor_.schedule_acknowledgement(channel, header, now);
+    monitor_.schedule_acknowledgement(channel, stream, header, now);
   }
   /// Returns whether it acknowledges a channel's stream.
   bool handle_acknowledgement(const BatchContext& context, Neighbor& sender, WallTime timestamp,
@@ -122,7 +121,7 @@ class PathManager {
     return route.select_router(flow_hash).find_usable_channel(lane);
   }
   /// Returns false if the packet needs `dispatch_packet` after all, because of its size.
-  [[nodiscard]] bool send_packet(const BatchContext& context, Route& route, Channel& channel,
+  [[nodiscard]] bool send_packet(const BatchContext& context, Channel& channel,
                                  const StampedPacket& packet) {
     if (!frames_.try_add_packet(context, channel, packet)) {
       if (!channel.can_carry_packet(packet)) [[unlikely]]
@@ -132,7 +131,6 @@ class PathManager {
           channel.outgoing.select_path(packet.get_path_slot(), channel.neighbor.get_path_count()),
           packet);
     }
-    route.budget.record_first_transmission();
     return true;
   }
   void dispatch_packet(const BatchContext& context, Route& route, const StampedPacket& packet) {
@@ -161,7 +159,9 @@ class PathManager {
   template <typename Function>
   void take_skipped_packets(const BatchContext& context, const Function& deliver) {
     std::vector<SkippedPacket>& packets = dispatcher_.get_skipped_packets();
-    for (const SkippedPacket& skipped : packets) {
+    // A packet that the next sibling's backlog refuses is appended.
+    for (std::size_t index = 0; index < packets.size();) {
+      const SkippedPacket skipped = packets[index++];
       if (ring_.accept_skipped_packet(context, skipped)) deliver(skipped.packet);
     }
     packets.clear();

@@ -15,12 +15,12 @@ SEED_COUNT = 100
 # How many of the random seeds fail in each scenario. A count may only fall. The simulation is
 # deterministic, so a scenario whose count is 0 is an ordinary test.
 MAX_FAILURE_COUNTS = {
-    "DISABLED_LightSenderLosesNothingBeforeTheLimitStarts/FirstBorder": 100,
+    "LightSenderLosesNothingBeforeTheLimitStarts/FirstBorder": 0,
     "DISABLED_RandomLossOnAVeryLongLinkLosesNothing": 50,
     "DISABLED_LargeRiseOfRoundTripsUnderLoadLosesNothing": 92,
     "DISABLED_FlowsOfHalfABordersCapacityLoseNothing": 11,
-    "DISABLED_LightSenderLosesNothingWhileTheCapacityFalls": 100,
-    "DISABLED_LightSenderLosesNothingBehindAPolicer": 52,
+    "LightSenderLosesNothingWhileTheCapacityFalls": 100,
+    "LightSenderLosesNothingBehindAPolicer": 52,
     "DISABLED_LongQueue/*": 14,
     "OnlyHeavySendersLosePackets/LastLinkBehindThreeBorders": 6,
     "LimitEndsWithinEightSeconds/10": 6,

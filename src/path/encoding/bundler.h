@@ -88,9 +88,13 @@ class Bundler {
 
   /// Returns the index of the packet's datagram. Requires that it fits one of `max_size` bytes.
   std::size_t add_packet(BundlePath& path, std::uint16_t max_size, const StampedPacket& packet) {
+    return add_packet(path, max_size, packet, get_traffic_class(packet.bytes));
+  }
+  /// `traffic_class` is that of the datagram.
+  std::size_t add_packet(BundlePath& path, std::uint16_t max_size, const StampedPacket& packet,
+                         std::uint8_t traffic_class) {
     open_path(path);
     const std::size_t record_size = stamp_size_ + packet.bytes.size();
-    const std::uint8_t traffic_class = get_traffic_class(packet.bytes);
     const std::uint64_t flow_bit = get_flow_bit(packet);
     const auto can_append = [&](std::uint16_t index) {
       return get_free_size(index) >= record_size &&

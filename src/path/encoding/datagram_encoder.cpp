@@ -37,7 +37,7 @@ void DatagramEncoder::split_packet(const BatchContext& context, Channel& channel
       allows_parts(context.table, channel.neighbor)) {
     add_parts(channel, path_index, packet, copy);
   } else {
-    add_fragments(context, channel, path_index, packet, copy);
+    add_fragments(channel, path_index, packet, copy);
   }
   if (bundler_.is_full()) send_batch(context);
 }
@@ -75,19 +75,17 @@ void DatagramEncoder::add_parts(Channel& channel, unsigned path_index, const Sta
   if (copy.data != nullptr) retain_stamped_packet(packet, copy.data);
 }
 
-void DatagramEncoder::add_fragments(const BatchContext& context, Channel& channel,
-                                    unsigned path_index, const StampedPacket& packet,
-                                    const PooledBytes& copy) {
+void DatagramEncoder::add_fragments(Channel& channel, unsigned path_index,
+                                    const StampedPacket& packet, const PooledBytes& copy) {
   const bool is_retained = copy.data != nullptr;
   const std::span whole =
       is_retained ? copy.get_bytes()
                   : std::span(unretained_packets_.emplace_back(kStampSize + packet.bytes.size()));
   write_stamped_packet(packet, whole.data());
   // Repetitions would prolong an overload.
-  const unsigned max_copy_count =
-      is_retained && !channel.neighbor.limiter.is_active(context.now.boot)
-          ? packet.stamp.get_resend_count() % kRewoundResendCount
-          : 1;
+  const unsigned max_copy_count = is_retained && !channel.is_limited()
+                                      ? packet.stamp.get_resend_count() % kRewoundResendCount
+                                      : 1;
   Plan& first =
       plan_fragments(channel, path_index, whole, get_size_limit(channel, packet), max_copy_count);
   first.awaits_acknowledgement = true;

@@ -22,8 +22,9 @@ class DatagramEncoder {
         bundler_(kTagHeaderSize, config.use_bundles) {}
 
   /// Splits a packet that exceeds the channel's MTU. Its bytes must stay valid until `send_batch`.
+  /// With `is_best_effort`, a whole packet's datagram has its ECN bits, but the DSCP value 0.
   void add_packet(const BatchContext& context, Channel& channel, unsigned path_index,
-                  const StampedPacket& packet) {
+                  const StampedPacket& packet, bool is_best_effort = false) {
     if (packet.stamp.get_resend_count() > 0) [[unlikely]] {
       channel.neighbor.class_streams.record_resend(
           channel.peer_worker_index, channel.outgoing.get_next_position(), context.now.boot);
@@ -33,7 +34,11 @@ class DatagramEncoder {
     if (!channel.can_carry_packet(packet)) [[unlikely]]
       return split_packet(context, channel, path_index, packet);
     const std::uint16_t max_size = channel.outgoing.get_mtu_search().get_limit();
-    if (bundler_.add_packet(channel.paths[path_index], max_size, packet) != plans_.size()) return;
+    const std::uint8_t traffic_class =
+        get_traffic_class(packet.bytes) & (is_best_effort ? 3 : 0xff);
+    if (bundler_.add_packet(channel.paths[path_index], max_size, packet, traffic_class) !=
+        plans_.size())
+      return;
     add_plan(channel, DatagramType::kData, path_index);
     if (bundler_.is_full()) [[unlikely]]
       send_batch(context);
@@ -124,8 +129,8 @@ class DatagramEncoder {
   /// Fills the newest datagram of the path, and further ones, with `packet`.
   void add_parts(Channel& channel, unsigned path_index, const StampedPacket& packet,
                  const PooledBytes& copy);
-  void add_fragments(const BatchContext& context, Channel& channel, unsigned path_index,
-                     const StampedPacket& packet, const PooledBytes& copy);
+  void add_fragments(Channel& channel, unsigned path_index, const StampedPacket& packet,
+                     const PooledBytes& copy);
   /// Returns the plan of the first fragment. Each fragment is sent up to `max_copy_count` times.
   Plan& plan_fragments(Channel& channel, unsigned path_index, std::span<std::uint8_t> whole,
                        std::size_t max_datagram_size, unsigned max_copy_count = 1);

@@ -62,7 +62,7 @@ HeaderTemplate StreamWriter::make_header_template(const BatchContext& context,
       .timestamp_marker = {neighbor.get_peer().state->nonce.load(std::memory_order_relaxed),
                            compute_epoch(context.now.wall)},
       .key = find_sending_key(context, neighbor, nonce),
-      .budget = &neighbor.get_route().budget,
+      .unacknowledged_count = &neighbor.get_route().unacknowledged_count,
       .stream_id = make_stream_id(worker_index_, neighbor.get_worker_count(),
                                   stream_number + (position >> 32))};
   const TagHeader header = make_tag_header(link, {}, channel.peer_worker_index, {}, nonce);

@@ -45,8 +45,7 @@ class StreamWriter {
   static SentDatagram& add_record(const BatchContext& context, Channel& channel,
                                   std::uint8_t path_index, std::uint16_t size,
                                   std::uint16_t packet_count) noexcept {
-    channel.header_template.budget->add_unacknowledged_packets(packet_count);
-    channel.neighbor.limiter.record_transmissions(packet_count);
+    *channel.header_template.unacknowledged_count += packet_count;
     SentDatagram& record = channel.outgoing.add_datagram(context.now.boot, size, path_index);
     record.packet_count = packet_count;
     return record;

@@ -16,8 +16,6 @@ class WaitQueue {
   static constexpr Duration kMaxWaitTime = kTimestampTolerance;
 
   [[nodiscard]] bool is_empty() const noexcept { return size_ == 0; }
-  /// Returns whether the queue is empty, and no pause delays new packets.
-  [[nodiscard]] bool is_idle() const noexcept { return is_empty() && !is_paused_; }
   /// Returns the total size of the packets.
   [[nodiscard]] std::size_t get_size() const noexcept { return size_; }
 
@@ -47,8 +45,6 @@ class WaitQueue {
   /// The queue empties at `release_speed` times the rate at which it was filled. One burst would
   /// overflow the next router's queue.
   [[nodiscard]] BootTime advance_release_time(double release_speed, BootTime now) noexcept {
-    if (now < last_release_time_) return released_time_;
-    is_paused_ = false;
     if (is_empty()) return released_time_;
     const Duration elapsed =
         std::min(now - std::exchange(last_release_time_, now), kMaxReleaseInterval);
@@ -61,13 +57,6 @@ class WaitQueue {
     released_time_ =
         std::min(released_time_, entries_.size() > max_count ? entries_[max_count].time : now);
     return released_time_;
-  }
-  /// Delays the present and the following packets by a further `duration`.
-  void pause_release(Duration duration, BootTime now) noexcept {
-    if (is_idle()) last_release_time_ = released_time_ = now;
-    last_release_time_ =
-        std::min<BootTime>(last_release_time_ + duration, now + kMaxReleaseInterval);
-    is_paused_ = true;
   }
   /// Notes that the oldest packet has no working path, so new packets may overtake it.
   void mark_blocked() noexcept {
@@ -87,7 +76,6 @@ class WaitQueue {
   };
 
   bool is_blocked_ = false;
-  bool is_paused_ = false;
   std::size_t size_ = 0;
   /// Packets added since the last call of `advance_release_time`.
   std::size_t added_count_ = 0;

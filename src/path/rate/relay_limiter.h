@@ -36,18 +36,11 @@ class RelayLimiter {
     return entry != relay_times_.end() &&
            now < entry->second + kFailureDuration + sibling_count * kSampleInterval;
   }
-  /// Returns whether the link of `sibling_id` was no better than this border's. The two may share a
-  /// bottleneck, and moving flows between them would only delay their limits.
-  [[nodiscard]] bool has_relayed(RouterId sibling_id, BootTime now) const {
-    const auto entry = relay_times_.find(sibling_id);
-    return entry != relay_times_.end() && now < entry->second + kOffloadRetryInterval;
-  }
 
  private:
   static constexpr Duration kSampleInterval = std::chrono::milliseconds(50);
   /// Outlasts the loss of a few samples.
   static constexpr Duration kFailureDuration = 6 * kSampleInterval;
-  static constexpr Duration kOffloadRetryInterval = std::chrono::seconds(10);
 
   /// When a packet last completed the ring.
   BootTime failure_time_ = BootTime::min();

@@ -9,54 +9,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kReleaseInterval = 1ms;
-/// The spare capacity is unknown, so a backlog leaves just faster than it came at first. Its speed
-/// rises by `kReleaseSpeedStep` for each resend timeout without a loss.
-constexpr double kMinReleaseSpeed = 1.2;
-constexpr double kMaxReleaseSpeed = 4;
-constexpr double kReleaseSpeedStep = 0.15;
-/// The other borders have just taken over more flows, so they have little spare capacity.
-constexpr double kFailoverReleaseSpeed = 1.5;
 constexpr Duration kMaxSpeculationTime = 1s;
 /// After this silence of its siblings, a border risks a second copy rather than a loss.
 constexpr Duration kMaxDecisionWaitTime = 750ms;
-/// Once half of the memory for waiting packets is in use, a route gets no more than this.
-constexpr std::size_t kGuaranteedWaitSize = std::size_t{4} << 20;
+/// An excess packet asks only this many routers, so that its drop stays cheap.
+constexpr std::size_t kMaxDivertChoiceCount = 4;
 /// A sibling that has a limit itself may pass an excess packet on once more.
 constexpr unsigned kMaxExcessRelayCount = 2;
-constexpr RateLimit kRepeatedReturnLimit{.burst_count = 256, .interval = 1ms};
-constexpr RateLimit kIdleResendLimit{.burst_count = 4, .interval = kReleaseInterval};
 constexpr RateLimit kMtuReportLimit{.burst_count = 100, .interval = 1ms};
-
-StampedPacket load_stamped_packet(const PooledBytes& bytes) {
-  const ByteView packet = bytes.get_bytes().subspan(kStampSize);
-  const Stamp stamp{boost::endian::load_big_u64(bytes.data)};
-  return {packet, stamp, hash_lane(packet, stamp.get_lane())};
-}
-
-WaitQueue& get_deferral_queue(Route& route, ResendPriority priority) {
-  return priority == ResendPriority::kLow ? route.rewind_queue : route.resend_queue;
-}
-
-/// Returns whether a border may have missed the switch time of a transfer of the packet's
-/// destination. Its siblings may then send another copy to the other owner, so one of them must
-/// select the owner of this copy too. A sibling that knows the time has renewed its lease, and is
-/// ready.
-bool needs_sibling_decision(const BatchContext& context, std::span<Neighbor* const> siblings,
-                            const StampedPacket& packet) {
-  if (context.is_ready || !context.table.is_border()) return false;
-  const AddressTable& addresses = context.table.get_addresses();
-  const AddressClass& destination =
-      addresses.get_class(addresses.find_labels(packet.bytes).destination);
-  const auto may_decide = [&](const Neighbor* sibling) {
-    const BootTime now = context.now.boot;
-    return sibling->get_peer().state->reachability == Reachability::kReady &&
-           now < sibling->get_failure_time().value_or(now) + kMaxDecisionWaitTime;
-  };
-  return std::ranges::count(destination.previous_owners, compute_time_slot(WallTime::max()),
-                            &AddressClass::PreviousOwner::switch_slot) > 0 &&
-         std::ranges::any_of(siblings, may_decide);
-}
 
 /// The next hop must not take a packet that has completed the ring for a return.
 StampedPacket make_onward_packet(const Neighbor& router, StampedPacket packet) {
@@ -90,28 +50,134 @@ void Dispatcher::dispatch_packet(const BatchContext& context, Route& route,
                                  const StampedPacket& packet) {
   if (!route.has_routers()) return drop_packet(context, DropReason::kNoRoute, packet);
   prober_.check_route(context, route);
-  if (packet.sender < kNoOwner && try_detour_packet(context, route, packet)) return;
-  Neighbor& router = route.select_router(packet.flow_hash);
-  if (!admit_packet(context, router, packet, /*is_resend=*/false)) return;
-  route.budget.record_first_transmission();
-  if (route.has_heavy_loss() && packet.stamp.get_relay_count() == 0 &&
-      try_offload_packet(context, router, packet)) {
-    return;
+  route_packet(context, route.select_router(packet.flow_hash), packet, PacketKind::kNew);
+}
+
+PathAction Dispatcher::route_packet(const BatchContext& context, const Neighbor& router,
+                                    const StampedPacket& packet, PacketKind kind,
+                                    unsigned path_offset) {
+  const PathAction action = try_route_packet(context, router, packet, kind, path_offset);
+  if (action == PathAction::kHold) hold_packet(context, router.get_route(), packet);
+  return action;
+}
+
+PathAction Dispatcher::try_route_packet(const BatchContext& context, const Neighbor& router,
+                                        const StampedPacket& packet, PacketKind kind,
+                                        unsigned path_offset) {
+  const Stamp stamp = packet.stamp;
+  Hop hop{router, router.find_usable_channel(stamp.get_lane()), path_offset};
+  const RouteStatus status = gather_status(context, hop, packet, kind);
+  PacketState state{.kind = kind,
+                    .resend_count = stamp.get_resend_count(),
+                    .was_relayed = stamp.get_relay_count() > 0,
+                    .is_original = packet.sender < kNoOwner &&
+                                   !stamp.has_flag(Stamp::kResent | Stamp::kReturned)};
+  while (true) {
+    const PathAction action = select_action(status, state);
+    if (action == PathAction::kSend || action == PathAction::kEnqueue ||
+        action == PathAction::kDrop) {
+      if (stamp.get_resend_count() == 0)
+        hop.channel->rate.record_offer(compute_cost(kStampSize + packet.bytes.size()));
+    }
+    if (try_action(context, action, hop, packet, kind)) return action;
+    state.record_failure(action);
   }
-  if (route.is_flow_in_failover(packet.flow_hash) &&
-      try_queue_packet(*route.find_failover_queue(), packet, context.now.boot)) {
-    return;
+}
+
+RouteStatus Dispatcher::gather_status(const BatchContext& context, Hop& hop,
+                                      const StampedPacket& packet, PacketKind kind) const {
+  const BootTime now = context.now.boot;
+  const Neighbor& router = hop.router;
+  const Route& route = router.get_route();
+  RouteStatus status{.has_detour = route.get_detour() != nullptr,
+                     .has_heavy_loss = route.has_heavy_loss(),
+                     .is_flow_in_failover = route.is_flow_in_failover(packet.flow_hash),
+                     .is_releasing = !route.wait_queue.is_empty() && !route.wait_queue.is_blocked(),
+                     .needs_sibling_decision =
+                         kind != PacketKind::kRedirected && needs_sibling_decision(context, packet),
+                     .has_usable_channel = hop.channel != nullptr};
+  if (packet.stamp.get_resend_count() > 0) {
+    const auto is_down = [](const Neighbor* other) { return other->get_health() == Health::kDown; };
+    status.is_last_resort = router.get_health() == Health::kUnready &&
+                            std::ranges::any_of(route.get_routers(), is_down);
+    status.is_limited = router.is_limited();
   }
-  if (!route.wait_queue.is_idle() && !route.wait_queue.is_blocked())
-    return hold_packet(context, route, packet);
-  send_packet(context, router, packet);
+  if (hop.channel == nullptr) {
+    const std::optional<BootTime> failure_time = router.get_failure_time();
+    status.may_still_receive = failure_time && now <= *failure_time + kMaxSpeculationTime &&
+                               router.get_worker_count() > 0 && !router.are_both_starved() &&
+                               !route.is_sibling() && packet.stamp.get_resend_count() == 0;
+  } else if (Channel& channel = *hop.channel;
+             channel.is_limited() && !(channel.backlog.is_empty() && channel.rate.can_send(now))) {
+    hop.origin = find_origin(context, router, packet);
+    const bool is_overloaded =
+        channel.backlog.is_overloaded(now) || neighbors_.get_wait_pool().is_half_full();
+    status.load = !channel.backlog.is_excess(hop.origin) ? ChannelLoad::kBacklogged
+                  : is_overloaded                        ? ChannelLoad::kOverloaded
+                                                         : ChannelLoad::kExcess;
+  }
+  status.is_own_link_congested =
+      congestion_detector_.is_congested(now) && context.table.is_border() &&
+      !neighbors_.get_siblings().empty() && !router.is_overloaded(now) &&
+      (status.load >= ChannelLoad::kExcess || router.quality.has_heavy_loss(now));
+  return status;
+}
+
+bool Dispatcher::try_action(const BatchContext& context, PathAction action, const Hop& hop,
+                            StampedPacket packet, PacketKind kind) {
+  const Neighbor& router = hop.router;
+  Route& route = router.get_route();
+  const StampedPacket onward_packet =
+      kind == PacketKind::kRedirected ? packet : make_onward_packet(router, packet);
+  switch (action) {
+    case PathAction::kSend:
+      hop.channel->rate.record_transmission(compute_cost(kStampSize + packet.bytes.size()));
+      transmit_packet(context, *hop.channel, onward_packet, hop.path_offset);
+      return true;
+    case PathAction::kSendUnconfirmed:
+      encoder_.add_packet(
+          context, *router.get_channels()[packet.stamp.get_lane() % router.get_worker_count()],
+          packet.get_path_slot() % router.get_path_count(), onward_packet);
+      return true;
+    case PathAction::kEnqueue:
+      return try_enqueue_packet(hop, onward_packet, context.now.boot);
+    case PathAction::kDivert:
+      return try_divert_packet(context, hop, onward_packet);
+    case PathAction::kDetour:
+      return try_detour_packet(context, route, packet);
+    case PathAction::kOffload:
+      return try_offload_packet(context, router, packet);
+    case PathAction::kRelay:
+      return try_relay_packet(context, router, packet, hop.path_offset);
+    case PathAction::kReturn:
+      if (packet.stamp.has_flag(Stamp::kResent)) packet.stamp.bits |= Stamp::kDiverted;
+      return try_return_packet(context, router.get_peer().side, packet);
+    case PathAction::kAwaitResends:
+      return try_queue_packet(*route.find_failover_queue(), packet, context.now.boot);
+    case PathAction::kDrop:
+      drop_excess(context, *hop.channel, packet);
+      return true;
+    case PathAction::kHold:
+      break;
+  }
+  return true;
+}
+
+bool Dispatcher::try_enqueue_packet(const Hop& hop, const StampedPacket& packet, BootTime now) {
+  const PooledBytes copy = copy_stamped_packet(packet, neighbors_.get_wait_pool());
+  if (copy.data == nullptr) return false;
+  Channel& channel = *hop.channel;
+  if (channel.backlog.is_empty()) neighbors_.advance_deadline(channel.rate.get_next_send_time());
+  channel.backlog.add_packet(
+      hop.origin, {copy, now, packet.flow_hash, static_cast<std::uint8_t>(hop.path_offset)},
+      /*is_resend=*/packet.stamp.get_resend_count() > 0);
+  return true;
 }
 
 void Dispatcher::send_redundant_copy(const BatchContext& context, const Neighbor& router,
                                      const StampedPacket& packet, unsigned path_offset) {
   Channel* channel = router.find_usable_channel(packet.stamp.get_lane());
-  if (channel == nullptr || needs_sibling_decision(context, neighbors_.get_siblings(), packet))
-    return;
+  if (channel == nullptr || needs_sibling_decision(context, packet)) return;
   const PooledBytes copy = copy_stamped_packet(packet, neighbors_.get_retention_pool());
   if (copy.data == nullptr) return;
   release_after_batch(neighbors_.get_retention_pool(), copy);
@@ -122,53 +188,67 @@ void Dispatcher::send_redundant_copy(const BatchContext& context, const Neighbor
   encoder_.add_redundant_copy(context, *channel, path_index, copy);
 }
 
-bool Dispatcher::admit_packet(const BatchContext& context, Neighbor& router,
-                              const StampedPacket& packet, bool is_resend) {
-  const BootTime now = context.now.boot;
-  if (!router.limiter.is_active(now) ||
-      router.limiter.admit_packet(find_origin(context, router, packet), packet.bytes.size(),
-                                  is_resend, now, get_traffic_class(packet.bytes))) {
-    return true;
-  }
-  // These packets are resends, which the budgets of their senders limit.
-  if (is_passing_member_ring(context, router, packet.stamp)) return true;
-  // Until a limit starts, the flows of one slow router can still move to the others.
-  const auto has_capacity = [&](const Neighbor* other) {
-    return other->get_health() == Health::kReady && !other->limiter.is_full(now);
+bool Dispatcher::try_divert_packet(const BatchContext& context, const Hop& hop,
+                                   StampedPacket packet) {
+  const Neighbor& router = hop.router;
+  Route& route = router.get_route();
+  if (route.is_sibling()) return false;
+  if (packet.stamp.has_flag(Stamp::kResent)) packet.stamp.bits |= Stamp::kDiverted;
+  const auto has_capacity = [&](const Neighbor& other) {
+    const Channel* channel = other.find_usable_channel(packet.stamp.get_lane());
+    return channel != nullptr && !channel->backlog.contains(hop.origin);
   };
-  if (!router.limiter.is_limiting() &&
-      std::ranges::any_of(router.get_route().get_routers(), has_capacity)) {
-    return true;
+  const std::span routers = route.get_routers();
+  for (std::size_t offset = 0; offset < std::min(routers.size(), kMaxDivertChoiceCount); ++offset) {
+    const Neighbor& other = *routers[((packet.flow_hash >> 16) + offset) % routers.size()];
+    if (other.get_health() == Health::kReady && has_capacity(other))
+      return try_redirect_packet(context, other, packet);
   }
-  // A relayed packet is offloaded again only after a timeout, so that it cannot loop.
-  if (!router.limiter.is_limiting() && !is_resend && packet.stamp.get_relay_count() > 0)
-    return true;
-  const bool is_offloaded = router.limiter.is_limiting()
-                                ? try_offload_excess(context, router, packet)
-                                : try_offload_packet(context, router, packet);
-  if (!is_offloaded) drop_packet(context, DropReason::kOverload, packet);
-  return false;
-}
-
-bool Dispatcher::try_offload_excess(const BatchContext& context, Neighbor& router,
-                                    StampedPacket packet) {
-  const BootTime now = context.now.boot;
-  const std::span siblings = neighbors_.get_siblings();
   const unsigned relay_count = packet.stamp.get_relay_count();
-  if (!context.table.is_border() || siblings.empty() || router.get_route().is_sibling() ||
-      relay_count >= kMaxExcessRelayCount) {
+  if (!context.table.is_border() || relay_count >= kMaxExcessRelayCount) return false;
+  const Neighbor* sibling =
+      select_offload_sibling(neighbors_, route, packet.flow_hash, context.now.boot);
+  if (sibling == nullptr || !(sibling->is_unprobed() || has_capacity(*sibling))) {
+    // Limits towards two participants hide the loss that a full link of this border would cause.
+    const std::span siblings = neighbors_.get_siblings();
+    const auto full = std::ranges::find_if(siblings, [&](const Neighbor* other) {
+      return other->is_limited() || other->quality.has_heavy_loss(context.now.boot);
+    });
+    if (full != siblings.end()) {
+      congestion_detector_.record_loss(router.get_peer().owner, context.now.boot);
+      congestion_detector_.record_loss((*full)->get_peer().owner, context.now.boot);
+    }
     return false;
-  }
-  const Neighbor* sibling = router.offloader.select_sibling(router, siblings, packet, now);
-  // Samples tell the siblings that this border has no spare capacity.
-  if (sibling == nullptr) {
-    const std::optional<unsigned> sample_number = router.get_route().relay_limiter.take_sample(now);
-    if (!sample_number) return false;
-    sibling = siblings[*sample_number % siblings.size()];
   }
   if (!may_offload_packet(context, router, packet)) return false;
   packet.stamp.set_relay_count(relay_count + 1);
   return try_redirect_packet(context, *sibling, packet);
+}
+
+void Dispatcher::drop_excess(const BatchContext& context, Channel& channel,
+                             const StampedPacket& packet) {
+  channel.backlog.record_drop(context.now.boot);
+  if (!is_passing_member_ring(context, channel.neighbor, packet.stamp))
+    return drop_packet(context, DropReason::kOverload, packet);
+  // A second copy is better than a loss. The highest relay count makes this router deliver it.
+  skipped_packets_.push_back({packet, &channel.neighbor});
+  skipped_packets_.back().packet.stamp.set_relay_count(Stamp::kMaxRelayCount);
+}
+
+bool Dispatcher::needs_sibling_decision(const BatchContext& context,
+                                        const StampedPacket& packet) const {
+  if (context.is_ready || !context.table.is_border()) return false;
+  const AddressTable& addresses = context.table.get_addresses();
+  const AddressClass& destination =
+      addresses.get_class(addresses.find_labels(packet.bytes).destination);
+  const auto may_decide = [&](const Neighbor* sibling) {
+    const BootTime now = context.now.boot;
+    return sibling->get_peer().state->reachability == Reachability::kReady &&
+           now < sibling->get_failure_time().value_or(now) + kMaxDecisionWaitTime;
+  };
+  return std::ranges::count(destination.previous_owners, compute_time_slot(WallTime::max()),
+                            &AddressClass::PreviousOwner::switch_slot) > 0 &&
+         std::ranges::any_of(neighbors_.get_siblings(), may_decide);
 }
 
 // The validated source address determines the previous participant. If that is a member, the stamp
@@ -187,9 +267,7 @@ OriginKey Dispatcher::find_origin(const BatchContext& context, const Neighbor& r
 bool Dispatcher::try_detour_packet(const BatchContext& context, const Route& route,
                                    const StampedPacket& packet) {
   const Neighbor* sibling = route.get_detour();
-  if (sibling == nullptr || !sibling->is_ready() ||
-      packet.stamp.has_flag(Stamp::kResent | Stamp::kReturned) ||
-      sibling->find_usable_channel(packet.stamp.get_lane()) == nullptr ||
+  if (!sibling->is_ready() || sibling->find_usable_channel(packet.stamp.get_lane()) == nullptr ||
       (packet.flow_hash >> 16) % kFullWeight >= sibling->quality.get_weight(context.now.boot) ||
       !context.rules.may_relay_packet(route.get_routers()[0]->get_peer().side, packet.bytes,
                                       packet.stamp)) {
@@ -198,33 +276,27 @@ bool Dispatcher::try_detour_packet(const BatchContext& context, const Route& rou
   return try_redirect_packet(context, *sibling, packet);
 }
 
-bool Dispatcher::try_send_packet(const BatchContext& context, const Neighbor& router,
-                                 const StampedPacket& packet, unsigned path_offset) {
-  if (needs_sibling_decision(context, neighbors_.get_siblings(), packet))
-    return try_relay_packet(context, router, packet, path_offset);
-  return try_transmit_packet(context, router, make_onward_packet(router, packet), path_offset) ||
-         try_relay_packet(context, router, packet, path_offset);
-}
-
-bool Dispatcher::try_transmit_packet(const BatchContext& context, const Neighbor& router,
-                                     const StampedPacket& packet, unsigned path_offset) {
-  Channel* channel = router.find_usable_channel(packet.stamp.get_lane());
-  if (channel == nullptr) return false;
-  if (packet.measure_datagram() > channel->outgoing.get_mtu_search().get_upper_bound())
-    report_mtu(context, *channel, packet);
+void Dispatcher::transmit_packet(const BatchContext& context, Channel& channel,
+                                 const StampedPacket& packet, unsigned path_offset,
+                                 bool has_waited_long) {
+  if (packet.measure_datagram() > channel.outgoing.get_mtu_search().get_upper_bound())
+    report_mtu(context, channel, packet);
   const unsigned usual_index =
-      channel->outgoing.select_path(packet.get_path_slot(), router.get_path_count());
+      channel.outgoing.select_path(packet.get_path_slot(), channel.neighbor.get_path_count());
   const unsigned path_index =
-      channel->outgoing.select_path(usual_index + path_offset, kMaxPathCount);
-  encoder_.add_packet(context, *channel, path_index, packet);
-  return true;
+      channel.outgoing.select_path(usual_index + path_offset, kMaxPathCount);
+  // A link may prefer the class of the excess, which would then displace other members' packets. It
+  // may also police a class, whose packets are then lost on every attempt.
+  const bool is_best_effort =
+      has_waited_long || packet.stamp.get_resend_count() % kRewoundResendCount > 1;
+  encoder_.add_packet(context, channel, path_index, packet, is_best_effort);
 }
 
 bool Dispatcher::try_redirect_packet(const BatchContext& context, const Neighbor& router,
                                      const StampedPacket& packet, unsigned path_offset) {
   prober_.check_route(context, router.get_route());
-  router.get_route().budget.record_first_transmission();
-  return try_transmit_packet(context, router, packet, path_offset);
+  return try_route_packet(context, router, packet, PacketKind::kRedirected, path_offset) !=
+         PathAction::kHold;
 }
 
 bool Dispatcher::try_offload_packet(const BatchContext& context, const Neighbor& router,
@@ -288,7 +360,6 @@ bool Dispatcher::accept_returned_packet(const BatchContext& context, const Neigh
   }
   packet.stamp.set_relay_count(0);
   packet.stamp.set_resend_count(0);
-  route.budget.record_first_transmission();
   prober_.check_route(context, route);
   const std::span routers = route.get_routers();
   ReturnHistory::RouterSet& visited_routers =
@@ -313,194 +384,8 @@ bool Dispatcher::accept_returned_packet(const BatchContext& context, const Neigh
   // Only the last candidate must keep the packet.
   if (candidate_count > 1 && is_recent(packet.stamp, context.now.wall))
     packet.stamp.bits &= ~Stamp::kReturned;
-  send_packet(context, *router, packet);
+  route_packet(context, *router, packet, PacketKind::kReturned);
   return true;
-}
-
-// If only the reverse direction is congested, the router still receives everything. New packets
-// therefore continue to go there for a while, and wait only after their own timeout.
-void Dispatcher::handle_missing_path(const BatchContext& context, const Neighbor& router,
-                                     StampedPacket packet) {
-  const std::optional<BootTime> failure_time = router.get_failure_time();
-  if (!failure_time || context.now.boot > *failure_time + kMaxSpeculationTime ||
-      router.get_worker_count() == 0 || router.are_both_starved() ||
-      router.get_route().is_sibling() || packet.stamp.get_resend_count() > 0 ||
-      needs_sibling_decision(context, neighbors_.get_siblings(), packet)) {
-    return hold_packet(context, router.get_route(), packet);
-  }
-  router.get_route().budget.grant_resend();
-  Channel& channel = *router.get_channels()[packet.stamp.get_lane() % router.get_worker_count()];
-  encoder_.add_packet(context, channel, packet.get_path_slot() % router.get_path_count(),
-                      make_onward_packet(router, packet));
-}
-
-void Dispatcher::hold_packet(const BatchContext& context, Route& route,
-                             const StampedPacket& packet) {
-  if (!route.is_waiting()) neighbors_.add_waiting_route(route, context.now.boot);
-  if (!try_queue_packet(route.wait_queue, packet, context.now.boot))
-    drop_packet(context, DropReason::kPeerUnreachable, packet);
-}
-
-bool Dispatcher::try_queue_packet(WaitQueue& queue, const StampedPacket& packet, BootTime now) {
-  BlockPool& pool = neighbors_.get_wait_pool();
-  if (queue.get_size() >= kGuaranteedWaitSize && pool.is_half_full()) return false;
-  const PooledBytes copy = copy_stamped_packet(packet, pool);
-  if (copy.data == nullptr) return false;
-  counters_.held_count.add(1);
-  queue.add_packet(copy, now);
-  return true;
-}
-
-BootTime Dispatcher::release_waiting_packets(const BatchContext& context) {
-  return neighbors_.poll_waiting_routes([&](Route& route) {
-    // A packet that leaves another queue may enter the wait queue.
-    const BootTime failover_deadline = release_failover_packets(context, route);
-    const BootTime resend_deadline =
-        release_deferred_resends(context, route, ResendPriority::kNormal);
-    const BootTime rewind_deadline = release_deferred_resends(context, route, ResendPriority::kLow);
-    return std::min({failover_deadline, resend_deadline, rewind_deadline,
-                     release_held_packets(context, route)});
-  });
-}
-
-void Dispatcher::defer_resend(const BatchContext& context, Route& route, StampedPacket packet,
-                              ResendPriority priority) {
-  packet.stamp.bits |= Stamp::kResent | Stamp::kDiverted;
-  if (!route.is_waiting()) neighbors_.add_waiting_route(route, context.now.boot);
-  if (!try_queue_packet(get_deferral_queue(route, priority), packet, context.now.boot))
-    drop_packet(context, DropReason::kUnacknowledged, packet);
-}
-
-BootTime Dispatcher::release_deferred_resends(const BatchContext& context, Route& route,
-                                              ResendPriority priority) {
-  const BootTime now = context.now.boot;
-  WaitQueue& queue = get_deferral_queue(route, priority);
-  if (queue.is_empty()) return BootTime::max();
-  // Without a loss, one packet may leave in each interval even if no traffic refills the budget.
-  if (route.count_lossless_timeouts(now) >= 1 &&
-      kIdleResendLimit.take_token(idle_resend_refill_time_, now))
-    route.budget.grant_resend();
-  while (const auto bytes = queue.find_packet(now)) {
-    const StampedPacket packet = load_stamped_packet(*bytes);
-    prober_.check_route(context, route);
-    Neighbor& router = route.select_router(packet.flow_hash);
-    // Under a limit, a heavy origin's resend would only displace one of its new packets.
-    if (queue.find_packet(now - WaitQueue::kMaxWaitTime) ||
-        (router.limiter.has_limit(now) &&
-         router.limiter.is_heavy(find_origin(context, router, packet)))) {
-      drop_packet(context, DropReason::kUnacknowledged, packet);
-    } else if (!route.budget.take_resend(priority)) {
-      break;
-    } else if (admit_packet(context, router, packet, /*is_resend=*/true)) {
-      counters_.resent_count.add(1);
-      if (!try_release_packet(context, route, packet)) hold_packet(context, route, packet);
-    }
-    release_after_batch(neighbors_.get_wait_pool(), queue.take_packet());
-  }
-  return queue.is_empty() ? BootTime::max() : now + kReleaseInterval;
-}
-
-BootTime Dispatcher::release_failover_packets(const BatchContext& context, Route& route) {
-  const BootTime now = context.now.boot;
-  WaitQueue* queue = route.find_failover_queue();
-  if (queue == nullptr) return BootTime::max();
-  if (route.has_pending_resends(now)) return now + kReleaseInterval;
-  const BootTime release_time =
-      queue->is_empty() ? now : queue->advance_release_time(kFailoverReleaseSpeed, now);
-  while (const auto bytes = queue->find_packet(release_time)) {
-    const StampedPacket packet = load_stamped_packet(*bytes);
-    if (!try_release_packet(context, route, packet)) hold_packet(context, route, packet);
-    release_after_batch(neighbors_.get_wait_pool(), queue->take_packet());
-  }
-  if (!queue->is_empty()) return now + kReleaseInterval;
-  route.end_failover();
-  return BootTime::max();
-}
-
-BootTime Dispatcher::release_held_packets(const BatchContext& context, Route& route) {
-  const BootTime now = context.now.boot;
-  WaitQueue& queue = route.wait_queue;
-  // A packet behind a blocked one may have had a path all along, so each gets one attempt.
-  while (const auto bytes = queue.find_packet(now - WaitQueue::kMaxWaitTime)) {
-    const StampedPacket packet = load_stamped_packet(*bytes);
-    if (!try_release_packet(context, route, packet))
-      drop_packet(context, DropReason::kPeerUnreachable, packet);
-    release_after_batch(neighbors_.get_wait_pool(), queue.take_packet());
-  }
-  if (queue.is_idle()) return BootTime::max();
-
-  const double speed = kMinReleaseSpeed + kReleaseSpeedStep * route.count_lossless_timeouts(now);
-  const BootTime release_time = queue.advance_release_time(std::min(speed, kMaxReleaseSpeed), now);
-  while (const auto bytes = queue.find_packet(release_time)) {
-    StampedPacket packet = load_stamped_packet(*bytes);
-    // Another border may have a path after a wait. The packet may then enter the ring again, and a
-    // few packets may be returned again.
-    if (context.table.is_border() && queue.find_packet(now - kRouteCheckInterval) &&
-        is_recent(packet.stamp, context.now.wall)) {
-      packet.stamp.set_relay_count(0);
-      if (packet.stamp.has_flag(Stamp::kReturned) &&
-          kRepeatedReturnLimit.take_token(return_refill_time_, now))
-        packet.stamp.bits &= ~Stamp::kReturned;
-    }
-    if (!try_release_packet(context, route, packet)) {
-      queue.mark_blocked();
-      route.record_loss(now);
-      return route.get_next_check_time();
-    }
-    release_after_batch(neighbors_.get_wait_pool(), queue.take_packet());
-  }
-  return queue.is_idle() ? BootTime::max() : now + kReleaseInterval;
-}
-
-bool Dispatcher::try_release_packet(const BatchContext& context, Route& route,
-                                    const StampedPacket& packet) {
-  Route* current_route = reroute_packet(context, &route, route.is_sibling(), packet);
-  if (current_route == &route)
-    return try_send_packet(context, route.select_router(packet.flow_hash), packet);
-  if (current_route != nullptr) dispatch_packet(context, *current_route, packet);
-  return true;
-}
-
-Route* Dispatcher::reroute_packet(const BatchContext& context, Route* previous,
-                                  bool was_for_sibling, const StampedPacket& packet,
-                                  bool was_returning) {
-  const bool is_border = context.table.is_border();
-  const Neighbor* previous_router =
-      previous != nullptr && previous->has_routers() ? previous->get_routers()[0] : nullptr;
-  const OwnerIndex previous_owner =
-      previous_router != nullptr ? previous_router->get_peer().owner : kNoOwner;
-  // The route of a return leads to the side from which the packet has come.
-  const Verdict verdict =
-      was_returning && previous_owner < kNoOwner
-          ? context.rules.classify_tagged_packet(
-                previous_owner, packet.bytes,
-                context.table.get_addresses().find_labels(packet.bytes), packet.stamp)
-          : context.rules.classify_retained_packet(previous_owner, is_border || was_for_sibling,
-                                                   packet.bytes, packet.stamp);
-  const std::optional<DropReason> tag_drop_reason = context.header_checker.get_tag_drop_reason();
-  if (tag_drop_reason || verdict.action == Action::kDrop) {
-    drop_packet(context, tag_drop_reason.value_or(verdict.drop_reason), packet);
-    return nullptr;
-  }
-  Route* route =
-      verdict.action == Action::kTag ? &neighbors_.get_route(verdict.next_owner) : nullptr;
-  if (!is_border && was_for_sibling && verdict.action == Action::kDeliver) {
-    // A delegated packet that this router cannot deliver skips a sibling only for another one.
-    const bool may_skip = packet.stamp.get_relay_count() == 0 ||
-                          !context.requires_sibling(packet.stamp) ||
-                          std::ranges::any_of(neighbors_.get_siblings(), &Neighbor::is_in_ring);
-    if (previous_router == nullptr || (may_skip && !previous_router->is_in_ring())) {
-      skipped_packets_.push_back({packet, previous_router});
-      return nullptr;
-    }
-    route = previous;
-  }
-  if (route == nullptr || !route->has_routers()) {
-    drop_packet(context, DropReason::kNoRoute, packet);
-    return nullptr;
-  }
-  prober_.check_route(context, *route);
-  return route;
 }
 
 void Dispatcher::report_mtu(const BatchContext& context, Channel& channel,

@@ -83,8 +83,8 @@ const Neighbor* select_offload_sibling(const NeighborTable& neighbors, Route& ro
     const Neighbor& sibling = *siblings[(first_index + offset) % siblings.size()];
     const bool is_usable = sibling.is_unprobed() || (sibling.get_health() == Health::kReady &&
                                                      !sibling.quality.has_heavy_loss(now));
-    if (is_usable &&
-        (sample_number || !route.relay_limiter.has_relayed(sibling.get_peer().link.peer_id, now)))
+    if (is_usable && (sample_number || !route.relay_limiter.is_relaying(
+                                           sibling.get_peer().link.peer_id, siblings.size(), now)))
       return &sibling;
   }
   return nullptr;

@@ -11,13 +11,8 @@ constexpr std::int64_t kMaxOrderedPacketCount = 16'384;
 constexpr Duration kMaxFailoverWaitTime = std::chrono::milliseconds(350);
 /// A detour that has failed or overflowed is not tried again for this time.
 constexpr Duration kDetourRetryInterval = std::chrono::seconds(20);
-/// In first transmissions per acknowledged packet. It allows one resend for each.
-constexpr double kMaxLosslessCredit = 4;
 /// Routers whose first answers are this close together are about equally near.
 constexpr Duration kFirstAnswerWindow = std::chrono::milliseconds(4);
-/// New packets yield to resends for this time after a failure, and up to this delay.
-constexpr Duration kRecoveryDuration = std::chrono::seconds(4);
-constexpr Duration kMaxYieldDelay = std::chrono::milliseconds(400);
 
 }  // namespace
 
@@ -41,16 +36,15 @@ bool Route::update_selection(const Neighbor* detour, BootTime now) {
                           is_starting ? start_health : router->get_health(), &router->quality});
   }
   selector_.update_candidates({candidates.data(), candidates.size()}, now);
-  has_active_limiter_ = std::ranges::any_of(
-      routers_, [&](const Neighbor* router) { return router->limiter.is_active(now); });
+  has_limited_router_ = std::ranges::any_of(routers_, &Neighbor::is_limited);
   const auto is_ready = [](const Neighbor* router) {
     return router->get_health() == Health::kReady;
   };
-  has_heavy_loss_ = std::ranges::any_of(routers_, is_ready) &&
-                    std::ranges::all_of(routers_, [&](const Neighbor* router) {
-                      return !is_ready(router) || (router->quality.has_heavy_loss(now) &&
-                                                   !router->limiter.has_limit(now));
-                    });
+  has_heavy_loss_ =
+      std::ranges::any_of(routers_, is_ready) &&
+      std::ranges::all_of(routers_, [&](const Neighbor* router) {
+        return !is_ready(router) || (router->quality.has_heavy_loss(now) && !router->is_limited());
+      });
   is_bypass_disabled_ = false;
   update_bypass();
   return std::exchange(has_new_failure_, false);
@@ -67,43 +61,17 @@ void Route::record_failure(const Neighbor& router, BootTime now) {
   request_check();
   has_new_failure_ = true;
   // Resends to a member's other router wait there for the failed one, so they are overtaken anyway.
-  const std::int64_t packet_count = budget.get_unacknowledged_count();
+  const std::int64_t packet_count = unacknowledged_count;
   if (!failover_ && !is_member_ && routers_.size() > 1 && packet_count > 0 &&
       packet_count <= kMaxOrderedPacketCount) {
     failover_ = std::make_unique<Failover>(Failover{.selector = selector_, .start_time = now});
   }
-  if (packet_count > 0 && packet_count <= kMaxOrderedPacketCount)
-    recovery_end_time_ = now + kRecoveryDuration;
   if (failover_) failover_->failed_routers[find_index(&router)] = true;
-}
-
-void Route::record_deliveries(const OutgoingStream::Progress& progress, BootTime now) noexcept {
-  budget.remove_unacknowledged_packets(progress.packet_count);
-  // A split packet is lost with any of its fragments. With this credit, the budget covers the same
-  // loss of datagrams as for whole packets.
-  budget.add_credit(2 * std::int64_t{progress.further_fragment_count});
-  // The budget keeps resends from sustaining a loss. Once that has ended, the acknowledgements
-  // release the deferred resends at a rising rate.
-  if (resend_queue.is_empty() && rewind_queue.is_empty()) return;
-  const double credit = std::clamp(count_lossless_timeouts(now) - 1, 0.0, kMaxLosslessCredit);
-  budget.add_credit(std::lround(credit * progress.packet_count));
 }
 
 Duration Route::estimate_packet_interval(const Neighbor& router) const noexcept {
   return (router.quality.get_round_trip().value_or(Duration()) + kMaxAcknowledgementDelay) /
-         std::max<std::int64_t>(budget.get_unacknowledged_count(), 1);
-}
-
-bool Route::try_yield_to_resend(const Neighbor& router, BootTime now) noexcept {
-  // Random loss builds no queue on the link, and in an overload `wait_queue` would only grow.
-  const auto is_overloaded = [&](const Neighbor* other) { return other->limiter.is_active(now); };
-  if (!is_recovering(now) || !router.quality.get_shedder().has_recent_queue(now) ||
-      std::ranges::any_of(routers_, is_overloaded) || wait_queue.is_blocked() ||
-      wait_queue.find_packet(now - kMaxYieldDelay)) {
-    return false;
-  }
-  wait_queue.pause_release(estimate_packet_interval(router), now);
-  return true;
+         std::max<std::int64_t>(unacknowledged_count, 1);
 }
 
 double Route::count_lossless_timeouts(BootTime now) const noexcept {

@@ -5,7 +5,6 @@
 #include "path/neighbor.h"
 #include "path/queue/wait_queue.h"
 #include "path/rate/relay_limiter.h"
-#include "path/rate/resend_budget.h"
 
 namespace zanmere {
 
@@ -86,35 +85,21 @@ class Route {
   void end_failover() noexcept { failover_.reset(); }
 
   /// Returns whether packets are in one of the queues, or a failover is in progress.
-  [[nodiscard]] bool is_waiting() const noexcept {
-    return !wait_queue.is_idle() || !resend_queue.is_empty() || !rewind_queue.is_empty() ||
-           failover_;
-  }
-  /// Follows each acknowledgement of one of the routers, and refills `budget`.
-  void record_deliveries(const OutgoingStream::Progress& progress, BootTime now) noexcept;
+  [[nodiscard]] bool is_waiting() const noexcept { return !wait_queue.is_empty() || failover_; }
   /// Follows each packet that is lost, or finds no path.
   void record_loss(BootTime now) noexcept { loss_time_ = now; }
   /// Returns how many resend timeouts have passed since. Backlogs leave faster as this grows.
   [[nodiscard]] double count_lossless_timeouts(BootTime now) const noexcept;
-  /// Returns whether the backlog of a failure may still fill the remaining links.
-  [[nodiscard]] bool is_recovering(BootTime now) const noexcept { return now < recovery_end_time_; }
   /// Returns the mean time between two packets of the route, from the round trip of `router`.
   [[nodiscard]] Duration estimate_packet_interval(const Neighbor& router) const noexcept;
-  /// Follows each packet that the working `router` has lost. The backlog of a failure can overflow
-  /// the remaining links, so each resend then delays the new packets in `wait_queue` by one packet
-  /// interval. Returns whether it does.
-  bool try_yield_to_resend(const Neighbor& router, BootTime now) noexcept;
 
   /// The packets that have no working path.
   WaitQueue wait_queue;
-  /// The lost packets that `budget` does not cover yet. The second queue has the rewound ones.
-  WaitQueue resend_queue;
-  WaitQueue rewind_queue;
   RelayLimiter relay_limiter;
   /// When this worker last acknowledged packets from the participant.
   BootTime last_packet_time = BootTime::min();
   /// An ordinary packet needs only this and the next three fields.
-  alignas(kCacheLineSize) ResendBudget budget;
+  alignas(kCacheLineSize) std::int64_t unacknowledged_count = 0;
 
  private:
   friend class NeighborTable;
@@ -130,7 +115,7 @@ class Route {
   /// Must follow each change of one of its inputs.
   void update_bypass() noexcept {
     const bool needs_dispatcher = is_bypass_disabled_ || is_waiting() || detour_ != nullptr ||
-                                  has_active_limiter_ || has_heavy_loss_;
+                                  has_limited_router_ || has_heavy_loss_;
     bypass_end_time_ = needs_dispatcher ? BootTime() : next_check_time_;
   }
 
@@ -143,10 +128,9 @@ class Route {
   BootTime next_probe_round_time_;
   BootTime next_detour_time_;
   BootTime loss_time_;
-  BootTime recovery_end_time_;
   /// The time of the first check, which probes all routers.
   BootTime start_time_ = BootTime::max();
-  bool has_active_limiter_ = false;
+  bool has_limited_router_ = false;
   bool has_heavy_loss_ = false;
   bool has_new_failure_ = false;
   bool is_bypass_disabled_ = false;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "path/encoding/bundler.h"
-#include "path/rate/resend_budget.h"
+#include "path/queue/fair_queue.h"
 #include "path/stream/incoming_streams.h"
 #include "path/stream/outgoing_stream.h"
 #include "path/stream/path_quality.h"
@@ -62,7 +62,8 @@ struct HeaderTemplate {
   std::uint32_t version = 0;
   TimestampMarker timestamp_marker;
   const MacKey* key = nullptr;
-  ResendBudget* budget = nullptr;
+  /// That of the neighbor's route.
+  std::int64_t* unacknowledged_count = nullptr;
   /// The bytes of the header before its timestamp.
   std::array<std::uint8_t, offsetof(TagHeader, timestamp_ns)> header_start{};
   boost::endian::big_uint64_t stream_id = 0;
@@ -93,6 +94,7 @@ class alignas(2 * kCacheLineSize) Channel {
   [[nodiscard]] bool can_carry_packet(const StampedPacket& packet) noexcept {
     return packet.measure_datagram() <= outgoing.get_mtu_search().get_limit();
   }
+  [[nodiscard]] bool is_limited() const noexcept { return rate.is_limited(); }
   /// Returns the index of one of `candidates`, round-robin. Requires `candidates != 0`.
   [[nodiscard]] unsigned select_probe_path(PathMask candidates) noexcept {
     do {
@@ -121,6 +123,9 @@ class alignas(2 * kCacheLineSize) Channel {
   BootTime last_answer_time;
   /// The timeout that took `outgoing` down justifies a rewind, which has not happened yet.
   bool is_rewind_pending = false;
+  RateController rate;
+  /// The packets that wait for `rate`.
+  FairQueue backlog;
   IncomingStreams incoming;
   std::array<BundlePath, kMaxPathCount> paths;
 

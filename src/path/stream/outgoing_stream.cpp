@@ -3,6 +3,11 @@
 #include <utility>
 
 namespace zanmere {
+namespace {
+
+constexpr Duration kReorderingLifetime = std::chrono::seconds(60);
+
+}  // namespace
 
 std::optional<StreamPosition> find_highest_position(const AcknowledgementHeader& header,
                                                     std::uint64_t stream_number,
@@ -28,6 +33,7 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
 
   Progress progress{.is_current = highest >= std::max(acknowledged_end_, state_position_)};
   progress.has_round_trip = progress.is_current || (!is_down_ && highest >= acknowledged_end_);
+  const StreamPosition previous_end = std::max(acknowledged_end_, oldest_position_);
   acknowledged_end_ = std::max(acknowledged_end_, highest + 1);
   if (progress.is_current && std::exchange(is_down_, false)) state_position_ = get_next_position();
   if (timeout_position_ && *timeout_position_ <= highest) {
@@ -41,10 +47,17 @@ std::optional<OutgoingStream::Progress> OutgoingStream::apply_acknowledgement(
   }
 
   if (highest >= oldest_position_ && !datagrams_.get_item(highest).is_acknowledged)
-    acknowledged_send_time_ = datagrams_.get_item(highest).time;
-  acknowledge_datagrams(acknowledgement, std::max(lowest, oldest_position_), highest + 1, now, pool,
+    progress.newest_send_time = acknowledged_send_time_ = datagrams_.get_item(highest).time;
+  acknowledge_datagrams(acknowledgement, std::max(lowest, oldest_position_),
+                        std::min(previous_end, highest + 1), now, pool, progress);
+  progress.missing_count = -progress.packet_count;
+  progress.missing_size = -progress.byte_count;
+  const std::uint32_t late_count = progress.datagram_count;
+  acknowledge_datagrams(acknowledgement, std::max(lowest, previous_end), highest + 1, now, pool,
                         progress);
-  progress.late_packet_count = reported_losses_.take_late_packets(acknowledgement, lowest, highest);
+  if (previous_end + progress.datagram_count - late_count <= highest) [[unlikely]]
+    count_missing_packets(previous_end, highest + 1, progress);
+  if (overtaken_position_) detect_reordering(acknowledgement, lowest, highest, now);
   skip_acknowledged_datagrams();
   return progress;
 }
@@ -69,14 +82,54 @@ void OutgoingStream::acknowledge_datagrams(const StreamAcknowledgement& acknowle
       ++progress.datagram_count;
       progress.packet_count += datagram.packet_count;
       progress.byte_count += datagram.packet_data_size;
-      if (datagram.packet_data_size > datagram.size) [[unlikely]]
-        progress.further_fragment_count += datagram.packet_data_size / datagram.size;
       if (!are_paths_settled || datagram.is_size_probe) [[unlikely]]
         record_delivery(current, now);
       if (!keeps_packets) pool.release_bytes({std::exchange(datagram.packet_data, nullptr)});
     }
   }
   if (keeps_packets && progress.packet_count > 0) newest_retention_start_ = now;
+}
+
+void OutgoingStream::detect_reordering(const StreamAcknowledgement& acknowledgement,
+                                       StreamPosition lowest, StreamPosition highest,
+                                       BootTime now) noexcept {
+  const StreamPosition position = *overtaken_position_;
+  const Duration lateness = acknowledged_send_time_ - overtaken_send_time_;
+  const bool has_arrived =
+      position >= lowest && position <= highest && acknowledgement.contains(position);
+  // After the usual timeout, a longer reordering time would have made no difference.
+  if (!has_arrived && lateness <= compute_resend_timeout(Duration())) return;
+  overtaken_position_.reset();
+  if (has_arrived) {
+    reordering_time_ = std::max(2 * lateness, get_reordering_time(now));
+    reordering_expiry_time_ = now + kReorderingLifetime;
+  } else if (reordering_expiry_time_ == BootTime::max()) {
+    reordering_expiry_time_ = now;
+  }
+}
+
+bool OutgoingStream::is_overtaken(Duration min_reordering_time, BootTime now) const noexcept {
+  if (is_silent() || oldest_position_ < reported_start_) return false;
+  const SentDatagram& datagram = datagrams_.get_item(oldest_position_);
+  const Duration reordering_time = std::max(min_reordering_time, get_reordering_time(now));
+  return acknowledged_send_time_ > datagram.time + reordering_time &&
+         find_carried_size(datagram) >= datagram.size;
+}
+
+void OutgoingStream::count_missing_packets(StreamPosition position, StreamPosition end,
+                                           Progress& progress) const noexcept {
+  // The path MTU explains the loss of a datagram that is larger than all that have arrived.
+  std::uint16_t max_size = 0;
+  for (StreamPosition current = position; current < end; ++current) {
+    const SentDatagram& datagram = datagrams_.get_item(current);
+    if (datagram.is_acknowledged) max_size = std::max(max_size, datagram.size);
+  }
+  for (; position < end; ++position) {
+    const SentDatagram& datagram = datagrams_.get_item(position);
+    if (datagram.is_acknowledged || datagram.size > max_size) continue;
+    progress.missing_count += datagram.packet_count;
+    progress.missing_size += datagram.packet_data_size;
+  }
 }
 
 void OutgoingStream::record_delivery(StreamPosition position, BootTime now) noexcept {
@@ -90,7 +143,10 @@ void OutgoingStream::record_delivery(StreamPosition position, BootTime now) noex
 OutgoingStream::Loss OutgoingStream::expire_datagram(BootTime now) {
   Loss loss{datagrams_.get_item(oldest_position_)};
   loss.is_reported = !is_silent() && oldest_position_ >= reported_start_;
-  if (loss.is_reported) reported_losses_.record_loss(oldest_position_, loss.datagram.packet_count);
+  if (loss.is_reported && !overtaken_position_) {
+    overtaken_position_ = oldest_position_;
+    overtaken_send_time_ = loss.datagram.time;
+  }
   if (loss.datagram.is_size_probe) {
     record_size_probe(oldest_position_, now);
   } else {

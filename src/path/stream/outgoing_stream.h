@@ -5,7 +5,7 @@
 #include "path/stream/block_pool.h"
 #include "path/stream/growing_ring.h"
 #include "path/stream/mtu_search.h"
-#include "path/stream/reported_losses.h"
+#include "path/stream/resend_timeout.h"
 #include "tag/payload.h"
 
 namespace zanmere {
@@ -74,10 +74,12 @@ class OutgoingStream {
     std::optional<BootTime> oldest_send_time;
     std::uint32_t datagram_count = 0;
     std::uint32_t packet_count = 0;
-    /// Further packets, which have arrived after a timeout with `Loss::is_reported`.
-    std::uint32_t late_packet_count = 0;
-    /// The fragments of split packets, apart from the first of each.
-    std::uint32_t further_fragment_count = 0;
+    /// The packets that the acknowledgement skips for the first time, less those that an earlier
+    /// one has skipped and this one confirms.
+    std::int32_t missing_count = 0;
+    std::int64_t missing_size = 0;
+    /// When the datagram with the highest position was sent, if this is its first acknowledgement.
+    std::optional<BootTime> newest_send_time;
     /// The size of the packets with their stamps. It omits those that were not retained.
     std::uint64_t byte_count = 0;
   };
@@ -104,6 +106,11 @@ class OutgoingStream {
   [[nodiscard]] bool is_silent() const noexcept {
     return has_unacknowledged_datagram() && oldest_position_ >= acknowledged_end_;
   }
+
+  /// Returns whether the oldest unacknowledged datagram is lost, although its timeout has not
+  /// expired: one of at least its size, sent `min_reordering_time` later on its path, has arrived
+  /// (RFC 8985). The time grows if such a datagram has arrived after all.
+  [[nodiscard]] bool is_overtaken(Duration min_reordering_time, BootTime now) const noexcept;
 
   struct Loss {
     /// The caller owns its packets.
@@ -166,10 +173,7 @@ class OutgoingStream {
 
   [[nodiscard]] MtuSearch& get_mtu_search() noexcept { return mtu_search_; }
   /// Call it every second.
-  void release_idle_resources() {
-    datagrams_.shrink_if_sparse();
-    reported_losses_.expire_entries();
-  }
+  void release_idle_resources() { datagrams_.shrink_if_sparse(); }
 
  private:
   [[nodiscard]] bool has_unacknowledged_datagram() const noexcept {
@@ -178,6 +182,15 @@ class OutgoingStream {
   /// Applies the bitmap from `position` to `end`.
   void acknowledge_datagrams(const StreamAcknowledgement& acknowledgement, StreamPosition position,
                              StreamPosition end, BootTime now, BlockPool& pool, Progress& progress);
+  [[nodiscard]] Duration get_reordering_time(BootTime now) const noexcept {
+    return now < reordering_expiry_time_ ? reordering_time_ : Duration();
+  }
+  /// Lengthens the reordering time if `acknowledgement` shows that a loss was none.
+  void detect_reordering(const StreamAcknowledgement& acknowledgement, StreamPosition lowest,
+                         StreamPosition highest, BootTime now) noexcept;
+  /// Adds the unacknowledged datagrams from `position` to `end` to the missing ones.
+  void count_missing_packets(StreamPosition position, StreamPosition end,
+                             Progress& progress) const noexcept;
   /// Applies the delivery of a datagram to the state of the paths.
   void record_delivery(StreamPosition position, BootTime now) noexcept;
   /// Updates the state of the paths, and returns `Loss::is_unexpected`. `lost` is the oldest
@@ -215,7 +228,14 @@ class OutgoingStream {
   BootTime last_analysis_time_;
   /// When the newest acknowledged datagram was sent.
   BootTime acknowledged_send_time_;
-  ReportedLosses reported_losses_;
+  /// The earliest datagram that has expired after later ones had arrived, while it may still
+  /// turn out to be late.
+  std::optional<StreamPosition> overtaken_position_;
+  BootTime overtaken_send_time_;
+  /// Twice the longest time by which such a datagram was late, and when that is forgotten. The
+  /// first value applies until a loss has proved to be real.
+  Duration reordering_time_ = kMaxAcknowledgementDelay;
+  BootTime reordering_expiry_time_ = BootTime::max();
 };
 
 }  // namespace zanmere

@@ -33,6 +33,10 @@ void publish_peer_state(const Neighbor& neighbor, Duration clock_offset) {
   state.round_trip.store(neighbor.quality.get_round_trip().value_or(0s), std::memory_order_relaxed);
 }
 
+bool is_valid_echo(WallTime echo, WallTime now) {
+  return echo <= now && echo >= now - 2 * kTimestampTolerance;
+}
+
 bool is_becoming_unready(const Neighbor& neighbor, const AcknowledgementHeader& header) {
   return neighbor.is_ready() && header.is_ready == 0;
 }
@@ -76,6 +80,7 @@ bool PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
     channel->last_answer_time = now.boot;
     // The channel's deadline has changed, and the MTU search may continue.
     neighbors_.activate_channel(*channel, now.boot);
+    update_rate(*channel, header, timestamp, *progress, now);
     apply_progress(context, neighbor, header, *progress);
     const Health health = neighbor.get_health();
     if (health != previous_health || stream.get_failed_paths() != previous_failed_paths)
@@ -86,6 +91,23 @@ bool PathMonitor::handle_acknowledgement(const BatchContext& context, Neighbor& 
   }
   neighbor.record_poll_answer(header);
   return false;
+}
+
+void PathMonitor::update_rate(Channel& channel, const AcknowledgementHeader& header,
+                              WallTime timestamp, const OutgoingStream::Progress& progress,
+                              Instant now) {
+  channel.rate.record_deliveries(
+      {progress.packet_count, compute_cost(progress.byte_count, progress.packet_count),
+       progress.missing_count, compute_cost(progress.missing_size, progress.missing_count)});
+  // An unready peer may refuse every packet, which says nothing about its capacity.
+  if (header.is_ready == 0) return channel.rate.discard_round();
+  const WallTime echo{Duration(header.echo_ns)};
+  if (!progress.newest_send_time || !is_valid_echo(echo, now.wall)) return;
+  const bool was_limited = channel.is_limited();
+  channel.rate.record_sample(
+      {*progress.newest_send_time, timestamp, timestamp - echo, now.wall - echo},
+      !channel.backlog.is_empty(), now.boot);
+  if (channel.is_limited() && !was_limited) neighbors_.add_limited_channel(channel, now.boot);
 }
 
 void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor,
@@ -102,23 +124,16 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
   // `byte_count` includes the stamps, and omits the packets that could not be retained.
   const std::uint64_t stamps_size = progress.packet_count * kStampSize;
   counters_.forwarded_byte_count.add(std::max(progress.byte_count, stamps_size) - stamps_size);
-  route.record_deliveries(progress, now.boot);
+  route.unacknowledged_count -= progress.packet_count;
   neighbor.quality.record_deliveries(progress.datagram_count, now.boot);
   neighbor.quality.set_own_worker_starved(stalls_.is_starved(now.boot));
-  neighbor.limiter.record_late_deliveries(progress.late_packet_count);
-  // A long queue or a limit hides the loss that would have moved flows to the other routers.
-  if (neighbor.limiter.record_deliveries(progress.packet_count, neighbor.quality, now.boot) &&
-      neighbor.quality.clear_weight(now.boot)) {
-    route.request_check();
-  }
-  if (neighbor.limiter.take_path_change()) neighbor.quality.reset_min_rtt();
   if (progress.oldest_send_time)
     neighbor.record_acknowledgement_delay(*progress.oldest_send_time, now.boot);
   neighbor.record_delivered_bytes(progress.byte_count);
   congestion_detector_.record_deliveries(progress.datagram_count, now.boot);
   // A full link to the peer also causes reports, because it loses the peer's acknowledgements.
   if (header.is_congested != 0) {
-    const bool is_credible = !neighbor.limiter.is_active(now.boot) &&
+    const bool is_credible = !neighbor.is_limited() &&
                              neighbor.quality.get_loss_ratio(now.boot) < kMaxWorkingLinkLossRatio;
     neighbor.quality.record_congestion_report(is_credible, now.boot);
   }
@@ -128,11 +143,6 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
   // A peer that has lost its lease, its clock or its link's capacity cannot resend any more.
   if (has_become_congested || is_becoming_unready(neighbor, header))
     neighbors_.rewind_neighbor(neighbor, now.boot);
-  // An unready peer may have refused every packet, which says nothing about its capacity.
-  if (!neighbor.is_ready() && header.is_ready != 0) {
-    route.budget.refill_reserve();
-    neighbor.limiter.deactivate();
-  }
   neighbor.record_acknowledgement(header, progress.is_current);
   if (!progress.has_round_trip) return;
 
@@ -142,10 +152,13 @@ void PathMonitor::apply_progress(const BatchContext& context, Neighbor& neighbor
     neighbors_.set_worker_count(neighbor, header.worker_count);
   }
   const WallTime echo{Duration(header.echo_ns)};
-  if (echo <= now.wall && echo >= now.wall - 2 * kTimestampTolerance) {
+  if (is_valid_echo(echo, now.wall)) {
     // The limit hides an overload from the peer and from the round trip.
-    const float utilization = neighbor.limiter.has_dropped() ? 1 : header.get_utilization();
+    const float utilization = neighbor.is_limited() ? 1 : header.get_utilization();
     neighbor.quality.record_round_trip(now.wall - echo, utilization, now.boot);
+    // A long queue hides the loss that would have moved the flows to the other routers.
+    if (neighbor.quality.has_growing_queue() && neighbor.quality.clear_weight(now.boot))
+      route.request_check();
   }
   prober_.record_answer(neighbor);
   if (!context.table.is_border()) return;
@@ -228,7 +241,8 @@ BootTime PathMonitor::expire_datagrams(Channel& channel, BootTime now) {
                   : peer.quality.get_timeout();
     const BootTime deadline = std::clamp(stalls_.get_grace_end_time(), *send_time + timeout,
                                          BootTime(*send_time + kTimestampTolerance));
-    if (now < deadline) return deadline;
+    if (now < deadline && !channel.outgoing.is_overtaken(peer.quality.get_reordering_time(), now))
+      return deadline;
     // An acknowledgement can end a silence or shorten the round trip, and so move the deadline back
     // without any stall. The peer must not lengthen the timeouts of other peers that way.
     if (is_silent && stalls_.record_expiry(std::max(deadline, peer.get_last_reception_time()), now))
@@ -272,6 +286,7 @@ void PathMonitor::expire_datagram(Channel& channel, BootTime now) {
   }
   if (!is_unexpected) return;
   // This timeout has taken the channel down.
+  channel.rate.discard_round();
   counters_.failover_count.add(was_usable && route.get_routers().size() > 1);
   route.record_failure(neighbor, now);
   if (route.is_waiting()) neighbors_.add_waiting_route(route, now);

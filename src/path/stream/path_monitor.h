@@ -25,12 +25,11 @@ class PathMonitor {
   }
 
   /// Follows each accepted datagram that needs an acknowledgement.
-  void schedule_acknowledgement(Channel& channel, const TagHeader& header, BootTime now) {
-    const Duration interval =
-        has_member_siblings_ ? kShortAcknowledgementDelay : kMaxAcknowledgementDelay;
+  void schedule_acknowledgement(Channel& channel, const IncomingStream& stream,
+                                const TagHeader& header, BootTime now) {
     channel.neighbor.record_reception(now);
     if (header.carries_packets()) [[likely]] {
-      channel.acknowledgement_timer.record_datagram(interval);
+      channel.acknowledgement_timer.record_datagram(get_acknowledgement_interval(stream));
     } else {
       channel.acknowledgement_timer.record_probe();
       if (header.type == DatagramType::kAcknowledgement) channel.request_path_check(now);
@@ -63,9 +62,19 @@ class PathMonitor {
   void recompute_retention_times() noexcept;
 
  private:
+  /// Returns the least time between two acknowledgements of the channel of `stream`.
+  [[nodiscard]] Duration get_acknowledgement_interval(const IncomingStream& stream) const noexcept {
+    if (stream.is_acknowledgement_urgent()) return {};
+    if (has_member_siblings_) return kShortAcknowledgementDelay;
+    return stream.get_unacknowledged_count() >= kBusyDatagramCount ? kBusyAcknowledgementDelay
+                                                                   : kMaxAcknowledgementDelay;
+  }
   void apply_progress(const BatchContext& context, Neighbor& neighbor,
                       const AcknowledgementHeader& header,
                       const OutgoingStream::Progress& progress);
+  /// Passes an acknowledgement with `timestamp` to the rate controller of `channel`.
+  void update_rate(Channel& channel, const AcknowledgementHeader& header, WallTime timestamp,
+                   const OutgoingStream::Progress& progress, Instant now);
   void send_acknowledgements(const BatchContext& context, Channel& channel);
   /// Returns when the next datagram expires.
   BootTime expire_datagrams(Channel& channel, BootTime now);

@@ -24,6 +24,9 @@ constexpr int kJitterMarginFactor = 8;
 constexpr Duration kMaxJitterMargin = 8ms;
 constexpr std::uint32_t kJitterSampleCount = 16;
 
+/// A rate limit keeps a queue far shorter.
+constexpr Duration kLongQueueDelay = 50ms;
+
 constexpr Duration kLossHalfLife = 500ms;
 constexpr float kMaxLossRatio = 0.004;
 constexpr float kHeavyLossRatio = 0.15;
@@ -95,6 +98,13 @@ std::optional<Duration> PathQuality::find_recent_round_trip(BootTime start_time)
     if (time >= start_time) lowest = std::min(round_trip, lowest.value_or(round_trip));
   }
   return lowest;
+}
+
+bool PathQuality::has_growing_queue() const noexcept {
+  const auto& [newest, middle, oldest] = recent_samples_;
+  return !is_own_worker_starved_ && oldest.round_trip - get_min_rtt() > kLongQueueDelay &&
+         middle.round_trip > oldest.round_trip + kMaxJitterMargin &&
+         newest.round_trip > middle.round_trip + kMaxJitterMargin;
 }
 
 bool PathQuality::is_min_rtt_known() const noexcept {

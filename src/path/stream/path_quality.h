@@ -13,6 +13,11 @@ namespace zanmere {
 /// packets that it has delivered but not acknowledged.
 constexpr Duration kShortAcknowledgementDelay = std::chrono::milliseconds(2);
 
+/// The acknowledgement delay after this many datagrams. The sender's rate limit then reacts within
+/// a few milliseconds, and each acknowledgement still covers many datagrams.
+constexpr Duration kBusyAcknowledgementDelay = std::chrono::milliseconds(4);
+constexpr std::uint32_t kBusyDatagramCount = 32;
+
 /// A weight is the number of eighths of its usual flows that a next hop gets.
 constexpr unsigned kFullWeight = 8;
 
@@ -21,8 +26,6 @@ class PathQuality {
  public:
   /// `utilization` is that of the peer's worker, from 0 to 1.
   void record_round_trip(Duration sample, float utilization, BootTime now) noexcept;
-  /// Makes the min_rtt forget all but the recent samples. Requires a sample.
-  void reset_min_rtt() noexcept { min_round_trips_.fill(*find_recent_round_trip()); }
   void record_deliveries(std::uint32_t datagram_count, BootTime now) noexcept;
   /// A loss that a known failure explains does not reduce the weight.
   void record_loss(bool is_unexpected, BootTime now) noexcept;
@@ -60,9 +63,14 @@ class PathQuality {
   /// min_rtt, it follows a rise at once.
   [[nodiscard]] std::optional<Duration> find_recent_round_trip(
       BootTime start_time = {}) const noexcept;
-  /// Returns the mean difference between successive samples, to which a standing queue adds
-  /// nothing.
-  [[nodiscard]] Duration get_sample_variation() const noexcept { return sample_variation_; }
+  /// Returns by how much jitter may let a datagram overtake an earlier one. A standing queue adds
+  /// nothing to it. Requires a sample.
+  [[nodiscard]] Duration get_reordering_time() const noexcept {
+    return kBusyAcknowledgementDelay + get_min_rtt() / 4 + 4 * sample_variation_;
+  }
+  /// Returns whether the last three samples show a long queue that still grows. A longer path or a
+  /// stall raises only one sample above its predecessor.
+  [[nodiscard]] bool has_growing_queue() const noexcept;
   /// Returns whether there are enough samples to conclude that the peer is distant.
   [[nodiscard]] bool is_min_rtt_known() const noexcept;
   /// Returns whether the min_rtt clearly exceeds `other_min_rtt`. The margin is smaller if it
@@ -72,7 +80,7 @@ class PathQuality {
   [[nodiscard]] unsigned get_weight(BootTime now) const noexcept;
   /// Returns the part of the recent datagrams that was lost. It tends to 0 without traffic.
   [[nodiscard]] float get_loss_ratio(BootTime now) const noexcept;
-  /// Returns whether the reported loss nears the most that the resend budget covers.
+  /// Returns whether the reported loss makes another way worth trying.
   [[nodiscard]] bool has_heavy_loss(BootTime now) const noexcept;
   [[nodiscard]] const LoadShedder& get_shedder() const noexcept { return shedder_; }
 
@@ -97,6 +105,7 @@ class PathQuality {
   std::uint32_t previous_sample_count_ = 0;
   /// The mean excess of the samples over min_rtt.
   Duration jitter_{};
+  /// The mean difference between successive samples.
   Duration sample_variation_{};
 
   /// These counts decay exponentially.

@@ -6,9 +6,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr unsigned kMaxResendCount = 6;
-constexpr float kMaxRandomLossRatio = 0.35;
-/// Later resends wait for `kResendBackoff`, which gives the traffic time to leave a congested link.
-constexpr unsigned kMaxPromptResendCount = 2;
+constexpr float kMaxWorkingLossRatio = 0.5;
+/// The resends after the prompt ones wait this long, so that the traffic can leave a congested
+/// link.
 constexpr Duration kResendBackoff = 200ms;
 /// They also leave at a fraction of the traffic's rate, or a burst would overflow the same queue on
 /// every attempt.
@@ -20,16 +20,6 @@ constexpr Duration kMaxSpacingDelay = 100ms;
 constexpr Duration kMinRewindInterval = 8us;
 constexpr int kRewindSpeed = 4;
 
-/// Returns whether a border should relay a lost packet although `router` answers. A router or a
-/// path can pass probes and refuse packets, and a sibling may have a better one.
-bool needs_relay(const Neighbor& router, unsigned resend_count, BootTime now) {
-  const auto is_down = [](const Neighbor* other) { return other->get_health() == Health::kDown; };
-  if (router.limiter.has_limit(now)) return false;
-  return (resend_count > kMaxPromptResendCount && resend_count % 2 == 1) ||
-         (router.get_health() == Health::kUnready &&
-          std::ranges::any_of(router.get_route().get_routers(), is_down));
-}
-
 /// Returns whether a member's `router` should get the packets that its `sibling` has lost.
 bool is_better_router(const Neighbor& router, const Neighbor& sibling, BootTime now) {
   return std::pair(router.get_health(), !router.quality.has_heavy_loss(now)) >
@@ -40,11 +30,6 @@ Duration compute_spacing(const Neighbor* receiver) {
   if (receiver == nullptr) return {};
   const Duration packet_interval = receiver->get_route().estimate_packet_interval(*receiver);
   return std::min(kPacketsPerLateResend * packet_interval, kMaxResendSpacing);
-}
-
-ResendPriority get_priority(Stamp stamp) {
-  return stamp.get_resend_count() == kRewoundResendCount ? ResendPriority::kLow
-                                                         : ResendPriority::kNormal;
 }
 
 /// Returns the time from the first transmission of a lost packet to the timeout of its next resend.
@@ -89,15 +74,10 @@ void Resender::resend_packets(const BatchContext& context, const LostPackets& lo
   visit_stamped_packets(lost.packets.get_bytes(), [&](Stamp stamp, ByteView bytes) {
     const StampedPacket packet{bytes, stamp, hash_lane(bytes, stamp.get_lane())};
     if (!lost.was_acknowledged && receiver != nullptr && receiver->is_ready()) {
-      const Duration timeout = lost.pool == &neighbors_.get_wait_pool()
-                                   ? receiver->quality.get_timeout()
-                                   : context.now.boot - lost.time;
+      const bool was_sent = lost.pool != &neighbors_.get_wait_pool();
+      const Duration timeout = std::max(receiver->quality.get_timeout(),
+                                        was_sent ? context.now.boot - lost.time : Duration());
       monitor_.record_lost_packet(compute_recovery_time(stamp, timeout), context.now.boot);
-    }
-    if (!lost.was_acknowledged && lost.pool != &neighbors_.get_wait_pool() && receiver != nullptr &&
-        receiver->get_health() >= Health::kDrained &&
-        receiver->get_route().try_yield_to_resend(*receiver, context.now.boot)) {
-      neighbors_.add_waiting_route(receiver->get_route(), context.now.boot);
     }
     if (!try_postpone_packet(lost, receiver, packet, context.now.boot))
       resend_packet(context, lost, receiver, packet);
@@ -129,8 +109,6 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
       return dispatcher_.drop_packet(context, DropReason::kUnacknowledged, packet);
     stamp.set_resend_count(kRewoundResendCount);
     monitor_.record_rewound_packet();
-  } else if (receiver != nullptr) {
-    receiver->limiter.record_class_loss(get_traffic_class(packet.bytes), context.now.boot);
   }
   Route* previous_route = receiver != nullptr ? &receiver->get_route() : nullptr;
   const bool was_returning = !lost.was_for_sibling && stamp.is_returning();
@@ -138,24 +116,7 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
                                             was_returning);
   if (route == nullptr) return;
 
-  // A rewind is paced instead of charged, so it displaces no packet that is known to be lost.
-  const bool has_attempt =
-      lost.was_acknowledged || try_count_resend(context, receiver, lost.time, stamp);
-  if (has_attempt && !lost.was_acknowledged && !was_returning &&
-      try_avoid_own_link(context, *route, packet)) {
-    return;
-  }
-  const bool has_budget = lost.was_acknowledged ||
-                          (has_attempt && try_charge_resend(context, *route, receiver, packet));
-  // A backlog would prolong a lasting overload or a lack of CPU time. For a participant that
-  // refuses packets, it would exhaust the budget after the repair.
-  const Neighbor& next_router = route->select_router(packet.flow_hash);
-  const bool may_defer = !route->is_sibling() && next_router.get_health() != Health::kUnready &&
-                         !next_router.are_both_starved() &&
-                         std::ranges::none_of(route->get_routers(), [&](const Neighbor* router) {
-                           return router->limiter.has_lasting_overload(context.now.boot);
-                         });
-  if (!has_attempt || (!has_budget && !may_defer)) {
+  if (!lost.was_acknowledged && !try_count_resend(context, receiver, lost.time, stamp)) {
     if (!route->is_sibling())
       return dispatcher_.drop_packet(context, DropReason::kUnacknowledged, packet);
     // The sibling has acknowledged this packet before, so it has the packet unless it has just
@@ -173,7 +134,6 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
     stamp.set_relay_count(std::max(stamp.get_relay_count(), 1U) - 1);
     if (!lost.was_for_sibling) stamp.bits &= ~Stamp::kReturned;
   }
-  if (!has_budget) return dispatcher_.defer_resend(context, *route, packet, get_priority(stamp));
   // A copy for another router of a member must pass all of them, so an equally good one keeps
   // it. A border keeps a returned packet, because the other may be the one that has returned it.
   Neighbor& other_router = route->select_other_router(packet.flow_hash, receiver);
@@ -184,94 +144,47 @@ void Resender::resend_packet(const BatchContext& context, const LostPackets& los
                           : stamp.has_flag(Stamp::kReturned) && receiver->is_ready());
   Neighbor& router = keeps_router ? *receiver : other_router;
   stamp.bits |= keeps_router ? Stamp::kResent : Stamp::kResent | Stamp::kDiverted;
-  if (!dispatcher_.admit_packet(context, router, packet, /*is_resend=*/true)) return;
   counters_.resent_count.add(1);
-  if (route->has_heavy_loss() && dispatcher_.try_offload_packet(context, router, packet)) return;
   // Each attempt takes another path. The first attempt with another router takes the flow's usual
   // path, because the flow's next packets will follow it there.
   const bool follows_flow =
       &router != receiver && (stamp.get_resend_count() == 1 || lost.was_acknowledged);
   const unsigned path_offset = follows_flow ? 0 : stamp.get_resend_count();
   const BootTime now = context.now.boot;
-  if (!lost.was_acknowledged && needs_relay(router, stamp.get_resend_count(), now) &&
-      dispatcher_.try_relay_packet(context, router, packet, path_offset)) {
+  const PacketKind kind = lost.was_acknowledged ? PacketKind::kRewound
+                          : was_returning       ? PacketKind::kLostReturn
+                                                : PacketKind::kLost;
+  if (dispatcher_.route_packet(context, router, packet, kind, path_offset) != PathAction::kSend)
     return;
-  }
-  dispatcher_.send_packet(context, router, packet, path_offset);
   // Few packets are lost twice, so this costs little, and it shortens the longest delays.
-  if (stamp.get_resend_count() > 1 && !lost.was_acknowledged && !router.limiter.is_active(now) &&
+  if (stamp.get_resend_count() > 1 && !lost.was_acknowledged && !router.is_limited() &&
       !route->is_waiting() && !congestion_detector_.is_congested(now)) {
     dispatcher_.send_redundant_copy(context, router, packet, path_offset);
-  } else if (stamp.get_resend_count() > kMaxPromptResendCount && route->is_recovering(now) &&
-             get_priority(stamp) != ResendPriority::kLow && previous_route == route &&
-             !route->is_member() && receiver != &router &&
-             receiver->get_health() == Health::kReady && !receiver->limiter.is_active(now)) {
-    // Flows move between the full links as often as resends do, so each attempt can hit the fuller.
-    dispatcher_.send_redundant_copy(context, *receiver, packet, path_offset);
   }
-}
-
-// The siblings are behind the congested link too, but the previous hop may not be.
-bool Resender::try_avoid_own_link(const BatchContext& context, const Route& route,
-                                  StampedPacket packet) {
-  const BootTime now = context.now.boot;
-  const Neighbor& router = route.select_router(packet.flow_hash);
-  if (!context.table.is_border() || !congestion_detector_.is_congested(now) ||
-      !router.quality.has_heavy_loss(now) ||
-      packet.stamp.get_resend_count() < kMaxPromptResendCount ||
-      neighbors_.get_siblings().empty() || router.limiter.has_lasting_overload(now)) {
-    return false;
-  }
-  packet.stamp.bits |= Stamp::kResent | Stamp::kDiverted;
-  if (!dispatcher_.try_return_packet(context, router.get_peer().side, packet)) return false;
-  counters_.resent_count.add(1);
-  return true;
 }
 
 bool Resender::try_count_resend(const BatchContext& context, const Neighbor* receiver,
                                 BootTime send_time, Stamp& stamp) const {
   const unsigned count = stamp.get_resend_count();
-  // Congestion of a border ends when its flows have moved, so further attempts can succeed. The
-  // age of the stamp limits those, and the attempts of a rewound packet, which has no count.
-  // So can those on a path that delivers most packets, and is not overloaded.
-  const bool has_random_loss =
-      receiver != nullptr && receiver->get_health() == Health::kReady &&
-      !receiver->limiter.has_limit(context.now.boot) &&
-      receiver->quality.get_loss_ratio(context.now.boot) < kMaxRandomLossRatio;
-  const bool is_limited_by_age = has_random_loss || count == kRewoundResendCount ||
-                                 congestion_detector_.is_congested(context.now.boot);
+  // The rate limit keeps resends from sustaining an overload, so only the age of the stamp limits
+  // them while the peer takes packets. So it does for a rewound packet, which has no count.
+  const BootTime now = context.now.boot;
+  const bool is_limited_by_age =
+      (receiver != nullptr && receiver->get_health() == Health::kReady &&
+       (receiver->is_limited() || receiver->quality.get_loss_ratio(now) < kMaxWorkingLossRatio)) ||
+      count == kRewoundResendCount || congestion_detector_.is_congested(now);
   const bool has_attempts =
       count < kMaxResendCount || (is_limited_by_age && is_recent(stamp, context.now.wall));
   // The stamp must not expire on the way to a congested sibling, because this router can deliver
   // the packet. Without congestion, an old packet is usually a rewound copy of a delivered one.
   if (receiver != nullptr && is_passing_member_ring(context, *receiver, stamp) &&
-      receiver->limiter.is_active(context.now.boot) &&
+      receiver->is_limited() &&
       !is_recent(stamp, context.now.wall + receiver->quality.get_timeout())) {
     return false;
   }
   if (!has_attempts || context.now.boot > send_time + kMaxResendAge) return false;
   if (count < kMaxResendCount) stamp.set_resend_count(count + 1);
   return true;
-}
-
-bool Resender::try_charge_resend(const BatchContext& context, Route& route, Neighbor* receiver,
-                                 const StampedPacket& packet) const {
-  // After a relay or a detour, the packets of other participants may have used the first budget.
-  Neighbor& router = receiver != nullptr ? *receiver : route.select_router(packet.flow_hash);
-  ResendBudget& budget = router.get_route().budget;
-  const ResendPriority priority = get_priority(packet.stamp);
-  if (budget.take_resend(priority) || route.budget.take_resend(priority)) return true;
-  // A rewind ends by itself, so it starts no limit.
-  if (priority == ResendPriority::kLow && !route.is_sibling()) return false;
-
-  // A member's router cannot compare its traffic with that of others, so it counts as light until
-  // its own limit starts.
-  OverloadLimiter& limiter = router.limiter;
-  limiter.record_budget_exhaustion(context.now.boot);
-  const bool is_heavy = context.table.is_border()
-                            ? limiter.is_heavy(dispatcher_.find_origin(context, router, packet))
-                            : limiter.is_limiting();
-  return !is_heavy && budget.take_resend(ResendPriority::kHigh);
 }
 
 void Resender::release_idle_resources() {

@@ -35,14 +35,9 @@ class Resender {
   /// `receiver` is the router that lost `packet`, or null.
   void resend_packet(const BatchContext& context, const LostPackets& lost, Neighbor* receiver,
                      StampedPacket packet);
-  /// Returns a repeatedly lost packet to the previous hop if this border's own link is congested.
-  bool try_avoid_own_link(const BatchContext& context, const Route& route, StampedPacket packet);
   /// Counts a resend in `stamp`. Returns false if the packet has no attempt left.
   bool try_count_resend(const BatchContext& context, const Neighbor* receiver, BootTime send_time,
                         Stamp& stamp) const;
-  /// Charges a resend along `route` to a budget. Returns false if none covers it.
-  bool try_charge_resend(const BatchContext& context, Route& route, Neighbor* receiver,
-                         const StampedPacket& packet) const;
 
   NeighborTable& neighbors_;
   PathMonitor& monitor_;

@@ -72,8 +72,7 @@ TEST_P(IsolationTest, OnlyHeavySendersLosePackets) {
   expect_counted_losses(congested.network);
 }
 
-// An open bug, which tests/failures/test_path_known_issues.py runs.
-TEST_P(IsolationTest, DISABLED_LightSenderLosesNothingBeforeTheLimitStarts) {
+TEST_P(IsolationTest, LightSenderLosesNothingBeforeTheLimitStarts) {
   CongestedNetwork congested(take_random_seed(), GetParam());
   EXPECT_EQ(congested.measure_load(5s).light_lost_count, 0);
 }
@@ -91,8 +90,7 @@ TEST(CongestionTest, SendersDoNotTolerateTheirSharedQueue) {
   }
 }
 
-// These two are open bugs, which tests/failures/test_path_known_issues.py runs.
-TEST(CongestionTest, DISABLED_LightSenderLosesNothingWhileTheCapacityFalls) {
+TEST(CongestionTest, LightSenderLosesNothingWhileTheCapacityFalls) {
   CongestedNetwork congested(take_random_seed(),
                              {.name = "FallingCapacity", .hop_delay = 10ms, .light_load = 0.1});
   congested.send_load(10s);
@@ -102,7 +100,7 @@ TEST(CongestionTest, DISABLED_LightSenderLosesNothingWhileTheCapacityFalls) {
   EXPECT_EQ(congested.measure_load(15s).light_lost_count, 0);
 }
 
-TEST(CongestionTest, DISABLED_LightSenderLosesNothingBehindAPolicer) {
+TEST(CongestionTest, LightSenderLosesNothingBehindAPolicer) {
   CongestedNetwork congested(take_random_seed(), {.name = "Policer",
                                                   .capacity = 2400,
                                                   .queue_delay = 1ms,
@@ -111,6 +109,78 @@ TEST(CongestionTest, DISABLED_LightSenderLosesNothingBehindAPolicer) {
   congested.send_load(8s);
 
   EXPECT_EQ(congested.measure_load(18s).light_lost_count, 0);
+}
+
+const CongestionScenario kSuddenOverloads[] = {
+    {.name = "FirstLink", .stage = 1, .capacity = 11'500, .heavy_load = 3},
+    {.name = "LaterLink", .capacity = 11'500, .heavy_load = 3},
+    {.name = "LaterBorder",
+     .is_cpu_bound = true,
+     .capacity = 15'000,
+     .queue_delay = 500ms,
+     .heavy_load = 3},
+    {.name = "LongLink", .capacity = 11'500, .hop_delay = 40ms},
+};
+
+class OnsetTest : public testing::TestWithParam<CongestionScenario> {};
+
+TEST_P(OnsetTest, LightSenderIsPromptAfterAQuarterOfASecond) {
+  CongestedNetwork congested(take_random_seed(), GetParam());
+  congested.send_load(250ms);
+  const CongestedNetwork::Result result = congested.measure_load(3s);
+
+  EXPECT_EQ(result.light_lost_count, 0) << congested.network.describe_drops();
+  EXPECT_LT(result.light_p99_delay / 1ms, 15);
+  EXPECT_GT(congested.measure_load(1s).goodput, 0.95);
+}
+
+INSTANTIATE_TEST_SUITE_P(Congestion, OnsetTest, testing::ValuesIn(kSuddenOverloads),
+                         get_scenario_name);
+
+TEST(CongestionTest, BurstOfThreeTimesTheCapacityLosesNothing) {
+  CongestedNetwork congested(take_random_seed(), {.name = "Burst", .heavy_load = 3});
+  congested.send_load(200ms);
+  congested.scenario.heavy_load = 0.5;
+  congested.send_load(3s);
+
+  EXPECT_EQ(congested.network.count_lost_packets(), 0) << congested.network.describe_drops();
+}
+
+TEST(CongestionTest, BacklogOfARemovedSenderGoesNoFurther) {
+  CongestedNetwork congested(take_random_seed(), {.name = "Removal", .stage = 2});
+  PathNetwork& network = congested.network;
+  congested.send_load(800ms);
+  PathRouter& border = network.get_router(1, 0);
+  PathNetwork::remove_first_member(border);
+  std::size_t sent_count = 0;
+  network.faults.emplace_back([&](const Transmission& sent) {
+    sent_count += &sent.sender == &border && sent.datagram.has_packets();
+  });
+
+  // The backlog has about 3,000 packets.
+  EXPECT_GT(network.count_lost_packets(), 2000);
+  EXPECT_EQ(sent_count, 0);
+}
+
+TEST(CongestionTest, RandomLossIsRepairedBeforeTheTimeout) {
+  PathNetwork network(take_random_seed(), kSingleRouters);
+  network.is_one_way = true;
+  network.scheduler.run_for(4s);
+  network.send_traffic(1s, 100us);
+  std::size_t datagram_count = 0;
+  network.faults.emplace_back([&](Transmission& sent) {
+    if (sent.receiver.stage == 3 && sent.datagram.has_packets() && ++datagram_count % 997 == 0)
+      sent.delays.clear();
+  });
+  network.send_traffic(500ms, 100us);
+  const Duration start_time = network.scheduler.get_time();
+  network.send_traffic(1s, 100us);
+  network.faults.clear();
+  network.send_traffic(100ms, 100us);
+
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+  EXPECT_GT(network.sum_counters(&ForwardingCounters::resent_count), 5);
+  EXPECT_LT(network.get_max_delay(start_time) / 1ms, 35);
 }
 
 /// The parameter is the packet size.
