@@ -50,14 +50,16 @@ def send_flood(load: float, duration_s: int) -> None:
 
 
 def start_lab(lab: Lab, options: Namespace) -> tuple[Node, str]:
-    """Limits the link to a border. Returns the sending member, and its client command."""
+    """Limits the link into the receiving member. Returns the sender, and its client command.
+
+    A link into a border would also carry the acknowledgements of tagged TCP, but not of native TCP.
+    """
     lab.run("up", "--shape", "1x2x1", "--borders", 1, "--tun")
     # The queue would otherwise drop whole segmented messages, which a real link never sees.
-    disable_offload(lab, fetch_borders(lab, "/t0/r0"))
+    disable_offload(lab, fetch_borders(lab, "/t0/r1"))
     nodes = lab.fetch_nodes()
     sender, receiver = nodes["t0-r0-m0"], nodes["t0-r1-m0"]
-    create_links([[get_port(nodes["t0-r1-border0"]), FLOOD_PORT, COMPARISON_PORT]],
-                 options.queue_ms)
+    create_links([[get_port(receiver), FLOOD_PORT, COMPARISON_PORT]], options.queue_ms)
     run_command(f"iperf3 --server --daemon --port {COMPARISON_PORT}")
     run_command(f"ip netns exec {receiver['namespace']} iperf3 --server --daemon")
     time.sleep(1)
