@@ -44,6 +44,7 @@ file for each bug, named after its effect. An entry describes the code of its ti
 - [A second copy instead of a loss](design/member-routers.md)
 - [Loss under overlapping faults](design/overlapping-faults.md)
 - [Congestion is not failure](design/congestion.md)
+- [Rate control and fair queueing](design/rate-control.md)
 - [Socket routers on a host that lacks CPU time](design/starved-hosts.md)
 
 ### Gateways

@@ -390,9 +390,9 @@ bool Dispatcher::accept_returned_packet(const BatchContext& context, const Neigh
 
 void Dispatcher::report_mtu(const BatchContext& context, Channel& channel,
                             const StampedPacket& packet) {
+  if (!packet.stamp.has_flag(Stamp::kReportsMtu)) return;
   const std::size_t size = measure_packet_too_big(packet.bytes);
-  if (!packet.stamp.has_flag(Stamp::kReportsMtu) || size == 0 ||
-      channel.neighbor.get_route().is_sibling() ||
+  if (size == 0 || channel.neighbor.get_route().is_sibling() ||
       !kMtuReportLimit.take_token(report_refill_time_, context.now.boot)) {
     return;
   }

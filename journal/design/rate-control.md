@@ -1,0 +1,84 @@
+# Rate control and fair queueing
+
+This replaces the overload limiter of [congestion.md](congestion.md).
+
+## The problem
+
+The limiter started 1 to 4 s after an overload, because it waited for lost packets, and then for the heaviest sender to go first. Until
+then the backlog sat in the bottleneck's FIFO queue: a light member lost up to 18% of its packets, and its 99th percentile of delay
+was 400 to 1,700 ms. TCP never started it, and filled a busy border's buffer for good. It had 45 constants, and nine mechanisms reacted to overload.
+
+## The design
+
+| Part | Job |
+|---|---|
+| `QueueDelayEstimator` | The forward queue delay of one channel. The round trip bounds it, which removes clock drift and steps. |
+| `RoundMeter` | Rates, loss and queue delay of the packets that were sent at one rate, timed by the peer's clock |
+| `RateController` | Four phases: open, tracking, draining and competing |
+| `FairQueue` | The backlog of one channel: deficit round robin by origin, resends first. It drops only once it has grown for 1 s. |
+| `select_action` | The one pure function that chooses a packet's next step |
+| `OutgoingStream::is_overtaken` | Loss detection without a timeout, for each source port (RACK) |
+
+An open channel costs nothing per packet, and has no slow start. The limit starts when the queue has grown in two rounds. It is then
+the smoothed delivery rate times one plus a step, and the step brings the queue to a target of 1.5 ms at 1 GB/s, doubled for
+each sixteenth of that rate. Heavier senders thus yield first. A step that the queue does not answer doubles. No format changes. A
+receiver now acknowledges after 4 ms once it has 32 datagrams; with the 20 ms of release 0.4.0, rounds only take longer.
+
+A sender alone cannot tell a flood from other senders. When the queue overflows, it therefore sends at 7/8 of its deliveries for 250 ms.
+If all the traffic does that, the queue drains. If not, the sender competes with all its packets, and tries again. The tries are
+aligned on the peer's clock, which all its senders share.
+
+**Why a rate, and no window.** An earlier prototype with a delay-based window failed 18 of the 501 path simulations, yielded to a flood (0.30
+against 0.60 of the link), and lost 16% of a CPU-bound border's goodput. A window also stops when acknowledgements are lost, and must be
+resized when the round trip changes. A rate has neither problem, but it needs the delivery rate, which is noisy. **Receiver credits were not built.** They
+can compete only where the receiver's CPU is the limit. The simulated case that they should improve is seven heavy senders into one border, below.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Start a limit at any delay above the target | Each rise of the round trip started one, at the rate from before a load step. Up to 13,684 packets lost. The queue must *grow*. |
+| Defend 0.9 of the deliveries without a limit, by raising the rate | Right beside a flood. But the shares that four senders measured at different times added up to more than the link, and they kept its queue full for good. |
+| Compete whenever the queue does not fall | The batches of a CPU-bound receiver make one round's rate vary by 25%. False alarms filled a deep queue: 334 to 524 ms. A sender now competes only after a loss. |
+| End a drain after a number of rounds | The first sender that gave up spoiled the drain of the others. Drains end at an aligned time. |
+| Take a delay that two reductions leave unchanged for a longer path | A small sender cannot move a shared queue. It raised its base delay, and starved the others (2,549 light packets lost). A short or uneven delay must now last 2 s, and an overflow revokes the decision. |
+| Keep the sign of each step near the target | It ended a standstill at a path exactly as long as the target, but locked small senders at the lowest rate. Only increases keep their sign. |
+| Count every missing datagram as congestion | A falling MTU, and jumbo packets at 15% loss, looked like a full link. |
+| End the limit in the first round without a backlog | The other channels at once diverted their excess to the open one. |
+| Lower the capacity after each round | A sender that was descheduled measured a third of it. Real border: goodput 0.90 to 0.91. Without such rounds: 0.96 to 0.997. |
+| Reduce by 1/8 in the first round | The queue of a real border reached 60 to 128 ms, and took up to 380 ms to drain. The first step now predicts the queue. |
+| Lowest rate of 200 or 64 packets/s | Twelve channels at 200 nearly fill a link of 4,000 packets/s. At 64, a light member exceeds its part of a starved channel. |
+| Delete the spacing of late resends | Seven simulations fail, so it stays. |
+
+## Deleted mechanisms and their tests
+
+The limiter, the origin scheduler, class losses, reported losses, the excess offloader, the resend budget, both queues of deferred
+resends, the yielding to resends, and the copy to two borders after a failure. Every test of behaviour keeps its limits. Three open bugs
+have become ordinary tests. These unit tests inspected deleted code:
+
+| Test | Successor |
+|---|---|
+| `AdmitsEverythingOnceAPeerThatRefusedAllPacketsHasRecovered` | `PeerThatAnswersOnlyProbesIsNotLimitedAfterItsRepair`, `LostLeaseTest` |
+| `AdmitsEverythingWhileTheBudgetCoversTheLoss` | `BusyBorderTest`, `RandomLossOnTheOnlyPathStartsNoLimit` |
+| `LightSenderOutgrowsItsLimitBesideAStandingQueue`, `LossEndsAfterALightSenderHasRegainedItsPart` | `IsolationTest` with `FirstLinkWithLargeLightSender`, now also from the first packet on |
+| `LossEndsSoonAfterTheOtherSendersHaveLimits` | `IsolationTest` with `FirstLinkWithFourHeavySenders` and `ThreeLaterLinks` |
+| `StandingQueueWithoutADeficitDropsNothing`, `UnevenDeliveriesDoNotMakeAQueueLookTooLong` | `DrainingQueueLosesNothing`, `FairQueueTest.ShrinkingBacklogLosesNothing` |
+| `UnreportedLossAtAnAnsweringPeerKeepsTheQueueBounded` | `IsolationTest` with `FirstBorderWithDeepQueue`, `OnsetTest` |
+| `DividesTheLimitWithMaxMinFairness` | `FairQueueTest` |
+| `OnlyBestEffortCanBeUnaffected` | `PolicedTrafficClassCostsOtherClassesNothing`, `PreferredClassTest` |
+
+Nobody but the author has checked this list yet.
+
+## Measurements
+
+MEASUREMENTS
+
+## What remains
+
+- **Many senders at one link.** They need an aligned drain to succeed, which took up to 3 s with twelve channels. If acknowledgements stated the
+  receiver's total tagged arrivals (record 0x04), a sender could go on reducing while that total holds. The own deliveries must remain as a bound,
+  because the total says nothing about a flood on the sender's link.
+- A flood that grows slowly and stays below the capacity looks like a falling capacity to a sender that tracks it.
+- A failure is still noticed after 9/8 of the round trip plus 65 ms. Busy channels are now acknowledged 16 ms sooner, which that timeout could give back.
+- Split packets keep their DSCP value in a backlog.
+- `src/path` has not become smaller. The heavy-loss offload, the own pacing of the wait queue and the failover queue may now duplicate the rate limit.
