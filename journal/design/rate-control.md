@@ -30,8 +30,8 @@ aligned on the peer's clock, which all its senders share.
 
 **Why a rate, and no window.** An earlier prototype with a delay-based window failed 18 of the 501 path simulations, yielded to a flood (0.30
 against 0.60 of the link), and lost 16% of a CPU-bound border's goodput. A window also stops when acknowledgements are lost, and must be
-resized when the round trip changes. A rate has neither problem, but it needs the delivery rate, which is noisy. **Receiver credits were not built.** They
-can compete only where the receiver's CPU is the limit. The simulated case that they should improve is seven heavy senders into one border, below.
+resized when the round trip changes. A rate has neither problem, but it needs the delivery rate, which is noisy. **Receiver credits** compete only where the
+receiver's CPU is the limit. A prototype, in the simulation only, had the same goodput and mostly a shorter delay (below). It is not part of this design yet.
 
 ## What failed
 
@@ -71,14 +71,41 @@ Nobody but the author has checked this list yet.
 
 ## Measurements
 
-MEASUREMENTS
+**Real borders**, on an idle 32-core machine: the limiter and this design alternately, five benchmarks at a time on separate CPUs. There are two runs
+of each, because the first of three pairs timed out. The host withheld much CPU time in all but this design's second run.
+
+| Benchmark | Limiter | Rate control |
+|---|---|---|
+| Onset: the light member's p99, in full queues | 10 to 62 | 0.36 to 1.41 |
+| Onset: light packets lost, worst case | 987 | 34, 0 |
+| Overloaded border: light loss at the onset | 5.2%, 6.6% | 0, 0 |
+| Overloaded border: worst p99 | 44, 50 ms | **113**, 41 ms |
+| Starved host: loss at 40, 70 and 100 kpps | 0 | **0.009%, 3.9%, 5.9%; 0, 0, 0.77%** |
+| Tagged TCP's share beside native TCP, 1 connection | 66%, 37% | **30%, 30%** |
+| The same with 8 connections | 36%, 39% | **27%, 14%** |
+| Tagged against native delivery beside a flood (two cases) | 0.96, 0.96; 0.98, 0.97 | 0.995, **0.93**; 1.04, **0.93** |
+| Six DPDK routers, 4.5 Mpps requested (the generator's rate varied) | 2.02, 1.96 Mpps | **1.66**, 2.55 Mpps |
+| Their resends | 2.27, 0.71 million | 0.25 million, 0 |
+
+**Simulation.** 2 of 538 tests fail with seed 0: `LightSenderLosesNothingBeforeTheLimitStarts/FirstLinkWithLargeLightSender` and
+`LimitEndsWithinEightSeconds/2` (which passes with 20 new seeds). Failures with seeds 8000 to 8019: `LongQueue` 12 (the limiter: 14%), `LargeRise` 6 (92%),
+`Flood500` 2, and `Flood40`, `ThreeLaterLinks` and `LowCapacity2` 1 each.
+
+| The light member's p99 at the onset, and later (one run each) | Rate control | With receiver credits |
+|---|---|---|
+| One heavy sender into a CPU-bound border | 7, 6 ms | 4, 4 ms |
+| Seven heavy senders, seed 0 | 66, 19 ms | 38, 7 ms |
+| Seven heavy senders, seed 1 | 748, 21 ms (2,639 lost) | 7, 55 ms |
+| 27 channels | 36, 16 ms | 16, 24 ms |
 
 ## What remains
 
+- **Regressions:** a starved host loses packets, tagged TCP gets less beside native TCP, and `LongQueue` fails more often.
+- Receiver credits need a record in acknowledgements, and a measurement on real borders.
 - **Many senders at one link.** They need an aligned drain to succeed, which took up to 3 s with twelve channels. If acknowledgements stated the
   receiver's total tagged arrivals (record 0x04), a sender could go on reducing while that total holds. The own deliveries must remain as a bound,
   because the total says nothing about a flood on the sender's link.
 - A flood that grows slowly and stays below the capacity looks like a falling capacity to a sender that tracks it.
-- A failure is still noticed after 9/8 of the round trip plus 65 ms. Busy channels are now acknowledged 16 ms sooner, which that timeout could give back.
+- A failure is still noticed after 9/8 of the round trip plus 65 ms. Busy channels are now acknowledged 16 ms sooner, which that timeout could give back. With 45 ms, 8 of the 538 simulations fail.
 - Split packets keep their DSCP value in a backlog.
 - `src/path` has not become smaller. The heavy-loss offload, the own pacing of the wait queue and the failover queue may now duplicate the rate limit.
