@@ -14,12 +14,13 @@ constexpr std::int64_t kMinTargetCost = 16 * kQuantum;
 /// A packet that waits longer might reach its last router after its stamp has expired.
 constexpr Duration kMaxDelay = 1s;
 /// A backlog is an overload once it has grown for this time and these round trips. The rate limit
-/// needs them to recover from a false start.
-constexpr Duration kMaxGrowthTime = 1s;
+/// needs them to recover from a false start, and to gain its part from heavier senders.
+constexpr Duration kMaxGrowthTime = 2s;
 constexpr int kMaxGrowthRoundTripCount = 10;
 constexpr Duration kCheckInterval = 100ms;
-/// An overload outlasts the pause of senders that react to its drops.
-constexpr Duration kOverloadHoldTime = 2s;
+/// An overload outlasts the pause of senders that react to its drops. It is shorter than the
+/// interval of the rate controller's drains, whose backlogs would otherwise prolong it for ever.
+constexpr Duration kOverloadHoldTime = 1s;
 
 }  // namespace
 

@@ -70,9 +70,16 @@ void RateController::record_sample(const DelaySample& sample, bool has_backlog,
   if (phase_ == Phase::kCompeting && now >= end_time_ && round_count_ > 0 &&
       capacity_ >= kMinCapacity)
     start_drain(sample.peer_time, now);
-  const std::optional<Round> round = meter_.record_sample(sample, update_time_);
+  std::optional<Round> round = meter_.record_sample(sample, update_time_);
   if (!round) return;
 
+  // A sender with much excess yields to one whose traffic nearly fits, and sooner than the
+  // difference of their rates alone would make it.
+  if (const double offered_rate = measure_offered_rate(*round, now);
+      is_limited() && offered_rate > capacity_) {
+    round->target_delay -=
+        (round->target_delay - round->jitter) * (1 - capacity_ / offered_rate) / 2;
+  }
   ++round_count_;
   queue_delay_ = round->queue_delay;
   // The margin is three standard deviations, and at least 1%.
@@ -99,9 +106,10 @@ void RateController::record_sample(const DelaySample& sample, bool has_backlog,
       has_longer_path = compete_for_capacity(*round, now);
       break;
   }
-  if (has_longer_path)
-    meter_.accept_longer_path(/*is_certain=*/!is_limited() && now > loss_time_ + kMaxDrainInterval,
-                              now);
+  if (!has_longer_path) return;
+  meter_.accept_longer_path(/*is_certain=*/!is_limited(), now);
+  // Without a queue, the present loss is random.
+  update_random_loss(*round, 1);
 }
 
 bool RateController::detect_congestion(const Round& round, WallTime peer_time,
@@ -148,7 +156,8 @@ bool RateController::detect_congestion(const Round& round, WallTime peer_time,
 
 bool RateController::track_capacity(const Round& round, WallTime peer_time, BootTime now) noexcept {
   const bool is_congested = round.has_queue() || is_lossy_;
-  if (!was_blocked_ && !is_congested) {
+  if (!was_blocked_ && !round.has_queue() && round.loss_ratio < 2 * kDrainStep) {
+    update_random_loss(round, kRoundWeight / 2);
     // An unused limit fades, because the excess of other channels may be diverted here at any time.
     if (rate_ > kMaxUnusedRatio * std::max(capacity_, round.sent_rate)) {
       enter_phase(Phase::kOpen, now);
@@ -223,7 +232,9 @@ bool RateController::check_drain(const Round& round, WallTime peer_time, BootTim
   if (!round.has_queue()) update_random_loss(round, kRoundWeight);
   // After two failures, the other senders drain at the same time, and cannot cause such a loss.
   const bool is_hopeless = failure_count_ >= 2 && round.loss_ratio > kMaxRandomLossRatio;
-  if (!is_lossy_ && (!round.has_queue() || round.delay_change < 0)) {
+  // The senders measure their deliveries at different times, so their rates may just fill the link.
+  const bool has_ended_loss = now > loss_time_ + kDrainTime / 2;
+  if (has_ended_loss || (!is_lossy_ && (!round.has_queue() || round.delay_change < 0))) {
     enter_phase(Phase::kTracking, now);
     apply_step(round.has_queue() ? compute_step(round) : 0, now);
   } else if (!is_hopeless && now + to_duration(round.duration / 2) < end_time_) {
@@ -253,6 +264,10 @@ bool RateController::compete_for_capacity(const Round& round, BootTime now) noex
   enter_phase(Phase::kTracking, now);
   apply_step(2 * kDrainStep, now);
   return has_longer_path;
+}
+
+double RateController::measure_offered_rate(const Round& round, BootTime now) const noexcept {
+  return offered_cost_ / std::max(to_seconds(now - update_time_), round.duration);
 }
 
 void RateController::update_random_loss(const Round& round, double weight) noexcept {
@@ -285,8 +300,7 @@ void RateController::apply_step(double step, BootTime now) noexcept {
 // The rate rises gradually while the deliveries hold, so that senders which have only missed each
 // other's drain do not raise the loss. Beside a flood, it reaches the offered rate at once.
 void RateController::apply_competing_rate(const Round& round, BootTime now) noexcept {
-  const double offered_rate =
-      offered_cost_ / std::max(to_seconds(now - update_time_), round.duration);
+  const double offered_rate = measure_offered_rate(round, now);
   const double allowance = kResendAllowance * (2 * round.fragment_count - 1);
   const double ratio = (kMinRate + capacity_) / (kMinRate + round.delivered_rate);
   set_rate(std::min((1 + allowance) * std::max(offered_rate, capacity_),

@@ -58,6 +58,7 @@ class RateController {
   bool compete_for_capacity(const Round& round, BootTime now) noexcept;
   /// Returns by which part the next rate exceeds the capacity.
   [[nodiscard]] double compute_step(const Round& round) const noexcept;
+  [[nodiscard]] double measure_offered_rate(const Round& round, BootTime now) const noexcept;
   void update_random_loss(const Round& round, double weight) noexcept;
   /// Returns whether the delay has been constant, and the loss no more than random, for `duration`.
   [[nodiscard]] bool is_delay_constant(Duration duration, BootTime now) const noexcept;

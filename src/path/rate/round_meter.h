@@ -32,6 +32,8 @@ struct DelaySample {
   /// Includes the offset between the two clocks.
   Duration forward_delay{};
   Duration round_trip{};
+  /// The delay that waits for a CPU can cause without any overload. The target delay includes it.
+  Duration stall_time{};
 };
 
 /// The measurements of one round. Rates are in cost per second, and times are in seconds.

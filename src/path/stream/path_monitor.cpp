@@ -104,9 +104,9 @@ void PathMonitor::update_rate(Channel& channel, const AcknowledgementHeader& hea
   const WallTime echo{Duration(header.echo_ns)};
   if (!progress.newest_send_time || !is_valid_echo(echo, now.wall)) return;
   const bool was_limited = channel.is_limited();
-  channel.rate.record_sample(
-      {*progress.newest_send_time, timestamp, timestamp - echo, now.wall - echo},
-      !channel.backlog.is_empty(), now.boot);
+  channel.rate.record_sample({*progress.newest_send_time, timestamp, timestamp - echo,
+                              now.wall - echo, stalls_.estimate_peer_stall(now.boot)},
+                             !channel.backlog.is_empty(), now.boot);
   if (channel.is_limited() && !was_limited) neighbors_.add_limited_channel(channel, now.boot);
 }
 

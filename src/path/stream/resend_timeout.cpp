@@ -81,7 +81,11 @@ bool StallDetector::has_fallen_behind(BootTime now) const noexcept {
 }
 
 Duration StallDetector::get_min_failure_timeout(BootTime now) const noexcept {
-  if (has_fallen_behind(now)) return kStarvedTimeout;
+  return has_fallen_behind(now) ? kStarvedTimeout : estimate_peer_stall(now);
+}
+
+Duration StallDetector::estimate_peer_stall(BootTime now) const noexcept {
+  if (now < stall_end_times_.back() + kStarvationWindow) return kStarvedTimeout;
   return std::min(kSchedulingDelayFactor * scheduling_delay_, kStarvedTimeout);
 }
 

@@ -60,6 +60,9 @@ class StallDetector {
   [[nodiscard]] bool is_starved(BootTime now) const noexcept;
   /// Returns a lower bound on the silence that counts as a failure. It is 0 for a punctual worker.
   [[nodiscard]] Duration get_min_failure_timeout(BootTime now) const noexcept;
+  /// Returns how long a peer on an equally busy host may wait for a CPU. It is 0 for a punctual
+  /// worker.
+  [[nodiscard]] Duration estimate_peer_stall(BootTime now) const noexcept;
 
  private:
   [[nodiscard]] bool has_fallen_behind(BootTime now) const noexcept;

@@ -300,14 +300,15 @@ TEST_P(ReverseLossTest, DelaysNoForwardPacket) {
 INSTANTIATE_TEST_SUITE_P(Congestion, ReverseLossTest, testing::Values(50, 80));
 
 /// Keeps each router off the CPU for random times of up to 300 ms.
-void send_traffic_on_starved_host(PathNetwork& network, Duration duration) {
+void send_traffic_on_starved_host(PathNetwork& network, Duration duration,
+                                  Duration interval = 1ms) {
   Scheduler& scheduler = network.scheduler;
   for (auto count = duration / 2ms; count > 0; --count) {
     for (PathRouter& router : network.routers) {
       if (scheduler.get_time() > router.paused_until + 2ms)
         router.paused_until = scheduler.get_time() + scheduler.draw_duration(0ms, 300ms);
     }
-    network.send_traffic(2ms, 1ms);
+    network.send_traffic(2ms, interval);
   }
 }
 
@@ -319,6 +320,17 @@ TEST(CongestionTest, SlowPeersAreNotTakenForDeadOnes) {
   send_traffic_on_starved_host(network, 5s);
 
   EXPECT_LT(network.sum_counters(&ForwardingCounters::resent_count) - initial_count, 50);
+  EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
+}
+
+TEST(CongestionTest, WaitsForACpuStartNoLimit) {
+  PathNetwork network(take_random_seed(),
+                      {.router_counts = {1, 1, 1, 1, 1, 1}, .max_clock_error = 0ms});
+  network.max_queue_length = 100'000;
+  network.scheduler.run_for(4s);
+  for (PathRouter& router : network.routers) router.counters.scheduling_delay = 5ms;
+  send_traffic_on_starved_host(network, 10s, 100us);
+
   EXPECT_EQ(network.count_lost_packets(), 0) << network.describe_drops();
 }
 
