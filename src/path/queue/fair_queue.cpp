@@ -14,8 +14,11 @@ constexpr std::int64_t kMinTargetCost = 16 * kQuantum;
 /// A packet that waits longer might reach its last router after its stamp has expired.
 constexpr Duration kMaxDelay = 1s;
 /// A backlog is an overload once it has grown for this time and these round trips. The rate limit
-/// needs them to recover from a false start, and to gain its part from heavier senders.
-constexpr Duration kMaxGrowthTime = 2s;
+/// needs them to recover from a false start.
+constexpr Duration kMaxGrowthTime = 1s;
+/// A backlog below this multiple of its target may grow twice as long. A sender that lacks little
+/// needs that time to gain its part from heavier ones.
+constexpr int kSlightExcessRatio = 16;
 constexpr int kMaxGrowthRoundTripCount = 10;
 constexpr Duration kCheckInterval = 100ms;
 /// An overload outlasts the pause of senders that react to its drops. It is shorter than the
@@ -109,7 +112,8 @@ void FairQueue::update_state(const RateController& rate, Duration round_trip, Bo
   const std::int64_t previous_cost = checked_cost_;
   checked_cost_ = cost_ + rate.estimate_queued_cost();
   if (cost_ <= target_cost_ || checked_cost_ < previous_cost) growth_start_time_ = now;
-  if (now > growth_start_time_ + kMaxGrowthTime + kMaxGrowthRoundTripCount * round_trip)
+  const Duration growth_time = (cost_ < kSlightExcessRatio * target_cost_ ? 2 : 1) * kMaxGrowthTime;
+  if (now > growth_start_time_ + growth_time + kMaxGrowthRoundTripCount * round_trip)
     record_drop(now);
 }
 
