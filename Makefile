@@ -9,6 +9,9 @@ UNPACKED_TOOLS := bird2 frr nfdump prometheus stayrtr
 TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) '*' 3 / 4 + 2)
 ASAN_TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) / 3 + 2)
 HEAVY_TEST_PROCESS_COUNT := $(shell expr $(CORE_COUNT) / 8 + 1)
+# Clang adds the sanitizers' checks in 60% of GCC's time. Its version and its warnings are those of
+# .clang-tidy, so code that passes the linter compiles.
+CLANG_OPTIONS := -DCMAKE_CXX_COMPILER=clang++-22 -DCMAKE_CXX_FLAGS=-Wno-deprecated-declarations
 PYTEST := $(PYTHON) -m pytest
 
 .PHONY: configure build build-sanitized build-tsan setup setup-test demo package lint test test-unit
@@ -28,8 +31,9 @@ build: configure
 	cmake --build build
 	@test -f build/bin/ipsec-secgw || bench/build-ipsec-gateway.sh build
 
-build-sanitized: setup
-	@test -f build/asan/build.ninja || cmake -S . -B build/asan -G Ninja -DSANITIZE=address,undefined
+build-sanitized: setup setup-test
+	@test -f build/asan/build.ninja || \
+		cmake -S . -B build/asan -G Ninja -DSANITIZE=address,undefined $(CLANG_OPTIONS)
 	cmake --build build/asan --target all unit_tests
 
 build-tsan: setup
@@ -120,13 +124,10 @@ endif
 		build/previous-release/docs build/zanmere_*.deb
 
 # Runs all fuzzers in parallel. An input that causes a failure is saved in build/fuzz/bin.
-# The compiler and its warnings are those of .clang-tidy, so code that passes the linter compiles.
 FUZZ_SECONDS ?= 600
-fuzz: setup
-	@scripts/install-packages.sh scripts/packages-fuzz.txt
+fuzz: setup setup-test
 	cmake -S . -B build/fuzz -G Ninja -DSANITIZE=address,undefined,fuzzer-no-link \
-	  -DCMAKE_CXX_COMPILER=clang++-22 -DCMAKE_CXX_FLAGS=-Wno-deprecated-declarations \
-	  -DFUZZ_SECONDS=$(FUZZ_SECONDS)
+	  $(CLANG_OPTIONS) -DFUZZ_SECONDS=$(FUZZ_SECONDS)
 	cmake --build build/fuzz --target fuzz
 
 BENCH_OPTIONS = $(if $(filter 1,$(QUICK)),--quick) $(if $(DATA),--data "$(DATA)")

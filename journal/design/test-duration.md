@@ -28,3 +28,18 @@ them by the cores or test processes of an idle machine. The whole target was not
 | One test at a time for each process, instead of chunks | No gain in the replay: 470 s |
 | Precompiled headers | Not tried. clang-tidy cannot read GCC's, and they hide missing includes. |
 | The `asan` and `tsan` tests at once | Not tried. It would save about 37 s, but both depend on timing. |
+
+## Clang for the sanitized build
+
+With release 0.5.0's code, `make test` took 34 minutes without a compiler cache, 19 of them before the first process-level test.
+These are the CPU seconds for the same eight randomly chosen source files, in one run on a busy machine:
+
+| Build | GCC 12 | Clang 22 |
+|---|---|---|
+| Parsing only | 37 | |
+| Release | 69 | |
+| AddressSanitizer and UndefinedBehaviorSanitizer | 111 | 67 |
+| ThreadSanitizer | 61 | 54 |
+
+The first sanitized build therefore uses Clang, which the linter and the fuzzers need anyway. The other two keep GCC, which builds the package.
+Precompiled headers gained nothing. A unity build would need unique names in all anonymous namespaces, and was not tried.

@@ -1,5 +1,5 @@
-# One libFuzzer program per NAME_fuzzer.cpp. Every sanitized build compiles them, and `make fuzz`,
-# which uses Clang, also links and runs them.
+# One libFuzzer program per NAME_fuzzer.cpp. Every sanitized build compiles them, and `make fuzz`
+# also links and runs them.
 set(FUZZ_SECONDS 600 CACHE STRING "Duration of each fuzzer's run")
 add_custom_target(fuzz)
 
