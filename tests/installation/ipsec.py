@@ -46,14 +46,14 @@ def add_tunnel(pair, endpoint, *gateway_options):
 
 def test_policy_tunnel_takes_no_packet_past_the_router(pair):
     endpoint = pair.beta.gateway.get_inside_host()
-    remote = add_tunnel(pair, endpoint)
+    remote, router = add_tunnel(pair, endpoint), pair.beta.gateway.router
 
     check_flows(create_forbidden_flows(remote, pair.beta.host, pair.alpha.host.addresses)
                 + create_flows(pair.alpha.host, endpoint),
                 duration_s=5, rate_per_flow=RATE_PER_FLOW)
 
     # The gateway has decrypted the spoofed packets.
-    assert "counter packets 0" not in endpoint.run("sh", "-c", "nft list ruleset | grep ipsec")
+    assert router.fetch_metrics()['zanmere_dropped_packets_total{reason="missing_tag"}'] > 0
 
 
 def test_xfrm_interface_is_validated_like_any_upstream_link_after_reboot(pair):

@@ -49,16 +49,22 @@ def wait_for_status(unit, expected="ready"):
 
 
 def create_link(link, address, namespace, peer_address):
-    """Connects a new network namespace, whose default route leads to this machine."""
+    """Connects a new network namespace, whose default route leads to this machine.
+
+    This machine's default route leads to the namespace "other".
+    """
+    is_upstream = namespace == "other"
     run_shell(f"""
         printf '%s\\n' [Match] Name={link} [Network] Address={address}/24 \
-            > /etc/systemd/network/{link}.network
+            {f"Gateway={peer_address}" * is_upstream} > /etc/systemd/network/{link}.network
         ip netns add {namespace}
         ip link add {link} up type veth peer uplink netns {namespace}
         ip address add {address}/24 dev {link}
         ip -netns {namespace} link set uplink up
         ip -netns {namespace} address add {peer_address}/24 dev uplink
         ip -netns {namespace} route add default via {address}""")
+    if is_upstream:
+        run_shell(f"ip route replace default via {peer_address}")
 
 
 def create_gateway_links():
